@@ -39,6 +39,21 @@ type App struct {
 	Tables []Table
 	// Audit lets `verify` check the application's own rules, beside comparing copies.
 	Audit *Audit
+
+	// WithRegions returns the application for a cluster that has regions. That one must find every id's cell by
+	// Regions.CellOf, and never by CellOf. A cluster can have regions only if this is set.
+	WithRegions func(Regions) App
+}
+
+// Regions is a cluster's own mapping of ids to cells. The zero Regions is that of a cluster without any.
+type Regions = cell.Regions
+
+// In returns the application for a cluster's regions. If there are any, it needs WithRegions.
+func (a App) In(regions Regions) App {
+	if len(regions) == 0 {
+		return a
+	}
+	return a.WithRegions(regions)
 }
 
 // Cells is the number of cells.
@@ -47,7 +62,7 @@ const Cells = cell.Count
 // Cell numbers a cell, from 0 to Cells - 1.
 type Cell = cell.ID
 
-// CellOf returns the cell that holds an id's data. It will never change.
+// CellOf returns the cell that holds an id's data, in a cluster without [Regions]. It will never change.
 func CellOf(id string) Cell { return cell.Of(id) }
 
 // Table shows some of the state's keys as rows.

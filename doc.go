@@ -1,6 +1,6 @@
 // Package cellgate is the interface between Cellgate and an application.
 //
-// An application's data is divided among 256 cells by [CellOf]. The application
+// An application's data is divided among 256 cells by [CellOf], or by its cluster's [Regions]. The application
 // brings an [App]: a deterministic [Machine] that runs one cell, and the HTTP
 // endpoints that turn a request into a command for it. It passes that to cli.Main,
 // and so builds a program with every role, the operator's commands and the lab.

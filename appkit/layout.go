@@ -22,13 +22,10 @@ const (
 	tableTimer       = 't' // id, 0, name            -> timer
 )
 
-// outboxConfig takes 'n' too.
-var outboxConfig = &outbox.Config{
-	Tables:   outbox.Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd', Cursors: 'h', Earlier: 'e', Rejections: 'j'},
-	Describe: describeGroup,
-}
+// outboxTables takes 'n' too.
+var outboxTables = outbox.Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd', Cursors: 'h', Earlier: 'e', Rejections: 'j'}
 
-var schema = kv.Schema{AppendOnly: string([]byte{tableKey, tableFingerprint, outboxConfig.Tables.Earlier})}
+var schema = kv.Schema{AppendOnly: string([]byte{tableKey, tableFingerprint, outboxTables.Earlier})}
 
 func keyOf(table byte, id, name string) []byte {
 	return append(append(append([]byte{table}, id...), 0), name...)

@@ -26,8 +26,9 @@ var (
 
 // machine implements cellgate.TimedMachine.
 type machine struct {
-	id  cellgate.Cell
-	ops map[string]Op
+	id      cellgate.Cell
+	regions cellgate.Regions
+	ops     map[string]Op
 	// rows is the state in the present call. A failure there is no fault of a function.
 	rows   record.State
 	outbox *outbox.Outbox
@@ -37,10 +38,10 @@ type machine struct {
 	logged map[string]bool
 }
 
-func open(id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.TimedMachine, error) {
-	m := &machine{id: id, ops: ops, logged: map[string]bool{}}
+func open(regions cellgate.Regions, id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.TimedMachine, error) {
+	m := &machine{id: id, regions: regions, ops: ops, logged: map[string]bool{}}
 	m.rows.Reading(state)
-	m.outbox = outbox.Open(outboxConfig, id, &m.rows)
+	m.outbox = outbox.Open(&outbox.Config{Tables: outboxTables, Describe: m.describeGroup}, id, &m.rows)
 	m.loadOldQueues()
 	return m, m.rows.Err()
 }
@@ -58,7 +59,7 @@ func (m *machine) load(key []byte, code func(*codec.Coder)) bool {
 // admit decodes a command, and reports whether it is for this cell.
 func (m *machine) admit(body []byte) (c command, ok bool) {
 	ok = decode(body, c.code) == nil
-	return c, ok && ValidName(c.id) && cellgate.CellOf(c.id) == m.id
+	return c, ok && ValidName(c.id) && m.regions.CellOf(c.id) == m.id
 }
 
 // serves reports whether this version has a call's endpoint.

@@ -30,21 +30,21 @@ func (g *group) codeMessages(k *codec.Coder) {
 	codec.Slice(k, &g.messages, 2*MaxChangeBytes, func(k *codec.Coder, c *call) { c.code(k) })
 }
 
-func describeGroup(payload []byte) (_ outbox.Envelope, ok bool) {
+func (m *machine) describeGroup(payload []byte) (_ outbox.Envelope, ok bool) {
 	var g group
 	if decode(payload, g.code) != nil || len(g.messages) == 0 {
 		return outbox.Envelope{}, false
 	}
-	return outbox.Envelope{To: destination(g.messages[0])}, true
+	return outbox.Envelope{To: m.destination(g.messages[0])}, true
 }
 
-func destination(c call) cellgate.Cell { return cellgate.CellOf(c.id) }
+func (m *machine) destination(c call) cellgate.Cell { return m.regions.CellOf(c.id) }
 
 // waiting counts the groups for a cell that are not settled.
 func (m *machine) waiting(to cellgate.Cell) int { return m.oldQueues[to].length + m.outbox.Len(to) }
 
 func (m *machine) wouldOverfill(messages []call) bool {
-	return slices.ContainsFunc(messages, func(c call) bool { return m.waiting(destination(c)) >= outbox.MaxQueueMessages })
+	return slices.ContainsFunc(messages, func(c call) bool { return m.waiting(m.destination(c)) >= outbox.MaxQueueMessages })
 }
 
 // deliverOwn runs the messages for the entry's own cell within it, for as long as none waits
@@ -52,7 +52,7 @@ func (m *machine) wouldOverfill(messages []call) bool {
 func (e *entry) deliverOwn() (left []call) {
 	first := e.waiting(e.id) == 0
 	for i := 0; i < len(e.messages); i++ { // A receiver may add more.
-		own := destination(e.messages[i]) == e.id
+		own := e.destination(e.messages[i]) == e.id
 		if !first || !own || e.bytes > fullBytes || e.deliver(e.messages[i:i+1]) == 0 {
 			first, left = first && !own, append(left, e.messages[i])
 		}
@@ -63,10 +63,10 @@ func (e *entry) deliverOwn() (left []call) {
 // finish stores those of an entry's messages that it cannot deliver itself, and returns its first failure.
 func (e *entry) finish() error {
 	messages := e.deliverOwn()
-	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(destination(a), destination(b)) })
+	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(e.destination(a), e.destination(b)) })
 	for len(messages) > 0 {
-		to, n := destination(messages[0]), 1
-		for n < len(messages) && destination(messages[n]) == to {
+		to, n := e.destination(messages[0]), 1
+		for n < len(messages) && e.destination(messages[n]) == to {
 			n++
 		}
 		g := group{e.at.Mark, messages[:n]}

@@ -49,6 +49,7 @@ func (c *Client) attempt(ctx context.Context, g *gateway, w call, answer any) *f
 	}
 	defer resp.Body.Close()
 	g.learnSite(resp.Header.Get("Cellgate-Gateway-Site"))
+	c.geography.learn(resp.Header)
 	body, err := io.ReadAll(io.LimitReader(resp.Body, maxAnswerBytes))
 	if err == nil && resp.StatusCode != http.StatusOK && resp.StatusCode != http.StatusCreated {
 		return refusal(resp, body, conns.Load() > 1)

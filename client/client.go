@@ -32,6 +32,7 @@ const (
 type Config struct {
 	// Gateways are base URLs, such as https://gw1.example.com:8443. Calls go to
 	// each in turn, and pass over one that has just failed. List those of at least two sites.
+	// In a cluster with regions a call goes to its account's home site, so list every site's.
 	Gateways []string
 	Token    string
 	// TLS, if set, replaces the system's certificate authorities.
@@ -49,9 +50,10 @@ type Config struct {
 
 // Client is safe for concurrent use. Share one, so that connections are reused.
 type Client struct {
-	config   Config
-	gateways []gateway
-	turn     atomic.Uint64
+	config    Config
+	gateways  []gateway
+	turn      atomic.Uint64
+	geography geography
 }
 
 // New checks the configuration. It makes no connection.

@@ -17,6 +17,8 @@ type gateway struct {
 	// answers counts those that showed it to be sound. Each clears failed.
 	answers atomic.Uint64
 	failed  atomic.Pointer[time.Time]
+	// surveyed is when it was last asked for its site.
+	surveyed atomic.Pointer[time.Time]
 }
 
 func (g *gateway) avoid() { g.failed.Store(new(time.Now())) }

@@ -81,7 +81,7 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(a.giveUp) {
 		a.giveUp = deadline
 	}
-	for g := c.next(); ; {
+	for g := c.first(ctx, w); ; {
 		a.begin(ctx, g)
 		answer, f := a.await(ctx)
 		if f == nil {

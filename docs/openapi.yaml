@@ -553,6 +553,16 @@ paths:
                         state: {type: string, enum: [unknown, serving, isolated, catching_up, promoted, open]}
                         home: {type: string, description: "A site, or empty if none is known."}
                         standby: {type: string}
+                  regions:
+                    type: array
+                    description: Absent if the cluster has none. An id's cell is its region's first, plus its CRC-32 modulo cells. The last has no name, and holds all other ids.
+                    items:
+                      type: object
+                      required: [name, first, cells]
+                      properties:
+                        name: {type: string}
+                        first: {type: integer, minimum: 0, maximum: 255}
+                        cells: {type: integer, minimum: 1, maximum: 255}
         "400": {$ref: "#/components/responses/Refused"}
         "401": {$ref: "#/components/responses/Refused"}
         "408": {$ref: "#/components/responses/Refused"}

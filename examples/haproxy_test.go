@@ -7,13 +7,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // edge runs the example before one stand-in for all the gateways, until stop is called. Settings override its environment.
@@ -176,5 +179,29 @@ func TestHAProxySendsARequestToANinthSite(t *testing.T) {
 	base, _ := edge(t, cellMap, standIn(t, http.StatusOK, says("elsewhere")), "GATEWAY_I="+standIn(t, http.StatusOK, says("home")).Listener.Addr().String())
 	if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != "home" {
 		t.Errorf("%+v", a)
+	}
+}
+
+func TestHAProxyFindsTheHomeOfAnIDInARegion(t *testing.T) {
+	regions := cell.NewRegions(cell.Region{Name: "eu", Cells: 100}, cell.Region{Name: "7", Cells: 50})
+	homes := []byte("eu:first 0\neu:cells 100\n7:first 100\n7:cells 50\n:first 150\n:cells 106\n")
+	site := func(id cell.ID) string { return string('d' + rune(id%5)) }
+	var settings []string
+	for id := range cellgate.Cells {
+		homes = fmt.Appendln(homes, id, site(cell.ID(id)))
+	}
+	for id := range cell.ID(5) {
+		settings = append(settings, "GATEWAY_"+strings.ToUpper(site(id))+"="+standIn(t, http.StatusOK, says(site(id))).Listener.Addr().String())
+	}
+	cellMap := emptyMap(t)
+	must(cellMap, os.WriteFile(cellMap, homes, 0o600))
+	base, _ := edge(t, cellMap, standIn(t, http.StatusOK, says("elsewhere")), settings...)
+	for i := range 5 {
+		for _, stem := range []string{"eu:ann", "eu:a:b", "7:é ", "ann", "eu", "asia:ann", ":", "eu:a+b/"} {
+			id := fmt.Sprint(stem, i)
+			if a := call(t, http.MethodGet, base+"/v1/accounts/"+url.PathEscape(id), "secret"); a.body != site(regions.CellOf(id)) {
+				t.Errorf("%q, in cell %d: %+v", id, regions.CellOf(id), a)
+			}
+		}
 	}
 }

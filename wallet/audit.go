@@ -12,13 +12,17 @@ import (
 	"github.com/ferrowise/cellgate/outbox"
 )
 
-// Audit reads the whole of a cell's state, which must not change meanwhile. It adds up the money, and
+// Audit is AuditIn for a cluster without regions.
+func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) { return AuditIn(nil, id, state) }
+
+// AuditIn reads the whole of a cell's state, which must not change meanwhile. It adds up the money, and
 // checks that accounts, ledgers, idempotency keys, holds and the outbox agree, and that
 // each entry was allowed. An error means that the state could not be read.
-func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) {
+func AuditIn(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) (Totals, error) {
 	a := &auditor{
 		Totals: Totals{Cell: id, Currencies: map[string]*CurrencyTotals{},
 			Sent: map[cellgate.Cell]*Outflow{}, Received: map[cellgate.Cell]*Inflow{}},
+		regions:  regions,
 		accounts: map[string]account{},
 		outbox:   map[outbox.ID]message{},
 		statuses: map[string][]account{},
@@ -28,7 +32,7 @@ func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) {
 	n := t.naming()
 	a.DefaultCurrency, a.Notices = n.currency, n.notices
 	t.ScanTable(tableAccount, a.account)
-	outbox.Audit(outboxConfig, &t.State, a)
+	outbox.Audit(outboxConfig(regions), &t.State, a)
 	t.ScanTable(tableKey, a.outcome)
 	a.checkStatuses()
 	a.readHolds(state)
@@ -40,7 +44,8 @@ func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) {
 
 type auditor struct {
 	Totals
-	tables tables
+	regions cellgate.Regions
+	tables  tables
 	// accounts and outbox hold the records that no entry has explained yet.
 	accounts map[string]account
 	outbox   map[outbox.ID]message
@@ -71,8 +76,8 @@ func (a *auditor) account(key, value []byte) {
 		a.accounts[id] = acct
 	}
 	switch {
-	case cellgate.CellOf(id) != a.Cell:
-		a.Problem("account %q belongs to cell %d", id, cellgate.CellOf(id))
+	case a.regions.CellOf(id) != a.Cell:
+		a.Problem("account %q belongs to cell %d", id, a.regions.CellOf(id))
 	case acct.held > acct.balance:
 		a.Problem("account %q holds more than its balance", id)
 	case acct.status == StatusClosed && acct.balance != 0:

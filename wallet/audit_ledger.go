@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv/record"
 )
@@ -163,7 +162,7 @@ func (g *ledgerAudit) noteRefund(l *line) bool {
 }
 
 func (g *ledgerAudit) count(l *line) {
-	sums, other := slot(g.Currencies, g.next.currency), cellgate.CellOf(l.Counterparty)
+	sums, other := slot(g.Currencies, g.next.currency), g.regions.CellOf(l.Counterparty)
 	sums.Entries++
 	switch l.Kind {
 	case KindOpening, KindDeposit:

@@ -22,7 +22,7 @@ func TestAuditCatchesPlantedFaults(t *testing.T) {
 		"the outbox's low-water mark": func(a, _ *home, _ string) { a.putMark([]byte{tableLowWater}, cellgate.Mark{Epoch: 99}) },
 		"message 4/9 has no ": func(a, b *home, ann string) {
 			m := message{from: ann, to: b.name(0), key: "x", amount: 1}
-			a.outbox.Send(cellgate.Stamp{Mark: cellgate.Mark{Epoch: 4, Position: 9}}, m.envelope(), a.tables.Encode(m.code))
+			a.outbox.Send(cellgate.Stamp{Mark: cellgate.Mark{Epoch: 4, Position: 9}}, m.envelope(nil), a.tables.Encode(m.code))
 		},
 		"credited 6 in 2": func(_, b *home, ann string) { // twice
 			b.credit(&message{from: ann, to: b.name(0), key: "first", amount: 3}, b.at)

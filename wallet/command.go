@@ -123,15 +123,18 @@ type Opening struct {
 	Currency string `json:"currency,omitempty"`
 }
 
-// Cell returns the cell that runs a valid command.
-func (c *Command) Cell() cellgate.Cell {
+// Cell is CellIn for a cluster without regions.
+func (c *Command) Cell() cellgate.Cell { return c.CellIn(nil) }
+
+// CellIn returns the cell that runs a valid command.
+func (c *Command) CellIn(regions cellgate.Regions) cellgate.Cell {
 	switch {
 	case c.Op == OpImport && len(c.Accounts) > 0:
-		return cellgate.CellOf(c.Accounts[0].ID)
+		return regions.CellOf(c.Accounts[0].ID)
 	case c.Op == OpNameCurrency || c.Op == OpCurrency:
 		return namingCell
 	}
-	return cellgate.CellOf(c.Account)
+	return regions.CellOf(c.Account)
 }
 
 // Encode appends the command to buf. Equal requests have equal encodings.

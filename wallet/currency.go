@@ -57,7 +57,7 @@ func (m *Machine) nameCurrency(c *Command, at cellgate.Stamp) Result {
 		n := naming{c.Currency, at.Mark}
 		for to := range cellgate.Cells {
 			if notice := (message{amount: int64(to), currency: c.Currency}); cellgate.Cell(to) != namingCell {
-				m.outbox.Send(at, notice.envelope(), t.Encode(notice.code))
+				m.outbox.Send(at, notice.envelope(m.regions), t.Encode(notice.code))
 			}
 		}
 		t.Put(currencyKey(t.Key), n.code)

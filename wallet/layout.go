@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 	"github.com/ferrowise/cellgate/outbox"
@@ -47,12 +48,14 @@ var Schema = kv.Schema{
 // AccessHints says that nearly every request reads an account, and that a standby reads a cursor for each batch of transfers.
 var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor})}
 
-var outboxConfig = &outbox.Config{
-	Tables: outbox.Tables{
-		Messages: tableOutbox, Links: tableLink, LowWater: tableLowWater, OldLowWater: tableOldLowWater, Debts: tableDebt,
-		Cursors: tableCursor, Earlier: tableEarlier, Rejections: tableRejected,
-	},
-	Describe: describeMessage,
+func outboxConfig(regions cellgate.Regions) *outbox.Config {
+	return &outbox.Config{
+		Tables: outbox.Tables{
+			Messages: tableOutbox, Links: tableLink, LowWater: tableLowWater, OldLowWater: tableOldLowWater, Debts: tableDebt,
+			Cursors: tableCursor, Earlier: tableEarlier, Rejections: tableRejected,
+		},
+		Describe: func(payload []byte) (outbox.Envelope, bool) { return describeMessage(regions, payload) },
+	}
 }
 
 // nameKey makes a key of a table that has one row for an id or a nonce.

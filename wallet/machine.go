@@ -14,8 +14,9 @@ import (
 // Machine is one cell's wallet, for one term of its home. It implements
 // cellgate.TimedMachine, and is not safe for concurrent use.
 type Machine struct {
-	id     cellgate.Cell
-	tables tables
+	id      cellgate.Cell
+	regions cellgate.Regions
+	tables  tables
 	// outbox and currency, the default one, follow the end of the log, not the
 	// applied state, so no query may answer from them.
 	outbox          *outbox.Outbox
@@ -36,16 +37,19 @@ type tables struct{ record.State }
 
 var _ cellgate.TimedMachine = (*Machine)(nil)
 
-// Open starts a cell's wallet on a state to which the whole log is applied. A
+// Open is OpenIn for a cluster without regions.
+func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) { return OpenIn(nil, id, state) }
+
+// OpenIn starts a cell's wallet on a state to which the whole log is applied. A
 // failover waits for it, so it reads nothing but the default currency, the outbox's
 // recent messages and the ends of its backlogs.
-func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) {
-	m := &Machine{id: id}
+func OpenIn(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) (*Machine, error) {
+	m := &Machine{id: id, regions: regions}
 	t := &m.tables
 	t.Reading(state)
 	n := t.naming()
 	m.currency, m.namedAt = n.currency, n.notices.Position
-	m.outbox = outbox.Open(outboxConfig, id, &t.State)
+	m.outbox = outbox.Open(outboxConfig(regions), id, &t.State)
 	if err := t.Err(); err != nil {
 		return nil, err
 	}
@@ -131,7 +135,7 @@ func (m *Machine) admit(command []byte, write bool) bool {
 	c, err := &m.command, codec.ErrMalformed
 	*c = Command{}
 	if m.tables.Parse(command, c.code) {
-		err = c.Validate()
+		err = c.ValidateIn(m.regions)
 	} else {
 		c.Op = 0
 	}
@@ -141,7 +145,7 @@ func (m *Machine) admit(command []byte, write bool) bool {
 		detail = err.Error()
 	case c.Op.Writes() != write:
 		detail = "a read was sent as a write, or a write as a read"
-	case c.Cell() != m.id:
+	case c.CellIn(m.regions) != m.id:
 		detail = "the account belongs to another cell"
 	default:
 		return true

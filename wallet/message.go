@@ -41,29 +41,29 @@ func messageOf(from, currency string, debit *Entry) message {
 func (m *message) isNotice() bool { return m.from == "" }
 
 // envelope exempts a fee from the limit on pending transfers, or else a platform's stuck cell would stop payments.
-func (m *message) envelope() outbox.Envelope {
+func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
 	if m.isNotice() {
 		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
 	}
-	return outbox.Envelope{To: cellgate.CellOf(m.to), Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
+	return outbox.Envelope{To: regions.CellOf(m.to), Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
 }
 
-func describeMessage(payload []byte) (outbox.Envelope, bool) {
+func describeMessage(regions cellgate.Regions, payload []byte) (outbox.Envelope, bool) {
 	var m message
 	k := codec.Reader(payload)
 	m.code(&k)
-	return m.envelope(), k.Done() == nil
+	return m.envelope(regions), k.Done() == nil
 }
 
 // valid reports whether a correct home of one cell could send m to the other.
-func (m *message) valid(from, to cellgate.Cell) bool {
-	if from == to || m.envelope().To != to {
+func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
+	if from == to || m.envelope(regions).To != to {
 		return false
 	}
 	if m.isNotice() {
 		return from == namingCell && CheckCurrency(m.currency) == nil
 	}
-	return cellgate.CellOf(m.from) == from && (m.feeOf == 0 || m.fee == Fee{}) &&
+	return regions.CellOf(m.from) == from && (m.feeOf == 0 || m.fee == Fee{}) &&
 		cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount),
 			optional(m.currency, CheckCurrency), optional(m.reference, CheckName), m.fee.validate(m.to, m.amount)) == nil
 }

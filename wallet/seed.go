@@ -63,27 +63,30 @@ func (s SeedSpec) Balance(i int) int64 { return s.user(i).balance(s.Version(i)) 
 // Seeder writes a history. It is safe for concurrent use, and keeps 4 bytes for
 // each user and nothing for an entry.
 type Seeder struct {
-	spec SeedSpec
+	spec    SeedSpec
+	regions cellgate.Regions
 	// users lists each cell's in the order of their ids: 1, 10, 11, 2.
 	users [cellgate.Cells][]uint32
 }
 
-// NewSeeder sorts a history's users into their cells.
-func NewSeeder(spec SeedSpec) (*Seeder, error) {
+// NewSeeder sorts a history's users into the cells of a cluster without regions.
+func NewSeeder(spec SeedSpec) (*Seeder, error) { return newSeeder(nil, spec) }
+
+func newSeeder(regions cellgate.Regions, spec SeedSpec) (*Seeder, error) {
 	if spec.Users < 0 || spec.Entries < 0 || max(spec.Users, spec.Entries) > seedMaxEntries {
 		return nil, fmt.Errorf("cannot seed %d users with %d entries: each must be from 0 to %d", spec.Users, spec.Entries, seedMaxEntries)
 	}
-	s := &Seeder{spec: spec}
+	s := &Seeder{spec: spec, regions: regions}
 	s.list(append(make([]byte, 0, 32), seedPrefix...), 0)
 	return s, nil
 }
 
 // Records returns the Seed method of the history's Seeder.
-func (s SeedSpec) Records() (func(cellgate.Cell, func(key, value []byte) error) error, error) {
+func (s SeedSpec) Records(regions cellgate.Regions) (func(cellgate.Cell, func(key, value []byte) error) error, error) {
 	if s.Users < 1 || s.Entries < 0 {
 		return nil, errors.New("a history needs at least one user, and its entries cannot be negative")
 	}
-	seeder, err := NewSeeder(s)
+	seeder, err := newSeeder(regions, s)
 	return seeder.Seed, err
 }
 
@@ -95,7 +98,7 @@ func (s *Seeder) list(name []byte, first int) {
 	name = append(name, 0)
 	for i := first; i < min(first+10, s.spec.Users); i++ {
 		name[len(name)-1] = byte('0' + i%10)
-		id := cellgate.CellOf(string(name))
+		id := s.regions.CellOf(string(name))
 		s.users[id] = append(s.users[id], uint32(i))
 		if i > 0 && i*10 < s.spec.Users {
 			s.list(name, i*10)

@@ -14,7 +14,7 @@ import (
 // which may change the account again and so leave a out of date.
 func (m *Machine) send(id string, a *account, debit *line, at cellgate.Stamp) {
 	t, msg := &m.tables, messageOf(id, a.currency, &debit.Entry)
-	envelope := msg.envelope()
+	envelope := msg.envelope(m.regions)
 	if envelope.To != m.id {
 		debit.message = m.outbox.Send(at, envelope, t.Encode(msg.code))
 	}
@@ -136,7 +136,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 	ack := m.outbox.Receive(from, batch, func(payload []byte) (v outbox.Verdict) {
 		var msg message
 		switch {
-		case !t.Parse(payload, msg.code) || !msg.valid(from, m.id):
+		case !t.Parse(payload, msg.code) || !msg.valid(m.regions, from, m.id):
 			v.Later = true
 		case msg.isNotice():
 			m.learnCurrency(msg.currency)

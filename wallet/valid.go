@@ -95,11 +95,14 @@ func CheckCurrency(name string) error {
 	return unless(len(name) >= minCurrencyBytes && len(name) <= maxCurrencyBytes && !strings.ContainsFunc(name, other), errCurrency)
 }
 
-// Validate returns a *FieldError if the command breaks a rule of the API.
-func (c *Command) Validate() error {
+// Validate is ValidateIn for a cluster without regions.
+func (c *Command) Validate() error { return c.ValidateIn(nil) }
+
+// ValidateIn returns a *FieldError if the command breaks a rule of the API.
+func (c *Command) ValidateIn(regions cellgate.Regions) error {
 	switch c.Op {
 	case OpImport:
-		return cmp.Or(c.validateImport(), c.validateNonce())
+		return cmp.Or(c.validateImport(regions), c.validateNonce())
 	case OpNameCurrency:
 		return field("currency", CheckCurrency(c.Currency))
 	case OpCurrency:
@@ -171,17 +174,17 @@ func (c *Command) validateNonce() error {
 	return field("nonce", unless(len(c.Key) <= MaxNameBytes, errNameLength))
 }
 
-func (c *Command) validateImport() error {
+func (c *Command) validateImport(regions cellgate.Regions) error {
 	if len(c.Accounts) == 0 || len(c.Accounts) > MaxImportBatch {
 		return field("accounts", errBatchSize)
 	}
-	id := c.Cell()
+	id := c.CellIn(regions)
 	for i, a := range c.Accounts {
 		err := cmp.Or(field("id", CheckName(a.ID)), field("balance", CheckBalance(a.Balance)), field("currency", optional(a.Currency, CheckCurrency)))
 		if err != nil {
 			return field(fmt.Sprintf("accounts[%d]", i), err)
 		}
-		if cellgate.CellOf(a.ID) != id {
+		if regions.CellOf(a.ID) != id {
 			return field("accounts", errBatchCells)
 		}
 	}

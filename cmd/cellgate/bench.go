@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/tools/bench"
+	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/scenario"
 )
 
@@ -41,6 +42,9 @@ func benchCommand() *cobra.Command {
 		options.Lab, err = shape()
 		if err != nil {
 			return err
+		}
+		if options.Lab.Regions && !flags.Changed("workload") {
+			options.Load.Workload = load.Regional
 		}
 		if *plan != "" {
 			return followPlan(cmd, *plan, options, output)

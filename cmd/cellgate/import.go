@@ -75,6 +75,7 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 			return err
 		}
 	}
+	r.options.Regions = gateways.Regions
 	r.File, err = r.read(cmd, path)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -110,7 +112,7 @@ func addTraffic(cmd *cobra.Command, o *load.Options) {
 	flags := cmd.Flags()
 	flags.IntVar(&o.Users, "users", 1_000_000, "the number of accounts")
 	flags.Float64Var(&o.Rate, "rate", 20_000, "requests a second, in all")
-	flags.StringVar((*string)(&o.Workload), "workload", string(load.Reference), "reference, peers (70% reads, 30% deposits), hot (one account, closed loop) or commerce (every feature)")
+	flags.StringVar((*string)(&o.Workload), "workload", string(load.Reference), "reference, peers (70% reads, 30% deposits), hot (one account, closed loop), regional (users like eu:user-0, at their home sites) or commerce (every feature)")
 	flags.IntVar(&o.Callers, "callers", 4096, "the hot workload's callers, in all")
 	flags.Float64Var(&o.Storm, "storm", 0, "hang up on a slow answer and retry at once, offering up to this `multiple` of the new requests")
 	flags.DurationVar(&o.HangUp, "hang-up", load.DefaultHangUp, "how long a storm's callers wait for an answer")
@@ -148,11 +150,33 @@ func addGateways(cmd *cobra.Command) func() (load.Target, error) {
 		t.Gateways = slices.DeleteFunc(t.Gateways, func(g load.Gateway) bool { return len(*sites) > 0 && !slices.Contains(*sites, g.Site) })
 		if *caFile != "" {
 			bundle, err := pki.ReadBundle(*caFile)
+			if err != nil {
+				return t, err
+			}
 			t.TLS = &tls.Config{RootCAs: bundle.Pool(), MinVersion: tls.VersionTLS12}
-			return t, err
 		}
-		return t, nil
+		if !cluster.Given() {
+			t.Regions, err = askRegions(cmd.Context(), t)
+		}
+		return t, err
 	}
+}
+
+func askRegions(ctx context.Context, t load.Target) (regions cell.Regions, _ error) {
+	settings := client.Config{Token: t.Token, TLS: t.TLS}
+	for _, g := range t.Gateways {
+		settings.Gateways = append(settings.Gateways, g.URL)
+	}
+	c, err := client.New(settings)
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	table, err := c.Cells(ctx)
+	for _, r := range table.Regions {
+		regions = append(regions, cell.Region{Name: r.Name, First: cell.ID(r.First), Cells: r.Cells})
+	}
+	return regions, err
 }
 
 func configuredGateways(cluster *command.Target) (t load.Target, err error) {
@@ -160,6 +184,7 @@ func configuredGateways(cluster *command.Target) (t load.Target, err error) {
 	if err != nil {
 		return t, err
 	}
+	t.Regions = cfg.Topology().Regions
 	for _, g := range cfg.Gateways() {
 		t.Gateways = append(t.Gateways, load.Gateway{URL: cfg.URL(g), Site: g.SiteName})
 	}

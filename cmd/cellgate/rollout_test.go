@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/command"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
@@ -98,7 +98,7 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	noError(t, errors.Join(err1, err2))
 	replaceStore(cfg).Address = "another-host:7100" // It is only planned, never dialled.
 	spec := sitesOf(cfg)
-	if _, err := command.PlanInit(t.Context(), spec, l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "no longer has store-a1") {
+	if _, err := admin.PlanInit(t.Context(), spec, l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "no longer has store-a1") {
 		t.Fatalf("init gave %v", err)
 	}
 
@@ -124,7 +124,7 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	// Init asks members that have not yet had its file, and so still know the store.
 	restore()
 	o.retypes("status", 0, `store-a1 .*retired`)
-	plan, err := command.PlanInit(t.Context(), spec, l.Dir(), config.Changes{})
+	plan, err := admin.PlanInit(t.Context(), spec, l.Dir(), config.Changes{})
 	if err != nil || len(plan.Cluster.Retired) != 1 {
 		t.Fatalf("init gave %v", err)
 	}
@@ -139,7 +139,7 @@ func TestInitRefusesAnOldCopyOfTheFolder(t *testing.T) {
 	noError(t, l.UpdateKeys(config.Changes{Revoke: []string{"gateway-b1"}}))
 	restore()
 	operator{t, l.Dir()}.retypes("status --json", 0, `"controller-a":2`)
-	if _, err := command.PlanInit(t.Context(), sitesOf(cfg), l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "old copy") {
+	if _, err := admin.PlanInit(t.Context(), sitesOf(cfg), l.Dir(), config.Changes{}); err == nil || !strings.Contains(err.Error(), "old copy") {
 		t.Errorf("init gave %v", err)
 	}
 }
@@ -157,7 +157,7 @@ func TestInitKnowsAnOldFolderThatCannotAskForStatus(t *testing.T) {
 		noError(t, os.WriteFile(filepath.Join(backup, name), text, 0o600))
 	}
 	plan := func() error {
-		_, err := command.PlanInit(t.Context(), sitesOf(cfg), backup, config.Changes{})
+		_, err := admin.PlanInit(t.Context(), sitesOf(cfg), backup, config.Changes{})
 		return err
 	}
 	expect := func(want string) {

@@ -87,7 +87,7 @@ func backupStartsMeanwhile(c *cluster, from twoCuts) {
 }
 
 func callerWritesAfterAnInterruption(c *cluster, from twoCuts) {
-	names := cell.Accounts("caller")
+	names := cell.Regions{}.Accounts("caller")
 	for id := range cell.ID(3) {
 		c.step(msg.Restore{Cell: id, Step: msg.RestoreClose, Source: fmt.Sprint(from.archive.ID, "/", from.later.Cut)})
 	}
@@ -107,7 +107,7 @@ func forceReopensACellAfterOthersAreLoaded(c *cluster, from twoCuts) {
 		c.step(msg.Restore{Cell: id, Step: msg.RestoreClose, Source: source})
 	}
 	c.step(msg.Restore{Cell: 0, Step: msg.RestoreLoad, Source: source, Changes: kv.Changes{}.Add([]byte("key"), []byte("value"))})
-	must(c.wallet.Open(c.t.Context(), cell.Accounts("caller")[200]))
+	must(c.wallet.Open(c.t.Context(), cell.Regions{}.Accounts("caller")[200]))
 	_, err := c.try("restore", "--from", from.url)
 	if closed := c.closedCells(); closed != 3 || err == nil || !strings.Contains(err.Error(), "cannot be finished") {
 		c.t.Fatalf("%d of 3 cells stay closed, and the restore ends with %v", closed, err)

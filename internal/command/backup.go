@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
@@ -69,7 +70,7 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		if b := s.Backup; b != nil && b.Archive != "" && !flags.Changed("retain") {
 			setting.Retain = retention(b)
 		}
-		a, err := chooseArchive(ctx, app, setting.URL, s.Backup)
+		a, err := chooseArchive(ctx, app, c.regions, setting.URL, s.Backup)
 		if err != nil {
 			return err
 		}
@@ -117,15 +118,15 @@ func archiveURL(flag, given string) (string, error) {
 }
 
 // chooseArchive returns the archive at url: the cluster's last, the one before, or a new one. A cluster so never writes to another's.
-func chooseArchive(ctx context.Context, app cellgate.App, url string, last *admin.Backup) (*archive.Archive, error) {
+func chooseArchive(ctx context.Context, app cellgate.App, regions cell.Regions, url string, last *admin.Backup) (*archive.Archive, error) {
 	a, err := archive.Open(ctx, url)
 	switch missing := errors.Is(err, archive.ErrMissing); {
 	case missing && last != nil && last.On && last.URL == url:
 		return nil, exitError{exitRefused, fmt.Errorf("%w\nthe backup's archive should be there: mount it, or run `backup stop --force` first to begin a new one", err)}
 	case missing && last != nil:
-		return archive.CreateAfter(ctx, url, app.Name, last.Archive)
+		return archive.CreateAfter(ctx, url, app.Name, regions, last.Archive)
 	case missing:
-		return archive.Create(ctx, url, app.Name)
+		return archive.CreateAfter(ctx, url, app.Name, regions, "")
 	case err != nil || last != nil && last.Archive == a.ID:
 		return a, err
 	}

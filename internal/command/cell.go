@@ -49,7 +49,7 @@ func locateCommand(app cellgate.App) *cobra.Command {
 				return Usage(fmt.Errorf("the id %w", err))
 			}
 		}
-		return c.showCell(ctx, cell.Of(args[0]))
+		return c.showCell(ctx, c.regions.CellOf(args[0]))
 	})
 }
 
@@ -72,6 +72,9 @@ func (c *console) showCell(ctx context.Context, id cell.ID) error {
 
 func printCell(w io.Writer, c admin.Cell) {
 	fmt.Fprintf(w, "Cell\t%d\nState\t%s%s, epoch %d\n", c.Cell, c.State, note(c.Stuck, "STUCK")+note(c.Closed, "taking no writes"), c.Epoch)
+	if c.Region != "" {
+		fmt.Fprintf(w, "Region\t%s\n", c.Region)
+	}
 	fmt.Fprintf(w, "Home\t%s\n", cmp.Or(c.HomeStore, "none"))
 	follower := func(title, store string, lag admin.Lag) {
 		behind := fmt.Sprintf("%d entries and %d ms behind", lag.Entries, lag.Millis)

@@ -15,11 +15,13 @@ import (
 	"golang.org/x/term"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // console is what an operator's command works with.
 type console struct {
 	*admin.Client
+	regions       cell.Regions
 	out, progress io.Writer
 	json          bool
 }
@@ -39,7 +41,7 @@ func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []s
 			return err
 		}
 		defer c.Close()
-		c.out, c.progress = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		c.regions, c.out, c.progress = cfg.Topology().Regions, cmd.OutOrStdout(), cmd.ErrOrStderr()
 		return run(cmd.Context(), c, args)
 	}
 	return cmd

@@ -39,6 +39,6 @@ On SIGTERM /readyz fails and clients are asked to close their connections. After
 	cmd.Flags().DurationVar(&options.Idle, "idle-timeout", gateway.DefaultIdle, "close a connection that has had no request for this long; keep it above a balancer's")
 	cmd.Flags().DurationVar(&options.Slow, "slow-request", gateway.DefaultSlow, "log requests that take this long, as well as those that fail")
 	return runAsNode(cmd, cell.RoleGateway, func(ctx context.Context, n *node.Node) error {
-		return gateway.Run(ctx, n, app, options)
+		return gateway.Run(ctx, n, app.In(n.Config().Topology().Regions), options)
 	})
 }

@@ -2,7 +2,6 @@ package command
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
-	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -30,6 +28,8 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
       routers: [10.0.1.5, 10.0.1.6]     # optional; for hundreds of gateways
       gateways: [{host: 10.0.1.4, count: 4}]
     # ...and two to eight more sites
+  regions:                              # optional; ids like eu:ann live in their region's cells
+    - {name: eu, cells: 96, home: [a], sites: [a, b, c]}
   tokens:                               # optional; each is written to secrets/NAME.token
     - {name: reports, scopes: [read]}
 
@@ -39,7 +39,8 @@ have "controllers: [HOST, HOST]", and of seven, two have none.
 To change the cluster, edit the file and run init again on the same folder. It
 keeps the cluster's id, CA and tokens, and each node's name, id and ports. A
 machine that is no longer in the file loses its rights. A store is dropped only
-if --remove-store names it, or the running controller has it as retired.
+if --remove-store names it, or the running controller has it as retired. One run
+adds or removes at most one site, and moves at most one controller.
 
 A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/.
 Running nodes pick up new copies by themselves. No node needs secrets/.`
@@ -75,15 +76,17 @@ func initCommand(app cellgate.App) *cobra.Command {
 				return err
 			}
 			spec.Application = application(cmd)
-			if err := spec.CheckScopes(app.Scopes()); err != nil {
+			if err := cmp.Or(spec.CheckScopes(app.Scopes()), checkRegions(cmd, len(spec.Regions) > 0)); err != nil {
 				return err
 			}
 			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
-			plan, err := PlanInit(cmd.Context(), spec, out, changes)
+			plan, err := admin.PlanInit(cmd.Context(), spec, out, changes)
 			if err == nil && !dryRun {
 				_, err = plan.Apply()
 			}
 			switch {
+			case errors.Is(err, admin.ErrTooSoon):
+				return exitError{exitRefused, err}
 			case err != nil:
 				return err
 			case asJSON:
@@ -108,47 +111,6 @@ func initCommand(app cellgate.App) *cobra.Command {
 	flags.BoolVar(&dryRun, "dry-run", false, "say what would change, and write nothing")
 	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")
 	return cmd
-}
-
-// PlanInit is config.NewPlan, but takes `cellgate store retire` for the word that a
-// store may go, and refuses a folder that is older than what a member runs on. If no member
-// answers, it is left to the nodes to refuse a file from such a folder.
-func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
-	plan, refusal := config.NewPlan(spec, dir, changes)
-	missing, ok := errors.AsType[*config.MissingStores](refusal)
-	if !ok && refusal != nil {
-		return nil, refusal
-	}
-	folder, status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
-	if err := checkFolderIsNewest(folder, status, err); err != nil {
-		return nil, fmt.Errorf("%s is an old copy of the cluster's folder, and nothing was written: %w", dir, err)
-	}
-	if !ok {
-		return plan, nil
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w\n(no member of the controller answered to say which stores are retired)", refusal)
-	}
-	for _, n := range missing.Stores {
-		if slices.ContainsFunc(status.Stores, func(s admin.Store) bool { return s.Name == n.Name && s.Mode == failover.ModeRetired }) {
-			changes.RemoveStores = append(changes.RemoveStores, n.Name)
-		}
-	}
-	return config.NewPlan(spec, dir, changes)
-}
-
-func statusOf(ctx context.Context, path string) (*config.Cluster, *admin.Status, error) {
-	cfg, err := config.Load(path)
-	if err != nil {
-		return nil, nil, err
-	}
-	client, err := admin.NewClient(cfg)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer client.Close()
-	status, err := client.Status(ctx)
-	return cfg, status, err
 }
 
 func tokenKinds(names []string) (kinds []config.TokenKind) {

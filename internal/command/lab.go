@@ -1,6 +1,7 @@
 package command
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,7 +19,9 @@ type labCommands struct{ dir string }
 func labCommand() *cobra.Command {
 	c := new(labCommands)
 	cmd := commandGroup("lab", "Run a cluster on this machine, and break it",
-		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.proxy(),
+		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.proxy(), c.moveMember(),
+		c.onSite("add-site", "f", "Start one more site, which takes cells after `site add`", (*lab.Lab).AddSite),
+		c.onSite("remove-site", "c", "End a site that has no member, after `site drain` and `site retire`", (*lab.Lab).RemoveSite),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
 		c.whole("heal", "End every cut and other network fault", (*lab.Lab).Heal),
 		c.onNodes("kill", "Kill a node or a site with SIGKILL", (*lab.Lab).Kill),
@@ -74,11 +77,26 @@ func (c *labCommands) onNodes(name, short string, act func(*lab.Lab, string) err
 	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return act(l, args[0]) })
 }
 
+func (c *labCommands) onSite(name, example, short string, act func(*lab.Lab, context.Context, string) error) *cobra.Command {
+	cmd := &cobra.Command{Use: name + " SITE", Short: short, Example: fmt.Sprintf("  cellgate lab %s %s --dir /tmp/lab", name, example)}
+	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return act(l, cmd.Context(), args[0]) })
+}
+
+func (c *labCommands) moveMember() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "move-member MEMBER SITE", Short: "Start a controller member at another site, on an empty folder",
+		Example: "  cellgate lab move-member controller-c f --dir /tmp/lab",
+	}
+	return c.onLab(cmd, cobra.ExactArgs(2), func(l *lab.Lab, args []string) error { return l.MoveMember(cmd.Context(), args[0], args[1]) })
+}
+
 // AddLabShape gives a command the flags that shape a lab, and returns their reader.
 func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	var options lab.Options
 	flags := cmd.Flags()
 	flags.IntVar(&options.Sites, "sites", 0, "give a new lab `N` sites, from 3 to 9 (default 5)")
+	flags.BoolVar(&options.Regions, "regions", false, "give a new lab a region for each site, named like it and at home there")
+	flags.IntVar(&options.RegionSites, "region-sites", 0, "with --regions, confine each region's copies to its `N` nearest sites (default all)")
 	flags.IntVar(&options.Stores, "stores", 0, "run `N` stores in each site (default 1, or 2 with 16 cores)")
 	flags.IntVar(&options.Gateways, "gateways", 0, "run `N` gateways in each site (default 1, or 2 with 16 cores)")
 	flags.Float64Var(&options.DelayScale, "delay-scale", 0, "multiply the round trips by `X` (default 1)")
@@ -104,7 +122,7 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 		}
 		options.Application = application(cmd)
 		options.Progress = func(step string) { cmd.PrintErrln(step) }
-		return options, nil
+		return options, checkRegions(cmd, options.Regions)
 	}
 }
 

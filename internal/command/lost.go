@@ -44,10 +44,10 @@ It exits with 4 if the list may be short, as when a store is down or its disk is
 			return err
 		}
 		l.Forces = slices.DeleteFunc(l.Forces, unwanted)
-		if err := l.SearchStates(ctx, c.Client, app.Tables); err != nil {
+		if err := l.SearchStates(ctx, c.Client, app.In(c.regions).Tables); err != nil {
 			return err
 		}
-		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.Tables) }); err != nil {
+		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.In(c.regions).Tables) }); err != nil {
 			return err
 		}
 		if !l.Complete() {

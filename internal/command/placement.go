@@ -17,7 +17,10 @@ func siteCommand() *cobra.Command {
 			return nil
 		})
 	}
-	return commandGroup("site", "Evacuate or restore a site",
+	return commandGroup("site", "Add, drain, retire, evacuate or restore a site",
+		change(failover.OpAdd, "Give a new or drained site's stores, which must be running, their share of the cells"),
+		change(failover.OpDrain, "Move every copy out of a site"),
+		change(failover.OpRetire, "Declare that a drained or dead site is gone for good, so that init may remove it"),
 		change(failover.OpEvacuate, "Move every home and standby out of a site, whose copies stay as spares"),
 		change(failover.OpRestore, "End a site's evacuation, and move its cells back"))
 }

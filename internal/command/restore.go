@@ -93,6 +93,9 @@ archive is only read; afterwards, start a backup to a new place.`,
 		if err != nil {
 			return err
 		}
+		if a.Regions != c.regions.String() {
+			return exitError{exitRefused, fmt.Errorf("the archive's regions are [%s], and this cluster's are [%v]: make the cluster with the same names and counts, in the same order", a.Regions, c.regions)}
+		}
 		bar := progressbar.NewOptions64(1, progressbar.OptionSetDescription("restoring"), progressbar.OptionShowBytes(true),
 			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -49,7 +50,7 @@ func Root(app cellgate.App) *cobra.Command {
 	root := &cobra.Command{
 		Use:           app.Name,
 		Short:         "Run " + app.Name + " on Cellgate, across three to nine sites",
-		Annotations:   map[string]string{applicationKey: app.Name},
+		Annotations:   map[string]string{applicationKey: app.Name, regionsKey: strconv.FormatBool(app.WithRegions != nil)},
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
@@ -76,11 +77,19 @@ func Add(root *cobra.Command, group string, commands ...*cobra.Command) {
 	}
 }
 
-// The annotations: the root's names the application, and a command that runs a node has its role.
-const applicationKey, roleKey = "application", "role"
+// The annotations: the root's names the application and says whether it can have regions, and a command that runs a node has its role.
+const applicationKey, regionsKey, roleKey = "application", "regions", "role"
 
 // application names the one whose program cmd is a part of.
 func application(cmd *cobra.Command) string { return cmd.Root().Annotations[applicationKey] }
+
+// checkRegions refuses regions to an application that would look for their ids in other cells.
+func checkRegions(cmd *cobra.Command, wanted bool) error {
+	if wanted && cmd.Root().Annotations[regionsKey] != "true" {
+		return fmt.Errorf("the application %q cannot have regions, as it does not set App.WithRegions", application(cmd))
+	}
+	return nil
+}
 
 // nameExamples puts the program's own name in the help of cmd and those under it.
 func nameExamples(cmd *cobra.Command) {

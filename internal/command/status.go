@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -84,6 +85,7 @@ func printStatus(w io.Writer, s *admin.Status) {
 	for _, f := range s.Diagnose() {
 		fmt.Fprintf(w, "%s\t%s: %s\n", strings.ToUpper(string(f.Severity)), f.Code, f.Detail)
 	}
+	printRegions(w, s)
 	printSites(w, s)
 	printWaiting(w, s.GroupWaits())
 }
@@ -120,6 +122,16 @@ func describeCells(s *admin.Status) string {
 		parts[len(parts)-1] += fmt.Sprintf("; %d TAKE NO WRITES", n)
 	}
 	return fmt.Sprintf("%s; %d with a ready spare; worst standby lag %d ms", strings.Join(parts, ", "), protected, lagMillis)
+}
+
+func printRegions(w io.Writer, s *admin.Status) {
+	if len(s.Regions) > 0 {
+		fmt.Fprint(w, "\nREGION\tCELLS\tHOME\tAT HOME\tCOPIES AT\n")
+	}
+	for _, r := range s.Regions {
+		fmt.Fprintf(w, "%s\t%d to %d\t%s\t%d of %d\t%s\n", r.Name, r.First, int(r.First)+r.Cells-1,
+			strings.Join(r.Home, ", "), r.AtHome, r.Cells, cmp.Or(strings.Join(r.Sites, ", "), "any site"))
+	}
 }
 
 func printSites(w io.Writer, s *admin.Status) {

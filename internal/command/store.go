@@ -18,7 +18,7 @@ func storeCommand(app cellgate.App) *cobra.Command {
 	run := func(ctx context.Context, n *node.Node) error {
 		// Go would otherwise spend its time collecting what cannot be freed.
 		debug.SetMemoryLimit(max(debug.SetMemoryLimit(-1), 2*int64(memoryMiB)<<20))
-		return store.Run(ctx, n, app, store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
+		return store.Run(ctx, n, app.In(n.Config().Topology().Regions), store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
 	}
 	cmd := runAsNode(&cobra.Command{
 		Use:   "store",

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -53,7 +54,7 @@ func (t *Target) Load() (*config.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cluster, cluster.CheckApplication(application(t.cmd))
+	return cluster, cmp.Or(cluster.CheckApplication(application(t.cmd)), checkRegions(t.cmd, len(cluster.Regions) > 0))
 }
 
 // runAsNode makes cmd run one node of a cluster: it adds the flags that the
@@ -94,6 +95,9 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		n, err := node.Start(ctx, path, name, role, options)
 		if err != nil {
 			return err
+		}
+		if err := checkRegions(cmd, len(n.Config().Regions) > 0); err != nil {
+			return errors.Join(err, n.Close())
 		}
 		slog.SetDefault(n.Log) // An application's own lines then share the format, and never wait.
 		tuneRuntime(role)

@@ -90,7 +90,7 @@ func (c *console) verify(ctx context.Context, app cellgate.App, options verify.O
 		}
 		_ = bar.Set(done)
 	}
-	result, err := verify.Run(ctx, c.Client, app, options)
+	result, err := verify.Run(ctx, c.Client, app.In(c.regions), options)
 	if err != nil && ctx.Err() != nil {
 		return nil, errors.New("interrupted")
 	}

@@ -45,7 +45,7 @@ func (c *controller) routes() *http.ServeMux {
 		"GET /v1/table":                   c.getTable,
 		"GET /v1/table.map":               c.getTableMap,
 		"GET /v1/traffic":                 c.getTraffic,
-		"GET /v1/locate":                  getLocate,
+		"GET /v1/locate":                  c.getLocate,
 		"GET /v1/members":                 c.getMembers,
 		"POST /v1/changes":                c.postChange,
 		"POST /v1/stores/{store}/verify":  c.postVerify,
@@ -166,7 +166,7 @@ func (c *controller) getTable(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-// getTableMap writes the table as an HAProxy map: a cell and a site on each line.
+// getTableMap writes the table as an HAProxy map: a cell and a site on each line, and then each region's cells.
 func (c *controller) getTableMap(w http.ResponseWriter, r *http.Request) error {
 	table, err := c.table(r.Context())
 	if err != nil {
@@ -175,6 +175,9 @@ func (c *controller) getTableMap(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	for id, site := range table.Homes {
 		fmt.Fprintln(w, id, site)
+	}
+	for _, region := range c.node.Config().Topology().Regions {
+		fmt.Fprintf(w, "%s:first %d\n%[1]s:cells %[3]d\n", region.Name, region.First, region.Cells)
 	}
 	return nil
 }
@@ -207,6 +210,15 @@ func (c *controller) change(ctx context.Context, change admin.Change) (admin.Out
 	}
 	ctx, cancel := context.WithTimeout(ctx, admin.CommitTimeout)
 	defer cancel()
+	if change.Op == failover.OpAdd {
+		status, err := c.status(ctx)
+		if err == nil && status.FromLeader() {
+			err = status.CheckNewSite(change.Request)
+		}
+		if err != nil {
+			return admin.Outcome{}, err
+		}
+	}
 	results, err := inLoop(ctx, c, func(now time.Duration) chan result {
 		results := make(chan result, 1)
 		c.member.Change(now, change.Request, change.DryRun, func(made failover.Change, err error) {

@@ -86,6 +86,7 @@ func (v view) status(self string) *admin.Status {
 		s.Cells[id] = v.cell(cell.ID(id))
 	}
 	s.Sites, s.Stores = v.sitesAndStores()
+	s.Regions = v.regions()
 	s.BalanceStopped = v.member.State().Paused()
 	s.Operations = operations(s)
 	if slices.ContainsFunc(s.Cells, func(c admin.Cell) bool { return c.Unconfirmed }) {
@@ -100,7 +101,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	known := v.member.Coordinator().Cell(v.now, v.wall, v.member.State(), id)
 	r := known.Record
 	c := admin.Cell{
-		Cell: id, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
+		Cell: id, Region: v.Regions.Holding(id).Name, Epoch: r.Epoch, State: r.State, Stuck: r.Stuck, Settled: known.Settled, Wanted: v.placement(known.Wanted),
 		Home: v.SiteNameOf(r.Home.Store), Standby: v.SiteNameOf(r.Standby.Store), Spare: v.SiteNameOf(r.Spare),
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
 		Copies: make([]admin.Copy, len(known.Copies)),
@@ -170,6 +171,7 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 			DiskFault: known.DiskFault, Slow: known.Slow, Remote: coordinator.Remote(v.now, state, n.ID), Work: known.Load.Work, CPU: known.Load.CPU.Seconds(), WaitMillis: known.Load.Wait.Milliseconds(),
 		}
 		store.Unused, store.FreeBytes = !state.Added(n.ID), known.FreeBytes
+		store.Witness = coordinator.Witnesses(state, n.ID)
 		addLoad(&store.Load, records, n.ID)
 		addLoad(&loads[n.Site], records, n.ID)
 		stores = append(stores, store)
@@ -232,7 +234,7 @@ func (v view) holds() []admin.Hold {
 		if h.Cell != nil {
 			scope = fmt.Sprint("cell ", *h.Cell)
 		} else if h.Site != nil {
-			scope = "site " + v.SiteNames[*h.Site]
+			scope = "site " + v.SiteName(*h.Site)
 		}
 		holds = append(holds, admin.Hold{Scope: scope, Failover: h.Failover, Reason: h.Reason, Who: h.By, Expires: h.Until})
 	}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
@@ -185,6 +186,9 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	h := x.answer()
 	x.trace = a.Trace
 	h.numberHeader(headerCell, uint64(x.request.Cell))
+	if region := g.config().Topology().Regions.Holding(x.request.Cell).Name; region != "" {
+		h.header(headerRegion, region)
+	}
 	if a.Outcome == route.Served || a.Outcome == route.StaleEpoch || a.Outcome == route.UnknownEpoch {
 		h.numberHeader(headerEpoch, uint64(a.Epoch))
 	}
@@ -248,5 +252,10 @@ func (g *gateway) writeCells(a *answer) {
 		b = appendText(fmt.Appendf(b, `{"cell":%d,"epoch":%d`, r.Cell, r.Epoch), `,"state":`, r.State.String())
 		b = append(appendText(appendText(b, `,"home":`, t.SiteNameOf(r.Home)), `,"standby":`, t.SiteNameOf(r.Standby)), "},"...)
 	}
-	a.setJSON(append(bytes.TrimSuffix(b, []byte(",")), "]}"...))
+	b = append(bytes.TrimSuffix(b, []byte(",")), ']')
+	if t.Regions != nil {
+		regions, _ := json.Marshal(t.Regions) // They hold only numbers and text.
+		b = append(append(b, `,"regions":`...), regions...)
+	}
+	a.setJSON(append(b, '}'))
 }

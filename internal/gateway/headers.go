@@ -18,6 +18,7 @@ const (
 	headerTimeout  = "Cellgate-Timeout-Ms"
 	headerEpoch    = "Cellgate-Epoch"
 	headerCell     = "Cellgate-Cell"
+	headerRegion   = "Cellgate-Region"
 	headerSite     = "Cellgate-Site"
 	// These repeat the path's {id} and {key}.
 	headerAccount = "Cellgate-Account"
@@ -29,7 +30,7 @@ const (
 
 // reservedHeaders are those of an answer that an application may not set.
 var reservedHeaders = []string{
-	headerReplayed, headerEpoch, headerCell, headerSite, headerGatewaySite, headerReady,
+	headerReplayed, headerEpoch, headerCell, headerRegion, headerSite, headerGatewaySite, headerReady,
 	"Cache-Control", "Connection", "Content-Encoding", "Content-Length", "Content-Type", "Date", "Keep-Alive",
 	"Retry-After", "Trailer", "Transfer-Encoding", "Upgrade", "Www-Authenticate",
 }

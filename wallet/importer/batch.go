@@ -38,25 +38,28 @@ func (b batch) decode() ([]row, error) {
 }
 
 // batcher holds the batch that is being filled for each cell.
-type batcher [cell.Count]batch
+type batcher struct {
+	regions cell.Regions
+	filling [cell.Count]batch
+}
 
 // add returns the batch that r has filled, if any. It is valid until the next call.
 func (b *batcher) add(r row) (_ batch, full bool) {
-	id := cell.Of(r.ID)
-	k := codec.Writer(b[id].data)
+	id := b.regions.CellOf(r.ID)
+	k := codec.Writer(b.filling[id].data)
 	r.code(&k)
-	filled := batch{id, b[id].rows + 1, k.Buffer()}
-	b[id] = filled
+	filled := batch{id, b.filling[id].rows + 1, k.Buffer()}
+	b.filling[id] = filled
 	if filled.rows < wallet.MaxImportBatch {
 		return batch{}, false
 	}
-	b[id] = batch{data: filled.data[:0]}
+	b.filling[id] = batch{data: filled.data[:0]}
 	return filled, true
 }
 
 // rest yields the batches that were never filled.
 func (b *batcher) rest(yield func(batch) bool) {
-	for _, partial := range b {
+	for _, partial := range b.filling {
 		if partial.rows > 0 && !yield(partial) {
 			return
 		}

@@ -59,7 +59,7 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	// The name goes at once, so that no balances stay behind after a kill.
 	err = os.Remove(f.spool.Name())
 	if err == nil {
-		err = f.fill(ctx, table)
+		err = f.fill(ctx, table, options.Regions)
 	}
 	if err == nil {
 		err = f.findRepeats(ctx)
@@ -99,8 +99,8 @@ func (f *File) Send(ctx context.Context, target Target, progress func(done int64
 	})
 }
 
-func (f *File) fill(ctx context.Context, t *table) error {
-	var b batcher
+func (f *File) fill(ctx context.Context, t *table, regions cell.Regions) error {
+	b := batcher{regions: regions}
 	for ctx.Err() == nil {
 		r, err := t.next()
 		if r.line != 0 {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -38,12 +39,14 @@ type Target struct {
 	// Gateways are base URLs.
 	Gateways []string
 	// Token is an admin token.
-	Token string
-	TLS   *tls.Config
+	Token   string
+	TLS     *tls.Config
+	Regions cellgate.Regions
 }
 
 // TargetOf returns a cluster's gateways, with its admin token.
 func TargetOf(cfg *config.Cluster) (t Target, err error) {
+	t.Regions = cfg.Topology().Regions
 	for _, gateway := range cfg.Gateways() {
 		t.Gateways = append(t.Gateways, cfg.URL(gateway))
 	}
@@ -98,7 +101,7 @@ type Summary struct {
 // progress, if not nil, gets the number done so far, one call at a time.
 func Accounts(ctx context.Context, target Target, accounts iter.Seq2[string, int64], progress func(done int64)) (Summary, error) {
 	return send(ctx, target, progress, func(yield func([]row, error) bool) {
-		var b batcher
+		b := batcher{regions: target.Regions}
 		var n int64
 		for id, balance := range accounts {
 			n++
@@ -122,7 +125,7 @@ func send(ctx context.Context, target Target, progress func(int64), batches iter
 		return Summary{}, err
 	}
 	defer c.Close()
-	s := sender{client: c, progress: progress}
+	s := sender{client: c, regions: target.Regions, progress: progress}
 	group, running := errgroup.WithContext(ctx)
 	group.SetLimit(batchesInFlight)
 	for rows, err := range batches {
@@ -139,7 +142,8 @@ func send(ctx context.Context, target Target, progress func(int64), batches iter
 }
 
 type sender struct {
-	client *client.Client
+	client  *client.Client
+	regions cell.Regions
 
 	mu       sync.Mutex
 	summary  Summary
@@ -157,7 +161,7 @@ func (s *sender) send(ctx context.Context, rows []row) error {
 		err = fmt.Errorf("the answer does not cover the %d accounts sent", len(rows))
 	}
 	if err != nil {
-		return fmt.Errorf("import into cell %d: %w", cell.Of(rows[0].ID), err)
+		return fmt.Errorf("import into cell %d: %w", s.regions.CellOf(rows[0].ID), err)
 	}
 	s.record(rows, answer)
 	return nil

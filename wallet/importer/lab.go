@@ -4,24 +4,28 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
 // OpenUsers imports the accounts that a load of so many users needs, through
-// a lab's gateways. It is safe to repeat. Progress may be nil.
+// a lab's gateways: in one with regions, those of the regional workload too. It is safe to repeat. Progress may be nil.
 func OpenUsers(ctx context.Context, l *lab.Lab, users int, progress func(done int64)) error {
 	info, err := l.Info()
 	if err != nil {
 		return err
 	}
-	target := Target{Token: info.AdminToken, TLS: info.Target().TLS}
+	target := Target{Token: info.AdminToken, Regions: info.Regions, TLS: info.Target().TLS}
 	for _, n := range info.Gateways() {
 		target.Gateways = append(target.Gateways, n.URL)
 	}
 	accounts := func(yield func(string, int64) bool) {
 		for i := range users {
 			if !yield(wallet.SeedAccount(i), wallet.SeedBalance) {
+				return
+			}
+			if info.Regions != nil && !yield(history.RegionalUser(i, info.Regions).ID(info.Regions), wallet.SeedBalance) {
 				return
 			}
 		}

@@ -10,11 +10,14 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
 // Options settles what a file leaves in doubt.
 type Options struct {
+	// Regions must be those of the Target that the file is to be sent to.
+	Regions cellgate.Regions
 	// Thousands is "," or "." if that separates thousands in the balances.
 	Thousands string
 	// VerbatimIDs takes any id that the API allows, even one that looks damaged, or whose row looks like a sum.

@@ -11,8 +11,8 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-func summarize(id cellgate.Cell, state kv.Reader) ([]byte, error) {
-	totals, err := wallet.Audit(id, state)
+func summarize(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) ([]byte, error) {
+	totals, err := wallet.AuditIn(regions, id, state)
 	if err != nil {
 		return nil, err
 	}

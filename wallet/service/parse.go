@@ -19,7 +19,7 @@ const (
 )
 
 // parse makes a valid command, or fails the request.
-func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
+func parse(regions cellgate.Regions, op wallet.Op, r cellgate.Request) cellgate.Command {
 	cmd := wallet.Command{Op: op}
 	if !forAdmin(op) {
 		cmd.Account = r.Path("id")
@@ -54,13 +54,13 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 		cmd.Currency = currencyBody(r)
 		await = (&wallet.Command{Op: wallet.OpCurrency, Wait: true}).Encode(nil)
 	}
-	if err := cmd.Validate(); err != nil {
+	if err := cmd.ValidateIn(regions); err != nil {
 		r.Fail("%v", err)
 		return cellgate.Command{}
 	}
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	command := cellgate.Command{Cell: cmd.Cell(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
+	command := cellgate.Command{Cell: cmd.CellIn(regions), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
 	if cmd.Override {
 		command.Scope = scopeManage
 	}

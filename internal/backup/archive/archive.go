@@ -16,6 +16,7 @@ import (
 	"strings"
 
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 const (
@@ -42,27 +43,30 @@ type label struct {
 	Application string
 	// Follows is the ID of the archive that its cluster had before, if any.
 	Follows string
+	// Regions is its cluster's cell.Regions, as text. Under any others its ids would be in the wrong cells.
+	Regions string
 }
 
 func (l *label) code(c *codec.Coder) {
 	codec.String(c, &l.ID)
 	codec.String(c, &l.Application)
 	codec.String(c, &l.Follows)
+	codec.String(c, &l.Regions)
 }
 
 // Create makes an archive in a place that holds nothing. Of several calls at once, at most one succeeds:
 // each leaves a claim, and then gives way to any other claim or label. Not every S3 server has conditional writes.
 func Create(ctx context.Context, url, application string) (*Archive, error) {
-	return CreateAfter(ctx, url, application, "")
+	return CreateAfter(ctx, url, application, nil, "")
 }
 
-// CreateAfter is Create for a cluster whose last archive has an ID.
-func CreateAfter(ctx context.Context, url, application, last string) (*Archive, error) {
+// CreateAfter is Create for a cluster that has regions, or whose last archive has an ID.
+func CreateAfter(ctx context.Context, url, application string, regions cell.Regions, last string) (*Archive, error) {
 	b, err := openBucket(url)
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{label: label{randomName(), application, last}, URL: url, bucket: b}
+	a := &Archive{label: label{randomName(), application, last, regions.String()}, URL: url, bucket: b}
 	return a, a.create(ctx)
 }
 

@@ -79,5 +79,6 @@ func hasLeft(req failover.Request, c Cell) bool {
 		return false
 	}
 	return req.Op == failover.OpEvacuate && c.Home != req.Site && c.Standby != req.Site ||
-		req.Op == failover.OpDrain && c.Protected && !slices.Contains([]string{c.HomeStore, c.StandbyStore, c.SpareStore}, req.Store)
+		req.Op == failover.OpDrain && c.Protected && !slices.Contains([]string{c.HomeStore, c.StandbyStore, c.SpareStore}, req.Store) &&
+			(req.Site == "" || !slices.Contains([]string{c.Home, c.Standby, c.Spare}, req.Site))
 }

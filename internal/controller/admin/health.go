@@ -27,6 +27,7 @@ var Rules = []Rule{
 	{"site_down", Risk, sites("down or cut off", func(s Site) bool { return !s.Alive })},
 	{"no_member_to_spare", Risk, noMemberToSpare},
 	{"no_third_site", Risk, noThirdSite},
+	{"outside_region", Risk, outsideRegion},
 	{"store_down", Risk, storesDown},
 	{"link_cut", Risk, linksCut},
 	{"member_down", Risk, sites("short of a controller member: it is down or still starting, which takes answers from three other members", func(s Site) bool { return !s.MemberAlive })},

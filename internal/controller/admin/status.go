@@ -30,8 +30,9 @@ type Status struct {
 	Unreported []string `json:"unreported_stores,omitempty"`
 	// Cells has every cell, in order. Before the first records exist, each has
 	// epoch 0 and says what it waits for.
-	Cells []Cell `json:"cells"`
-	Sites []Site `json:"sites"`
+	Cells   []Cell   `json:"cells"`
+	Sites   []Site   `json:"sites"`
+	Regions []Region `json:"regions"`
 	// Links has the links between sites that are down, in each direction.
 	Links       []Link      `json:"cut_links"`
 	Stores      []Store     `json:"stores"`
@@ -79,9 +80,11 @@ func (s *Status) Serving() bool { return s.Count(cell.Serving) == cell.Count }
 
 // Cell is a cell's record, with what its stores report.
 type Cell struct {
-	Cell  cell.ID    `json:"cell"`
-	Epoch cell.Epoch `json:"epoch"`
-	State cell.State `json:"state"`
+	Cell cell.ID `json:"cell"`
+	// Region is empty for a cell of the ids that are in none.
+	Region string     `json:"region"`
+	Epoch  cell.Epoch `json:"epoch"`
+	State  cell.State `json:"state"`
 	// Home, Standby and Spare are sites.
 	Home         string `json:"home"`
 	Standby      string `json:"standby"`
@@ -205,6 +208,8 @@ type Store struct {
 	Mode   failover.Mode   `json:"mode"`
 	// Unused says that it has never been added, and so gets no cells.
 	Unused bool `json:"unused,omitempty"`
+	// Witness says that it has saved the controller's last leap, and counts towards the next.
+	Witness bool `json:"witness"`
 	// FreeBytes is what more copies may take of its disk, once it has said.
 	FreeBytes uint64 `json:"free_bytes"`
 	// Leaving says that the store is shutting down, and Full that its disk has

@@ -83,17 +83,21 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 		return wait.For(wait.NoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
 			"bring back a store that held the cell, such as "+d.Names(r.Home.Store)+force)
 	case sourceUp && !found:
-		return d.explainNoSecondSite()
+		return d.explainNoSecondSite(r.Cell)
 	}
 	return wait.For(wait.Switching, "waiting for "+d.Names(r.Home.Store, r.Standby.Store)+" to seal", "")
 }
 
-func (d *round) explainNoSecondSite() wait.Wait {
+func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
 	for _, s := range d.Stores {
-		if s.Up() && !d.placement.Usable(s) {
+		if s.Up() && d.placement.InRegion(id, s) && !d.placement.Usable(s) {
 			return wait.For(wait.NoSecondSite, "no store at a second site is up and in use; "+s.Name+" is up, but retired",
 				"bring up a store at another site, or run `cellgate store add "+s.Name+"`")
 		}
+	}
+	if d.Topology.Locality(id).Sites != 0 {
+		return wait.For(wait.NoSecondSite, "no store is up at a second site of "+d.placement.DescribeRegion(id)+", and no copy may be placed elsewhere",
+			"bring up a store at another of those sites, or give the region another with `cellgate init`")
 	}
 	return wait.For(wait.NoSecondSite, "no store at a second site is up", "bring up a store at another site")
 }
@@ -132,7 +136,8 @@ func (d *round) explainForce(r cell.Record) wait.Wait {
 		return wait.For(wait.Forced, "a force stands, and waits for "+s.Name+" to seal", "")
 	}
 	if _, ok := d.placement.ForcedPlan(r, way); !ok {
-		return wait.For(wait.Forced, "a force stands, and no store at a second site is up", "bring up a store at another site"+remedy)
+		why := d.explainNoSecondSite(r.Cell)
+		return wait.For(wait.Forced, "a force stands, and "+why.Detail, why.Remedy+remedy)
 	}
 	return wait.For(wait.Forced, "a force stands, and is about to be tried again", "")
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
@@ -15,7 +16,7 @@ const firstBootLeast, firstBootMost = 300 * time.Millisecond, 10 * time.Second
 
 // Place returns the placement with which a new cluster starts.
 func Place(t *cell.Topology) place.Table {
-	return place.Spread(t.Sites(), t.Stores(), new(place.Table))
+	return place.Spread(t, t.Stores(), new(place.Table))
 }
 
 // maybeStart gives a new cluster its first records, and returns its settings.
@@ -32,7 +33,7 @@ func (b *Coordinator) maybeStart(d *round) *meta.Settings {
 	}
 	next := d.State.Settings().Next()
 	next.Respread(d.Topology)
-	if next.Wanted[0].Standby == 0 {
+	if slices.ContainsFunc(next.Wanted[:], func(p place.Placement) bool { return p.Standby == 0 }) {
 		return nil
 	}
 	for _, r := range d.Records {

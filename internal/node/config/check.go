@@ -97,10 +97,8 @@ func (c *Cluster) check() error {
 		v.require(!slices.Contains(c.WalletTokens, hash), at("admin_token_sha256", i), "an admin token is also a wallet token")
 	}
 	c.checkNamedTokens(&v)
-	v.siteCount(len(c.Sites))
-	for i, site := range c.Sites {
-		v.name(at("sites", i), "site", site)
-	}
+	c.checkSites(&v)
+	c.checkRegions(&v)
 	for i, r := range c.Retired {
 		v.name(at("retired", i, "name"), "node", r.Name)
 		v.once(at("retired", i, "id"), fmt.Sprintf("id %d", r.ID), "")
@@ -121,7 +119,7 @@ func (c *Cluster) check() error {
 				roles[n.Role]++
 			}
 		}
-		v.require(roles[cell.RoleStore] > 0, at("sites", i), "site %q has no store", site)
+		v.require(roles[cell.RoleStore] > 0 || slices.Contains(c.RemovedSites, site), at("sites", i), "site %q has no store", site)
 		v.membersAtSite(at("sites", i), site, roles[cell.RoleController])
 		members += roles[cell.RoleController]
 	}
@@ -132,6 +130,7 @@ func (c *Cluster) check() error {
 func (c *Cluster) checkNode(v *checker, p place, n Node) {
 	v.name(p.at("name"), "node", n.Name)
 	v.require(slices.Contains(c.Sites, n.SiteName), p.at("site"), "site %q is not one of %s", n.SiteName, strings.Join(c.Sites, ", "))
+	v.require(!slices.Contains(c.RemovedSites, n.SiteName), p.at("site"), "site %q has been removed", n.SiteName)
 	switch n.Role {
 	case cell.RoleController:
 		v.require(n.ID >= 1 && n.ID <= cell.Members, p.at("id"), "a controller's id must be from 1 to %d", cell.Members)

@@ -42,6 +42,13 @@ type Cluster struct {
 	NamedTokens []NamedToken `yaml:"tokens,omitempty"`
 	// Sites names the sites. A site's place here is its cell.Site, for ever.
 	Sites []string `yaml:"sites,flow"`
+	// RemovedSites has those of them that have left.
+	RemovedSites []string `yaml:"removed_sites,flow,omitempty"`
+	// Regions are in the order of their cells.
+	Regions []Region `yaml:"regions,omitempty"`
+	// LastMoved names the member that was last given another machine, and LastMovedIn is that revision.
+	LastMoved   string `yaml:"last_moved_member,omitempty"`
+	LastMovedIn uint64 `yaml:"last_moved_in,omitempty"`
 	// Nodes has an entry for each member and store, and one for each group of
 	// gateways. Gateways lists those one by one.
 	Nodes []Node `yaml:"nodes"`
@@ -110,6 +117,7 @@ func (c *Cluster) Clone() *Cluster {
 	d := *c
 	d.WalletTokens, d.AdminTokens = slices.Clone(c.WalletTokens), slices.Clone(c.AdminTokens)
 	d.Sites, d.Nodes, d.Retired = slices.Clone(c.Sites), slices.Clone(c.Nodes), slices.Clone(c.Retired)
+	d.RemovedSites, d.Regions = slices.Clone(c.RemovedSites), slices.Clone(c.Regions)
 	d.Revoked, d.NamedTokens = slices.Clone(c.Revoked), slices.Clone(c.NamedTokens)
 	d.History, d.Authorities, d.Withdrawn = slices.Clone(c.History), slices.Clone(c.Authorities), slices.Clone(c.Withdrawn)
 	d.Endorsements, d.Superseded = slices.Clone(c.Endorsements), slices.Clone(c.Superseded)
@@ -245,7 +253,8 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // index fills in what is derived from a valid configuration.
 func (c *Cluster) index() {
-	c.topology = &cell.Topology{SiteNames: slices.Clone(c.Sites), Revision: c.Revision}
+	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision}
+	c.indexRegions()
 	for _, r := range c.Retired {
 		c.topology.LastRemoved = max(c.topology.LastRemoved, r.ID)
 	}
@@ -254,5 +263,6 @@ func (c *Cluster) index() {
 	}
 	for _, n := range append(c.Members(), c.Stores()...) {
 		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: n.ID, Name: n.Name, Site: n.Site})
+		c.topology.SiteNames[n.Site] = n.SiteName // A site that was removed counts while any of its stores is kept.
 	}
 }

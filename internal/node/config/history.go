@@ -57,7 +57,7 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 		return fmt.Errorf("it does not come from the revision %d that this node has had: %w", c.Revision, ErrForked)
 	case next.bringsBack(c):
 		return fmt.Errorf("it takes a token, a certificate or a CA that revision %d refuses", c.Revision)
-	case !slices.Equal(c.Sites, next.Sites):
+	case len(next.Sites) < len(c.Sites) || !slices.Equal(c.Sites, next.Sites[:len(c.Sites)]):
 		return errors.New("it renames or reorders the sites")
 	case slices.ContainsFunc(next.Topology().Nodes, func(n cell.Node) bool {
 		was, known := c.Topology().Node(n.ID)

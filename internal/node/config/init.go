@@ -81,6 +81,9 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := c.checkRollout(base); err != nil {
 		return nil, err
 	}
+	for _, name := range c.movedMembers(base) {
+		c.LastMoved, c.LastMovedIn = name, c.Revision+1
+	}
 	if err := p.planCertificates(spec.PublicNames, changes); err != nil {
 		return nil, err
 	}

@@ -109,7 +109,7 @@ func TestRerunKeepsWhatNodesDependOn(t *testing.T) {
 
 	before := filesIn(t, dir)
 	for _, tc := range [][3]string{
-		{"name: e", "name: f", `:23: site "f" is not one of this cluster's`},
+		{"name: e", "name: f", `a site cannot be renamed`},
 		{"10.0.1.9", "{host: 10.0.1.2, name: a-store-1}", `:6: store "a-store-1" was removed`},
 		{"10.0.1.3", "{host: 10.0.1.3, name: b-store-1}", `:6: "b-store-1" is a store of site "b"`},
 		{"10.0.1.3", "{host: 10.0.1.3, name: other}", `:6: this store is named "a-store-2"`},

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -27,16 +26,8 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	c := old.Clone()
 	c.PlainHTTP, c.Ports, c.Nodes = spec.PlainHTTP, spec.Ports.withDefaults(), nil
 	var v checker
-	for i, site := range spec.Sites {
-		if len(old.Sites) == 0 {
-			c.Sites = append(c.Sites, site.Name)
-		}
-		v.require(slices.Contains(c.Sites, site.Name), at("sites", i, "name"),
-			"site %q is not one of this cluster's (%s), and sites cannot be renamed or added", site.Name, strings.Join(c.Sites, ", "))
-	}
-	for _, name := range c.Sites {
-		v.require(slices.ContainsFunc(spec.Sites, func(s SiteSpec) bool { return s.Name == name }), at("sites"), "site %q is missing, and sites cannot be removed", name)
-	}
+	c.takeSites(&v, spec, old)
+	c.takeRegions(&v, spec, old)
 	slots := slotsOf(spec)
 	c.retire(recognise(&v, slots, old))
 	c.name(slots)

@@ -50,15 +50,21 @@ func sameMachine(was, is Node) bool { return was.Host() == is.Host() && was.Site
 // member that lacks the new file they would be a quorum, while the new two founded a history with the rest.
 // One alone is safe: it takes part only once three others have answered it, which leaves the old machine one.
 func (c *Cluster) checkOneMemberMoves(old *Cluster) error {
-	var moved []string
-	for _, was := range old.Members() {
-		if is, _ := c.Node(was.ID); !sameMachine(was, is) {
-			moved = append(moved, was.Name)
-		}
-	}
-	if len(moved) > 1 {
+	if moved := c.movedMembers(old); len(moved) > 1 {
 		return fmt.Errorf("this moves the members %s at once, and their old machines could then form a second controller: "+
 			"move one in each run, and wait until `status` hears it before the next", strings.Join(moved, " and "))
 	}
 	return nil
 }
+
+func (c *Cluster) movedMembers(old *Cluster) (moved []string) {
+	for _, was := range old.Members() {
+		if is, _ := c.Node(was.ID); !sameMachine(was, is) {
+			moved = append(moved, was.Name)
+		}
+	}
+	return moved
+}
+
+// MovesMember reports whether the plan gives a member another machine.
+func (p *Plan) MovesMember() bool { return p.Cluster.movedMembers(p.old) != nil }

@@ -72,8 +72,6 @@ func TestOneMemberAtATimeMovesToAnotherSite(t *testing.T) {
 	for refusal, members := range map[string][]string{
 		"members a-controller and a-controller-2 at once": {"controllers: [a3, a4]", twoAtB, oneAtC, ""},
 		"a-controller and a-controller-2 at once, and":    {"", twoAtB, oneAtC, "controllers: [d1, d2]"},
-		"sites cannot be removed":                         {twoAtA, twoAtB, oneAtC},
-		"sites cannot be renamed or added":                {twoAtA, twoAtB, oneAtC, "", ""},
 		"cannot be renamed":                               {"controller: a2", twoAtB, "controllers: [c1, {host: c2, name: other}]", ""},
 	} {
 		_, err := initSites(dir, members...)

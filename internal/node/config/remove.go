@@ -29,6 +29,7 @@ func (m *MissingStores) Error() string {
 	return fmt.Sprintf("the file of sites no longer has %s, and nothing was written.\n"+
 		"If a store only has a new address, name it there: {host: NEW, name: %s}.\n"+
 		"To remove a store, drain it and then run `cellgate store retire`, or pass --remove-store %s.\n"+
+		"For a whole site there are `cellgate site drain` and `cellgate site retire`.\n"+
 		"If you distrust its machine, pass --revoke %[3]s as well",
 		strings.Join(names, ", "), names[0], strings.Join(names, ","))
 }

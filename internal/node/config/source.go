@@ -159,8 +159,9 @@ func (s *source) fitKeys(n *yaml.Node, t reflect.Type) error {
 		if !ok {
 			return s.errorAt(key, "unknown key %q; the keys here are %s", key.Value, strings.Join(keysOf(t), ", "))
 		}
-		if isNull(value) && field.Kind() == reflect.Slice {
-			continue // What is left when each item is commented out.
+		// That is what is left when each item is commented out. A region's limits must not end so.
+		if isNull(value) && field.Kind() == reflect.Slice && t != reflect.TypeFor[Region]() {
+			continue
 		}
 		if err := s.fit(value, field, key.Value); err != nil {
 			return err

@@ -22,6 +22,7 @@ type Spec struct {
 	PublicNames []string    `yaml:"public_names"`
 	Ports       Ports       `yaml:"ports"`
 	Sites       []SiteSpec  `yaml:"sites"`
+	Regions     []Region    `yaml:"regions"`
 	Tokens      []TokenSpec `yaml:"tokens"`
 	// Application names the program's application. Empty means the wallet.
 	Application string `yaml:"-"`
@@ -138,6 +139,7 @@ func (s *Spec) check() error {
 		members += len(site.members(nil))
 	}
 	v.memberCount(members, len(s.Sites))
+	v.regions(s.Regions, s.siteNames())
 	v.require(len(s.Tokens) <= maxNamedTokens, at("tokens"), "there are %d named tokens, and the most is %d", len(s.Tokens), maxNamedTokens)
 	for i, t := range s.Tokens {
 		t.check(&v, at("tokens", i))

@@ -15,20 +15,9 @@ const Count = 256
 // ID names a cell.
 type ID uint8
 
-// Of returns the cell that holds an account. Stored data depends on it, so it
+// Of returns the cell that holds an account, in a cluster without Regions. Stored data depends on it, so it
 // can never change.
 func Of(account string) ID { return ID(xxhash.Sum64String(account) >> 56) }
-
-// Accounts returns an account in each cell, named by prefix and a number.
-func Accounts(prefix string) (accounts [Count]string) {
-	for i, missing := 0, Count; missing > 0; i++ {
-		if id := fmt.Sprint(prefix, i); accounts[Of(id)] == "" {
-			accounts[Of(id)] = id
-			missing--
-		}
-	}
-	return accounts
-}
 
 // Epoch rises at every change of a cell's record. The first is 1.
 type Epoch uint64

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 )
 
@@ -95,6 +96,9 @@ type Topology struct {
 	SiteNames []string
 	// Nodes is sorted by id, so the members come first.
 	Nodes []Node
+	// Localities has an entry for each of Regions that has a name.
+	Regions    Regions
+	Localities map[string]Locality
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
 	Revision    uint64
 	LastRemoved NodeID
@@ -108,6 +112,18 @@ type Topology struct {
 
 // Cells returns the number of cells in use.
 func (t *Topology) Cells() int { return Count - t.Idle }
+
+// Locality says where a cell's region wants it.
+func (t *Topology) Locality(id ID) Locality { return t.Localities[t.Regions.Holding(id).Name] }
+
+// NamesOf lists some sites' names.
+func (t *Topology) NamesOf(sites SiteSet) []string {
+	names := []string{}
+	for site := range sites.All {
+		names = append(names, t.SiteNames[site])
+	}
+	return names
+}
 
 // Node looks a node up by id.
 func (t *Topology) Node(id NodeID) (Node, bool) {
@@ -137,6 +153,14 @@ func (t *Topology) SiteNamed(name string) (Site, bool) {
 		return Site(i), true
 	}
 	return NoSite, false
+}
+
+// SiteName also names a site that has left, or that joined after this list was made.
+func (t *Topology) SiteName(site Site) string {
+	if !t.Sites().Has(site) {
+		return fmt.Sprint("unlisted-", site)
+	}
+	return t.SiteNames[site]
 }
 
 // SiteNameOf returns the name of a node's site, or "" if there is no such node.

@@ -37,7 +37,7 @@ const (
 // cell's home site, where it costs no round trip.
 func API(target load.Target) Ledgers {
 	endpoints, err := target.Endpoints()
-	a := &api{err: err, web: load.NewWeb(target, false), asking: semaphore.NewWeighted(maxAsking), bySite: map[string][]*source{}}
+	a := &api{err: err, regions: target.Regions, web: load.NewWeb(target, false), asking: semaphore.NewWeighted(maxAsking), bySite: map[string][]*source{}}
 	for _, i := range rand.Perm(len(endpoints)) {
 		if site := target.Gateways[i].Site; len(a.bySite[site]) < gatewaysPerSite {
 			s := newSource(target.Gateways[i], endpoints[i])
@@ -48,11 +48,12 @@ func API(target load.Target) Ledgers {
 }
 
 type api struct {
-	err    error // What is wrong with the target, for Settle to report.
-	all    []*source
-	bySite map[string][]*source
-	web    *load.Web
-	asking *semaphore.Weighted
+	err     error // What is wrong with the target, for Settle to report.
+	regions cell.Regions
+	all     []*source
+	bySite  map[string][]*source
+	web     *load.Web
+	asking  *semaphore.Weighted
 	// nearest is a gateway at each cell's home, or nil until one is known.
 	nearest [cell.Count]atomic.Pointer[source]
 }
@@ -69,7 +70,7 @@ func (a *api) Settle(ctx context.Context) error {
 		return a.err
 	}
 	group, readCtx := errgroup.WithContext(ctx)
-	for _, account := range history.ProbeAccounts() {
+	for _, account := range history.ProbeAccounts(a.regions) {
 		group.Go(func() error {
 			_, err := a.Page(readCtx, "", account, 1, 0)
 			return err
@@ -104,14 +105,15 @@ func (a *api) insist(ctx context.Context, id cell.ID, read func(*source) (site s
 }
 
 func (a *api) Page(ctx context.Context, run history.Run, account history.Account, limit int, before uint64) (page []history.Entry, final error) {
-	err := a.insist(ctx, account.Cell(), func(s *source) (site string, refusal error) {
-		err := s.entries(ctx, account, limit, before, func(response *caller.Response) {
+	id := account.Cell(a.regions)
+	err := a.insist(ctx, id, func(s *source) (site string, refusal error) {
+		err := s.entries(ctx, id, account, limit, before, func(response *caller.Response) {
 			if response.Transient() {
 				refusal = response.Err()
 				return
 			}
 			site = string(response.Site)
-			page, final = entries(response, run, limit)
+			page, final = a.entries(response, run, limit)
 		})
 		return site, cmp.Or(err, refusal)
 	})
@@ -124,7 +126,7 @@ func (a *api) Ask(ctx context.Context, reads []commerce.Request) ([]commerce.Ans
 	for i := 0; i < len(reads) && a.asking.Acquire(running, 1) == nil; i++ {
 		group.Go(func() error {
 			defer a.asking.Release(1)
-			return a.insist(running, cell.Of(reads[i].Account), func(s *source) (site string, err error) {
+			return a.insist(running, a.regions.CellOf(reads[i].Account), func(s *source) (site string, err error) {
 				answers[i], site = a.web.Send(running, s.URL, &reads[i])
 				if answers[i].Failed() {
 					return "", fmt.Errorf("%s failed: %+v", &reads[i], answers[i])
@@ -137,7 +139,7 @@ func (a *api) Ask(ctx context.Context, reads []commerce.Request) ([]commerce.Ans
 }
 
 // entries reads a page. An account that does not exist has an empty ledger.
-func entries(response *caller.Response, run history.Run, limit int) ([]history.Entry, error) {
+func (a *api) entries(response *caller.Response, run history.Run, limit int) ([]history.Entry, error) {
 	if response.Status != http.StatusOK {
 		if response.Code() == history.AccountNotFound {
 			return nil, nil
@@ -145,6 +147,6 @@ func entries(response *caller.Response, run history.Run, limit int) ([]history.E
 		return nil, response.Err()
 	}
 	page := make([]history.Entry, 0, limit)
-	err := response.EachEntry(run, func(e history.Entry) { page = append(page, e) })
+	err := response.EachEntry(run, a.regions, func(e history.Entry) { page = append(page, e) })
 	return page, err
 }

@@ -219,7 +219,7 @@ var opNames = [...]string{"balance read", "history read", "deposit", "withdrawal
 
 // describe gives enough of an attempt to find it in the servers' logs.
 func (c *cellCheck) describe(a *history.Attempt) string {
-	s := opNames[a.Op] + " of " + a.Account.String()
+	s := opNames[a.Op] + " of " + a.Account.ID(c.Regions)
 	if a.Op.Writes() || a.Op.OfKey() {
 		s += fmt.Sprintf(" (key %s, amount %d, try %d)", c.key(a.Key), a.Amount, a.Try+1)
 	}

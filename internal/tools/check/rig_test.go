@@ -21,7 +21,7 @@ const (
 
 var (
 	alice, bob, nobody = h.Users.Account(1), h.Users.Account(2), h.Missing.Account(1)
-	probeAccount       = h.ProbeAccounts()[7]
+	probeAccount       = h.ProbeAccounts(nil)[7]
 )
 
 // world is a made-up run: the attempts that clients recorded, and the ledgers.
@@ -68,7 +68,7 @@ func (w *world) answer(r h.Request, code h.Code) *h.Attempt {
 	w.now += 20 * ms
 	r.Due = w.now
 	a := &h.Attempt{
-		Request: r, Answer: h.Answer{Code: code, Epoch: 5, Cell: r.Account.Cell(), Site: siteA},
+		Request: r, Answer: h.Answer{Code: code, Epoch: 5, Cell: r.Account.Cell(nil), Site: siteA},
 		From: siteB, Sent: w.now, Received: w.now + 10*ms,
 	}
 	w.attempts = append(w.attempts, a)
@@ -150,7 +150,7 @@ func (w *world) options(t *testing.T) check.Options {
 		machines = max(machines, int(a.Machine)+1)
 	}
 	for machine := range machines {
-		out, err := h.Create(dir, machine)
+		out, err := h.Create(dir, machine, nil)
 		must(t, err)
 		for _, site := range []string{"a", "b", "c"} {
 			out.Site([]byte(site))

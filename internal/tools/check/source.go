@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
@@ -37,9 +38,9 @@ func newSource(g load.Gateway, e *caller.Endpoint) *source {
 }
 
 // entries lends the answer for a page to use.
-func (s *source) entries(ctx context.Context, account history.Account, limit int, before uint64, use func(*caller.Response)) error {
+func (s *source) entries(ctx context.Context, id cell.ID, account history.Account, limit int, before uint64, use func(*caller.Response)) error {
 	if s.worked.Load() || s.offered.Load() && !s.failed.Load() {
-		err := s.shared[account.Cell()/gatewaysPerSite%http2Conns].Entries(ctx, account, limit, before, use)
+		err := s.shared[id/gatewaysPerSite%http2Conns].Entries(ctx, account, limit, before, use)
 		s.worked.CompareAndSwap(false, err == nil)
 		s.failed.CompareAndSwap(false, err != nil)
 		return err

@@ -57,9 +57,9 @@ func (b *Books) owe(id cell.ID, t Tally) {
 }
 
 // transfer counts a debit, with sign 1, or a credit, with sign -1.
-func (b *Books) transfer(sign int64, key history.Key, from, to history.Account, amount int64) {
+func (b *Books) transfer(regions cell.Regions, sign int64, key history.Key, from, to history.Account, amount int64) {
 	hash := history.Mix(uint64(key), uint64(from), uint64(to), uint64(amount))
-	b.owe(to.Cell(), Tally{sign, sign * int64(key), uint64(sign) * hash})
+	b.owe(to.Cell(regions), Tally{sign, sign * int64(key), uint64(sign) * hash})
 }
 
 // count adds up an account's money. ofRun is the end of ledger.
@@ -86,7 +86,7 @@ func (a *account) checkDebit(w *write) {
 			a.id, a.show(*w.entry), recipientExists, w.refund != nil)
 	}
 	if recipientExists && w.refund == nil {
-		a.books.transfer(1, w.first.Key, a.id, w.first.Other, w.first.Amount)
+		a.books.transfer(a.Regions, 1, w.first.Key, a.id, w.first.Other, w.first.Amount)
 	}
 }
 
@@ -99,7 +99,7 @@ func (a *account) checkCredit(e *history.Entry) {
 		a.violate(NothingInvented, "%s has %s, which nobody sent", a.id, a.show(*e))
 	default:
 		a.notices[e.Key] = nil
-		a.books.transfer(-1, e.Key, e.Counterparty, a.id, e.Amount)
+		a.books.transfer(a.Regions, -1, e.Key, e.Counterparty, a.id, e.Amount)
 	}
 }
 

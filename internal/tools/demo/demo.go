@@ -46,6 +46,8 @@ type Options struct {
 	// Stay keeps the cluster up after the verdict, with light traffic, until ctx
 	// ends. The web page can then cut and heal sites.
 	Stay bool
+	// Regions gives each site a region, whose users call at home.
+	Regions bool
 	// Binary is as in lab.Options.
 	Binary string
 }
@@ -75,7 +77,8 @@ type show struct {
 	Options
 	pace
 	*scenario.Run
-	screen *screen
+	screen   *screen
+	workload load.Workload
 }
 
 // Run gives the demo. However it ends, it leaves no process and no file.
@@ -84,9 +87,12 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("%w: no site %q: the sites are a to e", lab.ErrInvalid, options.Site)
 	}
 	s := &show{Options: options, pace: paceFor(runtime.GOMAXPROCS(0)), screen: &screen{out: options.Out, live: options.Live}}
+	if options.Regions {
+		s.workload, s.twoSites = load.Regional, false
+	}
 	defer s.screen.clear()
 	s.screen.step("Starting five sites, a to e, 30 to 90 ms apart")
-	setup := scenario.Setup{Shape: lab.Options{Stores: 1, Gateways: 1, Binary: options.Binary}, Users: users}
+	setup := scenario.Setup{Shape: lab.Options{Stores: 1, Gateways: 1, Regions: options.Regions, Binary: options.Binary}, Users: users}
 	return scenario.OnLab(ctx, setup, func(r *scenario.Run) error {
 		s.Run = r
 		page, err := servePage(ctx, r.Lab)
@@ -95,6 +101,9 @@ func Run(ctx context.Context, options Options) error {
 		}
 		defer page.close()
 		s.screen.say("Each site has a gateway, a store and a controller member. %d cells hold %d accounts.", cell.Count, users)
+		if s.Regions {
+			s.screen.say("Each site is home to a region, with accounts like a:user-0. A request goes to its account's home site.")
+		}
 		s.screen.say("Watch it live at %s", page.address)
 		if err := errors.Join(s.underTraffic(ctx), s.stopTraffic(ctx)); err != nil {
 			return err
@@ -108,7 +117,7 @@ func Run(ctx context.Context, options Options) error {
 
 // stay hands the cluster to the user. Its traffic is not checked.
 func (s *show) stay(ctx context.Context, page *page) error {
-	if err := s.StartLoad(ctx, load.Options{Rate: stayRate}); err != nil {
+	if err := s.StartLoad(ctx, load.Options{Workload: s.workload, Rate: stayRate}); err != nil {
 		return err
 	}
 	page.free.Store(true)
@@ -146,7 +155,7 @@ func (s *show) underTraffic(ctx context.Context) error {
 	clients, from := s.clients()
 	s.screen.step("Sending %.0f requests a second from %s", s.rate, from)
 	s.screen.say("Each of them also writes to each cell every %v, to time the outage.", s.probeEvery)
-	if err := s.StartLoad(ctx, load.Options{Target: clients, Rate: s.rate, ProbeEvery: s.probeEvery, ProbeAll: true}); err != nil {
+	if err := s.StartLoad(ctx, load.Options{Target: clients, Workload: s.workload, Rate: s.rate, ProbeEvery: s.probeEvery, ProbeAll: true}); err != nil {
 		return err
 	}
 	before, err := s.watch(ctx, calmFor, nil)

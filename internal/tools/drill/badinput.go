@@ -82,7 +82,7 @@ func (r *run) badInput(site string) {
 		case n.SiteName != site:
 			continue
 		case n.Role == cell.RoleGateway:
-			send(n.Name, n.HTTP, httpMistakes("POST /v1/accounts/"+canaries()[0]+"/deposits", r.info.Token)...)
+			send(n.Name, n.HTTP, httpMistakes("POST /v1/accounts/"+r.canaries[0]+"/deposits", r.info.Token)...)
 			continue
 		case n.Role == cell.RoleController:
 			send(n.Name, n.HTTP, httpMistakes("POST /v1/changes", r.info.AdminToken)...)

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,10 +24,6 @@ const (
 	callTimeout = 10 * time.Second
 	maxAnswer   = 8 << 20
 )
-
-// canaries has an account in each cell. The load leaves them alone, so a drill
-// can write to them to ask whether a cell takes writes now.
-var canaries = sync.OnceValue(func() [cell.Count]string { return cell.Accounts("canary-") })
 
 // answer is the outcome of an HTTP call. Its status is zero if there was none.
 type answer struct {
@@ -76,7 +71,7 @@ type canary struct {
 	at   time.Duration
 }
 
-func (c *canary) url() string { return c.via.URL + "/v1/accounts/" + canaries()[c.cell] }
+func (r *run) url(c *canary) string { return c.via.URL + "/v1/accounts/" + r.canaries[c.cell] }
 
 func (c *canary) String() string {
 	return fmt.Sprintf("cell %d through %s: %s", c.cell, c.via.Name, c.last)
@@ -108,12 +103,12 @@ func (r *run) callEach(all []*canary, call func(*canary) answer) {
 }
 
 func (r *run) deposit(c *canary) answer {
-	return r.call(http.MethodPost, c.url()+"/deposits", r.info.Token, `{"amount":1}`,
+	return r.call(http.MethodPost, r.url(c)+"/deposits", r.info.Token, `{"amount":1}`,
 		"Idempotency-Key", rand.Text(), "Cellgate-Timeout-Ms", canaryHold)
 }
 
 func (r *run) read(c *canary) answer {
-	return r.call(http.MethodGet, c.url(), r.info.Token, "", "Cellgate-Timeout-Ms", canaryHold)
+	return r.call(http.MethodGet, r.url(c), r.info.Token, "", "Cellgate-Timeout-Ms", canaryHold)
 }
 
 // insist makes a call for each canary, and demands that all succeed.
@@ -127,7 +122,7 @@ func (r *run) insist(all []*canary, call func(*canary) answer) {
 // openCanaries goes through every gateway, which leaves connections open. A
 // thousand dials just after the first fault would hold up the load's own.
 func (r *run) openCanaries() {
-	r.insist(everyCell(r.working(cell.RoleGateway)...), func(c *canary) answer { return r.call(http.MethodPut, c.url(), r.info.Token, "") })
+	r.insist(everyCell(r.working(cell.RoleGateway)...), func(c *canary) answer { return r.call(http.MethodPut, r.url(c), r.info.Token, "") })
 }
 
 func (r *run) balances(all []*canary) (balances [cell.Count]int) {
@@ -145,10 +140,10 @@ func (r *run) balances(all []*canary) (balances [cell.Count]int) {
 func (r *run) transfersArrive(hubs []admin.Cell) {
 	all := everyCell(r.working(cell.RoleGateway)[0])
 	post := func(c *canary, path, body string) answer {
-		return r.call(http.MethodPost, c.url()+path, r.info.Token, body, "Idempotency-Key", rand.Text())
+		return r.call(http.MethodPost, r.url(c)+path, r.info.Token, body, "Idempotency-Key", rand.Text())
 	}
 	transfer := func(from, to *canary, amount int) answer {
-		return post(from, "/transfers", fmt.Sprintf(`{"to":%q,"amount":%d}`, canaries()[to.cell], amount))
+		return post(from, "/transfers", fmt.Sprintf(`{"to":%q,"amount":%d}`, r.canaries[to.cell], amount))
 	}
 	r.insist(all, func(c *canary) answer { return post(c, "/deposits", `{"amount":1000000}`) })
 	want := r.balances(all)

@@ -188,7 +188,7 @@ func (c *caller) throughFaults() {
 	for slices.Contains(pair, cells[stopped].Home) || slices.Contains(pair, cells[stopped].Standby) {
 		stopped++
 	}
-	recipient, old := canaries()[stopped], fmt.Sprint(cells[stopped].Epoch)
+	recipient, old := cell.Regions{}.Accounts("canary-")[stopped], fmt.Sprint(cells[stopped].Epoch)
 	c.want(`200 `, "GET "+recipient, "", "Cellgate-Epoch", old)
 	c.want(`409 .*unknown_epoch`, "GET "+recipient, "", "Cellgate-Epoch", "1000000")
 

@@ -81,7 +81,7 @@ func (r *run) clientWritesThrough(fault func()) {
 // holds, fails its health check, and refuses the next write outright.
 func (r *run) letsGo(via *node) {
 	began, write := r.now(), &canary{via: via}
-	held := r.call(http.MethodPost, write.url()+"/deposits", r.info.Token, `{"amount":1}`, "Idempotency-Key", rand.Text())
+	held := r.call(http.MethodPost, r.url(write)+"/deposits", r.info.Token, `{"amount":1}`, "Idempotency-Key", rand.Text())
 	ready := r.call(http.MethodGet, via.URL+"/readyz", "", "")
 	took := r.now() - began
 	r.demand(held.status >= http.StatusServiceUnavailable && took < lettingGo, "%s answered a write after %.2f s: %s", via.Name, took.Seconds(), held)

@@ -128,7 +128,7 @@ func (r *run) forgetCanaries(name string, cells []admin.Cell) {
 			return err
 		}
 		for _, c := range cells {
-			key := append([]byte{wallet.AccessHints.Resident[0]}, canaries()[c.Cell]...)
+			key := append([]byte{wallet.AccessHints.Resident[0]}, r.canaries[c.Cell]...)
 			err = errors.Join(err, engine.States().Current(c.Cell).Plant(state.WrongRow{Key: key, OnDisk: true}))
 		}
 		engine.Flush()

@@ -51,6 +51,9 @@ type run struct {
 	// info has the newest tokens, and firstInfo those that the lab began with.
 	info, firstInfo lab.Info
 	http            *http.Client
+	// canaries has an account in each cell. The load leaves them alone, so a drill
+	// can write to them to ask whether a cell takes writes now.
+	canaries [cell.Count]string
 
 	world
 	// calms are the times in which no request may fail at a surviving site.
@@ -167,6 +170,7 @@ func (r *run) setUp() {
 	r.follow(err)
 	r.firstInfo = r.info
 	r.atEnd(func() { r.must(r.cluster.Close()) })
+	r.canaries = r.info.Regions.Accounts("canary-")
 	r.openCanaries()
 	if r.prepare != nil {
 		r.prepare(r)

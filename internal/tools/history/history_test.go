@@ -21,7 +21,7 @@ var sample = Attempt{
 func record(t testing.TB, clients ...Client) (dir, file string) {
 	dir = t.TempDir()
 	for _, client := range clients {
-		w, err := Create(dir, client.Index)
+		w, err := Create(dir, client.Index, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -32,12 +32,12 @@ func record(t testing.TB, clients ...Client) (dir, file string) {
 			t.Fatal(err)
 		}
 	}
-	return dir, filepath.Join(cellDir(dir, sample.Account.Cell()), "client-0.rec")
+	return dir, filepath.Join(cellDir(dir, sample.Account.Cell(nil)), "client-0.rec")
 }
 
 func TestClientsOfOneMachineShareAClock(t *testing.T) {
 	dir, _ := record(t, Client{"r", 0, 3, "m", 100}, Client{"r", 1, 3, "m", 105}, Client{"r", 2, 3, "n", time.Hour})
-	c, err := ReadCell(dir, sample.Account.Cell())
+	c, err := ReadCell(dir, sample.Account.Cell(nil))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,7 +53,7 @@ func TestClientsOfOneMachineShareAClock(t *testing.T) {
 func TestIncompleteRecordIsRefused(t *testing.T) {
 	refused := func(dir, cause string) {
 		t.Helper()
-		if _, err := ReadCell(dir, sample.Account.Cell()); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := ReadCell(dir, sample.Account.Cell(nil)); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("got %v, want an error about %q", err, cause)
 		}
 	}
@@ -62,7 +62,7 @@ func TestIncompleteRecordIsRefused(t *testing.T) {
 	dir, _ = record(t, Client{Run: "r", Count: 2}, Client{Run: "s", Index: 1, Count: 2})
 	refused(dir, "another run")
 	dir, file := record(t, Client{Count: 1})
-	if _, err := Create(dir, 0); err == nil {
+	if _, err := Create(dir, 0, nil); err == nil {
 		t.Error("a record was overwritten")
 	}
 	if err := os.Truncate(file, 40); err != nil {
@@ -72,8 +72,8 @@ func TestIncompleteRecordIsRefused(t *testing.T) {
 }
 
 func TestNames(t *testing.T) {
-	for id, a := range ProbeAccounts() {
-		if cell.Of(a.String()) != cell.ID(id) || ParseAccount([]byte(a.String())) != a {
+	for id, a := range ProbeAccounts(nil) {
+		if cell.Of(a.String()) != cell.ID(id) || ParseAccount([]byte(a.String()), nil) != a {
 			t.Errorf("%s is not the probe account of cell %d", a, id)
 		}
 	}

@@ -11,8 +11,10 @@ import (
 )
 
 // Account is an account id of the load generator's, as a number: its class in
-// the low two bits, and its index above them. Zero is any other id.
+// the low two bits, its index above them, and any region in the top byte. Zero is any other id.
 type Account uint64
+
+const regionShift = 56
 
 // Class is a family of accounts.
 type Class uint8
@@ -32,38 +34,60 @@ func (c Class) Account(index uint64) Account { return Account(index<<2 | uint64(
 // Class returns the account's family.
 func (a Account) Class() Class { return Class(a & 3) }
 
+// In returns the account with the prefix of one of a cluster's named regions, which is given by its index.
+func (a Account) In(region int) Account { return a | Account(region+1)<<regionShift }
+
 // Append appends the account's id, which needs no escaping in a path or in JSON.
-func (a Account) Append(b []byte) []byte {
-	return strconv.AppendUint(append(b, classPrefixes[a.Class()]...), uint64(a>>2), 10)
+func (a Account) Append(b []byte, regions cell.Regions) []byte {
+	if region := a >> regionShift; region > 0 {
+		b = append(append(b, regions[region-1].Name...), ':')
+	}
+	return strconv.AppendUint(append(b, classPrefixes[a.Class()]...), uint64(a%(1<<regionShift)>>2), 10)
 }
 
-func (a Account) String() string { return string(a.Append(nil)) }
+// ID returns the account's id.
+func (a Account) ID(regions cell.Regions) string { return string(a.Append(nil, regions)) }
+
+// String leaves out any region's prefix.
+func (a Account) String() string { return (a % (1 << regionShift)).ID(nil) }
 
 // Cell returns the cell that holds the account.
-func (a Account) Cell() cell.ID {
+func (a Account) Cell(regions cell.Regions) cell.ID {
+	if regions != nil {
+		return regions.CellOf(a.ID(regions))
+	}
 	var id [32]byte
-	return cell.ID(xxhash.Sum64(a.Append(id[:0])) >> 56) // cell.Of, without making a string.
+	return cell.ID(xxhash.Sum64(a.Append(id[:0], nil)) >> 56) // cell.Of, without making a string.
 }
 
 // ParseAccount is the inverse of Account.Append.
-func ParseAccount(id []byte) Account {
+func ParseAccount(id []byte, regions cell.Regions) Account {
+	region := -1
+	if name, rest, prefixed := bytes.Cut(id, []byte(":")); prefixed {
+		id, region = rest, cell.Regions(regions.Named()).Index(string(name))
+		if region < 0 {
+			return 0
+		}
+	}
 	for class := Users; class <= Missing; class++ {
 		if digits, ok := bytes.CutPrefix(id, []byte(classPrefixes[class])); ok {
-			if index, err := strconv.ParseUint(string(digits), 10, 62); err == nil {
-				return class.Account(index)
+			if index, err := strconv.ParseUint(string(digits), 10, regionShift-2); err == nil {
+				return class.Account(index).In(region)
 			}
 		}
 	}
 	return 0
 }
 
+// RegionalUser returns a user of the regional workload. They are dealt to the named regions in turn.
+func RegionalUser(index int, regions cell.Regions) Account {
+	return Users.Account(uint64(index)).In(index % len(regions.Named()))
+}
+
 // ProbeAccounts returns each cell's probe account.
-func ProbeAccounts() (accounts [cell.Count]Account) {
-	for index, left := uint64(0), cell.Count; left > 0; index++ {
-		if a := Probes.Account(index); accounts[a.Cell()] == 0 {
-			accounts[a.Cell()] = a
-			left--
-		}
+func ProbeAccounts(regions cell.Regions) (accounts [cell.Count]Account) {
+	for id, name := range regions.Accounts(classPrefixes[Probes]) {
+		accounts[id] = ParseAccount([]byte(name), regions)
 	}
 	return accounts
 }

@@ -17,8 +17,9 @@ import (
 
 // Cell is everything that a run's clients recorded about one cell.
 type Cell struct {
-	ID  cell.ID
-	Run Run
+	ID      cell.ID
+	Run     Run
+	Regions cell.Regions
 	// Sites has the names that the attempts' sites index.
 	Sites []string
 	// Machines counts the clocks that timed the attempts.
@@ -64,7 +65,7 @@ func join(id cell.ID, files []clientFile) (*Cell, error) {
 	for _, f := range files {
 		total += f.Attempts
 	}
-	c := &Cell{ID: id, Run: files[0].Run, Attempts: make([]Attempt, 0, total)}
+	c := &Cell{ID: id, Run: files[0].Run, Regions: files[0].Regions, Attempts: make([]Attempt, 0, total)}
 	// The first client of each machine sets that machine's origin, which makes
 	// the times of all its clients exactly comparable.
 	var firsts []Client

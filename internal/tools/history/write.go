@@ -42,9 +42,10 @@ type Client struct {
 
 type footer struct {
 	Client
-	Cell     cell.ID  `json:"cell"`
-	Sites    []string `json:"sites"`
-	Attempts int      `json:"attempts"`
+	Cell     cell.ID      `json:"cell"`
+	Sites    []string     `json:"sites"`
+	Attempts int          `json:"attempts"`
+	Regions  cell.Regions `json:"regions,omitempty"`
 }
 
 func cellDir(dir string, id cell.ID) string { return filepath.Join(dir, fmt.Sprintf("cell-%03d", id)) }
@@ -52,8 +53,9 @@ func cellDir(dir string, id cell.ID) string { return filepath.Join(dir, fmt.Spri
 // Writer writes one client's part of a record. It is safe for concurrent use.
 type Writer struct {
 	// sites is replaced, never changed, so that looking a name up takes no lock.
-	sites atomic.Pointer[[]string]
-	cells [cell.Count]cellFile
+	sites   atomic.Pointer[[]string]
+	cells   [cell.Count]cellFile
+	regions cell.Regions
 }
 
 type cellFile struct {
@@ -65,8 +67,8 @@ type cellFile struct {
 }
 
 // Create starts a client's files in dir. It refuses to overwrite a record.
-func Create(dir string, client int) (*Writer, error) {
-	w := new(Writer)
+func Create(dir string, client int, regions cell.Regions) (*Writer, error) {
+	w := &Writer{regions: regions}
 	w.sites.Store(&[]string{""})
 	for id := range w.cells {
 		path := filepath.Join(cellDir(dir, cell.ID(id)), fmt.Sprintf("client-%d.rec", client))
@@ -108,7 +110,7 @@ func (w *Writer) Site(name []byte) Site {
 }
 
 // Add records an attempt under its account's cell. Close reports any error.
-func (w *Writer) Add(a *Attempt) { w.AddTo(a.Account.Cell(), a) }
+func (w *Writer) Add(a *Attempt) { w.AddTo(a.Account.Cell(w.regions), a) }
 
 // AddTo is Add for an attempt whose account has no number. It is measured, and held against no ledger.
 func (w *Writer) AddTo(id cell.ID, a *Attempt) { w.cells[id].add(a, nil) }
@@ -144,7 +146,7 @@ func (f *cellFile) flush() {
 func (w *Writer) Close(client Client) (first error) {
 	for id := range w.cells {
 		f := &w.cells[id]
-		end, err := json.Marshal(footer{client, cell.ID(id), *w.sites.Load(), f.attempts})
+		end, err := json.Marshal(footer{client, cell.ID(id), *w.sites.Load(), f.attempts, w.regions})
 		f.buf = append(binary.BigEndian.AppendUint32(append(f.buf, end...), uint32(len(end))), magic...)
 		f.flush()
 		err = errors.Join(err, f.err, f.file.Close())

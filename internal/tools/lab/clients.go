@@ -8,7 +8,7 @@ import (
 
 // Target is the lab as a load generator or a checker sees it.
 func (i Info) Target() caller.Target {
-	target := caller.Target{Token: i.Token, TLS: i.trust}
+	target := caller.Target{Token: i.Token, TLS: i.trust, Regions: i.Regions}
 	for _, n := range i.Gateways() {
 		target.Gateways = append(target.Gateways, caller.Gateway{URL: n.URL, Site: n.Site})
 	}

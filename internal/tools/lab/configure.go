@@ -40,7 +40,7 @@ func (l *Lab) access() (Info, error) {
 	wallet, walletErr := cluster.Token(config.WalletToken)
 	admin, adminErr := cluster.Token(config.AdminToken)
 	trust, trustErr := cluster.ClientTLS(cell.RoleGateway)
-	return Info{Token: wallet, AdminToken: admin, trust: trust}, errors.Join(walletErr, adminErr, trustErr)
+	return Info{Token: wallet, AdminToken: admin, Regions: cluster.Topology().Regions, trust: trust}, errors.Join(walletErr, adminErr, trustErr)
 }
 
 // configure writes the keys, cluster.yaml and every view. The caller holds the
@@ -73,7 +73,8 @@ func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
 
 // spec describes the lab as an operator would describe a real cluster.
 func (l *Lab) spec() *config.Spec {
-	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: !l.HTTPS, Sites: make([]config.SiteSpec, l.Sites)}
+	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: !l.HTTPS, Sites: make([]config.SiteSpec, len(l.SiteNames()))}
+	spec.Regions = l.RegionSpecs
 	for _, n := range l.nodes() {
 		site := &spec.Sites[slices.Index(l.SiteNames(), n.Site)]
 		site.Name = n.Site

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -70,7 +71,7 @@ func (l *Lab) path(elem ...string) string {
 // RoundTrip is the delay there and back between two sites. It is zero within a
 // site, and for a name that is no site's.
 func (l *Lab) RoundTrip(a, b string) time.Duration {
-	from, to := slices.Index(l.SiteNames(), a), slices.Index(l.SiteNames(), b)
+	from, to := l.siteIndex(a), l.siteIndex(b)
 	if from < 0 || to < 0 {
 		return 0
 	}
@@ -80,9 +81,10 @@ func (l *Lab) RoundTrip(a, b string) time.Duration {
 // Info describes a lab to its clients.
 type Info struct {
 	// Token is for the wallet API, and AdminToken for imports and operations.
-	Token      string `json:"token"`
-	AdminToken string `json:"admin_token"`
-	Nodes      []Node `json:"nodes"`
+	Token      string       `json:"token"`
+	AdminToken string       `json:"admin_token"`
+	Nodes      []Node       `json:"nodes"`
+	Regions    cell.Regions `json:"regions,omitempty"`
 	// trust is nil unless the gateways serve HTTPS.
 	trust *tls.Config
 }
@@ -129,15 +131,19 @@ func (l *Lab) Info() (Info, error) {
 	return info, nil
 }
 
-// SiteNames returns the lab's sites, in the order of cell.Site.
-func (l *Lab) SiteNames() []string { return geography.Names(l.Sites) }
+// SiteNames returns the lab's sites.
+func (l *Lab) SiteNames() []string {
+	return slices.DeleteFunc(geography.Names(l.Sites), func(name string) bool { return slices.Contains(l.RemovedSites, name) })
+}
+
+// siteIndex returns a site's place in the lab's geography, or -1.
+func (l *Lab) siteIndex(name string) int { return slices.Index(geography.Names(l.Sites), name) }
 
 func (l *Lab) parseSite(name string) (cell.Site, error) {
-	i := slices.Index(l.SiteNames(), name)
-	if i < 0 {
-		return 0, fmt.Errorf("%w: no site %q: the sites are a to %s", ErrInvalid, name, l.SiteNames()[l.Sites-1])
+	if !slices.Contains(l.SiteNames(), name) {
+		return 0, fmt.Errorf("%w: no site %q: the sites are %s", ErrInvalid, name, strings.Join(l.SiteNames(), ", "))
 	}
-	return cell.Site(i), nil
+	return cell.Site(l.siteIndex(name)), nil
 }
 
 // find returns the node with this name, or the nodes of the site with it.

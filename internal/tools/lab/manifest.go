@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"runtime"
 
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/geography"
 )
@@ -34,8 +35,12 @@ const NoRouters = -1
 // Options shape a lab. A zero field keeps what the lab has, and in a new lab
 // takes the default.
 type Options struct {
-	// Sites is fixed when the lab is made. The default is five.
+	// Sites is for a new lab, and Lab.AddSite for one that runs. The default is five.
 	Sites int
+	// Regions gives a new lab a region for each site, named like it and at home there. RegionSites, unless
+	// it is zero, confines each one's copies to that many sites: its home, and the nearest others.
+	Regions     bool
+	RegionSites int
 	// Stores and Gateways are for each site. The default is 1, or 2 on a
 	// machine with 16 cores. Stores can be added to a lab, but not removed.
 	Stores, Gateways int
@@ -77,6 +82,8 @@ func (o Options) check() error {
 	switch {
 	case o.Sites != 0 && CheckSites(o.Sites) != nil:
 		return CheckSites(o.Sites)
+	case o.RegionSites != 0 && (!o.Regions || o.RegionSites < cell.MinSites || o.RegionSites > len(o.SiteNames())):
+		return fmt.Errorf("%w: only a lab with regions can confine them, each to from %d to all of its sites", ErrInvalid, cell.MinSites)
 	case o.Stores < 0 || o.Stores > MaxStores:
 		return fmt.Errorf("%w: a site has 1 to %d stores, not %d", ErrInvalid, MaxStores, o.Stores)
 	case o.Gateways < 0 || o.Gateways > MaxGateways:
@@ -141,7 +148,13 @@ type manifest struct {
 	// Application is as in Options.
 	Application string `json:"application,omitempty"`
 	// Ports has each port by its use, such as "store-a1/metrics".
-	Ports map[string]uint16 `json:"ports"`
+	Ports       map[string]uint16 `json:"ports"`
+	RegionSpecs []config.Region   `json:"regions,omitempty"`
+	// Sites counts those that the lab has ever had. AddedSites of them came after its first start, and RemovedSites have left.
+	AddedSites   int      `json:"added_sites,omitempty"`
+	RemovedSites []string `json:"removed_sites,omitempty"`
+	// MovedMembers has the site of each member that has been moved.
+	MovedMembers map[string]string `json:"moved_members,omitempty"`
 }
 
 func (l *Lab) manifestPath() string { return l.path("lab.json") }
@@ -189,9 +202,9 @@ func (m *manifest) url(owner, use string) string {
 func (l *Lab) nodes() []Node {
 	var nodes []Node
 	for i := range cell.Members {
-		site, suffix := geography.MemberSite(i, l.Sites)
-		n := l.node(cell.RoleController, l.SiteNames()[site], suffix)
-		n.AdminURL = l.url(n.Name, useAdmin)
+		site, suffix := geography.MemberSite(i, l.Sites-l.AddedSites)
+		n := l.node(cell.RoleController, geography.Names(l.Sites)[site], suffix)
+		n.Site, n.AdminURL = cmp.Or(l.MovedMembers[n.Name], n.Site), l.url(n.Name, useAdmin)
 		nodes = append(nodes, n)
 	}
 	for _, site := range l.SiteNames() {

@@ -24,7 +24,7 @@ func (l *Lab) Cut(site string) error {
 		return err
 	}
 	return l.changeFaults(func(f *wan.Faults) {
-		for other := range cell.Site(l.Sites) {
+		for other := range cell.Site(cell.MaxSites) { // It is cut off from sites that are yet to be added too.
 			f.Cut[cut][other], f.Cut[other][cut] = other != cut, other != cut
 		}
 	})
@@ -187,11 +187,11 @@ func (l *Lab) detours() []detour {
 
 // healthySpec describes the lab's network with no faults.
 func (l *Lab) healthySpec() *wan.Spec {
-	index := func(site string) cell.Site { return cell.Site(slices.Index(l.SiteNames(), site)) }
+	index := func(site string) cell.Site { return cell.Site(l.siteIndex(site)) }
 	spec := &wan.Spec{}
-	for from, a := range l.SiteNames() {
-		for to, b := range l.SiteNames() {
-			spec.Delay[from][to] = l.RoundTrip(a, b) / 2
+	for _, a := range l.SiteNames() {
+		for _, b := range l.SiteNames() {
+			spec.Delay[index(a)][index(b)] = l.RoundTrip(a, b) / 2
 		}
 	}
 	for _, d := range l.detours() {

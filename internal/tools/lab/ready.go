@@ -118,7 +118,7 @@ func (l *Lab) waitReady(ctx context.Context) error {
 		return err
 	}
 	// The accounts need not exist, since it takes the cell's home to say that one does not.
-	accounts := cell.Accounts("lab-ready-")
+	accounts := info.Regions.Accounts("lab-ready-")
 	return each(ctx, accounts[:], func(ctx context.Context, account string) error {
 		return l.process(gateways[0].Name).poll(ctx, func() error {
 			return call(ctx, info.trust, http.MethodGet, gateways[0].URL+"/v1/accounts/"+account, info.Token, http.StatusNotFound)

@@ -27,7 +27,7 @@ import (
 type History interface {
 	// Records returns a function that gives put one cell's records, in key order. That
 	// is called concurrently.
-	Records() (func(id cell.ID, put func(key, value []byte) error) error, error)
+	Records(cell.Regions) (func(id cell.ID, put func(key, value []byte) error) error, error)
 	// Schema is the application's.
 	Schema() kv.Schema
 }
@@ -38,8 +38,8 @@ type records struct {
 	schema kv.Schema
 }
 
-func recordsOf(history History) (records, error) {
-	r, err := history.Records()
+func recordsOf(history History, regions cell.Regions) (records, error) {
+	r, err := history.Records(regions)
 	if err != nil {
 		return records{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -50,7 +50,7 @@ func recordsOf(history History) (records, error) {
 // disks directly. It creates the lab if need be. Progress, which may be nil, is
 // told of each copy that is done, by one goroutine at a time.
 func Seed(ctx context.Context, dir string, options Options, history History, progress func(done, total int64)) error {
-	seeder, err := recordsOf(history)
+	seeder, err := recordsOf(history, nil)
 	if err != nil {
 		return err
 	}
@@ -71,6 +71,9 @@ func Seed(ctx context.Context, dir string, options Options, history History, pro
 		if err != nil {
 			return err
 		}
+		if l.RegionSpecs != nil {
+			return SeedStores(ctx, cluster, cluster.Stores(), history, progress)
+		}
 		return seedStores(ctx, cluster, cluster.Stores(), seeder, progress)
 	})
 }
@@ -80,7 +83,7 @@ func Seed(ctx context.Context, dir string, options Options, history History, pro
 // runs, every one of its stores must be given the same history: copies are
 // matched by their place in the log, not by their content.
 func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, history History, progress func(done, total int64)) error {
-	seeder, err := recordsOf(history)
+	seeder, err := recordsOf(history, cluster.Topology().Regions)
 	if err != nil {
 		return err
 	}

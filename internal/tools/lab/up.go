@@ -128,7 +128,7 @@ func (l *Lab) reshape(options Options, running bool) error {
 		if _, err := os.Stat(l.ConfigPath()); err == nil {
 			return fmt.Errorf("%s belongs to a cluster that is not a lab: use another folder", l.ConfigPath())
 		}
-		l.manifest = manifest{defaultShape().with(options), options.Application, map[string]uint16{}}
+		l.manifest = manifest{shape: defaultShape().with(options), Application: options.Application, Ports: map[string]uint16{}, RegionSpecs: options.regionSpecs()}
 		return nil
 	}
 	if err != nil {
@@ -142,8 +142,12 @@ func (l *Lab) reshape(options Options, running bool) error {
 	}
 	l.Application = options.Application
 	next := l.with(options)
-	if next.Sites != l.Sites {
-		return fmt.Errorf("%w: the lab has %d sites: make another, in another folder", ErrInvalid, l.Sites)
+	next.Sites = l.Sites
+	if sites := len(l.SiteNames()); options.Sites != 0 && options.Sites != sites {
+		return fmt.Errorf("%w: the lab has %d sites: change them with `lab add-site` and `lab remove-site`, or make another lab", ErrInvalid, sites)
+	}
+	if options.Regions && (l.RegionSpecs == nil || options.RegionSites != 0 && options.RegionSites != len(l.RegionSpecs[0].Sites)) {
+		return fmt.Errorf("%w: regions are fixed when a lab is made: make another, in another folder", ErrInvalid)
 	}
 	if next.HTTPS != l.HTTPS {
 		return fmt.Errorf("%w: the lab serves plain HTTP: make another, in another folder", ErrInvalid)

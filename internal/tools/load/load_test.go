@@ -149,7 +149,7 @@ func TestEverySiteProbesEveryCell(t *testing.T) {
 	_, finish := start(t, load.Options{Duration: 400 * time.Millisecond, ProbeEvery: 200 * time.Millisecond}, nil)
 	probes := map[[2]int]int{}
 	for _, a := range finish() {
-		probes[[2]int{int(a.Account.Cell()), int(a.From)}]++
+		probes[[2]int{int(a.Account.Cell(nil)), int(a.From)}]++
 	}
 	for pair, n := range probes {
 		if n != 2 {

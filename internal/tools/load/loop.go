@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
@@ -50,6 +51,8 @@ type loop struct {
 
 	recorder *recorder
 	requests *generator
+	// homes has the gateways of the site that last served each cell, in the Regional workload.
+	homes [cell.Count][]*gateway
 	schedule
 	later       queue
 	stormBudget *rate.Limiter
@@ -248,6 +251,9 @@ func failure(code history.Code) outcome { return outcome{answer: history.Answer{
 func (l *loop) outcome(r *caller.Response, j *job) outcome {
 	answer := r.Answer(j.Op)
 	answer.Site = l.out.Site(r.Site)
+	if l.opts.Workload == Regional && answer.Code.Served() {
+		l.homes[answer.Cell] = l.bySite[string(r.Site)]
+	}
 	return outcome{answer, advice{r.RetryAfter, r.Unready}}
 }
 

@@ -88,7 +88,7 @@ func (t *trade) sendNext(due time.Duration) {
 		t.tries[c.Key]++
 	}
 	t.calls.Go(func() {
-		c.Sent, a.Cell = t.Elapsed(), cell.Of(c.Account)
+		c.Sent, a.Cell = t.Elapsed(), t.opts.Regions.CellOf(c.Account)
 		if t.inFlight.TryAcquire(1) {
 			var site string
 			c.Answer, site = t.web.Send(context.WithoutCancel(t.stopping), g.url, &c.Request)
@@ -126,5 +126,5 @@ func plainCode(a *commerce.Answer) history.Code {
 func (t *trade) finish() {
 	t.calls.Wait()
 	record, _ := json.Marshal(&t.market.Record) // Its times are the wallet's own, so they have a JSON form.
-	t.out.AddMarket(cell.Of(t.market.Accounts[0]), record)
+	t.out.AddMarket(t.opts.Regions.CellOf(t.market.Accounts[0]), record)
 }

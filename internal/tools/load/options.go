@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/tools/history"
@@ -36,6 +37,9 @@ const (
 	Peers Workload = "peers"
 	// Hot is a closed loop of deposits to one account, from its home site.
 	Hot Workload = "hot"
+	// Regional is the Reference mix, for a cluster with regions. User i is in the region i modulo their
+	// number, like eu:user-0, and each request goes to its cell's home site.
+	Regional Workload = "regional"
 	// Commerce uses every feature of the wallet, on accounts that it opens. It is for finding bugs, and not for measuring.
 	Commerce Workload = "commerce"
 )
@@ -122,8 +126,8 @@ func (o Options) withDefaults() Options {
 func (o Options) Validate() error {
 	o = o.withDefaults()
 	switch {
-	case o.Workload != Reference && o.Workload != Peers && o.Workload != Hot && o.Workload != Commerce:
-		return fmt.Errorf("unknown workload %q: use %s, %s, %s or %s", o.Workload, Reference, Peers, Hot, Commerce)
+	case !slices.Contains([]Workload{Reference, Peers, Hot, Regional, Commerce}, o.Workload):
+		return fmt.Errorf("unknown workload %q: use %s, %s, %s, %s or %s", o.Workload, Reference, Peers, Hot, Regional, Commerce)
 	case o.Workload == Commerce && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
 		return errors.New("the commerce workload has no storm, surge or balancing")
 	case o.Users < 2:
@@ -150,6 +154,14 @@ func (o Options) Validate() error {
 		return errors.New("the callers must number from 1 to the limit on connections")
 	}
 	return nil
+}
+
+// user returns one of the workload's users.
+func (o *Options) user(index int) history.Account {
+	if o.Workload == Regional {
+		return history.RegionalUser(index, o.Regions)
+	}
+	return history.Users.Account(uint64(index))
 }
 
 // storming reports whether callers are impatient at a time in the run.

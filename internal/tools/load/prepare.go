@@ -2,6 +2,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -26,8 +27,11 @@ func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
 		g := &gateway{Endpoint: e, url: r.opts.Gateways[i].URL, siteName: r.opts.Gateways[i].Site}
 		r.gateways, r.bySite[g.siteName] = append(r.gateways, g), append(r.bySite[g.siteName], g)
 	}
+	if r.opts.Workload == Regional && r.opts.Regions == nil {
+		return nil, errors.New("the regional workload needs a cluster with regions")
+	}
 	var homeSite string
-	users := []history.Account{history.Users.Account(uint64(r.opts.Users - 1)), hotAccount}
+	users := []history.Account{r.opts.user(r.opts.Users - 1), r.opts.user(0)}
 	if r.opts.Workload == Commerce {
 		// It needs no users, and a wrong token or address should still show at once.
 		users = nil
@@ -38,7 +42,7 @@ func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
 	for _, user := range users {
 		homeSite, err = r.insist(ctx, func(c *caller.Conn) (*caller.Response, error) { return c.Entries(ctx, user, 1, 0) })
 		if err != nil {
-			return nil, fmt.Errorf("read %s, which must be imported before a load of %d users: %w", user, r.opts.Users, err)
+			return nil, fmt.Errorf("read %s, which must be imported before a load of %d users: %w", user.ID(r.opts.Regions), r.opts.Users, err)
 		}
 	}
 	if err := r.openProbeAccounts(ctx); err != nil {
@@ -48,7 +52,7 @@ func (r *Run) prepare(ctx context.Context) (home []*gateway, err error) {
 	if home == nil {
 		home = r.gateways
 	}
-	r.out, err = history.Create(r.opts.Dir, r.opts.Client)
+	r.out, err = history.Create(r.opts.Dir, r.opts.Client, r.opts.Regions)
 	return home, err
 }
 

@@ -72,12 +72,22 @@ func (l *loop) sendTraffic(now time.Duration) time.Duration {
 		if j.race {
 			l.later.add(pending{job: j.question(), at: now})
 		}
-		l.dispatch(l.pick(l.gateways), &j, now)
+		l.dispatch(l.pick(l.gatewaysFor(j.Account)), &j, now)
 		l.worked()
 		gap := l.requests.random.ExpFloat64() * float64(time.Second) / (l.rate() * l.opts.multiple(l.trafficDue))
 		l.trafficDue = l.within(l.trafficDue + time.Duration(min(gap+0.5, float64(never/2))))
 	}
 	return l.trafficDue
+}
+
+// gatewaysFor returns those to which a new request may go.
+func (l *loop) gatewaysFor(account history.Account) []*gateway {
+	if l.opts.Workload == Regional {
+		if home := l.homes[account.Cell(l.opts.Regions)]; home != nil {
+			return home
+		}
+	}
+	return l.gateways
 }
 
 // sendProbes writes from each site to each of this client's cells that is due.
@@ -95,12 +105,12 @@ func (l *loop) sendProbes(now time.Duration) {
 // planProbe spreads the cells evenly over the interval.
 func (l *loop) planProbe() {
 	round, account := time.Duration(l.probes/len(l.probed)), l.probed[l.probes%len(l.probed)]
-	l.probeDue = l.within(l.opts.ProbeAfter + l.opts.ProbeEvery*round + l.opts.ProbeEvery*time.Duration(account.Cell())/cell.Count)
+	l.probeDue = l.within(l.opts.ProbeAfter + l.opts.ProbeEvery*round + l.opts.ProbeEvery*time.Duration(account.Cell(l.opts.Regions))/cell.Count)
 }
 
 func (r *Run) probeAccounts() (accounts []history.Account) {
 	probers := cmp.Or(r.opts.Probers, r.opts.Clients)
-	for id, account := range history.ProbeAccounts() {
+	for id, account := range history.ProbeAccounts(r.opts.Regions) {
 		if r.opts.ProbeEvery > 0 && (r.opts.ProbeAll || r.opts.Clients-probers+id%probers == r.opts.Client) {
 			accounts = append(accounts, account)
 		}

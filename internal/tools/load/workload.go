@@ -69,10 +69,10 @@ func newGenerator(opts *Options) *generator {
 // unlike rand.Zipf, allows a skew below 1.
 func (g *generator) user() history.Account {
 	rank := int(math.Pow(g.random.Float64()*g.span+1, g.power)) - 1
-	if g.opts.Workload == Reference && g.random.Float64() < hotShare {
+	if g.opts.Workload != Peers && g.random.Float64() < hotShare {
 		rank = g.random.IntN(hotAccounts)
 	}
-	return history.Users.Account(uint64(min(rank, g.opts.Users-1)))
+	return g.opts.user(min(rank, g.opts.Users-1))
 }
 
 func (g *generator) op() history.Op {
@@ -97,7 +97,7 @@ func (g *generator) next(due time.Duration) job {
 	for j.Op == history.Transfer && (j.Other == 0 || j.Other == j.Account) {
 		j.Other = g.user()
 	}
-	if g.opts.Workload == Reference {
+	if g.opts.Workload != Peers {
 		g.maybeOddity(&j)
 	}
 	return j
@@ -106,7 +106,7 @@ func (g *generator) next(due time.Duration) job {
 // maybeOddity turns a few requests into ones that test a promise which ordinary
 // traffic would leave untried.
 func (g *generator) maybeOddity(j *job) {
-	epoch := func() cell.Epoch { return g.epochs[j.Account.Cell()] }
+	epoch := func() cell.Epoch { return g.epochs[j.Account.Cell(g.opts.Regions)] }
 	switch int(g.random.Float64() / oddShare) {
 	case 0:
 		j.Stamp = epoch()

@@ -132,8 +132,9 @@ func (c *cluster) reload(host string) {
 
 // rollOut follows the manual: certificates first, and then the configuration, to the hosts in a drawn order.
 func (c *cluster) rollOut(changes config.Changes) {
-	var err error
-	c.cfg, err = config.Init(c.spec, filepath.Join(c.dir, "prod"), changes)
+	plan, err := admin.PlanInit(c.Context(), c.spec, filepath.Join(c.dir, "prod"), changes)
+	c.must(err)
+	c.cfg, err = plan.Apply()
 	c.must(err)
 	var hosts []string
 	for _, n := range c.nodes() {

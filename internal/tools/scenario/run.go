@@ -88,7 +88,7 @@ func Up(ctx context.Context, s Setup) (_ *Run, err error) {
 		}
 	}
 	err = r.Reshape(ctx, s.Shape)
-	if err == nil && s.Entries == 0 {
+	if err == nil && (s.Entries == 0 || r.Info.Regions != nil) {
 		s.Say("importing %d users", s.Users)
 		err = wrap("import the users", importer.OpenUsers(ctx, r.Lab, s.Users, nil))
 	}

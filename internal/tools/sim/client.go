@@ -40,7 +40,7 @@ type order struct {
 
 func (o *order) String() string {
 	op := [...]string{"", "open", "deposit", "withdraw", "transfer", "import", "read", "history", "status", "lookup", "cancel"}[o.Op]
-	return fmt.Sprintf("%s %s (cell %d, account %s)", op, o.Key, o.Cell(), o.Account)
+	return fmt.Sprintf("%s %s (account %s)", op, o.Key, o.Account)
 }
 
 func (o *order) mayApply() bool { return o.waiting > 0 || o.inDoubt || o.acked }
@@ -66,7 +66,7 @@ func (o *order) payee(kind wallet.Kind) string {
 func (w *world) startClients() {
 	w.clients.orders = map[string]*order{}
 	for id := range w.cells {
-		for i, name := range accountNames()[id] {
+		for i, name := range w.accountNames[id] {
 			o := w.newOrder(wallet.Command{Op: wallet.OpOpen, Account: name})
 			w.after(w.upTo(time.Duration(i/(accountsPerCell-1))*w.faultTime), func() { w.insist(o, pick(w, w.gateways...)) })
 		}
@@ -88,7 +88,7 @@ func (w *world) newOrder(c wallet.Command) *order {
 	return o
 }
 
-func (w *world) anyAccount() string { return pick(w, accountNames()[w.rand.IntN(w.cells)]...) }
+func (w *world) anyAccount() string { return pick(w, w.accountNames[w.rand.IntN(w.cells)]...) }
 
 func (w *world) drawOrder() *order {
 	recent := w.clients.writes[max(0, len(w.clients.writes)-20):]
@@ -131,7 +131,7 @@ func (w *world) probe(gateways []*gatewayHost) (done func() bool) {
 	for _, g := range gateways {
 		for id := range w.cells {
 			// Opening works whatever a force has undone.
-			o := w.newOrder(wallet.Command{Op: wallet.OpOpen, Account: accountNames()[id][0]})
+			o := w.newOrder(wallet.Command{Op: wallet.OpOpen, Account: w.accountNames[id][0]})
 			probes = append(probes, o)
 			w.insist(o, g)
 		}
@@ -161,10 +161,10 @@ func (w *world) submit(o *order, g *gatewayHost) {
 		return
 	}
 	c := &call{order: o, gateway: g, before: *w.books.accounts[o.Account], gone: w.chance(0.02), request: route.Request{
-		Cell: o.Cell(), Write: o.Op.Writes(), Keyed: o.Op.Keyed(),
+		Cell: o.CellIn(w.regions), Write: o.Op.Writes(), Keyed: o.Op.Keyed(),
 		Timeout: pick(w, 300*time.Millisecond, 2*time.Second, 2*time.Second), Body: o.Encode(nil),
 	}}
-	if epoch := w.histories[o.Cell()].latest.Epoch; epoch > 0 && w.chance(0.05) {
+	if epoch := w.histories[o.CellIn(w.regions)].latest.Epoch; epoch > 0 && w.chance(0.05) {
 		c.request.Stamped, c.request.Stamp = true, epoch+pick[cell.Epoch](w, 0, 1, 1, 3)-1
 	}
 	c.toldBefore = o.about != nil && o.about.told
@@ -205,7 +205,7 @@ func (c *call) Answer(a route.Answer) {
 		return
 	}
 	if a.Outcome == route.Served {
-		w.histories[c.Cell()].answer(a)
+		w.histories[c.CellIn(w.regions)].answer(a)
 		c.checkResult(&r)
 		if c.Op.Keyed() && c.line != nil && r.Code == wallet.OK && a.Epoch < c.lineEpoch {
 			w.fail("false-answer", "%v is served in epoch %d, and was applied in %d", c.order, a.Epoch, c.lineEpoch)

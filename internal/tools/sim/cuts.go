@@ -75,7 +75,7 @@ func (w *world) checkCut(cut uint64, cells []*cutCell) {
 	var totals []wallet.Totals
 	inFlight := false
 	for id, c := range cells {
-		t, err := wallet.Audit(cell.ID(id), c.state)
+		t, err := wallet.AuditIn(w.regions, cell.ID(id), c.state)
 		w.books.must(err)
 		m, err := wallet.Open(cell.ID(id), c.state)
 		w.books.must(err)

@@ -69,7 +69,7 @@ func TestAWrongStateIsNotCopiedThoughItsPartnerIsLost(t *testing.T) {
 
 // dispute plays a dispute. If the spare is away, disturb is called while it lasts.
 func (w *world) dispute(homeIsWrong, spareIsAway bool, disturb func(home, standby *storeHost)) {
-	h, name := w.histories[0], accountNames()[0][0]
+	h, name := w.histories[0], w.accountNames[0][0]
 	deposit := func() (acked func() bool) {
 		o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: name, Amount: 5})
 		w.insist(o, w.gateways[0])

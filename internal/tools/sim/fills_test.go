@@ -65,7 +65,7 @@ func TestALogThatCannotBeReadIsLeftAlone(t *testing.T) {
 }
 
 func (w *world) deposit() *order {
-	o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[0][0], Amount: 5})
+	o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: w.accountNames[0][0], Amount: 5})
 	w.insist(o, w.gateways[0])
 	return o
 }

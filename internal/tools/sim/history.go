@@ -87,6 +87,7 @@ func (h *history) noteRecord(r cell.Record) {
 	was := h.latest
 	h.latest = r
 	h.noteForce(was, r)
+	h.checkRegion(r)
 	switch {
 	case r.Marker != h.pairMarker.Mark:
 		h.promote(r)

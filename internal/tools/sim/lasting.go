@@ -282,7 +282,7 @@ func (w *world) burst(h *history, cuts Cuts) {
 	site := pick(w, pick(w, cuts.Quorums(w.sites)...)...)
 	g := w.gateways[slices.IndexFunc(w.gateways, func(g *gatewayHost) bool { return g.Site == site })]
 	for range burstWrites {
-		w.submit(w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[h.id][0], Amount: 1}), g)
+		w.submit(w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: w.accountNames[h.id][0], Amount: 1}), g)
 	}
 }
 
@@ -302,7 +302,7 @@ func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 			for _, g := range w.gateways {
 				o := &writes[h.id][g.Site]
 				if *o == nil {
-					*o = w.newOrder(wallet.Command{Op: wallet.OpOpen, Account: accountNames()[h.id][0]})
+					*o = w.newOrder(wallet.Command{Op: wallet.OpOpen, Account: w.accountNames[h.id][0]})
 				}
 				if !(*o).acked && (*o).waiting == 0 {
 					g.submitPlainly(*o, wait)
@@ -334,6 +334,6 @@ func (w *world) written(l Lasting, h *history, bySite *[cell.MaxSites]*order, cu
 // submitPlainly sends an order once, with no stamp.
 func (g *gatewayHost) submitPlainly(o *order, wait time.Duration) {
 	g.w.beginTry(o)
-	request := route.Request{Cell: o.Cell(), Write: o.Op.Writes(), Timeout: wait, Body: o.Encode(nil)}
+	request := route.Request{Cell: o.CellIn(g.w.regions), Write: o.Op.Writes(), Timeout: wait, Body: o.Encode(nil)}
 	g.later(0, func() { g.core.Submit(g.clock(), request, &call{order: o, gateway: g, request: request}) })
 }

@@ -1,9 +1,8 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
-	"sync"
+	"strconv"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/kv"
@@ -14,16 +13,18 @@ import (
 // late, which makes for returned transfers and for results that are not final.
 const accountsPerCell = 3
 
-// accountNames has names that hash to each cell.
-var accountNames = sync.OnceValue(func() (names [cell.Count][]string) {
-	for i := range 64 * cell.Count {
-		name := fmt.Sprint("u", i)
-		if id := cell.Of(name); len(names[id]) < accountsPerCell {
-			names[id] = append(names[id], name)
+// nameAccounts finds names that map to each cell.
+func (w *world) nameAccounts() {
+	w.accountNames = make([][]string, w.cells)
+	for n := range w.cells {
+		id := cell.ID(n)
+		for i := 0; len(w.accountNames[id]) < accountsPerCell; i++ {
+			if name := w.regions.Holding(id).Prefix() + "u" + strconv.Itoa(i); w.regions.CellOf(name) == id {
+				w.accountNames[id] = append(w.accountNames[id], name)
+			}
 		}
 	}
-	return names
-})
+}
 
 // books follows the money. As each entry is first applied, it reads the new
 // ledger lines and matches each to a request. A debit may be paid out once, so
@@ -57,13 +58,14 @@ func (a *account) balanceAt(version uint64) int64 {
 }
 
 func (w *world) openBooks() {
+	w.nameAccounts()
 	b := &w.books
 	b.w, b.accounts = w, map[string]*account{}
 	for id := range w.cells {
-		reader, err := wallet.Open(cell.ID(id), kv.Memory{})
+		reader, err := wallet.OpenIn(w.regions, cell.ID(id), kv.Memory{})
 		b.must(err)
 		b.states, b.readers = append(b.states, kv.Memory{}), append(b.readers, reader)
-		for _, name := range accountNames()[id] {
+		for _, name := range b.w.accountNames[id] {
 			b.accounts[name] = &account{name: name}
 		}
 	}
@@ -76,7 +78,7 @@ func (b *books) must(err error) {
 }
 
 func (b *books) query(state kv.Reader, c wallet.Command) (r wallet.Result) {
-	encoded, err := b.readers[c.Cell()].Query(state, c.Encode(nil))
+	encoded, err := b.readers[c.CellIn(b.w.regions)].Query(state, c.Encode(nil))
 	b.must(err)
 	b.must(r.Decode(encoded))
 	return r
@@ -89,7 +91,7 @@ func (b *books) apply(id cell.ID, e *entry) {
 	b.must(b.states[id].Apply(e.changes))
 	// An entry can hold both ends of a transfer, so debits come first.
 	var payouts []wallet.Entry
-	for _, name := range accountNames()[id] {
+	for _, name := range b.w.accountNames[id] {
 		for _, line := range b.newLines(b.accounts[name], e) {
 			if line.Kind == wallet.KindTransferIn || line.Kind == wallet.KindTransferReturn {
 				payouts = append(payouts, line)
@@ -106,7 +108,7 @@ func (b *books) apply(id cell.ID, e *entry) {
 
 // newLines returns what an entry has added to an account's ledger.
 func (b *books) newLines(a *account, e *entry) []wallet.Entry {
-	id, old := cell.Of(a.name), len(a.lines)
+	id, old := b.w.regions.CellOf(a.name), len(a.lines)
 	now := b.query(b.states[id], wallet.Command{Op: wallet.OpAccount, Account: a.name})
 	a.open = now.Code == wallet.OK
 	if int(now.Version) > old {
@@ -171,7 +173,7 @@ func (b *books) rewind(id cell.ID, kept []*entry) {
 	for _, e := range kept {
 		b.must(b.states[id].Apply(e.changes))
 	}
-	for _, name := range accountNames()[id] {
+	for _, name := range b.w.accountNames[id] {
 		a := b.accounts[name]
 		version := b.query(b.states[id], wallet.Command{Op: wallet.OpAccount, Account: name}).Version
 		for _, line := range a.lines[version:] {
@@ -197,7 +199,7 @@ func (w *world) settled() bool {
 	}
 	empty := true
 	for id, state := range w.books.states {
-		m, err := wallet.Open(cell.ID(id), state)
+		m, err := wallet.OpenIn(w.regions, cell.ID(id), state)
 		w.books.must(err)
 		m.Destinations(w.histories[id].tip().Position, func(cell.ID) { empty = false })
 	}
@@ -208,7 +210,7 @@ func (w *world) settled() bool {
 func (w *world) closeBooks() {
 	var totals []wallet.Totals
 	for id, state := range w.books.states {
-		t, err := wallet.Audit(cell.ID(id), state)
+		t, err := wallet.AuditIn(w.regions, cell.ID(id), state)
 		w.books.must(err)
 		totals = append(totals, t)
 		if len(t.Problems) > 0 {

@@ -36,7 +36,7 @@ func (t *trade) send(g *gatewayHost, r commerce.Request, done func(commerce.Call
 		c.end(commerce.Answer{Unsent: true})
 		return
 	}
-	endpoints := service.App.Endpoints
+	endpoints := service.App.In(w.regions).Endpoints
 	c.endpoint = endpoints[slices.IndexFunc(endpoints, func(e cellgate.Endpoint) bool { return e.Method == m.Method && e.Path == m.Pattern })]
 	c.command = c.endpoint.Parse(httpRequest{w, &r, m})
 	if r.Op == commerce.Open {

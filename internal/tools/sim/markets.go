@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/commerce/judge"
 )
@@ -46,7 +45,7 @@ func (w *world) startMarket(seed uint64) {
 	}
 	var accounts []string
 	for i := w.rand.Uint32(); len(accounts) < commerce.MarketSize; i++ {
-		if name := fmt.Sprint("m", i); int(cell.Of(name)) < w.cells {
+		if name := fmt.Sprint("m", i); int(w.regions.CellOf(name)) < w.cells {
 			accounts = append(accounts, name)
 		}
 	}

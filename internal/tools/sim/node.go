@@ -33,6 +33,8 @@ type node struct {
 	fileDue time.Duration
 	folder  member.MemoryFolder
 
+	// unlisted says that its site has yet to join, or has left. It does not start.
+	unlisted bool
 	// life counts the starts of the process.
 	life int
 	up   bool
@@ -77,7 +79,7 @@ func (n *node) clock() time.Duration { return n.offset + time.Duration(float64(n
 func (n *node) wall() time.Time { return time.Unix(1_800_000_000, 0).Add(n.w.now + n.wallSkew) }
 
 func (n *node) start() {
-	if n.up {
+	if n.up || n.unlisted {
 		return
 	}
 	n.up, n.life = true, n.life+1

@@ -65,7 +65,7 @@ func TestAPlannedMoveWithoutAQuorumServesEverything(t *testing.T) {
 				w.beginMove(h, failover.Request{Home: w.name(stores[to[0]]), Standby: w.name(stores[to[1]])}, 5*time.Second)
 				_, restart := w.stopAll(w.inRole(cell.RoleController))
 
-				own, other := accountNames()[0][0], accountNames()[1][0]
+				own, other := w.accountNames[0][0], w.accountNames[1][0]
 				for _, c := range []wallet.Command{
 					{Op: wallet.OpDeposit, Account: own, Amount: 5},
 					{Op: wallet.OpTransfer, Account: own, To: other, Amount: 3},

@@ -72,7 +72,7 @@ func BenchmarkLatency(b *testing.B) {
 			var waiting []*order
 			for _, g := range w.gateways {
 				for id := range w.cells {
-					waiting = append(waiting, w.newOrder(wallet.Command{Op: op, Account: accountNames()[id][0]}))
+					waiting = append(waiting, w.newOrder(wallet.Command{Op: op, Account: w.accountNames[id][0]}))
 					g.submitPlainly(waiting[len(waiting)-1], patientWait)
 				}
 			}
@@ -110,7 +110,7 @@ func (w *world) cutOnce(site cell.Site) timeline {
 	var probes, nearProbes []*order
 	for _, g := range survivors {
 		for _, h := range w.histories {
-			o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: accountNames()[h.id][0], Amount: 1})
+			o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: w.accountNames[h.id][0], Amount: 1})
 			w.after(w.upTo(probeEvery), func() { g.submitPlainly(o, patientWait) })
 			if probes = append(probes, o); g == nearest && w.node(h.latest.Home.Store).Site == site {
 				nearProbes = append(nearProbes, o)

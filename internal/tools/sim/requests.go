@@ -163,7 +163,7 @@ func (h *history) answer(a route.Answer) {
 // spyOnOldHomes reads from each store that still takes itself for the home, at
 // the first moment when it must not answer. Clients would seldom hit that moment.
 func (h *history) spyOnOldHomes() {
-	query := wallet.Command{Op: wallet.OpAccount, Account: accountNames()[h.id][0]}
+	query := wallet.Command{Op: wallet.OpAccount, Account: h.w.accountNames[h.id][0]}
 	for _, s := range h.w.stores {
 		if s.copies == nil {
 			continue

@@ -49,7 +49,7 @@ func (w *world) addAnyStore() {
 		return
 	}
 	for _, s := range w.stores {
-		if state := leader.core.State(); s.up && (!state.Added(s.ID) || state.Mode(s.ID) == failover.ModeRetired) && w.chance(0.5) {
+		if state := leader.core.State(); s.up && s.Site != w.siteChanges.leaver && (!state.Added(s.ID) || state.Mode(s.ID) == failover.ModeRetired) && w.chance(0.5) {
 			w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpAdd, Store: s.Name} })
 		}
 	}

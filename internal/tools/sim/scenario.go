@@ -78,8 +78,13 @@ const AnySites = 1000 * LargeSites
 func (w *world) drawSites(seed uint64) uint64 {
 	if seed >= AnySites {
 		w.sites = pick(w, 3, 3, 3, 3, 3, 4, 4, 6, 7, 7, 8, 9)
+		if seed >= WithRegions && w.sites == cell.MinSites {
+			w.sites = pick(w, 4, 4, 5)
+		}
 		w.logf("seed %d: %d sites", seed, w.sites)
 	}
+	w.siteChanges.on = seed >= ChangingSites
+	w.withRegions = seed >= WithRegions && (!w.siteChanges.on || w.chance(0.5))
 	return seed % AnySites
 }
 

@@ -17,3 +17,10 @@ func TestAFoundingOnOldAnswersLosesNoRecord(t *testing.T) {
 		t.Fatal(v)
 	}
 }
+
+// A cell is to change stores within a site, and only an evacuated site could stand in. Its spare is at the site that is leaving.
+func TestADrainDoesNotWaitForAPairThatCannotMove(t *testing.T) {
+	if v := Run(ChangingSites+AggregatedSites+17, Trace{}).Violation; v != nil {
+		t.Fatal(v)
+	}
+}

@@ -63,15 +63,21 @@ type Trace struct {
 type world struct {
 	scenario
 	schedule
-	rand   *rand.Rand
-	trace  Trace
-	result Result
-	sites  int
+	rand        *rand.Rand
+	trace       Trace
+	result      Result
+	sites       int
+	withRegions bool
 	// concentrated gives each site a third level of routers.
 	concentrated bool
 
+	// topology is the newest configuration.
 	topology *cell.Topology
-	net      network
+	regions  cell.Regions
+	// accountNames is by cell.
+	accountNames [][]string
+	siteChanges  siteChanges
+	net          network
 	// nodes has the members, then the stores, then the gateways and their routers.
 	nodes    []*node
 	members  []*memberHost
@@ -153,18 +159,23 @@ func (w *world) build() {
 		w.addMember(cell.Node{ID: cell.Member(i), Name: w.topology.SiteNames[site] + "-ctl" + suffix, Site: site})
 	}
 	for i := range w.storesPerSite * w.sites {
-		site := cell.Site(i % w.sites)
-		w.addStore(cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(w.topology.SiteNames[site], 1+i/w.sites), Site: site})
+		site, nth := i%w.sites, i/w.sites
+		if w.siteChanges.on { // The last site may join, and so must have the highest ids.
+			site, nth = i/w.storesPerSite, i%w.storesPerSite
+		}
+		w.addStore(cell.Node{ID: cell.FirstStore + cell.NodeID(i), Name: fmt.Sprint(w.topology.SiteNames[site], 1+nth), Site: cell.Site(site)})
 	}
 	for _, n := range w.nodes {
 		w.topology.Nodes = append(w.topology.Nodes, n.Node)
 	}
+	w.drawRegions()
+	w.drawSiteChanges()
 	file := w.firstFile()
 	for _, n := range w.nodes {
 		n.file = file
 	}
-	for i, site := range w.rand.Perm(w.sites)[:gatewayCount] {
-		w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(i), Name: w.topology.SiteNames[site] + "-gw", Site: cell.Site(site)})
+	for i, site := range w.gatewaySites() {
+		w.addGateway(cell.Node{ID: cell.FirstGuest + cell.NodeID(i), Name: w.topology.SiteNames[site] + "-gw", Site: site})
 	}
 	for id := range w.cells {
 		w.histories = append(w.histories, newHistory(w, cell.ID(id)))
@@ -183,10 +194,12 @@ func (w *world) play() {
 		w.awaitAggregation()
 	}
 	w.startFaults()
+	w.startSiteChanges()
 	w.runFor(w.faultTime)
 	w.stopFaults()
 	w.reopen(w.gateways)
 	w.await("the end of wrong rows", w.mended)
+	w.awaitSiteChanges()
 	w.await("a complete pair for every cell", w.allServing)
 	if w.chance(0.4) {
 		w.outlast(pick(w, lastingKinds...))

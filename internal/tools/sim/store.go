@@ -197,7 +197,7 @@ var unusedCell cell.Record
 func (s *storeHost) UnixMicro() int64 { return s.wall().UnixMicro() }
 
 func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
-	m, err := wallet.Open(id, state)
+	m, err := wallet.OpenIn(s.w.regions, id, state)
 	return watchedMachine{m, s.copies[id]}, err
 }
 

@@ -134,7 +134,7 @@ func (s *Settings) Target(t *cell.Topology, id cell.ID) place.Placement {
 // Respread starts the wanted placement afresh, on all the active stores.
 func (s *Settings) Respread(t *cell.Topology) {
 	active := slices.DeleteFunc(slices.Clone(t.Stores()), func(n cell.Node) bool { return s.Mode(n.ID) != ModeActive })
-	s.Wanted, s.Pinned = place.Spread(t.Sites(), active, &s.Wanted), [cell.Count]bool{}
+	s.Wanted, s.Pinned = place.Spread(t, active, &s.Wanted), [cell.Count]bool{}
 	for _, n := range active {
 		s.Add(n.ID)
 	}

@@ -73,6 +73,7 @@ func Check(c Cluster, req Request) (Change, error) {
 	d := c.draft(req)
 	d.next = d.State.Settings().Next()
 	d.next.Holds = d.State.Holds(d.Wall)
+	d.forgetRemovedSites()
 	if err := d.check(); err != nil {
 		return Change{}, err
 	}
@@ -148,17 +149,16 @@ func (d *draft) redirected() []cell.ID {
 // vacates reports whether the change tells a cell to leave a placement. One that a fault has put
 // there never belonged there, so its target stays the same.
 func (d *draft) vacates(p place.Placement) bool {
-	if n, _ := d.Topology.Named(d.Store); d.Op == OpDrain {
-		return p.Has(n.ID)
+	if d.Op == OpDrain {
+		return d.namesAny(p)
 	}
 	return d.Op == OpEvacuate && (d.Topology.SiteNameOf(p.Home) == d.Site || d.Topology.SiteNameOf(p.Standby) == d.Site)
 }
 
 // stranded reports whether the change tells a cell to leave a store, and no other can take it.
 func (d *draft) stranded(r cell.Record) bool {
-	n, _ := d.Topology.Named(d.Store)
 	wanted := d.next.Wanted[r.Cell]
-	return d.Op == OpDrain && r.Names(n.ID) && (wanted.Has(n.ID) || wanted.Spare == 0)
+	return d.Op == OpDrain && (d.namesAny(place.Of(r)) || d.namesAny(d.placement.NextPlacement(r))) && (d.namesAny(wanted) || wanted.Spare == 0)
 }
 
 // derive has the planner follow a change of the constraints, and warns of what it could not do.
@@ -198,8 +198,7 @@ func (d *draft) warn(format string, args ...any) {
 func (d *draft) namedSite(name string) (cell.Site, error) {
 	site, ok := d.Topology.SiteNamed(name)
 	if !ok {
-		names := slices.DeleteFunc(slices.Clone(d.Topology.SiteNames), func(name string) bool { return name == "" })
-		return 0, refuse(CodeInvalid, "no site is called %q; the sites are %s", name, strings.Join(names, ", "))
+		return 0, refuse(CodeInvalid, "no site is called %q; the sites are %s", name, strings.Join(d.Topology.NamesOf(d.Topology.Sites()), ", "))
 	}
 	return site, nil
 }

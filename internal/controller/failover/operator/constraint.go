@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/health"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
@@ -27,7 +29,24 @@ func (d *draft) needTwoSites() error {
 	case 2:
 		d.warn("only two sites will be left to take cells")
 	}
+	for _, region := range d.Topology.Regions.Named() {
+		l := d.Topology.Locality(region.First)
+		// A region that a fault has closed must not stop changes elsewhere.
+		if left := (sites & l.Sites).Count(); left < 2 && d.takesAwayFrom(l.Sites) {
+			return refuse(CodeUnsafe, "every cell needs two sites, and this would leave %s %d with a store that is up and takes cells", d.placement.DescribeRegion(region.First), left)
+		}
+		if sites&l.Home == 0 && d.takesAwayFrom(l.Home) {
+			d.warn("region %s will have no home site that takes cells, so its callers will cross to another", region.Name)
+		}
+	}
 	return nil
+}
+
+// takesAwayFrom reports whether the change keeps a store at one of some sites from taking cells, as it could until now.
+func (d *draft) takesAwayFrom(sites cell.SiteSet) bool {
+	return slices.ContainsFunc(d.Stores, func(s *facts.Store) bool {
+		return sites.Has(s.Site) && s.Up() && d.State.Settings().Limit(s.Node) == place.AnyRole && d.next.Limit(s.Node) != place.AnyRole
+	})
 }
 
 func (d *draft) move() error {
@@ -62,7 +81,8 @@ func (d *draft) move() error {
 			stores = wanted.Stores()
 		}
 		for _, id := range stores {
-			if s := d.store(id); chosen[role] == 0 && s != facts.Nobody && !taken.Has(s.Site) && (d.takesCells(s) || role == 2 && d.next.Limit(s.Node) != place.NoCopies) {
+			if s := d.store(id); chosen[role] == 0 && s != facts.Nobody && d.placement.InRegion(r.Cell, s) && !taken.Has(s.Site) &&
+				(d.takesCells(s) || role == 2 && d.next.Limit(s.Node) != place.NoCopies) {
 				chosen[role] = id
 				taken.Add(s.Site)
 			}
@@ -84,8 +104,12 @@ func (d *draft) move() error {
 // destination finds the store that a name means: itself, or the best at a site.
 func (d *draft) destination(r cell.Record, name string) (*facts.Store, error) {
 	site, isSite := d.Topology.SiteNamed(name)
-	if _, known := d.Topology.Named(name); !known && !isSite {
+	node, known := d.Topology.Named(name)
+	if !known && !isSite {
 		return nil, refuse(CodeInvalid, "no site or store is called %q", name)
+	}
+	if l := d.Topology.Locality(r.Cell); known && !l.Allows(node.Site) || isSite && !l.Allows(site) {
+		return nil, refuse(CodeUnsafe, "%s is outside %s, to which cell %d belongs", name, d.placement.DescribeRegion(r.Cell), r.Cell)
 	}
 	s := d.placement.Pick(r, func(s *facts.Store) bool {
 		return (s.Name == name || s.Site == site) && d.takesCells(s)
@@ -117,71 +141,6 @@ func (d *draft) restore() error {
 	d.next.Evacuated.Set(site, false)
 	d.say("restore site %s", d.Site)
 	return nil
-}
-
-// setMode gives the named store a mode.
-func (d *draft) setMode(mode meta.Mode) (*facts.Store, error) {
-	s, err := d.namedStore(d.Store)
-	if err != nil {
-		return nil, err
-	}
-	d.next.SetMode(s.ID, mode)
-	d.say("%s store %s", d.Op, s.Name)
-	return s, nil
-}
-
-func (d *draft) add() error {
-	s, err := d.setMode(meta.ModeActive)
-	if err != nil {
-		return err
-	}
-	if !s.Up() {
-		return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.Health)
-	}
-	if !d.State.Added(s.ID) {
-		if err := d.needRollout(); err != nil {
-			return err
-		}
-	}
-	d.next.Add(s.ID)
-	d.derive(func(p *place.Planner) { p.Fill(s.ID) })
-	return nil
-}
-
-func (d *draft) drain() error {
-	s, err := d.setMode(meta.ModeDraining)
-	if err != nil {
-		return err
-	}
-	if d.State.Mode(s.ID) == meta.ModeRetired {
-		return refuse(CodeNotNow, "%s is retired", s.Name)
-	}
-	d.derive(nil)
-	return d.needTwoSites()
-}
-
-func (d *draft) retire() error {
-	s, err := d.setMode(meta.ModeRetired)
-	if err != nil {
-		return err
-	}
-	var copies, paired int
-	for _, r := range d.Records {
-		if r.Names(s.ID) || s.HasCopy(r.Cell) && d.Behind(r) {
-			copies++
-		}
-		if r.Home.Store == s.ID || r.Standby.Store == s.ID {
-			paired++
-		}
-	}
-	if copies > 0 && s.Health != facts.HealthDead {
-		return refuse(CodeUnsafe, "%s holds %d copies and is not dead; drain it first", s.Name, copies)
-	}
-	if paired > 0 {
-		d.warn("%d cells still have %s in their pair, and may need its data folder: keep it until they serve", paired, s.Name)
-	}
-	d.derive(nil)
-	return d.needTwoSites()
 }
 
 func (d *draft) rebalance() error {

@@ -38,6 +38,9 @@ func (d *draft) force() error {
 		return err
 	}
 	next, ok := d.placement.ForcedPlan(r, way)
+	if d.Topology.Locality(r.Cell).Sites != 0 && !ok {
+		return refuse(CodeUnsafe, "going on from %s needs stores that are up at two sites of %s", way.Home.Name, d.placement.DescribeRegion(r.Cell))
+	}
 	if !ok {
 		return refuse(CodeUnsafe, "no store is up at a second site to be the standby of %s", way.Home.Name)
 	}

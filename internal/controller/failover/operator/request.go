@@ -18,9 +18,9 @@ const (
 	OpMove      Op = "move"      // Cell, and Home or Standby or both.
 	OpEvacuate  Op = "evacuate"  // Site.
 	OpRestore   Op = "restore"   // Site.
-	OpAdd       Op = "add"       // Store.
-	OpDrain     Op = "drain"     // Store.
-	OpRetire    Op = "retire"    // Store.
+	OpAdd       Op = "add"       // Store or Site.
+	OpDrain     Op = "drain"     // Store or Site.
+	OpRetire    Op = "retire"    // Store or Site.
 	OpRebalance Op = "rebalance" // Nothing.
 	OpHold      Op = "hold"      // Cell or Site or neither; Reason, For, Failover.
 	OpRelease   Op = "release"   // Cell or Site, or neither for every hold.
@@ -63,7 +63,7 @@ func (r Request) unread() string {
 		readers []Op
 	}{
 		{"cell", r.Cell != nil, []Op{OpMove, OpHold, OpRelease, OpStop, OpForce, OpSignOff}},
-		{"site", r.Site != "", []Op{OpEvacuate, OpRestore, OpHold, OpRelease, OpStop}},
+		{"site", r.Site != "", []Op{OpEvacuate, OpRestore, OpAdd, OpDrain, OpRetire, OpHold, OpRelease, OpStop}},
 		{"store", r.Store != "", []Op{OpAdd, OpDrain, OpRetire, OpForce}},
 		{"home or standby", r.Home != "" || r.Standby != "", []Op{OpMove}},
 		{"reason", r.Reason != "", []Op{OpHold, OpSignOff}},

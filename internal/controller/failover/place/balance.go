@@ -163,7 +163,7 @@ func (p *Planner) bestOf(leastGain float64, concerns func(trio) bool, moves func
 		p.put(id, trio{})
 		burden, partners := p.burden(id, from), p.newPartners(from)
 		moves(id, from, func(to trio) {
-			if gain := burden - p.burden(id, to); gain >= leastGain*p.homeShare && p.permits(id, from, to) {
+			if gain := burden - p.burden(id, to); gain >= leastGain*p.homeShare && p.misfit(id, to) <= p.misfit(id, from) && p.permits(id, from, to) {
 				best.offer(id, to, p.newPartners(to)-partners-gain)
 			}
 		})

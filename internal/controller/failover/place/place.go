@@ -64,20 +64,16 @@ func siteOrder(id, n int) []int {
 // Spread places every cell on the given stores of a cluster's sites. Where evenness allows, a cell
 // keeps the stores that it has in from. Stores at fewer than three sites leave
 // the last roles empty.
-func Spread(all cell.SiteSet, stores []cell.Node, from *Table) Table {
-	ids := slices.Collect(all.All)
-	sites := make([]site, len(ids))
+func Spread(topology *cell.Topology, stores []cell.Node, from *Table) Table {
+	sites := make([]site, len(topology.SiteNames))
+	var stocked cell.SiteSet
 	for _, n := range stores {
-		s := &sites[slices.Index(ids, n.Site)]
-		s.stores = append(s.stores, &load{store: n.ID})
+		sites[n.Site].stores = append(sites[n.Site].stores, &load{store: n.ID})
+		stocked.Add(n.Site)
 	}
 	for id := range cell.Count {
-		role := 0
-		for _, s := range siteOrder(id, len(sites)) {
-			if role < roles && len(sites[s].stores) > 0 {
-				sites[s].cells[role] = append(sites[s].cells[role], id)
-				role++
-			}
+		for role, s := range sitesFor(topology, cell.ID(id), stocked) {
+			sites[s].cells[role] = append(sites[s].cells[role], id)
 		}
 	}
 
@@ -96,6 +92,20 @@ func Spread(all cell.SiteSet, stores []cell.Node, from *Table) Table {
 		t[id] = From(chosen[id])
 	}
 	return t
+}
+
+// sitesFor returns the sites of a cell's roles, out of those that have stores.
+func sitesFor(t *cell.Topology, id cell.ID, stocked cell.SiteSet) (order []cell.Site) {
+	if region := t.Regions.Holding(id); region.Name != "" {
+		return regionalOrder(int(id-region.First), t.Locality(id), stocked)
+	}
+	all := slices.Collect(t.Sites().All)
+	for _, i := range siteOrder(int(id), len(all)) {
+		if len(order) < roles && stocked.Has(all[i]) {
+			order = append(order, all[i])
+		}
+	}
+	return order
 }
 
 // site is one site's share of the cells, by role.

@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 )
 
-const fiveSites cell.SiteSet = 1<<5 - 1
+var fiveSites = &cell.Topology{SiteNames: []string{"a", "b", "c", "d", "e"}}
 
 // storesAt numbers the stores so that id/100 is one more than the site.
 func storesAt(perSite ...int) (stores []cell.Node) {
@@ -123,11 +123,8 @@ func TestAnyNumberOfSitesShareALostOnesWorkEvenly(t *testing.T) {
 	for n := cell.MinSites; n <= cell.MaxSites; n++ {
 		// Every other id is that of a site which has left.
 		stores := storesAt(slices.Repeat([]int{0, 1}, n)...)
-		var sites cell.SiteSet
-		for _, s := range stores {
-			sites.Add(s.Site)
-		}
-		table := Spread(sites, stores, new(Table))
+		topology := &cell.Topology{SiteNames: slices.Repeat([]string{"", "site"}, n)}
+		table := Spread(topology, stores, new(Table))
 		checkStores(t, stores, &table)
 		for role := 1; role < roles; role++ {
 			inRole, withHome := map[cell.NodeID]int{}, map[[2]cell.NodeID]int{}

@@ -39,6 +39,8 @@ type Cell struct {
 	Pinned bool
 	// Held names the stores that have a copy already, in their present roles.
 	Held Placement
+	// Locality is that of its region.
+	cell.Locality
 }
 
 // UsualLoad stands in for a Cell's Load until that has been measured.
@@ -211,6 +213,11 @@ func (p *Planner) burden(id cell.ID, t trio) (sum float64) {
 	return sum
 }
 
+// price ranks the places for a cell that is on no store.
+func (p *Planner) price(id cell.ID, t trio) float64 {
+	return p.burden(id, t) + p.newPartners(t) + misfitPrice*float64(p.misfit(id, t))
+}
+
 // newPartners prices the pairs of stores that only this cell would join.
 func (p *Planner) newPartners(t trio) (price float64) {
 	for _, i := range t[1:] {
@@ -233,8 +240,8 @@ func (p *Planner) withinLimits(t trio) bool {
 
 // permits reports whether a cell may go from one trio to another.
 func (p *Planner) permits(id cell.ID, from, to trio) bool {
-	pinned := p.cells[id].Pinned && p.withinLimits(trio{from[0], from[1]})
-	return p.withinLimits(to) && (!pinned || from[0] == to[0] && from[1] == to[1]) && (p.Allows == nil || p.Allows(id, p.placement(to)))
+	pinned := p.cells[id].Pinned && p.withinLimits(trio{from[0], from[1]}) && !p.outside(id, trio{from[0], from[1]})
+	return p.withinLimits(to) && !p.outside(id, to) && (!pinned || from[0] == to[0] && from[1] == to[1]) && (p.Allows == nil || p.Allows(id, p.placement(to)))
 }
 
 // joins reports whether a store can take a copy of a cell, beside those in t.
@@ -245,7 +252,7 @@ func (p *Planner) joins(id cell.ID, t trio, i int) bool {
 			return false
 		}
 	}
-	return s.Receives && (c.Held.Has(s.ID) || s.owed+c.Bytes <= s.FreeBytes)
+	return s.Receives && c.Allows(s.Site) && (c.Held.Has(s.ID) || s.owed+c.Bytes <= s.FreeBytes)
 }
 
 // choice keeps the cheapest of the trios that it is offered.

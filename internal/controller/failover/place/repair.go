@@ -17,7 +17,7 @@ func (p *Planner) Repair() {
 	was := p.table
 	var broken []cell.ID
 	for i := range p.cells {
-		if id := cell.ID(i); was[id].has(0) || !p.withinLimits(was[id]) {
+		if id := cell.ID(i); was[id].has(0) || !p.withinLimits(was[id]) || p.outside(id, was[id]) {
 			broken = append(broken, id)
 			p.put(id, trio{})
 		}
@@ -35,6 +35,7 @@ func (p *Planner) repaired(id cell.ID, was trio) trio {
 	n := 0
 	for _, i := range was {
 		switch limit := p.stores[i].Limit; {
+		case !p.cells[id].Allows(p.stores[i].Site):
 		case limit == AnyRole:
 			kept[n], n = i, n+1
 		case limit == SparesOnly && kept[2] == 0:
@@ -66,9 +67,9 @@ func (p *Planner) extend(id cell.ID, was, kept trio) choice {
 			switch {
 			case !p.permits(id, was, to):
 			case p.placement(to).SamePair(p.cells[id].Held):
-				best.offer(id, to, price+p.burden(id, to)+p.newPartners(to)-switchPrice)
+				best.offer(id, to, price+p.price(id, to)-switchPrice)
 			default:
-				best.offer(id, to, price+p.burden(id, to)+p.newPartners(to))
+				best.offer(id, to, price+p.price(id, to))
 			}
 		}
 	}

@@ -19,6 +19,9 @@ func (d *Round) ExplainServing(r cell.Record) wait.Wait {
 		return d.ExplainHold(h)
 	}
 	at, wanted := place.Of(r), d.Target(r.Cell)
+	if s := d.outsider(r.Cell, wanted); s != nil {
+		return d.explainOutsider(r.Cell, s)
+	}
 	c, next := d.chore(r)
 	var o obstacle
 	if !at.SamePair(wanted) {
@@ -52,6 +55,9 @@ func (d *Round) ExplainServing(r cell.Record) wait.Wait {
 	case spare.Up() && !spare.HasCopy(r.Cell):
 		return d.explainObstacle("", obstacle{kind: behind, store: spare})
 	}
+	if s := d.outsider(r.Cell, at); s != nil {
+		return d.explainOutsider(r.Cell, s)
+	}
 	for role, id := range at.Stores() {
 		if s := d.Store(id); id != 0 && !s.Up() && wanted.Has(id) {
 			return d.explainObstacle("belongs on", unfitFor(health.Absent, s))
@@ -75,6 +81,8 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 		return wait.For(wait.Store, lead+" "+d.Names(s.ID)+", "+clause, remedy)
 	case unwelcome:
 		return wait.For(wait.Blocked, "no other store can take over from "+s.Name+", which is drained, retired or evacuated", remedyBlocked)
+	case outsideRegion:
+		return wait.For(wait.Store, lead+" "+s.Name+", which is outside the cell's region", "")
 	case linkDown:
 		return wait.For(wait.Store, "the link between the sites of "+d.Names(s.ID, o.other.ID)+" is cut, or only just back", "")
 	case behind:
@@ -125,7 +133,7 @@ func (d *Round) ExplainHold(h *meta.Hold) wait.Wait {
 	if h.Cell != nil {
 		scope = fmt.Sprint(" --cell ", *h.Cell)
 	} else if h.Site != nil {
-		scope = " --site " + d.Topology.SiteNames[*h.Site]
+		scope = " --site " + d.Topology.SiteName(*h.Site)
 	}
 	return wait.For(wait.Held, fmt.Sprintf("held by %s until %s: %s", h.By, h.Until.Format(time.RFC3339), h.Reason), "run `cellgate release"+scope+"`")
 }

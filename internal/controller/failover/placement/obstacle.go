@@ -24,6 +24,7 @@ type obstacleKind int
 const (
 	unhealthy obstacleKind = iota + 1
 	unwelcome
+	outsideRegion
 	linkDown
 	behind
 	cold
@@ -76,6 +77,8 @@ func (d *Round) copyObstacle(r cell.Record, s *facts.Store) obstacle {
 	o := cmp.Or(d.unfit(s), d.untrusted(d.Store(r.Home.Store), s))
 	switch {
 	case o != obstacle{}:
+	case !d.InRegion(r.Cell, s):
+		return obstacle{kind: outsideRegion, store: s}
 	case d.State.Settings().Limit(s.Node) == place.NoCopies:
 		return obstacle{kind: unwelcome, store: s}
 	case !d.fits(r, s):
@@ -97,6 +100,9 @@ func (d *Round) pairObstacle(r cell.Record, to place.Placement) obstacle {
 	home, standby := d.Store(to.Home), d.Store(to.Standby)
 	o := cmp.Or(d.barred(home), d.barred(standby), d.untrusted(home, standby), d.homeObstacle(r, home))
 	for _, s := range [...]*facts.Store{home, standby} {
+		if o == (obstacle{}) && !d.InRegion(r.Cell, s) {
+			o = obstacle{kind: outsideRegion, store: s}
+		}
 		if o == (obstacle{}) && !r.Names(s.ID) && !d.fits(r, s) {
 			o = unfitFor(health.NoRoom, s)
 		}

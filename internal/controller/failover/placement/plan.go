@@ -143,7 +143,7 @@ func (d *Round) reaching(r cell.Record, source cell.Proc, log *msg.Report) []*fa
 		// A store that the record does not name may not have sealed, but it
 		// follows nobody, so its last report still holds.
 		c := s.Report(r.Cell)
-		if c.Complete && !c.Last.Less(log.Beneath) && d.health.MayFollow(r, source, s) {
+		if c.Complete && !c.Last.Less(log.Beneath) && d.health.MayFollow(r, source, s) && d.mayBeHome(r.Cell, s) {
 			homes = append(homes, s)
 		}
 	}
@@ -184,7 +184,7 @@ func (d *Round) bestStandby(r cell.Record, home *facts.Store) (*facts.Store, cos
 	var partners map[cell.NodeID]bool
 	among := func(anyStore bool) (*facts.Store, cost) {
 		return d.cheapest(r.Cell, func(s *facts.Store) cost {
-			if s.Site == home.Site || !anyStore && !s.HasCopy(r.Cell) || !d.Usable(s) || rules.DisputeBars(d.Moment, r, home, s) {
+			if s.Site == home.Site || !anyStore && !s.HasCopy(r.Cell) || !d.Usable(s) || !d.mayServe(r, s) || rules.DisputeBars(d.Moment, r, home, s) {
 				return costImpossible
 			}
 			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s)
@@ -283,7 +283,7 @@ func (d *Round) NextSpare(r cell.Record) cell.NodeID {
 	home, standby := d.Store(r.Plan.Home.Store), d.Store(r.Plan.Standby.Store)
 	was, target := place.Of(r), d.Target(r.Cell)
 	s, _ := d.cheapest(r.Cell, func(s *facts.Store) cost {
-		if !was.Has(s.ID) || s.Site == home.Site || s.Site == standby.Site || d.State.Mode(s.ID) == meta.ModeRetired {
+		if !was.Has(s.ID) || s.Site == home.Site || s.Site == standby.Site || !d.mayServe(r, s) || d.State.Mode(s.ID) == meta.ModeRetired {
 			return costImpossible
 		}
 		return when(!s.HasCopy(r.Cell), costNoCopy) + when(!s.Up(), costUnwelcome) +
@@ -296,7 +296,7 @@ func (d *Round) NextSpare(r cell.Record) cell.NodeID {
 func (d *Round) ForcedPlan(r cell.Record, w rules.Salvage) (cell.Record, bool) {
 	// A standby's log is overwritten even if the plan then fails, so one that has more comes last.
 	standby, least := d.cheapest(r.Cell, func(s *facts.Store) cost {
-		if s.Site == w.Home.Site || !d.Usable(s) {
+		if s.Site == w.Home.Site || !d.Usable(s) || !d.mayServe(r, s) {
 			return costImpossible
 		}
 		return d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.Home, s) + when(w.Kept.Less(rules.DataEnd(d.Moment, r, s.Report(r.Cell))), costUnsound/2)
@@ -304,7 +304,7 @@ func (d *Round) ForcedPlan(r cell.Record, w rules.Salvage) (cell.Record, bool) {
 	plan := cell.Plan{Source: w.Source.Proc(r.Cell), Home: w.Home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}
 	// The plan may overwrite the only logs that show the floor, so that goes into the record.
 	r = rules.Rebased(r, cell.Mark{Epoch: r.Epoch, Position: rules.Floor(d.Moment, r)})
-	return rules.Forced(r, plan, w.Kept), least < costImpossible
+	return rules.Forced(r, plan, w.Kept), least < costImpossible && d.mayBeHome(r.Cell, w.Home)
 }
 
 // HasNextHome reports whether any copy that is up could go on from a source's log.

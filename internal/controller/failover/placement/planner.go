@@ -42,7 +42,7 @@ func (d *Round) newPlanner(s *meta.Settings, from *place.Table, pinned func(cell
 	}
 	cells := make([]place.Cell, d.Topology.Cells())
 	for i, r := range d.Records {
-		cells[i] = place.Cell{Load: d.loads.of(r.Cell), Bytes: d.copyBytes(r), Pinned: pinned(r.Cell), Held: d.holders(r)}
+		cells[i] = place.Cell{Load: d.loads.of(r.Cell), Bytes: d.copyBytes(r), Pinned: pinned(r.Cell), Held: d.holders(r), Locality: d.Topology.Locality(r.Cell)}
 	}
 	return place.NewPlanner(stores, cells, from)
 }
@@ -55,9 +55,12 @@ func (d *Round) Replan(s *meta.Settings, improve func(*place.Planner)) {
 		}
 	})
 	p.Repair()
+	// A move must not wait for a store that is away.
+	p.Allows = func(id cell.ID, to place.Placement) bool { return d.AllUp(s.Wanted[id]) && d.AllUp(to) }
+	if !s.Paused {
+		p.Localize()
+	}
 	if improve != nil {
-		// A move must not wait for a store that is away.
-		p.Allows = func(id cell.ID, to place.Placement) bool { return d.AllUp(s.Wanted[id]) && d.AllUp(to) }
 		improve(p)
 	}
 	for id := range d.Topology.Cells() {
@@ -83,7 +86,7 @@ func (d *Round) MaybeReplan() *meta.Replan {
 	var improve func(*place.Planner)
 	if measured := d.sample(); measured && !now.Paused && !d.inUnrest() && !d.anySiteEvacuated() {
 		improve = d.balance
-	} else if !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) {
+	} else if !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) && !slices.ContainsFunc(d.Records, d.misplaced) {
 		return nil
 	}
 	next := *now

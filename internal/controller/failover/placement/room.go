@@ -66,10 +66,11 @@ func (d *Round) Unabsorbed() []int {
 	type sized struct {
 		bytes uint64
 		sites cell.SiteSet
+		cell.Locality
 	}
 	all := make([]sized, d.Topology.Cells())
 	for i, r := range d.Records {
-		all[i].bytes = d.copyBytes(r)
+		all[i].bytes, all[i].Locality = d.copyBytes(r), d.Topology.Locality(r.Cell)
 		for _, id := range place.Of(r).Stores() {
 			all[i].sites.Add(d.Store(id).Site)
 		}
@@ -84,7 +85,7 @@ func (d *Round) Unabsorbed() []int {
 		for _, c := range all {
 			roomiest := -1
 			for i, s := range takers {
-				if c.sites.Has(lost) && !c.sites.Has(s.Site) && (roomiest < 0 || room[i] > room[roomiest]) {
+				if c.sites.Has(lost) && !c.sites.Has(s.Site) && c.Allows(s.Site) && (roomiest < 0 || room[i] > room[roomiest]) {
 					roomiest = i
 				}
 			}

@@ -135,7 +135,7 @@ func (d *Round) Settled(r cell.Record) bool {
 	// With two of its three sites evacuated, a cell has to borrow a store.
 	standby := d.Store(target.Standby)
 	borrows := standby != facts.Nobody && d.State.Evacuated(standby.Site)
-	return (at == target || borrows) && d.WithinLimits(at)
+	return (at == target || borrows) && d.WithinLimits(at) && d.outsider(r.Cell, at) == nil
 }
 
 // UpFirst swaps the spare for a member of the pair that is not up.

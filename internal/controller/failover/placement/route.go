@@ -52,7 +52,7 @@ func (d *Round) route(r cell.Record, to place.Placement) (first place.Placement,
 func (d *Round) takers(r cell.Record, to place.Placement) (takers []*facts.Store) {
 	var sites cell.SiteSet
 	take := func(s *facts.Store) {
-		if !slices.Contains(takers, s) && d.barred(s) == (obstacle{}) && d.fits(r, s) {
+		if !slices.Contains(takers, s) && d.barred(s) == (obstacle{}) && d.InRegion(r.Cell, s) && d.fits(r, s) {
 			takers = append(takers, s)
 			sites.Add(s.Site)
 		}
@@ -123,16 +123,16 @@ func (d *Round) stepAround(c *chore, to place.Placement) obstacle {
 }
 
 // reachesSpare reports whether some store could be the spare of a pair.
-func (d *Round) reachesSpare(home, standby *facts.Store) bool {
+func (d *Round) reachesSpare(id cell.ID, home, standby *facts.Store) bool {
 	return slices.ContainsFunc(d.Stores, func(s *facts.Store) bool {
-		return s.Up() && s.Site != home.Site && s.Site != standby.Site && d.State.Settings().Limit(s.Node) != place.NoCopies && d.trusted(home, s)
+		return s.Up() && d.InRegion(id, s) && s.Site != home.Site && s.Site != standby.Site && d.State.Settings().Limit(s.Node) != place.NoCopies && d.trusted(home, s)
 	})
 }
 
 // facingSpare swaps a pair if only its standby could fill a spare, unless an operator chose its roles.
 func (d *Round) facingSpare(id cell.ID, p place.Placement) place.Placement {
 	home, standby := d.Store(p.Home), d.Store(p.Standby)
-	if !d.State.Pinned(id) && home.Up() && !d.reachesSpare(home, standby) && d.reachesSpare(standby, home) {
+	if !d.State.Pinned(id) && home.Up() && !d.reachesSpare(id, home, standby) && d.reachesSpare(id, standby, home) {
 		p.Home, p.Standby = p.Standby, p.Home
 	}
 	return p

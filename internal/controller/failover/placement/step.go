@@ -130,10 +130,15 @@ func (d *Round) borrow(c *chore, to place.Placement, stay, in *facts.Store) obst
 		}
 		return when(!to.Has(s.ID), costUnnamed)
 	})
-	if least == costImpossible {
-		return obstacle{kind: noThirdSite, store: in}
+	if least < costImpossible {
+		return d.build(c, s)
 	}
-	return d.build(c, s)
+	// The pair has to wait, but a drain of the spare's store need not.
+	spare := d.Store(to.Spare)
+	if d.limit(d.Store(r.Spare)) == place.NoCopies && spare.Site != stay.Site && spare.Site != in.Site && d.build(c, spare) == (obstacle{}) {
+		return obstacle{}
+	}
+	return obstacle{kind: noThirdSite, store: in}
 }
 
 func (d *Round) build(c *chore, spare *facts.Store) obstacle {

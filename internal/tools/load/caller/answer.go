@@ -28,7 +28,7 @@ func (r *Response) Answer(op history.Op) history.Answer {
 		s.keyResult(&a)
 		err = s.done()
 	case op == history.ReadPage:
-		err = r.EachEntry("", func(e history.Entry) {
+		err = r.EachEntry("", nil, func(e history.Entry) {
 			if a.Version == 0 {
 				a.Version, a.Balance = e.Version, e.Balance
 			}
@@ -36,7 +36,7 @@ func (r *Response) Answer(op history.Op) history.Answer {
 		})
 	default:
 		s := r.scan()
-		e := s.entry("")
+		e := s.entry("", nil)
 		a.Version, a.Balance, err = e.Version, e.Balance, s.done()
 		if op.Writes() {
 			a.Digest = history.Fold(0, e)
@@ -73,7 +73,7 @@ func (r *Response) Code() history.Code {
 
 // EachEntry visits a page's entries in the order given. It reads the keys of
 // the given run; with no run it leaves keys and counterparties unread.
-func (r *Response) EachEntry(run history.Run, visit func(history.Entry)) error {
+func (r *Response) EachEntry(run history.Run, regions cell.Regions, visit func(history.Entry)) error {
 	s := r.scan()
 	found := false
 	for range s.items('{', '}') {
@@ -83,7 +83,7 @@ func (r *Response) EachEntry(run history.Run, visit func(history.Entry)) error {
 		}
 		found = true
 		for range s.items('[', ']') {
-			visit(s.entry(run))
+			visit(s.entry(run, regions))
 		}
 	}
 	if !found {
@@ -104,7 +104,7 @@ func (s *scanner) keyResult(a *history.Answer) {
 		case "code":
 			decline = history.ParseCode(http.StatusUnprocessableEntity, s.text())
 		case "entry":
-			e = s.entry("")
+			e = s.entry("", nil)
 		default:
 			s.value()
 		}
@@ -125,10 +125,10 @@ func (s *scanner) keyResult(a *history.Answer) {
 var noText = xxhash.Sum64(nil)
 
 // entry reads an entry, or the version and balance of an account.
-func (s *scanner) entry(run history.Run) (e history.Entry) {
+func (s *scanner) entry(run history.Run, regions cell.Regions) (e history.Entry) {
 	key, counterparty, when := noText, noText, noText
 	if run != "" {
-		e.Key, e.Counterparty = run.ParseKey(nil), history.ParseAccount(nil)
+		e.Key, e.Counterparty = run.ParseKey(nil), history.ParseAccount(nil, nil)
 	}
 	for range s.items('{', '}') {
 		switch string(s.text()) {
@@ -150,7 +150,7 @@ func (s *scanner) entry(run history.Run) (e history.Entry) {
 			text := s.text()
 			counterparty = xxhash.Sum64(text)
 			if run != "" {
-				e.Counterparty = history.ParseAccount(text)
+				e.Counterparty = history.ParseAccount(text, regions)
 			}
 		case "time":
 			when = xxhash.Sum64(s.text())

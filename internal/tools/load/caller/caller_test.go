@@ -52,7 +52,7 @@ func FuzzResponse(f *testing.F) {
 		}
 		r.Answer(history.ReadPage)
 		r.Answer(history.Deposit)
-		if r.EachEntry("", func(history.Entry) {}) == nil && !json.Valid(r.Body) {
+		if r.EachEntry("", nil, func(history.Entry) {}) == nil && !json.Valid(r.Body) {
 			t.Errorf("invalid JSON %q was accepted", r.Body)
 		}
 	})

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 const (
@@ -28,6 +30,7 @@ const (
 // Endpoint is a gateway, ready to be dialled.
 type Endpoint struct {
 	address string
+	regions cell.Regions
 	// tls2 is tls for HTTP/2. Both are nil for plain HTTP.
 	tls, tls2                   *tls.Config
 	scheme, host, authorization string

@@ -91,7 +91,7 @@ func (m *Multiplex) begin(c *Call, method string, path []byte) {
 // Send begins a call.
 func (m *Multiplex) Send(c *Call, run history.Run, r *history.Request) {
 	s := m.session
-	m.scratch = appendPath(m.scratch[:0], run, r)
+	m.scratch = m.to.appendPath(m.scratch[:0], run, r)
 	m.begin(c, methodOf(r), m.scratch)
 	if r.Stamp != 0 {
 		s.Number("cellgate-epoch", uint64(r.Stamp))
@@ -100,7 +100,7 @@ func (m *Multiplex) Send(c *Call, run history.Run, r *history.Request) {
 	if r.Op.Writes() {
 		s.Varying("idempotency-key", run.AppendKey(m.scratch, r.Key))
 		s.Recurring("content-type", "application/json")
-		m.scratch = appendBody(m.scratch, r)
+		m.scratch = m.to.appendBody(m.scratch, r)
 		s.Number("content-length", uint64(len(m.scratch)))
 	}
 	s.Send(c.id, m.scratch)

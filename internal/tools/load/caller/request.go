@@ -18,8 +18,8 @@ var opPaths = [...]string{
 	history.Cancel:      "/cancel",
 }
 
-func appendAccount(b []byte, account history.Account) []byte {
-	return account.Append(append(b, "/v1/accounts/"...))
+func (e *Endpoint) appendAccount(b []byte, account history.Account) []byte {
+	return account.Append(append(b, "/v1/accounts/"...), e.regions)
 }
 
 func appendHeader(b []byte, name string, value uint64) []byte {
@@ -33,18 +33,18 @@ func methodOf(r *history.Request) string {
 	return "GET"
 }
 
-func appendPath(b []byte, run history.Run, r *history.Request) []byte {
-	b = appendAccount(b, r.Account)
+func (e *Endpoint) appendPath(b []byte, run history.Run, r *history.Request) []byte {
+	b = e.appendAccount(b, r.Account)
 	if r.Op.OfKey() {
 		b = run.AppendKey(append(b, "/keys/"...), r.Key)
 	}
 	return append(b, opPaths[r.Op]...)
 }
 
-func appendBody(b []byte, r *history.Request) []byte {
+func (e *Endpoint) appendBody(b []byte, r *history.Request) []byte {
 	b = strconv.AppendInt(append(b, `{"amount":`...), r.Amount, 10)
 	if r.Op == history.Transfer {
-		b = append(r.Other.Append(append(b, `,"to":"`...)), '"')
+		b = append(r.Other.Append(append(b, `,"to":"`...), e.regions), '"')
 	}
 	return append(b, '}')
 }
@@ -52,7 +52,7 @@ func appendBody(b []byte, r *history.Request) []byte {
 // AppendRequest appends a request as it is sent. If hold is not zero, it limits
 // how long the gateway may keep the request through a switch.
 func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, hold time.Duration) []byte {
-	b = append(appendPath(append(append(b, methodOf(r)...), ' '), run, r), e.preamble...)
+	b = append(e.appendPath(append(append(b, methodOf(r)...), ' '), run, r), e.preamble...)
 	if r.Op == history.Cancel {
 		b = appendHeader(b, "Content-Length", 0)
 	}
@@ -65,7 +65,7 @@ func (e *Endpoint) AppendRequest(b []byte, run history.Run, r *history.Request, 
 	var space [96]byte
 	body := space[:0]
 	if r.Op.Writes() {
-		body = appendBody(body, r)
+		body = e.appendBody(body, r)
 		b = run.AppendKey(append(b, "Idempotency-Key: "...), r.Key)
 		b = appendHeader(append(b, "\r\nContent-Type: application/json\r\n"...), "Content-Length", uint64(len(body)))
 	}
@@ -80,19 +80,19 @@ func (c *Conn) Send(ctx context.Context, run history.Run, r *history.Request, ho
 
 // Open creates an account, unless it exists.
 func (c *Conn) Open(ctx context.Context, account history.Account) (*Response, error) {
-	c.out = append(append(appendAccount(append(c.out[:0], "PUT "...), account), c.to.preamble...), "Content-Length: 0\r\n\r\n"...)
+	c.out = append(append(c.to.appendAccount(append(c.out[:0], "PUT "...), account), c.to.preamble...), "Content-Length: 0\r\n\r\n"...)
 	return c.exchange(ctx)
 }
 
 // Entries asks for an account's entries below a version, or its newest if before is zero.
 func (c *Conn) Entries(ctx context.Context, account history.Account, limit int, before uint64) (*Response, error) {
-	b := appendEntriesPath(append(c.out[:0], "GET "...), account, limit, before)
+	b := c.to.appendEntriesPath(append(c.out[:0], "GET "...), account, limit, before)
 	c.out = append(append(b, c.to.preamble...), "Connection: "+http2Offer+"\r\n\r\n"...)
 	return c.exchange(ctx)
 }
 
-func appendEntriesPath(b []byte, account history.Account, limit int, before uint64) []byte {
-	b = strconv.AppendInt(append(appendAccount(b, account), "/entries?limit="...), int64(limit), 10)
+func (e *Endpoint) appendEntriesPath(b []byte, account history.Account, limit int, before uint64) []byte {
+	b = strconv.AppendInt(append(e.appendAccount(b, account), "/entries?limit="...), int64(limit), 10)
 	if before != 0 {
 		b = strconv.AppendUint(append(b, "&before="...), before, 10)
 	}

@@ -87,7 +87,7 @@ func (s *Shared) ask(ctx context.Context, w *waiter, account history.Account, li
 	if !m.CanSend() {
 		return errors.New("the connection takes no more streams")
 	}
-	m.scratch = appendEntriesPath(m.scratch[:0], account, limit, before)
+	m.scratch = m.to.appendEntriesPath(m.scratch[:0], account, limit, before)
 	m.begin(&w.Call, "GET", m.scratch)
 	m.session.Send(w.id, nil)
 	signal(s.output)

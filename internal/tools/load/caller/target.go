@@ -3,6 +3,8 @@ package caller
 import (
 	"crypto/tls"
 	"errors"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // Gateway is a gateway's base URL and its site.
@@ -15,6 +17,7 @@ type Gateway struct {
 type Target struct {
 	Gateways []Gateway
 	Token    string
+	Regions  cell.Regions
 	// TLS is used for HTTPS gateways. Nil trusts the system's roots.
 	TLS *tls.Config
 }
@@ -31,6 +34,7 @@ func (t Target) Endpoints() ([]*Endpoint, error) {
 		if err != nil {
 			return nil, err
 		}
+		endpoints[i].regions = t.Regions
 	}
 	return endpoints, nil
 }

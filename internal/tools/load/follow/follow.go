@@ -44,7 +44,7 @@ func Start(ctx context.Context, target load.Target) (*Callers, error) {
 		return nil, err
 	}
 	var opening errgroup.Group
-	accounts := cell.Accounts("go-client-")
+	accounts := target.Regions.Accounts("go-client-")
 	for _, id := range accounts {
 		opening.Go(func() error {
 			_, err := wallet.Open(ctx, id)

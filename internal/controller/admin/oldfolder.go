@@ -1,24 +1,23 @@
-package command
+package admin
 
 import (
 	"crypto/x509"
 	"errors"
 	"fmt"
 
-	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 // checkFolderIsNewest judges a folder by the members' status, or by the failure to get it:
 // an old folder may lack the present admin token, or the present CA.
-func checkFolderIsNewest(folder *config.Cluster, status *admin.Status, failure error) error {
-	var members []admin.ConfigRevision
+func checkFolderIsNewest(folder *config.Cluster, status *Status, failure error) error {
+	var members []ConfigRevision
 	if failure == nil {
 		for _, m := range folder.Members() {
-			members = append(members, admin.ConfigRevision{Member: m.Name, Revision: status.Rollout.Revisions[m.Name], ID: status.Rollout.IDs[m.Name]})
+			members = append(members, ConfigRevision{Member: m.Name, Revision: status.Rollout.Revisions[m.Name], ID: status.Rollout.IDs[m.Name]})
 		}
-	} else if p, ok := errors.AsType[*admin.Problem](failure); ok && p.Config != nil && p.Config.Cluster == folder.ID {
+	} else if p, ok := errors.AsType[*Problem](failure); ok && p.Config != nil && p.Config.Cluster == folder.ID {
 		members = append(members, *p.Config)
 	} else if e, ok := errors.AsType[x509.UnknownAuthorityError](failure); ok && folder != nil && pki.IdentityOf(e.Cert).Cluster == folder.ID {
 		return errors.New("the members' certificates are from a CA that it lacks. Use the newest copy, or if this is it, copy its certificates to them")

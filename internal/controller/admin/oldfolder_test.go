@@ -1,4 +1,4 @@
-package command
+package admin
 
 import (
 	"crypto/x509"

@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/node/config"
+)
+
+// PlanInit is config.NewPlan, but takes `cellgate store retire` for the word that a
+// store may go, and refuses a folder that is older than what a member runs on, or a step that comes too soon. If no member
+// answers, it is left to the nodes to refuse a file from such a folder.
+func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
+	plan, refusal := config.NewPlan(spec, dir, changes)
+	missing, ok := errors.AsType[*config.MissingStores](refusal)
+	if !ok && refusal != nil {
+		return nil, refusal
+	}
+	folder, status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
+	if err := checkFolderIsNewest(folder, status, err); err != nil {
+		return nil, fmt.Errorf("%s is an old copy of the cluster's folder, and nothing was written: %w", dir, err)
+	}
+	switch {
+	case err != nil && ok:
+		return nil, fmt.Errorf("%w\n(no member of the controller answered to say which stores are retired)", refusal)
+	case err != nil:
+		return plan, nil
+	case ok:
+		changes.RemoveStores = append(changes.RemoveStores, retiredAmong(missing.Stores, status)...)
+		plan, err = config.NewPlan(spec, dir, changes)
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := checkStep(plan, folder, status); err != nil {
+		return nil, fmt.Errorf("%w; %w", err, ErrTooSoon)
+	}
+	return plan, nil
+}
+
+func retiredAmong(stores []config.Node, status *Status) (names []string) {
+	for _, n := range stores {
+		if slices.ContainsFunc(status.Stores, func(s Store) bool { return s.Name == n.Name && s.Mode == failover.ModeRetired }) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
+func statusOf(ctx context.Context, path string) (*config.Cluster, *Status, error) {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	client, err := NewClient(cfg)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer client.Close()
+	status, err := client.Status(ctx)
+	return cfg, status, err
+}

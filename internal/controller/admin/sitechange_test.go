@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/node/config"
+)
+
+// specOf takes a letter for each site, and one for each member's site.
+func specOf(sites, members string) *config.Spec {
+	spec := new(config.Spec)
+	for _, name := range strings.Split(sites, "") {
+		site := config.SiteSpec{Name: name, Stores: []config.Host{{Host: "store." + name}}}
+		for i := range strings.Count(members, name) {
+			site.Controllers = append(site.Controllers, config.Host{Host: fmt.Sprint(name, i)})
+		}
+		spec.Sites = append(spec.Sites, site)
+	}
+	return spec
+}
+
+func TestAStepThatComesTooSoonIsRefusedWithTheReason(t *testing.T) {
+	dir := t.TempDir()
+	_, err1 := config.Init(specOf("abcd", "aabbd"), dir, config.Changes{})
+	folder, err2 := config.Init(specOf("abcd", "aabbc"), dir, config.Changes{})
+	add, err3 := config.NewPlan(specOf("abcde", "aabbc"), dir, config.Changes{})
+	remove, err4 := config.NewPlan(specOf("abc", "aabbc"), dir, config.Changes{RemoveStores: []string{"d-store-1"}})
+	move, err5 := config.NewPlan(specOf("abcd", "abbcc"), dir, config.Changes{})
+	if err := errors.Join(err1, err2, err3, err4, err5); err != nil {
+		t.Fatal(err)
+	}
+	lag := func(names ...string) func(*Status) {
+		return func(s *Status) {
+			for _, name := range names {
+				s.Rollout.Revisions[name]--
+			}
+		}
+	}
+	for _, test := range []struct {
+		plan    *config.Plan
+		spoil   func(*Status)
+		refusal string
+	}{
+		{add, lag("a-store-1"), ""},
+		{add, lag("a-store-1", "b-store-1"), "stores of a and b are not known to have revision 2"},
+		{add, func(s *Status) { s.Leader = "" }, "has a leader"},
+		{remove, func(s *Status) { s.Stores[0].Witness = false }, ""},
+		{remove, func(s *Status) { s.Stores[0].Witness, s.Stores[2].Witness = false, false }, "stores of a and c have yet to save"},
+		{remove, func(s *Status) { s.Stores[3].Spares = 1 }, "d-store-1 still holds 1 copies"},
+		{remove, func(s *Status) { s.Cells = []Cell{{Unconfirmed: true}} }, "records are in doubt"},
+		{move, lag("a-controller"), ""},
+		{move, lag("a-controller", "b-controller"), "which moved d-controller"},
+	} {
+		s := &Status{Leader: "a-controller", Member: "a-controller", Rollout: Rollout{Revisions: map[string]uint64{}}}
+		for _, n := range folder.Nodes {
+			s.Rollout.Revisions[n.Name] = folder.Revision
+		}
+		for _, n := range folder.Stores() {
+			s.Stores = append(s.Stores, Store{Name: n.Name, Site: n.SiteName, Witness: true})
+		}
+		test.spoil(s)
+		if err := checkStep(test.plan, folder, s); (err == nil) != (test.refusal == "") || !strings.Contains(fmt.Sprint(err), test.refusal) {
+			t.Errorf("%q: got %v, want %q", test.plan.Describe(), err, test.refusal)
+		}
+	}
+}
+
+func TestANewSiteGetsNoCellsWhileAGatewayCannotReachIt(t *testing.T) {
+	s := &Status{
+		Stores:  []Store{{Name: "a1", Site: "a"}, {Name: "a2", Site: "a", Unused: true}, {Name: "d1", Site: "d", Unused: true}},
+		Rollout: Rollout{Revision: 2, Revisions: map[string]uint64{"a1": 2, "gateway": 1}},
+	}
+	for req, refused := range map[failover.Request]bool{{Site: "d"}: true, {Store: "d1"}: true, {Store: "a2"}: false} {
+		if err := s.CheckNewSite(req); (err != nil) != refused {
+			t.Errorf("%+v: %v", req, err)
+		}
+	}
+}

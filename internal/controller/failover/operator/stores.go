@@ -1,0 +1,141 @@
+package operator
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// This file adds, drains and retires a store, or all of a site's in one step.
+
+// names reports whether the request names a store, or its site.
+func (d *draft) names(store cell.NodeID) bool {
+	n, listed := d.Topology.Node(store)
+	return listed && (n.Name == d.Store || d.Topology.SiteNames[n.Site] == d.Site)
+}
+
+// namesAny reports whether it names any store of a placement.
+func (d *draft) namesAny(p place.Placement) bool {
+	stores := p.Stores()
+	return slices.ContainsFunc(stores[:], d.names)
+}
+
+// setMode gives the named stores a mode, unless check refuses one of them.
+func (d *draft) setMode(mode meta.Mode, check func(*facts.Store) error) (err error) {
+	switch {
+	case d.Site == "":
+		_, err = d.namedStore(d.Store)
+		d.say("%s store %s", d.Op, d.Store)
+	case d.Store == "":
+		_, err = d.namedSite(d.Site)
+		d.say("%s the stores of site %s", d.Op, d.Site)
+	default:
+		return refuse(CodeInvalid, "name a store or a site, not both")
+	}
+	for _, s := range d.Stores {
+		// A site's command passes over a store that was retired, unless it is to be added and runs again.
+		gone := d.Site != "" && d.State.Mode(s.ID) == meta.ModeRetired && (mode == meta.ModeDraining || mode == meta.ModeActive && !s.Up())
+		if err == nil && d.names(s.ID) && !gone {
+			d.next.SetMode(s.ID, mode)
+			err = check(s)
+		}
+	}
+	return err
+}
+
+func (d *draft) add() error {
+	var added []cell.NodeID
+	err := d.setMode(meta.ModeActive, func(s *facts.Store) error {
+		d.next.Add(s.ID)
+		added = append(added, s.ID)
+		switch {
+		case !s.Up():
+			return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.Health)
+		case !d.State.Added(s.ID):
+			return d.needRollout()
+		}
+		return nil
+	})
+	if err == nil {
+		d.derive(func(p *place.Planner) { p.Fill(added...) })
+	}
+	return err
+}
+
+func (d *draft) drain() error {
+	err := d.setMode(meta.ModeDraining, func(s *facts.Store) error {
+		if d.State.Mode(s.ID) == meta.ModeRetired {
+			return refuse(CodeNotNow, "%s is retired", s.Name)
+		}
+		return nil
+	})
+	if err := cmp.Or(err, d.needThirdSite()); err != nil {
+		return err
+	}
+	d.derive(nil)
+	return d.needTwoSites()
+}
+
+// needThirdSite refuses to drain a site whose copies have nowhere to go.
+func (d *draft) needThirdSite() error {
+	site, named := d.Topology.SiteNamed(d.Site)
+	if !named {
+		return nil
+	}
+	var left cell.SiteSet
+	for _, s := range d.Stores {
+		if d.next.Limit(s.Node) != place.NoCopies {
+			left.Add(s.Site)
+		}
+	}
+	if left.Count() < cell.MinSites {
+		return refuse(CodeUnsafe, "every cell has copies at three sites, and this would leave %d; add another site first", left.Count())
+	}
+	for _, region := range d.Topology.Regions.Named() {
+		if sites := d.Topology.Locality(region.First).Sites; sites.Has(site) && (left&sites).Count() < cell.MinSites {
+			return refuse(CodeUnsafe, "every cell has copies at three sites, and this would leave %s fewer; give it another with `cellgate init` first", d.placement.DescribeRegion(region.First))
+		}
+	}
+	return nil
+}
+
+func (d *draft) retire() error {
+	if err := d.setMode(meta.ModeRetired, d.mayRetire); err != nil {
+		return err
+	}
+	d.derive(nil)
+	return d.needTwoSites()
+}
+
+func (d *draft) mayRetire(s *facts.Store) error {
+	var copies, paired int
+	for _, r := range d.Records {
+		if r.Names(s.ID) || s.HasCopy(r.Cell) && d.Behind(r) {
+			copies++
+		}
+		if r.Home.Store == s.ID || r.Standby.Store == s.ID {
+			paired++
+		}
+	}
+	if copies > 0 && s.Health != facts.HealthDead {
+		return refuse(CodeUnsafe, "%s holds %d copies and is not dead; drain it first", s.Name, copies)
+	}
+	if paired > 0 {
+		d.warn("%d cells still have %s in their pair, and may need its data folder: keep it until they serve", paired, s.Name)
+	}
+	return nil
+}
+
+// forgetRemovedSites ends the evacuations and holds of sites that have left, which no command could name.
+func (d *draft) forgetRemovedSites() {
+	for id, name := range d.Topology.SiteNames {
+		if site := cell.Site(id); name == "" {
+			d.next.Evacuated.Set(site, false)
+			d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h meta.Hold) bool { return h.Equal(meta.Scope{Site: &site}) })
+		}
+	}
+}
