@@ -22,6 +22,8 @@ const (
 	maxUnreadBytes = 8 << 20
 	// tendEvery is how often a connection that waits for its caller looks at the time.
 	tendEvery = 100 * time.Millisecond
+	// trimEvery is how long a connection keeps the memory of a burst.
+	trimEvery = time.Second
 	// goodbyeTime is how long a caller who has been told to leave may go on opening streams.
 	goodbyeTime = time.Second
 )
@@ -33,8 +35,8 @@ type multiplex struct {
 	gateway *gateway
 	socket  *eventloop.Conn
 
-	// Only Ready uses these. now is when it began.
-	now time.Time
+	// Only Ready uses these. now is when it began, and trimmed when it last gave back spare memory.
+	now, trimmed time.Time
 	// unfinished has the streams whose requests are still arriving, and finished those to be started.
 	unfinished, finished []*stream
 	// warning went with the GOAWAY that asks the caller to leave, and left says that the final one has gone too.
@@ -143,6 +145,10 @@ func (c *multiplex) startFinished(inTurn bool) {
 // trip apart, so that no request that was on its way is turned down.
 func (c *multiplex) tendLocked() (open bool) {
 	c.session.ResetBlocked(c.now.Add(-transferTimeout))
+	if c.session.Swollen() && c.now.Sub(c.trimmed) >= trimEvery {
+		c.session.Trim()
+		c.trimmed, c.finished, c.unfinished = c.now, nil, slices.Clone(c.unfinished)
+	}
 	idle := c.inProgress == 0 && c.now.Sub(c.idleSince) >= c.gateway.options.Idle
 	switch {
 	case c.left:
@@ -163,6 +169,8 @@ func (c *multiplex) restLocked(kept int) time.Duration {
 	switch {
 	case kept+c.unsent+len(c.held) > 0 || c.warning.number != 0:
 		return tendEvery
+	case c.session.Swollen():
+		return min(trimEvery, c.gateway.options.Idle)
 	case c.inProgress == 0:
 		return c.gateway.options.Idle - c.now.Sub(c.idleSince)
 	}

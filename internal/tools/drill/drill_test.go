@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
 func TestMain(m *testing.M) { labtest.Main(m) }
@@ -35,6 +36,9 @@ func TestQuickDrills(t *testing.T) {
 	for _, d := range drills {
 		t.Run(d.Name, func(t *testing.T) { pass(t, d) })
 	}
+	d := drills[0]
+	d.traffic = func(o *load.Options) { o.HTTP2 = true }
+	t.Run(d.Name+"-http2", func(t *testing.T) { pass(t, d) })
 }
 
 // A drill that cannot fail shows nothing. This one goes beyond what is promised:

@@ -167,7 +167,6 @@ func (s *Session) readFragment(block []byte, last bool) *Error {
 }
 
 func (s *Session) readHeaders(id uint32, end bool) *Error {
-	var st stream
 	if s.accept != nil && id > s.newest && id%2 == 1 {
 		s.newest = id
 		switch {
@@ -175,37 +174,33 @@ func (s *Session) readHeaders(id uint32, end bool) *Error {
 			return nil
 		case s.opening.Priority.StreamDep == id:
 			return s.fail(id, http2.ErrCodeProtocol)
-		case len(s.streams) >= s.maxStreams:
+		case s.streams.open >= s.maxStreams:
 			return s.fail(id, http2.ErrCodeRefusedStream)
 		}
-		st.Receiver = s.accept(id)
-	} else {
-		st = s.streams[id]
-		if st.Receiver == nil {
-			if s.unopened(id) || s.accept != nil && len(s.fields) > 0 && s.fields[0].IsPseudo() {
-				return breach("each new stream needs a higher odd number")
-			}
-			return nil // It crossed a reset.
-		}
+		s.streams.add(id, s.accept(id))
 	}
-	if st.received {
+	switch st := s.streams.find(id); {
+	case st == nil && (s.unopened(id) || s.accept != nil && len(s.fields) > 0 && s.fields[0].IsPseudo()):
+		return breach("each new stream needs a higher odd number")
+	case st == nil: // It crossed a reset.
+	case st.received:
 		return s.fail(id, http2.ErrCodeStreamClosed)
+	default:
+		s.receiverOf(st, end).Headers(s.fields, end)
 	}
-	st.received = end
-	s.update(id, st)
-	st.Headers(s.fields, end)
 	return nil
 }
 
-func (s *Session) update(id uint32, st stream) {
-	switch {
-	case st.received && st.sent:
-		delete(s.streams, id)
-	case st.received && s.accept == nil:
-		s.Reset(id, http2.ErrCodeNo) // The answer is whole, so the rest of the request is not wanted.
-	default:
-		s.streams[id] = st
+// receiverOf first ends the stream, if the end of the peer's message leaves nothing to do.
+func (s *Session) receiverOf(st *stream, end bool) Receiver {
+	r := st.Receiver
+	st.received = end
+	if end && st.sent {
+		s.streams.remove(st)
+	} else if end && s.accept == nil {
+		s.Reset(st.id, http2.ErrCodeNo) // The answer is whole, so the rest of the request is not wanted.
 	}
+	return r
 }
 
 func (s *Session) readData(f *http2.DataFrame) *Error {
@@ -214,15 +209,11 @@ func (s *Session) readData(f *http2.DataFrame) *Error {
 		_ = s.framer.WriteWindowUpdate(0, s.taken)
 		s.taken = 0
 	}
-	st, open := s.streams[f.StreamID]
-	if !open || st.received {
+	st := s.streams.find(f.StreamID)
+	if st == nil || st.received {
 		return s.fail(f.StreamID, http2.ErrCodeStreamClosed)
 	}
-	if f.StreamEnded() {
-		st.received = true
-		s.update(f.StreamID, st)
-	}
-	st.Data(f.Data(), st.received)
+	s.receiverOf(st, f.StreamEnded()).Data(f.Data(), f.StreamEnded())
 	return nil
 }
 

@@ -60,8 +60,8 @@ func (s *Session) writeHeaders(id uint32, end bool) {
 
 // writeBody returns what the windows have no room for, and whether the stream is blocked.
 func (s *Session) writeBody(id uint32, body []byte) (rest []byte, waits bool) {
-	st, open := s.streams[id]
-	if !open {
+	st := s.streams.find(id)
+	if st == nil {
 		return nil, false
 	}
 	for len(body) > 0 {
@@ -76,8 +76,11 @@ func (s *Session) writeBody(id uint32, body []byte) (rest []byte, waits bool) {
 	if s.accept != nil {
 		st.Receiver = answered{}
 	}
-	s.update(id, st)
-	return body, !st.sent || s.accept != nil && !st.received
+	if st.sent && st.received {
+		s.streams.remove(st)
+		return nil, false
+	}
+	return body, !st.sent || s.accept != nil
 }
 
 func (s *Session) widen(id uint32, by int64) *Error {
@@ -91,9 +94,8 @@ func (s *Session) widen(id uint32, by int64) *Error {
 	if s.unopened(id) {
 		return errUnopened
 	}
-	if st, open := s.streams[id]; open {
+	if st := s.streams.find(id); st != nil {
 		st.credit += by
-		s.streams[id] = st
 		if s.streamWindow+st.credit > math.MaxInt32 {
 			return s.fail(id, http2.ErrCodeFlowControl)
 		}
@@ -120,9 +122,9 @@ func (s *Session) ResetBlocked(before time.Time) {
 	for len(s.blocked) > 0 && s.blocked[0].since.Before(before) {
 		b := s.blocked[0]
 		s.blocked[0], s.blocked, s.blockedBytes = blocked{}, s.blocked[1:], s.blockedBytes-b.size
-		if st, open := s.streams[b.id]; st.sent {
+		if st := s.streams.find(b.id); st != nil && st.sent {
 			s.Reset(b.id, http2.ErrCodeNo)
-		} else if open {
+		} else if st != nil {
 			_ = s.fail(b.id, http2.ErrCodeCancel) // It has been opened.
 		}
 	}

@@ -42,20 +42,13 @@ type Receiver interface {
 	Reset(http2.ErrCode)
 }
 
-type stream struct {
-	Receiver
-	// credit is the stream's window for sending, less Session.streamWindow.
-	credit         int64
-	received, sent bool
-}
-
 // Session is one end of a connection. It serves one goroutine at a time.
 type Session struct {
 	// Block gathers the headers for the next Send.
 	Block
 	// accept is nil at a client.
 	accept  func(id uint32) Receiver
-	streams map[uint32]stream
+	streams streams
 	// newest is the highest stream that the client has opened, and limit the highest that may be served.
 	newest, limit uint32
 	// maxStreams is the server's limit.
@@ -86,7 +79,8 @@ func NewClient() *Session {
 // The framer writes to memory and is given only valid frames, so its writes cannot fail.
 
 func (s *Session) start(own http2.Setting) *Session {
-	s.streams, s.limit, s.maxStreams = map[uint32]stream{}, lastID, MaxStreams
+	s.streams = streams{ring: make([]stream, 8), lapped: map[uint32]*stream{}}
+	s.limit, s.maxStreams = lastID, MaxStreams
 	s.connWindow, s.streamWindow, s.Block.room = firstWindow, firstWindow, tableBytes
 	s.decoder = hpack.NewDecoder(tableBytes, s.keepField)
 	s.framer = http2.NewFramer(&s.out, &s.frame)
@@ -100,14 +94,24 @@ func (s *Session) start(own http2.Setting) *Session {
 func (s *Session) Output() []byte {
 	out := s.out.Bytes()
 	s.out.Reset()
-	if s.out.Cap() > max(frameBytes, 16*len(out)) && len(s.streams) == 0 {
-		s.out = bytes.Buffer{} // An idle connection must not keep the room of its largest burst.
-	}
 	return out
 }
 
+// Swollen reports whether a burst has left the session with memory that Trim may give back.
+func (s *Session) Swollen() bool { return s.out.Cap() > frameBytes || len(s.streams.ring) > smallRing }
+
+// Trim keeps only the memory that is in use.
+func (s *Session) Trim() {
+	s.out = *bytes.NewBuffer(bytes.Clone(s.out.Bytes()))
+	size := len(s.streams.ring)
+	for size > max(smallRing, 16*s.streams.open) {
+		size /= 2
+	}
+	s.streams.resize(size)
+}
+
 // Streams is the number that are open.
-func (s *Session) Streams() int { return len(s.streams) }
+func (s *Session) Streams() int { return s.streams.open }
 
 // Unsent is how many bytes wait for Output, or for the peer's windows.
 func (s *Session) Unsent() int { return s.out.Len() + s.blockedBytes }
@@ -119,19 +123,21 @@ func (s *Session) Unparsed() int { return cap(s.partial) + cap(s.fragments) }
 func (s *Session) Spent() bool { return s.leaving || s.newest == lastID }
 
 // CanOpen reports whether a client may call Open now.
-func (s *Session) CanOpen() bool { return !s.Spent() && len(s.streams) < s.maxStreams }
+func (s *Session) CanOpen() bool { return !s.Spent() && s.streams.open < s.maxStreams }
 
 // Open begins a client's stream. Send must follow before another is opened.
 func (s *Session) Open(r Receiver) (id uint32) {
 	s.newest = (s.newest + 1) | 1
-	s.streams[s.newest] = stream{Receiver: r}
+	s.streams.add(s.newest, r)
 	return s.newest
 }
 
 // Reset ends an open stream. Its Receiver hears no more.
 func (s *Session) Reset(id uint32, code http2.ErrCode) {
 	_ = s.framer.WriteRSTStream(id, code)
-	delete(s.streams, id)
+	if st := s.streams.find(id); st != nil {
+		s.streams.remove(st)
+	}
 }
 
 // Ping returns a number that Ponged reaches once all that the peer had sent, by the time that it read this, has been received.
@@ -162,17 +168,16 @@ func (s *Session) Close() { s.abandon(0, http2.ErrCodeCancel) }
 
 func (s *Session) abandon(above uint32, code http2.ErrCode) {
 	s.leaving = true
-	for id := range s.streams {
-		if id > above {
-			s.ended(id, code)
-		}
+	for _, id := range s.streams.above(above) {
+		s.ended(id, code)
 	}
 }
 
 // ended tells a stream's Receiver, if the stream was open.
 func (s *Session) ended(id uint32, code http2.ErrCode) {
-	if st, open := s.streams[id]; open {
-		delete(s.streams, id)
-		st.Reset(code)
+	if st := s.streams.find(id); st != nil {
+		r := st.Receiver
+		s.streams.remove(st)
+		r.Reset(code)
 	}
 }

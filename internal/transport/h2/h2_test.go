@@ -1,0 +1,130 @@
+package h2
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// message is a Receiver that keeps the body.
+type message struct {
+	id    uint32
+	body  []byte
+	reset bool
+	// whole, if set, is called at the end.
+	whole func(*message)
+	ended bool
+}
+
+func (m *message) Headers(_ []hpack.HeaderField, end bool) { m.Data(nil, end) }
+func (m *message) Reset(http2.ErrCode)                     { m.reset = true }
+
+func (m *message) Data(p []byte, end bool) {
+	m.body, m.ended = append(m.body, p...), end
+	if end && m.whole != nil {
+		m.whole(m)
+	}
+}
+
+// talk passes on what each has to say, until both are silent.
+func talk(t *testing.T, a, b *Session) {
+	for silent := 0; silent < 2; a, b = b, a {
+		out := a.Output()
+		silent++
+		if len(out) > 0 {
+			silent = 0
+		}
+		if err := b.Receive(out); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// The bodies add up to several windows, and some streams stay open while thousands pass.
+func TestEachAnswerReachesItsOwnStream(t *testing.T) {
+	var asked []*message
+	server := NewServer(func(id uint32) Receiver {
+		return &message{id: id, whole: func(m *message) { asked = append(asked, m) }}
+	})
+	client, waiting := NewClient(), 0
+	answer := func(i int) {
+		server.Recurring(":status", "200")
+		server.Send(asked[i].id, asked[i].body)
+		asked = slices.Delete(asked, i, i+1)
+	}
+	for i := range 10_000 {
+		body := bytes.Repeat(fmt.Append(nil, i), rand.N(1<<rand.N(16)))
+		waiting++
+		id := client.Open(&message{whole: func(m *message) {
+			waiting--
+			if !bytes.Equal(m.body, body) {
+				t.Fatalf("request %d was answered with %.20q", i, m.body)
+			}
+		}})
+		client.Recurring(":method", "POST")
+		client.Send(id, body)
+		talk(t, client, server)
+		if i%100 == 0 {
+			server.Trim()
+		}
+		for len(asked) > rand.N(300) {
+			answer(len(asked) - 1 - rand.N(1+rand.N(len(asked))))
+		}
+	}
+	for len(asked) > 0 {
+		answer(0)
+	}
+	talk(t, server, client)
+	if client.Trim(); client.Swollen() {
+		t.Error("an idle session keeps the memory of its bursts")
+	}
+	if left := client.Streams() + server.Streams() + len(server.streams.lapped) + server.Unsent(); waiting != 0 || left != 0 {
+		t.Errorf("%d wait for an answer, and %d things are kept", waiting, left)
+	}
+}
+
+func TestGoAwayRefusesOnlyTheStreamsThatWereNotTaken(t *testing.T) {
+	server, client := NewServer(func(uint32) Receiver { return new(message) }), NewClient()
+	var taken, late message
+	client.Send(client.Open(&taken), nil)
+	talk(t, client, server)
+	server.GoAway()
+	client.Send(client.Open(&late), nil)
+	talk(t, client, server)
+	if taken.reset || !late.reset || server.Streams() != 1 || client.CanOpen() {
+		t.Errorf("taken: %+v, late: %+v, and the server has %d", taken, late, server.Streams())
+	}
+}
+
+// FuzzBlock checks that hpack reads back what a Block encodes, as the table fills and is dropped.
+func FuzzBlock(f *testing.F) {
+	f.Add("A=1 A=1 b=2 A=3 b=2 A=1", 5)
+	f.Add("a="+strings.Repeat("x", 127)+" b="+strings.Repeat("y", 3900)+" c=z c=z", 99)
+	var many []string
+	for i := range 200 {
+		many = append(many, fmt.Sprint("n", i%70, "=", i%3))
+	}
+	f.Add(strings.Join(many, " "), 180)
+	f.Fuzz(func(t *testing.T, fields string, dropAt int) {
+		b, decoder := Block{room: tableBytes}, hpack.NewDecoder(tableBytes, nil)
+		for i, field := range strings.Split(fields, " ") {
+			name, value, _ := strings.Cut(field, "=")
+			if i == dropAt {
+				b.dropTable()
+			}
+			b.Recurring(name, value)
+			b.Varying(name, []byte(field))
+			got, err := decoder.DecodeFull(b.take())
+			name = strings.ToLower(name)
+			if err != nil || !slices.Equal(got, []hpack.HeaderField{{Name: name, Value: value}, {Name: name, Value: field}}) {
+				t.Fatalf("%q came back as %v (%v)", field, got, err)
+			}
+		}
+	})
+}
