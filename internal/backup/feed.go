@@ -58,11 +58,11 @@ type feed struct {
 // Follow writes every row, and then each that is written, until ctx ends. The file at
 // path keeps its place. It is saved after the rows, so they come at least once.
 func (e *Export) Follow(ctx context.Context, path string) error {
-	lock, err := lockCursor(path)
+	unlock, err := lockCursor(path)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer unlock()
 	f := &feed{Export: e, path: path}
 	err = f.resume(ctx)
 	if err == nil && f.Begun > f.Cut && e.Table.Deleted != nil {
@@ -98,7 +98,7 @@ func (f *feed) poll(ctx context.Context, thorough bool) error {
 
 // lockCursor keeps a second feed out, which would take a row that is being written for a torn one, and cut it
 // off. The cursor is replaced as it is saved, so the lock is on a file beside it.
-func lockCursor(path string) (*os.File, error) {
+func lockCursor(path string) (unlock func(), err error) {
 	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
 	if err != nil {
 		return nil, err
@@ -110,7 +110,8 @@ func lockCursor(path string) (*os.File, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("lock the cursor %s: %w", path, err), lock.Close())
 	}
-	return lock, nil
+	// Closing alone would leave the lock with any child that this process has just forked.
+	return func() { _, _ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close() }, nil
 }
 
 // resume reads the cursor, and makes the output ready for more rows.
