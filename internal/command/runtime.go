@@ -43,8 +43,6 @@ func tuneRuntime(role cell.Role) {
 	}
 	if !role.KeepsData() {
 		collectLess()
-	}
-	if role == cell.RoleGateway {
 		threads.FitOnCall()
 		return
 	}

@@ -26,8 +26,7 @@ func (x *exchange) await(served route.Answer) {
 	timeout := x.request.Timeout
 	query := route.Request{Cell: x.request.Cell, Await: true, Body: x.awaits, Cost: 1, Declared: true}
 	query.Timeout = timeout - min(timeout/waitMargin, maxWaitMargin)
-	d := x.driver
-	d.with(func(r *route.Dispatcher, now time.Duration) { d.hand(r, now, x, query) })
+	x.driver.Step(func(d *dispatcher, now time.Duration) { d.hand(now, x, query) })
 }
 
 // took is how long the request has taken. That leaves out a wait which its caller asked for.

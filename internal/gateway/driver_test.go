@@ -14,7 +14,7 @@ func TestPanicInRoutingEndsOnlyTheRequestsInHand(t *testing.T) {
 	held := r.dial(t, r.head(len(five))+five)
 	r.awaitWaiting(t, 1)
 
-	r.inboxes.Post(msg.To(cell.FirstStore), []msg.Message{(*msg.Routes)(nil)})
+	r.shards.Post(msg.To(cell.FirstStore), []msg.Message{(*msg.Routes)(nil)})
 	held.answer().is(504, "outcome_unknown")
 
 	r.move(9, cell.Open, false)

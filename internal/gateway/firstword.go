@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync"
-	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -25,21 +24,10 @@ func (g *gateway) receiver() wire.Handler {
 				g.refuseHeld()
 			}
 		})
-		g.inboxes.Post(from, batch)
+		g.shards.Post(from, batch)
 	}
 }
 
 func (g *gateway) refuseHeld() {
-	g.tellAll(func(d *driver, now time.Duration) {
-		for len(d.owed) > 0 {
-			d.end(ending{exchange: d.owed[0], failure: errOldConfig})
-		}
-		for _, lane := range d.pages.lanes() {
-			lane.queue.Sweep(func(c *exchange, _ time.Duration) bool {
-				d.queue(ending{exchange: c, failure: errOldConfig})
-				return true
-			})
-		}
-		d.renew(now)
-	})
+	g.shards.Renew(func(d *dispatcher) { d.endAll(func(*exchange) *problem { return errOldConfig }) })
 }

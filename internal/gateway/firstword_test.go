@@ -94,11 +94,12 @@ func TestPagesThatWaitForRoomAreRefusedLikeThoseThatAreHeld(t *testing.T) {
 	for range pages {
 		answers = append(answers, r.dial(t, request).answer)
 	}
-	eventually(t, "some are held, and the others wait for room", func() bool {
-		r.first.mu.Lock()
-		defer r.first.mu.Unlock()
-		queued := r.first.pages.answering.queue.Len() + r.first.pages.waiting.queue.Len()
-		return queued > 0 && queued+len(r.first.owed) == pages
+	eventually(t, "some are held, and the others wait for room", func() (both bool) {
+		for d := range r.shards.Cores {
+			queued := d.pages.answering.queue.Len() + d.pages.waiting.queue.Len()
+			both = queued > 0 && queued+len(d.owed) == pages
+		}
+		return both
 	})
 	r.refuseHeld()
 	for _, answer := range answers {

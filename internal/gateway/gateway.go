@@ -22,8 +22,8 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
+	"github.com/ferrowise/cellgate/internal/transport/shard"
 )
 
 // The limits of the HTTP server.
@@ -59,19 +59,16 @@ type Options struct {
 // environment is what a gateway takes from its process.
 type environment struct {
 	// config returns the present configuration.
-	config    func() *config.Cluster
-	self      config.Node
-	log       *slog.Logger
-	metrics   prometheus.Registerer
-	connected func(store cell.NodeID) bool
-	// threads returns how many the load needs.
-	threads func() int
-	newPort func(*eventloop.Loop) port
+	config  func() *config.Cluster
+	self    config.Node
+	log     *slog.Logger
+	metrics prometheus.Registerer
+	links   shard.Config
 }
 
 type gateway struct {
 	environment
-	loops
+	shards   *shard.Set[*dispatcher]
 	app      cellgate.App
 	api      *api
 	options  Options
@@ -90,7 +87,7 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 	}
 	o.Idle, o.Slow = cmp.Or(o.Idle, DefaultIdle), cmp.Or(o.Slow, DefaultSlow)
 	g := &gateway{environment: env, app: app, api: newAPI(app), options: o}
-	g.origin, g.meters = time.Now(), newMeters(env.metrics)
+	g.shards, g.meters = shard.NewSet[*dispatcher](env.links), newMeters(env.metrics)
 	g.requests = newRequestLog(g.meters)
 	return g
 }

@@ -34,7 +34,7 @@ type exchange struct {
 	// driver is that of the loop which read the request.
 	driver *driver
 	carrier
-	// place is its place in driver.owed, counted from 1, or zero. Guarded by driver.mu.
+	// place is its place in dispatcher.owed, counted from 1, or zero. Only a step uses it.
 	place int
 	ids   requestIDs
 	progress
@@ -82,9 +82,6 @@ func (x *exchange) begin(now time.Time) {
 	x.ids.reset()
 }
 
-// driverOf is for the connection's holder.
-func driverOf(c *eventloop.Conn) *driver { return c.Worker().(*driver) }
-
 // safely turns a panic into the refusal of one request.
 func (x *exchange) safely(step func() *problem) (p *problem) {
 	defer node.Survive(x.gateway.log, "a request caused a panic", func() {
@@ -128,7 +125,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 
 // proceed answers a request that has been read, or has a home run it.
 func (x *exchange) proceed(p *problem, inTurn bool) {
-	if p == nil && x.endpoint.Name == "readyz" && x.gateway.first.unsure() {
+	if p == nil && x.endpoint.Name == "readyz" && x.gateway.unsure() {
 		x.socket.Go(x.respondWhenSure)
 		return
 	}
@@ -151,7 +148,7 @@ func (x *exchange) respond(p *problem) {
 		p.write(a)
 	}
 	a.header(headerGatewaySite, g.self.SiteName)
-	if a.status >= http.StatusServiceUnavailable && !x.driver.ready() {
+	if a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
 		a.header(headerReady, "false")
 	}
 	x.last = x.last || g.draining.Load()
@@ -170,7 +167,7 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	switch {
 	case e.Name == "cells":
 		g.writeCells(a)
-	case e.Name == "readyz" && !g.first.ready():
+	case e.Name == "readyz" && !g.ready():
 		return errNotReady
 	default:
 		a.setJSON(append(a.body, `{"status":"ok"}`...))

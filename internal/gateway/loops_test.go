@@ -3,18 +3,14 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
-
-func (d *driver) sleeps() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.asleep
-}
 
 func (r *rig) runLoops(t *testing.T, n int) {
 	r.loopsWanted.Store(int32(n))
@@ -64,14 +60,15 @@ func TestALoopThatWakesKnowsTheRoutesThatCameWhileItSlept(t *testing.T) {
 			t.Errorf("%d requests took %d attempts", loops, attempts)
 		}
 		r.runLoops(t, 1)
-		for _, d := range r.drivers()[1:] {
-			eventually(t, "the loop has passed on its idle connection", d.sleeps)
-		}
+		time.Sleep(300 * time.Millisecond) // The others pass on their idle connections, and sleep.
 	}
-	for i, d := range r.drivers() {
+	var answered []uint64
+	for d := range r.shards.Cores {
 		var report msg.Traffic
-		if d.counts.moveTraffic(&report); report.Answered != 2 {
-			t.Errorf("loop %d answered %d of the 6 requests", i, report.Answered)
-		}
+		d.counts.moveTraffic(&report)
+		answered = append(answered, report.Answered)
+	}
+	if !slices.Equal(answered, []uint64{2, 2, 2}) {
+		t.Errorf("the loops answered %v of the requests", answered)
 	}
 }

@@ -54,7 +54,7 @@ func (m *meters) count(x *exchange, p *problem, took time.Duration) {
 	name := "none"
 	if x.endpoint != nil {
 		name = x.endpoint.Name
-		x.driver.counts.count(x.endpoint, p, took)
+		x.driver.core.counts.count(x.endpoint, p, took)
 	}
 	if p != nil {
 		m.problems.WithLabelValues(name, m.label(p.Code)).Inc()
@@ -72,7 +72,7 @@ func (m *meters) Collect(all chan<- prometheus.Metric) {
 	m.problems.Collect(all)
 	endpoints := m.gateway.api.endpoints
 	total := counts{successes: make([]uint64, len(endpoints))}
-	for _, d := range m.gateway.drivers() {
+	for d := range m.gateway.shards.Cores {
 		d.counts.addTo(&total)
 	}
 	byName := map[string]uint64{} // Endpoints may share a name.
@@ -126,7 +126,7 @@ func (m *meters) watch(g *gateway) {
 	read.Gauge("loops", "Event loops that serve them: one for each core that the load needs.", func() float64 { return float64(g.clients.Loops()) })
 
 	counter := func(name, help string, count func(route.Stats) uint64) {
-		read.Counter(name, help, func() uint64 { return g.sum(count) })
+		read.Counter(name, help, g.shards.Sum(count))
 	}
 	counter("attempts", "Attempts sent to stores.", func(s route.Stats) uint64 { return s.Attempts })
 	counter("resent", "Attempts after a request's first.", func(s route.Stats) uint64 { return s.Resent })
@@ -138,8 +138,8 @@ func (m *meters) watch(g *gateway) {
 	counter("route_queries", "Questions and probes sent to stores.", func(s route.Stats) uint64 { return s.Queries })
 	counter("detours", "Times that a store had to be reached through another.", func(s route.Stats) uint64 { return s.Detours })
 
-	read.Gauge("waiting", "Requests held or in flight.", func() float64 { return float64(g.waiting()) })
-	read.Flag("ready", "1 if most homes can be reached.", g.first.reaches)
+	read.Gauge("waiting", "Requests held or in flight.", func() float64 { return float64(g.shards.Waiting()) })
+	read.Flag("ready", "1 if most homes can be reached.", g.shards.First.Ready)
 	read.Gauge("epoch_sum", "The sum of the cells' epochs, modulo 2^53. A gateway whose sum differs from the others' has old routes.", func() float64 {
 		var sum uint64
 		for _, r := range g.routes() {

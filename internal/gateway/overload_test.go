@@ -34,7 +34,7 @@ func TestLongPagesAreAskedForAFewAtATime(t *testing.T) {
 		}
 	}, "Cellgate-Timeout-Ms: 1000")
 	eventually(t, "all are answered", func() bool {
-		waiting := r.waiting()
+		waiting := r.shards.Waiting()
 		most = max(most, waiting)
 		return most > 0 && waiting == 0
 	})
@@ -49,9 +49,9 @@ func TestOneAccountsPagesLeaveRoomForOthersAndAreAllServed(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/bob", "")
 	r.spoil(func(reply *msg.Reply) bool { return reply.Cell != cell.Of("ann") })
 	wait := r.askAtOnce(t, 100, func(int) string { return "ann" }, func(a response) { a.is(http.StatusOK) }, "Cellgate-Timeout-Ms: 60000")
-	eventually(t, "all have come", func() bool { return r.clients.Conns() >= 100 && r.waiting() > 0 })
+	eventually(t, "all have come", func() bool { return r.clients.Conns() >= 100 && r.shards.Waiting() > 0 })
 	r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "").is(http.StatusOK)
-	if waiting := r.waiting(); waiting > 10 {
+	if waiting := r.shards.Waiting(); waiting > 10 {
 		t.Errorf("%d of one account's pages were asked for at once", waiting)
 	}
 	r.spoil(nil)
@@ -68,7 +68,7 @@ func TestSilentCellsLeaveThePageWindowToThoseThatAnswer(t *testing.T) {
 			r.dial(t, strings.Replace(r.head(0), deposit, "GET /v1/accounts/"+account+"/entries?limit=1000", 1))
 		}
 	}
-	eventually(t, "the window is full", func() bool { return r.waiting() >= 30 })
+	eventually(t, "the window is full", func() bool { return r.shards.Waiting() >= 30 })
 	r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "", "Cellgate-Timeout-Ms: 60000").is(http.StatusOK)
 	for end := time.Now().Add(4 * admission.DefaultPatience); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		r.do(t, "GET /v1/accounts/bob/entries?limit=1000", "", "Cellgate-Timeout-Ms: 60000").is(http.StatusOK)

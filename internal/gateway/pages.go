@@ -30,8 +30,6 @@ const (
 //
 // Cells that are moving or silent have a lane of their own. No reply is on its way from
 // them, so they must not take the room of those that answer.
-//
-// It is guarded by driver.mu.
 type pageWindow struct {
 	answering, waiting pageLane
 	cells              [cell.Count]cellPages
@@ -128,9 +126,9 @@ func (w *pageWindow) release(c *exchange, a *route.Answer) {
 	}
 }
 
-// tendPages ends each step of the driver.
-func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
-	w := &d.pages
+// tendPages ends each step.
+func (d *dispatcher) tendPages(now time.Duration) {
+	r, w := d.Dispatcher, &d.pages
 	if !w.queued() {
 		return
 	}
@@ -147,12 +145,12 @@ func (d *driver) tendPages(r *route.Dispatcher, now time.Duration) {
 	}
 	for _, lane := range w.lanes() {
 		for c := w.pop(r, now, lane); c != nil; c = w.pop(r, now, lane) {
-			d.hand(r, now, c, c.request)
+			d.hand(now, c, c.request)
 		}
 	}
 }
 
-func (d *driver) sweepPages(now time.Duration, lane *pageLane, refusal route.Outcome) {
+func (d *dispatcher) sweepPages(now time.Duration, lane *pageLane, refusal route.Outcome) {
 	lane.queue.Sweep(func(c *exchange, at time.Duration) bool {
 		patience := c.request.Timeout
 		if !c.request.Declared && lane == &d.pages.answering {
@@ -170,10 +168,10 @@ func (d *driver) sweepPages(now time.Duration, lane *pageLane, refusal route.Out
 	})
 }
 
-// due is when the driver must next take a step.
-func (d *driver) due() time.Duration {
+// Due is when the next step must be taken.
+func (d *dispatcher) Due() time.Duration {
 	if d.pages.queued() {
-		return min(d.core.Due(), d.pages.sweepAt)
+		return min(d.Dispatcher.Due(), d.pages.sweepAt)
 	}
-	return d.core.Due()
+	return d.Dispatcher.Due()
 }

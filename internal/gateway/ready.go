@@ -2,27 +2,19 @@ package gateway
 
 import (
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/gateway/route"
 )
 
 // unsurePause is how often a check of readiness looks for news.
 const unsurePause = 10 * time.Millisecond
 
-func (d *driver) ready() bool { return !d.gateway.draining.Load() && d.reaches() }
-
-// reaches reports whether most homes can be reached.
-func (d *driver) reaches() (ready bool) {
-	d.with(func(r *route.Dispatcher, _ time.Duration) { ready = r.Ready() })
-	return ready
-}
+func (g *gateway) ready() bool { return !g.draining.Load() && g.shards.First.Ready() }
 
 // surelyReady waits, for under a second, while the site may have been cut off unseen.
 func (g *gateway) surelyReady() bool {
-	for !g.draining.Load() && g.first.unsure() {
+	for !g.draining.Load() && g.unsure() {
 		time.Sleep(unsurePause)
 	}
-	return g.first.ready()
+	return g.ready()
 }
 
 // respondWhenSure holds back a passed check of readiness.
@@ -36,7 +28,7 @@ func (x *exchange) respondWhenSure() {
 	x.respond(errNotReady)
 }
 
-func (d *driver) unsure() (unsure bool) {
-	d.with(func(r *route.Dispatcher, now time.Duration) { unsure = r.Unsure(now) })
+func (g *gateway) unsure() (unsure bool) {
+	g.shards.First.Step(func(d *dispatcher, now time.Duration) { unsure = d.Unsure(now) })
 	return unsure
 }

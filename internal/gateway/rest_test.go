@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -14,8 +13,7 @@ import (
 
 // pageAccounts returns the bytes that the page window expects, and whether all its accounts are at zero.
 func (r *rig) pageAccounts() (expected int, atRest bool) {
-	d := r.first
-	d.with(func(*route.Dispatcher, time.Duration) {
+	r.shards.First.Step(func(d *dispatcher, _ time.Duration) {
 		w := &d.pages
 		expected = w.answering.out + w.waiting.out
 		atRest = w.answering.out == 0 && w.waiting.out == 0 && !w.queued() && len(d.owed) == 0
@@ -43,7 +41,7 @@ func TestPageWindowCountsNoBytesAtRest(t *testing.T) {
 			r.move(9, cell.Serving, false)
 		}},
 		"panicked": {2000, func(r *rig, _ func()) {
-			r.first.with(func(*route.Dispatcher, time.Duration) { panic("a fault in routing") })
+			r.shards.First.Step(func(*dispatcher, time.Duration) { panic("a fault in routing") })
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

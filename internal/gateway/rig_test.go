@@ -28,6 +28,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
+	"github.com/ferrowise/cellgate/internal/transport/shard"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
@@ -136,7 +137,7 @@ func (p fakePort) Send(to msg.Addr, m msg.Message) {
 	encoded := msg.Encode(nil, m)
 	p.network.Go(func() {
 		if answer := p.cluster.answer(must(msg.Decode(encoded))); answer != nil {
-			p.inboxes.Post(to, []msg.Message{answer})
+			p.shards.Post(to, []msg.Message{answer})
 		}
 	})
 }
@@ -147,7 +148,9 @@ func (fakePort) Flush()              {}
 func (fakePort) EndTurn()            {}
 func (fakePort) Lull() time.Duration { return poll.Forever }
 
-func (r *rig) attempts() uint64 { return r.sum(func(s route.Stats) uint64 { return s.Attempts }) }
+func (r *rig) attempts() uint64 {
+	return r.shards.Sum(func(s route.Stats) uint64 { return s.Attempts })()
+}
 
 func newRig(t testing.TB, o Options) *rig { return newRigWith(t, o, nil) }
 
@@ -174,9 +177,13 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 		stopped: make(chan struct{}),
 	}
 	r.live.Store(cfg)
+	log := slog.New(slog.NewJSONHandler(&r.logged, nil))
 	r.gateway = newGateway(environment{
-		config: r.presentConfig, log: slog.New(slog.NewJSONHandler(&r.logged, nil)), metrics: prometheus.NewRegistry(),
-		threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, newPort: func(*eventloop.Loop) port { return fakePort{r} },
+		config: r.presentConfig, log: log, metrics: prometheus.NewRegistry(),
+		links: shard.Config{
+			Log: log, Layout: func() route.Layout { return r.live.Load().Layout(config.Node{}) },
+			Threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, NewPort: func(*eventloop.Loop) shard.Port { return fakePort{r} },
+		},
 	}, app, o)
 	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)
@@ -194,7 +201,7 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 		r.client.CloseIdleConnections()
 		<-r.stopped
 	})
-	eventually(t, "the gateway is ready", r.first.ready)
+	eventually(t, "the gateway is ready", r.ready)
 	return r
 }
 
@@ -211,7 +218,7 @@ func (r *rig) move(epoch cell.Epoch, state cell.State, stuck bool) {
 	r.cluster.route.Epoch, r.cluster.route.State, r.cluster.route.Stuck = epoch, state, stuck
 	routes := r.cluster.routes()
 	r.cluster.mu.Unlock()
-	r.inboxes.Post(msg.To(cell.Member(0)), []msg.Message{routes})
+	r.shards.Post(msg.To(cell.Member(0)), []msg.Message{routes})
 }
 
 func (r *rig) spoil(f func(*msg.Reply) bool) {
@@ -222,7 +229,7 @@ func (r *rig) spoil(f func(*msg.Reply) bool) {
 
 func (r *rig) awaitWaiting(t *testing.T, n int) {
 	t.Helper()
-	eventually(t, "the right number of requests wait", func() bool { return r.waiting() == n })
+	eventually(t, "the right number of requests wait", func() bool { return r.shards.Waiting() == n })
 }
 
 type response struct {

@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
-	"github.com/ferrowise/cellgate/internal/sys/threads"
-	"github.com/ferrowise/cellgate/internal/transport/eventloop"
+	"github.com/ferrowise/cellgate/internal/transport/shard"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
@@ -26,43 +24,35 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	}
 	defer tcp.Close()
 
-	links, err := poll.New()
+	poller, err := poll.New()
 	if err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
-	defer links.Close()
+	defer poller.Close()
 
 	peers := wire.New(n)
-	var pump *wire.SharedPump
 	g := newGateway(environment{
-		config:    n.Config,
-		self:      n.Self,
-		log:       n.Log,
-		metrics:   n.Metrics,
-		connected: peers.Connected,
-		threads:   threads.Needed,
-		newPort: func(loop *eventloop.Loop) port {
-			if pump == nil {
-				pump = peers.SharePump(links, loop, func() time.Duration { return turnInterval })
-			}
-			return pump.NewPort()
-		},
+		config:  n.Config,
+		self:    n.Self,
+		log:     n.Log,
+		metrics: n.Metrics,
+		links:   shard.OnWire(n, peers, poller, round),
 	}, app, o)
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
 		return err
 	}
 	defer g.clients.Close()
-	peers.OnDisconnect(g.disconnected)
-	peers.OnReincarnation(g.reincarnate)
+	peers.OnDisconnect(g.shards.Disconnected)
+	peers.OnReincarnation(func() { g.shards.Tell((*dispatcher).Reincarnate) })
 	if err := peers.Serve(g.receiver()); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	n.ReportReadiness(g.surelyReady)
-	n.KeepStores(g.route)
+	n.KeepStores(g.shards.Route)
 
 	var wg sync.WaitGroup
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
-	wg.Go(func() { g.followTopology(serving, n) })
+	wg.Go(func() { g.shards.FollowLayout(serving, n) })
 	wg.Go(func() { g.reportTraffic(serving, n) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
@@ -70,16 +60,4 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	stop()
 	wg.Wait()
 	return peers.Close()
-}
-
-func (g *gateway) followTopology(ctx context.Context, n *node.Node) {
-	for {
-		changed := n.Changed()
-		g.setLayout(n.Config().Layout(n.Self))
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
@@ -17,6 +16,8 @@ import (
 // turnInterval is how often a busy gateway reads its clients. It then writes to the stores
 // at once, so this wait takes the place of the one that fills a link's packets.
 const turnInterval = 2 * time.Millisecond
+
+func round() time.Duration { return turnInterval }
 
 // fullHostDelay is the round trip to the host's router that shows a full host. A gateway
 // among many may get all the time that it asks for, while the router that they share starves.
@@ -31,8 +32,8 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
-		TurnInterval: turnInterval,
-		Loops:        func() int { return min(g.threads(), route.MaxLoops) },
+		TurnInterval: round,
+		Loops:        g.shards.Needed,
 		Patience:     transferTimeout,
 		Idle:         g.options.Idle,
 		Open:         func(c *eventloop.Conn) eventloop.Handler { return newConn(g, c) },

@@ -36,7 +36,7 @@ func (c *conn) maybeSubmit(inTurn bool) {
 // freshness also dates the request's arrival. A payment must not be made long after its caller hung up.
 // A late read does no harm, so the kernel is asked about one only when time is scarce.
 func (c *conn) freshness() freshness {
-	behind := c.driver.loop.Behind()
+	behind := c.driver.Loop.Behind()
 	if !c.request.Write && !behind {
 		return fresh
 	}

@@ -27,8 +27,15 @@ func (r *rig) writesRun() cell.Position {
 
 // stall stops the event loop, as a pause would, once it has read the next request.
 func (r *rig) stall() (resume func()) {
-	r.onRequest.Store(new(r.first.mu.Lock))
-	return r.first.mu.Unlock
+	held, resumed := make(chan struct{}), make(chan struct{})
+	r.onRequest.Store(new(func() {
+		go r.shards.First.Step(func(*dispatcher, time.Duration) {
+			close(held)
+			<-resumed
+		})
+		<-held
+	}))
+	return func() { close(resumed) }
 }
 
 func TestAPausedGatewayRunsNoWriteWhoseCallerHasGone(t *testing.T) {

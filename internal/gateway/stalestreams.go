@@ -48,7 +48,7 @@ func (c *multiplex) dateInputLocked() (open bool) {
 		c.sounding = c.pingLocked()
 	}
 	c.swamped = crowded && c.now.Sub(c.sounding.at) >= closeTime
-	return !driverOf(c.socket).loop.Behind() || !c.socket.Gone()
+	return !driverOf(c.socket).Loop.Behind() || !c.socket.Gone()
 }
 
 // reviewDoubtLocked ends the doubt if the ping is back. What was read along with it is still dated by the doubt.
@@ -65,7 +65,7 @@ func (c *multiplex) deaf() bool { return c.paused.Load() || c.socket.Unheard(clo
 func (s *stream) maybeSubmit(inTurn bool) {
 	c := s.conn
 	s.arrived = c.now
-	if s.request.Write || driverOf(c.socket).loop.Behind() {
+	if s.request.Write || driverOf(c.socket).Loop.Behind() {
 		s.arrived = c.now.Add(-c.waited)
 	}
 	switch {

@@ -23,33 +23,33 @@ func (x *exchange) submit(inTurn bool) {
 
 // submit passes requests to the dispatcher. Each goes to the goroutine whose step answers it.
 func (d *driver) submit(batch ...*exchange) {
-	d.with(func(r *route.Dispatcher, now time.Duration) {
+	d.Step(func(d *dispatcher, now time.Duration) {
 		for _, x := range batch {
 			if x.wantsLongPage() {
-				d.pages.sort(r, now, x.request.Cell)
+				d.pages.sort(d.Dispatcher, now, x.request.Cell)
 				d.pages.push(now, x)
 			} else {
-				d.hand(r, now, x, x.request)
+				d.hand(now, x, x.request)
 			}
 		}
 	})
 }
 
 // hand is called within a step.
-func (d *driver) hand(r *route.Dispatcher, now time.Duration, x *exchange, request route.Request) {
+func (d *dispatcher) hand(now time.Duration, x *exchange, request route.Request) {
 	d.owed = append(d.owed, x)
 	x.place = len(d.owed)
-	request.Waited = max(now-x.arrived.Sub(d.gateway.origin), 0)
-	if p := x.safely(func() *problem { r.Submit(now, request, x); return nil }); p != nil {
+	request.Waited = max(now-x.arrived.Sub(d.gateway.shards.Origin), 0)
+	if p := x.safely(func() *problem { d.Submit(now, request, x); return nil }); p != nil {
 		d.end(ending{exchange: x, failure: p})
 	}
 }
 
 // Answer implements route.Caller.
-func (x *exchange) Answer(a route.Answer) { x.driver.end(ending{exchange: x, answer: a}) }
+func (x *exchange) Answer(a route.Answer) { x.driver.core.end(ending{exchange: x, answer: a}) }
 
 // end is called within a step.
-func (d *driver) end(e ending) {
+func (d *dispatcher) end(e ending) {
 	place, last := e.exchange.place, len(d.owed)-1
 	if place == 0 {
 		return
@@ -62,7 +62,7 @@ func (d *driver) end(e ending) {
 }
 
 // queue keeps an ending for the end of the step.
-func (d *driver) queue(e ending) {
+func (d *dispatcher) queue(e ending) {
 	if d.ended == nil {
 		d.ended = spareEndings.Get().(*endings)
 	}
@@ -80,11 +80,8 @@ type endings []ending
 
 var spareEndings = sync.Pool{New: func() any { return new(endings) }}
 
-// deliver first fetches the memory of the whole batch, which has gone cold while it waited.
-func (all *endings) deliver() {
-	if all == nil {
-		return
-	}
+// Do answers the callers. It first fetches the memory of the whole batch, which has gone cold while it waited.
+func (all *endings) Do() {
 	batch := *all
 	for i := range batch {
 		prefetch.Value(batch[i].exchange)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -16,14 +15,14 @@ const reportEvery = time.Second
 func (g *gateway) reportTraffic(ctx context.Context, n *node.Node) {
 	since := time.Now()
 	for range clock.Every(ctx, reportEvery) {
-		report := &msg.Traffic{Span: time.Since(since), Health: n.Health(g.connected), Site: n.Self.Site}
-		if g.first.ready() {
+		report := &msg.Traffic{Span: time.Since(since), Health: n.Health(g.links.Connected), Site: n.Self.Site}
+		if g.ready() {
 			report.Health.Ready = 1
 		}
-		for _, d := range g.drivers() {
+		for d := range g.shards.Cores {
 			d.counts.moveTraffic(report)
 		}
-		g.first.with(func(r *route.Dispatcher, _ time.Duration) { g.first.port.Send(msg.To(r.Collector()), report) })
+		g.shards.Report(report)
 		since = time.Now()
 	}
 }

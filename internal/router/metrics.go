@@ -1,29 +1,22 @@
 package router
 
 import (
-	"time"
-
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
 // registerMetrics has each figure read from the core when it is scraped.
-func (r *router) registerMetrics() {
+func (r *router) registerMetrics(loops *eventloop.Server) {
 	read := node.Readings{Registry: r.node.Metrics, Prefix: "cellgate_router_"}
-	stats := func() (s route.Stats) {
-		r.step(func(time.Duration) { s = r.core.Stats() })
-		return s
-	}
-	read.Counter("forwarded", "Attempts passed on.", func() uint64 { return stats().Attempts })
-	read.Counter("redirected", "Attempts refused for an old epoch, with the newer route.", func() uint64 { return stats().Redirected })
-	read.Counter("lost", "Attempts that had been passed to a next hop which then failed.", func() uint64 { return stats().Lost })
-	read.Counter("shed", "Attempts refused because the path to the next hop was full.", func() uint64 { return stats().Shed })
-	read.Counter("full", "Attempts refused because too many were unanswered.", func() uint64 { return stats().Full })
-	read.Counter("detours", "Times that a store had to be reached through another, or a router was given up.", func() uint64 { return stats().Detours })
-	read.Gauge("waiting", "Attempts passed on and not yet answered.", func() float64 { return float64(stats().Waiting) })
+	read.Counter("forwarded", "Attempts passed on.", r.shards.Sum(func(s route.Stats) uint64 { return s.Attempts }))
+	read.Counter("redirected", "Attempts refused for an old epoch, with the newer route.", r.shards.Sum(func(s route.Stats) uint64 { return s.Redirected }))
+	read.Counter("lost", "Attempts that had been passed to a next hop which then failed.", r.shards.Sum(func(s route.Stats) uint64 { return s.Lost }))
+	read.Counter("shed", "Attempts refused because the path to the next hop was full.", r.shards.Sum(func(s route.Stats) uint64 { return s.Shed }))
+	read.Counter("full", "Attempts refused because too many were unanswered.", r.shards.Sum(func(s route.Stats) uint64 { return s.Full }))
+	read.Counter("detours", "Times that a store had to be reached through another, or a router was given up.", r.shards.Sum(func(s route.Stats) uint64 { return s.Detours }))
+	read.Gauge("waiting", "Attempts passed on and not yet answered.", func() float64 { return float64(r.shards.Waiting()) })
 	read.Gauge("window_seconds", "How long messages are gathered at present.", func() float64 { return r.window.Get().Seconds() })
-	read.Flag("ready", "1 if every cell that is promised writes can be reached.", func() (ready bool) {
-		r.step(func(time.Duration) { ready = r.core.Ready() })
-		return ready
-	})
+	read.Flag("ready", "1 if every cell that is promised writes can be reached.", r.shards.First.Ready)
+	read.Gauge("loops", "Event loops in use: one for each core that the load needs.", func() float64 { return float64(loops.Loops()) })
 }

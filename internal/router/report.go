@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
@@ -16,17 +15,13 @@ const reportEvery = time.Second
 func (r *router) report(ctx context.Context) {
 	for range clock.Every(ctx, reportEvery) {
 		self := msg.RouterHealth{ID: r.node.Self.ID, Health: r.node.Health(r.net.Connected)}
-		var collector cell.NodeID
-		r.step(func(time.Duration) {
-			collector = r.core.Collector()
-			if r.core.Ready() {
-				self.Health.Ready = 1
-			}
-		})
+		if r.shards.First.Ready() {
+			self.Health.Ready = 1
+		}
 		sum := &msg.Traffic{Span: msg.SumSpan, Routers: []msg.RouterHealth{self}, Site: r.node.Self.Site}
 		for _, report := range r.reports.Fresh(time.Now(), r.net.Connected) {
 			sum.Add(report)
 		}
-		r.net.Send(msg.To(collector), sum)
+		r.shards.Report(sum)
 	}
 }

@@ -60,7 +60,7 @@ func (d *Dispatcher) maybeMerge(req Request, w waiter) bool {
 	}
 	w.joinedAfter = d.lastAttempt
 	j.waiters = append(j.waiters, w)
-	d.wakeAt(w.deadline)
+	d.reviewBy(j, w.deadline)
 	d.stats.Merged++
 	return true
 }

@@ -20,7 +20,7 @@ func (d *Dispatcher) onAwaiting(j *job, a *attempt) {
 
 // renew replaces an attempt that its home is about to drop.
 func (d *Dispatcher) renew(j *job) {
-	delete(d.attempts, j.current.id)
+	d.attempts.remove(j.current.id)
 	j.open = slices.DeleteFunc(j.open, func(a attempt) bool { return a.id == j.current.id })
 	d.retry(j)
 }

@@ -28,13 +28,13 @@ func TestAKeptReadIsOnlyRenewedAndDoesNotCountAsLatency(t *testing.T) {
 		s.answer(renewals+1, msg.Awaiting)
 	}
 	s.pass(2 * time.Second)
-	if s.answer(3, msg.Done); !slices.Equal(outcomes(answers), []Outcome{Served}) || !s.arrived[3].m.(*msg.Request).Await || len(s.gateway.attempts) > 0 {
-		t.Errorf("got %v, with %d attempts left over", outcomes(answers), len(s.gateway.attempts))
+	if s.answer(3, msg.Done); !slices.Equal(outcomes(answers), []Outcome{Served}) || !s.arrived[3].m.(*msg.Request).Await || s.gateway.attempts.len() > 0 {
+		t.Errorf("got %v, with %d attempts left over", outcomes(answers), s.gateway.attempts.len())
 	}
 	s.pass(2 * (msg.AwaitTime + 2*replyGrace))
 	home, router := s.truth[testCell].Home, s.cores[s.arrived[0].from].(*Router)
-	if latency := max(s.gateway.link(home).latency, router.link(home).latency); latency > firstLatency || len(router.byID) > 0 {
-		t.Errorf("the home's latency is %v, and the router has %d attempts left over", latency, len(router.byID))
+	if latency := max(s.gateway.link(home).latency, router.link(home).latency); latency > firstLatency || router.attempts.len() > 0 {
+		t.Errorf("the home's latency is %v, and the router has %d attempts left over", latency, router.attempts.len())
 	}
 }
 

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -25,5 +26,20 @@ func TestAWriteHeldThroughAPauseIsNotSentForACallerWhoHasGone(t *testing.T) {
 	move(cell.Open)
 	if w.wait(time.Second); w.Stats().Attempts != 0 || outcome != Unavailable {
 		t.Errorf("%d attempts were made, and the outcome is %v", w.Stats().Attempts, outcome)
+	}
+}
+
+// A caller who has closed its sending half looks just like one who has hung up.
+func TestAWriteThatHasLeftIsAnsweredThoughItsCallerSeemsGoneButIsNotSentAgain(t *testing.T) {
+	for delay, want := range map[time.Duration]Outcome{2 * goneEvery: Served, replyWait - sweepGap: Served, replyWait + time.Second: Unknown} {
+		s := newSite()
+		var got []Outcome
+		caller := &testCaller{answer: func(a Answer) { got = append(got, a.Outcome) }, gone: true}
+		s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Keyed: true, Timeout: time.Minute}, caller)
+		s.pass(delay)
+		s.answer(0, msg.Done)
+		if !slices.Equal(got, []Outcome{want}) || len(s.arrived) != 1 {
+			t.Errorf("with a reply after %v it got %v, and made %d attempts", delay, got, len(s.arrived))
+		}
 	}
 }

@@ -143,8 +143,8 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		left = max(left, w.deadline-d.now)
 	}
 	if left == 0 || d.deserted(j) {
-		d.wakeAt(d.now)
-		return // Its callers are about to be told so, and must not be left in doubt.
+		d.sleep(j, min(j.awaitedFor(d.now), goneEvery))
+		return // Its callers are about to be dropped, and must not be left in doubt.
 	}
 	l := d.link(store)
 	width, shed := d.judge(j, l)
@@ -153,7 +153,8 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		d.conclude(j, d.refuse(j, Overloaded))
 		return
 	}
-	m := &msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost, Declared: j.Declared, Shed: width}
+	m := d.newRequest()
+	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost, Declared: j.Declared, Shed: width}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
 	if j.inquires(j.current) {
@@ -165,7 +166,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	j.open = append(j.open, j.current)
 	j.sends.note(d.now, j.current)
 	j.since, j.resendFrom = d.now, 0
-	d.attempts[j.current.id] = j
+	d.attempts.add(j.current.id, j)
 
 	if j.sent {
 		d.stats.Resent++

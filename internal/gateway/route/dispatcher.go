@@ -108,6 +108,8 @@ type cellState struct {
 	jobs jobList
 	// waiting counts the callers of jobs.
 	waiting int
+	// reviewAt is no later than the first time at which one of them is due, or has a caller's deadline.
+	reviewAt time.Duration
 	// pairAskAt is when its pair may next be asked about a stamp. homeSaid and
 	// standbySaid are when the latest question that each has answered was asked.
 	pairAskAt, homeSaid, standbySaid time.Duration
@@ -121,14 +123,16 @@ type Dispatcher struct {
 
 	cells [cell.Count]cellState
 	// attempts finds the job of each attempt that has had no reply.
-	attempts map[uint64]*job
+	attempts attemptTable[*job]
+	// spare has jobs that have ended. The last is the likeliest to be in the cache.
+	spare []*job
 	// mergeable finds held writes by what they ask.
 	mergeable map[mergeKey]*job
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.
 func NewDispatcher(now time.Duration, cfg Config) *Dispatcher {
-	d := &Dispatcher{cfg: cfg, attempts: map[uint64]*job{}, mergeable: map[mergeKey]*job{}}
+	d := &Dispatcher{cfg: cfg, mergeable: map[mergeKey]*job{}}
 	d.start(now, cfg.Layout, cfg.Network, d)
 	return d
 }
@@ -159,7 +163,25 @@ func (d *Dispatcher) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	d.letGoIfCutOff()
 }
 
-// Due is when Tick should next be called. A tick looks over every request, so with thousands waiting
+// JobOf returns the memory that Receive will need for a message, or nil, so that a driver can prefetch a batch's.
+func (d *Dispatcher) JobOf(m msg.Message) *Job {
+	if reply, ok := m.(*msg.Reply); ok {
+		return d.jobOf(reply.ID)
+	}
+	return nil
+}
+
+// Job is the Dispatcher's record of a request.
+type Job = job
+
+func (d *Dispatcher) jobOf(attempt uint64) *job {
+	if j := d.attempts.find(attempt); j != nil {
+		return *j
+	}
+	return nil
+}
+
+// Due is when Tick should next be called. A tick may look over every request, so with thousands waiting
 // ticks are further apart. They would otherwise take the time that is needed to serve them.
 func (d *Dispatcher) Due() time.Duration {
 	const each, longest = 8 * time.Microsecond, 5 * sweepGap
@@ -168,8 +190,23 @@ func (d *Dispatcher) Due() time.Duration {
 
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (d *Dispatcher) Tick(now time.Duration) {
-	d.tick(now, func() { d.eachJob(d.review) })
+	d.tick(now, d.reviewCells)
 	d.letGoIfCutOff()
+}
+
+// reviewCells passes over most jobs, which are answered before anything is due in their cell.
+func (d *Dispatcher) reviewCells() {
+	for i := range d.cells {
+		c := &d.cells[i]
+		if d.now >= c.reviewAt || c.jobs.first == nil {
+			c.reviewAt = never
+			for j := range c.jobs.all {
+				d.review(j)
+			}
+		}
+		d.wakeAt(c.reviewAt)
+	}
+	d.attempts.trim()
 }
 
 // letGoIfCutOff answers every caller once the site is cut off. They can do better at another.

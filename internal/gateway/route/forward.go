@@ -22,7 +22,7 @@ func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
 		refuse(msg.Stale, new(*route))
 	case l.addr.Node == 0 || r.way.cutOff():
 		refuse(msg.Unavailable, nil)
-	case len(r.byID) >= maxForwarded:
+	case r.attempts.len() >= maxForwarded:
 		r.stats.Full++
 		refuse(msg.Overloaded, nil)
 	case r.now >= r.fullUntil && !r.hasRoom(l, m.Class()): // To a full router, every path seems late.
@@ -44,12 +44,12 @@ func (r *Router) onPing(from msg.Addr, m *msg.Ping) {
 }
 
 func (r *Router) passOn(from msg.Addr, l *link, m *msg.Request) {
-	onward := *m
-	f := &forwarded{
-		id: r.forward(l, &onward, true), from: from, theirID: m.ID, cell: m.Cell, epoch: m.Epoch, link: l, hop: l.addr.Node,
+	onward := r.newRequest()
+	*onward = *m
+	r.attempts.add(r.forward(l, onward, true), forwarded{
+		from: from, theirID: m.ID, cell: m.Cell, epoch: m.Epoch, link: l, hop: l.addr.Node,
 		sent: r.now, expires: r.now + min(m.Timeout, time.Hour) + replyGrace,
-	}
-	r.byID[f.id], r.inOrder = f, append(r.inOrder, f)
+	})
 	r.stats.Waiting++
 	r.wakeAt(max(r.reviewAt, r.now+minPatience))
 }

@@ -13,6 +13,11 @@ const (
 	// verdictWait is how long a refusal waits for the replies that would make
 	// it true. After that the caller is told that the outcome is unknown.
 	verdictWait = 500 * time.Millisecond
+	// replyWait is how long an attempt's reply is awaited for a caller who seems to have gone. One who
+	// has only finished sending looks the same, and still reads the answer.
+	replyWait = 2 * time.Second
+	// maxSpareJobs is several turns' worth.
+	maxSpareJobs = 4096
 )
 
 // A job is one request, from its arrival to its answer. It is in one of three
@@ -50,7 +55,7 @@ type job struct {
 	alone bool
 	sends sends
 
-	// Most jobs have one waiter and one attempt, and so cost one allocation.
+	// Most jobs have one waiter and one attempt.
 	firstWaiter  [1]waiter
 	firstAttempt [1]attempt
 }
@@ -99,6 +104,14 @@ func (j *job) inDoubt() bool {
 	return ok
 }
 
+// awaitedFor returns how much longer the job is kept for a reply, even if its callers seem to have gone.
+func (j *job) awaitedFor(now time.Duration) time.Duration {
+	if !slices.ContainsFunc(j.open, func(a attempt) bool { return !a.sealed && !a.kept }) {
+		return 0
+	}
+	return max(j.sends.last+replyWait-now, 0)
+}
+
 // jobList keeps a cell's jobs in order of arrival, which is the order of release.
 type jobList struct{ first, last *job }
 
@@ -137,17 +150,34 @@ func (l *jobList) all(yield func(*job) bool) {
 }
 
 func (d *Dispatcher) newJob(req Request, w waiter) *job {
-	j := &job{Request: req, arrived: d.now, lookAt: w.arrived + goneEvery, refusal: Unavailable}
+	j := d.spareJob()
+	*j = job{Request: req, arrived: d.now, lookAt: w.arrived + goneEvery, refusal: Unavailable}
 	j.waiters = append(j.firstWaiter[:0], w)
 	j.open = j.firstAttempt[:0]
 	d.cells[req.Cell].jobs.push(j)
-	d.wakeAt(w.deadline)
+	d.reviewBy(j, w.deadline)
 	return j
+}
+
+func (d *Dispatcher) spareJob() *job {
+	last := len(d.spare) - 1
+	if last < 0 {
+		return new(job)
+	}
+	j := d.spare[last]
+	d.spare[last], d.spare = nil, d.spare[:last]
+	return j
+}
+
+func (d *Dispatcher) reviewBy(j *job, t time.Duration) {
+	c := &d.cells[j.Cell]
+	c.reviewAt = min(c.reviewAt, t)
+	d.wakeAt(t)
 }
 
 func (d *Dispatcher) sleep(j *job, pause time.Duration) {
 	j.due = d.now + pause
-	d.wakeAt(j.due)
+	d.reviewBy(j, j.due)
 }
 
 // review is a job's share of a tick.
@@ -159,7 +189,7 @@ func (d *Dispatcher) review(j *job) {
 	}
 	switch {
 	case d.now < j.due:
-		d.wakeAt(j.due)
+		d.reviewBy(j, j.due)
 	case j.verdict != nil:
 		d.finish(j, d.refuse(j, Unknown))
 	case j.current.kept:
@@ -173,13 +203,14 @@ func (d *Dispatcher) review(j *job) {
 
 // dropWaiters answers the callers that are past their deadline or have gone.
 func (d *Dispatcher) dropWaiters(j *job) {
-	look := d.now >= j.lookAt
+	// A caller whose request has been repeated is not one that has only finished sending.
+	look := d.now >= j.lookAt && (j.awaitedFor(d.now) == 0 || len(j.waiters) > 1)
 	if look {
 		j.lookAt = d.now + goneEvery
 	}
 	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
 		if d.now < w.deadline && (!look || !w.caller.Gone()) {
-			d.wakeAt(w.deadline)
+			d.reviewBy(j, w.deadline)
 			return false
 		}
 		outcome := j.refusal
@@ -240,11 +271,15 @@ func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
 func (d *Dispatcher) forget(j *job) {
 	d.cells[j.Cell].jobs.remove(j)
 	for _, a := range j.open {
-		delete(d.attempts, a.id)
+		d.attempts.remove(a.id)
 	}
 	if j.held && j.Keyed {
 		if key := keyOf(j.Request); d.mergeable[key] == j {
 			delete(d.mergeable, key)
 		}
+	}
+	if len(d.spare) < maxSpareJobs {
+		j.Body, j.waiters, j.firstWaiter, j.verdict, j.prev, j.next = nil, nil, [1]waiter{}, nil, nil, nil
+		d.spare = append(d.spare, j)
 	}
 }

@@ -17,9 +17,11 @@ const (
 	loopShift = 49
 	// EveryLoop stands for all the loops that are running.
 	EveryLoop = MaxLoops
+	// AnyLoop stands for whichever one the driver chooses.
+	AnyLoop = MaxLoops + 1
 )
 
-// LoopOf returns the loop that a message is for, or EveryLoop. The first loop deals with a router's subscribers.
+// LoopOf returns the loop that a message is for, EveryLoop or AnyLoop. The first loop deals with a router's subscribers.
 func LoopOf(m msg.Message) int {
 	switch m := m.(type) {
 	case *msg.Reply:
@@ -29,6 +31,8 @@ func LoopOf(m msg.Message) int {
 		return int(m.ID >> loopShift % MaxLoops)
 	case *msg.Pong:
 		return int(m.Loop % MaxLoops)
+	case *msg.Request, *msg.Ping:
+		return AnyLoop
 	case *msg.Routes:
 		return EveryLoop
 	}

@@ -18,7 +18,7 @@ const (
 const queuedFor = 3 * time.Second
 
 func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
-	j := d.attempts[m.ID]
+	j := d.jobOf(m.ID)
 	if j == nil {
 		d.hearPair(m)
 		if home := d.routes[m.Cell].Home; home != 0 && m.Route == nil {
@@ -45,7 +45,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	if wasCurrent {
 		j.current = attempt{}
 	}
-	delete(d.attempts, a.id)
+	d.attempts.remove(a.id)
 	if refusal(m.Status) || m.Status == msg.Done {
 		j.open = slices.Delete(j.open, i, i+1)
 	} else {
@@ -112,7 +112,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	j.open = slices.DeleteFunc(j.open, func(o attempt) bool {
 		ofPlan := o.store == a.store && o.epoch+planToOpen == a.epoch
 		if o.epoch < a.epoch && !ofPlan && o.id != j.current.id {
-			delete(d.attempts, o.id)
+			d.attempts.remove(o.id)
 			return true
 		}
 		return false

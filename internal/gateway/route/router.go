@@ -21,8 +21,6 @@ const (
 
 // forwarded is an attempt that a router has passed on.
 type forwarded struct {
-	// id is its name on the next link, or zero once it has ended.
-	id uint64
 	// from and theirID say whose it is.
 	from    msg.Addr
 	theirID uint64
@@ -41,9 +39,9 @@ type forwarded struct {
 // concurrent use. After any call the driver arranges for Tick to be called at Due.
 type Router struct {
 	uplink
-	byID map[uint64]*forwarded
-	// inOrder has the same attempts, oldest first, and some that have ended.
-	inOrder  []*forwarded
+	// attempts has them by their names on the next link.
+	attempts attemptTable[forwarded]
+	reply    msg.Reply
 	reviewAt time.Duration
 	// fullUntil is how long it tells its senders that one of them finds it full.
 	fullUntil time.Duration
@@ -60,7 +58,7 @@ type Router struct {
 
 // NewRouter returns a Router that knows no routes. Its first Tick is due at once.
 func NewRouter(now time.Duration, layout Layout, net Network) *Router {
-	r := &Router{byID: map[uint64]*forwarded{}, said: msg.Unready, quietUntil: now + maxQuietStart}
+	r := &Router{said: msg.Unready, quietUntil: now + maxQuietStart}
 	r.start(now, layout, net, r)
 	return r
 }
@@ -90,7 +88,7 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 }
 
 func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
-	f := r.byID[m.ID]
+	f := r.attempts.find(m.ID)
 	if f == nil || f.hop != from {
 		return
 	}
@@ -103,30 +101,30 @@ func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {
 		r.way.ask(f.cell) // That store may be as far behind as this router's source of routes.
 	}
 	r.bands.Hear(r.now, f.link.store, m)
-	back := *m
+	back := reuse(&r.uplink, &r.reply)
+	*back = *m
 	back.ID = f.theirID
-	r.net.Send(f.from, &back)
+	r.net.Send(f.from, back)
 	if m.Status == msg.Awaiting {
 		r.onAwaiting(f)
 	} else if m.Status != msg.Queued {
-		r.end(f)
+		r.end(m.ID)
 	}
 }
 
-func (r *Router) end(f *forwarded) {
-	delete(r.byID, f.id)
-	f.id = 0
+func (r *Router) end(id uint64) {
+	r.attempts.remove(id)
 	r.stats.Waiting--
 }
 
 // abandon answers every attempt forwarded to a failed hop with Unknown. It must not refuse them: the store
 // may have applied any.
 func (r *Router) abandon(hop cell.NodeID) {
-	for _, f := range r.inOrder {
-		if f.id != 0 && f.hop == hop {
+	for id, f := range r.attempts.all {
+		if f.hop == hop {
 			r.stats.Lost++
-			r.end(f)
 			r.net.Send(f.from, &msg.Reply{ID: f.theirID, Cell: f.cell, Status: msg.Unknown})
+			r.end(id)
 		}
 	}
 }
@@ -147,26 +145,25 @@ func (r *Router) review() {
 	if r.now >= r.reviewAt {
 		r.reviewAt = r.now + firstProbeGap
 		r.senders.Expire(r.now, r.net.Connected)
-		r.inOrder = slices.DeleteFunc(r.inOrder, func(f *forwarded) bool {
-			r.chase(f)
-			return f.id == 0
-		})
+		for id, f := range r.attempts.all {
+			r.chase(id, f)
+		}
+		r.attempts.trim()
 		for i := range r.routes {
 			if route := &r.routes[i]; route.Epoch != 0 && !route.State.Active() {
 				r.way.ask(route.Cell)
 			}
 		}
 	}
-	if len(r.inOrder) > 0 {
+	if r.attempts.len() > 0 {
 		r.wakeAt(r.reviewAt)
 	}
 }
 
-func (r *Router) chase(f *forwarded) {
+func (r *Router) chase(id uint64, f *forwarded) {
 	switch {
-	case f.id == 0:
 	case r.now >= f.expires:
-		r.end(f)
+		r.end(id)
 	case f.kept:
 	case r.now-f.sent >= minPatience && f.epoch >= r.routes[f.cell].Epoch && r.way.overdue(f.link, f.sent):
 		r.way.ask(f.cell)

@@ -51,6 +51,8 @@ type Network struct {
 	Agree func(loop int, own Count) Count
 	// Send sends a message, or loses it. It must not call the core.
 	Send func(to msg.Addr, m msg.Message)
+	// Encodes says that Send keeps no message, so that the memory of one can serve for the next.
+	Encodes bool
 	// Connected, if set, reports whether there is a connection to a node.
 	Connected func(cell.NodeID) bool
 	// Learned, if set, is given the sum of the cells' epochs after each message
@@ -152,6 +154,7 @@ type uplink struct {
 	confirmAt, pulseAt, pulsePeriod time.Duration
 
 	lastAttempt uint64
+	request     msg.Request
 	links       map[cell.NodeID]*link
 	// latency is smoothed over all the links.
 	latency time.Duration
@@ -260,6 +263,16 @@ func (u *uplink) subscribeTo(source, counter cell.NodeID) {
 		m.Gateways = count.Gateways
 	}
 	u.net.Send(msg.To(source), m)
+}
+
+// newRequest returns the memory for a request that is about to be sent.
+func (u *uplink) newRequest() *msg.Request { return reuse(u, &u.request) }
+
+func reuse[M any](u *uplink, last *M) *M {
+	if u.net.Encodes {
+		return last
+	}
+	return new(M)
 }
 
 // forward sends an attempt on a link, and returns its new id.

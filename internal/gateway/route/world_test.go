@@ -154,10 +154,10 @@ func (w *world) leftovers() string {
 			jobs++
 		}
 	}
-	if jobs+len(w.attempts)+len(w.mergeable) == 0 {
+	if jobs+w.attempts.len()+len(w.mergeable) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d jobs and callers, %d attempts, %d merge keys", jobs, len(w.attempts), len(w.mergeable))
+	return fmt.Sprintf("%d jobs and callers, %d attempts, %d merge keys", jobs, w.attempts.len(), len(w.mergeable))
 }
 
 type testCaller struct {

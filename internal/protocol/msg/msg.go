@@ -160,9 +160,23 @@ func LaneOf(m Message) Lane {
 
 // Encode appends m to buf.
 func Encode(buf []byte, m Message) []byte {
-	c := codec.WireWriter(append(buf, byte(m.kind())))
-	m.code(&c)
+	c := run(m, codec.WireWriter(append(buf, byte(m.kind()))))
 	return c.Buffer()
+}
+
+// run has a coder read or write m. A call through the interface would allocate it, so the commonest kinds are named.
+func run(m Message, c codec.Coder) codec.Coder {
+	switch m := m.(type) {
+	case *Request:
+		m.code(&c)
+	case *Reply:
+		m.code(&c)
+	default:
+		onHeap := c
+		m.code(&onHeap)
+		return onHeap
+	}
+	return c
 }
 
 // Decode reads one message, which keeps pointers into buf. Any input gives
@@ -175,8 +189,7 @@ func Decode(buf []byte) (Message, error) {
 		return nil, ErrUnknownKind
 	}
 	m := kinds[buf[0]].make()
-	c := codec.WireReader(buf[1:])
-	m.code(&c)
+	c := run(m, codec.WireReader(buf[1:]))
 	if err := c.Done(); err != nil {
 		return nil, err
 	}

@@ -16,11 +16,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
-// The window of each role on a busy machine. A read waits once at a host's router, twice at each of the
-// site's and once at a store: 28 ms at most, or 40 with a concentrator, and half of that on average. On a
+// The window of each role on a busy machine. A read waits twice at each router
+// and once at a store: 28 ms at most, or 40 with a concentrator, and half of that on average. On a
 // machine that is full they double, since waiting there for the core would take longer.
 const (
-	HostRouter = 8 * time.Millisecond
+	HostRouter = 4 * time.Millisecond
 	SiteRouter = 6 * time.Millisecond
 	Store      = 8 * time.Millisecond
 )

@@ -58,6 +58,9 @@ func (l *Loop) Wake() {
 	}
 }
 
+// Rouse has a busy loop take its next turn at once.
+func (l *Loop) Rouse() { l.poller.Rouse() }
+
 // turnUntil gives the first input after a lull its turn at once, so a loop that
 // is seldom used adds no delay.
 func (l *Loop) turnUntil(done func() bool) {
@@ -86,7 +89,7 @@ func (l *Loop) turnUntil(done func() bool) {
 		backlog := l == s.first && s.tend(events)
 		due = began
 		if len(events) < poll.MaxEvents {
-			due += s.cfg.TurnInterval
+			due += s.cfg.TurnInterval()
 			l.absence.sweep, l.absence.swept = look, absent
 			if l == s.first && !s.shut && !s.queued {
 				l.absence.doorEmpty = absent

@@ -105,7 +105,7 @@ func (endTurn) Lull(vacant bool) time.Duration {
 
 func usual(settings *tls.Config) Config {
 	return Config{
-		TLS: settings, MaxConns: 5000, TurnInterval: 100 * time.Microsecond, Patience: time.Minute, Idle: time.Minute,
+		TLS: settings, MaxConns: 5000, TurnInterval: func() time.Duration { return 100 * time.Microsecond }, Patience: time.Minute, Idle: time.Minute,
 		Open: func(c *Conn) Handler { return echo{c} }, Start: endTurn(func() {}).start, Loops: func() int { return 1 },
 	}
 }

@@ -55,8 +55,8 @@ type Config struct {
 	TLS *tls.Config
 	// MaxConns bounds the connections. See Conn.Surplus and MostConns.
 	MaxConns int
-	// TurnInterval is the longest time between the turns of a busy loop.
-	TurnInterval time.Duration
+	// TurnInterval gives the time between the turns of a busy loop.
+	TurnInterval func() time.Duration
 	// Loops returns how many loops are to serve the connections. It is asked in each turn of the first.
 	Loops func() int
 	// Patience bounds a handshake, a call of Conn.Patiently, and the wait for a
@@ -106,30 +106,37 @@ type Server struct {
 	stalled stalled
 }
 
-// New takes over a listener, and calls Config.Start for the first loop. If it succeeds, the caller must Close the Server.
+// New takes over a listener, which is nil if the loops are only for the owner's sockets.
+// It calls Config.Start for the first loop. If it succeeds, the caller must Close the Server.
 func New(listener *net.TCPListener, cfg Config) (*Server, error) {
 	return newServer(poll.NewParking, listener, cfg)
 }
 
 func newServer(newPoller func() (poll.Poller, error), listener *net.TCPListener, cfg Config) (*Server, error) {
-	fd, err := poll.Detach(listener)
-	if err != nil {
-		return nil, fmt.Errorf("take over the listener: %w", err)
-	}
-	prepare(fd, cfg.MaxConns)
-	s := &Server{cfg: cfg, listener: fd, door: door{queue: longestQueue}, origin: time.Now(), stopping: make(chan struct{})}
+	s := &Server{cfg: cfg, listener: -1, door: door{queue: longestQueue}, origin: time.Now(), stopping: make(chan struct{})}
 	s.newPoller = newPoller
 	s.expires.Store(int64(never))
+	var err error
 	s.first, err = s.addLoop()
-	if err == nil {
-		err = s.first.poller.Watch(fd, 0, poll.Readable)
+	if err == nil && listener != nil {
+		err = s.listen(listener)
 	}
 	if err != nil {
 		s.Close()
-		return nil, fmt.Errorf("watch the listener: %w", err)
+		return nil, fmt.Errorf("start an event loop: %w", err)
 	}
 	s.deal.Store(&deal{loops: s.loops})
 	return s, nil
+}
+
+func (s *Server) listen(listener *net.TCPListener) error {
+	fd, err := poll.Detach(listener)
+	if err != nil {
+		return err
+	}
+	s.listener = fd
+	prepare(fd, s.cfg.MaxConns)
+	return s.first.poller.Watch(fd, 0, poll.Readable)
 }
 
 // Conns is the number of open connections.
@@ -145,8 +152,7 @@ func (s *Server) Run(ctx context.Context) {
 	})
 	s.first.turnUntil(s.stopped)
 
-	_, _ = s.first.poller.Watch(s.listener, poll.Readable, 0), unix.Close(s.listener)
-	s.listener = -1
+	s.closeListener()
 	s.expires.Store(int64(s.now() + lastCall))
 	for _, l := range s.loops {
 		for _, c := range l.all() {
@@ -160,11 +166,16 @@ func (s *Server) Run(ctx context.Context) {
 
 // Close follows Run, or takes its place. Loop.Watch and Loop.Wake may be called until then.
 func (s *Server) Close() {
-	if s.listener >= 0 {
-		_ = unix.Close(s.listener)
-	}
+	s.closeListener()
 	for _, l := range s.loops {
 		l.poller.Close()
+	}
+}
+
+func (s *Server) closeListener() {
+	if s.listener >= 0 {
+		_, _ = s.first.poller.Watch(s.listener, poll.Readable, 0), unix.Close(s.listener)
+		s.listener = -1
 	}
 }
 

@@ -204,17 +204,10 @@ func (p *Pump) schedule(c *conn) {
 	p.Wake()
 }
 
-// Serves reports whether the Pump reads and writes the main connection with a peer. A host's router
-// leaves out the routers that it sends to: their replies are gathered already, and need not wait again.
-func (p *Pump) Serves(peer cell.NodeID) bool {
-	role := peer.Role()
-	return role == cell.RoleStore || role == cell.RoleGateway || role == cell.RoleRouter && !p.net.node.Self.HostRouter
-}
-
 // adopt takes over a connection that is not yet shared, if it is of the busy
 // kind. One that cannot be taken over is closed, and fails at its first read.
 func (p *Pump) adopt(c *conn) {
-	if p == nil || !p.Serves(c.peer) || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
+	if p == nil || c.peer.Role() == cell.RoleController || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
 		return
 	}
 	c.polled = c.socket.detach(p.poller)
