@@ -148,6 +148,9 @@ func (d *Dispatcher) onSetback(j *job, a attempt, status msg.Status) {
 		d.conclude(j, d.refuse(j, Overloaded))
 	case store != a.store || epoch != a.epoch:
 		d.retry(j)
+	case status == msg.Unknown && a.hop != a.store && j.setbacks == 0:
+		j.setbacks++ // A router that has lost its next hop has already chosen another.
+		d.retry(j)
 	default:
 		if status != msg.Overloaded {
 			d.markHeld(j)

@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// A router that has been sent something and stays silent is asked for a sign of
-	// life after each pingGap, and given up when maxPings have gone unanswered. Routers
-	// stand in the node's own site, and answer at once however slow the stores are.
-	pingGap  = 120 * time.Millisecond
-	maxPings = 2
+	// A router that has been sent something and stays silent is asked for a sign of life after firstPing,
+	// and then after each pingGap. It is given up when maxPings have gone unanswered. Routers stand in the
+	// node's own site, and answer at once however slow the stores are.
+	firstPing, pingGap = 80 * time.Millisecond, 60 * time.Millisecond
+	maxPings           = 2
+	// With none to stand in for it, a router is given lastPings. A mistake would then cost more than the wait.
+	lastPings = 5
 	// firstHopGrace is how long a starting node waits for its first hop before it turns to the site's routers.
 	firstHopGrace = time.Second
 )
@@ -190,15 +192,21 @@ func (r *routers) sent(l *link, _ bool) { r.await(r.find(l.addr.Node)) }
 
 func (r *routers) await(h *hop) {
 	if h.pingAt == never {
-		h.pingAt = r.now + pingGap
+		h.pingAt = r.now + firstPing
 		r.wakeAt(h.pingAt)
 	}
 }
 
-// overdue and ask do nothing. The site's router sees the same attempt go unanswered, and refreshes its
-// routes at each pulse.
-func (r *routers) overdue(*link, time.Duration) bool { return false }
-func (r *routers) ask(cell.ID)                       {}
+// overdue finds a router that was lost after its last word, though nothing more has been sent to it.
+func (r *routers) overdue(l *link, _ time.Duration) bool {
+	if h := r.find(l.addr.Node); h != nil {
+		r.await(h)
+	}
+	return false
+}
+
+// ask does nothing. The site's router sees the same attempt go unanswered, and refreshes its routes at each pulse.
+func (r *routers) ask(cell.ID) {}
 
 func (r *routers) disconnected(id cell.NodeID) {
 	if h := r.find(id); h != nil {
@@ -265,7 +273,7 @@ func (r *routers) tick() {
 func (r *routers) check(h *hop) {
 	switch {
 	case r.now < h.pingAt:
-	case h.pings == maxPings:
+	case h.pings >= lastPings, h.pings >= maxPings && (h == r.first || !slices.Equal(r.inUse, []*hop{h})):
 		r.giveUp(h)
 	default:
 		h.pings, h.pingAt = h.pings+1, r.now+pingGap
