@@ -13,12 +13,14 @@ import (
 // Each of these is expected to fail. journal/overload-limits.md says what has been tried.
 
 func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
-	inShapes(t, func(t *testing.T, m *model) {
-		if knownbug.Shows(t, `under 90%|3 s afterwards: [1-9]\d* failed`) {
-			return
-		}
-		expectStormToEndWithItsSurge(t, m, 500*ms, 100*ms)
-	}, small.at(200))
+	t.Parallel()
+	if knownbug.Shows(t, `under 90%|3 s afterwards: [1-9]\d* failed`) {
+		return
+	}
+	for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
+		t.Log("seed", seed)
+		expectStormToEndWithItsSurge(t, warmModel(small.at(200), seed), 500*ms, 100*ms)
+	}
 }
 
 // TestAStormEndsWithItsSurge has this case on one seed. About half of all seeds fail.
