@@ -53,5 +53,7 @@ func (c *Coder) leave(start int, rest []byte) {
 	var length [binary.MaxVarintLen64]byte
 	n := binary.PutUvarint(length[:], uint64(len(c.buf)-start))
 	c.buf[start-1] = length[0]
-	c.buf = slices.Insert(c.buf, start, length[1:n]...)
+	if n > 1 {
+		c.buf = slices.Insert(c.buf, start, length[1:n]...)
+	}
 }

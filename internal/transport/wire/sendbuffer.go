@@ -18,7 +18,7 @@ type SendBuffer struct {
 	net *Net
 	// runs has what waits for Commit, and index says which is each hop's. Those past the end keep their memory.
 	runs  []frameRun
-	index map[hop]int
+	index map[uint64]int
 }
 
 // hop names a connection.
@@ -26,6 +26,9 @@ type hop struct {
 	node cell.NodeID
 	lane msg.Lane
 }
+
+// key is for a map, which finds a number several times sooner than a struct.
+func (h hop) key() uint64 { return uint64(h.node)<<8 | uint64(h.lane) }
 
 // frameRun is frames for one connection. gap is the least of theirs.
 type frameRun struct {
@@ -35,15 +38,19 @@ type frameRun struct {
 }
 
 // NewSendBuffer returns an empty SendBuffer.
-func (w *Net) NewSendBuffer() *SendBuffer { return &SendBuffer{net: w, index: map[hop]int{}} }
+func (w *Net) NewSendBuffer() *SendBuffer { return &SendBuffer{net: w, index: map[uint64]int{}} }
 
 // Send is Net.Send on a lane of the caller's choice, but Commit must follow soon. If a Pump writes the connection,
 // the message waits for others to share its packet: it leaves gap after the last write, or sooner with one that cannot wait so long.
 func (b *SendBuffer) Send(to msg.Addr, lane msg.Lane, m msg.Message, gap time.Duration) {
-	b.net.route(to, lane, frame{message: m, gap: gap, via: b})
+	if to.Via == 0 {
+		b.add(hop{to.Node, lane}, &frame{message: m, gap: gap})
+	} else {
+		b.net.route(to, lane, frame{message: m, gap: gap, via: b})
+	}
 }
 
-func (b *SendBuffer) add(to hop, f frame) {
+func (b *SendBuffer) add(to hop, f *frame) {
 	run := b.runFor(to)
 	if len(run.frames) == 0 || f.gap < run.gap {
 		run.gap = f.gap
@@ -59,11 +66,11 @@ func (b *SendBuffer) add(to hop, f frame) {
 }
 
 func (b *SendBuffer) runFor(to hop) *frameRun {
-	i, ok := b.index[to]
+	i, ok := b.index[to.key()]
 	if !ok {
 		i = len(b.runs)
 		b.runs = slices.Grow(b.runs, 1)[:i+1]
-		b.runs[i].hop, b.index[to] = to, i
+		b.runs[i].hop, b.index[to.key()] = to, i
 	}
 	return &b.runs[i]
 }
@@ -72,7 +79,7 @@ func (b *SendBuffer) runFor(to hop) *frameRun {
 func (b *SendBuffer) Commit() {
 	for i := range b.runs {
 		b.commit(&b.runs[i])
-		delete(b.index, b.runs[i].hop)
+		delete(b.index, b.runs[i].key())
 	}
 	b.runs = b.runs[:0]
 }

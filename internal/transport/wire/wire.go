@@ -175,7 +175,7 @@ func relayable(from, to cell.Role) bool {
 
 func (w *Net) sendFrame(to cell.NodeID, lane msg.Lane, f frame) {
 	if f.via != nil {
-		f.via.add(hop{to, lane}, f)
+		f.via.add(hop{to, lane}, &f)
 	} else if p := w.peers.Load().byID[to]; p != nil {
 		p.links[lane].send(f)
 	} else if c := w.guest(to); c != nil && lane == msg.LaneMain {
