@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
@@ -24,6 +25,8 @@ type home struct {
 	began time.Duration
 	// machine is nil until every entry that is not applied is in tx.
 	machine Machine
+	// preloader is the same, if it is one.
+	preloader cellgate.Preloader
 	// meta is as of the end of the log, once there is a machine.
 	meta Meta
 	// open says that the cell is, and that the marker is applied. Until then

@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 
-	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
@@ -75,8 +74,8 @@ func (c *Copy) warm(l envelope, urgent bool, read func()) bool {
 
 // preloaded reports whether a write or an outbox batch can run now. Otherwise it waits.
 func (h *home) preloaded(l envelope) bool {
-	machine, ok := h.machine.(cellgate.Preloader)
-	return !ok || !h.disk.MayMiss() || h.warm(l, true, func() {
+	machine := h.preloader
+	return machine == nil || !h.disk.MayMiss() || h.warm(l, true, func() {
 		switch m := l.m.(type) {
 		case *msg.Request:
 			machine.Preload(h.disk, m.Body)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -48,6 +49,7 @@ func (h *home) startMachine() error {
 		return err
 	}
 	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
+	h.preloader, _ = machine.(cellgate.Preloader)
 	if err := h.startTimers(); err != nil {
 		return err
 	}
