@@ -9,6 +9,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"math"
 )
 
 // ErrMalformed means that bytes do not have the expected layout.
@@ -20,6 +21,7 @@ type Coder struct {
 	buf     []byte
 	reading bool
 	wire    bool
+	skim    bool
 	failed  bool
 }
 
@@ -28,6 +30,9 @@ func Writer(buf []byte) Coder { return Coder{buf: buf} }
 
 // Reader returns a Coder that reads buf. Byte slices that it yields point into buf.
 func Reader(buf []byte) Coder { return Coder{buf: buf, reading: true} }
+
+// Skimmer is like Reader, but passes over every string, and so allocates nothing. It finds where fields end.
+func Skimmer(buf []byte) Coder { return Coder{buf: buf, reading: true, skim: true} }
 
 // Reading reports whether fields are being filled in.
 func (c *Coder) Reading() bool { return c.reading }
@@ -57,39 +62,57 @@ func (c *Coder) Done() error {
 
 // Uint codes an unsigned integer.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
-	if !c.reading {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
-		return
+	if c.reading {
+		*v = T(c.read(uint64(^T(0))))
+	} else {
+		c.write(uint64(*v))
+	}
+}
+
+func (c *Coder) write(x uint64) {
+	if x < 0x80 {
+		c.buf = append(c.buf, byte(x))
+	} else {
+		c.buf = binary.AppendUvarint(c.buf, x)
+	}
+}
+
+// read takes a number, which must not be above limit.
+func (c *Coder) read(limit uint64) uint64 {
+	if b := c.buf; len(b) > 0 && uint64(b[0]) <= min(limit, 0x7f) {
+		c.buf = c.buf[1:]
+		return uint64(b[0])
 	}
 	x, n := binary.Uvarint(c.buf)
-	if n <= 0 || uint64(T(x)) != x {
+	if n <= 0 || x > limit {
 		if !c.wire || len(c.buf) > 0 {
 			c.Fail()
 		}
-		*v = 0
-		return
+		return 0
 	}
-	*v, c.buf = T(x), c.buf[n:]
+	c.buf = c.buf[n:]
+	return x
 }
 
 // Int codes a signed integer.
 func Int[T ~int | ~int64](c *Coder, v *T) {
-	x := uint64(int64(*v)<<1) ^ uint64(int64(*v)>>63)
-	Uint(c, &x)
 	if c.reading {
+		x := c.read(math.MaxUint64)
 		*v = T(int64(x>>1) ^ -int64(x&1))
+	} else {
+		c.write(uint64(int64(*v)<<1) ^ uint64(int64(*v)>>63))
 	}
 }
 
 // Bool codes a flag.
 func Bool(c *Coder, v *bool) {
-	var x uint8
-	if *v {
-		x = 1
-	}
-	Uint(c, &x)
-	if c.reading {
-		*v = x != 0
+	switch {
+	case c.reading:
+		*v = c.read(math.MaxUint8) != 0
+	case *v:
+		c.write(1)
+	default:
+		c.write(0)
 	}
 }
 
@@ -110,7 +133,19 @@ func String(c *Coder, v *string) {
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	*v, c.buf = string(c.buf[:n]), c.buf[n:]
+	if !c.skim {
+		*v = string(c.buf[:n])
+	}
+	c.buf = c.buf[n:]
+}
+
+// Rest codes all the remaining fields of a layout, as they are encoded.
+func Rest(c *Coder, v *[]byte) {
+	if c.reading {
+		*v, c.buf = c.buf, nil
+	} else {
+		c.buf = append(c.buf, *v...)
+	}
 }
 
 // Slice codes a list of at most limit items, each of at least one byte.
@@ -144,9 +179,12 @@ func Optional[T any](c *Coder, v **T, item func(*Coder, *T)) {
 
 // length codes a count, which on reading cannot exceed the bytes left.
 func (c *Coder) length(n int) int {
-	x := uint64(n)
-	Uint(c, &x)
-	if c.reading && x > uint64(len(c.buf)) {
+	if !c.reading {
+		c.write(uint64(n))
+		return n
+	}
+	x := c.read(math.MaxUint64)
+	if x > uint64(len(c.buf)) {
 		c.Fail()
 		return 0
 	}

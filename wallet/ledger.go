@@ -23,6 +23,11 @@ type line struct {
 
 func (l *line) code(k *codec.Coder) {
 	l.codeBody(k)
+	l.codeRest(k)
+}
+
+// codeRest follows codeBody, and reports whether the line has its last part.
+func (l *line) codeRest(k *codec.Coder) bool {
 	if l.Kind == KindTransferOut {
 		l.message.CodeMark(k)
 	}
@@ -30,11 +35,13 @@ func (l *line) code(k *codec.Coder) {
 	if k.More(detailed || l.currency != "") {
 		codec.String(k, &l.currency)
 	}
-	if k.More(detailed) {
+	detailed = k.More(detailed)
+	if detailed {
 		l.codeDetails(k)
 		codec.Uint(k, &l.message.Index)
 		codec.Uint(k, &l.debit)
 	}
+	return detailed
 }
 
 // line reads an entry that must exist.
@@ -68,27 +75,29 @@ func (m *Machine) entries(state kv.Reader, c *Command, a *account) Result {
 		top = min(top, c.Before-1)
 	}
 	if c.After == nil {
-		return Result{Entries: m.readPage(state, c.Account, top, top-min(top, limit))}
+		return Result{page: m.readPage(state, c.Account, top, top-min(top, limit))}
 	}
 	above := min(*c.After, top)
 	page := m.readPage(state, c.Account, min(top, above+limit), above)
 	slices.Reverse(page)
-	return Result{Entries: page}
+	return Result{page: page}
 }
 
 // readPage reads the entries from version next down to, but not including, end. Versions have no gaps and entries never
 // change, so those among the state's newer changes are at the top and can be
 // asked for by key. A state that lacks an entry of the page is damaged, and gives
 // an error: the caller would take the others for the whole ledger.
-func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) []Entry {
+func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) [][]byte {
 	t := &m.tables
-	m.page = m.page[:0]
+	m.page.reset()
 	add := func(key, value []byte) bool {
-		l := t.scannedLine(key, value)
-		if l.Version != next {
+		if version, _ := record.Descending.Cut(key[min(len(id)+2, len(key)):]); version != next {
 			return false
 		}
-		m.page, next = append(m.page, l.Entry), next-1
+		if !m.page.copyPlain(next, value) {
+			m.page.encode(new(t.scannedLine(key, value).Entry))
+		}
+		next--
 		return next > end && t.Err() == nil
 	}
 	scan := state.Scan
@@ -108,7 +117,7 @@ func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) []Entry
 	if next > end {
 		t.Fail(ledgerKey(t.Key, id, next), record.ErrMissing)
 	}
-	return m.page
+	return m.page.entries
 }
 
 // boundary returns where a ledger stood before its first entry of a time or later. Times

@@ -29,7 +29,7 @@ type Machine struct {
 	result  Result
 	coder   codec.Coder
 	scratch []byte
-	page    []Entry
+	page    page
 }
 
 // tables reads and writes the wallet's records for one call of a Machine.

@@ -91,7 +91,9 @@ type Result struct {
 	// Entry answers OpDeposit, OpWithdraw and OpTransfer.
 	Entry Entry
 	// Entries answers OpEntries.
-	Entries  []Entry
+	Entries []Entry
+	// page, if it is set, has them already encoded.
+	page     [][]byte
 	Transfer Transfer
 	// Hold answers OpHold, OpRelease and OpHoldStatus. Holds answers OpHolds, oldest first.
 	Hold      Hold
@@ -158,7 +160,11 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 			r.codeAnswer(k, r.RecordedOp)
 		}
 	case OpEntries:
-		codec.Slice(k, &r.Entries, MaxPage, codeEntry)
+		if r.page != nil {
+			codec.Slice(k, &r.page, MaxPage, codec.Rest)
+		} else {
+			codec.Slice(k, &r.Entries, MaxPage, codeEntry)
+		}
 	case OpTransferStatus:
 		codec.String(k, &r.Transfer.To)
 		codec.Int(k, &r.Transfer.Amount)
