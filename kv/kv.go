@@ -36,10 +36,20 @@ type Layered interface {
 type AccessHints struct {
 	// Resident keys are read by many requests, and are worth keeping in memory.
 	Resident string
+	// Keys, unless it is nil, lets a store fetch many requests' rows from memory at once.
+	Keys KeyGuesser
 	// Sparse has no effect.
 	//
 	// Deprecated: List the table in Schema.AppendOnly, whose absent keys cost little to look for.
 	Sparse byte
+}
+
+// KeyGuesser appends to keys, with no values, those that a message will probably read. It must be quick,
+// take any bytes, and be safe for concurrent use. A wrong guess only costs time.
+type KeyGuesser interface {
+	// OfCommand takes a command or a query, and OfBatch a batch from another cell.
+	OfCommand(keys Changes, command []byte) Changes
+	OfBatch(keys Changes, batch []byte) Changes
 }
 
 // Tx is the state as it will be once every entry now in the log is applied,
@@ -65,6 +75,12 @@ func (c Changes) Add(key, value []byte) Changes {
 // Cut returns the first change, which points into c, and the others. The key is
 // empty if it cannot read one.
 func (c Changes) Cut() (key, value []byte, rest Changes) {
+	if len(c) > 0 && c[0] < 0x80 && int(c[0])+1 < len(c) { // Nearly every length is one byte.
+		middle := int(c[0]) + 1
+		if end := middle + 1 + int(c[middle]); c[middle] < 0x80 && end <= len(c) {
+			return c[1:middle:middle], c[middle+1 : end : end], c[end:]
+		}
+	}
 	key, rest, _ = cutField(c)
 	value, rest, ok := cutField(rest)
 	if !ok {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 )
 
@@ -101,4 +103,20 @@ func (o *Outbox) Peek(from cellgate.Cell, body []byte, visit func(payload []byte
 			visit(m.payload)
 		}
 	}
+}
+
+// GuessKeys does the work of a [kv.KeyGuesser]'s OfBatch. ofMessage appends the keys that one message will read.
+func (t Tables) GuessKeys(keys kv.Changes, body []byte, ofMessage func(keys kv.Changes, payload []byte) kv.Changes) kv.Changes {
+	var r route
+	var count uint32
+	k := codec.Reader(body)
+	r.codeAny(&k)
+	codec.Uint(&k, &count)
+	keys = keys.Add([]byte{t.Cursors, byte(r.from)}, nil)
+	for ; count > 0 && len(k.Buffer()) > 0; count-- {
+		var m message
+		m.code(&k)
+		keys = ofMessage(keys, m.payload)
+	}
+	return keys
 }

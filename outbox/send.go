@@ -21,13 +21,26 @@ type route struct{ from, to cellgate.Cell }
 
 // code writes the route, or fails unless it reads this very one.
 func (r route) code(k *codec.Coder) {
-	version, got := uint8(wireVersion), r
-	codec.Uint(k, &version)
-	codec.Uint(k, &got.from)
-	codec.Uint(k, &got.to)
-	if version != wireVersion || got != r {
+	got := r
+	got.codeAny(k)
+	if got != r {
 		k.Fail()
 	}
+}
+
+func (r *route) codeAny(k *codec.Coder) {
+	version := uint8(wireVersion)
+	codec.Uint(k, &version)
+	codec.Uint(k, &r.from)
+	codec.Uint(k, &r.to)
+	if version != wireVersion {
+		k.Fail()
+	}
+}
+
+func (m *message) code(k *codec.Coder) {
+	m.id.Code(k)
+	codec.Bytes(k, &m.payload)
 }
 
 // batch is messages for one cell, in order of id. They travel without their envelopes.
@@ -40,8 +53,7 @@ func (b *batch) code(k *codec.Coder) {
 	b.route.code(k)
 	var last ID
 	codec.Slice(k, &b.messages, MaxBatchMessages, func(k *codec.Coder, m *message) {
-		m.id.Code(k)
-		codec.Bytes(k, &m.payload)
+		m.code(k)
 		if !last.Less(m.id) {
 			k.Fail()
 		}

@@ -46,7 +46,7 @@ var Schema = kv.Schema{
 }
 
 // AccessHints says that nearly every request reads an account, and that a standby reads a cursor for each batch of transfers.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor})}
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor}), Keys: keyGuesser{}}
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{
@@ -58,20 +58,25 @@ func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	}
 }
 
+// text is a name in either form.
+type text interface{ string | []byte }
+
 // nameKey makes a key of a table that has one row for an id or a nonce.
-func nameKey(buf []byte, t table, name string) []byte { return append(append(buf[:0], t), name...) }
+func nameKey[T text](buf []byte, t table, name T) []byte { return append(append(buf[:0], t), name...) }
 
 // rowsKey begins the keys of an account's rows, in a table where it has many.
-func rowsKey(buf []byte, t table, id string) []byte { return append(nameKey(buf, t, id), 0) }
+func rowsKey[T text](buf []byte, t table, id T) []byte { return append(nameKey(buf, t, id), 0) }
 
-func accountKey(buf []byte, id string) []byte { return nameKey(buf, tableAccount, id) }
-func holdsKey(buf []byte, id string) []byte   { return nameKey(buf, tableHolds, id) }
-func nonceKey(buf []byte, id string) []byte   { return nameKey(buf, tableNonce, id) }
-func currencyKey(buf []byte) []byte           { return nameKey(buf, tableCurrency, "") }
+func accountKey[T text](buf []byte, id T) []byte { return nameKey(buf, tableAccount, id) }
+func holdsKey(buf []byte, id string) []byte      { return nameKey(buf, tableHolds, id) }
+func nonceKey(buf []byte, id string) []byte      { return nameKey(buf, tableNonce, id) }
+func currencyKey(buf []byte) []byte              { return nameKey(buf, tableCurrency, "") }
 
 func importKey(buf []byte, nonce string) []byte { return nameKey(buf, tableImport, nonce) }
 
-func outcomeKey(buf []byte, id, key string) []byte { return append(rowsKey(buf, tableKey, id), key...) }
+func outcomeKey[T text](buf []byte, id, key T) []byte {
+	return append(rowsKey(buf, tableKey, id), key...)
+}
 
 func holdEndKey(buf []byte, id, key string) []byte {
 	return append(rowsKey(buf, tableHoldEnd, id), key...)

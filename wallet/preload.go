@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 var _ cellgate.Preloader = (*Machine)(nil)
@@ -37,5 +38,26 @@ func (m *Machine) PreloadBatch(state kv.Reader, from cellgate.Cell, batch []byte
 		if t.Parse(payload, msg.code) {
 			t.Has(accountKey(t.Key, msg.to))
 		}
+	})
+}
+
+// keyGuesser implements kv.KeyGuesser.
+type keyGuesser struct{}
+
+func (keyGuesser) OfCommand(keys kv.Changes, command []byte) kv.Changes {
+	var buf [2*MaxNameBytes + 2]byte
+	account, key := Subject(command)
+	keys = keys.Add(accountKey(buf[:], account), nil)
+	if len(key) > 0 {
+		keys = keys.Add(outcomeKey(buf[:], account, key), nil)
+	}
+	return keys
+}
+
+func (keyGuesser) OfBatch(keys kv.Changes, batch []byte) kv.Changes {
+	return outbox.Tables{Cursors: tableCursor}.GuessKeys(keys, batch, func(keys kv.Changes, payload []byte) kv.Changes {
+		var buf [MaxNameBytes + 1]byte
+		_, payee, _ := kv.Changes(payload).Cut() // A message begins with two names, as a change does with two fields.
+		return keys.Add(accountKey(buf[:], payee), nil)
 	})
 }

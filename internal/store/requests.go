@@ -49,15 +49,28 @@ func (w *worker) serveRequests() {
 	began := time.Now() // This clock needs no system call.
 	turns := max(len(w.workers)/threads.Most, 1)
 	for cost, limit := 0, longestBatch/time.Duration(turns); time.Since(began) < limit; {
-		a, ok := w.queue.Pop()
-		if !ok {
+		runCost := w.popRun()
+		if runCost == 0 {
 			break
 		}
-		w.step(now, arrival{a.From, a.Request, a.At})
-		cost += int(max(a.Request.Cost, 1))
+		w.stepRun(now, w.batch)
+		clear(w.batch)
+		cost += runCost
 		if cost*turns >= leastBatchCost {
 			limit = batchTime / time.Duration(turns)
 		}
 	}
 	w.noteProgress()
+}
+
+// popRun takes the next few requests into batch, and returns their cost.
+func (w *worker) popRun() (cost int) {
+	for w.batch = w.batch[:0]; len(w.batch) < runMessages && cost < 4*runMessages; {
+		a, ok := w.queue.Pop()
+		if !ok {
+			break
+		}
+		w.batch, cost = append(w.batch, arrival{a.From, a.Request, a.At}), cost+int(max(a.Request.Cost, 1))
+	}
+	return cost
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,9 +26,6 @@ const workersPerCore, maxWorkers = 3, 64
 // batchTransfers is how many messages between cells a turn takes.
 const batchTransfers = 256
 
-// stepsPerStamp is how many messages share one reading of the clock.
-const stepsPerStamp = 32
-
 // worker drives a share of the store's copies, and is their replica.Host. It has one turn at a time, on any loop.
 type worker struct {
 	*store
@@ -49,13 +47,15 @@ type worker struct {
 	usual               time.Duration
 
 	// These belong to the loop that gives it its turn.
-	group    *replica.Group
-	out      *wire.SendBuffer
-	tally    tally
-	batch    []arrival
-	queue    admission.Queue
-	heard    uint64
-	disputed [cell.Count]bool
+	group      *replica.Group
+	out        *wire.SendBuffer
+	tally      tally
+	batch      []arrival
+	queue      admission.Queue
+	heard      uint64
+	prefetcher state.Prefetcher
+	keys       kv.Changes
+	disputed   [cell.Count]bool
 }
 
 func workerCount() int {
@@ -141,11 +141,8 @@ func (w *worker) hearSync(now time.Duration) {
 func (w *worker) stepFrom(q *messageQueue, n int) (now time.Duration, more bool) {
 	w.batch, more = w.inbox.take(q, w.batch[:0], n)
 	now = clock.Now()
-	for i, a := range w.batch {
-		w.step(now, a)
-		if i%stepsPerStamp == stepsPerStamp-1 {
-			w.noteProgress()
-		}
+	for run := range slices.Chunk(w.batch, runMessages) {
+		w.stepRun(now, run)
 	}
 	clear(w.batch)
 	return now, more
@@ -162,6 +159,17 @@ func (w *worker) stall(now time.Duration) time.Duration {
 	}
 	stuck := now - max(began, time.Duration(w.movedAt.Load()))
 	return max(stuck, min(now-began, msg.BusyStall))
+}
+
+// stepRun acts on up to runMessages.
+func (w *worker) stepRun(now time.Duration, run []arrival) {
+	w.prefetch(run)
+	for _, a := range run {
+		w.step(now, a)
+	}
+	if len(run) == runMessages {
+		w.noteProgress()
+	}
 }
 
 func (w *worker) step(now time.Duration, a arrival) {

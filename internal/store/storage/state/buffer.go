@@ -21,7 +21,8 @@ const (
 	// groupChanges is how many changes have their slots fetched from memory together.
 	groupChanges = 32
 	// prefetchBytes of a page are fetched before changes are copied there.
-	prefetchBytes = 4 << 10
+	prefetchBytes      = 4 << 10
+	typicalChangeBytes = 48
 	// leadShift places a key's first byte in its hash.
 	leadShift = 24
 )
@@ -191,14 +192,25 @@ func (b *buffer) putAll(group []pair) {
 		prefetch.Value(b.firstSlot(hash))
 	}
 	for _, hash := range hashes[:len(group)] {
-		if slot := *b.firstSlot(hash); slot != 0 && uint32(slot>>32) == hash {
-			at := uint32(slot) - 1
-			prefetch.Value(&b.pages[at>>pageBits][at%pageBytes])
-		}
+		b.prefetchChange(hash)
 	}
 	for i, p := range group {
 		b.put(p, hashes[i])
 	}
+}
+
+// prefetchChange fetches the first change with a hash, and reports whether there is one.
+func (b *buffer) prefetchChange(hash uint32) bool {
+	mask := uint32(len(b.table) - 1)
+	for i := hash & mask; b.table[i] != 0; i = (i + 1) & mask {
+		if slot := b.table[i]; uint32(slot>>32) == hash {
+			at := uint32(slot) - 1
+			change := b.pages[at>>pageBits][at%pageBytes:]
+			prefetch.Bytes(change[:min(len(change), typicalChangeBytes)])
+			return true
+		}
+	}
+	return false
 }
 
 func (b *buffer) put(p pair, hash uint32) {

@@ -14,9 +14,6 @@ import (
 // It is kept apart from the rows, so it checks the buffers, the image and the database alike, and a
 // wrong answer would take the same fault in both. Its sum is compared with the log's digest at each Apply.
 
-// indexRowBytes is about what a row costs in a tableIndex: a slot of 13 bytes in a map that is two thirds full.
-const indexRowBytes = 20
-
 // checksumIndex is the index of the tables that are loaded. A nil one has none.
 type checksumIndex struct {
 	seed   maphash.Seed
@@ -25,19 +22,9 @@ type checksumIndex struct {
 	tables [integrity.LastTable + 1]*tableIndex
 }
 
-type tableIndex struct {
-	checksums map[keyID]uint32
-	// sum adds them up. A checksum is the low half of a row's hash, so this is the low half of the table's digest.
-	sum uint32
-}
-
-// keyID is a key's hash, in halves so that a slot needs no padding. Two keys of a table of a million
-// share one in one load of 30 million. That copy then stands down, and is refilled.
-type keyID [2]uint32
-
 func (x *checksumIndex) idOf(key []byte) keyID {
 	hash := maphash.Bytes(x.seed, key)
-	return keyID{uint32(hash), uint32(hash >> 32)}
+	return keyID{max(uint32(hash), 1), uint32(hash >> 32)}
 }
 
 func checksumOf(stored []byte) uint32 {
@@ -47,33 +34,31 @@ func checksumOf(stored []byte) uint32 {
 	return byteOrder.Uint32(stored[len(stored)-integrity.ChecksumBytes:])
 }
 
-func (t *tableIndex) bytes() int64 {
-	if t == nil {
-		return 0
-	}
-	return int64(len(t.checksums)) * indexRowBytes
-}
-
 func (x *checksumIndex) has(table byte) bool { return x != nil && x.loaded[table] }
 
 // put takes a row in its stored form, or a delete.
 func (x *checksumIndex) put(key, stored []byte) {
 	t := x.tables[lead(key)]
 	if t == nil {
-		t = &tableIndex{checksums: make(map[keyID]uint32)}
+		t = newTableIndex()
 		x.tables[lead(key)] = t
 	}
-	id, checksum := x.idOf(key), checksumOf(stored)
-	t.sum += checksum - t.checksums[id]
 	if len(stored) == 0 {
-		delete(t.checksums, id)
+		t.remove(x.idOf(key))
 	} else {
-		t.checksums[id] = checksum
+		t.put(x.idOf(key), checksumOf(stored))
+	}
+}
+
+func (x *checksumIndex) prefetch(key []byte) {
+	if x.has(key[0]) {
+		x.tables[key[0]].prefetch(x.idOf(key))
 	}
 }
 
 // apply takes changes, after which the state has these digests.
 func (x *checksumIndex) apply(rows kv.Changes, digests *integrity.Digests) error {
+	_ = rows.Each(func(key, _ []byte) { x.prefetch(key) }) // They have been parsed before.
 	changed := make([]byte, 0, 16)
 	for x != nil && len(rows) > 0 {
 		var key, stored []byte
@@ -107,12 +92,8 @@ func (x *checksumIndex) check(key, stored []byte) (proven bool, err error) {
 	if !x.has(byte(lead(key))) {
 		return false, nil
 	}
-	var checksums map[keyID]uint32
-	if t := x.tables[lead(key)]; t != nil {
-		checksums = t.checksums
-	}
 	var fault string
-	switch checksum, exists := checksums[x.idOf(key)]; {
+	switch checksum, exists := x.tables[lead(key)].get(x.idOf(key)); {
 	case exists && len(stored) == 0:
 		fault = "missing"
 	case !exists && len(stored) > 0:

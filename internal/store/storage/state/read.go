@@ -32,6 +32,9 @@ func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
 	stored, known := s.recall(key)
 	if !known {
 		stored, err = s.seek(key, true)
+		if err == nil && len(stored) == 0 && !s.layout().Seals(key) {
+			err = s.learnLastKey(byte(lead(key)))
+		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -131,8 +134,10 @@ func (s *State) recall(key []byte) (stored []byte, known bool) {
 		return stored, true
 	case resident:
 		return s.mu.image.get(key, hash), true
+	case sealed:
+		return nil, s.mu.segments.RulesOut(key)
 	}
-	return nil, sealed && s.mu.segments.RulesOut(key)
+	return nil, s.pastLastKeyLocked(key)
 }
 
 // GetNewer implements kv.Layered. A row that is wrong counts as none, and fails the next read.
@@ -230,7 +235,7 @@ func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pe
 // dropSeekerLocked lets go of the tables that the seeker has pinned. One that is
 // in use is closed when it comes back.
 func (s *State) dropSeekerLocked() {
-	s.mu.seekers++
+	s.mu.seekers, s.mu.lastKeys = s.mu.seekers+1, nil
 	if s.mu.seeker != nil {
 		_ = s.mu.seeker.Close() // A seeker that has failed is not kept.
 		s.mu.seeker = nil

@@ -125,8 +125,10 @@ type State struct {
 		// seeker is an iterator that no read is using. Opening one costs more
 		// than a lookup, and db's contents change only with a flush. seekers
 		// counts the times that they have been dropped.
-		seeker           *pebble.Iterator
-		seekers          uint64
+		seeker  *pebble.Iterator
+		seekers uint64
+		// lastKeys go with the seeker.
+		lastKeys         []lastKey
 		applied, flushed cell.Mark
 		// These are the totals of the digests, as of applied and of flushed.
 		total, flushedTotal uint64
