@@ -2,7 +2,6 @@ package state
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"hash/maphash"
@@ -305,8 +304,9 @@ func (b *buffer) narrow(from, to []byte, keys int) []byte {
 func (b *buffer) eachSorted(put func(p pair, at int) error) error {
 	var sum uint32
 	var last []byte
-	for _, k := range b.sort(b.table) {
-		p := b.read(k.slot)
+	keys := b.sort(b.table)
+	for i, k := range keys {
+		p := b.readAt(keys, i)
 		if bytes.Compare(p.key, last) <= 0 || p.key[0] < integrity.FirstTable {
 			return errBuffer
 		}
@@ -320,56 +320,4 @@ func (b *buffer) eachSorted(put func(p pair, at int) error) error {
 		return errBuffer
 	}
 	return nil
-}
-
-// sortKey has some of a key's bytes, so that comparing it takes no trip to its page.
-type sortKey struct{ high, low, slot uint64 }
-
-const sortKeyBytes = 16
-
-func (x sortKey) compare(y sortKey) int {
-	if x.high != y.high {
-		return cmp.Compare(x.high, y.high)
-	}
-	return cmp.Compare(x.low, y.low)
-}
-
-func (b *buffer) sort(slots []uint64) []sortKey {
-	keys := make([]sortKey, 0, min(len(slots), b.keys))
-	for _, s := range slots {
-		if s != 0 {
-			keys = append(keys, sortKey{slot: s})
-		}
-	}
-	b.sortFrom(keys, 0)
-	return keys
-}
-
-// sortFrom orders keys that agree in their first depth bytes, with zeros for those
-// that they lack. It goes deeper only where they still agree, as one account's do.
-func (b *buffer) sortFrom(keys []sortKey, depth int) {
-	ended := true
-	for i := range keys {
-		var part [sortKeyBytes]byte
-		if key := b.read(keys[i].slot).key; len(key) > depth {
-			copy(part[:], key[depth:])
-			ended = false
-		}
-		keys[i].high, keys[i].low = binary.BigEndian.Uint64(part[:]), binary.BigEndian.Uint64(part[8:])
-	}
-	if ended {
-		slices.SortFunc(keys, func(x, y sortKey) int { return len(b.read(x.slot).key) - len(b.read(y.slot).key) })
-		return
-	}
-	slices.SortFunc(keys, sortKey.compare)
-	for len(keys) > 0 {
-		n := 1
-		for n < len(keys) && keys[n].compare(keys[0]) == 0 {
-			n++
-		}
-		if n > 1 {
-			b.sortFrom(keys[:n], depth+sortKeyBytes)
-		}
-		keys = keys[n:]
-	}
 }

@@ -1,0 +1,260 @@
+package storage
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/procfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/kv/record"
+)
+
+// BenchmarkHistory grows one copy's history by transfers, with the memory that it would have in a full store, and
+// then reads it. Use -benchtime=10000000x. It reports, for each transfer:
+//
+//	background-ns   CPU of flushes, compactions, merges and indexing
+//	written-B       what those write; the log is not counted
+//	stored-B        what stays on the disk
+//
+// and, for a new key, an account's newest page and any page, the mean and 99th percentile of reads from files.
+// Their times are with the kernel's cache full, and with it emptied.
+func BenchmarkHistory(b *testing.B) {
+	for _, shape := range []struct {
+		name                string
+		accounts, flushEach int
+		memory              int64
+	}{
+		{"peak", 156_000, 15_000, 32 << 20},
+		{"calm", 156_000, 1_000, 32 << 20},
+		{"tenfold", 1_600_000, 50_000, 256 << 20},
+	} {
+		b.Run(shape.name, func(b *testing.B) {
+			dir, w := b.TempDir(), newTransfers(shape.accounts)
+			seedState(b, vfs.Default, dir, 1, w.seed)
+			e, err := Open(dir, Options{MemoryBytes: shape.memory, Schema: transferSchema, AccessHints: kv.AccessHints{Resident: "ac"}})
+			must(b, err)
+			defer e.Close()
+			e.States().Expect(1, state.ReadNow)
+			await(b, func() bool { return !e.States().Cold()[1] })
+			w.grow(b, e, shape.flushEach)
+			w.measureReads(b, &e.copies[1], func() { dropCaches(b, dir) })
+		})
+	}
+}
+
+var transferSchema = kv.Schema{AppendOnly: "k", Numbered: "l"}
+
+// transfers makes entries with the shapes and sizes of the wallet's. Two in ten go to busy accounts, by Zipf's law.
+type transfers struct {
+	rng      *rand.Rand
+	ids      []string
+	versions []uint64
+	at       cell.Mark
+	total    uint64
+	tally    integrity.Tally
+	entries  [3]cell.Entry
+}
+
+func newTransfers(accounts int) *transfers {
+	w := &transfers{rng: rand.New(rand.NewPCG(1, 2)), versions: make([]uint64, accounts), at: cell.Seeded}
+	for i := range accounts {
+		w.ids = append(w.ids, "user-"+strconv.Itoa(i*256+w.rng.IntN(256)))
+	}
+	slices.Sort(w.ids)
+	return w
+}
+
+func (w *transfers) seed(put func(key, value []byte) error) (err error) {
+	for i := 0; i < len(w.ids) && err == nil; i++ {
+		err = put(w.account(i))
+		w.total += integrity.Hash(w.account(i))
+	}
+	return err
+}
+
+func (w *transfers) pick() int {
+	if w.rng.IntN(10) < 2 {
+		return int(math.Pow(float64(len(w.ids)), w.rng.Float64())) * 7919 % len(w.ids)
+	}
+	return w.rng.IntN(len(w.ids))
+}
+
+func (w *transfers) account(i int) (key, value []byte) {
+	random := rand.NewPCG(uint64(i), w.versions[i]).Uint64()
+	return append([]byte("a"), w.ids[i]...), appendNumbers(nil, 1e6+random%1e5, w.versions[i], 1.8e15+random%1e11)
+}
+
+func appendNumbers(to []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		to = binary.AppendUvarint(to, n)
+	}
+	return to
+}
+
+func (w *transfers) rowsKey(table byte, i int) []byte {
+	return append(append([]byte{table}, w.ids[i]...), 0)
+}
+
+func (w *transfers) lineKey(i int, version uint64) []byte {
+	return record.Descending.Append(w.rowsKey('l', i), version)
+}
+
+func (w *transfers) newKey() []byte {
+	return hex.AppendEncode(nil, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.rng.Uint64()), w.rng.Uint64()))
+}
+
+func (w *transfers) put(e *cell.Entry, key, old, value []byte) {
+	e.Changes = kv.Changes(e.Changes).Add(key, value)
+	w.tally.Change(key, old, value)
+}
+
+func (w *transfers) post(e *cell.Entry, i int, key, message []byte) {
+	_, old := w.account(i)
+	w.versions[i]++
+	id, value := w.account(i)
+	w.put(e, id, old, value)
+	line := appendNumbers(nil, 3, w.rng.Uint64N(1e4), 1e6+w.rng.Uint64N(1e5), 1.8e15+uint64(w.at.Position)*3001, 32)
+	w.put(e, w.lineKey(i, w.versions[i]), nil, slices.Concat(line, key, []byte{13}, []byte(w.ids[w.pick()]), message))
+}
+
+// next returns the debit, credit and settlement that one transfer brings a cell, on average.
+func (w *transfers) next() []cell.Entry {
+	payer, key := w.pick(), w.newKey()
+	id := record.Ascending.Append([]byte("o\x01\x02"), uint64(w.at.Position))
+	message := slices.Concat([]byte(w.ids[payer]), []byte(w.ids[payer]), key)
+	for i := range w.entries {
+		e := &w.entries[i]
+		e.Epoch, e.Changes, w.at = 2, e.Changes[:0], cell.Mark{Epoch: 2, Position: w.at.Position + 1}
+		w.tally.Reset()
+		switch i {
+		case 0:
+			w.post(e, payer, key, id[2:])
+			w.put(e, append(w.rowsKey('k', payer), key...), nil, appendNumbers(nil, w.versions[payer], 0))
+			w.put(e, id, nil, message)
+		case 1:
+			w.post(e, w.pick(), w.newKey(), nil)
+		default:
+			w.put(e, id, message, nil)
+		}
+		e.Digest, w.total = w.tally.AppendDigest(e.Digest[:0], w.total), w.tally.Total(w.total)
+	}
+	return w.entries[:]
+}
+
+func (w *transfers) grow(b *testing.B, e *Engine, flushEach int) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	background := func() time.Duration { return processorTime(b) - timeOf(b, syscall.RUSAGE_THREAD) - collectorTime() }
+	began, written, stored := background(), writtenKiB(b), e.Stats().TableBytes
+	for n := 1; b.Loop(); n++ {
+		must(b, e.copies[1].Apply(w.next(), w.at))
+		if n%flushEach == 0 {
+			e.Flush()
+		}
+	}
+	for last := uint64(0); last != writtenKiB(b); time.Sleep(3 * time.Second) {
+		last = writtenKiB(b)
+	}
+	b.ReportMetric(float64(background()-began)/float64(b.N), "background-ns")
+	b.ReportMetric(float64(writtenKiB(b)-written)*1024/float64(b.N), "written-B")
+	b.ReportMetric(float64(e.Stats().TableBytes-stored)/float64(b.N), "stored-B")
+}
+
+// collectorTime is the garbage collector's, nearly all of which is for the benchmark's own garbage.
+func collectorTime() time.Duration {
+	samples := []metrics.Sample{{Name: "/cpu/classes/gc/mark/dedicated:cpu-seconds"}, {Name: "/cpu/classes/gc/mark/idle:cpu-seconds"}}
+	metrics.Read(samples)
+	return time.Duration((samples[0].Value.Float64() + samples[1].Value.Float64()) * float64(time.Second))
+}
+
+func writtenKiB(b *testing.B) uint64 {
+	self, err := procfs.Self()
+	must(b, err)
+	io, err := self.IO()
+	must(b, err)
+	return io.WChar >> 10
+}
+
+func dropCaches(b *testing.B, dir string) {
+	for _, path := range find(b, vfs.Default, dir, "") {
+		if file, err := vfs.Default.Open(path); err == nil {
+			must(b, errors.Join(files.DropCache(file), file.Close()))
+		}
+	}
+}
+
+func (w *transfers) measureReads(b *testing.B, c *Copy, dropCaches func()) {
+	const samples, coldSamples = 5000, 200
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	for name, read := range map[string]func(i int){
+		"key": func(i int) {
+			if value, err := c.Get(append(w.rowsKey('k', i), w.newKey()...)); value != nil || err != nil {
+				b.Fatalf("a new key has %q, %v", value, err)
+			}
+		},
+		"page":     func(i int) { w.readPage(b, c, i, w.versions[i]) },
+		"old-page": func(i int) { w.readPage(b, c, i, w.rng.Uint64N(w.versions[i]+1)) },
+	} {
+		counts, total := make([]uint64, samples), uint64(0)
+		for n := range counts {
+			counts[n] = readCalls(b, func() { read(w.pick()) }) - readCalls(b, func() {})
+			total += counts[n]
+		}
+		began := time.Now()
+		for range 10 * samples {
+			read(w.pick())
+		}
+		b.ReportMetric(float64(time.Since(began).Microseconds())/(10*samples), name+"-µs")
+		slices.Sort(counts)
+		b.ReportMetric(float64(total)/samples, name+"-reads")
+		b.ReportMetric(float64(counts[samples*99/100]), name+"-p99-reads")
+		defer func() {
+			dropCaches()
+			began := time.Now()
+			for range coldSamples {
+				read(w.pick())
+			}
+			b.ReportMetric(float64(time.Since(began).Microseconds())/coldSamples, name+"-cold-µs")
+		}()
+	}
+}
+
+func (w *transfers) readPage(b *testing.B, c *Copy, i int, next uint64) {
+	for end, began := next-min(next, 20), uint64(0); next > end; {
+		if next == began {
+			b.Fatalf("%s lacks version %d", w.ids[i], next)
+		}
+		began = next
+		must(b, c.ScanOlder(w.lineKey(i, next), w.lineKey(i, end), func(_, _ []byte) bool { next--; return true }))
+	}
+}
+
+// readCalls counts this thread's calls to read files, during some work and in counting them.
+func readCalls(b *testing.B, work func()) uint64 {
+	fs, err := procfs.NewDefaultFS()
+	must(b, err)
+	thread, err := fs.Thread(syscall.Getpid(), syscall.Gettid())
+	must(b, err)
+	before, err := thread.IO()
+	work()
+	after, errAfter := thread.IO()
+	must(b, errors.Join(err, errAfter))
+	return after.SyscR - before.SyscR
+}
