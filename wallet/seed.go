@@ -39,6 +39,8 @@ type SeedSpec struct {
 	// Entries is the total. Every user has at least one, even if that makes more.
 	Entries int
 	Seed    uint64
+	// Each user in the first AgedCells cells has AgedEntries more, which Entries, Version and Balance leave out.
+	AgedCells, AgedEntries int
 }
 
 // Version returns the number of entries of user i, which follows Zipf's law in
@@ -76,6 +78,9 @@ func newSeeder(regions cellgate.Regions, spec SeedSpec) (*Seeder, error) {
 	if spec.Users < 0 || spec.Entries < 0 || max(spec.Users, spec.Entries) > seedMaxEntries {
 		return nil, fmt.Errorf("cannot seed %d users with %d entries: each must be from 0 to %d", spec.Users, spec.Entries, seedMaxEntries)
 	}
+	if most := max(0, seedMaxEntries-1-spec.Entries); min(spec.AgedCells, spec.AgedEntries) < 0 || spec.AgedCells > cellgate.Cells || spec.AgedEntries > most {
+		return nil, fmt.Errorf("cannot age %d cells by %d entries a user: they must be from 0 to %d and %d", spec.AgedCells, spec.AgedEntries, cellgate.Cells, most)
+	}
 	s := &Seeder{spec: spec, regions: regions}
 	s.list(append(make([]byte, 0, 32), seedPrefix...), 0)
 	return s, nil
@@ -112,7 +117,11 @@ func (s *Seeder) Seed(id cellgate.Cell, put func(key, value []byte) error) error
 	w := seedWriter{sink: put}
 	for _, write := range []func(seedUser){w.account, w.outcomes, w.ledger} {
 		for _, i := range s.users[id] {
-			write(s.spec.user(int(i)))
+			u := s.spec.user(int(i))
+			if int(id) < s.spec.AgedCells {
+				u.version += uint64(s.spec.AgedEntries)
+			}
+			write(u)
 			if w.err != nil {
 				return w.err
 			}

@@ -34,20 +34,25 @@ func seededHome(tb testing.TB, id cellgate.Cell, spec SeedSpec) *home {
 }
 
 func TestSeedIsAHistoryThatTheAPICouldHaveMade(t *testing.T) {
-	for _, spec := range []SeedSpec{{3000, 30_000, 7}, {1, 300, 0}, {100, 0, 0}, {}} {
+	for _, spec := range []SeedSpec{{Users: 3000, Entries: 30_000, Seed: 7}, {Users: 1, Entries: 300}, {Users: 100}, {}, {Users: 900, AgedCells: 3, AgedEntries: 300}} {
 		var homes []*home
 		for id := range cellgate.Cells {
 			homes = append(homes, seededHome(t, cellgate.Cell(id), spec))
 		}
 		books := balanced(homes...)
 		equal(t, books.Accounts, int64(spec.Users))
-		equal(t, books.Entries, int64(max(spec.Users, spec.Entries)))
+		entries := max(spec.Users, spec.Entries)
 		for i := range spec.Users {
 			id := SeedAccount(i)
+			if int(cellgate.CellOf(id)) < spec.AgedCells {
+				entries += spec.AgedEntries
+				continue
+			}
 			got := homes[cellgate.CellOf(id)].start(Command{Op: OpAccount, Account: id})
 			equal(t, got, Result{Op: OpAccount, Balance: spec.Balance(i), Version: spec.Version(i)})
 			equal(t, got.Balance >= SeedBalance, true)
 		}
+		equal(t, books.Entries, int64(entries))
 	}
 }
 
@@ -72,7 +77,7 @@ func TestFullSizeSeedIsUneven(t *testing.T) {
 // Copies that were seeded by different builds must hold the same bytes.
 func TestSeedAndLayoutDoNotChange(t *testing.T) {
 	sum := xxhash.New()
-	must(t, seed(cellgate.CellOf(SeedAccount(0)), SeedSpec{5000, 50_000, 1}, func(key, value []byte) error {
+	must(t, seed(cellgate.CellOf(SeedAccount(0)), SeedSpec{Users: 5000, Entries: 50_000, Seed: 1}, func(key, value []byte) error {
 		_, err := sum.Write(append(bytes.Clone(key), value...))
 		return err
 	}))

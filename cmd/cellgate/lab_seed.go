@@ -23,7 +23,7 @@ func seedCommand() *cobra.Command {
 		Short: "Write a long history straight to new stores",
 		Long: "Gives user-0, user-1 and so on a made-up history, far faster than the API could. The stores must never have run.\n" +
 			"With --dir it seeds a whole lab, creating it if need be. With --config and --name it seeds one store of a real\n" +
-			"cluster: run it for every store, with the same --users, --entries and --seed, before any node starts.",
+			"cluster: run it for every store, with the same history, before any node starts.",
 		Example: "  cellgate lab seed --users 1000000 --entries 10000000 --dir /tmp/lab && cellgate lab up --dir /tmp/lab\n" +
 			"  cellgate lab seed --users 40000000 --entries 400000000 --config cluster.yaml --name a-store-1",
 		Args: cobra.NoArgs,
@@ -35,6 +35,9 @@ func seedCommand() *cobra.Command {
 	shape, flags := command.AddLabShape(cmd), cmd.Flags()
 	flags.IntVar(&history.Users, "users", 0, "the number of accounts")
 	flags.IntVar(&history.Entries, "entries", 0, "the number of ledger entries in all; each account has at least one")
+	flags.IntVar(&history.AgedCells, "aged-cells", 0, "give this many cells, from cell 0, a longer history")
+	flags.IntVar(&history.AgedEntries, "aged-entries", 0, "the further entries of each account in those cells")
+	cmd.MarkFlagsRequiredTogether("aged-cells", "aged-entries")
 	flags.Uint64Var(&history.Seed, "seed", 0, "picks the amounts and keys")
 	flags.StringVar(&store.config, "config", "", "a real cluster's configuration `file`")
 	flags.StringVar(&store.name, "name", "", "the `name` of the store to seed, with --config")
@@ -64,8 +67,12 @@ func seedCommand() *cobra.Command {
 		if err != nil {
 			return command.LabError(err)
 		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d copies of cells in %.1f s. The cluster starts with %d users and %d entries.\n",
-			copies, time.Since(start).Seconds(), history.Users, max(history.Users, history.Entries))
+		aged := ""
+		if history.AgedCells > 0 {
+			aged = fmt.Sprintf(" Each account in cells 0 to %d has %d more.", history.AgedCells-1, history.AgedEntries)
+		}
+		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %d copies of cells in %.1f s. The cluster starts with %d users and %d entries.%s\n",
+			copies, time.Since(start).Seconds(), history.Users, max(history.Users, history.Entries), aged)
 		return err
 	}
 	return cmd

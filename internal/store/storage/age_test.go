@@ -170,3 +170,25 @@ func TestStoreThatWritesLittleStillFlushes(t *testing.T) {
 		}
 	})
 }
+
+func TestCopiesThatTakeWritesTogetherDoNotFlushTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, err := Open(dataDir, Options{FS: vfs.NewMem()})
+		must(t, err)
+		defer e.Close()
+		for id := range cell.ID(60) {
+			write(t, e, id, 1)
+		}
+		var flushes uint64
+		for range 16 {
+			time.Sleep(10 * time.Second)
+			if more := e.Stats().Flushes - flushes; more > 6 {
+				t.Errorf("%d flushes fell within 10 s", more)
+			}
+			flushes = e.Stats().Flushes
+		}
+		if flushes != 60 {
+			t.Errorf("there were %d flushes", flushes)
+		}
+	})
+}

@@ -3,8 +3,10 @@ package storage
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
@@ -55,11 +57,18 @@ func (c *Copy) flushIfOld() {
 	defer c.mu.Unlock()
 	s := c.state()
 	switch applied, flushed := s.Applied().Position, s.Flushed().Position; {
-	case flushed != c.flushed || applied == flushed || c.flushedAt.IsZero():
-		c.flushed, c.flushedAt = flushed, time.Now()
-	case flushed < c.found && c.found <= applied, time.Since(c.flushedAt) >= c.engine.opts.LogAge/flushAfterShare:
+	case flushed != c.flushed || applied == flushed || c.flushAt.IsZero():
+		c.flushed, c.flushAt = flushed, c.nextTurn(time.Now())
+	case flushed < c.found && c.found <= applied, !time.Now().Before(c.flushAt):
 		s.FlushSoon()
 	}
+}
+
+// nextTurn spreads the cells' flushes evenly over their period. Copies that began to take writes together would otherwise always flush together.
+func (c *Copy) nextTurn(now time.Time) time.Time {
+	period := max(c.engine.opts.LogAge/flushAfterShare, 1)
+	phase := period * time.Duration(bits.Reverse8(uint8(c.id))) / cell.Count
+	return now.Add(period - (now.Sub(c.engine.opened)+phase)%period)
 }
 
 // shorten drops the segments that are due and that no copy needs, and works on

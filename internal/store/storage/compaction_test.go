@@ -16,7 +16,7 @@ import (
 )
 
 // fewTables is the most that a small state has once its compactions are done.
-const fewTables = 4
+const fewTables = 8
 
 func (h *holder) tables() (n int) {
 	names, _ := h.fs.List(dataDir + "/state")
@@ -56,7 +56,7 @@ func uncompacted(t *testing.T, tables int) *holder {
 
 func TestACopyCompactsAfterARestart(t *testing.T) {
 	t.Run("with writes", func(t *testing.T) {
-		h := uncompacted(t, 6)
+		h := uncompacted(t, 12)
 		h.age(2)
 		h.awaitCompaction()
 	})
@@ -83,9 +83,9 @@ func TestACopyCompactsAfterAPassingFault(t *testing.T) {
 			}
 			return nil
 		}))})
-		h.age(8)
+		h.age(16)
 		synctest.Wait()
-		h.age(8)
+		h.age(16)
 		failing.Store(true)
 		if _, err := dump(h.copy(), "", "\xff"); err == nil {
 			t.Error("no read failed")
@@ -112,7 +112,7 @@ func TestAShortTableCostsOnlyItsCopy(t *testing.T) {
 	flush(t, e, 1)
 	table := find(t, vfs.Default, dir, ".sst")[0]
 	must(t, syscall.Truncate(table, badOffset))
-	for i := 0; i < 20 && tryWrite(e, &e.copies[1]) == nil; i++ {
+	for i := 0; i < 40 && tryWrite(e, &e.copies[1]) == nil; i++ {
 		e.Flush()
 	}
 	if err := <-damaged; errors.Is(err, ErrUnreadable) || e.copies[1].Sound() {
@@ -133,6 +133,6 @@ func TestADiskThatCannotBeMeasuredCostsNothing(t *testing.T) {
 		Failed:  func(err error) { t.Errorf("the store stopped: %v", err) },
 		Damaged: func(_ cell.ID, err error) { t.Errorf("the copy stood down: %v", err) },
 	})
-	h.age(10)
+	h.age(20)
 	h.awaitCompaction()
 }

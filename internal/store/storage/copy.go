@@ -48,9 +48,9 @@ type Copy struct {
 	// hadData says that a log that was set aside had entries of this copy.
 	hadData bool
 	// found is where the log ended at the start. flushed is how far the log collector has seen
-	// the state flushed, and flushedAt when that was last new, or all there was.
+	// the state flushed, and flushAt its next turn after that was last new, or all there was.
 	found, flushed cell.Position
-	flushedAt      time.Time
+	flushAt        time.Time
 	// pinnedSince is when the copy began to hold back a segment that is due.
 	pinnedSince time.Time
 }

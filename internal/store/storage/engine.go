@@ -86,6 +86,7 @@ func (o Options) withDefaults() Options {
 type Engine struct {
 	opts   Options
 	dir    string
+	opened time.Time
 	log    *wal.Log
 	states *state.Folder
 	copies [cell.Count]Copy
@@ -107,7 +108,7 @@ type Engine struct {
 // no error: what is damaged is set aside and logged, and the store starts as if
 // from an older disk. After ErrUnreadable nothing has been set aside for it.
 func Open(dir string, opts Options) (*Engine, error) {
-	e := &Engine{opts: opts.withDefaults(), dir: dir}
+	e := &Engine{opts: opts.withDefaults(), dir: dir, opened: time.Now()}
 	for id := range e.copies {
 		e.copies[id].engine, e.copies[id].id = e, cell.ID(id)
 		if err := e.copies[id].loadDoubts(); err != nil {

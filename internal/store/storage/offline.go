@@ -26,6 +26,18 @@ func Seed(dir string, id cell.ID, schema kv.Schema, fill func(put func(key, valu
 	return nil
 }
 
+// CopySeed gives one more store the state that Seed has written for another.
+func CopySeed(from, to string, id cell.ID) error {
+	path, err := makeDir(vfs.Default, to, stateDir)
+	if err == nil {
+		err = state.CopySeed(vfs.Default, vfs.Default.PathJoin(from, stateDir), path, id)
+	}
+	if err != nil {
+		return fmt.Errorf("seed cell %d in %s: %w", id, to, err)
+	}
+	return nil
+}
+
 // Accept is state.Accept.
 func Accept(dir string, id cell.ID, dryRun bool) (state.Findings, error) {
 	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, dryRun)

@@ -151,19 +151,22 @@ func (b seedbed) finish(keep bool) (err error) {
 	return errors.Join(err, os.RemoveAll(b.staging()), atomicfile.SyncDir(b.dir), b.claim.Close())
 }
 
-// seedCopy is one copy to write.
+// seedCopy is the copies of one cell. The first is written, and the others are made from its files.
 type seedCopy struct {
 	cell cell.ID
-	dir  string
+	dirs []string
 }
 
-func placedCopies(topology *cell.Topology, folders map[cell.NodeID]string) []seedCopy {
-	var copies []seedCopy
+func placedCopies(topology *cell.Topology, folders map[cell.NodeID]string) (copies []seedCopy) {
 	for id, p := range failover.Place(topology) {
+		c := seedCopy{cell: cell.ID(id)}
 		for _, store := range []cell.NodeID{p.Home, p.Standby, p.Spare} {
 			if dir, ok := folders[store]; ok {
-				copies = append(copies, seedCopy{cell.ID(id), dir})
+				c.dirs = append(c.dirs, dir)
 			}
+		}
+		if c.dirs != nil {
+			copies = append(copies, c)
 		}
 	}
 	return copies
@@ -171,9 +174,12 @@ func placedCopies(topology *cell.Topology, folders map[cell.NodeID]string) []see
 
 func seedCopies(ctx context.Context, copies []seedCopy, seeder records, progress func(done, total int64)) error {
 	var (
-		mu   sync.Mutex
-		done int64
+		mu          sync.Mutex
+		done, total int64
 	)
+	for _, c := range copies {
+		total += int64(len(c.dirs))
+	}
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, c := range copies {
@@ -183,8 +189,8 @@ func seedCopies(ctx context.Context, copies []seedCopy, seeder records, progress
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			done++
-			progress(done, int64(len(copies)))
+			done += int64(len(c.dirs))
+			progress(done, total)
 			return nil
 		})
 	}
@@ -195,7 +201,7 @@ func (c seedCopy) write(ctx context.Context, seeder records) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return storage.Seed(c.dir, c.cell, seeder.schema, func(put func(key, value []byte) error) error {
+	err := storage.Seed(c.dirs[0], c.cell, seeder.schema, func(put func(key, value []byte) error) error {
 		return seeder.of(c.cell, func(key, value []byte) error {
 			if err := ctx.Err(); err != nil {
 				return err
@@ -203,4 +209,10 @@ func (c seedCopy) write(ctx context.Context, seeder records) error {
 			return put(key, value)
 		})
 	})
+	for _, dir := range c.dirs[1:] {
+		if err == nil {
+			err = storage.CopySeed(c.dirs[0], dir, c.cell)
+		}
+	}
+	return err
 }

@@ -3,15 +3,18 @@ package segment
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 )
 
 // cursor stands at a row of a segment, or at the end if key is nil.
 type cursor struct {
 	segment     *Segment
 	iterator    sstable.Iterator
+	buffers     *block.BufferPool
 	key, stored []byte
 }
 
@@ -19,7 +22,10 @@ type cursor struct {
 func (c *cursor) open(from, to []byte, bulk bool) error {
 	r, err := c.segment.reader(bulk)
 	if err == nil {
-		c.iterator, err = r.NewIter(sstable.NoTransforms, nil, to, sstable.AssertNoBlobHandles)
+		c.buffers = c.segment.cache.takeBuffers(bulk)
+		c.iterator, err = r.NewPointIter(context.Background(), sstable.IterOptions{
+			Upper: to, Env: sstable.ReadEnv{Block: block.ReadEnv{BufferPool: c.buffers}},
+		})
 	}
 	if err != nil {
 		c.iterator = nil
@@ -52,6 +58,10 @@ func (c *cursor) end() error {
 }
 
 func (c *cursor) close() error {
+	if c.segment == nil {
+		return nil
+	}
+	defer c.segment.cache.giveBack(c.buffers)
 	if c.iterator == nil {
 		return nil
 	}

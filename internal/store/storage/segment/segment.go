@@ -17,7 +17,6 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,32 +24,6 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
-
-// Cache lets segments use a block cache.
-type Cache struct {
-	options sstable.ReaderOptions
-	files   atomic.Uint64
-}
-
-// NewCache shares the cache of a store's databases. It is closed before that, and after all its segments.
-func NewCache(blocks *pebble.Cache) *Cache {
-	c := new(Cache)
-	c.options.CacheOpts.CacheHandle = blocks.NewHandle()
-	return c
-}
-
-// Close lets go of the block cache.
-func (c *Cache) Close() { c.options.CacheOpts.CacheHandle.Close() }
-
-// nextOptions returns the options for one more file.
-func (c *Cache) nextOptions() sstable.ReaderOptions {
-	o := c.options
-	assign(&o.CacheOpts.FileNum, c.files.Add(1))
-	return o
-}
-
-// assign sets a number whose type Pebble does not export.
-func assign[T ~uint64](to *T, n uint64) { *to = T(n) }
 
 // Dir is the folder of one state's segments.
 type Dir struct {

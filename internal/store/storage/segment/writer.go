@@ -11,7 +11,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
-var tableOptions = sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, Compression: sstable.FastestCompression}
+// tableOptions has no compression. Most of a row is random, so a fast one saves a twentieth,
+// and what shrinks it by a quarter triples the cost of merges and pages.
+var tableOptions = sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, Compression: sstable.NoCompression}
 
 // Writer makes one segment. The caller ends it with Discard, whether or not it has finished.
 type Writer struct {

@@ -17,7 +17,7 @@ const maxCompactions = 4
 
 const (
 	// compactAt is the number of flushed tables by which a compaction is overdue.
-	compactAt = 8
+	compactAt = 16
 	// gatePoll is how often a compaction that is due looks whether its state can be written.
 	gatePoll = 100 * time.Millisecond
 )

@@ -25,7 +25,8 @@ func (s *State) options() *pebble.Options {
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
 	o.MaxManifestFileSize = min(256<<10, f.MemoryBytes/256) // So that small limits have it replaced too.
-	o.L0CompactionThreshold, o.LBaseMaxBytes = compactAt, 32<<20
+	o.L0CompactionThreshold, o.LBaseMaxBytes = compactAt, 512<<20
+	o.L0StopWritesThreshold = compactAt // Pebble asks for no less. It holds up only memtables, which are not used.
 	o.Experimental.ReadSamplingMultiplier = -1
 	compactions := newGate(s)
 	o.Experimental.CompactionScheduler = compactions

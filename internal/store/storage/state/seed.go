@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -25,11 +26,11 @@ func offlineFolder(fs vfs.FS, dir string) *Folder {
 
 // Seed writes a cell's first state, at cell.Seeded, into a folder that is not open.
 func Seed(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, fill func(put func(key, value []byte) error) error) error {
-	files, err := fs.List(dir)
+	names, err := fs.List(dir)
 	if err != nil {
 		return err
 	}
-	for _, file := range files {
+	for _, file := range names {
 		if n, suffix, _ := parseName(file); n.cell == id && suffix != "" {
 			return errors.New("the cell already has a state there")
 		}
@@ -56,6 +57,17 @@ func Seed(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, fill func(put fun
 		return err
 	}
 	return s.publish(cell.Seeded)
+}
+
+// CopySeed copies what Seed has written to another folder.
+func CopySeed(fs vfs.FS, from, to string, id cell.ID) error {
+	names, err := fs.List(from)
+	for _, file := range names {
+		if n, _, ours := parseName(file); ours && n.cell == id && err == nil {
+			_, err = vfs.Clone(fs, fs, fs.PathJoin(from, file), fs.PathJoin(to, file), vfs.CloneSync)
+		}
+	}
+	return errors.Join(err, files.SyncDir(fs, to))
 }
 
 // build gives an empty state a database of rows, which come in key order and without checksums. It adds

@@ -34,10 +34,8 @@ func tableOptions() *pebble.Options {
 		o.Levels[level].IndexBlockSize = 32 << 10
 		o.TargetFileSizes[level] = tableBytes
 	}
-	compression := pebble.DBCompressionFastest
-	// A flushed table is soon rewritten, and much read until then.
-	compression.Levels[flushLevel] = sstable.NoCompression
-	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	// Hot tables are small, and soon rewritten.
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
 }
 
