@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// startLead gives the load processes time to open their connections.
-	startLead = 3 * time.Second
+	// startLead gives the load processes time to open their connections. Thousands with
+	// TLS need handshakesLead, or the handshakes would count as the requests' cost.
+	startLead, handshakesLead = 3 * time.Second, 12 * time.Second
 	// A process may open 20,000 files. These keep each load process, and each
 	// gateway, within that, and a load process's loop under half of its core.
 	ratePerProcess        = 20_000
@@ -94,7 +95,11 @@ func (r *Run) UnderLoad(ctx context.Context, o load.Options, processes int, f fu
 	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	r.start, o.Clients = time.Now().Add(startLead), cmp.Or(processes, r.processesFor(o))
+	lead := startLead
+	if r.Info.Target().TLS != nil && !o.HTTP2 {
+		lead = handshakesLead
+	}
+	r.start, o.Clients = time.Now().Add(lead), cmp.Or(processes, r.processesFor(o))
 	r.Say("starting the load: %d processes, seed %d", o.Clients, o.Seed)
 	var running sync.WaitGroup
 	errs := make([]error, o.Clients)

@@ -139,7 +139,10 @@ func (s *Session) unopened(id uint32) bool { return id > s.newest || id%2 == 0 }
 
 func (s *Session) keepField(f hpack.HeaderField) {
 	if len(s.fields) < maxFields {
-		s.fields = append(s.fields, f)
+		// Copied whole, it would stall the processor on the stores that have just spilled it.
+		s.fields = append(s.fields, hpack.HeaderField{})
+		kept := &s.fields[len(s.fields)-1]
+		kept.Name, kept.Value = f.Name, f.Value
 	}
 }
 
