@@ -18,21 +18,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
 // A message that meets a full queue is dropped, as the network might drop it.
 const maxQueuedMessages = 1 << 13
-
-// The admin API and the metrics get one part in callShare of the loop's time, so that
-// no number of callers delays a failover. maxCallRest is for a process that was paused.
-const (
-	callShare   = 5
-	maxCallRest = 500 * time.Millisecond
-)
-
-// watchInterval is how soon an idle member finds its folder gone. It must not learn that at a failover.
-const watchInterval = time.Second
 
 type envelope struct {
 	from    msg.Addr
@@ -44,6 +35,7 @@ type envelope struct {
 type controller struct {
 	node    *node.Node
 	net     *wire.Net
+	pump    *wire.Pump
 	metrics *metrics
 	member  *member.Member
 	recent  recentStatus
@@ -53,6 +45,8 @@ type controller struct {
 	backup  *backup.Coordinator
 	// announced is the sum of the epochs that announce last logged.
 	announced uint64
+	// These are when the loop last read the beats, and last let time pass.
+	lookedAt, tickedAt time.Duration
 
 	// Gateways have a queue of their own, so that a storm of them costs no beat.
 	fromNodes, fromGateways chan envelope
@@ -96,6 +90,12 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return fmt.Errorf("serve the admin API: %w", err)
 	}
 	defer listener.Close()
+	poller, err := poll.New()
+	if err != nil {
+		return err
+	}
+	defer poller.Close()
+	c.pump = c.net.Pump(poller, func() time.Duration { return 0 })
 	if err := c.net.Serve(c.receive); err != nil {
 		return err
 	}
@@ -113,55 +113,6 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { c.shareTraffic(ctx); return nil })
 	group.Go(func() error { n.ReportHealth(ctx, c.net.Connected, c.sendHealth); return nil })
 	return errors.Join(group.Wait(), c.net.Close())
-}
-
-func (c *controller) loop(ctx context.Context, disk *fileDisk) error {
-	defer close(c.stopped)
-	ticker, watch := time.NewTicker(member.TickEvery), time.NewTicker(watchInterval)
-	defer ticker.Stop()
-	defer watch.Stop()
-	var restUntil time.Duration
-	for {
-		calls := c.calls
-		if clock.Now() < restUntil {
-			calls = nil
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case e := <-c.fromNodes:
-			c.member.Step(clock.Now(), e.from, e.message)
-			c.drain(c.fromNodes)
-		case <-ticker.C:
-			// What has arrived comes first, or its senders would seem silent.
-			c.drain(c.fromNodes)
-			c.drain(c.fromGateways)
-			if t := c.node.Config().Topology(); t != c.member.Topology() {
-				c.member.SetTopology(clock.Now(), t)
-			}
-			c.member.Tick(clock.Now())
-		case <-watch.C:
-			if err := disk.checkPlace(); err != nil {
-				return err
-			}
-		case call := <-calls:
-			began := clock.Now()
-			call(began)
-			took := clock.Now() - began
-			restUntil = max(restUntil, began-member.TickEvery) + min(callShare*took, maxCallRest)
-		}
-		if err := c.member.Flush(clock.Now()); err != nil {
-			return err
-		}
-	}
-}
-
-func (c *controller) drain(queue chan envelope) {
-	now := clock.Now()
-	for range len(queue) {
-		e := <-queue
-		c.member.Step(now, e.from, e.message)
-	}
 }
 
 func (c *controller) receive(from msg.Addr, batch []msg.Message) {

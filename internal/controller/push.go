@@ -28,6 +28,9 @@ func (c *controller) send(to []msg.Addr, m msg.Message) {
 		for _, addr := range to {
 			c.net.Send(addr, m)
 		}
+		if msg.LaneOf(m) == msg.LaneBeat {
+			c.pump.Flush()
+		}
 		return
 	}
 	select {

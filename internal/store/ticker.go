@@ -12,8 +12,8 @@ import (
 
 // tick beats, apart from the loops, so that a store which is only busy does not look dead.
 //
-// Waking is most of what an idle store costs a small machine. So there it ticks
-// only with the workers' pulse, unless a cell has lately moved or clients are held back.
+// Waking is most of what an idle store costs. So it ticks only with the workers' pulse, unless a cell has
+// lately moved, clients are held back, or there is enough work for a loop to need relief.
 func (s *store) tick(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -35,7 +35,7 @@ func (s *store) tick(ctx context.Context) {
 		s.agenda.relieve(now)
 		s.pacer.noteWork(s.meter.workRate())
 		interval := replica.TickInterval
-		if slowly && fewCores() && now >= quickUntil && s.pressure() < admission.Full {
+		if slowly && (fewCores() || s.meter.workRate() < busyWork) && now >= quickUntil && s.pressure() < admission.Full {
 			interval = replica.CalmTickInterval
 		}
 		timer.Reset(untilNext(now, interval))

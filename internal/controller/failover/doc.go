@@ -7,7 +7,7 @@
 // for safety, so a new leader simply carries on. A member's duties are:
 //
 //   - hand every beat, gossip and list of records to its Coordinator;
-//   - call Coordinator.Tick at least every TickEvery, and after an urgent message,
+//   - call Coordinator.Tick at least every TickEvery, or detect.CalmTick while Calm, and after an urgent message,
 //     and send the gossip that it returns to the other four members;
 //   - tell the Coordinator when it gains or loses the lead, and which history its log is of;
 //   - while leading, call Coordinator.Decide after each Tick and each Apply, and

@@ -14,6 +14,9 @@ import (
 // SiteDead reports whether a majority of members hear nothing from a site.
 func (b *Coordinator) SiteDead(site cell.Site) bool { return b.detector.SiteDead(site) }
 
+// Calm reports whether no verdict of death is near.
+func (b *Coordinator) Calm() bool { return b.detector.Calm() }
+
 // Suspects reports whether this member hears nothing from a site.
 func (b *Coordinator) Suspects(site cell.Site) bool { return b.detector.Suspects(site) }
 

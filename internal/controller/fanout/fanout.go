@@ -122,6 +122,9 @@ func (s *Set) Due() (level, differing []msg.Addr) {
 	return level, differing
 }
 
+// Owes reports whether any subscriber waits for an answer.
+func (s *Set) Owes() bool { return len(s.owed) > 0 }
+
 // Expire forgets those who have not renewed, and those who are no longer connected.
 // A gateway that has restarted comes back at another address. connected may be nil.
 func (s *Set) Expire(now time.Duration, connected func(cell.NodeID) bool) {

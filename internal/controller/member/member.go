@@ -18,7 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// TickEvery is the longest that a driver should leave between calls of Tick.
+// TickEvery is the longest that a driver should leave between calls of Tick, unless LookEvery is longer.
 const TickEvery = failover.TickEvery
 
 // Config joins a Member to its surroundings.
@@ -60,6 +60,8 @@ type Member struct {
 	now time.Duration
 	// due says that something has happened which may call for a move.
 	due bool
+	// moving says that some cell is between pairs, and calm that nothing waits for the next beat.
+	moving, calm bool
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
 	// spent says that a first boot has been withheld; see Spent.
@@ -204,6 +206,7 @@ func (m *Member) Flush(now time.Duration) error {
 			m.due = false
 			m.judge(now)
 			m.decide(now)
+			m.noteCalm()
 		}
 		err := m.raft.Flush(now)
 		if errors.Is(err, consensus.ErrStranded) {

@@ -101,6 +101,7 @@ func (a *audience) update(now time.Duration, record func(cell.ID) cell.Record) (
 // publish tells the stores first: a gateway's request is of no use to a store
 // that has yet to hear.
 func (m *Member) publish() {
+	m.noteMoves()
 	m.heardRecords, m.publishedPastSeed = false, m.raft.PastSeed()
 	if news, to := m.stores.update(m.now, m.Published); len(to) > 0 {
 		m.cfg.Send(m.nearFirst(to), m.recordsMessage(news))

@@ -47,8 +47,7 @@ func AllMembers(yield func(NodeID) bool) {
 	}
 }
 
-// FewStores is the most stores in a small site. In a larger one each store beats
-// less often, and takes a share of pushing routes to gateways.
+// FewStores is the most stores in a small site. In a larger one each store takes a share of pushing routes to gateways.
 const FewStores = 2
 
 // maxAggregators is how many stores of a site beat straight to the members in calm times.

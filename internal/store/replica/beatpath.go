@@ -14,9 +14,9 @@ import (
 // A store bypasses them ("goes direct") when a move needs its report, and at any sign of trouble.
 
 const (
-	// beatInterval is for a site with few stores. Each must beat often for the site's loss to be noticed quickly.
+	// beatInterval is for a store that is its site's only process. It must beat often for the site's loss to be noticed quickly.
 	beatInterval = 20 * time.Millisecond
-	// In a larger site an aggregator beats each aggregatorInterval, and another store
+	// In any other site an aggregator beats each aggregatorInterval, and another store
 	// each directInterval while it goes direct. Both are multiples of CalmTickInterval.
 	aggregatorInterval, directInterval = CalmTickInterval, 2 * CalmTickInterval
 	// directFor is how long a store goes direct after a sign of trouble. It outlasts
@@ -32,8 +32,8 @@ type beatPath struct {
 	send func(msg.Addr, msg.Message)
 
 	topology *cell.Topology
-	// small says that the site has too few stores to need aggregators.
-	small bool
+	// alone says that the site has no member, and no other store.
+	alone bool
 	// aggregators has the site's, in the order in which this store tries them. It is
 	// nil if the store is one of them.
 	aggregators []cell.NodeID
@@ -50,7 +50,7 @@ func (p *beatPath) SetTopology(t *cell.Topology) {
 	}
 	self, _ := t.Node(p.id)
 	all := t.Aggregators(self.Site)
-	p.topology, p.small, p.aggregators = t, len(all) <= cell.FewStores, nil
+	p.topology, p.alone, p.aggregators = t, len(all) == 1 && len(t.MembersAt(self.Site)) == 0, nil
 	if t.Aggregated(p.id) {
 		first := 0
 		for _, n := range t.Stores() {
@@ -63,7 +63,7 @@ func (p *beatPath) SetTopology(t *cell.Topology) {
 }
 
 // TicksSlowly reports whether a Tick at each multiple of CalmTickInterval is enough for beats.
-func (p *beatPath) TicksSlowly() bool { return !p.small }
+func (p *beatPath) TicksSlowly() bool { return !p.alone }
 
 // goDirect has the store bypass the aggregators for a while. It sends them nothing
 // meanwhile, so a store that can reach only its own site is declared dead.
@@ -118,7 +118,7 @@ func (p *beatPath) way(now time.Duration, connected func(cell.NodeID) bool) (thr
 // nextBeat returns when to look again whether a beat is due.
 func (p *beatPath) nextBeat(now time.Duration) time.Duration {
 	switch {
-	case p.small:
+	case p.alone:
 		return now + beatInterval - TickInterval/2
 	case p.aggregators == nil:
 		return now.Truncate(aggregatorInterval) + aggregatorInterval

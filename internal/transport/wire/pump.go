@@ -21,7 +21,7 @@ const maxPolls = 8
 // written: those with gateways, and the main and spare lanes between stores. The
 // node then wakes once for all of them, where a goroutine and a timer for each
 // would cost more than the messages. Other connections work as ever, so beats and
-// records do not depend on the loop.
+// records do not depend on the loop. A member's busy connections are instead those of beats and gossip.
 //
 // One goroutine at a time calls Poll, Read or Sleep. Any may call the other methods.
 type Pump struct {
@@ -204,10 +204,17 @@ func (p *Pump) schedule(c *conn) {
 	p.Wake()
 }
 
+func (p *Pump) takes(c *conn) bool {
+	if p.net.node.Self.Role == cell.RoleController {
+		return c.lane == msg.LaneBeat
+	}
+	return c.peer.Role() != cell.RoleController && (c.lane == msg.LaneMain || c.lane == msg.LaneSpare)
+}
+
 // adopt takes over a connection that is not yet shared, if it is of the busy
 // kind. One that cannot be taken over is closed, and fails at its first read.
 func (p *Pump) adopt(c *conn) {
-	if p == nil || c.peer.Role() == cell.RoleController || c.lane != msg.LaneMain && c.lane != msg.LaneSpare {
+	if p == nil || !p.takes(c) {
 		return
 	}
 	c.polled = c.socket.detach(p.poller)

@@ -55,6 +55,8 @@ type process struct {
 	arrives [celltest.Sites]time.Duration
 	// gathered has the stores whose beats an aggregator is about to pass on.
 	gathered []cell.NodeID
+	// unread has what has reached a member since it last looked.
+	unread []func(to cell.Site, at time.Duration)
 }
 
 type event struct {
@@ -149,36 +151,56 @@ func (n *network) startStore(p *process, t *cell.Topology) {
 		})
 		return
 	}
-	period := 25 * ms
-	if n.storesPerSite > 2 {
-		period = 50 * ms
+	period := 50 * ms
+	if n.storesPerSite == 1 && len(t.MembersAt(p.Site)) == 0 {
+		period = 25 * ms
 	}
 	n.every(p, period, func() {
 		stores := append(p.gathered, p.ID)
 		p.gathered = nil
-		n.broadcast(p, func(to cell.Site) {
+		n.broadcast(p, func(to cell.Site, at time.Duration) {
 			for _, id := range stores {
-				n.detectors[to].HearStore(n.now, id)
+				n.detectors[to].HearStore(at, id)
 			}
 		})
 	})
 }
 
+// startMember reads and ticks as the controller's loop does.
 func (n *network) startMember(p *process) {
-	sent := new(detect.View)
-	n.every(p, 10*ms, func() {
-		v := n.detectors[p.Site].Tick(n.now)
-		n.onTick(p.Site)
-		if n.now-sent.Sent < 18*ms && v.SameOpinion(sent) {
-			return
+	d, sent := n.detectors[p.Site], new(detect.View)
+	var readAt, tickedAt time.Duration
+	var look func()
+	look = func() {
+		for _, deliver := range p.unread {
+			deliver(p.Site, detect.Arrival(readAt, n.now))
 		}
-		n.suspicions += (v.Sites &^ sent.Sites).Count()
-		sent = v
-		n.broadcast(p, func(to cell.Site) { n.detectors[to].HearMember(n.now, p.ID, v) })
-	})
+		p.unread, readAt = nil, n.now
+		if n.now-tickedAt >= 10*ms {
+			tickedAt, sent = n.now, n.tick(p, sent)
+		}
+		if d.Calm() {
+			n.as(p, n.now+detect.CalmTick, look)
+		} else {
+			n.as(p, n.now+2*ms, look)
+		}
+	}
+	n.as(p, n.upTo(detect.CalmTick), look)
 }
 
-func (n *network) broadcast(from *process, deliver func(to cell.Site)) {
+// tick returns the view that the member has last sent.
+func (n *network) tick(p *process, sent *detect.View) *detect.View {
+	v := n.detectors[p.Site].Tick(n.now)
+	n.onTick(p.Site)
+	if n.now-sent.Sent < 18*ms && v.SameOpinion(sent) {
+		return sent
+	}
+	n.suspicions += (v.Sites &^ sent.Sites).Count()
+	n.broadcast(p, func(to cell.Site, at time.Duration) { n.detectors[to].HearMember(at, p.ID, v) })
+	return v
+}
+
+func (n *network) broadcast(from *process, deliver func(to cell.Site, at time.Duration)) {
 	for to := range cell.Site(celltest.Sites) {
 		if from.ID == cell.Member(to) || n.cut[from.Site][to] {
 			continue
@@ -194,7 +216,7 @@ func (n *network) broadcast(from *process, deliver func(to cell.Site)) {
 			at += wait
 		}
 		from.arrives[to] = max(from.arrives[to], at)
-		n.as(n.processes[to], from.arrives[to], func() { deliver(to) })
+		n.at(from.arrives[to], func() { n.processes[to].unread = append(n.processes[to].unread, deliver) })
 	}
 }
 

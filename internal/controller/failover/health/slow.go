@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -68,7 +69,8 @@ func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
 	s.late = took - s.transit
 }
 
-func (s *store) wait() time.Duration { return max(s.beat.Load.Wait, s.late) }
+// wait leaves out the time for which this member may have left a beat unread.
+func (s *store) wait() time.Duration { return max(s.beat.Load.Wait, s.late-detect.CalmTick) }
 
 // weighStores brings the verdicts of slowness up to date.
 func (m *Monitor) weighStores(now time.Duration) {
