@@ -60,6 +60,7 @@ func TestFailbackWaitsForAStoreThatIsNotReady(t *testing.T) {
 	for name, spoil := range map[string]func(*puppet){
 		"catching up": func(a *puppet) { a.trails = 10 * time.Second },
 		"shedding":    func(a *puppet) { a.load.Shedding = true },
+		"long waits":  func(a *puppet) { a.load.LogWait = 60 * time.Millisecond },
 		"full cores":  func(a *puppet) { a.load.CPU = 7 * time.Second },
 	} {
 		s, a := afterCut(t)
@@ -68,7 +69,7 @@ func TestFailbackWaitsForAStoreThatIsNotReady(t *testing.T) {
 			t.Errorf("%s: it was put in %d pairs", name, s.pairsOf(a))
 		}
 		a.trails, a.load = 0, usualLoad
-		if s.run(3 * time.Second); s.pairsOf(a) < 8 {
+		if s.run(4 * time.Second); s.pairsOf(a) < 8 {
 			t.Errorf("%s: once ready, it was put in only %d pairs", name, s.pairsOf(a))
 		}
 	}

@@ -26,8 +26,10 @@ func (q *queue) note(now, wait time.Duration) {
 	q.latest = max(q.latest, wait)
 }
 
+func (q *queue) peak() time.Duration { return max(q.latest, q.earlier) }
+
 // delay is how long the store's own queue may have held up an exchange with another.
-func (q *queue) delay() time.Duration { return waitsPerCommit * max(q.latest, q.earlier) }
+func (q *queue) delay() time.Duration { return waitsPerCommit * q.peak() }
 
 // onPath returns the part of a delay between two stores that their queues do not account for.
 func onPath(delay time.Duration, a, b *store) time.Duration {

@@ -22,6 +22,8 @@ const (
 	firstPause, maxPause = 2 * time.Second, 32 * time.Second
 	// fullShare is the share of its cores from which a store has no room for the bursts of another cell.
 	fullShare = 0.8
+	// Nor has one whose replication waits for fullWait, and waitFactor times as long as another's. Its host may be taking its cores.
+	fullWait, waitFactor = 50 * time.Millisecond, 3
 	// A spare that trails the standby by farBehind is catching up, and not merely late.
 	farBehind = 2 * time.Second
 )
@@ -79,16 +81,22 @@ func (d *Round) loadObstacle(r cell.Record, home, standby *facts.Store) obstacle
 	}
 	for _, role := range [...][2]*facts.Store{{d.Store(r.Home.Store), home}, {d.Store(r.Standby.Store), standby}} {
 		switch from, to := role[0], role[1]; {
-		case to == from || to.ID == r.Home.Store:
+		case to == from || to.ID == r.Home.Store || r.State == cell.Open: // An open cell gains a second whole copy by it.
 		case d.clock < d.pauses[to.ID].until || d.health.Of(to).Has(health.Shedding):
 			return obstacle{kind: strained, store: home, other: standby}
-		case d.health.Gauges(to).Busy >= max(fullShare, d.health.Gauges(from).Busy):
+		case d.hasLessRoom(to, from):
 			return obstacle{kind: noTime, store: to}
-		case r.State == cell.Serving && d.catchingUp(to):
+		case d.catchingUp(to):
 			return obstacle{kind: behind, store: to}
 		}
 	}
 	return obstacle{}
+}
+
+// hasLessRoom reports whether a store is nearly full, and fuller than the one that it would relieve.
+func (d *Round) hasLessRoom(s, relieved *facts.Store) bool {
+	own, other := d.health.Gauges(s), d.health.Gauges(relieved)
+	return (own.Busy >= max(fullShare, other.Busy) || own.Wait >= max(fullWait, waitFactor*other.Wait)) && !d.health.Of(relieved).Has(health.Shedding)
 }
 
 // catchingUp reports whether a store is still taking the log that it has missed, of any cell. That competes with a pair's
