@@ -52,6 +52,8 @@ type cluster struct {
 	rates     [cell.Count]float64
 	// overfull counts the copies that were begun on a disk with no room for them.
 	overfull int
+	// deciding is the real time that the leader's decisions have taken.
+	deciding, longestDecision time.Duration
 }
 
 type proposal struct {
@@ -212,9 +214,12 @@ func (c *cluster) runMembers() {
 			b.Watch(c.now, c.wall(), c.state)
 		}
 	}
+	began := time.Now()
 	if command := c.coordinators[c.leader].Decide(c.now, c.wall(), c.state); command != nil {
 		c.proposals = append(c.proposals, proposal{c.now + commitTime, command})
 	}
+	took := time.Since(began)
+	c.deciding, c.longestDecision = c.deciding+took, max(c.longestDecision, took)
 }
 
 func (s *puppet) reserve(m *msg.Reserve) {

@@ -10,6 +10,9 @@ import (
 // CalmLook is what LookEvery gives in calm times. Otherwise a verdict or a move may be waiting for the next beat.
 const CalmLook, alertLook = detect.CalmTick, 2 * time.Millisecond
 
+// calmScan is how often a calm member looks at every cell. Their reports change less often, and an urgent one does not wait.
+const calmScan = 3 * CalmLook
+
 // LookEvery is how long a driver may now leave beats and gossip unread. It need not Tick meanwhile.
 func (m *Member) LookEvery() time.Duration {
 	if m.calm {

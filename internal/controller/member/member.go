@@ -60,6 +60,9 @@ type Member struct {
 	now time.Duration
 	// due says that something has happened which may call for a move.
 	due bool
+	// ticked says that time has passed since the last verdicts. scannedAt is when that last had every cell looked at.
+	ticked bool
+	scannedAt time.Duration
 	// moving says that some cell is between pairs, and calm that nothing waits for the next beat.
 	moving, calm bool
 	// ledTerm is the term that this member leads, or zero.
@@ -158,12 +161,15 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 
 // Tick lets time pass.
 func (m *Member) Tick(now time.Duration) {
-	m.now, m.due = now, true
-	m.raft.SetSight(uint8(m.coordinator.Sight(now)))
-	m.raft.SetOutdated(m.coordinator.Outdated(m.state))
+	m.now, m.ticked = now, true
+	if !m.calm || now-m.scannedAt >= calmScan {
+		m.due, m.scannedAt = true, now
+		m.raft.SetSight(uint8(m.coordinator.Sight(now)))
+		m.raft.SetOutdated(m.coordinator.Outdated(m.state))
+		m.requestBeats(now)
+	}
 	m.raft.Tick(now)
 	m.countSubscribers(now)
-	m.requestBeats(now)
 	m.reserve(now)
 	m.maybeVouch(now)
 	// A booting member has no table. Its silence sends gateways to another.
@@ -202,11 +208,13 @@ func (m *Member) Flush(now time.Duration) error {
 	}
 	for {
 		// Deciding comes first, so that a new leader's moves go with its first message.
-		if m.followRole() || m.due {
-			m.due = false
+		if due := m.followRole() || m.due; due || m.ticked {
+			m.due, m.ticked = false, false
 			m.judge(now)
-			m.decide(now)
 			m.noteCalm()
+			if due || !m.calm {
+				m.decide(now)
+			}
 		}
 		err := m.raft.Flush(now)
 		if errors.Is(err, consensus.ErrStranded) {
