@@ -75,6 +75,8 @@ type Copy struct {
 	parked   parking
 	cold     coldMessages
 	reported signal
+	// lastReported is the Applied of the latest report.
+	lastReported cell.Mark
 }
 
 func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {

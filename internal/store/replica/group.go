@@ -27,6 +27,8 @@ type Group struct {
 	// dormant has the copies that need no pulse until their next event. In a large
 	// cluster that is nearly all.
 	dormant [cell.Count]bool
+	// rest is how many pulses each copy leaves out after each that it takes.
+	rest [cell.Count]uint8
 	// ticks counts the TickIntervals that have been dealt with.
 	ticks int64
 	// together says that the copies do not take turns to pulse.
@@ -144,24 +146,19 @@ func (g *Group) Discard(now time.Duration, id cell.ID, cause error) {
 
 // Tick does periodic work. It may be called late, or more often than needed.
 func (g *Group) Tick(now time.Duration) {
-	const turns = int64(pulseInterval / TickInterval)
 	ticks := int64(now / TickInterval)
 	if ticks == g.ticks {
 		return
 	}
 	g.awake = g.awake[:0]
 	for id, c := range &g.copies {
-		if c != nil && !g.dormant[id] {
+		if c != nil && !g.dormant[id] && (g.rest[id] == 0 || g.pulseDue(cell.ID(id), ticks)) {
 			g.awake = append(g.awake, c)
 		}
 	}
 	g.shareBacklogReads(now)
 	for _, c := range g.awake {
-		turn := int64(c.id) % turns
-		if g.together {
-			turn = 0
-		}
-		if (ticks+turn)/turns != (g.ticks+turn)/turns {
+		if g.pulseDue(c.id, ticks) {
 			g.touch(now, c.id).pulse()
 			g.dormant[c.id] = c.onlyKeepsRecord()
 		} else if !c.record.State.Active() || c.home != nil && len(c.home.reads) > 0 {
@@ -169,6 +166,28 @@ func (g *Group) Tick(now time.Duration) {
 		}
 	}
 	g.ticks = ticks
+}
+
+// pulseDue reports whether a copy's turn has come since the last Tick. One that rests takes the first in each of its intervals.
+func (g *Group) pulseDue(id cell.ID, ticks int64) bool {
+	const turns = int64(pulseInterval / TickInterval)
+	interval, phase := turns*int64(g.rest[id]+1), (turns-int64(id)%turns)%turns
+	if g.together {
+		phase = 0
+	}
+	return (ticks+interval-phase)/interval != (g.ticks+interval-phase)/interval
+}
+
+// pulseEvery is how often the copy needs a pulse. In a cell that has no requests, that is as often as it is probed.
+func (c *Copy) pulseEvery() time.Duration {
+	switch h := c.home; {
+	case c.record.State != cell.Serving || c.waiting() || !c.complete() || c.applied.Position < c.log.last() || len(c.parked.envelopes) > 0:
+	case h != nil && h.standby.restUntil != 0 && c.now-h.usedAt > idleAfter && c.now >= h.backlog.until && (h.spare == nil || h.spare.next > c.log.last()):
+		return idleProbeInterval
+	case c.follower != nil && c.lastReported == c.applied:
+		return idleSpareInterval
+	}
+	return pulseInterval
 }
 
 // onlyKeepsRecord reports whether the copy is empty, of a cell that serves elsewhere.
@@ -189,6 +208,7 @@ func (g *Group) Flush(now time.Duration) (more bool) {
 		if c.waiting() {
 			g.waiting.add(c)
 		}
+		g.rest[c.id] = uint8(c.pulseEvery()/pulseInterval - 1)
 	}
 	return len(g.dirty.copies) > 0
 }

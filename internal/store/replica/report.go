@@ -25,7 +25,7 @@ func (c *Copy) signal() signal {
 // report describes the copy to the controller. It is called only while the
 // record is durable: a report from a sealed copy is a promise to stay sealed.
 func (c *Copy) report() {
-	c.reported = c.signal()
+	c.reported, c.lastReported = c.signal(), c.applied
 	beneath := c.log.span.Beneath
 	r := msg.Report{
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
