@@ -20,7 +20,19 @@ At the lowest pace the largest entry would be owed for twelve minutes, and the c
 would wait for it, and in a dispute, which keeps the cell closed until the spare votes. Such a spare now takes as long as the pace says: at most 480 KB/s for each cell, until the log is trimmed and a snapshot takes over.
 [Parcels](copy-on-thin-link.md#the-log-that-a-spare-had-missed) have since replaced all of this.
 
+## A second new standby took all the log since the first failover
+
+The longer the first new standby took to fill, the more log the second had to take while the cell was closed. The attempts [below](#still-open) tried to open without that log, and the model refuses them, with reason: it is then on one disk that is up.
+
+**Fix.** Send it earlier. An open cell kept its dead spare however long it stayed open. It now replaces it after the usual minute, with a store that follows the log from the base, and that one is the next standby.
+The model already lets the spare change in an open cell, and lets it start a tail at the base, so no rule changed. The new spare fetches no snapshot until the standby has its own, and gives way to a whole copy that returns.
+So the wait is bounded by about a minute's log, whatever the cell's size.
+
+**Tests.** `TestACellWhoseStandbyFillsForLongGetsASpareToSucceedIt` and `TestASpareWithOnlyATailSucceedsAStandbyThatIsFilling`.
+
 ## Still open
+
+That does not help in the first minute, or while only two sites are up, as in a cluster of three that has lost one.
 
 A cell's base stays put until its new standby is complete. If that one is lost meanwhile, the next must take all the log since the first failover before the cell opens. Moving the base breaks the model's
 `tail-from-base`: should the home then be lost too, no complete copy would reach the tail that has the newest writes.

@@ -68,6 +68,8 @@ type puppet struct {
 	down, full, leaving, crowded bool
 	// starved says that its snapshots never arrive, and deaf that its records never do.
 	starved, deaf bool
+	// crawls says that a starved store's snapshots are getting somewhere all the same.
+	crawls bool
 	// blind says that its disk reads nothing back.
 	blind bool
 	// seeking says that its copies have not read their logs for an origin yet.
@@ -364,6 +366,9 @@ func (c *cluster) followHome(s *puppet, p, home *puppetCopy) {
 		return
 	}
 	p.heard = c.now
+	if p.record.Base > 0 && s.ID == p.record.Spare && (p.last.Position == 0 || p.beneath != cell.Mark{}) {
+		return
+	}
 	if p.last.Position == 0 || !p.complete() {
 		if p.copying += tick; p.copying < copyTime || s.starved || s.blind {
 			return
@@ -382,6 +387,9 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		LeaseOver: !r.State.Active() && (s.ID != r.Standby.Store || c.now-p.learned >= leaseTime),
 	}
 	report.StoodDown, report.Seeking, report.Unconfirmed = p.stoodDown, s.seeking, p.unconfirmed
+	if s.crawls {
+		report.Fetched = uint64(p.copying)
+	}
 	if p.beneath == (cell.Mark{}) {
 		report.Applied = p.last
 	}

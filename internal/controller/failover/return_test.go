@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -112,6 +113,32 @@ func TestNothingMovesForBalanceInAStormOrWhileASiteIsLost(t *testing.T) {
 		}
 		if got := s.lines(unrest[1], "run 75s"); !strings.Contains(got, "uneven") {
 			t.Errorf("balance did not resume after %q:\n%s", unrest[1], got)
+		}
+	}
+}
+
+func TestACellWhoseStandbyFillsForLongGetsASpareToSucceedIt(t *testing.T) {
+	long.Test(t)
+	for _, standbyIsLost := range []bool{true, false} {
+		s := &script{t: t}
+		s.lines("new stores=1", "watch", "run 3s")
+		for _, store := range s.stores {
+			store.starved, store.crawls = true, true
+		}
+		s.lines("kill a1 c1", "run 75s")
+		was := s.state.Record(0)
+		if was.State != cell.Open || s.store(was.Spare).down {
+			t.Fatalf("it has no spare that is up: %+v", was)
+		}
+		want := was.Spare
+		if standbyIsLost {
+			s.lines("kill "+s.name(was.Standby.Store), "run 2s")
+		} else {
+			s.lines("start c1", "run 40s")
+			want = s.named("c1").ID // Its whole copy ends the wait.
+		}
+		if r := s.state.Record(0); r.Standby.Store != want && r.Home.Store != want || r.State == cell.Open && r.Base != was.Base {
+			t.Errorf("%s is not in the pair, or the base has moved: %+v", s.name(want), r)
 		}
 	}
 }

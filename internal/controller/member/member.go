@@ -61,7 +61,7 @@ type Member struct {
 	// due says that something has happened which may call for a move.
 	due bool
 	// ticked says that time has passed since the last verdicts. scannedAt is when that last had every cell looked at.
-	ticked bool
+	ticked    bool
 	scannedAt time.Duration
 	// moving says that some cell is between pairs, and calm that nothing waits for the next beat.
 	moving, calm bool

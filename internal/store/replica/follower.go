@@ -164,8 +164,8 @@ func (f *follower) pulse() {
 	if f.owed {
 		f.answer()
 	}
-	// A tail's gap is filled only once the cell has reopened.
-	if !f.complete() && f.record.State.Active() {
+	// A tail's gap is filled only once the cell has reopened, and a spare's only after the standby's.
+	if !f.complete() && f.record.State.Active() && (f.part != asSpare || f.record.State == cell.Serving || f.joined()) {
 		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
 	}
 }

@@ -90,6 +90,18 @@ func TestPlanDoesNotSendLargeEntriesOnAGuess(t *testing.T) {
 	b.failOver(fmt.Sprintf("isolate base=%d\nplan a b a\ntell a b", base), "a", "b")
 }
 
+func TestASpareWithOnlyATailSucceedsAStandbyThatIsFilling(t *testing.T) {
+	b := newHeavyCell(t)
+	b.play(t, fmt.Sprintf("trim a b\nrun 300ms\ncut a\nwipe c\nisolate base=%d\nplan b b d\ntell b d\nrun 500ms\nopen spare=c\ntell b d\ncut c\nrun 2s", b.named("b").report.Applied.Position))
+	b.write("b", largeEntries/2)
+	b.play(t, "heal c")
+	b.write("b", largeEntries)
+	if spare := b.named("c"); spare.report.Complete || spare.source != 0 {
+		t.Error("the spare has fetched a snapshot beside the standby")
+	}
+	b.failOver("cut d\nisolate\nplan b b c\ntell b c", "c", "c")
+}
+
 func TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover(t *testing.T) {
 	if knownbug.Shows(t, `was sent \d+ bytes while the cell was closed`) {
 		return

@@ -163,6 +163,11 @@ func (j *Judge) MayFollow(r cell.Record, source cell.Proc, s *facts.Store) bool 
 	return s.Up() && !j.isDeadEnd(r.Cell, source, s.Proc(r.Cell))
 }
 
+// FillMoves reports whether an open cell's standby has lately got further with its snapshot.
+func (j *Judge) FillMoves(r cell.Record) bool {
+	return j.clock-j.watch(r.Cell).progressAt < QuietBroken
+}
+
 // FillFailed reports whether an open cell's standby should be given up, and notes the setback.
 func (j *Judge) FillFailed(r cell.Record) bool {
 	stalled := j.fillStalled(r) && j.Hold(r) == nil

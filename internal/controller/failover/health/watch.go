@@ -15,6 +15,9 @@ type watch struct {
 	// progress last changed at progressAt.
 	progress   progress
 	progressAt time.Duration
+	// open says that the cell is, in term.
+	open bool
+	term cell.Epoch
 	// failed says that this epoch's plan was seen to fail. It counts in replans once the epoch is over.
 	failed bool
 	// A plan was first possible in sourceEpoch at sourceAt; see AwaitsSpare.
@@ -36,7 +39,10 @@ func (j *Judge) Follow(r *cell.Record) bool {
 	if w.epoch == r.Epoch {
 		return false
 	}
-	w.epoch, w.since, w.progressAt = r.Epoch, j.clock, j.clock
+	if sameFill := w.open && r.State == cell.Open && w.term == r.Term(); !sameFill {
+		w.progressAt = j.clock
+	}
+	w.epoch, w.since, w.open, w.term = r.Epoch, j.clock, r.State == cell.Open, r.Term()
 	if w.failed {
 		w.failed, w.replans = false, w.replans+1
 	}

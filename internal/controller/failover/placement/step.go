@@ -59,17 +59,6 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 	return c, d.step(&c, to)
 }
 
-// backToSpare makes an open cell's spare its standby, if the spare is whole and current again while
-// the standby still waits for its snapshot. The pair is then whole at once, and the copy can take its time.
-func (d *Round) backToSpare(r cell.Record) chore {
-	c, home := chore{record: r, why: meta.Reason{Cause: meta.CauseFailback}}, d.Store(r.Home.Store)
-	report, reported := d.FreshFrom(r, r.Standby)
-	if h := d.HomeReport(r); reported && !report.Complete && h != nil && !h.Disputed && d.welcome(home) && d.Hold(r) == nil {
-		d.switchTo(&c, home, d.Store(r.Spare))
-	}
-	return c
-}
-
 // handOver takes a store that is about to stop out of the pair. Any spare that will stay is better.
 func (d *Round) handOver(r cell.Record, home, standby *facts.Store) (chore, obstacle) {
 	out, stay := home, standby

@@ -104,7 +104,7 @@ func (d *Round) MaybeTend() {
 			}
 		case r.State == cell.Open && d.Free(r):
 			d.tendOpen(*r)
-			if c := d.backToSpare(*r); !c.empty() && d.Free(r) {
+			if c := d.openChore(*r); !c.empty() && d.Free(r) && (c.spare == nil || !lacksStores) {
 				chores = append(chores, c)
 			}
 		case r.State == cell.Open:
@@ -155,7 +155,9 @@ func (d *Round) building(r cell.Record) bool {
 
 func (d *Round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 	r := c.record
-	if builds[r.Home.Store] >= maxBuilds || builds[c.spare.ID] >= maxBuilds || !d.fits(r, c.spare) {
+	// An open cell's spare takes no snapshot yet, and must not wait for those of others.
+	waits := r.State == cell.Serving && max(builds[r.Home.Store], builds[c.spare.ID]) >= maxBuilds
+	if waits || !d.fits(r, c.spare) {
 		return
 	}
 	d.promise(r, c.spare)
@@ -164,7 +166,7 @@ func (d *Round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 	if h := d.HomeReport(r); (h.Spare.Quiet >= spareGrace || d.health.SpareStalled(r)) && d.Store(r.Spare).Up() {
 		d.health.NoteSetback(r.Home.Store, r.Spare)
 	}
-	next := rules.Serving(r)
+	next := rules.Successor(r, r.State)
 	next.Spare = c.spare.ID
 	d.Propose(r, c.why, next)
 	d.proposals[r.Cell].spare = next.Spare
