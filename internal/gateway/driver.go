@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
@@ -16,6 +17,8 @@ type driver struct {
 	*shard.Shard[*dispatcher]
 	// gathered has the requests of the present turn.
 	gathered []*exchange
+	// lastWait is the time.Duration for which the last request to be timed had lain unread.
+	lastWait atomic.Int64
 	// core is only for use within a step, but for its counts.
 	core *dispatcher
 }

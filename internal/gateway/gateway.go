@@ -77,6 +77,8 @@ type gateway struct {
 	requests *requestLog
 	// large counts the large requests in progress, and multiplexed the HTTP/2 connections.
 	large, multiplexed atomic.Int64
+	// fullUntil is the time.Duration until which it counts as full.
+	fullUntil atomic.Int64
 	// draining is set once the gateway has been told to stop.
 	draining atomic.Bool
 }

@@ -148,7 +148,7 @@ func (x *exchange) respond(p *problem) {
 		p.write(a)
 	}
 	a.header(headerGatewaySite, g.self.SiteName)
-	if a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
+	if p == errFull || a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
 		a.header(headerReady, "false")
 	}
 	x.last = x.last || g.draining.Load()

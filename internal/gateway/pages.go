@@ -153,8 +153,8 @@ func (d *dispatcher) tendPages(now time.Duration) {
 func (d *dispatcher) sweepPages(now time.Duration, lane *pageLane, refusal route.Outcome) {
 	lane.queue.Sweep(func(c *exchange, at time.Duration) bool {
 		patience := c.request.Timeout
-		if !c.request.Declared && lane == &d.pages.answering {
-			patience = min(patience, admission.DefaultPatience)
+		if lane == &d.pages.answering {
+			patience = c.patience()
 		}
 		switch {
 		case d.pages.laneOf(c.request.Cell) != lane:

@@ -48,6 +48,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	n.ReportReadiness(g.surelyReady)
+	n.ReportRoom(g.hasRoom)
 	n.KeepStores(g.shards.Route)
 
 	var wg sync.WaitGroup

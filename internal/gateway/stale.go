@@ -18,6 +18,8 @@ const (
 	// A doubtful request's caller may have gone, with its close still on the way.
 	doubtful
 	stale
+	// An overdue request is wanted, but would be served too late.
+	overdue
 )
 
 // maybeSubmit passes a request on, unless it has lain unread for too long.
@@ -30,6 +32,8 @@ func (c *conn) maybeSubmit(inTurn bool) {
 		c.Go(c.awaitClose)
 	case stale:
 		c.refuseStale()
+	case overdue:
+		c.respond(errFull)
 	}
 }
 
@@ -37,14 +41,17 @@ func (c *conn) maybeSubmit(inTurn bool) {
 // A late read does no harm, so the kernel is asked about one only when time is scarce.
 func (c *conn) freshness() freshness {
 	behind := c.driver.Loop.Behind()
-	if !c.request.Write && !behind {
+	if !c.request.Write && (!behind || !c.driver.timesRead()) {
 		return fresh
 	}
 	a := c.Arrival(c.reader == nil && c.reading == 0)
 	c.arrived = c.arrived.Add(-a.Waited)
+	c.driver.lastWait.Store(int64(a.Waited))
 	switch atMost := a.Waited + a.HeldBack; {
 	case (behind || atMost >= staleAfter) && c.Gone():
 		return stale
+	case behind && c.shed(a.Waited):
+		return overdue
 	case !c.request.Write:
 	case a.HeldBack > 0 && atMost >= c.request.Timeout:
 		return stale // Its time-out may have passed. A new connection has no such doubt.

@@ -1,22 +1,28 @@
 package gateway
 
 import (
+	"bufio"
 	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func (r *rig) writesRun() cell.Position {
@@ -358,4 +364,65 @@ func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
 			c.answer().is(http.StatusNotFound)
 		}
 	})
+}
+
+// slowly makes each request cost the gateway so much time.
+func slowly(cost time.Duration) cellgate.App {
+	app := service.App
+	app.Endpoints = slices.Clone(app.Endpoints)
+	for i, e := range app.Endpoints {
+		app.Endpoints[i].Render = func(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
+			for began := time.Now(); time.Since(began) < cost; {
+			}
+			return e.Render(buf, reply)
+		}
+	}
+	return app
+}
+
+func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testing.T) {
+	long.Test(t)
+	const callers, cost = 4000, 200 * time.Microsecond // Each would wait 0.8 s.
+	r := newRigFor(t, slowly(cost), Options{}, nil)
+	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
+	var all sync.WaitGroup
+	var refused, served atomic.Int64
+	var done atomic.Bool
+	begin := make(chan struct{})
+	for range callers {
+		c := r.dial(t, "")
+		all.Go(func() {
+			defer c.Close()
+			<-begin
+			for in := bufio.NewReader(c); !done.Load(); {
+				must(io.WriteString(c, request))
+				resp := must(http.ReadResponse(in, nil))
+				resp.Body.Close()
+				switch {
+				case resp.StatusCode == http.StatusNotFound:
+					served.Add(1)
+				case resp.StatusCode == http.StatusTooManyRequests && resp.Header.Get("Cellgate-Ready") == "false":
+					refused.Add(1)
+				default:
+					t.Errorf("got %s", resp.Status)
+				}
+				if resp.Close {
+					return
+				}
+			}
+		})
+	}
+	eventually(t, "all are connected", func() bool { return r.clients.Conns() == callers && r.hasRoom() })
+	close(begin)
+	eventually(t, "it refuses, and says that it is full", func() bool { return refused.Load() > 0 && !r.hasRoom() })
+	eventually(t, "it refuses nobody for a second", func() bool {
+		before := refused.Load()
+		time.Sleep(time.Second)
+		return refused.Load() == before && r.clients.Conns() < callers/2
+	})
+	if left := r.clients.Conns(); left < 100 || served.Load() == 0 {
+		t.Errorf("it has kept %d callers, and served %d requests", left, served.Load())
+	}
+	done.Store(true)
+	all.Wait()
 }

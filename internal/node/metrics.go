@@ -76,6 +76,9 @@ func (n *Node) serveMetrics(ctx context.Context, address string) error {
 // A balancer can still connect there while a full gateway leaves new connections to the kernel.
 func (n *Node) ReportReadiness(ready func() bool) { n.ready.Store(&ready) }
 
+// ReportRoom has /readyz?room fail as well while hasRoom returns false.
+func (n *Node) ReportRoom(hasRoom func() bool) { n.hasRoom.Store(&hasRoom) }
+
 func (n *Node) metricsHandler() http.Handler {
 	profiles := http.NewServeMux()
 	profiles.HandleFunc("/debug/pprof/", pprof.Index)
@@ -86,9 +89,11 @@ func (n *Node) metricsHandler() http.Handler {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	// It depends on no other node, and passes while data is opened: a restart would only make those slower.
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if ready := n.ready.Load(); ready == nil || !(*ready)() {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
+		} else if hasRoom := n.hasRoom.Load(); hasRoom != nil && r.URL.Query().Has("room") && !(*hasRoom)() {
+			http.Error(w, "full", http.StatusServiceUnavailable)
 		}
 	})
 	running := make(chan struct{}, maxProfiles)

@@ -30,7 +30,12 @@ func must(t testing.TB, err error) {
 
 // newSite returns a function that starts the nodes of a cluster whose first site has a router.
 func newSite(t testing.TB) (start func(name string) *node.Node) {
-	spec := configtest.Spec(1, 1)
+	start, _ = newSiteWith(t, 1)
+	return start
+}
+
+func newSiteWith(t testing.TB, gateways int) (start func(name string) *node.Node, path string) {
+	spec := configtest.Spec(1, gateways)
 	spec.Sites[0].Routers = []config.Host{{Host: "127.0.0.1"}}
 	cfg, path := configtest.From(t, spec)
 	return func(name string) *node.Node {
@@ -39,7 +44,7 @@ func newSite(t testing.TB) (start func(name string) *node.Node) {
 		must(t, err)
 		t.Cleanup(func() { must(t, n.Close()) })
 		return n
-	}
+	}, path
 }
 
 func runRouter(t testing.TB, n *node.Node, loops func() int) *router {

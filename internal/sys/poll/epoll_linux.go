@@ -55,7 +55,11 @@ func (p *epoller) Watch(fd int, before, after Interest) error {
 }
 
 func control(epoll, op, fd int, want Interest) error {
-	return unix.EpollCtl(epoll, op, fd, &unix.EpollEvent{Fd: int32(fd), Events: want.bits()})
+	event := unix.EpollEvent{Fd: int32(fd), Events: want.bits()}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(epoll), uintptr(op), uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
 }
 
 func (p *epoller) Wait(timeout time.Duration, events []Event) []Event {

@@ -25,6 +25,8 @@ type parking struct {
 	raw           syscall.RawConn
 	open          bool
 	roused        atomic.Bool
+	// ringsAt is when the timer was last set to end a park.
+	ringsAt time.Time
 
 	// The state of one park, kept here so that it allocates nothing.
 	timeout time.Duration
@@ -104,10 +106,17 @@ func (p *parking) attempt(uintptr) (done bool) {
 		return true
 	}
 	p.parked = true
-	if p.timeout != Forever {
+	if p.timeout != Forever && !p.timerWillDo() {
+		p.ringsAt = time.Now().Add(p.timeout)
 		p.setTimer(p.timeout)
 	}
 	return !p.open && p.roused.Load() // A Rouse after this finds the timer set, and sets it again.
+}
+
+// timerWillDo reports whether a wait can keep the last one's timer, since it may end early. Most end by a socket.
+func (p *parking) timerWillDo() bool {
+	left := time.Until(p.ringsAt)
+	return p.open && left > p.timeout/4 && left <= p.timeout && !p.roused.Load()
 }
 
 func (p *parking) Close() {

@@ -24,6 +24,18 @@ func Prompt() { adjust(func(attr *unix.SchedAttr) { attr.Runtime = uint64(shortS
 // work each time.
 func Batch() { adjust(func(attr *unix.SchedAttr) { attr.Policy = unix.SCHED_BATCH }) }
 
+// favouredNice weighs a process like 28 others.
+const favouredNice = -15
+
+// Favour asks for a large share of the CPU, for a process on which many others on its machine wait. It has no
+// effect without CAP_SYS_NICE. Linux may weigh sessions and not threads, so it asks for one that it leads too.
+func Favour() {
+	adjust(func(attr *unix.SchedAttr) { attr.Nice = min(attr.Nice, favouredNice) })
+	if session, _ := unix.Getsid(0); session == os.Getpid() {
+		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(favouredNice)), 0)
+	}
+}
+
 // adjust changes how the threads are scheduled, unless the operator has chosen a policy.
 func adjust(change func(*unix.SchedAttr)) {
 	tasks, _ := os.ReadDir("/proc/self/task") // Threads that start later inherit it.

@@ -7,3 +7,6 @@ func Prompt() {}
 
 // Batch does nothing, as only Linux has such a policy.
 func Batch() {}
+
+// Favour does nothing here.
+func Favour() {}

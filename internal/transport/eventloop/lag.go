@@ -13,6 +13,10 @@ const (
 	// A loop is behind once it has spent behindAfter longer in late turns than in others, and
 	// until it has made that up. One turn counts for a quarter at most, so a pause is not enough.
 	behindAfter = 200 * time.Millisecond
+	// A handshake costs as much as handshakeEvents requests, so one in fullRation is 3% of the processor.
+	handshakeEvents, fullRation = 16, 512
+	// longTurn is a gap between turns that more clients must not lengthen.
+	longTurn = 100 * time.Millisecond
 )
 
 // lag tells a loop that is short of processor time from one that has met a burst.
@@ -22,12 +26,17 @@ type lag struct {
 	// late is about the present turn, which began at began.
 	late        bool
 	began, debt time.Duration
+	// events and gap are those of the last few turns, on average. hostFull is about the present one.
+	events   float64
+	gap      time.Duration
+	hostFull bool
 }
 
 // beginTurn is told whether the loop had been waiting for input, and whether its host is full.
 func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	gap := now - g.began
 	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited || hostFull
+	g.events, g.gap, g.hostFull = g.events+(float64(events)-g.events)/4, g.gap+(gap-g.gap)/4, hostFull
 	if g.late {
 		g.debt = min(g.debt+min(gap, behindAfter/4), behindAfter)
 	} else {
@@ -36,6 +45,16 @@ func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	if g.debt == 0 || g.debt == behindAfter {
 		g.behind.Store(g.debt > 0)
 	}
+}
+
+// ration is how many events a loop that is behind serves for each new client. While its turns are small, as
+// among many processes on a host, much of their cost is fixed. More clients then make each cheaper, and are
+// worth up to half of its time.
+func (g *lag) ration() int {
+	if g.hostFull || g.gap >= longTurn {
+		return fullRation
+	}
+	return min(max(int(g.events*g.events)/handshakeEvents, handshakeEvents), fullRation)
 }
 
 // hostFull asks the owner, if new clients have come lately or are waiting.

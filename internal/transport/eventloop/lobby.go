@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -29,9 +30,9 @@ const (
 	greetingsPerThread = 8
 	// crowdedAfter is the wait in the lobby that shows a crowd.
 	crowdedAfter = 400 * time.Millisecond
-	// A loop that is behind lets in one client for each rationEvents, or else in each rationGap.
-	// With none at all, the clients who keep it busy could keep all others out.
-	rationEvents, rationGap = 128, 250 * time.Millisecond
+	// A server that is behind lets in a client in each rationGap at least. With none at all, those who
+	// keep it busy could keep all others out.
+	rationGap = 250 * time.Millisecond
 	// longestQueue is cut by the kernel to its own limit.
 	longestQueue = math.MaxUint16
 )
@@ -43,6 +44,8 @@ type door struct {
 	// queue is the length of the listener's queue, and shut says that it is not watched.
 	queue int
 	shut  bool
+	// crowded says, to any goroutine, that the queue is short.
+	crowded atomic.Bool
 	// queued says that the last turn to accept may have left some in the queue.
 	queued bool
 	// served counts the events since admittedAt, when a client was last let in.
@@ -92,13 +95,16 @@ func (s *Server) allowance() int {
 		return greetingsPerTurn()
 	case !s.rationed():
 		return fullTurn
-	case s.served >= rationEvents || s.now()-s.admittedAt >= rationGap:
-		return 1
+	case s.served < s.first.lag.ration() && s.now()-s.admittedAt < rationGap:
+		return 0
 	}
-	return 0
+	return min(max(s.served/s.first.lag.ration(), 1), s.Loops())
 }
 
 func (s *Server) narrow() bool { return s.queue < longestQueue }
+
+// Crowded reports whether most new clients are being ignored.
+func (s *Server) Crowded() bool { return s.crowded.Load() }
 
 // fitDoor has the kernel ignore most of a crowd, until the lobby is empty. Merely
 // to accept and close them all can take the whole processor, and the listener's
@@ -108,6 +114,7 @@ func (s *Server) fitDoor() {
 	oldest := s.lobby.Front()
 	crowded := oldest != nil && (s.narrow() || s.now()-oldest.Value.(*Conn).entered > crowdedAfter)
 	s.mu.Unlock()
+	s.crowded.Store(crowded)
 	queue := longestQueue
 	if crowded {
 		queue = s.allowance()

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+)
+
+// Over HTTP/1 a refusal costs half as much as an answer, and a caller who is refused comes straight back.
+// So a full gateway cannot refuse its way out. But each connection has one request at a time, and the wait
+// is therefore set by their number. It closes some after their answers, until the rest are served in good time.
+
+const (
+	// Connections are closed once a request has lain unread for one part in thinFrom of its caller's patience,
+	// and it is refused from one part in refuseFrom. The refusal then comes before the caller hangs up.
+	thinFrom, refuseFrom = 5, 2
+	// fullFor is how long after that the gateway says that it has no room.
+	fullFor = time.Second
+)
+
+var errFull = errOverloaded.because("this gateway is full")
+
+// patience is how long the request's caller is counted on to wait.
+func (x *exchange) patience() time.Duration {
+	if x.request.Declared {
+		return x.request.Timeout
+	}
+	return min(x.request.Timeout, admission.DefaultPatience)
+}
+
+// timesRead reports whether a loop that is behind should ask the kernel about a read. While waits are short, a sample will do.
+func (d *driver) timesRead() bool {
+	const short, oneIn = 100 * time.Millisecond, 16
+	return time.Duration(d.lastWait.Load()) >= short || rand.N(oneIn) == 0
+}
+
+// shed judges a request that a loop which is behind has left unread for some time.
+func (c *conn) shed(waited time.Duration) (refused bool) {
+	patience := max(c.patience(), admission.DefaultPatience) // The dispatcher deals with a shorter time-out.
+	excess := waited - patience/thinFrom
+	if excess <= 0 {
+		return false
+	}
+	g := c.gateway
+	g.fullUntil.Store(int64(g.shards.Now() + fullFor))
+	// The effect shows only after another such wait, so closing the whole excess would overshoot.
+	c.last = c.last || rand.N(2*waited) < excess
+	return waited >= patience/refuseFrom
+}
+
+// hasRoom reports whether the gateway is turning no callers away.
+func (g *gateway) hasRoom() bool {
+	return !g.clients.Crowded() && g.shards.Now() >= time.Duration(g.fullUntil.Load())
+}

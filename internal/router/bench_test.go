@@ -1,0 +1,68 @@
+package router
+
+import (
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/transport/wire"
+)
+
+// BenchmarkCapacity keeps a router's process full, between gateways and stores that only pass messages:
+//
+//	CELLGATE="taskset -c 0-3 $PWD/cellgate" taskset -c 4-31 go test ./internal/router -run - -bench Capacity -benchtime 5s
+func BenchmarkCapacity(b *testing.B) {
+	const gateways, window = 16, 1000
+	program := strings.Fields(os.Getenv("CELLGATE"))
+	if len(program) == 0 {
+		b.Skip("CELLGATE must be the command that runs the program")
+	}
+	start, path := newSiteWith(b, gateways)
+	stores := serveStores(b, start, func(_ *msg.Request, answer func()) { answer() })
+	router := exec.CommandContext(b.Context(), program[0], append(program[1:], "router", "--config", path, "--name", "a-router-1")...)
+	must(b, router.Start())
+	b.Cleanup(func() { _ = router.Wait() })
+	time.Sleep(time.Second)
+
+	var served, failed atomic.Int64
+	body := make([]byte, 32)
+	for i := range gateways {
+		gateway := wire.New(start("a-gateway-" + strconv.Itoa(i+1)))
+		request := func(id uint64) *msg.Request {
+			return &msg.Request{ID: id, Cell: cell.ID(id), Store: stores[id%uint64(len(stores))], Epoch: 1, Timeout: time.Minute, Body: body}
+		}
+		out := gateway.NewBatch()
+		must(b, gateway.Serve(func(from msg.Addr, batch []msg.Message) {
+			var done int64
+			for _, m := range batch {
+				reply := m.(*msg.Reply)
+				if reply.Status == msg.Done && reply.Cell == cell.ID(reply.ID) {
+					done++
+				}
+				out.Send(from, request(reply.ID+window+1))
+			}
+			out.Flush()
+			served.Add(done)
+			failed.Add(int64(len(batch)) - done)
+		}))
+		b.Cleanup(func() { must(b, gateway.Close()) })
+		for id := range uint64(window) {
+			gateway.Send(msg.To(cell.FirstRouter), request(id))
+		}
+	}
+	time.Sleep(2 * time.Second)
+	before, failedBefore := served.Load(), failed.Load()
+	for b.Loop() {
+		time.Sleep(time.Second / 10)
+	}
+	b.ReportMetric(float64(served.Load()-before)/b.Elapsed().Seconds(), "requests/s")
+	if n := failed.Load() - failedBefore; n > 0 {
+		b.Errorf("%d requests failed", n)
+	}
+}
