@@ -194,6 +194,7 @@ func (w *worker) Send(to msg.Addr, m msg.Message) {
 func (w *worker) Learned(r cell.Record) {
 	w.hurryFor(r)
 	w.controlPlane.learned(r)
+	w.backfill.Learned(r, w.self.Store)
 	// A home's accounts are kept in memory, and the other copies' in case they take
 	// over. Only a home's are worth loading while the cell is moving.
 	switch states := w.engine.States(); {

@@ -9,7 +9,8 @@
 // a queue, and sends again only what is known to be lost: see path.
 //
 // A store that holds an older state of the cell says so, and is sent only the
-// difference if the source can prove that state to be in its own history.
+// difference if the source can prove that state to be in its own history. It skips the
+// segments that it has, and takes large ones from two copies at once: see helper.go.
 package backfill
 
 import (
@@ -30,11 +31,13 @@ import (
 const (
 	// chunkBytes is part of the wire format.
 	chunkBytes = 128 << 10
-	// window bounds the chunks that one fetch has asked for and not yet written.
-	window = 8
-	// A snapshot that fits in one window is small, and does not queue behind
+	// A fetch's window is the chunks that it has asked for and not yet written. It holds
+	// windowTime of the pace, within these bounds.
+	minWindow, maxWindow = 8, 64
+	windowTime           = 125 * time.Millisecond
+	// A snapshot that fits in the least window is small, and does not queue behind
 	// large ones: it takes two round trips at most.
-	smallBytes = window * chunkBytes
+	smallBytes = minWindow * chunkBytes
 	// maxLarge bounds the large fetches that run at once, and maxSmall the small ones from
 	// one source. Twice as many run in all, so a source that has died cannot hold every turn.
 	maxSmall = 32
@@ -80,6 +83,7 @@ type Service struct {
 		paths    map[cell.NodeID]*path
 		failed   [cell.Count]failure
 		arriving [cell.Count]partAppend
+		others   [cell.Count]otherCopies
 		// started counts the fetches, to serve them in order.
 		started uint64
 	}
@@ -140,8 +144,10 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) *msg.Append {
 		if m.Status == msg.SnapshotLog {
 			return decodeAppend(s.gatherLocked(from.Node, m))
 		}
-		if f := s.mu.fetches[m.Cell]; f != nil && f.from == from.Node && f.id == m.Fetch {
-			sendOrDrop(f.parts, m)
+		for f := s.mu.fetches[m.Cell]; f != nil; f = f.helper {
+			if f.from == from.Node && f.id == m.Fetch {
+				sendOrDrop(f.parts, m)
+			}
 		}
 	}
 	return nil

@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	source, target cell.NodeID = 1, 2
-	roundTrip                  = 90 * time.Millisecond
+	source, target, third cell.NodeID = 1, 2, 3
+	roundTrip                         = 90 * time.Millisecond
 	// A state of largeKeys is several windows long.
 	largeKeys = 3000
 )
@@ -42,7 +42,7 @@ type store struct {
 	delay linkDelay
 }
 
-// pair is two stores and the link between them, on a fake clock.
+// pair is two stores and the link between them, on a fake clock. A third store may have a copy too.
 type pair struct {
 	*testing.T
 	stores map[cell.NodeID]*store
@@ -69,7 +69,7 @@ func withPair(t *testing.T, test func(*pair)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		p := &pair{T: t, stores: map[cell.NodeID]*store{}, done: make(chan arrival, cell.Count)}
-		for _, id := range []cell.NodeID{source, target} {
+		for _, id := range []cell.NodeID{source, target, third} {
 			s := &store{fs: vfs.NewMem()}
 			fs := errorfs.Wrap(s.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 				if id == target && op.Kind == errorfs.OpMkdirAll && p.mkdir != nil {
@@ -84,7 +84,7 @@ func withPair(t *testing.T, test func(*pair)) {
 				return nil
 			}))
 			var err error
-			s.engine, err = storage.Open("/data", storage.Options{FS: sizedFS{fs, &s.used}, MemoryBytes: 64 << 20})
+			s.engine, err = storage.Open("/data", storage.Options{FS: sizedFS{fs, &s.used}, MemoryBytes: 64 << 20, Schema: kv.Schema{AppendOnly: "l"}})
 			p.must(err)
 			p.stores[id] = s
 			p.start(id)

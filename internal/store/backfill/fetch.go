@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -40,13 +41,17 @@ type fetch struct {
 	service *Service
 	cell    cell.ID
 	from    cell.NodeID
-	id      uint64
-	order   uint64
-	parts   chan *msg.SnapshotPart
+	ctx     context.Context
+	// leader is set if this is a helper.
+	leader *fetch
+	order  uint64
+	parts  chan *msg.SnapshotPart
 	// failures counts the attempts that have failed in a row, just before this one.
 	failures int
 
 	// These are guarded by the service's mu.
+	id       uint64
+	helper   *fetch
 	least    cell.Position
 	urgent   bool
 	large    bool
@@ -55,11 +60,17 @@ type fetch struct {
 	// for now, because its source is silent or it has ended.
 	queued, resting bool
 
-	// The rest belong to run. name and chunks are zero until the first chunk.
+	// The rest belong to run. received counts bytes.
+	received   int
+	stopHelper context.CancelFunc
+	stream
+}
+
+// stream is how far one snapshot has come.
+type stream struct {
+	// name and chunks are zero until the first chunk.
 	name, chunks uint64
 	base         state.Point
-	// received counts bytes.
-	received int
 	// Chunks beneath next are written, and those beneath asked are asked for.
 	next, asked uint64
 	early       map[uint64]assembly
@@ -83,8 +94,8 @@ const (
 // newFetch is called with the service's mu held.
 func newFetch(s *Service, id cell.ID, from cell.NodeID, order uint64) *fetch {
 	f := &fetch{
-		service: s, cell: id, from: from, id: rand.Uint64(), order: order,
-		parts: make(chan *msg.SnapshotPart, 2*window*chunkBytes/pieceBytes), early: make(map[uint64]assembly),
+		service: s, cell: id, from: from, ctx: s.ctx, order: order,
+		parts: make(chan *msg.SnapshotPart, 2*maxWindow*chunkBytes/pieceBytes),
 	}
 	if last := s.mu.failed[id]; last.from == from && time.Since(last.at) < inARow {
 		f.failures = last.count
@@ -97,11 +108,17 @@ func (f *fetch) run() {
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
 	snapshot := s.engine.States().Receive(f.cell)
-	defer snapshot.Discard()
-	f.base = snapshot.Base()
-
+	snapshot.MayShare()
 	err := f.pull(snapshot, ticks.C)
-	s.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Done: true})
+	if f.stopHelper != nil {
+		f.stopHelper()
+	}
+	if err == nil && snapshot.IsSharing() {
+		snapshot.Discard()
+		snapshot = s.engine.States().Receive(f.cell)
+		err = f.pull(snapshot, ticks.C)
+	}
+	defer snapshot.Discard()
 	// It still counts among the fetches that run, which bounds the syncs and the checks.
 	f.update(func() { f.queued = false })
 	if err == nil {
@@ -169,16 +186,20 @@ func (f *fetch) wait(ticks <-chan time.Time, n int, enough func() bool) {
 
 // pull writes the whole stream to the snapshot.
 func (f *fetch) pull(to *state.Snapshot, ticks <-chan time.Time) error {
+	f.stream = stream{base: to.Base(), early: make(map[uint64]assembly)}
+	f.update(func() { f.id = rand.Uint64() })
+	defer f.service.send(msg.To(f.from), &msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Done: true})
 	for f.chunks == 0 || f.next < f.chunks {
-		f.ask()
+		f.maybeStartHelper(to)
+		f.ask(to.Lacks())
 		var err error
 		select {
 		case part := <-f.parts:
 			err = f.take(part, to)
 		case <-ticks:
 			err = f.tick()
-		case <-f.service.ctx.Done():
-			err = f.service.ctx.Err()
+		case <-f.ctx.Done():
+			err = f.ctx.Err()
 		}
 		if err != nil {
 			return err
@@ -208,17 +229,21 @@ func (f *fetch) stepThrough(ticks <-chan time.Time, run func(work func() error) 
 	return err
 }
 
-// ask fills the window, if it is this fetch's turn.
-func (f *fetch) ask() {
+// ask fills the window, as far as so many bytes, if it is this fetch's turn.
+func (f *fetch) ask(lacking int64) {
 	s := f.service
 	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp}
 	var queued bool
 	f.update(func() {
 		f.resting = f.silent >= silentTicks
-		f.queued = !f.hasTurnLocked()
+		if f.leader == nil {
+			f.queued = !f.hasTurnLocked()
+		} else {
+			f.queued, f.urgent = f.leader.queued, f.leader.urgent
+		}
 		queued, query.Least, query.Small, query.Urgent = f.queued, f.least, !f.large, f.urgent
 	})
-	end := min(f.next+window, max(f.chunks, 1))
+	end := min(f.next+s.pace.window(), f.next+uint64(lacking/chunkBytes)+1, max(f.chunks, 1))
 	if f.silent >= silentTicks {
 		end = f.next + 1
 	}
@@ -259,7 +284,7 @@ func (f *fetch) tick() error {
 	var wanted bool
 	f.update(func() {
 		f.unwanted++
-		wanted = f.unwanted < unwantedTicks && f.service.mu.fetches[f.cell] == f
+		wanted = f.leader != nil || f.unwanted < unwantedTicks && f.service.mu.fetches[f.cell] == f
 	})
 	if !wanted {
 		return errUnwanted
@@ -281,6 +306,8 @@ func (f *fetch) tick() error {
 
 func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 	switch {
+	case p.Fetch != f.id: // It is of the snapshot before.
+		return nil
 	case p.Status == msg.SnapshotGone:
 		return errGone
 	case p.Status == msg.SnapshotLarge:
@@ -324,7 +351,7 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 // unpack does local work on the snapshot, in its turn. Large snapshots are few,
 // and take no turns: a small one would wait too long for them.
 func (f *fetch) unpack(work func() error) error {
-	if f.chunks <= window {
+	if f.chunks <= minWindow {
 		return f.inTurn(work)
 	}
 	return work()
@@ -355,7 +382,7 @@ func (f *fetch) inTurn(work func() error) error {
 // counts as lost.
 func (f *fetch) expects(p *msg.SnapshotPart) bool {
 	return (f.chunks == 0 || p.Snapshot == f.name && p.Chunks == f.chunks) &&
-		p.Chunk >= f.next && p.Chunk < min(f.next+window, p.Chunks) && max(p.Offset, p.Rest) < chunkBytes &&
+		p.Chunk >= f.next && p.Chunk < min(f.next+maxWindow, p.Chunks) && max(p.Offset, p.Rest) < chunkBytes &&
 		len(p.Data) > 0 && int(p.Offset+p.Rest)+len(p.Data) <= chunkBytes && xxhash.Sum64(p.Data) == p.Sum
 }
 
@@ -365,7 +392,7 @@ func (f *fetch) credit(bytes int) {
 	s := f.service
 	f.update(func() {
 		for id, other := range s.mu.fetches {
-			if (other == f || other.queued) && other.failures < maxFailures {
+			if (other == f || other == f.leader || other.queued) && other.failures < maxFailures {
 				s.fetched[id].Add(uint64(bytes))
 			}
 		}

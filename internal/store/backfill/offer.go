@@ -48,7 +48,7 @@ type offer struct {
 	// freeAtFirst is the disk's free space when the snapshot was taken.
 	freeAtFirst uint64
 	// sent has the latest chunks, by their place in the window.
-	sent [window]struct {
+	sent [maxWindow]struct {
 		chunk uint64
 		// at and serial are those of its last piece.
 		at     time.Time
@@ -71,7 +71,7 @@ func (s *Service) queryLocked(from msg.Addr, q *msg.SnapshotQuery) {
 		if q.Done || len(s.mu.offers) >= maxOffers || s.ctx.Err() != nil {
 			return
 		}
-		o = &offer{service: s, key: key, path: s.pathLocked(from.Node), queries: make(chan query, 2*window), name: rand.Uint64() | 1}
+		o = &offer{service: s, key: key, path: s.pathLocked(from.Node), queries: make(chan query, 2*maxWindow), name: rand.Uint64() | 1}
 		o.ctx, o.end = context.WithCancel(s.ctx)
 		s.mu.offers[key] = o
 		s.workers.Go(o.run)
@@ -155,7 +155,7 @@ func (o *offer) answer(q query) error {
 	}
 	// A fetch cannot tell a slow source or link from a loss, so it asks again. Answering
 	// each time would spend all of a busy store's pace, or of a thin link, on repeats.
-	last := &o.sent[q.Chunk%window]
+	last := &o.sent[q.Chunk%maxWindow]
 	if q.Chunk <= last.chunk && (q.settled < last.serial || q.at.Before(last.at.Add(crossingTime))) {
 		return nil
 	}

@@ -13,7 +13,7 @@ const (
 	// A store fetches at between these rates, and sends at the same. The minimum lets a
 	// copy end under any load, and takes a few hundredths of a slow core.
 	minBytesPerSecond     = 1 << 20
-	ceilingBytesPerSecond = 48 << 20
+	ceilingBytesPerSecond = 256 << 20
 	// reservedBytesPerSecond is kept for urgent copies, however busy the store: until one
 	// ends, the loss of a single disk would close its cell.
 	reservedBytesPerSecond = 4 << 20
@@ -71,6 +71,11 @@ func (p *pace) rest(ctx context.Context, worked time.Duration) {
 	case <-time.After(time.Duration(float64(min(worked, maxWorked)) * float64(easyBytesPerSecond/p.adjust()-1))):
 	case <-ctx.Done():
 	}
+}
+
+// window is the number of chunks that a fetch may have asked for.
+func (p *pace) window() uint64 {
+	return min(max(uint64(float64(p.pull.shared.Limit())*windowTime.Seconds())/chunkBytes, minWindow), maxWindow)
 }
 
 // adjust returns the rate. It is called only while something is being copied.

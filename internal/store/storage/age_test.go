@@ -19,13 +19,13 @@ import (
 // meteredFS tells of each read of a table, a segment or an index.
 type meteredFS struct {
 	vfs.FS
-	read func(path string, bytes int)
+	read func(path string, buf []byte)
 }
 
 type meteredFile struct {
 	vfs.File
 	path string
-	read func(path string, bytes int)
+	read func(path string, buf []byte)
 }
 
 func (m meteredFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -37,7 +37,7 @@ func (m meteredFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 }
 
 func (m meteredFile) ReadAt(p []byte, offset int64) (int, error) {
-	m.read(m.path, len(p))
+	defer m.read(m.path, p)
 	return m.File.ReadAt(p, offset)
 }
 
@@ -57,7 +57,7 @@ func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var read atomic.Int64
 		mem := vfs.NewMem()
-		fs := meteredFS{mem, func(_ string, bytes int) { read.Add(int64(bytes)) }}
+		fs := meteredFS{mem, func(_ string, buf []byte) { read.Add(int64(len(buf))) }}
 		seedState(t, fs, dataDir, 1, func(put func(key, value []byte) error) (err error) {
 			for i := 0; i < keys && err == nil; i++ {
 				err = put(oldKey(2*i), []byte("outcome, as long as most are"))
@@ -105,12 +105,12 @@ func TestScrubberGoesOnWhereTheLastProcessStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		checked := map[string]bool{}
-		fs := meteredFS{vfs.NewMem(), func(string, int) {}}
+		fs := meteredFS{vfs.NewMem(), func(string, []byte) {}}
 		for id := range cell.ID(6) {
 			seedState(t, fs, dataDir, id*40, func(put func(key, value []byte) error) error { return put([]byte("a"), []byte("b")) })
 		}
 		var started atomic.Bool
-		fs.read = func(path string, _ int) {
+		fs.read = func(path string, _ []byte) {
 			mu.Lock()
 			defer mu.Unlock()
 			if started.Load() {

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -30,10 +31,10 @@ type sealer struct {
 func newSealer(t *testing.T, opts Options) *sealer {
 	s := &sealer{holder: newHolder(t)}
 	opts.Schema = keySchema
-	s.opts = opts.on(meteredFS{s.fs, func(path string, bytes int) {
+	s.opts = opts.on(meteredFS{s.fs, func(path string, buf []byte) {
 		if strings.Contains(path, "segment-") || strings.Contains(path, "draft-") || strings.HasSuffix(path, "index") {
 			s.reads.Add(1)
-			s.readBytes.Add(int64(bytes))
+			s.readBytes.Add(int64(len(buf)))
 		}
 	}})
 	s.restart()
@@ -279,6 +280,30 @@ func TestATableKeepsItsRowsThroughChangesOfSchema(t *testing.T) {
 				}
 				newHolder(t).catchUp(h, false)
 			}
+		}
+	})
+}
+
+func TestAKeyThatACachedBlockHasLostIsNotTakenForAbsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, key := newSealer(t, Options{}), paymentKey(7, 0)
+		s.pay(1000, 1000, 0)
+		var copies [][]byte
+		s.opts.FS = meteredFS{s.fs, func(_ string, buf []byte) {
+			if i := bytes.Index(buf, key[len(key)-10:]); i >= 0 {
+				copies = append(copies, buf[i:])
+			}
+		}}
+		s.restart()
+		for range 100 {
+			_, err := s.copy().Get(key)
+			must(t, err)
+		}
+		for _, buf := range copies {
+			buf[0] ^= 1
+		}
+		if value, err := s.copy().Reread(key); !errors.Is(err, integrity.ErrWrong) {
+			t.Errorf("it has %q, %v", value, err)
 		}
 	})
 }

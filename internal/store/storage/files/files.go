@@ -50,3 +50,8 @@ func SyncDir(in vfs.FS, path string) error {
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// WriteBack has a long file go to the disk a MiB at a time, so that its sync does not hold up the log's.
+func WriteBack(file vfs.File) vfs.File {
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20, NoSyncOnClose: true})
+}

@@ -22,8 +22,6 @@ const (
 	// draftPrefix begins the name of a file that is being written.
 	draftPrefix = "incoming-draft-"
 	bufferBytes = 64 << 10
-	// A long file goes to the disk writeBackBytes at a time, so that its sync does not hold up the log's.
-	writeBackBytes = 1 << 20
 )
 
 var (
@@ -133,7 +131,7 @@ func (d Dir) newDraft() (*draft, error) {
 	if err != nil {
 		return nil, err
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes, NoSyncOnClose: true})
+	file = files.WriteBack(file)
 	return &draft{dir: d, path: path, file: file, buf: bufio.NewWriterSize(file, bufferBytes)}, nil
 }
 

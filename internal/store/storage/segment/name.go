@@ -57,6 +57,11 @@ func (n Name) compare(o Name) int {
 
 func (n Name) sameRange(o Name) bool { return n.From == o.From && n.To == o.To }
 
+// Overlaps reports whether two segments of one history may have rows in common.
+func (n Name) Overlaps(o Name) bool {
+	return n == o || !n.sameRange(o) && n.From < o.To && o.From < n.To
+}
+
 // Live picks from a folder's files the segments of a state at some position, oldest first. A crash may have left
 // others: those of a flush that did not end, and the inputs of a merge that did. Segments of one range
 // are parts of it, with different keys.

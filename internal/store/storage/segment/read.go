@@ -40,9 +40,10 @@ func (s *Set) RulesOut(key []byte) bool {
 	return true
 }
 
-// Get appends a key's row to dst, if there is one.
-func (s *Set) Get(dst, key []byte) ([]byte, error) {
-	err := s.scanLocated(tagOf(key, s.Layout[key[0]]), key, append(slices.Clip(key), 0), func(_, stored []byte) bool {
+// Get appends a key's row to dst, if there is one. If wary is set, it relies on nothing in memory that is not checked
+// as it is used: neither the block cache, nor the segments' least and greatest keys.
+func (s *Set) Get(dst, key []byte, wary bool) ([]byte, error) {
+	err := s.scanLocated(tagOf(key, s.Layout[key[0]]), key, append(slices.Clip(key), 0), wary, func(_, stored []byte) bool {
 		dst = append(dst, stored...)
 		return false
 	})
@@ -64,7 +65,7 @@ func (s *Set) ScanRun(from, to []byte, visit func(key, stored []byte) bool) erro
 	default:
 		greatest = to[len(stem)]
 	}
-	return s.scanLocated(tagOf(from, numbered).withRun(from[len(stem)], greatest), from, to, func(key, stored []byte) bool {
+	return s.scanLocated(tagOf(from, numbered).withRun(from[len(stem)], greatest), from, to, false, func(key, stored []byte) bool {
 		return len(key) != len(from) || visit(key, stored)
 	})
 }
@@ -96,10 +97,10 @@ func (s *Set) overlapping(from, to []byte) (found []*Segment) {
 }
 
 // scanLocated scans a range in the segments that may have the rows of a tag.
-func (s *Set) scanLocated(sought tag, from, to []byte, visit func(key, stored []byte) bool) error {
+func (s *Set) scanLocated(sought tag, from, to []byte, wary bool, visit func(key, stored []byte) bool) error {
 	found := make([]*Segment, 0, 8)
 	add := func(g *Segment) {
-		if g != nil && !slices.Contains(found, g) && g.overlaps(from, to) {
+		if g != nil && !slices.Contains(found, g) && (wary || g.overlaps(from, to)) {
 			found = append(found, g)
 		}
 	}
@@ -110,7 +111,7 @@ func (s *Set) scanLocated(sought tag, from, to []byte, visit func(key, stored []
 		}
 	}
 	for _, g := range s.loose {
-		may, err := g.mayHave(sought, from, to)
+		may, err := g.mayHave(sought, from, to, wary)
 		if err != nil {
 			return g.failed(err)
 		}
@@ -121,14 +122,14 @@ func (s *Set) scanLocated(sought tag, from, to []byte, visit func(key, stored []
 	if len(found) == 0 {
 		return nil
 	}
-	return scanRows(found, from, to, false, visit)
+	return scanRows(found, from, to, wary, visit)
 }
 
-func (g *Segment) mayHave(sought tag, from, to []byte) (may bool, err error) {
+func (g *Segment) mayHave(sought tag, from, to []byte, wary bool) (may bool, err error) {
 	if f := g.filter.Load(); f != nil {
 		return f.mayHave(sought)
 	}
-	if g.overlaps(from, to) {
+	if wary || g.overlaps(from, to) {
 		err = g.locator.find(g.file, sought, func(tag) { may = true })
 	}
 	return may, err

@@ -51,9 +51,8 @@ func (s *Snapshot) savePartial(file listedFile) {
 	if !s.resumable() {
 		return
 	}
-	if f.partials[id].Swap(new(time.Now())) == nil {
-		_ = f.FS.MkdirAll(f.partialPath(id, ""), 0o700)
-	}
+	f.partials[id].Store(new(time.Now()))
+	_ = f.FS.MkdirAll(f.partialPath(id, ""), 0o700)
 	_ = f.FS.Link(s.pathOf(file), f.partialPath(id, partialName(file)))
 }
 

@@ -42,7 +42,7 @@ func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
 	return s.checkRead(key, stored)
 }
 
-// Reread is like Get, but trusts no image, and no filter that does not check itself. If those give another answer, the state is wrong.
+// Reread is like Get, but trusts no image, no filter that does not check itself, and no cached block of a segment. If those give another answer, the state is wrong.
 func (s *State) Reread(key []byte) ([]byte, error) {
 	usual, err := s.Get(key)
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *State) seek(key []byte, filtered bool) (stored []byte, err error) {
 	s.value = s.value[:0]
 	if s.layout().Seals(key) {
 		err = s.withSegments(func(segments *segment.Set) (err error) {
-			s.value, err = segments.Get(s.value, key)
+			s.value, err = segments.Get(s.value, key, !filtered)
 			return err
 		})
 		return s.value, err

@@ -39,7 +39,7 @@ func (s *State) readClosed(least cell.Mark, read func(flushedRows) error) (err e
 
 func (r flushedRows) getStored(key []byte) ([]byte, error) {
 	if r.segments.Seals(key) {
-		return r.segments.Get(nil, key)
+		return r.segments.Get(nil, key, false)
 	}
 	return get(r.db, key)
 }

@@ -28,7 +28,7 @@ type Snapshot struct {
 	head    []byte
 	listed  bool
 	listing listing
-	// bytes is the size of all the files.
+	// bytes is the size of the files that it lacked at first.
 	bytes int64
 	// expected is this snapshot's part of the folder's.
 	expected atomic.Int64
@@ -43,6 +43,9 @@ type Snapshot struct {
 	applied  cell.Mark
 	// reused has the segments that were taken from this disk.
 	reused map[segment.Name]reuse
+	// These are for share.go.
+	claims             *claims
+	mayShare, isHelper bool
 	// audits has those that are left, once the snapshot is open. audited says that all have passed.
 	audits  []func() (more bool, err error)
 	audited bool
@@ -90,6 +93,9 @@ func (s *Snapshot) passOver(bytes int64) {
 
 // expect changes what the snapshot has still to write.
 func (s *Snapshot) expect(bytes int64) {
+	if s.isHelper {
+		return // The snapshot that it helps has found room for all.
+	}
 	s.expected.Add(bytes)
 	s.state.folder.expected.Add(bytes)
 }
@@ -203,16 +209,22 @@ func (s *Snapshot) begin() (err error) {
 		return err
 	}
 	s.reuseSegments()
-	s.reusePartial()
+	if !s.isHelper {
+		s.reusePartial()
+	}
 	for _, file := range s.files {
-		s.bytes += file.size
 		if !file.held {
+			s.bytes += file.size
 			s.expect(file.size)
 		} else if !file.isSegment() {
 			s.unchecked = append(s.unchecked, file.name)
 		}
 	}
-	return s.state.folder.checkRoom()
+	if err := s.state.folder.checkRoom(); err != nil {
+		return err
+	}
+	s.maybeShare()
+	return nil
 }
 
 // writeFile adds to the first of files, and checks it once it is whole.
@@ -229,6 +241,7 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 		if err != nil {
 			return err
 		}
+		s.file = files.WriteBack(s.file)
 	}
 	if _, err := s.file.Write(data); err != nil {
 		return err
@@ -253,6 +266,7 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 		}
 	}
 	s.savePartial(file)
+	s.claimNext()
 	return nil
 }
 

@@ -1,0 +1,78 @@
+package state
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+)
+
+// A long history is fetched in two steps. First, snapshots from several copies share out the large segments, and
+// leave them in the cell's partial folder. Those snapshots are then discarded. An ordinary one follows, which
+// finds most of its segments there. So its hot state is fresh when it is installed, however long the rest took.
+
+// claims has the segments that one of the sharing snapshots has begun.
+type claims struct {
+	sync.Mutex
+	names []segment.Name
+}
+
+// take claims a segment, unless any of its rows are claimed.
+func (c *claims) take(n segment.Name) bool {
+	c.Lock()
+	defer c.Unlock()
+	if slices.ContainsFunc(c.names, n.Overlaps) {
+		return false
+	}
+	c.names = append(c.names, n)
+	return true
+}
+
+// MayShare lets a new snapshot become the first step, if its listing shows that it lacks several large segments.
+func (s *Snapshot) MayShare() { s.mayShare = true }
+
+// IsSharing reports whether it has. It can then be written to its end, but not finished.
+func (s *Snapshot) IsSharing() bool { return s.claims != nil }
+
+// NewHelper starts a snapshot, for another source, that shares the work with this one.
+func (s *Snapshot) NewHelper() *Snapshot {
+	return &Snapshot{state: s.state.folder.newState(s.state.name.cell), claims: s.claims, isHelper: true}
+}
+
+func (s *Snapshot) isWorthSharing(file listedFile) bool {
+	return !file.held && file.isSegment() && file.size > s.state.folder.MemoryBytes/smallShare
+}
+
+// maybeShare comes once the snapshot knows what it lacks.
+func (s *Snapshot) maybeShare() {
+	if i := slices.IndexFunc(s.files, s.isWorthSharing); s.mayShare && i >= 0 && slices.ContainsFunc(s.files[i+1:], s.isWorthSharing) {
+		s.claims = new(claims)
+	}
+	s.claimNext()
+}
+
+// claimNext has a sharing snapshot pass over files until it has claimed one. It comes between two files.
+func (s *Snapshot) claimNext() {
+	for i := 0; s.IsSharing() && i < len(s.files); i++ {
+		n, _ := segment.ParseName(s.files[i].name)
+		if s.isWorthSharing(s.files[i]) && s.claims.take(n) {
+			return
+		}
+		if !s.files[i].held {
+			s.files[i].held = true
+			s.expect(-s.files[i].size)
+		}
+	}
+}
+
+// Lacks returns how many more bytes of the stream the snapshot is sure to need before it can Skip.
+func (s *Snapshot) Lacks() (bytes int64) {
+	var lacking bool
+	for _, file := range s.files {
+		if lacking && (file.held || s.IsSharing()) {
+			break
+		}
+		bytes, lacking = bytes+file.size, !file.held
+	}
+	return bytes
+}
