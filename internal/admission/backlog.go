@@ -9,8 +9,8 @@ import (
 const (
 	// DefaultPatience is how long a caller is counted on to wait, unless it declares a timeout.
 	DefaultPatience = time.Second
-	// mostPatience is the longest that any is counted on to wait.
-	mostPatience = 5 * time.Second
+	// A far write needs travelTime of that for its way. No caller is counted as having less than leastPatience.
+	travelTime, leastPatience = 190 * time.Millisecond, 250 * time.Millisecond
 	// capacityTime is how far back a queue looks for what it can serve.
 	capacityTime = time.Second
 )
@@ -22,8 +22,8 @@ const burstShare = 0.6
 // growing. What a pause or a failover releases may be as much, but shrinks.
 type backlog struct {
 	served meter
-	// came is the cost that has arrived in this step, and patience its sum of seconds, weighted by cost.
-	came, patience float64
+	// came is the cost that has arrived in this step, and haste the sum of each cost over its patience.
+	came, haste float64
 	// overflowed says that a queue has had no room in this step.
 	overflowed bool
 	// The queue has stood for so many steps. Since the first ended, so much time has passed, in which it
@@ -35,25 +35,26 @@ type backlog struct {
 
 func (b *backlog) arrived(r *msg.Request) {
 	cost, patience := float64(charge(r.Cost)), DefaultPatience
-	if r.Declared {
-		patience = min(max(r.Timeout, 0), mostPatience)
+	if r.Patience > 0 {
+		patience = min(max(r.Patience, leastPatience), msg.PatientTimeout)
 	}
-	b.came, b.patience = b.came+cost, b.patience+cost*patience.Seconds()
+	b.came, b.haste = b.came+cost, b.haste+cost/patience.Seconds()
 }
 
 // step ends a step, after which so much cost is queued. It reports whether that is an overload.
-func (b *backlog) step(length time.Duration, queued int, emptied bool) (overload bool) {
+func (b *backlog) step(length time.Duration, queued int, stood bool) (overload bool) {
 	b.steps++
-	if emptied {
+	if !stood {
 		b.steps, b.stood, b.worked, b.growth = 0, 0, 0, 0
 	} else if b.steps > 1 {
 		b.stood, b.worked, b.growth = b.stood+length, b.worked+b.served.count, max(b.growth+b.came-b.served.count, 0)
 	}
 	b.served.step(intervalOf(length, capacityTime))
 	if b.growth > 0 && b.came > 0 {
-		burst := max(b.served.rate, b.worked/b.stood.Seconds()) * burstShare * b.patience / b.came
+		patience := b.came / b.haste
+		burst := max(b.served.rate, b.worked/b.stood.Seconds()) * min(burstShare*patience, patience-travelTime.Seconds())
 		overload = b.overflowed || float64(queued) > burst && b.growth > burst/3
 	}
-	b.came, b.patience, b.overflowed = 0, 0, false
+	b.came, b.haste, b.overflowed = 0, 0, false
 	return overload
 }

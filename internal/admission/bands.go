@@ -25,31 +25,38 @@ type heardBand struct {
 
 // Hear takes the reply to a request for a store.
 func (b *Bands) Hear(now time.Duration, store cell.NodeID, m *msg.Reply) {
-	switch heard := (heardBand{m.Band, store, now + bandLife}); {
-	case !m.Banded:
-	case m.Band == msg.Band{}:
-		delete(b.stores, store)
-	case b.stores == nil:
-		b.stores = map[cell.NodeID]heardBand{}
-		fallthrough
-	default:
-		b.stores[store], b.cells[m.Cell] = heard, heard
+	if !m.Banded {
+		return
 	}
+	heard := heardBand{m.Band, store, now + bandLife}
+	b.cells[m.Cell] = heard
+	if m.Band.All == [msg.Classes]msg.Width{} {
+		delete(b.stores, store)
+		return
+	}
+	if b.stores == nil {
+		b.stores = map[cell.NodeID]heardBand{}
+	}
+	b.stores[store] = heard
 }
 
 // Sheds reports whether a store has a band.
 func (b *Bands) Sheds(now time.Duration, store cell.NodeID) bool { return now < b.stores[store].until }
 
 // Judge returns the width of the band that a new request meets, and whether its hash lies in it.
-// hash is called only if there is a band.
-func (b *Bands) Judge(now time.Duration, store cell.NodeID, id cell.ID, class msg.Class, hash func() uint8) (_ msg.Width, refused bool) {
-	band := b.stores[store]
-	if now >= band.until {
-		return 0, false
+// hash is called only if there is a band, and is told whether the cell has a wider one than the others.
+func (b *Bands) Judge(now time.Duration, store cell.NodeID, id cell.ID, class msg.Class, hash func(hot bool) uint8) (_ msg.Width, refused bool) {
+	band, own := b.stores[store], &b.cells[id]
+	var width msg.Width
+	if now < band.until {
+		width = band.All[class]
 	}
-	width := band.All[class]
-	if own := &b.cells[id]; own.store == store && now < own.until {
-		width = max(width, own.Hot[class])
+	switch {
+	case own.Hot[class] <= width || own.store != store:
+	case now < own.until:
+		return own.Hot[class], own.Covers(hash(true), own.Hot[class])
+	case now < own.until+bandLife:
+		own.until = now + LongWait + step // This request asks whether the cell is still hot.
 	}
-	return width, width > 0 && band.Covers(hash(), width)
+	return width, width > 0 && band.Covers(hash(false), width)
 }

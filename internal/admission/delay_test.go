@@ -75,7 +75,6 @@ func TestDelayAtLowTrafficHoldsNoBurstBack(t *testing.T) {
 	}
 }
 
-// The window of a silent store is as full as that of a busy one.
 func TestSilentStoreIsNotCalledOverloaded(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.stores[0].lag = time.Hour

@@ -9,7 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// A cell is hot if it is asked for hotFactor times as much as the median one, and hotMargin of the budget more.
+// A cell is hot if it is asked for hotFactor times as much as the median one, and hotMargin of the total more.
 const hotFactor, hotMargin = 2, 0.05
 
 // A count that is further than sigmas standard deviations from what was expected is a change.
@@ -18,20 +18,8 @@ const sigmas = 3
 // byClass has a cost, or a cost a second, for each class.
 type byClass [msg.Classes]float64
 
-func (b byClass) sum() float64 { return b[msg.ClassPage] + b[msg.ClassRead] + b[msg.ClassWrite] }
-
-// within cuts a demand down to a budget. Each class keeps its floor, and the higher ones have the rest.
-func (b byClass) within(budget float64) (kept byClass) {
-	if b.sum() <= budget {
-		return b
-	}
-	for class := range b {
-		kept[class] = min(b[class], floors[class]*budget)
-	}
-	for class := range slices.Backward(b[:]) {
-		kept[class] = min(b[class], kept[class]+budget-kept.sum())
-	}
-	return kept
+func (b byClass) sum() float64 {
+	return b[msg.ClassPage] + b[msg.ClassRead] + b[msg.ClassWrite] + b[msg.ClassPatientWrite]
 }
 
 // demand is the cost that callers ask of each cell in a second.
@@ -42,10 +30,13 @@ type demand struct {
 	rates, counts [cell.Count]byClass
 	// total is the sum of rates. count is that of counts, and variance is its variance.
 	total, count, variance float64
+	// spared is the rate that gateways refused in the last step, and unseen the part of count that they have.
+	spared, unseen float64
 }
 
 func (d *demand) add(r *msg.Request) {
 	cost := float64(charge(r.Cost)) / r.Shed.Passed()
+	d.unseen += cost * (1 - r.Shed.Passed())
 	d.counts[r.Cell][r.Class()] += cost
 	d.count, d.variance = d.count+cost, d.variance+cost*cost
 }
@@ -57,7 +48,7 @@ func (d *demand) step(length time.Duration) {
 		memory = quickTime
 	}
 	last := intervalOf(length, memory)
-	d.total, d.count, d.variance = 0, 0, 0
+	d.spared, d.total, d.count, d.variance, d.unseen = d.unseen/length.Seconds(), 0, 0, 0, 0
 	for id := range d.rates {
 		for class, count := range d.counts[id] {
 			d.rates[id][class] = last.smooth(d.rates[id][class], count)
@@ -66,9 +57,8 @@ func (d *demand) step(length time.Duration) {
 	}
 }
 
-// mostForACell returns the max-min fair share of a budget, if only hot cells are over that. Otherwise it returns the
-// least demand that makes a cell hot, and enough is false.
-func (d *demand) mostForACell(budget float64) (_ float64, enough bool) {
+// hotCells returns those that are hot, and how many others are in use.
+func (d *demand) hotCells() (hot []cell.ID, others int) {
 	rates := make([]float64, 1, cell.Count+1) // The first stands for the idle cells.
 	for id := range d.rates {
 		if rate := d.rates[id].sum(); rate > 0 {
@@ -76,10 +66,11 @@ func (d *demand) mostForACell(budget float64) (_ float64, enough bool) {
 		}
 	}
 	slices.Sort(rates)
-	hot := hotFactor*rates[(len(rates)-1)/2] + hotMargin*budget
-	for len(rates) > 1 && rates[0] < budget/float64(len(rates)) {
-		budget, rates = budget-rates[0], rates[1:]
+	least := hotFactor*rates[(len(rates)-1)/2] + hotMargin*d.total
+	for id := range d.rates {
+		if d.rates[id].sum() > least {
+			hot = append(hot, cell.ID(id))
+		}
 	}
-	fair := budget / float64(len(rates))
-	return max(fair, hot), fair >= hot && rates[0] > hot
+	return hot, len(rates) - 1 - len(hot)
 }

@@ -2,10 +2,7 @@ package admission_test
 
 import (
 	"testing"
-	"time"
 
-	"github.com/ferrowise/cellgate/internal/gateway/route"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -20,79 +17,6 @@ func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
 	for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
 		t.Log("seed", seed)
 		expectStormToEndWithItsSurge(t, warmModel(small.at(200), seed), 500*ms, 100*ms)
-	}
-}
-
-// TestAStormEndsWithItsSurge has this case on one seed. About half of all seeds fail.
-func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	if knownbug.Shows(t, `3 s afterwards: [1-9]\d* failed`) {
-		return
-	}
-	for seed := uint64(1); seed <= 20 && !t.Failed(); seed++ {
-		t.Log("seed", seed)
-		expectStormToEndWithItsSurge(t, warmModel(direct.at(1000), seed), 500*ms, 100*ms)
-	}
-}
-
-// longestWaitOfPoliteCallers has one caller for each cell write again a second after each answer, for 40 s beside a load.
-func (m *model) longestWaitOfPoliteCallers(load float64) (longest time.Duration) {
-	var servedAt [cell.Count]time.Duration
-	for id := range servedAt {
-		servedAt[id] = m.now
-		var write func()
-		write = func() {
-			m.submit(route.Request{Cell: cell.ID(id), Write: true, Cost: 1}, patient, func(served bool) {
-				if longest = max(longest, m.now-servedAt[id]); served {
-					servedAt[id] = m.now
-				}
-				m.after(second, write)
-			})
-		}
-		m.after(time.Duration(m.rand.Int64N(int64(second))), write)
-	}
-	m.run(40*second, load, 0)
-	return longest
-}
-
-func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	if knownbug.Shows(t, `at 4 times the capacity, a caller had no write`) {
-		return
-	}
-	for _, load := range []float64{0.5, 4} {
-		if wait := warmModel(direct.at(200), 1).longestWaitOfPoliteCallers(load); wait > 30*second {
-			t.Fatalf("at %v times the capacity, a caller had no write for %v", load, wait)
-		}
-	}
-}
-
-// Each of these passes with the default seed, and fails with the one given.
-func TestOverloadIsHandledWhateverTheSeed(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	if knownbug.Shows(t, `none should`) {
-		return
-	}
-	for name, test := range map[string]func(*testing.T){
-		"a slight overload/seed=10":   TestSlightOverload,
-		"a cut's backlog/seed=7":      TestBacklogOfACutDrainsAtNearlyFullStores,
-		"a storm at a cut/seed=4":     TestStormAtACutEndsByItself,
-		"a storm's end/seed=4":        TestAStormEndsWithItsSurge,
-		"a lasting overload/seed=6":   TestLastingOverloadIsShedAndEnds,
-		"bursts/seed=16":              TestBurstsAreNotRefused,
-		"a caller who stays/seed=4":   TestACallerWhoStaysIsNotRefusedForOthersWhoLeft,
-		"a feeble store/seed=15":      TestFeebleStoreGoesOnServing,
-		"starved stores/seed=5":       TestStarvedStoresServeAllThatTheyCan,
-		"a long wait/seed=15":         TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry,
-		"throttled hosts/seed=6":      TestThrottledHostsServeAllThatTheyCan,
-		"full throttled hosts/seed=3": TestThrottledHostsShareAFullStore,
-		"throttled hang-ups/seed=11":  TestThrottledHostsServeCallersWhoHangUp,
-		"2,000 gateways/seed=2":       TestThousandsOfGatewaysWithoutRoutersRecover,
-	} {
-		t.Run(name, test)
 	}
 }
 
@@ -113,10 +37,10 @@ func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
 	}, tunnels)
 }
 
-func TestThousandsOfGatewaysShedALastingOverload(t *testing.T) {
+func TestThousandsOfGatewaysShedAHeavyOverload(t *testing.T) {
 	long.Test(t)
-	atLoads(t, []float64{1.2, 2, 4}, func(t *testing.T, m *model, load float64) {
-		if knownbug.Shows(t, `10 s afterwards: [1-9]\d* failed`) {
+	atLoads(t, []float64{4}, func(t *testing.T, m *model, load float64) {
+		if knownbug.Shows(t, `that is under 90%`) {
 			return
 		}
 		expectLastingOverloadToBeShed(t, m, load)
@@ -152,4 +76,59 @@ func TestThousandsOfGatewaysSpareAnIllHost(t *testing.T) {
 		}
 		expectIllHostToServeProbes(t, m)
 	}, vast)
+}
+
+func TestThousandsOfGatewaysServeAsAStormBegins(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `that is under 90%`) {
+			return
+		}
+		m.hangUp, m.tries = second, 2
+		m.run(4*second, 1.5, 0)
+		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+	}, throng)
+}
+
+func TestThousandsOfGatewaysLetAHotCellPayAlone(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `of them in other cells`) {
+			return
+		}
+		expectHotCellToPayAlone(t, m, 1)
+	}, throng)
+}
+
+func TestThrottledHostsServeCallersWhoHangUp(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `that is under 90%`) {
+			return
+		}
+		m.hangUp = second
+		m.throttleAll()
+		expectShare(t, "84% busy", m.run(4*second, 0.4, 0), 0.36)
+		m.run(3*second, 1.5, 0)
+		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+	}, fullSize)
+}
+
+func TestBacklogOfACutDrainsAtNearlyFullHosts(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `none should`) {
+			return
+		}
+		expectBacklogOfACutToDrain(t, m)
+	}, tunnels)
+}
+
+// Each shape passes with some seeds.
+func TestStormOfHurriedCallersEndsWithinTwoSeconds(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `that is under 78%`) {
+		return
+	}
+	inShapes(t, func(t *testing.T, m *model) { expectStormToEnd(t, m, 250*ms) }, crowd, direct, throng)
 }

@@ -131,3 +131,21 @@ func (q *Lines[T]) Sweep(remove func(item T, at time.Duration) bool) {
 		return len(l.entries) == 0
 	})
 }
+
+// Trim leaves so many items. It drops the oldest of the longest lines.
+func (q *Lines[T]) Trim(keep int, drop func(T)) {
+	if q.size <= keep {
+		return
+	}
+	byLength := slices.SortedStableFunc(slices.Values(q.turns), func(a, b *line[T]) int { return len(a.entries) - len(b.entries) })
+	for i, l := range byLength {
+		others := len(byLength) - i
+		for share := (keep + others - 1) / others; len(l.entries) > share; {
+			e := shift(&l.entries, OldestFirst)
+			q.size, q.cost = q.size-1, q.cost-e.cost
+			drop(e.item)
+		}
+		keep -= len(l.entries)
+	}
+	q.turns = slices.DeleteFunc(q.turns, func(l *line[T]) bool { return len(l.entries) == 0 })
+}

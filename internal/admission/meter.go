@@ -8,6 +8,9 @@ import (
 // A path's rate looks about rateTime back. A store's rates look servedTime back, or quickTime while they change.
 const rateTime, servedTime, quickTime = 300 * time.Millisecond, 500 * time.Millisecond, 150 * time.Millisecond
 
+// usualTime is how far back a path looks for its usual rate.
+const usualTime = 4 * time.Second
+
 // interval is a time over which something has been counted. It moves rates towards what it saw.
 type interval struct{ kept, perCount float64 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
@@ -127,7 +128,12 @@ func (m *model) after(d time.Duration, do func()) {
 		return
 	}
 	at := m.now + max(d, 0)
-	*m.events.slot(at) = append(*m.events.slot(at), event{at, do})
+	slot := m.events.slot(at)
+	i := len(*slot)
+	for i > 0 && (*slot)[i-1].at > at {
+		i--
+	}
+	*slot = slices.Insert(*slot, i, event{at, do})
 }
 
 // advance runs the events of the instants before t's.
@@ -141,7 +147,7 @@ func (m *model) advance(t time.Duration) {
 		clear(*slot)
 		*slot = (*slot)[:0]
 	}
-	m.now = max(m.now, t)
+	m.now = m.events.next
 }
 
 func (m *model) every(d time.Duration, do func()) {
@@ -219,9 +225,7 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 		if m.rand.Float64()*(load+hot) < hot {
 			req.Cell, req.Cost = hotCell, m.hotCost
 		}
-		if req.Write && m.tries > 1 {
-			req.Keyed, req.Body = true, binary.BigEndian.AppendUint64(nil, m.rand.Uint64())
-		}
+		req.Keyed, req.Body = req.Write && m.tries > 1, m.newBody()
 		m.call(req, m.tries)
 	}
 	m.advance(end)
@@ -231,6 +235,8 @@ func (m *model) run(d time.Duration, load, hot float64) outcome {
 	}
 	return m.outcome
 }
+
+func (m *model) newBody() []byte { return binary.BigEndian.AppendUint64(nil, m.rand.Uint64()) }
 
 // caller is an ordinary HTTP client. It says nothing of its patience, and just goes.
 type caller struct {
@@ -301,7 +307,7 @@ func (m *model) probe() {
 		m.acked[id] = m.now
 		m.every(probeEvery, func() {
 			m.longestGap = max(m.longestGap, m.now-m.acked[id])
-			m.submit(route.Request{Cell: cell.ID(id), Write: true}, patient, func(served bool) {
+			m.submit(route.Request{Cell: cell.ID(id), Write: true, Body: m.newBody()}, patient, func(served bool) {
 				if !served {
 					m.failedProbes++
 					m.unserved[m.routes[id].Home] = true

@@ -44,7 +44,8 @@ type node struct {
 	unread, unsent []packet
 	scheduled      bool
 	// busyUntil is when the process will be free.
-	busyUntil time.Duration
+	// It sleeps from workingUntil.
+	busyUntil, workingUntil time.Duration
 	// host is nil if that takes no time.
 	host *host
 	// slowdown multiplies its costs, and lag delays all that it reads.
@@ -140,7 +141,7 @@ func (m *model) goRound(n *node) {
 	n.unread = nil
 	cost, more := n.round(read)
 	took, unsent := m.cost(n, cost), n.unsent
-	n.unsent, n.scheduled, n.busyUntil = nil, false, m.now+took
+	n.unsent, n.scheduled, n.busyUntil, n.workingUntil = nil, false, m.now+took, m.now+took
 	m.after(took, func() {
 		for _, p := range unsent {
 			m.transmit(n, p.peer, p.m)
@@ -208,6 +209,7 @@ type store struct {
 	m       *model
 	queue   admission.Queue
 	shedder admission.Shedder
+	echo    admission.Echo
 	// uncommitted counts the writes that are on their way to a standby and back, and refusals those that it has yet to send.
 	uncommitted int
 	refusals    []packet
@@ -259,25 +261,21 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 				s.reply(p, msg.Overloaded)
 			}
 		case *msg.Ping:
-			m.send(s.node, p.peer, in.Pong())
+			m.send(s.node, p.peer, s.echo.Answer(m.now, in))
 		default:
 			m.send(s.node, p.peer, &msg.Routes{})
 		}
 	}
 	s.shedder.Consult(m.now, &s.queue, s.uncommitted)
-	s.queue.Sweep(func(to msg.Addr, out msg.Message) {
-		if out.(*msg.Reply).Status == msg.Queued {
-			s.send(packet{to, out})
-		} else {
-			s.refusals = append(s.refusals, packet{to, out})
-		}
-	})
+	if len(s.refusals) == 0 {
+		s.queue.Sweep(s.refuse)
+	}
 	// Refusals are spread over rounds, or a change of speed would not reach those of a long one.
-	for ; len(s.refusals) > 0 && cost < batchCost/4; s.refusals = s.refusals[1:] {
+	for ; len(s.refusals) > 0 && cost < batchCost; s.refusals = s.refusals[1:] {
 		cost += m.refusalCost()
 		s.send(s.refusals[0])
 	}
-	for taken := 0.0; taken < batchCost && s.queue.Ready(); {
+	for taken := 0.0; taken < batchCost && len(s.refusals) == 0 && s.queue.Ready(); {
 		a, _ := s.queue.Pop()
 		one := float64(max(a.Request.Cost, 1))
 		taken, cost, m.longestWait = taken+one, cost+one, max(m.longestWait, m.now-a.At)
@@ -292,6 +290,14 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 	}
 	s.owed = s.owed[:0]
 	return cost, s.queue.Ready() || len(s.refusals) > 0
+}
+
+func (s *store) refuse(to msg.Addr, out msg.Message) {
+	if out.(*msg.Reply).Status == msg.Queued {
+		s.send(packet{to, out})
+	} else {
+		s.refusals = append(s.refusals, packet{to, out})
+	}
 }
 
 func (s *store) reply(p packet, status msg.Status) {

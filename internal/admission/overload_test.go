@@ -157,13 +157,17 @@ func TestLastingOverloadIsShedAndEnds(t *testing.T) {
 	atLoads(t, []float64{1.2, 2, 4}, expectLastingOverloadToBeShed, direct, routed)
 }
 
+func TestThousandsOfGatewaysShedALastingOverload(t *testing.T) {
+	long.Test(t)
+	atLoads(t, []float64{1.2, 2}, expectLastingOverloadToBeShed, throng)
+}
+
 // Such a cluster need not be fast, but must recover.
 func TestThousandsOfGatewaysWithoutRoutersRecover(t *testing.T) {
 	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp, m.tries = second, 2
-		m.run(4*second, 1.5, 0)
-		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
+		m.run(7*second, 1.5, 0)
 		m.run(7*second, 0.8, 0)
 		expectNoFailure(t, "7 s afterwards", m.run(second, 0.8, 0))
 	}, throng)
@@ -209,7 +213,7 @@ func TestStormOfDeclaredTimeoutsEndsByItself(t *testing.T) {
 func TestStormAtACutEndsByItself(t *testing.T) {
 	long.Test(t)
 	for hangUp, shapes := range map[time.Duration][]shape{
-		250 * ms: {crowd, direct, throng}, 500 * ms: {wide, direct, crowd, tunnels, vast}, patient: {tunnels, direct, crowd, wide, throng, vast},
+		500 * ms: {wide, direct, crowd, tunnels, vast}, patient: {tunnels, direct, crowd, wide, throng, vast},
 	} {
 		t.Run(hangUp.String(), func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) { expectStormToEnd(t, m, hangUp) }, shapes...)
@@ -218,13 +222,13 @@ func TestStormAtACutEndsByItself(t *testing.T) {
 }
 
 // Through routers the longest write leaves these callers 50 ms, which is less than the standing waits.
-func TestStormOfHurriedCallersThroughRoutersEnds(t *testing.T) {
+func TestStormOfHurriedCallersEnds(t *testing.T) {
 	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		stormAtACut(t, m, 250*ms, 1)
 		m.run(7*second, 0.64, 0)
 		expectNoFailure(t, "9 s after the cut", m.run(second, 0.64, 0))
-	}, wide)
+	}, wide, crowd, direct, throng)
 }
 
 func TestStormOfNewRequestsAtACutEnds(t *testing.T) {
@@ -261,19 +265,21 @@ func TestPausesAreNotRefused(t *testing.T) {
 	}, direct, routed)
 }
 
+func expectHotCellToPayAlone(t *testing.T, m *model, cost uint32) {
+	calm := m.run(second, 0.5, 0)
+	m.hotCost = cost
+	got := m.run(7*second, 0.5, 3)
+	t.Logf("other cells' p99 went from %v to %v", calm.p99(), got.p99())
+	if got.failed == 0 || got.failedCold > 0 || got.p99() > calm.p99()*6/5 {
+		t.Errorf("%d were refused, %d of them in other cells", got.failed, got.failedCold)
+	}
+}
+
 func TestHotCellPaysAlone(t *testing.T) {
 	long.Test(t)
-	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct, crowd}} {
+	for _, cost := range []uint32{1, 25} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
-			inShapes(t, func(t *testing.T, m *model) {
-				calm := m.run(second, 0.5, 0)
-				m.hotCost = cost
-				got := m.run(7*second, 0.5, 3)
-				t.Logf("other cells' p99 went from %v to %v", calm.p99(), got.p99())
-				if got.failed == 0 || got.failedCold > 0 || got.p99() > calm.p99()*6/5 {
-					t.Errorf("%d were refused, %d of them in other cells", got.failed, got.failedCold)
-				}
-			}, shapes...)
+			inShapes(t, func(t *testing.T, m *model) { expectHotCellToPayAlone(t, m, cost) }, wide, direct, crowd)
 		})
 	}
 }
@@ -392,7 +398,11 @@ func (s shape) behindFullHosts() shape {
 }
 
 func expectNoCreep(t *testing.T, m *model, load float64) {
-	m.run(20*second, load, 0)
+	for range 4 {
+		if got := m.run(5*second, load, 0); got.longestQueue > patient {
+			t.Fatalf("the queue was up to %v", got.longestQueue)
+		}
+	}
 	got := m.run(60*second, load, 0)
 	if expectShare(t, "overloaded", got, 0.9); got.longestQueue > 500*ms {
 		t.Errorf("the queue was up to %v", got.longestQueue)

@@ -17,8 +17,8 @@ const (
 	// LongWait is the wait after which a sender is told that its request is queued. It would otherwise send it again.
 	LongWait = 400 * time.Millisecond
 
-	// hotShare is a hot cell's floor. It is small, so that its writes do not crowd out the others' reads.
-	hotShare = 0.01
+	// A sweep refuses only so much of a lane's surplus, so that refusing never stops the serving.
+	leastRefusals, refusalsPerAnswer = 24, 2
 
 	// A Queue holds maxCellRequests of one class for a cell, and maxBytes in all.
 	maxCellRequests, maxBytes = 1 << 14, 64 << 20
@@ -26,8 +26,23 @@ const (
 	overheadBytes = 192
 )
 
-// shortWait is all that a request may wait while others like it are shed. After a third of that, the newest go first.
-const shortWait = 250 * time.Millisecond
+// shortWait is all that a request may wait while others like it are shed. The newest then go first.
+const shortWait = 200 * time.Millisecond
+
+// weights has each class's share of a full store.
+var weights = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.2, msg.ClassWrite: 0.75, msg.ClassPatientWrite: 0.75}
+
+// lanes is how many a Queue has: one for each class, and as many again for the hot cells.
+const lanes = 2 * int(msg.Classes)
+
+func laneOf(class msg.Class, hot bool) int {
+	if hot {
+		return int(class)
+	}
+	return int(msg.Classes + class)
+}
+
+func forWrites(lane int) bool { return msg.Class(lane)%msg.Classes >= msg.ClassWrite }
 
 // Deadline returns when to refuse a request that came at a time, and is still waiting.
 func Deadline(at, timeout time.Duration) time.Duration {
@@ -50,31 +65,34 @@ func (a Arrival) bytes() int { return len(a.Request.Body) + overheadBytes }
 // In each turn its worker calls Push for what has come, then Shedder.Consult and Sweep, and then Pop for as long as it
 // has time. Every reply goes through Stamp. The zero Queue is ready for use.
 type Queue struct {
-	lanes [msg.Classes]lane
+	lanes [lanes]lane
 	bytes int
 	// clock is the virtual time of the lane that was last served.
 	clock   float64
 	sweptAt time.Duration
 
 	// These are counted for the next Consult.
-	pushed     []*msg.Request
+	pushed     []Arrival
 	writes     int
 	overflowed bool
 
-	// These are set by Consult. room is how many writes may be taken.
-	now      time.Duration
-	room     int
-	band     *[msg.Classes]widths
-	standing *standing
+	// These are set by Consult. room is how many writes may be taken, and longTurns says that requests wait long for one to begin.
+	now       time.Duration
+	room      int
+	longTurns bool
+	plan      *plan
+	standing  *standing
 }
 
-// lane has the requests of one class.
+// lane has the requests of one class, for the hot cells or for the others.
 type lane struct {
 	Lines[Arrival]
 	// clock is its virtual time: the cost that it has been served, over its share.
 	clock float64
-	// fresh is the cost that has been pushed since the last Consult, and served what has been popped.
-	fresh, served int
+	// fresh is the cost that has been pushed since the last Consult, served what has been popped, and refused what has been swept.
+	fresh, served, refused int
+	// popped counts requests since the last Sweep.
+	popped int
 }
 
 // Len is the number of requests.
@@ -87,30 +105,53 @@ func (q *Queue) Len() (n int) {
 
 // Push adds a request, and reports whether there was room.
 func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
-	a, l := Arrival{from, r, at}, &q.lanes[r.Class()]
-	q.pushed = append(q.pushed, r)
+	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r.Class(), r.Cell)]
+	q.pushed = append(q.pushed, a)
 	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > maxBytes {
 		q.overflowed = true
 		return false
 	}
-	l.Push(at, r.Cell, r.Cost, a)
-	l.clock, l.fresh, q.bytes = max(l.clock, q.clock), l.fresh+charge(r.Cost), q.bytes+a.bytes()
+	q.file(a)
+	l.fresh, q.bytes = l.fresh+charge(r.Cost), q.bytes+a.bytes()
 	return true
 }
 
-func (q *Queue) sheds(class msg.Class, id cell.ID) bool {
-	return q.band != nil && (q.band[class].all > 0 || q.band[class].hot[id] > 0)
+// file puts a request in its line. Cells that are being shed alike share one, so that the newest of them all goes first.
+func (q *Queue) file(a Arrival) {
+	class, id := a.Request.Class(), a.Request.Cell
+	l := &q.lanes[q.laneFor(class, id)]
+	if q.sheds(class, id) && !q.plan.hot[id] {
+		id = 0
+	}
+	l.Push(a.At, id, a.Request.Cost, a)
+	l.clock = max(l.clock, q.clock)
 }
 
-// next returns the class whose turn it is.
-func (q *Queue) next() (next msg.Class, ok bool) {
-	for class := range msg.Classes {
-		l := &q.lanes[class]
-		if l.size > 0 && (class != msg.ClassWrite || q.writes < q.room) && (!ok || l.clock <= q.lanes[next].clock) {
-			next, ok = class, true
+func (q *Queue) laneFor(class msg.Class, id cell.ID) int {
+	return laneOf(class, q.plan != nil && q.plan.hot[id])
+}
+
+func (q *Queue) sheds(class msg.Class, id cell.ID) bool {
+	return q.plan != nil && q.plan.full[q.laneFor(class, id)]
+}
+
+// next returns the lane whose turn it is.
+func (q *Queue) next() (next int, ok bool) {
+	room := q.writes < q.room
+	for i := range q.lanes {
+		l := &q.lanes[i]
+		if l.size > 0 && (!ok || l.clock <= q.lanes[next].clock) && (room || !forWrites(i) || q.holdsReadsBack(i)) {
+			next, ok = i, true
 		}
 	}
-	return next, ok
+	return next, ok && (room || !forWrites(next))
+}
+
+// holdsReadsBack reports whether a lane's writes keep their turn while they wait for room. They do if they are being shed
+// while turns are long, since each read then delays the commits that would make room.
+func (q *Queue) holdsReadsBack(lane int) bool {
+	class := msg.Class(lane) % msg.Classes
+	return q.longTurns && q.plan != nil && q.plan.all[class] > 0 && lane == laneOf(class, false)
 }
 
 // Ready reports whether Pop would return a request.
@@ -121,27 +162,23 @@ func (q *Queue) Ready() bool {
 
 // Pop takes the next request to serve. Writes wait while too many are uncommitted.
 func (q *Queue) Pop() (Arrival, bool) {
-	class, ok := q.next()
+	next, ok := q.next()
 	if !ok {
 		return Arrival{}, false
 	}
-	l := &q.lanes[class]
-	a, _ := l.Pop(func(id cell.ID, oldest time.Duration) Order {
-		if q.now-oldest > shortWait/3 && q.sheds(class, id) {
-			return NewestFirst
-		}
-		return OldestFirst
-	})
-	cost, share := charge(a.Request.Cost), 1.0
-	if q.band != nil {
-		share = floors[class]
-		if q.band[class].hot[a.Request.Cell] > 0 {
-			share = hotShare
-		}
+	l, class := &q.lanes[next], msg.Class(next)%msg.Classes
+	order := OldestFirst
+	if q.plan != nil && q.plan.full[next] {
+		order = NewestFirst
+	}
+	a, _ := l.Pop(func(cell.ID, time.Duration) Order { return order })
+	cost, share := charge(a.Request.Cost), weights[class]
+	if next == laneOf(class, true) {
+		share *= q.plan.hotShare
 	}
 	q.clock, q.bytes = l.clock, q.bytes-a.bytes()
-	l.clock, l.served = l.clock+float64(cost)/share, l.served+cost
-	if class == msg.ClassWrite {
+	l.clock, l.served, l.popped = l.clock+float64(cost)/share, l.served+cost, l.popped+1
+	if a.Request.Write {
 		q.writes++
 	}
 	return a, true
@@ -152,32 +189,42 @@ func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
 	if q.now-q.sweptAt < SweepGap {
 		return
 	}
-	for class := range q.lanes {
-		q.lanes[class].Sweep(func(a Arrival, at time.Duration) bool {
-			r := a.Request
-			if q.now >= Deadline(at, r.Timeout) || q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell) {
-				q.bytes -= a.bytes()
-				send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
-				return true
-			}
-			if q.sweptAt < at+LongWait && at+LongWait <= q.now {
-				send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Queued})
-			}
-			return false
-		})
+	for i := range q.lanes {
+		q.sweep(i, send)
 	}
 	q.sweptAt = q.now
+}
+
+func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {
+	l := &q.lanes[lane]
+	allowed := leastRefusals + refusalsPerAnswer*l.popped
+	l.popped = 0
+	l.Sweep(func(a Arrival, at time.Duration) bool {
+		r := a.Request
+		surplus := allowed > 0 && q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell) && q.plan.heard
+		if surplus || q.now >= Deadline(at, r.Timeout) {
+			allowed, l.refused, q.bytes = allowed-1, l.refused+charge(r.Cost), q.bytes-a.bytes()
+			send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+			return true
+		}
+		if q.sweptAt < at+LongWait && at+LongWait <= q.now {
+			send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Queued})
+		}
+		becameHot := q.laneFor(r.Class(), r.Cell) < lane
+		if becameHot {
+			q.file(a)
+		}
+		return becameHot
+	})
 }
 
 // Stamp gives a reply the band.
 func (q *Queue) Stamp(r *msg.Reply) {
 	r.Banded = true
-	if q.band == nil {
+	if q.plan == nil {
 		return
 	}
-	for class := range q.band {
-		r.Band.All[class], r.Band.Hot[class] = q.band[class].all, q.band[class].hot[r.Cell]
-	}
+	r.Band.All, r.Band.Hot = q.plan.all, q.plan.own[r.Cell]
 	if r.Band != (msg.Band{}) {
 		r.Band.Start = uint8(q.now / (bandTurn / 256))
 	}

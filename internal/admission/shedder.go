@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -14,33 +15,54 @@ const (
 	step = 100 * time.Millisecond
 	// calmTime is how long an overload is remembered once nothing is shed.
 	calmTime = time.Second
+	// Gateways count as applying the band once they refuse heardShare of what lies in it.
+	heardShare = 0.75
+	// leastHotShare is the floor of all hot cells together, against one for the others.
+	leastHotShare = 0.05
 )
 
-// floors has the part of a full store's work that each class can count on.
-var floors = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.3, msg.ClassWrite: 0.65}
-
 // Shedder decides, for all of a store's queues, whether there is an overload and what to shed. The zero value is ready for use.
+//
+// It does not divide the store's capacity. The queues do that, by their lanes' weights, and each lane's valve follows what it is served.
 type Shedder struct {
-	demand demand
-	// whole has the budget that hot cells are cut to, and valves those of the classes.
-	whole  valve
-	valves [msg.Classes]valve
-	// excess is the part of the demand that lies in the band.
-	excess  float64
+	demand  demand
+	valves  [lanes]valve
 	commits commitLimit
 	backlog backlog
 	queues  []*standing
-	// band is nil unless there is an overload, which is over at overloadedUntil if no more is shed. Queues share it, so it is never changed.
-	band                       *[msg.Classes]widths
-	overloadedUntil, steppedAt time.Duration
+	// excess is the part of the demand that lies in the band.
+	excess float64
+	plan   *plan
+	// An overload is over at overloadedUntil if no more is shed. Gateways have heard of it by heardBy.
+	overloadedUntil, heardBy, steppedAt time.Duration
+}
+
+// plan is what to shed in one step. Queues share it, so it is never changed.
+type plan struct {
+	// all has each class's width, and own those of the hot cells.
+	all [msg.Classes]msg.Width
+	own [cell.Count][msg.Classes]msg.Width
+	hot [cell.Count]bool
+	// hotShare is the weight of the hot cells' lanes.
+	hotShare float64
+	// full marks the lanes to which more comes than is served.
+	full [lanes]bool
+	// heard says that gateways apply the band. Until then, what a queue refused would only come back.
+	heard bool
 }
 
 // standing is a Shedder's record of one Queue.
 type standing struct {
 	uncommitted int
-	// left is the cost that its last turn did not serve. emptied says that a turn in this step has left none.
-	left    [msg.Classes]int
-	emptied [msg.Classes]bool
+	// busyUntil is a step after a request last waited long for a turn to begin.
+	busyUntil time.Duration
+	lanes     [lanes]struct {
+		// left is the cost that the last turn did not serve. emptied says that a turn in this step has left none.
+		left    int
+		emptied bool
+		// waiting is the time in this step that followed turns which left some.
+		waiting time.Duration
+	}
 }
 
 // Consult takes what a queue has counted since its last turn, and tells it what to do in this one.
@@ -51,17 +73,24 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted int) {
 		s.queues = append(s.queues, q.standing)
 	}
 	known := q.standing
-	for _, r := range q.pushed {
-		s.demand.add(r)
-		s.backlog.arrived(r)
+	for _, a := range q.pushed {
+		s.demand.add(a.Request)
+		s.backlog.arrived(a.Request)
 	}
-	for class := range q.lanes {
-		l := &q.lanes[class]
-		s.valves[class].served.count += float64(l.served)
+	if len(q.pushed) > 0 && now-q.pushed[0].At > BusyWait {
+		known.busyUntil = now + step
+	}
+	for i := range q.lanes {
+		l, seen := &q.lanes[i], &known.lanes[i]
+		s.valves[i].served.count += float64(l.served) + refusalWork*float64(l.refused)
 		s.backlog.served.count += float64(l.served)
-		known.left[class] = l.cost - l.fresh
-		known.emptied[class] = known.emptied[class] || l.cost == l.fresh
-		l.served, l.fresh = 0, 0
+		seen.left = l.cost - l.fresh
+		if seen.left == 0 {
+			seen.emptied = true
+		} else {
+			seen.waiting += now - q.now
+		}
+		l.fresh, l.served, l.refused = 0, 0, 0
 	}
 	s.backlog.overflowed = s.backlog.overflowed || q.overflowed
 	q.room, known.uncommitted = s.commits.update(known.uncommitted, q.writes, uncommitted), uncommitted
@@ -69,98 +98,87 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted int) {
 		s.step(now)
 	}
 	clear(q.pushed)
-	q.now, q.band, q.pushed, q.writes, q.overflowed = now, s.band, q.pushed[:0], 0, false
+	q.now, q.plan, q.longTurns = now, s.plan, now < known.busyUntil
+	q.pushed, q.writes, q.overflowed = q.pushed[:0], 0, false
 }
 
 func (s *Shedder) step(now time.Duration) {
 	length := now - s.steppedAt
-	s.steppedAt, s.band, s.excess = now, nil, 0
-	s.measure(length)
-	if s.backlog.step(length, s.whole.queued, s.whole.drySteps > 0) {
+	s.steppedAt, s.excess = now, 0
+	if queued, stood := s.measure(length); s.backlog.step(length, queued, stood) {
 		s.overloadedUntil = now + calmTime
 	}
+	hot, others := s.demand.hotCells()
+	s.plan = &plan{hotShare: max(float64(len(hot))/float64(max(others, 1)), leastHotShare)}
+	for _, id := range hot {
+		s.plan.hot[id] = true
+	}
 	if now >= s.overloadedUntil {
-		s.whole.budget = 0
-		for class := range s.valves {
-			s.valves[class].budget = 0
+		s.heardBy = now + bandLife
+		for i := range s.valves {
+			s.valves[i].budget = 0
 		}
-	} else {
-		s.setBand()
-		if s.excess > 0 {
-			s.overloadedUntil = now + calmTime
-		}
+		return
 	}
+	s.setBand(s.plan, hot)
+	if slices.Contains(s.plan.full[:], true) {
+		s.overloadedUntil = now + calmTime
+	}
+	if s.demand.spared >= heardShare*s.excess {
+		s.heardBy = now
+	}
+	s.plan.heard = now >= s.heardBy
 }
 
-// measure ends a step's counting.
-func (s *Shedder) measure(length time.Duration) {
-	last := intervalOf(length, servedTime)
+// measure ends a step's counting. It returns the cost that is left waiting, and whether some lane never ran dry.
+func (s *Shedder) measure(length time.Duration) (queued int, anyStood bool) {
 	s.demand.step(length)
-	s.commits.answered.step(last)
-	if s.whole.budget == 0 {
-		last = intervalOf(length, quickTime) // A first budget must not rest on the lull before the overload.
-	}
-	s.whole.served.rate = 0
-	all, anyStood := 0, false
-	for class := range s.valves {
-		v, queued, stood := &s.valves[class], 0, false
+	s.commits.answered.step(intervalOf(length, servedTime))
+	for i := range s.valves {
+		stood, waiting := false, time.Duration(0)
 		for _, q := range s.queues {
-			queued, stood = queued+q.left[class], stood || !q.emptied[class] && q.left[class] > 0
-			q.emptied[class] = false
+			l := &q.lanes[i]
+			queued, stood, waiting = queued+l.left, stood || !l.emptied && l.left > 0, max(waiting, l.waiting)
+			l.emptied, l.waiting = false, max(l.waiting-length, 0)
 		}
-		v.served.step(last)
-		v.note(queued, stood)
-		s.whole.served.rate, all, anyStood = s.whole.served.rate+v.served.rate, all+queued, anyStood || stood
+		s.valves[i].step(length, waiting, stood)
+		anyStood = anyStood || stood
 	}
-	s.whole.note(all, anyStood)
+	return queued, anyStood
 }
 
-// setBand cuts the hot cells, and if that is not enough, each class in turn.
-func (s *Shedder) setBand() {
-	s.band = new([msg.Classes]widths)
-	most, enough := math.Inf(1), false
-	s.whole.steer(s.demand.total)
-	if s.whole.budget > 0 {
-		most, _ = s.demand.mostForACell(s.whole.budget)
-		_, enough = s.demand.mostForACell(max(s.whole.budget, s.backlog.served.rate, s.whole.served.rate))
+// setBand cuts the demand of each lane to its budget.
+func (s *Shedder) setBand(p *plan, hot []cell.ID) {
+	var asked [lanes]float64
+	for id, rates := range &s.demand.rates {
+		for class, rate := range rates {
+			asked[laneOf(msg.Class(class), p.hot[id])] += rate
+		}
 	}
-	var kept [cell.Count]byClass
-	for id, asked := range &s.demand.rates {
-		kept[id] = asked.within(most)
+	var passed [lanes]float64
+	for i := range s.valves {
+		passed[i], p.full[i] = s.valves[i].steer(asked[i])
+		s.excess += asked[i] * (1 - passed[i])
 	}
-	yield := false
-	for class := range slices.Backward(s.valves[:]) {
-		v, band, asked := &s.valves[class], &s.band[class], 0.0
-		for id := range kept {
-			asked += kept[id][class]
-		}
-		switch {
-		case enough:
-			v.budget = 0
-		case yield:
-			v.budget = max(v.served.rate*yielding, 1)
-		default:
-			v.steer(asked)
-		}
-		if v.budget > 0 {
-			v.budget = max(v.budget, floors[class]*s.whole.served.rate)
-		}
-		passed := v.passes(asked)
-		band.all, yield = widthFor(passed), yield || v.stoodSteps > slowSpell || passed < 1 && s.whole.stoodSteps > slowSpell
-		for id := range kept {
-			all := s.demand.rates[id][class]
-			s.excess += all - passed*kept[id][class]
-			if kept[id][class] < all {
-				band.hot[id] = widthFor(passed * kept[id][class] / all)
-			}
+	for class := range msg.Classes {
+		p.all[class] = widthFor(passed[laneOf(class, false)])
+		if i := laneOf(class, true); passed[i] < 1 {
+			s.shareAmong(hot, class, asked[i]*passed[i], p)
 		}
 	}
 }
 
-// widths has one class's band: the width for every cell, and that of each cell which has a wider one.
-type widths struct {
-	all msg.Width
-	hot [cell.Count]msg.Width
+// shareAmong gives each hot cell a max-min fair share of a class's budget.
+func (s *Shedder) shareAmong(hot []cell.ID, class msg.Class, budget float64, p *plan) {
+	asked := func(id cell.ID) float64 { return s.demand.rates[id][class] }
+	slices.SortFunc(hot, func(a, b cell.ID) int { return cmp.Compare(asked(a), asked(b)) })
+	for i, id := range hot {
+		share := min(budget/float64(len(hot)-i), asked(id))
+		budget -= share
+		if share < asked(id) {
+			p.own[id][class] = widthFor(share / asked(id))
+		}
+	}
 }
 
 func widthFor(passed float64) msg.Width { return msg.Width(min(math.Round((1-passed)*256), 255)) }

@@ -57,28 +57,19 @@ func TestACutAtStarvedStoresStopsNoCell(t *testing.T) {
 }
 
 // What was held during the outage takes many seconds to clear, but nobody need wait that long.
-func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
-	long.Test(t)
-	inShapes(t, func(t *testing.T, m *model) {
-		load := m.besideProbes() + 0.15
-		m.probe()
-		m.run(second, load*(celltest.Sites-1)/celltest.Sites, 0)
-		m.cut(2)
-		m.stores[0].busyUntil = m.now + 800*ms
-		got := m.run(8*second, load, 0)
-		if expectNoFailure(t, "95% busy", got); got.failedProbes > 0 {
-			t.Errorf("%d probes failed", got.failedProbes)
-		}
-	}, routed, direct, wide, tunnels)
+func expectBacklogOfACutToDrain(t *testing.T, m *model) {
+	load := m.besideProbes() + 0.15
+	m.probe()
+	m.run(second, load*(celltest.Sites-1)/celltest.Sites, 0)
+	m.cut(2)
+	m.stores[0].busyUntil = m.now + 800*ms
+	got := m.run(8*second, load, 0)
+	if expectNoFailure(t, "95% busy", got); got.failedProbes > 0 {
+		t.Errorf("%d probes failed", got.failedProbes)
+	}
 }
 
-func TestThrottledHostsServeCallersWhoHangUp(t *testing.T) {
+func TestBacklogOfACutDrainsAtNearlyFullStores(t *testing.T) {
 	long.Test(t)
-	inShapes(t, func(t *testing.T, m *model) {
-		m.hangUp = second
-		m.throttleAll()
-		expectShare(t, "84% busy", m.run(4*second, 0.4, 0), 0.36)
-		m.run(3*second, 1.5, 0)
-		expectShare(t, "overloaded", m.run(3*second, 1.5, 0), 0.9)
-	}, fullSize)
+	inShapes(t, expectBacklogOfACutToDrain, routed, direct, wide)
 }

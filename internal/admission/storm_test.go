@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -80,7 +82,6 @@ func TestWritesThatAreLateAtAnyLoadDoNotStopTheReads(t *testing.T) {
 	}, direct.at(1000).committingInRounds())
 }
 
-// A gateway guesses how long callers wait from those who hang up, and a router drops what is older.
 func TestACallerWhoStaysIsNotRefusedForOthersWhoLeft(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hangUp, m.stores[0].busyUntil = 500*ms, m.now+1500*ms
@@ -90,4 +91,35 @@ func TestACallerWhoStaysIsNotRefusedForOthersWhoLeft(t *testing.T) {
 		m.stores[0].busyUntil = m.now + 700*ms
 		expectNoFailure(t, "patient callers", m.run(3*second, 0.3, 0))
 	}, small)
+}
+
+// longestWaitOfPoliteCallers has one caller for each cell write again a second after each answer, for 40 s beside a load.
+func (m *model) longestWaitOfPoliteCallers(load float64) (longest time.Duration) {
+	var servedAt [cell.Count]time.Duration
+	for id := range servedAt {
+		servedAt[id] = m.now
+		var write func()
+		body := m.newBody()
+		write = func() {
+			m.submit(route.Request{Cell: cell.ID(id), Write: true, Keyed: true, Cost: 1, Body: body}, patient, func(served bool) {
+				if longest = max(longest, m.now-servedAt[id]); served {
+					servedAt[id], body = m.now, m.newBody()
+				}
+				m.after(second, write)
+			})
+		}
+		m.after(time.Duration(m.rand.Int64N(int64(second))), write)
+	}
+	m.run(40*second, load, 0)
+	return longest
+}
+
+func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for _, load := range []float64{0.5, 4} {
+		if wait := warmModel(direct.at(200), 1).longestWaitOfPoliteCallers(load); wait > 30*second {
+			t.Fatalf("at %v times the capacity, a caller had no write for %v", load, wait)
+		}
+	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -42,7 +41,7 @@ var (
 	lightToRouters = shape{name: "to a router", stores: 5, gateways: 2, siteOnly: true, twoRouters: true, capacity: 1000}
 )
 
-// Ten requests a second to a store fit a gateway's first window, so none of them queues there.
+// Ten requests a second to a store leave only a few in the path.
 func TestAThinPathIsLeftUnderALightLoad(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) {
 		m.run(2*second, 0.1, 0)
@@ -179,13 +178,10 @@ func TestSendersLeaveARouterToWhichAllTheirLinksAreThin(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) { leaveThinRouter(t, m, m.shape.gateways) }, pairedRouters)
 }
 
-// These links carry enough for the router to take their delay for its own queue, and set a limit.
+// These links carry enough for their senders to take the router for full.
 func TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin(t *testing.T) {
 	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
-		if knownbug.Shows(t, `into the fault: [1-9]\d* failed`) {
-			return
-		}
 		m.narrowRouter(m.shape.gateways)
 		for _, l := range m.thin {
 			l.each /= 5

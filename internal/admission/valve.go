@@ -3,61 +3,60 @@ package admission
 import "time"
 
 const (
-	// While a higher class waits, a budget is this part of what its class is served, and so shrinks.
-	yielding = 0.8
-	// A budget would bring the queue to its target in steerTime.
-	steerTime = 500 * time.Millisecond
-	// targetWait is the work that a full store keeps queued, so that it is never short of any.
-	targetWait = 40 * time.Millisecond
-	// A queue may stand for slowSpell steps before its budget is cut.
-	slowSpell = 2
-	// A budget grows by this part for each step since its queues last stood.
-	growth = 0.02
+	// headroom is how much more gateways may send than a full store serves. Its queue refuses the surplus, which costs
+	// little. In return the store is never short of work, and the band can stay still while the store works in jerks.
+	headroom = 1.03
+	// One that still runs dry now and then gets jerkFactor times that part of the time more, up to jerkRoom.
+	jerkFactor, jerkRoom = 8, 0.25
+	// A refusal counts as this part of the work that it refuses.
+	// A budget would collapse if a wave of refusals passed for a loss of capacity.
+	refusalWork = 0.2
+	// budgetTime is how far back a budget looks, once it has lasted.
+	budgetTime = 1500 * time.Millisecond
+	// After lullSteps in which no queue has stood, the past is no guide.
+	lullSteps = 8
 )
 
-// valve keeps a budget: the cost that gateways are to send in a second, in all or of one class.
+// valve keeps a budget: the cost that gateways are to send in a second, for one lane.
+// That is what the store serves, and more by the part of the time for which nothing was left waiting.
 type valve struct {
-	// budget is zero if there is no limit.
+	// budget is zero if there is no limit. lasted is how long there has been one.
 	budget float64
-	served meter
-	// queued is the cost that the last turns left waiting. In each of the last drySteps every queue has run dry, and in each
-	// of the last stoodSteps one has not.
-	queued, drySteps, stoodSteps int
+	lasted time.Duration
+	// dry counts seconds.
+	served, dry meter
+	// In each of the last drySteps, every queue has run dry.
+	drySteps int
+	// stood is for how long one has not.
+	stood time.Duration
 }
 
-// note ends a step, in which a queue has stood or none has.
-func (v *valve) note(queued int, stood bool) {
-	v.queued = queued
+// step ends a step, for so much of which requests were left waiting. stood says that some queue never ran dry.
+func (v *valve) step(length, waiting time.Duration, stood bool) {
 	if stood {
-		v.drySteps, v.stoodSteps = 0, v.stoodSteps+1
+		v.drySteps, v.stood = 0, v.stood+length
 	} else {
-		v.drySteps, v.stoodSteps = v.drySteps+1, 0
+		v.drySteps, v.stood = v.drySteps+1, 0
 	}
+	v.lasted += length
+	if v.budget == 0 && !stood || v.drySteps > lullSteps {
+		v.lasted = 0
+	}
+	last := intervalOf(length, min(quickTime+v.lasted, budgetTime))
+	v.dry.count = max(length-waiting, 0).Seconds()
+	v.served.step(last)
+	v.dry.step(last)
 }
 
-// steer moves the budget, and ends it once it is well above what is asked for.
-func (v *valve) steer(asked float64) {
-	served := v.served.rate
-	queued := min(float64(v.queued), served*shortWait.Seconds()/2) // Much of a longer queue is refused.
-	enough := served + (served*targetWait.Seconds()-queued)/steerTime.Seconds()
-	switch {
-	case v.drySteps > 0 && (v.budget == 0 || v.budget > 2*asked):
+// steer begins a budget once the lane has stood for two steps, and ends it once it is well above what is asked for. It returns the part of that which
+// fits, and whether the lane is full.
+func (v *valve) steer(asked float64) (passed float64, full bool) {
+	const ample = 1.5
+	if v.budget == 0 && v.stood < 2*step || v.drySteps > 0 && v.budget > ample*asked {
 		v.budget = 0
-	case v.drySteps > 0:
-		v.budget = max(v.budget*(1+growth*float64(v.drySteps)), enough)
-	case v.stoodSteps <= slowSpell && v.budget > 0 && v.budget < 2*served:
-		// A store works in jerks. A budget that followed each slow spell down would leave it idle in between.
-	case v.budget == 0:
-		v.budget = max(served, 1)
-	default:
-		v.budget = max(v.budget+(enough-v.budget)/2, 1)
+		return 1, false
 	}
-}
-
-// passes returns the part of a demand that fits the budget.
-func (v *valve) passes(asked float64) float64 {
-	if v.budget == 0 || asked <= v.budget {
-		return 1
-	}
-	return v.budget / asked
+	jerks := min(jerkFactor*v.dry.rate, jerkRoom)
+	v.budget = max(v.served.rate*(headroom+v.dry.rate+jerks), 1)
+	return v.budget / max(asked, v.budget), asked > v.budget || v.drySteps == 0
 }

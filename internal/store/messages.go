@@ -52,7 +52,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 		case *msg.BeatRequest:
 			s.controlPlane.hearBeatRequest(now)
 		case *msg.Ping:
-			s.net.Send(from, m.Pong())
+			s.net.Send(from, s.shedder.answer(now, m))
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
 		case *msg.SnapshotQuery, *msg.SnapshotPart, *msg.SnapshotAck:

@@ -18,12 +18,19 @@ const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 1024, 50 *
 type shedder struct {
 	mu   sync.Mutex
 	core admission.Shedder
+	echo admission.Echo
 }
 
 func (s *shedder) consult(now time.Duration, q *admission.Queue, uncommitted int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.core.Consult(now, q, uncommitted)
+}
+
+func (s *shedder) answer(now time.Duration, m *msg.Ping) *msg.Pong {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.echo.Answer(now, m)
 }
 
 func (s *shedder) admitted() float64 {

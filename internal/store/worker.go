@@ -23,8 +23,9 @@ const usualTurns = 8
 // A store has workersPerCore, so that a loop which has run out of work finds some that another has not begun.
 const workersPerCore, maxWorkers = 3, 64
 
-// batchTransfers is how many messages between cells a turn takes.
-const batchTransfers = 256
+// batchTransfers is how many messages between cells a turn takes. It only guards against a stall: they finish accepted
+// work, and any that are left waiting are soon sent again.
+const batchTransfers = 8192
 
 // worker drives a share of the store's copies, and is their replica.Host. It has one turn at a time, on any loop.
 type worker struct {

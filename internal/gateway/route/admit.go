@@ -20,21 +20,20 @@ func (d *Dispatcher) admit(c *cellState) bool {
 	return true
 }
 
-// judge decides whether a job is shed in place of being sent, and returns the width of the band that it has passed.
+// sheds decides whether a job is shed in place of being sent. Its attempt is given the width of the band that it has passed.
 // Only a new request is shed: work that has been accepted is finished.
-func (d *Dispatcher) judge(j *job, l *link) (width msg.Width, shed bool) {
+func (d *Dispatcher) sheds(j *job, l *link, m *msg.Request) (shed bool) {
 	if j.sent || j.held || j.Urgent {
-		return 0, false
+		return false
 	}
-	class := msg.ClassOf(j.Write, j.Cost)
-	width, shed = d.bands.Judge(d.now, l.store, j.Cell, class, func() uint8 {
-		if j.Keyed {
-			// The body names the account and the key, so a repeat meets the same verdict at every gateway.
-			return uint8(crc32.ChecksumIEEE(j.Body))
+	m.Shed, shed = d.bands.Judge(d.now, l.store, j.Cell, m.Class(), func(hot bool) uint8 {
+		if hot && !j.Keyed {
+			return uint8(d.rand.Uint32()) // All reads of one hot account have the same body.
 		}
-		return uint8(d.rand.Uint32()) // All reads of one hot account have the same body.
+		// The body names the account and the key, so a repeat meets the same verdict at every gateway.
+		return uint8(crc32.ChecksumIEEE(j.Body))
 	})
-	return width, shed || !d.hasRoom(l, class)
+	return shed
 }
 
 // mergeKey is a Request without the caller's patience. The body names the account.

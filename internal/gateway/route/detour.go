@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -14,6 +15,8 @@ const (
 	// A path is raced once it has been late for raceAfter. A node begins one race in raceGap, so that a
 	// detour which fills shows that before it has been given every store.
 	raceAfter, raceGap = 200 * time.Millisecond, 200 * time.Millisecond
+	// A race must be won by margin.
+	margin = 40 * time.Millisecond
 	// A usual path that has lost is shunned for a time that doubles between these.
 	firstShun, longestShun = 30 * time.Second, 16 * time.Minute
 	// For the last trialTime of a shun, the usual path carries a padded ping for each request.
@@ -27,10 +30,13 @@ type shun struct {
 	shuns     int
 }
 
-// race is the pings that left at one time by all of a link's paths. Its link is nil once the first has been answered.
+// race is the pings that left at one time by all of a link's paths. Its link is nil once it is decided.
 type race struct {
 	link *link
 	at   time.Duration
+	// leader is the first rival to answer, which it did at ledAt.
+	leader msg.Addr
+	ledAt  time.Duration
 }
 
 func (l *link) detoured() bool { return l.addr != l.usual }
@@ -39,7 +45,7 @@ func (l *link) detoured() bool { return l.addr != l.usual }
 func (u *uplink) path(hop msg.Addr) *admission.Path {
 	p := u.paths[hop]
 	if p == nil {
-		p = new(admission.Path)
+		p = &admission.Path{ToRouter: hop.Node.Role() == cell.RoleRouter}
 		u.paths[hop] = p
 	}
 	return p
@@ -60,26 +66,19 @@ func (u *uplink) ping(p *admission.Path) *msg.Ping {
 	return m
 }
 
-// hasRoom reports whether a link's path can take a new request.
-func (u *uplink) hasRoom(l *link, class msg.Class) bool {
-	if u.pathOf(l).Admit(u.now, class) {
-		return true
-	}
-	u.watchPath(l)
-	return false
-}
-
 // watchPath pings a link's path, or races it, if that is due. A host's router is spared that, as it has no queue of its own.
 func (u *uplink) watchPath(l *link) {
+	u.decideRace()
 	p := u.pathOf(l)
-	if !p.PingDue(u.now) || l.addr.Node == u.layout.HostRouter {
+	races := p.LateFor(u.now) >= raceAfter && u.now-u.race.at >= raceGap
+	if !races && !p.PingDue(u.now) || l.addr.Node == u.layout.HostRouter {
 		return
 	}
 	u.net.Send(l.addr, u.ping(p))
-	if p.LateFor(u.now) < raceAfter || u.now-u.race.at < raceGap {
+	if !races {
 		return
 	}
-	u.race = race{l, u.now}
+	u.race = race{link: l, at: u.now}
 	for _, rival := range append(u.way.detours(l), l.usual) {
 		if rival != l.addr {
 			u.stats.Queries++
@@ -90,12 +89,26 @@ func (u *uplink) watchPath(l *link) {
 
 func (u *uplink) hearPong(from msg.Addr, m *msg.Pong) {
 	u.path(from).Hear(u.now, m)
-	l := u.race.link
-	if l == nil || m.Sent != u.race.at || !u.way.leadsTo(l, from) {
+	u.echo.Excuse(u.now, u.path(from))
+	u.sendKept(from)
+	u.decideRace()
+	switch r := &u.race; {
+	case r.link == nil || m.Sent != r.at:
+	case from == r.link.addr:
+		r.link = nil
+	case r.ledAt == 0:
+		r.leader, r.ledAt = from, u.now
+	}
+}
+
+// decideRace moves a link to a rival that is well ahead.
+func (u *uplink) decideRace() {
+	l, from := u.race.link, u.race.leader
+	if l == nil || u.race.ledAt == 0 || u.now-u.race.ledAt < margin {
 		return
 	}
 	u.race.link = nil
-	if from == l.addr || u.now-m.Sent+admission.Lateness > u.pathOf(l).RoundTrip() {
+	if !u.way.leadsTo(l, from) {
 		return
 	}
 	u.stats.Detours++

@@ -147,14 +147,16 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		return // Its callers are about to be dropped, and must not be left in doubt.
 	}
 	l := d.link(store)
-	width, shed := d.judge(j, l)
-	if shed {
+	m := d.newRequest()
+	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost}
+	if j.Declared {
+		m.Patience = j.Timeout
+	}
+	if d.sheds(j, l, m) {
 		d.stats.Shed++
 		d.conclude(j, d.refuse(j, Overloaded))
 		return
 	}
-	m := d.newRequest()
-	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost, Declared: j.Declared, Shed: width}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
 	if j.inquires(j.current) {

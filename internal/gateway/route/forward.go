@@ -25,22 +25,9 @@ func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
 	case r.attempts.len() >= maxForwarded:
 		r.stats.Full++
 		refuse(msg.Overloaded, nil)
-	case r.now >= r.fullUntil && !r.hasRoom(l, m.Class()): // To a full router, every path seems late.
-		r.stats.Shed++
-		refuse(msg.Overloaded, nil)
 	default:
 		r.passOn(from, l, m)
 	}
-}
-
-func (r *Router) onPing(from msg.Addr, m *msg.Ping) {
-	const fullFor = 250 * time.Millisecond
-	if m.Echo.Full {
-		r.fullUntil = r.now + fullFor
-	}
-	pong := m.Pong()
-	pong.Full = r.now < r.fullUntil
-	r.net.Send(from, pong)
 }
 
 func (r *Router) passOn(from msg.Addr, l *link, m *msg.Request) {

@@ -43,8 +43,6 @@ type Router struct {
 	attempts attemptTable[forwarded]
 	reply    msg.Reply
 	reviewAt time.Duration
-	// fullUntil is how long it tells its senders that one of them finds it full.
-	fullUntil time.Duration
 
 	senders fanout.Set
 	// changed has the routes not yet pushed to the senders. said and saidStranded are what they were last told of its way.
@@ -73,7 +71,7 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 		r.senders.Subscribe(now, from, m)
 		r.publish()
 	case *msg.Ping:
-		r.onPing(from, m)
+		r.net.Send(from, r.echo.Answer(now, m))
 	case *msg.Pong:
 		r.hear(now, from, m, nil)
 	case *msg.Routes:

@@ -86,6 +86,9 @@ type owner interface {
 	rerouted(cell.ID)
 	// abandon says that attempts sent to a store or a router will probably get no reply.
 	abandon(hop cell.NodeID)
+	// onReply takes a next hop's reply, and awaits reports whether an attempt's is still wanted.
+	onReply(from cell.NodeID, m *msg.Reply)
+	awaits(attempt uint64) bool
 	// gateways says how current the gateways are that this node stands for.
 	gateways() msg.RouteCoverage
 }
@@ -160,6 +163,10 @@ type uplink struct {
 	latency time.Duration
 	bands   admission.Bands
 	paths   map[msg.Addr]*admission.Path
+	// echo is a router's. To one that is full, all its own paths seem late.
+	echo admission.Echo
+	// keeping has the paths that keep requests back.
+	keeping []msg.Addr
 	race    race
 }
 
@@ -281,8 +288,7 @@ func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 	u.stats.Attempts++
 	m.ID = u.lastAttempt
 	u.way.sent(l, fresh)
-	u.net.Send(l.addr, m)
-	u.pathOf(l).Sent()
+	u.transmit(l, m)
 	u.watchPath(l)
 	u.tryUsual(l, m)
 	return m.ID
@@ -292,6 +298,7 @@ func (u *uplink) forward(l *link, m *msg.Request, fresh bool) uint64 {
 func (u *uplink) tick(now time.Duration, review func()) {
 	u.now, u.lastTick, u.due = now, now, never
 	review()
+	u.reviewKept()
 	switch {
 	case now >= u.pulseAt:
 		u.way.pulse()

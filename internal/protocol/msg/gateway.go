@@ -20,8 +20,8 @@ type Request struct {
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
 	Timeout time.Duration
-	// Declared says that the caller has promised to wait that long.
-	Declared bool
+	// Patience is the whole timeout that the caller has declared, or zero.
+	Patience time.Duration
 	// Cost is the work that it asks of the store, in the application's cheapest requests.
 	Cost uint32
 	// Shed is the width of the Band that it has passed, by which a store counts the requests that it is spared.
@@ -43,9 +43,6 @@ type Request struct {
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
 // also makes up for a reply that was lost.
 const AwaitTime = 3 * time.Second
-
-// Class returns the request's priority.
-func (m *Request) Class() Class { return ClassOf(m.Write, m.Cost) }
 
 // Status is the fate of a Request.
 type Status uint8
@@ -162,7 +159,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Epoch)
 	codec.Bool(c, &m.Write)
 	codec.Int(c, &m.Timeout)
-	codec.Bool(c, &m.Declared)
+	codec.Int(c, &m.Patience)
 	codec.Uint(c, &m.Cost)
 	codec.Uint(c, &m.Shed)
 	codec.Bytes(c, &m.Body)

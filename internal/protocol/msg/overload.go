@@ -15,15 +15,22 @@ const (
 	ClassPage Class = iota
 	ClassRead
 	ClassWrite
+	// ClassPatientWrite is one whose caller has promised to wait for PatientTimeout. A storm of hurried retries does not bury it.
+	ClassPatientWrite
 	Classes
 )
 
-// ClassOf returns the class of a request.
-func ClassOf(write bool, cost uint32) Class {
+// PatientTimeout is the least timeout that a patient caller declares.
+const PatientTimeout = 5 * time.Second
+
+// Class returns the request's priority.
+func (m *Request) Class() Class {
 	switch {
-	case write:
+	case m.Write && m.Patience >= PatientTimeout:
+		return ClassPatientWrite
+	case m.Write:
 		return ClassWrite
-	case cost > 1:
+	case m.Cost > 1:
 		return ClassPage
 	}
 	return ClassRead
@@ -65,6 +72,8 @@ func codeBand(c *codec.Coder, b *Band) {
 // Ping travels among a sender's requests, and the next hop answers it at once. So it measures the queue in the path.
 type Ping struct {
 	Echo Pong
+	// Delay is how late the last answer was.
+	Delay time.Duration
 	// Padding makes it load the path as a request would.
 	Padding []byte
 }
@@ -73,8 +82,10 @@ type Ping struct {
 type Pong struct {
 	Sent  time.Duration
 	Count uint64
-	// Full says that a sender finds its path full. A router passes that on to all of its own, or some would leave the shedding to others.
+	// Full says that a sender finds its path full. The next hop passes that on to all of its own.
 	Full bool
+	// Rate is how many requests a second a sender gets through, if it would send more. An answer has the mean of those.
+	Rate uint32
 	// Loop is which of the sender's loops asked.
 	Loop uint8
 }
@@ -87,6 +98,7 @@ func (*Pong) kind() kind { return kindPong }
 
 func (m *Ping) code(c *codec.Coder) {
 	m.Echo.code(c)
+	codec.Int(c, &m.Delay)
 	codec.Bytes(c, &m.Padding)
 }
 
@@ -94,5 +106,6 @@ func (m *Pong) code(c *codec.Coder) {
 	codec.Int(c, &m.Sent)
 	codec.Uint(c, &m.Count)
 	codec.Bool(c, &m.Full)
+	codec.Uint(c, &m.Rate)
 	codec.Uint(c, &m.Loop)
 }

@@ -1,0 +1,39 @@
+package admission_test
+
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// TestAStormEndsWithItsSurge has this case on one seed.
+func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for seed := uint64(1); seed <= 20 && !t.Failed(); seed++ {
+		t.Log("seed", seed)
+		expectStormToEndWithItsSurge(t, warmModel(direct.at(1000), seed), 500*ms, 100*ms)
+	}
+}
+
+func TestSeedsThatHaveBeenHard(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for name, test := range map[string]func(*testing.T){
+		"a slight overload/seed=10":   TestSlightOverload,
+		"a cut's backlog/seed=7":      TestBacklogOfACutDrainsAtNearlyFullStores,
+		"a storm at a cut/seed=4":     TestStormAtACutEndsByItself,
+		"a storm's end/seed=4":        TestAStormEndsWithItsSurge,
+		"a lasting overload/seed=6":   TestLastingOverloadIsShedAndEnds,
+		"bursts/seed=16":              TestBurstsAreNotRefused,
+		"a caller who stays/seed=4":   TestACallerWhoStaysIsNotRefusedForOthersWhoLeft,
+		"a feeble store/seed=15":      TestFeebleStoreGoesOnServing,
+		"starved stores/seed=5":       TestStarvedStoresServeAllThatTheyCan,
+		"a long wait/seed=15":         TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry,
+		"throttled hosts/seed=6":      TestThrottledHostsServeAllThatTheyCan,
+		"full throttled hosts/seed=3": TestThrottledHostsShareAFullStore,
+		"2,000 gateways/seed=2":       TestThousandsOfGatewaysWithoutRoutersRecover,
+	} {
+		t.Run(name, test)
+	}
+}
