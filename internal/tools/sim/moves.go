@@ -13,7 +13,7 @@ var successors = map[cell.State][]cell.State{
 	cell.Isolated:   {cell.CatchingUp},
 	cell.CatchingUp: {cell.Promoted},
 	cell.Promoted:   {cell.Open},
-	cell.Open:       {cell.Serving},
+	cell.Open:       {cell.Open, cell.Serving},
 	cell.Serving:    {cell.Serving},
 }
 
