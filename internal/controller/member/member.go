@@ -250,10 +250,16 @@ func (m *Member) judge(now time.Duration) {
 	if gossip := m.coordinator.Tick(now); gossip != nil {
 		m.sendGossip(gossip)
 	}
+	leader, led := m.cfg.Topology.Node(m.raft.Status().Leader)
+	// The leader goes last, after any other member at its site. Survivors that still counted on that one could name
+	// different heirs, and split the vote.
 	for _, peer := range m.cfg.Topology.Members() {
-		if m.coordinator.Suspects(peer.Site) && (m.coordinator.SiteDead(peer.Site) || peer.ID == m.raft.Status().Leader) {
+		if peer.ID != leader.ID && m.coordinator.Suspects(peer.Site) && (m.coordinator.SiteDead(peer.Site) || led && peer.Site == leader.Site) {
 			m.raft.Suspect(now, peer.ID)
 		}
+	}
+	if led && m.coordinator.Suspects(leader.Site) {
+		m.raft.Suspect(now, leader.ID)
 	}
 }
 
