@@ -14,7 +14,7 @@ Now [the log is the reference](../docs/architecture.md#wrong-copies).
 | Where checksums live | only inside storage; an entry has one for all its rows | 4 bytes on each row in the entry | Archives, feeds, `cell lost` and released logs keep their formats, and only storage strips. |
 | What an entry carries | the total after it, and what it removes from each table | each touched table's digest | 12 bytes, and 9 for each table in which it replaces a row. Four rows in four tables, one replaced, take 21 bytes against 52. A total, unlike a difference, also shows a skipped entry. |
 | A put that has not read its row | the layer reads it, and a long one goes to the standby as a hash | forbidding it | Released applications keep working. |
-| Overwrites of the ledger | a `Numbered` table is looked up only in memory | a lookup on disk for each line | No write of the wallet gains a disk read. The price: an application that reuses an old number makes every copy fail its audit. |
+| Overwrites of the ledger | the schema names each row's count; no count may fall, and no row pass it | a lookup on disk for each line, or one only in memory | No write of the wallet gains a disk read. The lookup in memory was built first: it let an old number be used again, and every copy then failed its audit. |
 | An absent append-only key in a query | the standby always checks | only until the table is audited | A row can be lost after an audit, and no state of "audited" has to be kept. |
 | An unproven query | it runs again at the end of the log, as a write would | reading its keys again for the standby | The second read might be right when the first was wrong. |
 | A standby that cannot check | it takes only what the home has checked first | the home checking before it commits | The standby may be the next log source, and would then commit what the home had just found wrong. |
@@ -47,6 +47,6 @@ After a crash of a cell's home, it answered balances, old keys and pages locally
 
 ## Left
 
-- [Three cases](../docs/guarantees.md#wrong-copies) pass every check. A digest for each small range of an append-only table, kept on disk, would close two of them.
+- [Three cases](../docs/guarantees.md#wrong-copies) pass every check. A compaction could once lose an idempotency key unseen. We weighed a stored digest for each small range of keys; [segments](segments.md) removed the cause instead.
 - A failover onto a standby with no copy is slower. With one site down and a second cut off, at 5,000 requests/s, the load dropped 3,060 and 1,573 requests, against 1,246 and 318 on 37f6551.
   The likely cause is that the term's first entry waits for audits of the tables that the machine scanned. Proving such a scan against the index of checksums would remove that wait.

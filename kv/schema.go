@@ -18,10 +18,22 @@ type Schema struct {
 	// A query that finds no row there, or scans, waits for the standby to confirm that none is missing.
 	AppendOnly string
 	// Numbered tables are append-only too, and cheaper. Their keys count up from a number in the hot
-	// state, as a ledger's do from its account's version. So a new key needs no lookup on disk, and
+	// state, as a ledger's do from its account's version. So a query of one never waits for the standby:
 	// the Machine must notice a missing row itself, and return an error that wraps ErrMissing. Rows are
 	// found fastest if each key ends in its number, as record.Order writes it.
 	Numbered string
+	// Counters, if set, spares a new row of a Numbered table its lookup.
+	Counters Counters
+}
+
+// Counters ties the rows of Numbered tables to the hot rows that count them. A call fails, as with ErrMachine, if it
+// lowers or deletes a count, or puts a row whose number is above its count. So a row cannot exist yet if the count
+// has only just reached its number. Raise the count first, and then put its rows in rising order.
+type Counters interface {
+	// Number returns a row's number, which starts at 1, and appends the key of the row that counts it to buf.
+	Number(buf, key []byte) (counter []byte, n uint64)
+	// Count returns the count in a hot row, or zero if it holds none.
+	Count(key, value []byte) uint64
 }
 
 // IsAppendOnly reports whether a table is listed in either field.

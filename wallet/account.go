@@ -24,9 +24,13 @@ type account struct {
 	lastReturned uint64
 }
 
-func (a *account) code(k *codec.Coder) {
+func (a *account) codeHead(k *codec.Coder) {
 	codec.Int(k, &a.balance)
 	codec.Uint(k, &a.version)
+}
+
+func (a *account) code(k *codec.Coder) {
+	a.codeHead(k)
 	codec.Int(k, &a.unixMicro)
 	if k.More(*a != account{balance: a.balance, version: a.version, unixMicro: a.unixMicro}) {
 		codec.String(k, &a.currency)

@@ -43,6 +43,7 @@ const (
 var Schema = kv.Schema{
 	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
 	Numbered:   string(tableLedger),
+	Counters:   versions{},
 }
 
 // AccessHints says that nearly every request reads an account, and that a standby reads a cursor for each batch of transfers.

@@ -40,6 +40,8 @@ type overlay struct {
 	listed map[string][]byte
 	// readPending says that it has also read a change that is not yet applied.
 	readPending bool
+	// unused has the numbers that its last change to a count has opened.
+	unused numbers
 	// err is the first failure of a Put or a Delete. It ends the term.
 	err error
 }
@@ -73,6 +75,7 @@ func (l *loader) Change(key, value []byte, _ uint64) { l.pending.put(key, value,
 
 func (o *overlay) begin(p cell.Position) {
 	o.position, o.changes, o.reads, o.listed, o.readPending = p, nil, nil, nil, false
+	o.unused.last = 0
 	o.tally.Reset()
 }
 
@@ -162,27 +165,28 @@ func (o *overlay) scan(from, to []byte, visit func(key, value []byte) bool) erro
 }
 
 func (o *overlay) Put(key, value []byte) {
+	table := tableOf(key)
 	var old []byte
-	if table := tableOf(key); len(value) > 0 && o.schema.IsNumbered(table) {
-		old = o.recent(key)
-	} else {
+	if len(value) == 0 || !o.schema.IsNumbered(table) || !o.takeNumber(key) {
 		old = o.replaced(key)
 	}
-	if len(old) > 0 && o.schema.IsAppendOnly(tableOf(key)) && !bytes.Equal(old, value) {
-		o.err = cmp.Or(o.err, fmt.Errorf("%w: it changed the row %q, whose table is append-only", ErrMachine, string(key)))
+	switch {
+	case !o.schema.IsAppendOnly(table):
+		o.noteCount(key, old, value)
+	case len(old) == 0:
+	case bytes.Equal(old, value):
+		return
+	default:
+		o.refuse("it changed the row %q, whose table is append-only", key)
 	}
 	o.change(key, old, value)
 }
 
 func (o *overlay) Delete(key []byte) { o.Put(key, nil) }
 
-// recent returns a key's value if that has been put lately. It reads no disk.
-func (o *overlay) recent(key []byte) []byte {
-	value, found := o.pending.get(key)
-	if layers, ok := o.state.(kv.Layered); ok && !found && layers.GetNewer(key) != nil {
-		return o.replaced(key)
-	}
-	return value
+// refuse fails the entry being made, for a change to a key that the schema forbids.
+func (o *overlay) refuse(format string, key []byte) {
+	o.err = cmp.Or(o.err, fmt.Errorf("%w: "+format, ErrMachine, string(key)))
 }
 
 // replaced returns the value that a change is about to replace. The digests will rest on that, so it counts as read.
