@@ -18,8 +18,11 @@ Written past them, it would orphan those whose entries were then lost.
 ## The age
 
 A home adds its own monotonic time to the last age in the log. Putting the age in every entry would cost every request, so only entries that touch timers write it, and one more every 5 s while any is set.
-A move then loses up to 5 s. We began with 20 s, and saw by reasoning that a cell which moved every 15 s would never age. The same now takes a move every 5 s.
+A move then loses up to 5 s. We began with 20 s, and saw by reasoning that a cell which moved every 15 s would never age.
 The price is at most 51 entries a second for the cluster.
+
+Any fixed gap has that fault: with a move every 2 s, a timer of 10 s never fired. So a new home also writes the age whenever the part not yet written is half of its term, at about 0.25, 0.5, 1, 2 and 4 s.
+That is five more entries for each move of a cell with timers. Having a standby count on from the last age that it received would lose nothing in a move, but would in a restart, and was not built.
 
 The count is exact, at the cost of a lookup for each set and cancel. Keeping only the latest due age would have had a cell go on writing for 31 days after its one hold was captured.
 

@@ -27,6 +27,8 @@ type timers struct {
 	machine cellgate.TimedMachine
 	// born is the time, on the store's clock, at which the cell would have had an age of zero.
 	born time.Duration
+	// tookUp is the age that the home started from.
+	tookUp time.Duration
 	// lookAt is when to look next for timers that are due.
 	lookAt time.Duration
 }
@@ -52,6 +54,7 @@ func (h *home) startTimers() error {
 			return timerError(err)
 		}
 		h.timers.born = h.now - clock.Age
+		h.timers.tookUp = clock.Age
 	}
 	h.timers.machine, h.machine = machine, agedMachine{machine, h}
 	return nil
@@ -94,8 +97,10 @@ func (h *home) fireTimers() {
 func (h *home) findDueTimers() (due []dueTimer, _ error) {
 	age := h.age()
 	clock, err := timer.ReadClock(&h.tx)
-	if err != nil || clock.Count == 0 || age < clock.Next {
+	if err != nil || clock.Count == 0 {
 		return nil, err
+	} else if age < clock.Next {
+		return nil, h.maybeRecordAge(clock)
 	}
 	next := age + timer.RecordEvery
 	h.begin() // The standby checks the scan, or a timer that this copy has lost would be passed over for good.
@@ -114,6 +119,19 @@ func (h *home) findDueTimers() (due []dueTimer, _ error) {
 	}
 	h.appendEntry()
 	return due, nil
+}
+
+// maybeRecordAge writes the age whenever the time since it was last written is half of the home's term.
+// A move forgets that time, so a cell that kept moving would otherwise never age.
+func (h *home) maybeRecordAge(clock timer.Clock) error {
+	if h.age()-clock.Age < max(clock.Age-h.timers.tookUp, timerInterval) {
+		return nil
+	}
+	if err := timer.Advance(&h.tx, h.begin().Age, clock.Next); err != nil {
+		return err
+	}
+	h.appendEntry()
+	return nil
 }
 
 func (h *home) fire(t dueTimer) error {

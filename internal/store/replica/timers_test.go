@@ -234,3 +234,22 @@ func TestARestoredTimerGoesOnFromTheArchivesAge(t *testing.T) {
 	}
 	a.expectFires("x", a.script.now+9*time.Second, a.script.now+9*time.Second+timer.RecordEvery)
 }
+
+func TestACellThatKeepsMovingStillAges(t *testing.T) {
+	const wait = 10 * time.Second
+	for _, stay := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond, 4 * time.Second} {
+		a := newAlarms(t)
+		set, pair := a.script.now, []string{"a", "b"}
+		a.write("x " + wait.String())
+		for moves := 0; a.state()["x"] == nil; moves++ {
+			if time.Duration(moves)*stay > 2*wait+stay {
+				t.Fatalf("with a move every %v, a timer of %v has not fired after %v", stay+moveTime, wait, a.script.now-set)
+			}
+			a.play("run " + stay.String())
+			a.move(pair[1-moves%2], pair[moves%2])
+		}
+		if a.script.now < set+wait {
+			t.Errorf("the timer fired after only %v", a.script.now-set)
+		}
+	}
+}
