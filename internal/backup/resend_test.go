@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -20,83 +19,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// payment is a caller's record of a request and its answer. amount is negative unless it is a deposit.
-type payment struct {
-	account, to, key string
-	amount           int64
-	entry            client.Entry
-	declined         bool
-	returned         bool
-	answeredAt       time.Time
-}
-
-func (p *payment) send(ctx context.Context, wallet *client.Client) (client.Entry, error) {
-	switch key := client.WithKey(p.key); {
-	case p.amount > 0:
-		return wallet.Deposit(ctx, p.account, p.amount, key)
-	case p.to == "":
-		return wallet.Withdraw(ctx, p.account, -p.amount, key)
-	default:
-		return wallet.Transfer(ctx, p.account, p.to, -p.amount, key)
-	}
-}
-
-// sendLostWritesAgain follows the steps of that section of docs/backup.md.
-func sendLostWritesAgain(ctx context.Context, wallet *client.Client, opened []string, records []*payment, before time.Time) error {
-	byAccount := map[string][]*payment{}
-	var setUp errgroup.Group
-	for _, p := range records {
-		switch {
-		case p.answeredAt.Before(before.Add(-time.Minute)):
-		case p.declined || p.returned:
-			setUp.Go(func() error { _, err := wallet.Cancel(ctx, p.account, p.key); return err })
-		default:
-			byAccount[p.account] = append(byAccount[p.account], p)
-		}
-	}
-	for _, id := range opened {
-		setUp.Go(func() error { _, err := wallet.Open(ctx, id); return err })
-	}
-	if err := setUp.Wait(); err != nil {
-		return err
-	}
-	all, ctx := errgroup.WithContext(ctx)
-	for _, payments := range byAccount {
-		slices.SortFunc(payments, func(a, b *payment) int { return cmp.Compare(a.entry.Version, b.entry.Version) })
-		all.Go(func() error {
-			for _, p := range payments {
-				if err := p.sendOnceFunded(ctx, wallet); err != nil {
-					return fmt.Errorf("%+v: %w", p, err)
-				}
-			}
-			return nil
-		})
-	}
-	return all.Wait()
-}
-
-func (p *payment) sendOnceFunded(ctx context.Context, wallet *client.Client) error {
-	if _, err := wallet.LookUp(ctx, p.account, p.key); !errors.Is(err, client.ErrKeyNotFound) {
-		return err
-	}
-	for ; ; clock.Sleep(ctx, 50*time.Millisecond) {
-		a, err := wallet.Account(ctx, p.account)
-		if err != nil {
-			return err
-		}
-		if a.Balance+p.amount >= 0 {
-			_, err := p.send(ctx, wallet)
-			return err
-		}
-	}
-}
-
 // payers make payments, and keep what callers would know of them.
 type payers struct {
 	*cluster
-	mu      sync.Mutex
-	opened  []string
-	records []*payment
+	mu sync.Mutex
+	callersRecords
 }
 
 func (c *payers) open(id string) {
@@ -107,7 +34,11 @@ func (c *payers) open(id string) {
 }
 
 func (c *payers) pay(account, to string, amount int64) *payment {
-	p := &payment{account: account, to: to, key: client.NewKey(), amount: amount}
+	return c.record(&payment{account: account, to: to, amount: amount})
+}
+
+func (c *payers) record(p *payment) *payment {
+	p.key = client.NewKey()
 	entry, err := p.send(c.t.Context(), c.wallet)
 	if p.entry, p.declined, p.answeredAt = entry, errors.Is(err, client.ErrInsufficientFunds), time.Now(); !p.declined {
 		must(0, err)
@@ -170,12 +101,14 @@ func TestLostWritesAreSentAgainAsTheManualSays(t *testing.T) {
 	old.destroy()
 
 	c := newCluster(t, lab.Options{Stores: 1})
-	var cut struct{ Earliest time.Time }
+	var cut struct {
+		Before time.Time `json:"acknowledged_before"`
+	}
 	must(0, json.Unmarshal([]byte(c.run("restore", "--json", "--from", url, "--at", at.Format(time.RFC3339Nano))), &cut))
 	c.settledBalances(nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	if err := sendLostWritesAgain(ctx, c.wallet, old.opened, old.records, cut.Earliest); err != nil {
+	if err := c.sendLostWritesAgain(ctx, &old.callersRecords, cut.Before); err != nil {
 		t.Fatal(err)
 	}
 	if got := c.settledBalances(old.opened); !slices.Equal(got, want) {
@@ -211,4 +144,86 @@ func (c *cluster) settledBalances(ids []string) []int64 {
 	}
 	wg.Wait()
 	return balances
+}
+
+func (c *payers) hold(account string, amount int64, lasts time.Duration) *hold {
+	h := &hold{account: account, key: client.NewKey(), amount: amount, lasts: lasts, status: client.HoldOpen}
+	must(0, h.send(c.t.Context(), c.wallet))
+	c.placed = append(c.placed, h)
+	return h
+}
+
+// release notes how the hold has ended, as the card payment of docs/payments.md does even after a capture.
+func (c *payers) release(h *hold) {
+	h.status = must(c.wallet.Release(c.t.Context(), h.account, h.key)).Status
+}
+
+func (c *payers) setStatus(account string, status client.AccountStatus) {
+	s := statusChange{account, client.NewKey(), status}
+	must(0, s.send(c.t.Context(), c.wallet))
+	c.statuses = append(c.statuses, s)
+}
+
+func TestLostHoldsRefundsAndClosingsAreSentAgainAsTheManualSays(t *testing.T) {
+	t.Parallel()
+	long.Test(t)
+	const brief = 30 * time.Second
+	url, old := "file://"+t.TempDir(), &payers{cluster: newCluster(t, lab.Options{Stores: 1})}
+	old.run("backup", "start", "--to", url)
+	for _, id := range []string{"card", "brief", "buyer", "shop", "platform", "thawed", "suspect", "leaver", "doubter", "friend"} {
+		old.open(id)
+		old.pay(id, "", 100)
+	}
+	old.setStatus("thawed", client.AccountFrozen)
+	captured, released, lapsing := old.hold("card", 40, time.Hour), old.hold("card", 60, time.Hour), old.hold("brief", 100, brief)
+	old.run("backup", "stop")
+
+	old.record(&payment{account: "brief", amount: -90, hold: lapsing})
+	old.release(lapsing)
+	old.record(&payment{account: "card", to: "shop", amount: -30, hold: captured})
+	old.release(captured)
+	old.release(released)
+	late := old.hold("card", 50, time.Hour)
+	old.record(&payment{account: "card", to: "shop", amount: -45, hold: late})
+	old.release(late)
+	old.hold("card", 20, time.Hour)
+	order := old.record(&payment{account: "buyer", to: "shop", amount: -100, options: []client.Option{client.WithFee("platform", 3)}})
+	old.record(&payment{account: "shop", to: "buyer", amount: -60, refunds: order})
+	old.spend("buyer", "", 60)
+	old.setStatus("thawed", client.AccountOpen)
+	old.pay("thawed", "shop", -100)
+	old.setStatus("suspect", client.AccountFrozen)
+	old.setStatus("suspect", client.AccountOpen)
+	old.setStatus("leaver", client.AccountFrozen)
+	old.record(&payment{account: "leaver", to: "platform", amount: -100, options: []client.Option{client.WithOverride()}})
+	// Of two requests with no answer, the first never arrived, and the second funded a payment.
+	old.records = append(old.records, &payment{account: "doubter", key: "never-arrived", amount: -100})
+	old.pay("friend", "doubter", -50).answeredAt = time.Time{}
+	old.spend("doubter", "", 150)
+	old.settledTotal()
+	old.setStatus("leaver", client.AccountClosed)
+	old.setStatus("platform", client.AccountFrozen)
+	want := old.describe(old.opened)
+	old.destroy()
+
+	c := newCluster(t, lab.Options{Stores: 1})
+	c.run("restore", "--from", url)
+	ctx, cancel := context.WithTimeout(t.Context(), brief+time.Minute)
+	defer cancel()
+	for must(c.wallet.Hold(ctx, "brief", lapsing.key)).Status == client.HoldOpen { // Gathering the requests takes longer.
+		clock.Sleep(ctx, time.Second)
+	}
+	if err := c.sendLostWritesAgain(ctx, &old.callersRecords, time.Time{}); err != nil {
+		t.Fatal(err)
+	}
+	if got := c.describe(old.opened); !slices.Equal(got, want) {
+		t.Errorf("the accounts are\n%+v, and were\n%+v", got, want)
+	}
+}
+
+func (c *cluster) describe(ids []string) (accounts []client.Account) {
+	for _, id := range ids {
+		accounts = append(accounts, must(c.wallet.Account(c.t.Context(), id)))
+	}
+	return accounts
 }

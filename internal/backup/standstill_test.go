@@ -9,7 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -64,6 +66,14 @@ func TestCutBesideAClosedCellVouchesForNoWriteDatedAfterItClosed(t *testing.T) {
 			w.Errorf("the cell closed at %v, and the cut is whole before %v", closedAt, whole)
 		}
 	})
+}
+
+func TestCutBesideACellThatNeverMarkedOneIsNotDated1970(t *testing.T) {
+	at := time.Date(2027, 1, 31, 9, 30, 0, 0, time.UTC)
+	m := archive.Manifest{Heads: []msg.Head{{}, {UnixMicro: at.UnixMicro()}}, Standstills: []msg.Standstill{{UnixMicro: at.UnixMicro()}}, Earliest: at.UnixMicro()}
+	if acknowledged, _ := m.Times(); !m.WholeBefore().IsZero() || !acknowledged.Equal(at) {
+		t.Errorf("it is whole before %v, and has what was acknowledged before %v", m.WholeBefore(), acknowledged)
+	}
 }
 
 // The cell is idle, so a sound cut exists, but no store can vouch for it.

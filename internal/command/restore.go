@@ -57,7 +57,7 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive,
 type cutTaken struct {
 	Cut uint64 `json:"cut"`
 	// It has every write that is dated before Earliest, or was acknowledged before Acknowledged, and none from after Latest.
-	Earliest     time.Time `json:"earliest"`
+	Earliest     time.Time `json:"earliest,omitzero"`
 	Acknowledged time.Time `json:"acknowledged_before"`
 	Latest       time.Time `json:"latest"`
 }
@@ -68,6 +68,10 @@ func describeCut(m *archive.Manifest) cutTaken {
 }
 
 func (c cutTaken) String() string {
+	if c.Earliest.IsZero() {
+		return fmt.Sprintf("cut %d, with the writes acknowledged before %s and none after %s (a cell has been closed since the backup began)",
+			c.Cut, c.Acknowledged.Format(timeLayout), c.Latest.Format(timeLayout))
+	}
 	text := fmt.Sprintf("cut %d, with the writes before %s and none after %s", c.Cut, c.Earliest.Format(timeLayout), c.Latest.Format(timeLayout))
 	if c.Acknowledged.After(c.Earliest) {
 		text += " (a cell was closed; it also has all that were acknowledged before " + c.Acknowledged.Format(timeLayout) + ")"

@@ -17,6 +17,10 @@ A bucket now promises no order, and `list.go` makes it. Expiry stops if a kept m
 
 **Cost.** One more put for each cut. An idle feed reads the pointer in place of a listing. A restore whose newest manifest has been lost now names it, where it silently took the one before.
 
-**Left.** An archive that only a released program has written has no pointer, so a listing that lacks its newest cuts still hides them.
-
 **Tests.** `TestS3ThatListsByAge`, `TestShortListingHidesNoCut`, `TestListingWithAHoleExpiresNothingThatIsKept`, `TestLostNewestManifestIsNamedAndNotPassedOver`.
+
+## Still open
+
+An archive that only a released program has written has no pointer, so a listing that lacks its newest cuts still hides them. No reader can tell it from one whose cuts stopped there.
+Nothing in it names a later manifest, and a name ends in a time in microseconds, so it cannot be guessed. Bundles beyond the last listed cut prove nothing: homes go on writing those while one closed cell holds back every cut.
+The first cut after the upgrade writes the pointer.

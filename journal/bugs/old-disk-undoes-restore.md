@@ -49,3 +49,13 @@ The first model let a node take an id and records in one step, which made two of
 
 Two folders that earlier releases founded have no id to differ by, so a restore that one of those made is not covered. Nothing else in them will do: two restores of one cut have the same origin, and a sound store may lack it.
 Refusing every such folder once all nodes had been upgraded would cover the time after that. It would also refuse the backups of members' folders, and a store's disk from the day before the upgrade.
+
+The migration cannot close it. At the upgrade, such a folder has the cluster's id, and epochs that the members do not know. So has a sound store whose members are on backups, and that one must win.
+Digests do not help, since the two sides never reach one position. Two more ways were weighed for the time after the upgrade, on paper:
+
+| Option | Verdict |
+|---|---|
+| The cluster draws an id once all nodes have migrated | A power loss in mid-stamping could shut out both of a pair, so it takes two phases |
+| Each migration draws a nonce, and peers remember each node's first | Needs no agreement. But if the wrong folder comes first, the right one is refused |
+
+Both refuse every disk from before the upgrade, in all clusters, for the sake of those few that were restored in place and kept the old folders.

@@ -17,8 +17,21 @@ A transfer whose return nobody noticed, to an account that was opened later, is 
 
 **The time was wrong beside a closed cell.** A standstill was dated when it was reported, but the home's log may hold older writes that commit when the cell opens: a cut lacked a deposit dated 16 s before its time.
 Such writes follow the cell's last mark, so `restore` and `export` now print the time of that mark, and the later time as that of acknowledgements.
-To have the home report its oldest unapplied entry would be tighter, but would not mend released archives, and sending more again does no harm. If the archive has no mark of the closed cell at all, the time is 1970.
+To have the home report its oldest unapplied entry would be tighter, but would not mend released archives, and sending more again does no harm. If the archive has no mark of the closed cell at all, nothing bounds those dates, so only the time of acknowledgements is given. It once printed 1970.
+
+**The steps for holds and statuses had never been run,** and a second reader found five ways in which they lost a payment or left an account wrong:
+
+| As written | What followed | Now |
+|---|---|---|
+| Repeat every release first | The card recipe releases after it captures, so the capture was declined for good | Only holds that ended without a capture |
+| Send a capture with its hold | A restored hold runs on while the requests are gathered, and expires | The payment goes without it |
+| Reopenings first, freezes last | An account that was frozen and reopened ended frozen | Only the last change |
+| Freeze and close straight after the payments | Credits in flight could come back, and a closing be declined | Wait for `verify` |
+| Send all unanswered requests at a stall | A withdrawal that had never arrived took an acknowledged payment's money | First only those that fund a waiting account |
+
+Pausing a restored cluster's timers would keep captures as they were. But an operator who forgot to resume them would leave every hold open.
 
 **Tests.** `TestLostWritesAreSentAgainAsTheManualSays` follows the steps on real processes, with 60 chains that return to their start and eight callers on six shared accounts.
-Its first run had 937 requests, of which at least 348 were applied and then lost, and every balance ended as it had been. It has no request without an answer.
+Its first run had 937 requests, of which at least 348 were applied and then lost, and every balance ended as it had been.
+`TestLostHoldsRefundsAndClosingsAreSentAgainAsTheManualSays` has those five cases, a fee and a refund.
 `TestCutBesideAClosedCellVouchesForNoWriteDatedAfterItClosed` has the date.

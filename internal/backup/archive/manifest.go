@@ -122,9 +122,13 @@ func (m *Manifest) Times() (earliest, latest time.Time) {
 
 // WholeBefore returns a time such that the cut holds every write that is dated earlier. A cell at a
 // standstill may have logged writes that commit only later, and all that is known of those is that they follow its last mark.
+// If the archive has no mark of that cell, there is no such time, and the result is zero.
 func (m *Manifest) WholeBefore() time.Time {
 	whole, _ := m.Times()
 	for _, s := range m.Standstills {
+		if m.Heads[s.Cell].UnixMicro == 0 {
+			return time.Time{}
+		}
 		if marked := time.UnixMicro(m.Heads[s.Cell].UnixMicro).UTC(); marked.Before(whole) {
 			whole = marked
 		}
