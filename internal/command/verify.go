@@ -137,7 +137,7 @@ func printVerified(w io.Writer, r *verify.Result) {
 			if held.Unreadable != "" {
 				fmt.Fprintf(w, "  %s\twrong or unreadable: %s\n", held.Store, held.Unreadable)
 			} else {
-				fmt.Fprintf(w, "  %s\t%.16s\t%d keys%s\n", held.Store, held.Digest, held.Keys, note(held.Counted, "which was audited"))
+				fmt.Fprintf(w, "  %s\t%.16s\t%d keys%s\n", held.Store, held.Digest, held.Keys, note(held.Counted, "from which the figures above come"))
 			}
 		}
 	}
