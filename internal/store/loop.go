@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,7 +19,9 @@ import (
 
 const (
 	// A further loop is woken for each loopShare of work in a round. That costs about 50 µs.
-	loopShare = 1500 * time.Microsecond
+	loopShare = 2 * time.Millisecond
+	// Turns of up to lightTurns in all are one job, and share the taking of each connection's lock.
+	lightTurns = 500 * time.Microsecond
 	// After lullRounds with nothing to do, a round is unlikely to have a successor worth sleeping for.
 	lullRounds = 2
 )
@@ -48,6 +51,8 @@ type loop struct {
 	*agenda
 	out  *wire.SendBuffer
 	wake chan struct{}
+	// claimed has the workers of its present job.
+	claimed []*worker
 }
 
 func newPoller() (poll.Poller, error) {
@@ -72,7 +77,7 @@ func (s *store) runLoop(ctx context.Context) {
 				l.listTurns()
 			}
 		case len(l.turns) > 0:
-			l.giveTurn(takeFirst(&l.turns))
+			l.giveTurns()
 		case !l.starting && l.reading == 0:
 			l.startRound(ctx)
 		default:
@@ -144,7 +149,7 @@ func (l *loop) listTurns() {
 			w.missedRound = true
 		default:
 			w.listed, l.turns, l.turning = true, append(l.turns, w), l.turning+1
-			work += w.usual
+			work += w.expectedTurn()
 		}
 	}
 	l.wakeLoops(min(int(work/loopShare), len(l.turns)-1))
@@ -153,25 +158,54 @@ func (l *loop) listTurns() {
 	}
 }
 
-func (l *loop) giveTurn(w *worker) {
-	var more bool
-	w.missedRound = false
-	began := time.Now()
-	l.unlocked(func() { more = w.turn(l.out) })
-	w.usual += (time.Since(began) - w.usual) / usualTurns
-	l.turning--
+// giveTurns gives one worker its turn, or several if they have little to do.
+func (l *loop) giveTurns() {
+	l.claimTurns()
+	l.unlocked(func() {
+		for _, w := range l.claimed {
+			began := time.Now()
+			w.more = w.turn(l.out)
+			w.usual += (time.Since(began) - w.usual) / usualTurns
+		}
+		l.out.Commit() // Before another loop can send what comes after.
+	})
+	l.turning -= len(l.claimed)
 	last := l.turning == 0 && l.reading == 0
-	switch {
-	case w.missedRound, more && l.starting:
-		l.turns, l.turning = append(l.turns, w), l.turning+1
-	case more:
-		w.due.Store(true)
-		l.backlog = append(l.backlog, w)
-	default:
-		w.listed = false
+	for _, w := range l.claimed {
+		switch {
+		case w.missedRound, w.more && l.starting:
+			l.turns, l.turning = append(l.turns, w), l.turning+1
+		case w.more:
+			w.due.Store(true)
+			l.backlog = append(l.backlog, w)
+		default:
+			w.listed = false
+		}
 	}
 	if last {
 		l.passOn()
+	}
+}
+
+// expectedTurn is longer than usual for a task, which may wait for the disk, and in a move, which opens machines.
+func (w *worker) expectedTurn() time.Duration {
+	switch {
+	case len(w.tasks) > 0:
+		return max(w.usual, loopShare)
+	case w.pacer.hurrying.Load():
+		return max(w.usual, lightTurns)
+	}
+	return w.usual
+}
+
+// claimTurns prefers the workers that this loop had last, since its core may still have their memory.
+func (l *loop) claimTurns() {
+	l.claimed = l.claimed[:0]
+	for work := time.Duration(0); work < lightTurns && len(l.turns) > 0; {
+		i := max(slices.IndexFunc(l.turns, func(w *worker) bool { return w.lastLoop == l && !w.missedRound && !w.more }), 0)
+		w := l.turns[i]
+		w.lastLoop, w.missedRound, work = l, false, work+w.expectedTurn()
+		l.turns, l.claimed = slices.Delete(l.turns, i, i+1), append(l.claimed, w)
 	}
 }
 

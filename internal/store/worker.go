@@ -43,11 +43,13 @@ type worker struct {
 	outboxes           outboxSample
 
 	// These are guarded by the agenda. listed says that it has a turn there, or is in one. missedRound says
-	// that a round has brought it work since. usual is how long its turns have lately been.
+	// that a round has brought it work since.
 	listed, missedRound bool
-	usual               time.Duration
+	lastLoop            *loop
 
-	// These belong to the loop that gives it its turn.
+	// These belong to the loop that has claimed it. usual is how long its turns have lately been, and more says that the last left work over.
+	usual      time.Duration
+	more       bool
 	group      *replica.Group
 	out        *wire.SendBuffer
 	tally      tally
@@ -120,7 +122,6 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 
 // endTurn hands on what the turn has produced.
 func (w *worker) endTurn() {
-	w.out.Commit()
 	w.count(&w.tally)
 	w.controlPlane.sendNews()
 	w.urgeSync()
