@@ -76,7 +76,19 @@ type Limits struct {
 
 // Run runs a store until ctx ends, when it first hands its cells over.
 func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) error {
+	return newStore(n, app).run(ctx, limits)
+}
+
+func newStore(n *node.Node, app cellgate.App) *store {
 	s := &store{node: n, app: app, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
+	for range workerCount() {
+		s.workers = append(s.workers, newWorker(s))
+	}
+	return s
+}
+
+func (s *store) run(ctx context.Context, limits Limits) error {
+	n, app := s.node, s.app
 	poller, err := newPoller()
 	if err != nil {
 		return err
@@ -84,9 +96,6 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 	defer poller.Close()
 	s.reserves = make(chan *msg.Reserve, 1)
 	s.pump = s.net.Pump(poller, s.pacer.announced)
-	for range workerCount() {
-		s.workers = append(s.workers, newWorker(s))
-	}
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
 		Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -61,5 +62,30 @@ func TestAMessageThatMissesRunsAfresh(t *testing.T) {
 				t.Errorf("after the read: %q, want %q", got, tc.afterwards)
 			}
 		})
+	}
+}
+
+type timedHost struct{ *store }
+
+func (timedHost) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) {
+	return timedAppender{}, nil
+}
+
+type timedAppender struct{ appender }
+
+func (timedAppender) Fire(kv.Tx, replica.Stamp, time.Duration, []byte) error { return nil }
+
+func (m timedAppender) QueryAt(state kv.Reader, _ time.Duration, query []byte) ([]byte, error) {
+	return m.Query(state, query)
+}
+
+func TestAMachineWithTimersHasItsWritesPreloaded(t *testing.T) {
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	a := s.named("a")
+	a.group = replica.NewGroup(s.now, a.self, timedHost{a}, []replica.Stored{a.disk.Stored(theCell)})
+	s.play(t, "run 500ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve\ntell a b\nrun 100ms")
+	a.missNext(1)
+	if got := s.play(t, "write a y\nrun 60ms"); got != "" || len(a.reads) != 1 {
+		t.Errorf("%d reads were started, and the write gave %q", len(a.reads), got)
 	}
 }
