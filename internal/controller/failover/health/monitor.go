@@ -50,7 +50,7 @@ func (m *Monitor) SetStores(now time.Duration, stores []*facts.Store) {
 	for _, heard := range stores {
 		s := known[heard.ID]
 		if s == nil {
-			s = &store{Store: heard, beatAt: now}
+			s = &store{Store: heard, beatAt: now, contact: contact{closeAt: m.detector.Attentive()}}
 		}
 		m.stores, m.byID[s.ID] = append(m.stores, s), s
 	}
