@@ -3,7 +3,7 @@
 **Problem.** One constant meant both sites and votes, and most companies have three sites.
 
 **Design.** There are always five members, at most two in a site, so Raft's membership and the founding rules stand. The detector and a gateway's readiness count the members at the sites that they hear.
-A site's id is its place in the list, sets of sites are bit masks, and the cores allow gaps, so a site can later leave without its id's being used again. That allows 63 ids in a cluster's life. `cluster.yaml` has no way to write a gap yet.
+A site's id is its place in the list, sets of sites are bit masks, and the cores allow gaps, so a site can [leave](changing-sites.md) without its id's being used again. That allows 63 ids in a cluster's life.
 With five sites, 269 simulated runs were the same before and after that parting, event for event.
 
 The first placement multiplies offsets modulo the count, which needs a prime. Other counts rotate them. A lost site's homes still fall evenly, and its standbys less so, which cost a quarter as much.
@@ -24,10 +24,10 @@ No request failed at a surviving site, and each check passed. The sparse probes 
 
 - **A site with no member and one store cost 0.9 s.** A site with one stream got a lone store's 600 ms. It now gets a site's 150 if it never had more processes. In ten simulated minutes with 2% loss, two such sites raised single members' suspicions from 14 to 99, and there was no false verdict.
 - **Reaching the sites of three members does not make a gateway ready.** One of 857 lasting faults, on nine sites, left a gateway two relays from the quorum and three from some homes. Five sites cannot make so long a chain. Sites that take two relays no longer count.
-- **Both members of a lost site cannot be replaced at once.** If the old two are only cut off, they and one member without the new file are a quorum, while the new two found a history with the rest. `spec/founding/move.go` shows it, and `init` moves one in a run. It does not check that the last move has ended.
+- **Both members of a lost site cannot be replaced at once.** If the old two are only cut off, they and one member without the new file are a quorum, while the new two found a history with the rest. `spec/founding/move.go` shows it, and `init` moves one in a run.
 
 ## What three sites give up
 
-- Two leaps may share only one site. The model shows that a lost disk there lets an epoch be reserved twice, where four sites survive it. That takes members on old folders, a site away in each leap, and the lost disk. Waiting for all three sites instead would stop every failover after a site's loss and a restart of the members.
+- Two leaps may share only one site. A lost disk there once let an epoch be [reserved twice](bugs/emptied-store-as-witness.md). The second leap now waits instead.
 - A member that has just come back from a long cut gives others 3 s to connect. Five sites have three accusers without it, and three may not. In the drill `three-sites`, a cut 0.8 s after a heal took 3.6 s to mend, against 0.5 s. It was left, since that wait is what prevents false failovers after a heal.
 - With a site away, a store's death sends all its cells to its neighbour at once, tail first. Writes resumed in 2.1 to 2.5 s, and once in 8.4 s beside another drill on the same cores, though the controller had opened every cell within a second.

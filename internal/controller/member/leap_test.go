@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // Only the fifth site hears of the first leap. It is away when the members go back to disks from
@@ -54,6 +55,7 @@ func (c *cluster) emptyStore(site cell.Site) {
 
 // The emptied store and the missing one may have been the only two to know of a failover or a leap.
 func TestAnEmptiedStoreIsNoWitnessUntilALeaderHasVouchedForIt(t *testing.T) {
+	long.Test(t)
 	for _, vouched := range []bool{false, true} {
 		c := newCluster(t)
 		c.run(time.Second)

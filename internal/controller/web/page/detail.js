@@ -42,8 +42,9 @@ export function showDetail(s, events) {
   if (!cell) return;
   const follower = (store, lag) => (store && !cell.closed ? `${store} (${duration(lag.ms)} behind)` : store || 'none');
   const history = moves(events);
+  const region = cell.region ? ` of region ${cell.region}` : '';
   show($('#cell'),
-    html('h2', {}, `Cell ${cell.cell}: ${words(condition(cell))}, epoch ${cell.epoch}`, html('button', { id: 'close' }, 'Close')),
+    html('h2', {}, `Cell ${cell.cell}${region}: ${words(condition(cell))}, epoch ${cell.epoch}`, html('button', { id: 'close' }, 'Close')),
     account && html('p', {}, 'Account ', html('bdi', {}, JSON.stringify(account)), ' belongs here, whether or not it has been opened.'),
     html('p', {}, `Home ${cell.home_store}, standby ${follower(cell.standby_store, cell.standby_lag)}, spare ${follower(cell.spare_store, cell.spare_lag)}.`),
     html('p', {}, describeLoad(s, cell)),
