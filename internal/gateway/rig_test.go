@@ -81,14 +81,14 @@ func (f *fakeCluster) routes() *msg.Routes {
 func (f *fakeCluster) answer(m msg.Message) msg.Message {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if q, ok := m.(*msg.EpochQuery); ok {
+		return &msg.Reply{ID: q.ID, Cell: q.Cell, Status: msg.Stale, Route: &f.routes().Routes[q.Cell]}
+	}
 	req, ok := m.(*msg.Request)
 	if !ok {
 		return f.routes()
 	}
 	reply := &msg.Reply{ID: req.ID, Cell: req.Cell, Status: msg.Unavailable}
-	if req.Epoch == 0 {
-		reply.Route = &f.routes().Routes[req.Cell]
-	}
 	if req.Epoch == f.route.Epoch && f.route.State.Active() {
 		reply.Status, reply.Body = msg.Done, f.run(req)
 	}

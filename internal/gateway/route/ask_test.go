@@ -109,7 +109,7 @@ func TestALateAnswerFromThePairDoesNotRefuseALaterStamp(t *testing.T) {
 	w.wait(3 * time.Second)
 	var questions []packet
 	w.sent = func(p packet) {
-		if m, ok := p.m.(*msg.Request); ok && m.Epoch == 0 {
+		if _, ok := p.m.(*msg.EpochQuery); ok {
 			questions = append(questions, p)
 		}
 	}
@@ -123,7 +123,7 @@ func TestALateAnswerFromThePairDoesNotRefuseALaterStamp(t *testing.T) {
 	w.Submit(w.now, stamped, &testCaller{answer: func(a Answer) { got = a }})
 	w.wait(2 * stampCheck)
 	for _, q := range late {
-		w.Receive(w.now, q.addr, &msg.Reply{ID: q.m.(*msg.Request).ID, Cell: testCell, Status: msg.Stale, Route: &route})
+		w.Receive(w.now, q.addr, &msg.Reply{ID: q.m.(*msg.EpochQuery).ID, Cell: testCell, Status: msg.Stale, Route: &route})
 	}
 	w.wait(time.Second)
 	if len(late) == 0 || got.Outcome != Unavailable {

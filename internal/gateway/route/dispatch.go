@@ -95,9 +95,8 @@ func (d *Dispatcher) checkStamp(j *job) {
 	d.sleep(j, stampCheck)
 }
 
-// askPair asks a cell's home and standby for their routes. It sends each a request of epoch zero, which
-// routers forward like any other and the store refuses, adding its route. The request's id names the
-// store and the time, since an answer may be long delayed.
+// askPair asks a cell's home and standby for their routes. A question's id names the store and the
+// time, since an answer may be long delayed.
 func (d *Dispatcher) askPair(id cell.ID) {
 	c := &d.cells[id]
 	if d.now < c.pairAskAt {
@@ -107,7 +106,7 @@ func (d *Dispatcher) askPair(id cell.ID) {
 	for _, store := range [...]cell.NodeID{d.routes[id].Home, d.routes[id].Standby} {
 		if store != 0 && d.link(store).addr.Node != 0 {
 			d.stats.Queries++
-			d.net.Send(d.link(store).addr, &msg.Request{ID: questionID(store, d.now), Cell: id, Store: store, Timeout: time.Second})
+			d.net.Send(d.link(store).addr, &msg.EpochQuery{ID: questionID(store, d.now), Cell: id, Store: store})
 		}
 	}
 }

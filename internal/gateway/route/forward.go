@@ -17,7 +17,7 @@ func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
 		return
 	}
 	switch l, route := r.link(m.Store), &r.routes[m.Cell]; {
-	case m.Epoch != 0 && m.Epoch < route.Epoch:
+	case m.Epoch < route.Epoch:
 		r.stats.Redirected++
 		refuse(msg.Stale, new(*route))
 	case l.addr.Node == 0 || r.way.cutOff():
@@ -33,10 +33,5 @@ func (r *Router) onRequest(from msg.Addr, m *msg.Request) {
 func (r *Router) passOn(from msg.Addr, l *link, m *msg.Request) {
 	onward := r.newRequest()
 	*onward = *m
-	r.attempts.add(r.forward(l, onward, true), forwarded{
-		from: from, theirID: m.ID, cell: m.Cell, epoch: m.Epoch, link: l, hop: l.addr.Node,
-		sent: r.now, expires: r.now + min(m.Timeout, time.Hour) + replyGrace,
-	})
-	r.stats.Waiting++
-	r.wakeAt(max(r.reviewAt, r.now+minPatience))
+	r.await(r.forward(l, onward, true), forwarded{from: from, theirID: m.ID, cell: m.Cell, epoch: m.Epoch, link: l}, m.Timeout)
 }

@@ -67,6 +67,8 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	switch m := m.(type) {
 	case *msg.Request:
 		r.onRequest(from, m)
+	case *msg.EpochQuery:
+		r.onEpochQuery(from, m)
 	case *msg.Subscribe:
 		r.senders.Subscribe(now, from, m)
 		r.publish()
@@ -83,6 +85,26 @@ func (r *Router) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 			r.publish()
 		}
 	}
+}
+
+// onEpochQuery drops a question that it cannot pass on. Its gateway asks again.
+func (r *Router) onEpochQuery(from msg.Addr, m *msg.EpochQuery) {
+	if m.Store.Role() != cell.RoleStore || r.link(m.Store).addr.Node == 0 || r.attempts.len() >= maxForwarded {
+		return
+	}
+	l := r.link(m.Store)
+	r.lastAttempt++
+	r.way.sent(l, true)
+	r.net.Send(l.addr, &msg.EpochQuery{ID: r.lastAttempt, Cell: m.Cell, Store: m.Store})
+	r.await(r.lastAttempt, forwarded{from: from, theirID: m.ID, cell: m.Cell, link: l}, time.Second)
+}
+
+// await keeps what has just been sent on f.link, until its reply.
+func (r *Router) await(id uint64, f forwarded, timeout time.Duration) {
+	f.hop, f.sent, f.expires = f.link.addr.Node, r.now, r.now+min(timeout, time.Hour)+replyGrace
+	r.attempts.add(id, f)
+	r.stats.Waiting++
+	r.wakeAt(max(r.reviewAt, r.now+minPatience))
 }
 
 func (r *Router) onReply(from cell.NodeID, m *msg.Reply) {

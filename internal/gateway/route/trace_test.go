@@ -57,11 +57,9 @@ func newScript(t *testing.T) *script {
 	s.start = s.now
 	s.sent = func(p packet) {
 		switch m := p.m.(type) {
+		case *msg.EpochQuery:
+			s.noteQuestion()
 		case *msg.Request:
-			if m.Epoch == 0 {
-				s.noteQuestion()
-				return
-			}
 			s.requests = append(s.requests, p)
 			kind := map[bool]string{false: "attempt", true: "inquiry"}[string(m.Body) == inquiry+"body"]
 			s.print("%s %d to %s, epoch %d", kind, len(s.requests), s.name(p.addr), m.Epoch)

@@ -107,7 +107,9 @@ func (w *world) settle() {
 		routes := w.truth[:]
 		switch m := p.m.(type) {
 		case *msg.Request:
-			if m.Epoch == 0 && w.reachable(p.addr) {
+			continue
+		case *msg.EpochQuery:
+			if w.reachable(p.addr) {
 				w.Receive(w.now, p.addr, &msg.Reply{ID: m.ID, Cell: m.Cell, Status: msg.Stale, Route: new(w.truth[m.Cell])})
 			}
 			continue

@@ -15,7 +15,6 @@ type Request struct {
 	// Epoch is the only epoch in which the request may be taken. A store that
 	// has not reached it keeps the request for a moment, so a gateway may send
 	// held requests to a next home, stamped with the epoch that will be open.
-	// A request of epoch zero only draws a refusal, with the store's own route.
 	Epoch cell.Epoch
 	Write bool
 	// Timeout is how long the request is worth keeping in a queue.
@@ -147,6 +146,15 @@ const (
 // RouteQuery asks a store for Routes: those of Cells, or all if there are none.
 type RouteQuery struct{ Cells []cell.ID }
 
+// EpochQuery asks one store what its own copy of a cell knows, which may be more than it would tell a RouteQuery.
+// Routers pass it on as they do a Request. It gets a Reply with the status Stale and the copy's route.
+type EpochQuery struct {
+	ID    uint64
+	Cell  cell.ID
+	Store cell.NodeID
+}
+
+func (*EpochQuery) kind() kind { return kindEpochQuery }
 func (*Request) kind() kind    { return kindRequest }
 func (*Reply) kind() kind      { return kindReply }
 func (*Subscribe) kind() kind  { return kindSubscribe }
@@ -207,3 +215,9 @@ func (m *Routes) code(c *codec.Coder) {
 }
 
 func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }
+
+func (m *EpochQuery) code(c *codec.Coder) {
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.Cell)
+	codec.Uint(c, &m.Store)
+}

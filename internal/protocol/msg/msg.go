@@ -95,6 +95,7 @@ const (
 	kindBackupRelay
 	kindSnapshotAck
 	kindPong
+	kindEpochQuery
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -119,6 +120,7 @@ var kinds = [...]struct {
 	kindSubscribe:     {func() Message { return new(Subscribe) }, byGateway | byStore, LaneMain},
 	kindRoutes:        {func() Message { return new(Routes) }, byStore | byController | byRouter, LaneMain},
 	kindRouteQuery:    {func() Message { return new(RouteQuery) }, byGateway, LaneMain},
+	kindEpochQuery:    {func() Message { return new(EpochQuery) }, byGateway, LaneMain},
 	kindRecords:       {func() Message { return new(Records) }, byController | byStore, LaneMain},
 	kindNotice:        {func() Message { return new(Notice) }, byStore, LaneMain},
 	kindAppend:        {func() Message { return new(Append) }, byStore, LaneMain},

@@ -77,7 +77,7 @@ func TestGatewaysCannotChangeCells(t *testing.T) {
 	for _, m := range samples(0) {
 		var want bool
 		switch m.(type) {
-		case *Request, *Subscribe, *RouteQuery, *Traffic, *Ping:
+		case *Request, *Subscribe, *RouteQuery, *EpochQuery, *Traffic, *Ping:
 			want = true
 		}
 		if got := Allowed(cell.RoleGateway, m); got != want {

@@ -16,6 +16,9 @@ func (c *Copy) step(from msg.Addr, m msg.Message) {
 		}
 		c.learn(m.Record)
 		return
+	case *msg.EpochQuery:
+		c.fail(from, m.ID, msg.Stale)
+		return
 	case *msg.Append:
 		if m.Record != nil && m.Record.Cell == c.id {
 			c.learn(*m.Record)

@@ -64,6 +64,8 @@ func CellOf(m msg.Message) (cell.ID, bool) {
 	switch m := m.(type) {
 	case *msg.Request:
 		return m.Cell, true
+	case *msg.EpochQuery:
+		return m.Cell, true
 	case *msg.Append:
 		return m.Cell, true
 	case *msg.Ack:

@@ -55,11 +55,11 @@ func (t *traffic) addCaller(ctx context.Context, configPath, name string) error 
 	return nil
 }
 
-// greet returns once each of some stores has answered a request of epoch zero, which only draws a refusal.
+// greet returns once each of some stores has answered a question.
 func (c *caller) greet(ctx context.Context, stores []cell.NodeID) {
 	for _, store := range stores {
 		for c.greeted.Load() != uint32(store) && clock.Sleep(ctx, 10*turnTime) {
-			c.net.Send(msg.To(store), &msg.Request{Store: store, Timeout: requestTimeout})
+			c.net.Send(msg.To(store), &msg.EpochQuery{Store: store})
 		}
 	}
 }

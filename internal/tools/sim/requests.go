@@ -110,7 +110,7 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 		h.w.count("reads that awaited a result")
 		return
 	}
-	if a.Epoch != 0 { // Requests of no epoch only ask for the route, and share their ids.
+	if a.Epoch != 0 { // One of no epoch stands for an EpochQuery, and those share their ids.
 		delete(h.byName, attemptName{to, r.ID})
 	}
 	a.answered = true

@@ -114,6 +114,10 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 		if int(v.Cell) < s.w.cells {
 			m = s.w.histories[v.Cell].arrive(s.ID, from.Node, v)
 		}
+	case *msg.EpochQuery:
+		if int(v.Cell) < s.w.cells {
+			s.w.histories[v.Cell].arrive(s.ID, from.Node, &msg.Request{ID: v.ID, Cell: v.Cell, Store: v.Store})
+		}
 	case *msg.Records:
 		s.heartbeater.HearRecords(from, v)
 		if v.Led {
