@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
@@ -36,7 +37,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		self:    n.Self,
 		log:     n.Log,
 		metrics: n.Metrics,
-		links:   shard.OnWire(n, peers, poller, round),
+		links:   shard.OnWire(n, peers, poller, func() time.Duration { return shortRound }),
 	}, app, o)
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
 		return err

@@ -13,11 +13,16 @@ import (
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
-// turnInterval is how often a busy gateway reads its clients. It then writes to the stores
-// at once, so this wait takes the place of the one that fills a link's packets.
-const turnInterval = 2 * time.Millisecond
+// A turn costs as much as ten requests: a wake-up, cold caches, and a packet each way for each store.
+// So a busy loop turns at intervals: longer ones while the load fits one loop, and its turns are small.
+const shortRound, longRound = 2 * time.Millisecond, 4 * time.Millisecond
 
-func round() time.Duration { return turnInterval }
+func (g *gateway) round() time.Duration {
+	if g.clients.Loops() > 1 {
+		return shortRound
+	}
+	return longRound
+}
 
 // fullHostDelay is the round trip to the host's router that shows a full host. A gateway
 // among many may get all the time that it asks for, while the router that they share starves.
@@ -32,7 +37,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
-		TurnInterval: round,
+		TurnInterval: g.round,
 		Loops:        g.shards.Needed,
 		Patience:     transferTimeout,
 		Idle:         g.options.Idle,

@@ -1,8 +1,6 @@
 package route
 
 import (
-	"time"
-
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )

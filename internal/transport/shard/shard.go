@@ -68,15 +68,18 @@ type Shard[C Core[C]] struct {
 	letters []Letter
 }
 
-// BeginTurn gives the core its messages and its tick.
+// BeginTurn gives the core its messages and its tick. What it says leaves as the turn ends.
 func (s *Shard[C]) BeginTurn() (worked bool) {
 	s.port.Read()
-	s.Step(func(core C, now time.Duration) {
+	sequel := s.lend(func(core C, now time.Duration) {
 		worked = s.take(now)
 		if now >= core.Due() {
 			core.Tick(now)
 		}
 	})
+	if sequel != nil {
+		sequel.Do()
+	}
 	return worked
 }
 
