@@ -35,6 +35,8 @@ const (
 	// Peers is 70% balance reads and 30% deposits on Zipf 0.99, as other
 	// databases are usually measured.
 	Peers Workload = "peers"
+	// Transfers is nothing else, on a mild Zipf. It asks the most of stores.
+	Transfers Workload = "transfers"
 	// Hot is a closed loop of deposits to one account, from its home site.
 	Hot Workload = "hot"
 	// Regional is the Reference mix, for a cluster with regions. User i is in the region i modulo their
@@ -126,8 +128,8 @@ func (o Options) withDefaults() Options {
 func (o Options) Validate() error {
 	o = o.withDefaults()
 	switch {
-	case !slices.Contains([]Workload{Reference, Peers, Hot, Regional, Commerce}, o.Workload):
-		return fmt.Errorf("unknown workload %q: use %s, %s, %s, %s or %s", o.Workload, Reference, Peers, Hot, Regional, Commerce)
+	case !slices.Contains([]Workload{Reference, Peers, Transfers, Hot, Regional, Commerce}, o.Workload):
+		return fmt.Errorf("unknown workload %q: use %s, %s, %s, %s, %s or %s", o.Workload, Reference, Peers, Transfers, Hot, Regional, Commerce)
 	case o.Workload == Commerce && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
 		return errors.New("the commerce workload has no storm, surge or balancing")
 	case o.Users < 2:

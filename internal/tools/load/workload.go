@@ -77,6 +77,8 @@ func (g *generator) user() history.Account {
 
 func (g *generator) op() history.Op {
 	switch percent := g.random.IntN(100); {
+	case g.opts.Workload == Transfers:
+		return history.Transfer
 	case percent < 70:
 		return history.ReadBalance
 	case g.opts.Workload == Peers || percent < 73:

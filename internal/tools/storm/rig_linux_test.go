@@ -1,0 +1,147 @@
+package storm_test
+
+import (
+	"os"
+	"os/exec"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/load"
+	"github.com/ferrowise/cellgate/internal/tools/scenario"
+)
+
+const users, leastCores = 50_000, 4
+
+// rig is a lab, some of whose nodes are on a slow core.
+type rig struct {
+	*scenario.Run
+	b *testing.B
+	// slow is one core, and fast has the others.
+	slow, fast unix.CPUSet
+	// traffic has what all of its loads share.
+	traffic load.Options
+}
+
+func (r *rig) must(err error) {
+	r.b.Helper()
+	if err != nil {
+		r.b.Fatal(err)
+	}
+}
+
+func newRig(b *testing.B, s shape) *rig {
+	r := &rig{b: b}
+	r.must(unix.SchedGetaffinity(0, &r.fast))
+	all := r.fast
+	if all.Count() < leastCores {
+		b.Skipf("needs %d cores", leastCores)
+	}
+	first := 0
+	for !all.IsSet(first) {
+		first++
+	}
+	r.slow.Set(first)
+	r.fast.Clear(first)
+	options := lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(b), Tethered: true}
+	if s.routers {
+		options.Routers, options.GatewaysPerHost = 1, 1
+	}
+	r.pin(os.Getpid(), r.fast)
+	b.Cleanup(func() { r.pin(os.Getpid(), all) })
+
+	var err error
+	r.Run, err = scenario.Up(b.Context(), scenario.Setup{Dir: labtest.Dir(b), Shape: options, Users: users})
+	r.must(err)
+	b.Cleanup(func() { r.must(r.Close()) })
+	r.traffic = load.Options{Target: r.Info.Target(), Workload: s.workload, HTTP2: *http2}
+	for _, n := range r.Info.Nodes {
+		if s.slow(n) {
+			r.pin(n.PID, r.slow)
+		}
+	}
+	for range s.busyLoops {
+		r.startBusyLoop()
+	}
+	return r
+}
+
+// pin moves a process's threads. On the slow core they take short turns, so that it acts like several
+// slow ones, and not like a fast one that is often away. Linux has such turns from 6.12.
+func (r *rig) pin(pid int, cores unix.CPUSet) {
+	const turn = 300 * time.Microsecond
+	for range 2 { // A thread may have been started meanwhile.
+		threads, err := procfs.AllThreads(pid)
+		r.must(err)
+		for _, t := range threads {
+			if unix.SchedSetaffinity(t.PID, &cores) == nil && cores == r.slow {
+				_ = unix.SchedSetAttr(t.PID, &unix.SchedAttr{Runtime: uint64(turn)}, 0) // It may have ended.
+			}
+		}
+	}
+}
+
+func (r *rig) startBusyLoop() {
+	cmd := exec.CommandContext(r.b.Context(), "sh", "-c", "while kill -0 $PPID; do :; done")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Linux may share a core out by session.
+	r.must(cmd.Start())
+	r.b.Cleanup(func() { _ = cmd.Wait() }) // It has been killed.
+	r.pin(cmd.Process.Pid, r.slow)
+}
+
+// callFrom has callers use only the gateways of some sites.
+func (r *rig) callFrom(sites ...string) {
+	r.traffic.Gateways = slices.DeleteFunc(r.Info.Target().Gateways, func(g load.Gateway) bool { return !slices.Contains(sites, g.Site) })
+}
+
+// cut loses a site, which takes its share of the slow core with it.
+func (r *rig) cut(site string) {
+	_, err := r.Cut("cut", site)
+	r.must(err)
+	r.startBusyLoop()
+	for _, n := range r.Info.Nodes {
+		if n.Site == site {
+			r.pin(n.PID, r.fast)
+		}
+	}
+}
+
+// run sends a load, and calls during before each of its samples.
+func (r *rig) run(o load.Options, during func(at time.Duration)) (samples timeline) {
+	r.must(r.StartLoad(r.b.Context(), o))
+	for at := time.Duration(0); at <= o.Duration; at += sampleGap {
+		r.must(r.SleepUntil(r.b.Context(), at))
+		samples = append(samples, r.Load.Stats())
+		during(at)
+	}
+	r.must(r.StopLoad())
+	return samples
+}
+
+// capacity offers far too much, on too few connections.
+func (r *rig) capacity() float64 {
+	const from, until = 3 * time.Second, 9 * time.Second
+	o := r.traffic
+	o.Rate, o.Connections, o.Duration = 50_000, 3000, until
+	samples := r.run(o, func(time.Duration) {})
+	if samples.at(until).Dropped == 0 {
+		r.b.Fatal("the slow core is not the bottleneck: add busy loops")
+	}
+	return samples.served(from, until)
+}
+
+// check judges every answer of the last load.
+func (r *rig) check() {
+	report, err := r.Check(r.b.Context())
+	r.must(err)
+	if !report.Passed() {
+		report.Print(r.b.Output())
+		r.b.Fail()
+	}
+}
