@@ -18,6 +18,9 @@ const (
 // burstShare is the part of its callers' patience that a burst may take to serve.
 const burstShare = 0.6
 
+// A load that has been surgeFactor times the capacity for surgeTime is allowed half as much.
+const surgeFactor, surgeTime = 2.2, 300 * time.Millisecond
+
 // backlog tells an overload from a burst. In an overload the queue holds more than its callers will wait for, and is
 // growing. What a pause or a failover releases may be as much, but shrinks.
 type backlog struct {
@@ -31,6 +34,7 @@ type backlog struct {
 	steps          int
 	stood          time.Duration
 	worked, growth float64
+	surged         time.Duration
 }
 
 func (b *backlog) arrived(r *msg.Request) {
@@ -50,9 +54,18 @@ func (b *backlog) step(length time.Duration, queued int, stood bool) (overload b
 		b.stood, b.worked, b.growth = b.stood+length, b.worked+b.served.count, max(b.growth+b.came-b.served.count, 0)
 	}
 	b.served.step(intervalOf(length, capacityTime))
+	capacity := max(b.served.rate, b.worked/max(b.stood, step).Seconds())
+	if b.came > surgeFactor*capacity*length.Seconds() {
+		b.surged += min(length, surgeTime/2)
+	} else {
+		b.surged = 0
+	}
 	if b.growth > 0 && b.came > 0 {
 		patience := b.came / b.haste
-		burst := max(b.served.rate, b.worked/b.stood.Seconds()) * min(burstShare*patience, patience-travelTime.Seconds())
+		burst := capacity * min(burstShare*patience, patience-travelTime.Seconds())
+		if b.surged >= surgeTime {
+			burst /= 2
+		}
 		overload = b.overflowed || float64(queued) > burst && b.growth > burst/3
 	}
 	b.came, b.haste, b.overflowed = 0, 0, false

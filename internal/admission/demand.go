@@ -15,6 +15,9 @@ const hotFactor, hotMargin = 2, 0.05
 // A count that is further than sigmas standard deviations from what was expected is a change.
 const sigmas = 3
 
+// The rates look demandTime back, unless a change has gone on for changeTime.
+const demandTime, changeTime = 700 * time.Millisecond, 300 * time.Millisecond
+
 // byClass has a cost, or a cost a second, for each class.
 type byClass [msg.Classes]float64
 
@@ -32,6 +35,9 @@ type demand struct {
 	total, count, variance float64
 	// spared is the rate that gateways refused in the last step, and unseen the part of count that they have.
 	spared, unseen float64
+	// The demand has been rising, or else falling, for changedFor.
+	rising     bool
+	changedFor time.Duration
 }
 
 func (d *demand) add(r *msg.Request) {
@@ -41,10 +47,18 @@ func (d *demand) add(r *msg.Request) {
 	d.count, d.variance = d.count+cost, d.variance+cost*cost
 }
 
-// step smooths the rates, since a steady band lets repeats through. But it is quick to follow a change that is beyond chance.
-func (d *demand) step(length time.Duration) {
-	memory := servedTime
-	if math.Abs(d.count-d.total*length.Seconds()) > sigmas*math.Sqrt(d.variance) {
+// step smooths the rates, but is quick to follow a change that is beyond chance. With a band, a change must also have
+// lasted: a full store reads its requests in bunches, and only a steady band lets repeats through.
+func (d *demand) step(length time.Duration, banded bool) {
+	surprise := d.count - d.total*length.Seconds()
+	changed := math.Abs(surprise) > sigmas*math.Sqrt(d.variance)
+	if !changed || d.rising != (surprise > 0) {
+		d.changedFor, d.rising = 0, surprise > 0
+	} else {
+		d.changedFor += length
+	}
+	memory := demandTime
+	if changed && (!banded || d.changedFor >= changeTime) {
 		memory = quickTime
 	}
 	last := intervalOf(length, memory)

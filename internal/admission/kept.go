@@ -78,7 +78,7 @@ func (p *Path) Next(now time.Duration) *msg.Request {
 // of those, and of the ones that have now waited for LongWait.
 func (p *Path) Review(now time.Duration) (replies []*msg.Reply) {
 	say := func(a Arrival, status msg.Status) {
-		replies = append(replies, &msg.Reply{ID: a.Request.ID, Cell: a.Request.Cell, Status: status})
+		replies = append(replies, a.reply(status))
 	}
 	before, refusal := p.size, msg.Overloaded
 	refuse := func(a Arrival) {

@@ -9,17 +9,6 @@ import (
 
 // Each of these is expected to fail. journal/overload-limits.md says what has been tried.
 
-func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
-	t.Parallel()
-	if knownbug.Shows(t, `under 90%|3 s afterwards: [1-9]\d* failed`) {
-		return
-	}
-	for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
-		t.Log("seed", seed)
-		expectStormToEndWithItsSurge(t, warmModel(small.at(200), seed), 500*ms, 100*ms)
-	}
-}
-
 func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
 	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {

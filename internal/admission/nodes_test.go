@@ -209,7 +209,6 @@ type store struct {
 	m       *model
 	queue   admission.Queue
 	shedder admission.Shedder
-	echo    admission.Echo
 	// uncommitted counts the writes that are on their way to a standby and back, and refusals those that it has yet to send.
 	uncommitted int
 	refusals    []packet
@@ -261,12 +260,12 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 				s.reply(p, msg.Overloaded)
 			}
 		case *msg.Ping:
-			m.send(s.node, p.peer, s.echo.Answer(m.now, in))
+			m.send(s.node, p.peer, s.shedder.Answer(m.now, in))
 		default:
 			m.send(s.node, p.peer, &msg.Routes{})
 		}
 	}
-	s.shedder.Consult(m.now, &s.queue, s.uncommitted)
+	s.shedder.Consult(m.now, &s.queue, s.uncommitted, 0)
 	if len(s.refusals) == 0 {
 		s.queue.Sweep(s.refuse)
 	}

@@ -46,6 +46,8 @@ type Path struct {
 	// Pongs have been late since lateSince, unless that is zero. The path counts as having a queue until queuedUntil,
 	// and as full for some sender until tightUntil.
 	lateSince, queuedUntil, tightUntil time.Duration
+	// busyUntil is a while after a store last said that it was busy.
+	busyUntil time.Duration
 
 	kept
 }
@@ -96,6 +98,10 @@ func (p *Path) Hear(now time.Duration, m *msg.Pong) {
 	if p.delay < leastDelay && p.Kept() == 0 {
 		p.Relieve()
 	}
+	if m.Busy {
+		p.Relieve()
+		p.queuedUntil, p.busyUntil = 0, now+calmTime
+	}
 	p.fair = float64(m.Rate)
 	p.checkDistance(now)
 	if p.delay < Lateness && p.Kept() == 0 {
@@ -124,7 +130,7 @@ func (p *Path) checkDistance(now time.Duration) {
 
 // hasRoom reports whether a request would wait only briefly in the path. One that has fallen silent is not full, but broken.
 func (p *Path) hasRoom(now time.Duration) bool {
-	if !p.answers(now) || now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
+	if !p.answers(now) || now < p.busyUntil || now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
 		return true
 	}
 	travel, wait := (p.base + p.distance + pingGap).Seconds(), p.allowance(now).Seconds()

@@ -27,7 +27,7 @@ const (
 )
 
 // shortWait is all that a request may wait while others like it are shed. The newest then go first.
-const shortWait = 200 * time.Millisecond
+const shortWait = 220 * time.Millisecond
 
 // weights has each class's share of a full store.
 var weights = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.2, msg.ClassWrite: 0.75, msg.ClassPatientWrite: 0.75}
@@ -59,6 +59,10 @@ type Arrival struct {
 
 func (a Arrival) bytes() int { return len(a.Request.Body) + overheadBytes }
 
+func (a Arrival) reply(status msg.Status) *msg.Reply {
+	return &msg.Reply{ID: a.Request.ID, Cell: a.Request.Cell, Status: status}
+}
+
 // Queue holds the requests for one of a store's workers. Through a burst it serves each cell's in order, and refuses none.
 // In an overload it keeps them only briefly.
 //
@@ -70,6 +74,9 @@ type Queue struct {
 	// clock is the virtual time of the lane that was last served.
 	clock   float64
 	sweptAt time.Duration
+	retries retries
+	// turnedAway has the retries for the next Sweep to refuse.
+	turnedAway []Arrival
 
 	// These are counted for the next Consult.
 	pushed     []Arrival
@@ -89,8 +96,8 @@ type lane struct {
 	Lines[Arrival]
 	// clock is its virtual time: the cost that it has been served, over its share.
 	clock float64
-	// fresh is the cost that has been pushed since the last Consult, served what has been popped, and refused what has been swept.
-	fresh, served, refused int
+	// fresh is the cost that has been pushed since the last Consult, and served what has been popped.
+	fresh, served int
 	// popped counts requests since the last Sweep.
 	popped int
 }
@@ -106,6 +113,10 @@ func (q *Queue) Len() (n int) {
 // Push adds a request, and reports whether there was room.
 func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r.Class(), r.Cell)]
+	if r.MayShare && q.plan != nil && q.plan.standing && q.retries.cameBack(at, r) && q.sheds(r.Class(), r.Cell) {
+		q.turnedAway = append(q.turnedAway, a)
+		return true
+	}
 	q.pushed = append(q.pushed, a)
 	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > maxBytes {
 		q.overflowed = true
@@ -186,6 +197,10 @@ func (q *Queue) Pop() (Arrival, bool) {
 
 // Sweep refuses what has waited too long.
 func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
+	for _, a := range q.turnedAway {
+		send(a.From, a.reply(msg.Overloaded))
+	}
+	q.turnedAway = nil
 	if q.now-q.sweptAt < SweepGap {
 		return
 	}
@@ -197,18 +212,18 @@ func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
 
 func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {
 	l := &q.lanes[lane]
-	allowed := leastRefusals + refusalsPerAnswer*l.popped
+	allowed := leastRefusals*int((q.now-q.sweptAt)/SweepGap) + refusalsPerAnswer*l.popped
 	l.popped = 0
 	l.Sweep(func(a Arrival, at time.Duration) bool {
 		r := a.Request
 		surplus := allowed > 0 && q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell) && q.plan.heard
 		if surplus || q.now >= Deadline(at, r.Timeout) {
-			allowed, l.refused, q.bytes = allowed-1, l.refused+charge(r.Cost), q.bytes-a.bytes()
-			send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
+			allowed, q.bytes = allowed-1, q.bytes-a.bytes()
+			send(a.From, a.reply(msg.Overloaded))
 			return true
 		}
 		if q.sweptAt < at+LongWait && at+LongWait <= q.now {
-			send(a.From, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Queued})
+			send(a.From, a.reply(msg.Queued))
 		}
 		becameHot := q.laneFor(r.Class(), r.Cell) < lane
 		if becameHot {

@@ -37,3 +37,11 @@ func TestSeedsThatHaveBeenHard(t *testing.T) {
 		t.Run(name, test)
 	}
 }
+
+func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
+		t.Log("seed", seed)
+		expectStormToEndWithItsSurge(t, warmModel(small.at(200), seed), 500*ms, 100*ms)
+	}
+}

@@ -33,6 +33,9 @@ type Shedder struct {
 	// excess is the part of the demand that lies in the band.
 	excess float64
 	plan   *plan
+	echo   Echo
+	// busyUntil is a while after a request last waited long for any turn to begin.
+	busyUntil time.Duration
 	// An overload is over at overloadedUntil if no more is shed. Gateways have heard of it by heardBy.
 	overloadedUntil, heardBy, steppedAt time.Duration
 }
@@ -47,13 +50,17 @@ type plan struct {
 	hotShare float64
 	// full marks the lanes to which more comes than is served.
 	full [lanes]bool
+	// standing says that a queue stands, or that there is an overload.
+	standing bool
 	// heard says that gateways apply the band. Until then, what a queue refused would only come back.
 	heard bool
 }
 
 // standing is a Shedder's record of one Queue.
 type standing struct {
-	uncommitted int
+	// at is when it last consulted.
+	at                    time.Duration
+	uncommitted, unleased int
 	// busyUntil is a step after a request last waited long for a turn to begin.
 	busyUntil time.Duration
 	lanes     [lanes]struct {
@@ -66,8 +73,8 @@ type standing struct {
 }
 
 // Consult takes what a queue has counted since its last turn, and tells it what to do in this one.
-// uncommitted is the number of writes that have been taken from it and not answered.
-func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted int) {
+// uncommitted is the number of writes that have been taken from it and not answered, and unleased that of the repeats which wait for a lease.
+func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted, unleased int) {
 	if q.standing == nil {
 		q.standing = new(standing)
 		s.queues = append(s.queues, q.standing)
@@ -78,11 +85,11 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted int) {
 		s.backlog.arrived(a.Request)
 	}
 	if len(q.pushed) > 0 && now-q.pushed[0].At > BusyWait {
-		known.busyUntil = now + step
+		known.busyUntil, s.busyUntil = now+step, now+calmTime
 	}
 	for i := range q.lanes {
 		l, seen := &q.lanes[i], &known.lanes[i]
-		s.valves[i].served.count += float64(l.served) + refusalWork*float64(l.refused)
+		s.valves[i].served.count += float64(l.served)
 		s.backlog.served.count += float64(l.served)
 		seen.left = l.cost - l.fresh
 		if seen.left == 0 {
@@ -90,11 +97,13 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted int) {
 		} else {
 			seen.waiting += now - q.now
 		}
-		l.fresh, l.served, l.refused = 0, 0, 0
+		l.fresh, l.served = 0, 0
 	}
 	s.backlog.overflowed = s.backlog.overflowed || q.overflowed
+	s.commits.unleased, known.unleased = s.commits.unleased+unleased-known.unleased, unleased
 	q.room, known.uncommitted = s.commits.update(known.uncommitted, q.writes, uncommitted), uncommitted
-	if now-s.steppedAt >= step {
+	known.at = now
+	if s.stepDue(now) {
 		s.step(now)
 	}
 	clear(q.pushed)
@@ -102,14 +111,21 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted int) {
 	q.pushed, q.writes, q.overflowed = q.pushed[:0], 0, false
 }
 
+// stepDue waits for each queue to have had a turn, unless one is stuck.
+func (s *Shedder) stepDue(now time.Duration) bool {
+	since := now - s.steppedAt
+	return since >= LongWait || since >= step && !slices.ContainsFunc(s.queues, func(q *standing) bool { return q.at <= s.steppedAt })
+}
+
 func (s *Shedder) step(now time.Duration) {
 	length := now - s.steppedAt
 	s.steppedAt, s.excess = now, 0
-	if queued, stood := s.measure(length); s.backlog.step(length, queued, stood) {
+	queued, stood := s.measure(length)
+	if s.backlog.step(length, queued, stood) {
 		s.overloadedUntil = now + calmTime
 	}
 	hot, others := s.demand.hotCells()
-	s.plan = &plan{hotShare: max(float64(len(hot))/float64(max(others, 1)), leastHotShare)}
+	s.plan = &plan{standing: stood || now < s.overloadedUntil, hotShare: max(float64(len(hot))/float64(max(others, 1)), leastHotShare)}
 	for _, id := range hot {
 		s.plan.hot[id] = true
 	}
@@ -132,7 +148,7 @@ func (s *Shedder) step(now time.Duration) {
 
 // measure ends a step's counting. It returns the cost that is left waiting, and whether some lane never ran dry.
 func (s *Shedder) measure(length time.Duration) (queued int, anyStood bool) {
-	s.demand.step(length)
+	s.demand.step(length, s.plan != nil && s.plan.heard)
 	s.commits.answered.step(intervalOf(length, servedTime))
 	for i := range s.valves {
 		stood, waiting := false, time.Duration(0)
@@ -182,6 +198,13 @@ func (s *Shedder) shareAmong(hot []cell.ID, class msg.Class, budget float64, p *
 }
 
 func widthFor(passed float64) msg.Width { return msg.Width(min(math.Round((1-passed)*256), 255)) }
+
+// Answer returns the pong for a ping.
+func (s *Shedder) Answer(now time.Duration, m *msg.Ping) *msg.Pong {
+	pong := s.echo.Answer(now, m)
+	pong.Busy = now < s.busyUntil
+	return pong
+}
 
 // Admitted is the part of the work that callers ask for which is let in.
 func (s *Shedder) Admitted() float64 { return 1 - s.excess/max(s.demand.total, 1) }

@@ -8,9 +8,6 @@ const (
 	headroom = 1.03
 	// One that still runs dry now and then gets jerkFactor times that part of the time more, up to jerkRoom.
 	jerkFactor, jerkRoom = 8, 0.25
-	// A refusal counts as this part of the work that it refuses.
-	// A budget would collapse if a wave of refusals passed for a loss of capacity.
-	refusalWork = 0.2
 	// budgetTime is how far back a budget looks, once it has lasted.
 	budgetTime = 1500 * time.Millisecond
 	// After lullSteps in which no queue has stood, the past is no guide.

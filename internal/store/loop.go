@@ -164,7 +164,7 @@ func (l *loop) giveTurns() {
 	l.unlocked(func() {
 		for _, w := range l.claimed {
 			began := time.Now()
-			w.more = w.turn(l.out)
+			w.more = w.turn(l.out, l.sendNow)
 			w.usual += (time.Since(began) - w.usual) / usualTurns
 		}
 		l.out.Commit() // Before another loop can send what comes after.
@@ -217,6 +217,17 @@ func (l *loop) passOn() {
 		l.pump.Wake()
 	}
 	l.writes, l.unsent = append(l.writes, l.pump.Writes()...), l.turning > 0
+}
+
+// sendNow is passOn in the middle of a turn. It is called without the lock.
+func (l *loop) sendNow() {
+	l.out.Commit()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.passOn()
+	for len(l.writes) > 0 {
+		l.unlocked(takeFirst(&l.writes).Do)
+	}
 }
 
 func (a *agenda) wakeLoops(n int) {

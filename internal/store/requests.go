@@ -18,19 +18,18 @@ const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 1024, 50 *
 type shedder struct {
 	mu   sync.Mutex
 	core admission.Shedder
-	echo admission.Echo
 }
 
-func (s *shedder) consult(now time.Duration, q *admission.Queue, uncommitted int) {
+func (s *shedder) consult(now time.Duration, q *admission.Queue, uncommitted, unleased int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.core.Consult(now, q, uncommitted)
+	s.core.Consult(now, q, uncommitted, unleased)
 }
 
 func (s *shedder) answer(now time.Duration, m *msg.Ping) *msg.Pong {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.echo.Answer(now, m)
+	return s.core.Answer(now, m)
 }
 
 func (s *shedder) admitted() float64 {
@@ -51,7 +50,8 @@ func (w *worker) serveRequests() {
 		}
 	}
 	clear(w.batch)
-	w.shedder.consult(now, &w.queue, w.group.Uncommitted(now))
+	uncommitted, unleased := w.group.Unanswered(now)
+	w.shedder.consult(now, &w.queue, uncommitted, unleased)
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
 	turns := max(len(w.workers)/threads.Most, 1)

@@ -23,6 +23,9 @@ const usualTurns = 8
 // A store has workersPerCore, so that a loop which has run out of work finds some that another has not begun.
 const workersPerCore, maxWorkers = 3, 64
 
+// In a turn that usually takes longTurn, what callers wait for is sent before the rest is begun.
+const longTurn = 10 * time.Millisecond
+
 // batchTransfers is how many messages between cells a turn takes. It only guards against a stall: they finish accepted
 // work, and any that are left waiting are soon sent again.
 const batchTransfers = 8192
@@ -95,7 +98,7 @@ func (w *worker) do(task func(now time.Duration)) {
 
 // turn is one pass of the loop that package replica asks of a driver. It reports whether more work is waiting.
 // It finishes the writes that have been accepted before it takes new ones, and both before what no caller waits for.
-func (w *worker) turn(out *wire.SendBuffer) (more bool) {
+func (w *worker) turn(out *wire.SendBuffer, sendNow func()) (more bool) {
 	w.out = out
 	w.due.Store(false)
 	began := clock.Now()
@@ -107,6 +110,11 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	w.hearSync(now)
 	w.group.Flush(now)
 	w.serveRequests()
+	if w.usual > longTurn {
+		w.group.Flush(clock.Now())
+		w.endTurn()
+		sendNow()
+	}
 
 	now, more = w.stepFrom(&w.inbox.transfers, batchTransfers)
 	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.

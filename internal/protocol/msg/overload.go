@@ -84,6 +84,8 @@ type Pong struct {
 	Count uint64
 	// Full says that a sender finds its path full. The next hop passes that on to all of its own.
 	Full bool
+	// Busy says that the next hop is a store whose own rounds are long. It sheds for itself, and the delay is no queue in the path.
+	Busy bool
 	// Rate is how many requests a second a sender gets through, if it would send more. An answer has the mean of those.
 	Rate uint32
 	// Loop is which of the sender's loops asked.
@@ -106,6 +108,7 @@ func (m *Pong) code(c *codec.Coder) {
 	codec.Int(c, &m.Sent)
 	codec.Uint(c, &m.Count)
 	codec.Bool(c, &m.Full)
+	codec.Bool(c, &m.Busy)
 	codec.Uint(c, &m.Rate)
 	codec.Uint(c, &m.Loop)
 }

@@ -25,14 +25,21 @@ func (w *openWrites) took(now time.Duration) {
 
 func (w *openWrites) answered(now time.Duration) { w.count, w.movedAt = w.count-1, now }
 
-// Uncommitted counts the callers' writes that are on their way to a commit.
-func (g *Group) Uncommitted(now time.Duration) (n int) {
+// Unanswered counts the callers' writes that are on their way to a commit, and the repeats that wait for a lease.
+func (g *Group) Unanswered(now time.Duration) (writes, repeats int) {
 	for _, c := range g.awake {
-		if h := c.home; h != nil && now-h.writes.movedAt < stuckAfter {
-			n += h.writes.count
+		h := c.home
+		if h == nil || now-h.writes.movedAt >= stuckAfter {
+			continue
+		}
+		writes += h.writes.count
+		for _, r := range h.reads {
+			if r.request.Write {
+				repeats++
+			}
 		}
 	}
-	return n
+	return writes, repeats
 }
 
 // Repeats reports whether a request would only be given the result of an equal write. That costs next to nothing.

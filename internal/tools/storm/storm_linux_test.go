@@ -105,6 +105,9 @@ func (r *rig) measure(s storm) {
 		_, err := r.Heal()
 		r.must(err)
 	}
+	for at := second; at <= o.Duration && testing.Verbose(); at += second {
+		r.b.Logf("%v: %.0f served; so far %v", at, samples.served(at-second, at), samples.at(at))
+	}
 	worst := samples.worst(lead, o.Duration) / o.Rate
 	if s.lasts >= window {
 		worst = samples.worst(lead, ended) / capacity

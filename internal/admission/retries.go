@@ -1,0 +1,37 @@
+package admission
+
+import (
+	"hash/crc32"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// retryTime is how long a write is remembered. A caller who heeds Retry-After comes back later.
+const retryTime = 1100 * time.Millisecond
+
+// retries remembers the keyed writes that a standing queue has been given.
+//
+// A write that comes back without having been run is turned away at once. Its caller is running out of tries,
+// and would be gone before the commit. And if it counted as demand, each wave of refusals would widen the band.
+type retries struct {
+	// seen has when each came, by its hash, and inOrder has the same hashes, oldest first.
+	seen    map[uint32]time.Duration
+	inOrder []uint32
+}
+
+// cameBack reports whether a write has lately been seen. If not, it now has.
+func (t *retries) cameBack(now time.Duration, r *msg.Request) bool {
+	for len(t.inOrder) > 0 && now-t.seen[t.inOrder[0]] >= retryTime {
+		delete(t.seen, shift(&t.inOrder, OldestFirst))
+	}
+	hash := crc32.ChecksumIEEE(r.Body)
+	if _, seen := t.seen[hash]; seen {
+		return true
+	}
+	if t.seen == nil {
+		t.seen = map[uint32]time.Duration{}
+	}
+	t.seen[hash], t.inOrder = now, append(t.inOrder, hash)
+	return false
+}
