@@ -17,7 +17,7 @@ func (c *Command) Cost() uint32 {
 	case c.Op == OpStatement:
 		return statementReads
 	case c.Op.Writes():
-		return 3
+		return 10
 	}
 	return 1
 }

@@ -265,7 +265,7 @@ func (s *store) work(read []packet) (cost float64, more bool) {
 			m.send(s.node, p.peer, &msg.Routes{})
 		}
 	}
-	s.shedder.Consult(m.now, &s.queue, s.uncommitted, 0)
+	s.shedder.Consult(m.now, &s.queue, admission.Unanswered{Writes: s.uncommitted})
 	if len(s.refusals) == 0 {
 		s.queue.Sweep(s.refuse)
 	}

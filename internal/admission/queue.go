@@ -27,7 +27,7 @@ const (
 )
 
 // shortWait is all that a request may wait while others like it are shed. The newest then go first.
-const shortWait = 220 * time.Millisecond
+const shortWait = 200 * time.Millisecond
 
 // weights has each class's share of a full store.
 var weights = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.2, msg.ClassWrite: 0.75, msg.ClassPatientWrite: 0.75}
@@ -79,16 +79,17 @@ type Queue struct {
 	turnedAway []Arrival
 
 	// These are counted for the next Consult.
-	pushed     []Arrival
-	writes     int
-	overflowed bool
+	pushed        []Arrival
+	writes, reads int
+	overflowed    bool
 
-	// These are set by Consult. room is how many writes may be taken, and longTurns says that requests wait long for one to begin.
-	now       time.Duration
-	room      int
-	longTurns bool
-	plan      *plan
-	standing  *standing
+	// These are set by Consult. room is how many writes may be taken, and readRoom how many reads.
+	// longTurns says that requests wait long for one to begin.
+	now            time.Duration
+	room, readRoom int
+	longTurns      bool
+	plan           *plan
+	standing       *standing
 }
 
 // lane has the requests of one class, for the hot cells or for the others.
@@ -148,21 +149,27 @@ func (q *Queue) sheds(class msg.Class, id cell.ID) bool {
 
 // next returns the lane whose turn it is.
 func (q *Queue) next() (next int, ok bool) {
-	room := q.writes < q.room
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		if l.size > 0 && (!ok || l.clock <= q.lanes[next].clock) && (room || !forWrites(i) || q.holdsReadsBack(i)) {
+		if l.size > 0 && (!ok || l.clock <= q.lanes[next].clock) && (q.hasRoom(i) || q.holdsReadsBack(i)) {
 			next, ok = i, true
 		}
 	}
-	return next, ok && (room || !forWrites(next))
+	return next, ok && q.hasRoom(next)
+}
+
+func (q *Queue) hasRoom(lane int) bool {
+	if forWrites(lane) {
+		return q.writes < q.room
+	}
+	return q.reads < q.readRoom
 }
 
 // holdsReadsBack reports whether a lane's writes keep their turn while they wait for room. They do if they are being shed
 // while turns are long, since each read then delays the commits that would make room.
 func (q *Queue) holdsReadsBack(lane int) bool {
 	class := msg.Class(lane) % msg.Classes
-	return q.longTurns && q.plan != nil && q.plan.all[class] > 0 && lane == laneOf(class, false)
+	return forWrites(lane) && q.longTurns && q.plan != nil && q.plan.all[class] > 0 && lane == laneOf(class, false)
 }
 
 // Ready reports whether Pop would return a request.
@@ -191,6 +198,8 @@ func (q *Queue) Pop() (Arrival, bool) {
 	l.clock, l.served, l.popped = l.clock+float64(cost)/share, l.served+cost, l.popped+1
 	if a.Request.Write {
 		q.writes++
+	} else {
+		q.reads++
 	}
 	return a, true
 }

@@ -39,6 +39,7 @@ func TestSeedsThatHaveBeenHard(t *testing.T) {
 }
 
 func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
 		t.Log("seed", seed)

@@ -25,11 +25,12 @@ const (
 //
 // It does not divide the store's capacity. The queues do that, by their lanes' weights, and each lane's valve follows what it is served.
 type Shedder struct {
-	demand  demand
-	valves  [lanes]valve
-	commits commitLimit
-	backlog backlog
-	queues  []*standing
+	demand        demand
+	valves        [lanes]valve
+	writes, reads gate
+	// Writes have a backlog of their own too, since cheap reads would hide how long they wait.
+	backlog, writeBacklog backlog
+	queues                []*standing
 	// excess is the part of the demand that lies in the band.
 	excess float64
 	plan   *plan
@@ -59,8 +60,8 @@ type plan struct {
 // standing is a Shedder's record of one Queue.
 type standing struct {
 	// at is when it last consulted.
-	at                    time.Duration
-	uncommitted, unleased int
+	at   time.Duration
+	open Unanswered
 	// busyUntil is a step after a request last waited long for a turn to begin.
 	busyUntil time.Duration
 	lanes     [lanes]struct {
@@ -73,8 +74,7 @@ type standing struct {
 }
 
 // Consult takes what a queue has counted since its last turn, and tells it what to do in this one.
-// uncommitted is the number of writes that have been taken from it and not answered, and unleased that of the repeats which wait for a lease.
-func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted, unleased int) {
+func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	if q.standing == nil {
 		q.standing = new(standing)
 		s.queues = append(s.queues, q.standing)
@@ -83,6 +83,9 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted, unleased int
 	for _, a := range q.pushed {
 		s.demand.add(a.Request)
 		s.backlog.arrived(a.Request)
+		if a.Request.Write {
+			s.writeBacklog.arrived(a.Request)
+		}
 	}
 	if len(q.pushed) > 0 && now-q.pushed[0].At > BusyWait {
 		known.busyUntil, s.busyUntil = now+step, now+calmTime
@@ -91,6 +94,9 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted, unleased int
 		l, seen := &q.lanes[i], &known.lanes[i]
 		s.valves[i].served.count += float64(l.served)
 		s.backlog.served.count += float64(l.served)
+		if forWrites(i) {
+			s.writeBacklog.served.count += float64(l.served)
+		}
 		seen.left = l.cost - l.fresh
 		if seen.left == 0 {
 			seen.emptied = true
@@ -100,15 +106,25 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, uncommitted, unleased int
 		l.fresh, l.served = 0, 0
 	}
 	s.backlog.overflowed = s.backlog.overflowed || q.overflowed
-	s.commits.unleased, known.unleased = s.commits.unleased+unleased-known.unleased, unleased
-	q.room, known.uncommitted = s.commits.update(known.uncommitted, q.writes, uncommitted), uncommitted
+	least := leastUnanswered * (len(s.queues) + 1)
+	s.writes.least, s.reads.least = least*calmFactor, least*calmFactor
+	if now < s.busyUntil {
+		s.writes.least, s.reads.least = least, least
+	}
+	s.writes.repeats += open.Repeats - known.open.Repeats
+	q.room = s.writes.update(known.open.Writes, q.writes, open.Writes)
+	q.readRoom = s.reads.update(known.open.Reads, q.reads, open.Reads)
+	if open.Reads == 0 {
+		q.readRoom = math.MaxInt // They are answered as they are taken.
+	}
+	known.open = open
 	known.at = now
 	if s.stepDue(now) {
 		s.step(now)
 	}
 	clear(q.pushed)
 	q.now, q.plan, q.longTurns = now, s.plan, now < known.busyUntil
-	q.pushed, q.writes, q.overflowed = q.pushed[:0], 0, false
+	q.pushed, q.writes, q.reads, q.overflowed = q.pushed[:0], 0, 0, false
 }
 
 // stepDue waits for each queue to have had a turn, unless one is stuck.
@@ -120,8 +136,8 @@ func (s *Shedder) stepDue(now time.Duration) bool {
 func (s *Shedder) step(now time.Duration) {
 	length := now - s.steppedAt
 	s.steppedAt, s.excess = now, 0
-	queued, stood := s.measure(length)
-	if s.backlog.step(length, queued, stood) {
+	overload, stood := s.measure(length)
+	if overload {
 		s.overloadedUntil = now + calmTime
 	}
 	hot, others := s.demand.hotCells()
@@ -146,21 +162,27 @@ func (s *Shedder) step(now time.Duration) {
 	s.plan.heard = now >= s.heardBy
 }
 
-// measure ends a step's counting. It returns the cost that is left waiting, and whether some lane never ran dry.
-func (s *Shedder) measure(length time.Duration) (queued int, anyStood bool) {
+// measure ends a step's counting. It reports whether there is an overload, and whether some lane never ran dry.
+func (s *Shedder) measure(length time.Duration) (overload, anyStood bool) {
+	queued, writesQueued, writesStood := 0, 0, false
 	s.demand.step(length, s.plan != nil && s.plan.heard)
-	s.commits.answered.step(intervalOf(length, servedTime))
+	s.writes.answered.step(intervalOf(length, servedTime))
+	s.reads.answered.step(intervalOf(length, servedTime))
 	for i := range s.valves {
-		stood, waiting := false, time.Duration(0)
+		left, stood, waiting := 0, false, time.Duration(0)
 		for _, q := range s.queues {
 			l := &q.lanes[i]
-			queued, stood, waiting = queued+l.left, stood || !l.emptied && l.left > 0, max(waiting, l.waiting)
+			left, stood, waiting = left+l.left, stood || !l.emptied && l.left > 0, max(waiting, l.waiting)
 			l.emptied, l.waiting = false, max(l.waiting-length, 0)
 		}
 		s.valves[i].step(length, waiting, stood)
-		anyStood = anyStood || stood
+		queued, anyStood = queued+left, anyStood || stood
+		if forWrites(i) {
+			writesQueued, writesStood = writesQueued+left, writesStood || stood
+		}
 	}
-	return queued, anyStood
+	overload = s.backlog.step(length, queued, anyStood)
+	return s.writeBacklog.step(length, writesQueued, writesStood) || overload, anyStood
 }
 
 // setBand cuts the demand of each lane to its budget.

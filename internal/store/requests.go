@@ -20,10 +20,10 @@ type shedder struct {
 	core admission.Shedder
 }
 
-func (s *shedder) consult(now time.Duration, q *admission.Queue, uncommitted, unleased int) {
+func (s *shedder) consult(now time.Duration, q *admission.Queue, open admission.Unanswered) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.core.Consult(now, q, uncommitted, unleased)
+	s.core.Consult(now, q, open)
 }
 
 func (s *shedder) answer(now time.Duration, m *msg.Ping) *msg.Pong {
@@ -50,8 +50,7 @@ func (w *worker) serveRequests() {
 		}
 	}
 	clear(w.batch)
-	uncommitted, unleased := w.group.Unanswered(now)
-	w.shedder.consult(now, &w.queue, uncommitted, unleased)
+	w.shedder.consult(now, &w.queue, w.group.Unanswered(now))
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
 	turns := max(len(w.workers)/threads.Most, 1)
@@ -72,7 +71,7 @@ func (w *worker) serveRequests() {
 
 // popRun takes the next few requests into batch, and returns their cost.
 func (w *worker) popRun() (cost int) {
-	for w.batch = w.batch[:0]; len(w.batch) < runMessages && cost < 4*runMessages; {
+	for w.batch = w.batch[:0]; len(w.batch) < runMessages && cost < 10*runMessages; {
 		a, ok := w.queue.Pop()
 		if !ok {
 			break

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -25,21 +26,28 @@ func (w *openWrites) took(now time.Duration) {
 
 func (w *openWrites) answered(now time.Duration) { w.count, w.movedAt = w.count-1, now }
 
-// Unanswered counts the callers' writes that are on their way to a commit, and the repeats that wait for a lease.
-func (g *Group) Unanswered(now time.Duration) (writes, repeats int) {
+// Unanswered counts the callers' requests that wait for a standby which still answers.
+func (g *Group) Unanswered(now time.Duration) (open admission.Unanswered) {
 	for _, c := range g.awake {
 		h := c.home
-		if h == nil || now-h.writes.movedAt >= stuckAfter {
+		if h == nil {
 			continue
 		}
-		writes += h.writes.count
+		if now-h.writes.movedAt < stuckAfter {
+			open.Writes += h.writes.count
+		}
+		if len(h.reads) == 0 || now-h.standby.heard >= stuckAfter/2 {
+			continue
+		}
 		for _, r := range h.reads {
 			if r.request.Write {
-				repeats++
+				open.Repeats++
+			} else {
+				open.Reads++
 			}
 		}
 	}
-	return writes, repeats
+	return open
 }
 
 // Repeats reports whether a request would only be given the result of an equal write. That costs next to nothing.
