@@ -199,7 +199,7 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 // render has the application make the answer to a request that was served.
 func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem {
 	h := x.answer()
-	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Merged, Await: x.awaits, Awaited: awaited})
+	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Shared, Await: x.awaits, Awaited: awaited})
 	if err == nil {
 		err = cmp.Or(checkStatus(r), checkHeaders(r.Headers))
 	}

@@ -132,7 +132,6 @@ func (m *meters) watch(g *gateway) {
 	counter("resent", "Attempts after a request's first.", func(s route.Stats) uint64 { return s.Resent })
 	counter("early", "Attempts sent to a next home before it opened.", func(s route.Stats) uint64 { return s.Early })
 	counter("held", "Requests that waited for a switch.", func(s route.Stats) uint64 { return s.Held })
-	counter("merged", "Requests that joined an equal held write.", func(s route.Stats) uint64 { return s.Merged })
 	counter("shed", "New requests refused because their store, or the path to it, was full.", func(s route.Stats) uint64 { return s.Shed })
 	counter("full", "Requests refused because too many were waiting.", func(s route.Stats) uint64 { return s.Full })
 	counter("route_queries", "Questions and probes sent to stores.", func(s route.Stats) uint64 { return s.Queries })

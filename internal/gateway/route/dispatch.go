@@ -137,13 +137,10 @@ func (d *Dispatcher) hearPair(m *msg.Reply) {
 }
 
 func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
-	var left time.Duration
-	for _, w := range j.waiters {
-		left = max(left, w.deadline-d.now)
-	}
+	left := max(j.deadline-d.now, 0)
 	if left == 0 || d.deserted(j) {
 		d.sleep(j, min(j.awaitedFor(d.now), goneEvery))
-		return // Its callers are about to be dropped, and must not be left in doubt.
+		return // Its caller is about to be dropped, and must not be left in doubt.
 	}
 	l := d.link(store)
 	m := d.newRequest()
@@ -206,14 +203,11 @@ func (d *Dispatcher) chase(j *job) {
 	}
 }
 
-// retry dispatches a job again, unless its callers' time has run out since the
-// last tick: they must not be left in doubt by an attempt that nobody awaits.
+// retry dispatches a job again, unless its caller's time has run out since the
+// last tick: it must not be left in doubt by an attempt that nobody awaits.
 func (d *Dispatcher) retry(j *job) {
-	for _, w := range j.waiters {
-		if d.now < w.deadline {
-			d.dispatch(j)
-			return
-		}
+	if d.now < j.deadline {
+		d.dispatch(j)
 	}
 }
 

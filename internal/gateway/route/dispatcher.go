@@ -68,9 +68,8 @@ type Answer struct {
 	// Store and Body are the home that served the request, and what it said.
 	Store cell.NodeID
 	Body  []byte
-	// Merged says that an earlier caller is given the same result, or had it made, so to this
-	// one it is a replay.
-	Merged bool
+	// Shared says that the result is that of an earlier, equal write, so to this caller it is a replay.
+	Shared bool
 	Trace  Trace
 }
 
@@ -126,13 +125,11 @@ type Dispatcher struct {
 	attempts attemptTable[*job]
 	// spare has jobs that have ended. The last is the likeliest to be in the cache.
 	spare []*job
-	// mergeable finds held writes by what they ask.
-	mergeable map[mergeKey]*job
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.
 func NewDispatcher(now time.Duration, cfg Config) *Dispatcher {
-	d := &Dispatcher{cfg: cfg, mergeable: map[mergeKey]*job{}}
+	d := &Dispatcher{cfg: cfg}
 	d.start(now, cfg.Layout, cfg.Network, d)
 	return d
 }
@@ -151,10 +148,8 @@ func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	}
 	c.waiting++
 	d.stats.Waiting++
-	w := waiter{caller: caller, arrived: now - req.Waited, deadline: now - req.Waited + req.Timeout}
-	if !d.maybeMerge(req, w) {
-		d.dispatch(d.newJob(req, w))
-	}
+	w := waiter{caller: caller, called: now - req.Waited, deadline: now - req.Waited + req.Timeout}
+	d.dispatch(d.newJob(req, w))
 }
 
 // Receive takes a message from a router, a store or a controller member.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// goneEvery is how often a slow request's callers are looked for.
+	// goneEvery is how often a slow request's caller is looked for.
 	goneEvery = 250 * time.Millisecond
 	// verdictWait is how long a refusal waits for the replies that would make
 	// it true. After that the caller is told that the outcome is unknown.
@@ -29,8 +29,8 @@ const (
 type job struct {
 	Request
 	prev, next *job
-	waiters    []waiter
-	arrived    time.Duration
+	waiter
+	arrived time.Duration
 
 	// open lists the attempts that no store has refused or answered. For a
 	// write these are the ones in doubt: each may have taken effect, or may yet.
@@ -55,16 +55,14 @@ type job struct {
 	alone bool
 	sends sends
 
-	// Most jobs have one waiter and one attempt.
-	firstWaiter  [1]waiter
+	// Most jobs have one attempt.
 	firstAttempt [1]attempt
 }
 
+// waiter is a job's caller, whose time runs from when it called.
 type waiter struct {
-	caller            Caller
-	arrived, deadline time.Duration
-	// joinedAfter is the last attempt sent before it joined another caller's job, or zero.
-	joinedAfter uint64
+	caller           Caller
+	called, deadline time.Duration
 }
 
 // attempt is one msg.Request. The zero attempt is none.
@@ -104,7 +102,7 @@ func (j *job) inDoubt() bool {
 	return ok
 }
 
-// awaitedFor returns how much longer the job is kept for a reply, even if its callers seem to have gone.
+// awaitedFor returns how much longer the job is kept for a reply, even if its caller seems to have gone.
 func (j *job) awaitedFor(now time.Duration) time.Duration {
 	if !slices.ContainsFunc(j.open, func(a attempt) bool { return !a.sealed && !a.kept }) {
 		return 0
@@ -151,8 +149,7 @@ func (l *jobList) all(yield func(*job) bool) {
 
 func (d *Dispatcher) newJob(req Request, w waiter) *job {
 	j := d.spareJob()
-	*j = job{Request: req, arrived: d.now, lookAt: w.arrived + goneEvery, refusal: Unavailable}
-	j.waiters = append(j.firstWaiter[:0], w)
+	*j = job{Request: req, waiter: w, arrived: d.now, lookAt: w.called + goneEvery, refusal: Unavailable}
 	j.open = j.firstAttempt[:0]
 	d.cells[req.Cell].jobs.push(j)
 	d.reviewBy(j, w.deadline)
@@ -182,9 +179,7 @@ func (d *Dispatcher) sleep(j *job, pause time.Duration) {
 
 // review is a job's share of a tick.
 func (d *Dispatcher) review(j *job) {
-	d.dropWaiters(j)
-	if len(j.waiters) == 0 {
-		d.forget(j)
+	if d.maybeDrop(j) {
 		return
 	}
 	switch {
@@ -201,31 +196,28 @@ func (d *Dispatcher) review(j *job) {
 	}
 }
 
-// dropWaiters answers the callers that are past their deadline or have gone.
-func (d *Dispatcher) dropWaiters(j *job) {
-	// A caller whose request has been repeated is not one that has only finished sending.
-	look := d.now >= j.lookAt && (j.awaitedFor(d.now) == 0 || len(j.waiters) > 1)
+// maybeDrop ends a job whose caller is past its deadline or has gone.
+func (d *Dispatcher) maybeDrop(j *job) bool {
+	look := d.now >= j.lookAt && j.awaitedFor(d.now) == 0
 	if look {
 		j.lookAt = d.now + goneEvery
 	}
-	j.waiters = slices.DeleteFunc(j.waiters, func(w waiter) bool {
-		if d.now < w.deadline && (!look || !w.caller.Gone()) {
-			d.reviewBy(j, w.deadline)
-			return false
-		}
-		outcome := j.refusal
-		if j.inDoubt() {
-			outcome = Unknown
-		}
-		d.answer(j, w, d.refuse(j, outcome))
-		return true
-	})
+	if d.now < j.deadline && (!look || !j.caller.Gone()) {
+		d.reviewBy(j, j.deadline)
+		return false
+	}
+	outcome := j.refusal
+	if j.inDoubt() {
+		outcome = Unknown
+	}
+	d.finish(j, d.refuse(j, outcome))
+	return true
 }
 
-// deserted reports whether a look for a job's callers is due, and would find none. After a pause or
-// a long tick, a route can come before the review that drops them.
+// deserted reports whether a look for a job's caller is due, and would not find it. After a pause or
+// a long tick, a route can come before the review that drops it.
 func (d *Dispatcher) deserted(j *job) bool {
-	if d.now < j.lookAt || slices.ContainsFunc(j.waiters, func(w waiter) bool { return !w.caller.Gone() }) {
+	if d.now < j.lookAt || !j.caller.Gone() {
 		return false
 	}
 	j.lookAt = d.now
@@ -238,7 +230,7 @@ func (d *Dispatcher) refuse(j *job, o Outcome) Answer {
 
 // conclude ends a job with an answer that means "not applied". While an earlier attempt may still be
 // applied, it waits for that attempt's reply, or answers Unknown instead. Timeouts make the same check in
-// dropWaiters.
+// maybeDrop.
 func (d *Dispatcher) conclude(j *job, a Answer) {
 	switch {
 	case !j.inDoubt():
@@ -254,32 +246,16 @@ func (d *Dispatcher) conclude(j *job, a Answer) {
 }
 
 func (d *Dispatcher) finish(j *job, a Answer) {
-	for _, w := range j.waiters {
-		d.answer(j, w, a)
-		a.Merged = a.Outcome == Served
-	}
-	d.forget(j)
-}
-
-func (d *Dispatcher) answer(j *job, w waiter, a Answer) {
 	d.cells[j.Cell].waiting--
 	d.stats.Waiting--
-	a.Trace = d.trace(j, w)
-	w.caller.Answer(a)
-}
-
-func (d *Dispatcher) forget(j *job) {
+	a.Trace = d.trace(j)
+	j.caller.Answer(a)
 	d.cells[j.Cell].jobs.remove(j)
 	for _, a := range j.open {
 		d.attempts.remove(a.id)
 	}
-	if j.held && j.Keyed {
-		if key := keyOf(j.Request); d.mergeable[key] == j {
-			delete(d.mergeable, key)
-		}
-	}
 	if len(d.spare) < maxSpareJobs {
-		j.Body, j.waiters, j.firstWaiter, j.verdict, j.prev, j.next = nil, nil, [1]waiter{}, nil, nil, nil
+		j.Body, j.caller, j.verdict, j.prev, j.next = nil, nil, nil, nil, nil
 		d.spare = append(d.spare, j)
 	}
 }

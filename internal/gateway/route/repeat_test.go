@@ -33,7 +33,7 @@ func TestASharedResultIsAReplay(t *testing.T) {
 	s := newSite()
 	answers := s.write(Request{})
 	s.reply(0, msg.Reply{Body: []byte("paid"), Shared: true})
-	if a := *answers; len(a) != 1 || a[0].Outcome != Served || !a[0].Merged || string(a[0].Body) != "paid" {
+	if a := *answers; len(a) != 1 || a[0].Outcome != Served || !a[0].Shared || string(a[0].Body) != "paid" {
 		t.Errorf("the caller got %+v", a)
 	}
 }
@@ -47,7 +47,7 @@ func TestASharedResultThatDoesNotLastIsNotPassedOn(t *testing.T) {
 		t.Fatalf("the caller got %v, after %d attempts", outcomes(answers), len(s.arrived))
 	}
 	s.reply(1, msg.Reply{Body: []byte(missing)})
-	if a := *answers; len(a) != 1 || a[0].Outcome != Served || a[0].Merged {
+	if a := *answers; len(a) != 1 || a[0].Outcome != Served || a[0].Shared {
 		t.Errorf("the caller got %+v", a)
 	}
 }

@@ -85,7 +85,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 		// The cell serves jointly, and may never open in the epoch that was predicted.
 		answer.Epoch = min(a.epoch, max(a.known, m.Route.Epoch))
 	}
-	answer.Merged = m.Shared || a.id <= j.waiters[0].joinedAfter // The latter was sent for a caller who has left.
+	answer.Shared = m.Shared
 	lasting := !j.Write || d.cfg.Lasting(m.Body)
 	if j.inquires(a) {
 		switch original, ok := j.doubted(); {
@@ -117,13 +117,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 		}
 		return false
 	})
-	switch {
-	case j.inFlight():
-		// The newer attempt decides.
-	case a.id <= j.waiters[len(j.waiters)-1].joinedAfter:
-		// The result may have stopped being true before the newest caller came.
-		d.retry(j)
-	default:
+	if !j.inFlight() { // Otherwise the newer attempt decides.
 		d.conclude(j, answer)
 	}
 }

@@ -34,12 +34,10 @@ func (s *sends) note(now time.Duration, a attempt) {
 	s.last, s.store, s.hop = now, a.store, a.hop
 }
 
-// trace counts from the caller's own arrival, which is later than the job's if it has joined one.
-func (d *Dispatcher) trace(j *job, w waiter) Trace {
+func (d *Dispatcher) trace(j *job) Trace {
 	s := j.sends
 	if s.count == 0 {
 		s.first, s.last, s.store = d.now, d.now, d.routes[j.Cell].Home
 	}
-	first, last := max(s.first, w.arrived), max(s.last, w.arrived)
-	return Trace{s.store, s.hop, s.count, j.held, first - w.arrived, last - first, d.now - last}
+	return Trace{s.store, s.hop, s.count, j.held, s.first - j.called, s.last - s.first, d.now - s.last}
 }

@@ -122,8 +122,8 @@ func (s *script) submit(name string, write bool, options map[string]string) {
 		if a.Outcome == Served {
 			text += fmt.Sprintf(": %s from %s", a.Body, s.name(msg.To(a.Store)))
 		}
-		if a.Merged {
-			text += ", merged"
+		if a.Shared {
+			text += ", shared"
 		}
 		s.print("%s", text)
 	}}

@@ -67,8 +67,8 @@ type Stats struct {
 	// Attempts were sent: Resent of them after a first, and Early of them to a
 	// home whose epoch had not yet opened.
 	Attempts, Resent, Early uint64
-	// Held requests waited for a switch, and Merged ones joined such a request.
-	Held, Merged uint64
+	// Held requests waited for a switch.
+	Held uint64
 	// Shed requests were refused for a store's band or a full path, and Full ones by Limits.
 	Shed, Full uint64
 	// Queries is the questions and probes sent.

@@ -156,10 +156,10 @@ func (w *world) leftovers() string {
 			jobs++
 		}
 	}
-	if jobs+w.attempts.len()+len(w.mergeable) == 0 {
+	if jobs+w.attempts.len() == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%d jobs and callers, %d attempts, %d merge keys", jobs, w.attempts.len(), len(w.mergeable))
+	return fmt.Sprintf("%d jobs and callers, %d attempts", jobs, w.attempts.len())
 }
 
 type testCaller struct {

@@ -77,7 +77,7 @@ func (c *marketCall) Answer(a route.Answer) {
 }
 
 func (c *marketCall) render(a route.Answer, awaited []byte) {
-	r, err := c.endpoint.Render(nil, cellgate.Reply{Command: c.command.Body, Result: a.Body, Shared: a.Merged, Await: c.command.Await, Awaited: awaited})
+	r, err := c.endpoint.Render(nil, cellgate.Reply{Command: c.command.Body, Result: a.Body, Shared: a.Shared, Await: c.command.Await, Awaited: awaited})
 	if err != nil {
 		c.gateway.w.fail(string(judge.WellFormed), "%s has no answer: %v", &c.call.Request, err)
 	}
