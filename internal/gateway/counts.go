@@ -58,6 +58,13 @@ func (c *counts) count(e *endpoint, p *problem, took time.Duration) {
 	}
 }
 
+// countUnparsed counts requests that were refused before their endpoint was known.
+func (c *counts) countUnparsed(n int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.answered, c.failed = c.answered+uint64(n), c.failed+uint64(n)
+}
+
 func (c *counts) addTo(total *counts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

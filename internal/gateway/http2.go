@@ -43,6 +43,7 @@ type multiplex struct {
 	warning ping
 	left    bool
 	hearing
+	swamp
 
 	// mu is not held while a request is checked or submitted, since that may answer another.
 	mu      sync.Mutex
@@ -115,7 +116,14 @@ func (c *multiplex) receiveLocked(input io.Reader) (open bool) {
 	if n == 0 {
 		return errors.Is(err, eventloop.ErrWouldBlock)
 	}
-	return c.session.Receive(buf[:n]) == nil && c.dateInputLocked()
+	if !c.dateInputLocked() {
+		return false
+	}
+	c.judgeInputLocked(n)
+	err = c.session.Receive(buf[:n])
+	c.soundLocked()
+	c.answerRefusedLocked()
+	return err == nil
 }
 
 // sortUnfinishedLocked gives up on requests that are slow to arrive, and returns the bytes kept for the others.

@@ -8,12 +8,8 @@ import (
 // A reset comes after its request, and may still be in the caller's kernel when that is read. But a
 // ping comes back behind all that the caller had sent. So writes that have lain unattended wait for one.
 
-const (
-	// pingTime is how long they wait.
-	pingTime = 2 * closeTime
-	// crowd is how many requests in one read suggest that more are queued at the caller.
-	crowd = 256
-)
+// pingTime is how long they wait.
+const pingTime = 2 * closeTime
 
 // hearing is what an HTTP/2 connection knows about the age of its input.
 type hearing struct {
@@ -25,10 +21,6 @@ type hearing struct {
 	held       []*stream
 	// paused says that the doubt is about closeTime or more.
 	paused atomic.Bool
-	// sounding times the queue at the caller. While that is too long, the connection is swamped, and what it
-	// brings is refused. Otherwise a full gateway would serve only callers who had left.
-	sounding ping
-	swamped  bool
 }
 
 // dateInputLocked follows each read. It reports whether the caller may still be there.
@@ -43,11 +35,6 @@ func (c *multiplex) dateInputLocked() (open bool) {
 		c.doubt = c.pingLocked()
 		c.paused.Store(c.now.Sub(c.doubtSince) >= closeTime)
 	}
-	crowded := len(c.finished) >= crowd
-	if crowded && !c.awaitsLocked(c.sounding) {
-		c.sounding = c.pingLocked()
-	}
-	c.swamped = crowded && c.now.Sub(c.sounding.at) >= closeTime
 	return !driverOf(c.socket).Loop.Behind() || !c.socket.Gone()
 }
 
@@ -68,12 +55,9 @@ func (s *stream) maybeSubmit(inTurn bool) {
 	if s.request.Write || driverOf(c.socket).Loop.Behind() {
 		s.arrived = c.now.Add(-c.waited)
 	}
-	switch {
-	case c.swamped || s.surplus:
-		s.respond(errOverloaded)
-	case s.request.Write && c.doubt.number != 0:
+	if s.request.Write && c.doubt.number != 0 {
 		s.arrived, c.held = c.doubtSince, append(c.held, s)
-	default:
+	} else {
 		s.submit(inTurn)
 	}
 }

@@ -25,8 +25,8 @@ type stream struct {
 	id   uint32
 	// gone says that the stream has been reset, or its connection closed. It is set under multiplex.mu.
 	gone atomic.Bool
-	// whole says that no more of the request is wanted, and surplus that it came past maxInProgress.
-	whole, surplus bool
+	// whole says that no more of the request is wanted.
+	whole bool
 	// in is borrowed until the request has been checked.
 	in *incoming
 	exchange
@@ -49,13 +49,16 @@ var (
 )
 
 func (c *multiplex) openLocked(id uint32) h2.Receiver {
+	c.opened++
+	if c.swamped || c.inProgress >= maxInProgress {
+		return c.refuse(id)
+	}
 	s := streams.Get().(*stream)
 	s.conn, s.id, s.whole, s.in = c, id, false, incomings.Get().(*incoming)
 	s.gateway, s.socket, s.carrier = c.gateway, c.socket, s
 	s.gone.Store(false)
 	s.begin(c.now)
 	c.inProgress++
-	s.surplus = c.inProgress > maxInProgress
 	return s
 }
 

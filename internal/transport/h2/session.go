@@ -113,6 +113,9 @@ func (s *Session) Trim() {
 // Streams is the number that are open.
 func (s *Session) Streams() int { return s.streams.open }
 
+// IsOpen reports whether a stream is.
+func (s *Session) IsOpen(id uint32) bool { return s.streams.find(id) != nil }
+
 // Unsent is how many bytes wait for Output, or for the peer's windows.
 func (s *Session) Unsent() int { return s.out.Len() + s.blockedBytes }
 

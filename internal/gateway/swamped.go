@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"net/http"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/ferrowise/cellgate/internal/transport/h2"
+)
+
+// In HTTP/2 a caller who hangs up and tries again needs no new connection, so no door slows a storm. What a
+// full gateway cannot read queues at the caller, in order, and it would serve only callers who had left. So a
+// connection whose input has grown old is swamped: its requests get 429 unparsed, at a fraction
+// of their cost, until the gateway has caught up. See journal/http2.md.
+
+// crowd is how many requests in one read suggest that more are queued at the caller. They take at least crowdBytes.
+const crowd, crowdBytes = 256, 4 << 10
+
+// swamp is what a connection knows of the queue at its caller. It is the h2.Receiver of the streams that are refused.
+type swamp struct {
+	// swamped is about the present read, which has opened so many streams.
+	swamped bool
+	opened  int
+	refused []refusedStream
+	// sounding comes back behind the queue, and queued says that the queue has been too long since it was last short.
+	sounding ping
+	queued   bool
+}
+
+type refusedStream struct {
+	id   uint32
+	head bool
+}
+
+// judgeInputLocked comes before a read of so many bytes is parsed.
+func (c *multiplex) judgeInputLocked(bytes int) {
+	tooLong := c.awaitsLocked(c.sounding) && c.now.Sub(c.sounding.at) >= closeTime
+	c.queued = c.opened >= crowd && bytes >= crowdBytes && (c.queued || tooLong)
+	c.swamped, c.opened = c.queued || c.waited >= staleAfter && driverOf(c.socket).Loop.Behind(), 0
+}
+
+// soundLocked follows the parsing.
+func (c *multiplex) soundLocked() {
+	if c.opened >= crowd && !c.awaitsLocked(c.sounding) {
+		c.queued = c.queued && c.now.Sub(c.sounding.at) >= closeTime/4
+		c.sounding = c.pingLocked()
+	}
+}
+
+func (s *swamp) refuse(id uint32) h2.Receiver {
+	s.refused = append(s.refused, refusedStream{id: id})
+	return s
+}
+
+// Headers is called for a new stream before any other is opened.
+func (s *swamp) Headers(fields []hpack.HeaderField, _ bool) {
+	if method, _, _ := requestLine(fields); method == http.MethodHead && len(s.refused) > 0 {
+		s.refused[len(s.refused)-1].head = true
+	}
+}
+
+func (*swamp) Data([]byte, bool)   {}
+func (*swamp) Reset(http2.ErrCode) {}
+
+// answerRefusedLocked makes one answer for all of a read's.
+func (c *multiplex) answerRefusedLocked() {
+	if len(c.refused) == 0 {
+		return
+	}
+	a := newAnswer()
+	defer a.release()
+	errOverloaded.write(a)
+	a.header(headerGatewaySite, c.gateway.self.SiteName)
+	a.finish(c.now, true)
+	for _, r := range c.refused {
+		if !c.session.IsOpen(r.id) {
+			continue
+		}
+		a.encodeHTTP2(&c.session.Block)
+		if r.head {
+			c.session.Send(r.id, nil)
+		} else {
+			c.session.Send(r.id, a.body)
+		}
+	}
+	c.gateway.meters.problems.WithLabelValues("none", errOverloaded.Code).Add(float64(len(c.refused)))
+	driverOf(c.socket).core.counts.countUnparsed(len(c.refused))
+	c.refused, c.idleSince = nil, c.now
+}
