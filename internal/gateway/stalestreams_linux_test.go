@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -54,27 +53,4 @@ func TestAStreamHeldThroughAPauseIsNotSentAheadOfItsReset(t *testing.T) {
 	if n := r.writesRun(); n != 1 {
 		t.Errorf("%d writes were run, and one caller was waiting", n)
 	}
-}
-
-// A ping that does not come back, while requests keep coming in crowds, is queued behind them.
-func TestRequestsThatHaveQueuedAtTheCallerAreRefused(t *testing.T) {
-	r := newRig(t, Options{})
-	c := r.dialHTTP2(t)
-	_ = c.WriteWindowUpdate(0, 1<<30)
-	send := func(want string) {
-		for range crowd {
-			c.open("GET /v1/accounts/ada", true)
-		}
-		for id := c.last - 2*(crowd-1); id <= c.last; id += 2 {
-			if got := c.wants(id, ""); !strings.HasPrefix(got, want) {
-				t.Fatalf("got %s, want %s", got, want)
-			}
-		}
-	}
-	c.sync().mute = true
-	send("404")
-	time.Sleep(closeTime)
-	send("429")
-	_ = c.WritePing(true, [8]byte{7: 1})
-	send("404")
 }

@@ -68,6 +68,7 @@ func (s *stream) Gone() bool { return s.gone.Load() || s.request.Write && s.conn
 // Reset implements h2.Receiver.
 func (s *stream) Reset(http2.ErrCode) {
 	s.gone.Store(true)
+	s.conn.hungUp = s.conn.now
 	s.finish(nil)
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -17,6 +18,13 @@ import (
 // crowd is how many requests in one read suggest that more are queued at the caller. They take at least crowdBytes.
 const crowd, crowdBytes = 256, 4 << 10
 
+// Callers who wait are held back by their streams, and may queue for patientQueue. For hastyFor after one has hung
+// up, the limit is hastyQueue, and a loop that is behind takes their requests only in the first hastyTurn of a turn.
+const (
+	patientQueue, hastyQueue = 500 * time.Millisecond, 150 * time.Millisecond
+	hastyTurn, hastyFor      = 50 * time.Millisecond, 5 * time.Second
+)
+
 // swamp is what a connection knows of the queue at its caller. It is the h2.Receiver of the streams that are refused.
 type swamp struct {
 	// swamped is about the present read, which has opened so many streams.
@@ -26,6 +34,8 @@ type swamp struct {
 	// sounding comes back behind the queue, and queued says that the queue has been too long since it was last short.
 	sounding ping
 	queued   bool
+	// hungUp is when a caller last did.
+	hungUp time.Time
 }
 
 type refusedStream struct {
@@ -35,15 +45,28 @@ type refusedStream struct {
 
 // judgeInputLocked comes before a read of so many bytes is parsed.
 func (c *multiplex) judgeInputLocked(bytes int) {
-	tooLong := c.awaitsLocked(c.sounding) && c.now.Sub(c.sounding.at) >= closeTime
+	tooLong := c.awaitsLocked(c.sounding) && c.now.Sub(c.sounding.at) >= c.longestQueue()
 	c.queued = c.opened >= crowd && bytes >= crowdBytes && (c.queued || tooLong)
-	c.swamped, c.opened = c.queued || c.waited >= staleAfter && driverOf(c.socket).Loop.Behind(), 0
+	late := driverOf(c.socket).Loop.Behind() && (c.waited >= staleAfter || c.hasty() && c.socket.TurnTime() >= hastyTurn)
+	c.swamped, c.opened = c.queued || late, 0
+	if c.swamped && c.hasty() {
+		c.hungUp = c.now // They would, but for the refusals.
+	}
+}
+
+func (c *multiplex) hasty() bool { return c.now.Sub(c.hungUp) < hastyFor }
+
+func (c *multiplex) longestQueue() time.Duration {
+	if c.hasty() {
+		return hastyQueue
+	}
+	return patientQueue
 }
 
 // soundLocked follows the parsing.
 func (c *multiplex) soundLocked() {
 	if c.opened >= crowd && !c.awaitsLocked(c.sounding) {
-		c.queued = c.queued && c.now.Sub(c.sounding.at) >= closeTime/4
+		c.queued = c.queued && c.now.Sub(c.sounding.at) >= c.longestQueue()/4
 		c.sounding = c.pingLocked()
 	}
 }
@@ -60,8 +83,8 @@ func (s *swamp) Headers(fields []hpack.HeaderField, _ bool) {
 	}
 }
 
-func (*swamp) Data([]byte, bool)   {}
-func (*swamp) Reset(http2.ErrCode) {}
+func (*swamp) Data([]byte, bool)     {}
+func (s *swamp) Reset(http2.ErrCode) { s.hungUp = time.Now() }
 
 // answerRefusedLocked makes one answer for all of a read's.
 func (c *multiplex) answerRefusedLocked() {

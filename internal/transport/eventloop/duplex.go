@@ -51,6 +51,11 @@ func (c *Conn) Neglect() (waited time.Duration, delayed bool) {
 	return waited, delayed
 }
 
+// TurnTime is how long the present turn of its loop has lasted.
+func (c *Conn) TurnTime() time.Duration {
+	return c.server.now() - time.Duration(c.loop.absence.lookedAt.Load())
+}
+
 // Unheard reports whether there is unread input that may have lain through an absence of some length.
 // It may be called without holding the connection.
 func (c *Conn) Unheard(least time.Duration) bool {

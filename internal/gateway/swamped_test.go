@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// A ping that does not come back, while requests keep coming in crowds, is queued behind them.
+func TestRequestsThatHaveQueuedAtTheCallerAreRefusedUntilTheQueueIsShort(t *testing.T) {
+	r := newRig(t, Options{})
+	c := r.dialHTTP2(t)
+	_ = c.WriteWindowUpdate(0, 1<<30)
+	send := func(want string) {
+		t.Helper()
+		head := c.open("HEAD /v1/accounts/ada", true)
+		for range crowd {
+			c.open(fmt.Sprint("GET /v1/accounts/", c.last), true)
+		}
+		for id := head; id <= c.last; id += 2 {
+			if got := c.wants(id, ""); !strings.HasPrefix(got, want) || strings.Contains(got, `"code"`) == (id == head) {
+				t.Fatalf("stream %d got %s, want %s", id, got, want)
+			}
+		}
+	}
+	c.sync().mute = true
+	c.reset(c.open(deposit, false))
+	send("404")
+	time.Sleep(hastyQueue)
+	send("429")
+	_ = c.WritePing(true, [8]byte{7: 1}) // It is late, so what follows it is old too.
+	send("429")
+	send("429")
+	c.sync()
+	send("404")
+}
