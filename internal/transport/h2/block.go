@@ -68,11 +68,11 @@ func (b *Block) index(i int) byte { return byte(staticEntries + len(b.table) - i
 
 // spell sends a field in full, and puts it in the table if there is room.
 func (b *Block) spell(name, value string) {
-	form := byte(formLiteral)
-	if size := (hpack.HeaderField{Name: name, Value: value}).Size(); size <= b.room && len(b.table) < maxEntries {
+	form, lower := byte(formLiteral), strings.ToLower(name)
+	if size := (hpack.HeaderField{Name: lower, Value: value}).Size(); size <= b.room && len(b.table) < maxEntries {
 		form, b.room, b.table = formInserted, b.room-size, append(b.table, entry{name, value})
 	}
-	b.encoded = appendText(appendText(append(b.encoded, form), strings.ToLower(name)), value)
+	b.encoded = appendText(appendText(append(b.encoded, form), lower), value)
 }
 
 func appendText[T string | []byte](b []byte, text T) []byte {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -124,6 +125,53 @@ func FuzzBlock(f *testing.F) {
 			name = strings.ToLower(name)
 			if err != nil || !slices.Equal(got, []hpack.HeaderField{{Name: name, Value: value}, {Name: name, Value: field}}) {
 				t.Fatalf("%q came back as %v (%v)", field, got, err)
+			}
+		}
+	})
+}
+
+// FuzzSession gives each end any input, in pieces of some size. What it says must be whole
+// frames, and it must keep nothing once closed.
+func FuzzSession(f *testing.F) {
+	echo := func() (s *Session) {
+		return NewServer(func(id uint32) Receiver {
+			return &message{id: id, whole: func(m *message) { s.Send(m.id, m.body) }}
+		})
+	}
+	client, server := NewClient(), echo()
+	_ = client.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 2})
+	for _, body := range []string{"", "body", "more"} {
+		client.Recurring(":path", "/")
+		client.Send(client.Open(new(message)), []byte(body))
+	}
+	_, _ = client.framer.WriteWindowUpdate(3, 9), client.Ping()
+	client.Reset(5, http2.ErrCodeCancel)
+	asked := client.Output()
+	_ = server.Receive(asked)
+	server.GoAway()
+	f.Add(asked[len(http2.ClientPreface):], uint8(4))
+	f.Add(server.Output(), uint8(200))
+	f.Fuzz(func(t *testing.T, input []byte, piece uint8) {
+		client, server := NewClient(), echo()
+		_, _ = client.Output(), server.Receive([]byte(http2.ClientPreface))
+		for range 3 {
+			client.Send(client.Open(new(message)), nil)
+		}
+		for _, s := range []*Session{client, server} {
+			for p := range slices.Chunk(input, int(piece)+1) {
+				if s.Receive(p) != nil {
+					break
+				}
+			}
+			s.ResetBlocked(time.Now().Add(time.Hour))
+			for out := bytes.NewReader(s.Output()); out.Len() > 0; {
+				if _, err := http2.NewFramer(nil, out).ReadFrame(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			s.Close()
+			if s.Streams()+s.Unsent()+len(s.streams.lapped) != 0 {
+				t.Fatalf("it keeps %d streams and %d bytes", s.Streams(), s.Unsent())
 			}
 		}
 	})

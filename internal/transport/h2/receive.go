@@ -265,7 +265,7 @@ func (s *Session) readSettings(f *http2.SettingsFrame) *Error {
 		case setting.ID == http2.SettingInitialWindowSize:
 			s.streamWindow = int64(setting.Val)
 		case setting.ID == http2.SettingHeaderTableSize && setting.Val < tableBytes:
-			s.Block.dropTable()
+			s.dropTable()
 		case setting.ID == http2.SettingMaxConcurrentStreams && s.accept == nil:
 			s.maxStreams = int(min(setting.Val, MaxStreams))
 		}

@@ -49,7 +49,7 @@ func (answered) Reset(http2.ErrCode)               {}
 func (s *Session) SendInterim(id uint32) { s.writeHeaders(id, false) }
 
 func (s *Session) writeHeaders(id uint32, end bool) {
-	block := s.Block.take()
+	block := s.take()
 	n := min(len(block), frameBytes)
 	_ = s.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block[:n], EndStream: end, EndHeaders: n == len(block)})
 	for block = block[n:]; len(block) > 0; block = block[n:] {

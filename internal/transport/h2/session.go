@@ -81,7 +81,7 @@ func NewClient() *Session {
 func (s *Session) start(own http2.Setting) *Session {
 	s.streams = streams{ring: make([]stream, 8), lapped: map[uint32]*stream{}}
 	s.limit, s.maxStreams = lastID, MaxStreams
-	s.connWindow, s.streamWindow, s.Block.room = firstWindow, firstWindow, tableBytes
+	s.connWindow, s.streamWindow, s.room = firstWindow, firstWindow, tableBytes
 	s.decoder = hpack.NewDecoder(tableBytes, s.keepField)
 	s.framer = http2.NewFramer(&s.out, &s.frame)
 	s.framer.SetReuseFrames()
