@@ -35,3 +35,17 @@ See [the load generator](load-generator.md).
 - A gateway holds requests through a failover, so patient callers see no error and never storm. Storm callers allow 250 ms.
 - Traffic is steered away from a gateway that is not ready, as an edge would, which moves the cut site's load to the survivors. A
   twentieth stays, because a stale answer would come from there.
+
+## 150 million attempts
+
+On a cluster the check once read 13,000 ledgers a second. It kept 4,096 reads under way, each on a connection of its own, and that build's pages waited for a standby after a start.
+By the workload's distribution, 150 million attempts on 400 million users touch 113 million ledgers, so ten minutes need 190,000 a second.
+
+| Option | Outcome |
+|---|---|
+| Read only the balance of an account that the run never wrote | Not built: a wrong balance would be compared with itself |
+| Read exports | Not built: their cost grows with history, and they bypass the path that callers use |
+| **HTTP/2, 16,384 reads at once, and accounts in order** (`9a1b8c08`) | Kept. The three were not timed apart |
+
+On four busy cores shared with the lab, 482,000 ledgers took 9.2 s against 17.0, of which 2 s are a fixed wait. On 32 idle cores with five stores and 40 million users, 15 million attempts on 11.4 million ledgers took 39.8 s and 722 MiB.
+Each is one run. Ten times that would be under seven minutes and about 7 GiB, but **it has not been run,** and those ledgers were short and in memory. The checker uses HTTP/1.1 until a gateway offers HTTP/2, so it still works through proxies and on earlier releases.

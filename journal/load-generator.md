@@ -4,7 +4,7 @@
 request, sent late, and in five cuts had no connection for 13,000 to 36,000 requests at surviving sites. So nobody could tell whose
 fault an outage of 0.7 to 1.1 s was. The aims were 15 µs, and no request dropped or late.
 
-**Result.** 27 to 29 µs, so the first aim is missed. At 150,000/s nothing was dropped at a surviving site, in seven cuts, and at most
+**Result.** 27 to 29 µs, so the first aim is missed, except [over HTTP/2](http2.md). At 150,000/s nothing was dropped at a surviving site, in seven cuts, and at most
 622 requests of a run were over 10 ms late. Unless a line says otherwise, figures are single runs on a 32-core EPYC virtual machine
 that ran nothing else, with one store and one gateway a site and a million users.
 
