@@ -93,3 +93,16 @@ type Outbox interface {
 	// that it covers. An acknowledgement too may arrive late or twice.
 	Settle(tx kv.Tx, at Stamp, from Cell, ack []byte) error
 }
+
+// StreamingOutbox is a Machine whose messages leave as soon as they are applied, even while earlier ones for the same
+// cell are unanswered. Any other has one batch at a time under way to a cell, and is asked for the next every 50 ms.
+//
+// Its calls of Receive and Settle also share log entries, so several in a row may be given the same Stamp.
+type StreamingOutbox interface {
+	// NewDestinations visits, in a fixed order, the cell of each message that was made above the
+	// position after, and at or below applied. A message that it leaves out only goes later.
+	NewDestinations(after, applied Position, visit func(to Cell))
+	// NextBatch returns such messages for a cell, from memory, or nil. The batch leaves out older ones that are
+	// unsettled. Those may have been lost, so Receive must ignore it unless it has handled them.
+	NextBatch(to Cell, after, applied Position) []byte
+}

@@ -13,10 +13,10 @@ import (
 
 var errPassedOver = errors.New("a message was lost: its receiver passed it over while this cell had another forced home")
 
-// group is the messages that one log entry sends to one cell. To package outbox, which has it
+// group is the messages that one call of the machine sends to one cell. To package outbox, which has it
 // delivered once and in order, it is one message.
 type group struct {
-	// mark is the entry's.
+	// mark is the entry's, which the next group may share.
 	mark     cellgate.Mark
 	messages []call
 }
@@ -101,6 +101,18 @@ func (m *machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgat
 		body, read = m.outbox.Batch(to, applied, maxRead)
 	}
 	return body, read, m.rows.Err()
+}
+
+func (m *machine) NewDestinations(after, applied cellgate.Position, visit func(to cellgate.Cell)) {
+	m.outbox.NewDestinations(after, applied, visit)
+}
+
+func (m *machine) NextBatch(to cellgate.Cell, after, applied cellgate.Position) []byte {
+	if m.oldQueues[to].length > 0 {
+		return nil
+	}
+	m.rows.Reading(nil)
+	return m.outbox.NextBatch(to, after, applied)
 }
 
 func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) error {

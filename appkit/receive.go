@@ -32,13 +32,13 @@ func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 	m.rows.Get([]byte{tableProgress, byte(from)}, p.code)
 	ack := m.outbox.Receive(from, batch, func(payload []byte) outbox.Verdict {
 		var g group
-		return outbox.Verdict{Later: decode(payload, g.code) != nil || !e.deliverGroup(from, g, p)}
+		return outbox.Verdict{Later: decode(payload, g.code) != nil || !e.deliverGroup(from, g, &p)}
 	})
 	return ack, e.finish()
 }
 
 // deliverGroup reports whether it has got to the end of a group. If not, it records how far it has.
-func (e *entry) deliverGroup(from cellgate.Cell, g group, p progress) bool {
+func (e *entry) deliverGroup(from cellgate.Cell, g group, p *progress) bool {
 	switch {
 	case !p.done.Less(g.mark) || g.mark.Less(p.begun): // The latter comes from a home that a force has given up.
 		return true
@@ -48,9 +48,13 @@ func (e *entry) deliverGroup(from cellgate.Cell, g group, p progress) bool {
 		p.begun, p.count = g.mark, 0
 	}
 	left := g.messages[min(p.count, len(g.messages)):]
-	n := e.deliver(left)
-	if n > 0 && n < len(left) {
-		p.count += n
+	n, count := e.deliver(left), 0
+	if n < len(left) {
+		count = p.count + n
+	}
+	// The count goes back to zero at a group's end, or the next with the same mark would lose its first messages.
+	if count != p.count {
+		p.count = count
 		e.rows.Put([]byte{tableProgress, byte(from)}, p.code)
 	}
 	return n == len(left)

@@ -191,3 +191,18 @@ func TestAMessageWithinACellWaitsOnlyForWantOfRoom(t *testing.T) {
 	c.expect("13", "runs", "ada", "", "") // The small one waits behind six that found no room.
 	c.expectRuns(5, map[string]int{"ada": 20})
 }
+
+// Two batches that share an entry give their groups one mark. The first group here takes two entries to deliver.
+func TestGroupsOfOneMarkAreEachDeliveredWhole(t *testing.T) {
+	c, senders, bob := newCluster(t, jobs), inOtherCells(2), cellgate.CellOf("bob")
+	var batches [][]byte
+	for _, id := range senders {
+		c.work(id, job{To: []string{"bob"}, Next: &job{To: []string{"ada"}, Copies: 8, Next: &job{Writes: 1, Bytes: 200_000}}})
+		batches = append(batches, c.home(cellgate.CellOf(id)).(cellgate.StreamingOutbox).NextBatch(bob, 0, c.Last.Position))
+	}
+	c.entry(bob, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
+		must(m.Receive(tx, at, cellgate.CellOf(senders[0]), batches[0]))
+		return m.Receive(tx, at, cellgate.CellOf(senders[1]), batches[1])
+	})
+	c.expectRuns(5, map[string]int{"ada": 16})
+}

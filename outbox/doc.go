@@ -5,10 +5,11 @@
 // is made of that entry's mark, so ids rise without a counter and are not reused even
 // if a forced promotion loses the end of a log.
 //
-// A batch always starts at the oldest message for its destination that is not
-// yet settled, and a message is settled only on the word of the receiver's
-// applied state. So whatever home sent a batch, and however late it arrives,
-// the receiver has handled every message that the batch leaves out. It needs
+// A batch starts at the oldest message for its destination that is not yet
+// settled, and a message is settled only on the word of the receiver's applied
+// state. Or else it names the message that it follows, and is ignored unless that
+// has been handled. So whatever home sent a batch, and however late it arrives,
+// a receiver that takes it has handled every message that it leaves out. It needs
 // only the last id from each cell to tell new messages from old, and the ids
 // that it rejected to give the same acknowledgement again.
 //

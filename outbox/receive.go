@@ -18,17 +18,17 @@ type Verdict struct {
 }
 
 // Receive hands deliver each message of a batch that is new, and returns the acknowledgement. One that
-// was handled before gets its first verdict. A batch that cannot be read gets an acknowledgement that covers nothing.
-// deliver may call Send.
+// was handled before gets its first verdict. A batch that cannot be read, or that follows a message
+// which is not yet handled, gets an acknowledgement that covers nothing. deliver may call Send.
 func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
 	b := batch{route: route{from, o.cell}}
-	if !o.state.Parse(body, b.code) {
-		b.messages = nil
-	}
 	if o.cursors[from] == (ID{}) {
 		o.cursors[from] = o.id(o.cellKey(o.Tables.Cursors, from))
 	}
 	handled := o.cursors[from]
+	if !o.state.Parse(body, b.code) || handled.Less(b.follows) {
+		b.messages = nil
+	}
 	a := ack{b.route, make([]verdict, 0, len(b.messages))}
 	for _, m := range b.messages {
 		if !handled.Less(m.id) {
@@ -111,6 +111,7 @@ func (t Tables) GuessKeys(keys kv.Changes, body []byte, ofMessage func(keys kv.C
 	var count uint32
 	k := codec.Reader(body)
 	r.codeAny(&k)
+	new(ID).Code(&k)
 	codec.Uint(&k, &count)
 	keys = keys.Add([]byte{t.Cursors, byte(r.from)}, nil)
 	for ; count > 0 && len(k.Buffer()) > 0; count-- {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"sort"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
@@ -14,7 +15,7 @@ const (
 )
 
 // wireVersion begins each batch and acknowledgement.
-const wireVersion = 2
+const wireVersion = 3
 
 // route is the cells from and to which some messages go.
 type route struct{ from, to cellgate.Cell }
@@ -45,13 +46,16 @@ func (m *message) code(k *codec.Coder) {
 
 // batch is messages for one cell, in order of id. They travel without their envelopes.
 type batch struct {
-	route    route
+	route route
+	// follows is the last unsettled message that the batch leaves out, or zero if it starts at the oldest.
+	follows  ID
 	messages []message
 }
 
 func (b *batch) code(k *codec.Coder) {
 	b.route.code(k)
-	var last ID
+	b.follows.Code(k)
+	last := b.follows
 	codec.Slice(k, &b.messages, MaxBatchMessages, func(k *codec.Coder, m *message) {
 		m.code(k)
 		if !last.Less(m.id) {
@@ -93,9 +97,40 @@ func (o *Outbox) Destinations(applied cellgate.Position, visit func(to cellgate.
 	}
 }
 
+// NewDestinations does the work of that method of a cellgate.StreamingOutbox.
+func (o *Outbox) NewDestinations(after, applied cellgate.Position, visit func(to cellgate.Cell)) {
+	first := sort.Search(len(o.sent), func(i int) bool { return o.sent[i].id.Position > after })
+	for _, s := range o.sent[first:] {
+		if s.id.Position > applied {
+			return
+		}
+		visit(s.to)
+	}
+}
+
 // Batch does the work of a cellgate.Machine's OutboxBatch.
 func (o *Outbox) Batch(to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int) {
-	q, b, size := o.queues[to], batch{route{o.cell, to}, o.batch[:0]}, 0
+	return o.encodeBatch(to, o.queues[to], ID{}, applied, maxRead)
+}
+
+// NextBatch does the work of that method of a cellgate.StreamingOutbox. It has nothing for a cell with a backlog, or with a full batch unsettled.
+func (o *Outbox) NextBatch(to cellgate.Cell, after, applied cellgate.Position) []byte {
+	q := o.queues[to]
+	first := sort.Search(len(q.recent), func(i int) bool { return q.recent[i].id.Position > after })
+	if q.backlog.count > 0 || first >= MaxBatchMessages {
+		return nil
+	}
+	var follows ID
+	if first > 0 {
+		follows, q.recent = q.recent[first-1].id, q.recent[first:]
+	}
+	body, _ := o.encodeBatch(to, q, follows, applied, 0)
+	return body
+}
+
+// encodeBatch makes a batch of the first messages in q, and counts those that it has read from a backlog.
+func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cellgate.Position, maxRead int) (body []byte, read int) {
+	b, size := batch{route{o.cell, to}, follows, o.batch[:0]}, 0
 	for q.len() > 0 && len(b.messages) < MaxBatchMessages && size < maxBatchBytes && q.oldest().Position <= applied && o.state.Err() == nil {
 		var m message
 		if q.backlog.count == 0 {

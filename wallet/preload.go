@@ -33,6 +33,7 @@ func (m *Machine) Preload(state kv.Reader, command []byte) {
 func (m *Machine) PreloadBatch(state kv.Reader, from cellgate.Cell, batch []byte) {
 	t := &m.tables
 	t.Reading(state)
+	batch, _ = cutCurrency(batch)
 	m.outbox.Peek(from, batch, func(payload []byte) {
 		var msg message
 		if t.Parse(payload, msg.code) {

@@ -10,6 +10,8 @@ import (
 	"github.com/ferrowise/cellgate/outbox"
 )
 
+var _ cellgate.StreamingOutbox = (*Machine)(nil)
+
 // send posts a debit, and starts its money on the way. Within the cell the transfer also ends here,
 // which may change the account again and so leave a out of date.
 func (m *Machine) send(id string, a *account, debit *line, at cellgate.Stamp) {
@@ -125,6 +127,20 @@ func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgat
 		body = m.appendCurrency(body, applied)
 	}
 	return body, read, m.tables.Err()
+}
+
+// NewDestinations implements cellgate.StreamingOutbox.
+func (m *Machine) NewDestinations(after, applied cellgate.Position, visit func(to cellgate.Cell)) {
+	m.outbox.NewDestinations(after, applied, visit)
+}
+
+// NextBatch implements cellgate.StreamingOutbox.
+func (m *Machine) NextBatch(to cellgate.Cell, after, applied cellgate.Position) []byte {
+	m.tables.Reading(nil)
+	if body := m.outbox.NextBatch(to, after, applied); body != nil {
+		return m.appendCurrency(body, applied)
+	}
+	return nil
 }
 
 // Receive implements cellgate.Machine. A message that no correct home could have

@@ -39,6 +39,9 @@ func openMachine(app cellgate.App, id cell.ID, state kv.Reader, log *slog.Logger
 	return checked, nil
 }
 
+// Unwrap gives the replica those of the application's methods that touch no state.
+func (m *machine) Unwrap() cellgate.Machine { return m.Machine }
+
 // timedMachine is a machine whose application has timers.
 type timedMachine struct {
 	*machine

@@ -11,6 +11,8 @@ One transfer fits in a second even so. But a cell has one batch at a time under 
 | Send another batch while one is unanswered | It would be safe, as each batch starts at the oldest unsettled message. But a busy pair would send and check its messages several times over, and the machine would have to say which are new |
 | Hurry an acknowledgement if more are waiting | The receiver cannot know of what came after the batch had left |
 
-None was built. Nothing is lost or refused, and the sender has had its answer, so this is only speed.
+None was built at first. Nothing was lost or refused, so this was only speed.
 
-**Test:** `TestATransferBehindAnotherSettlesWithinASecond` is expected to fail.
+**Fix.** The second option, without its cost: a further batch holds only the new messages, and names the one that it follows. The wait for a packet is now 50 ms at most. See [streaming transfers](../streaming-transfers.md).
+
+**Tests.** `TestATransferBehindAnotherSettlesWithinASecond` passes by the shorter wait alone, as its machine does not stream. `TestAMessageWaitsForNoPulseAndNoEarlierBatch` has a real outbox, and 300 ms each way.

@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -61,9 +60,6 @@ func (p *remitter) wait(d time.Duration) {
 }
 
 func TestATransferBehindAnotherSettlesWithinASecond(t *testing.T) {
-	if knownbug.Shows(t, `the second is still pending`) {
-		return
-	}
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 	p, disk := &remitter{debtor: &debtor{store: s.stores[0], state: cell.Serving}}, &memdisk.Disk{}
 	p.disk, p.group = disk, replica.NewGroup(s.now, p.self, p, []replica.Stored{disk.Stored(theCell)})

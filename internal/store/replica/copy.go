@@ -73,6 +73,7 @@ type Copy struct {
 	halted bool
 
 	parked   parking
+	arrivals arrivals
 	cold     coldMessages
 	reported signal
 	// lastReported is the Applied of the latest report.
@@ -209,6 +210,9 @@ func (c *Copy) flush() (more bool) {
 	if c.cold.ready {
 		c.retryCold()
 	}
+	if c.arrivals.due {
+		c.runArrivals()
+	}
 	if c.saving != 0 {
 		return false
 	}
@@ -224,6 +228,9 @@ func (c *Copy) flush() (more bool) {
 	}
 	if c.follower == nil || c.follower.applyDue {
 		more = c.apply()
+	}
+	if c.home != nil {
+		c.home.sendFresh()
 	}
 	more = c.seekOrigin() || more
 	c.log.release(c.done())
@@ -286,6 +293,7 @@ func (c *Copy) apply() (more bool) {
 func (c *Copy) pulse() {
 	c.expireParked()
 	c.retryCold()
+	c.runArrivals()
 	c.recheck()
 	if err := c.pollAudits(); err != nil {
 		c.discard(err)

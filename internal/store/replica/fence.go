@@ -24,7 +24,9 @@ func (c *Copy) step(from msg.Addr, m msg.Message) {
 			c.learn(*m.Record)
 		}
 	}
-	c.fence(envelope{from: from, m: m, until: c.now + patience(m)})
+	if l := (envelope{from: from, m: m, until: c.now + patience(m)}); !c.gathers(l) {
+		c.fence(l)
+	}
 }
 
 // envelope is a message with its sender, and the time until which it may wait.

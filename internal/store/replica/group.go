@@ -163,8 +163,8 @@ func (g *Group) Tick(now time.Duration) {
 		if g.pulseDue(c.id, ticks) {
 			g.touch(now, c.id).pulse()
 			g.dormant[c.id] = c.onlyKeepsRecord()
-		} else if !c.record.State.Active() || c.home != nil && len(c.home.reads) > 0 {
-			g.touch(now, c.id) // a promise may have run out, or a probe be due
+		} else if !c.record.State.Active() || c.home != nil && len(c.home.reads)+len(c.home.fresh.cells) > 0 {
+			g.touch(now, c.id) // a promise may have run out, or a probe or a batch be due
 		}
 	}
 	g.ticks = ticks

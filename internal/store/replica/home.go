@@ -25,8 +25,9 @@ type home struct {
 	began time.Duration
 	// machine is nil until every entry that is not applied is in tx.
 	machine Machine
-	// preloader is the same, if it is one.
+	// preloader and stream are the same, if it is one of those.
 	preloader cellgate.Preloader
+	stream    cellgate.StreamingOutbox
 	// meta is as of the end of the log, once there is a machine.
 	meta Meta
 	// open says that the cell is, and that the marker is applied. Until then
@@ -77,9 +78,11 @@ type home struct {
 	// highestRestored is the highest key that a restore has loaded, or nil unless its loading began in this term.
 	highestRestored []byte
 
-	outbox  [cell.Count]outboxSender
-	backlog backlogPace
-	timers  timers
+	outbox   [cell.Count]outboxSender
+	fresh    freshMessages
+	exchange exchange
+	backlog  backlogPace
+	timers   timers
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {
@@ -193,9 +196,8 @@ func (h *home) flush() {
 	}
 }
 
-// gathering reports whether every unsent entry can wait for the next write or pulse. Most entries record
-// messages between cells. No caller waits for those, so they are not worth a packet each way and two syncs
-// of their own.
+// gathering reports whether every unsent entry can wait for the next write or pulse. Settlements
+// are not worth a packet each way and two syncs of their own.
 func (h *home) gathering() bool {
 	return h.deferrable > 0 && !h.standby.probeDue && h.standby.next+h.deferrable > h.log.last()
 }

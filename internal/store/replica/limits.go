@@ -83,11 +83,15 @@ const (
 
 // Messages between cells.
 const (
-	// MaxOutboxDelay is how long a driver may keep a batch or an acknowledgement, to share a packet.
-	// A transfer is to settle within a second, and waits for one of each, a round trip and two commits.
-	MaxOutboxDelay = 250 * time.Millisecond
-	batchTimeout   = 500 * time.Millisecond
-	maxBatchTries  = 4 // beyond which the time-out stops growing
+	// MaxOutboxDelay is how long a batch or an acknowledgement may be kept on its way, to share packets.
+	// A payee is to see the money within two round trips and 50 ms, of which the way and the commit take one and a half.
+	MaxOutboxDelay = 50 * time.Millisecond
+	// minBatchGap spaces the batches of a run, so that a busy pair of cells sends fewer than it has messages.
+	minBatchGap = 2 * TickInterval
+	// An entry takes no more batches or acknowledgements once it has maxSharedBytes, and no more than maxWaitingAcks wait for one.
+	maxSharedBytes, maxWaitingAcks = 16 << 10, 256
+	batchTimeout                   = 500 * time.Millisecond
+	maxBatchTries                  = 4 // beyond which the time-out stops growing
 	// maxStuckPause is the longest between offers of messages that their receiver keeps failing on.
 	maxStuckPause = 10 * time.Second
 	// routePatience outlasts a failover, so that asking adds nothing to one.

@@ -50,6 +50,8 @@ func (h *home) startMachine() error {
 	}
 	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
 	h.preloader, _ = machine.(cellgate.Preloader)
+	h.stream = streamOf(machine)
+	h.fresh.through, h.fresh.note = h.machineMark(h.applied).Position, h.noteFresh
 	if err := h.startTimers(); err != nil {
 		return err
 	}

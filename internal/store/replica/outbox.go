@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -9,13 +8,21 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// outboxSender carries one cell's outbox to one other cell, a batch at a time.
+// outboxSender carries one cell's outbox to one other cell. It sends a run of batches: the first
+// starts at the oldest unsettled message, and each of the others goes on from the one before.
 type outboxSender struct {
-	// seq names the batch under way, or is zero. It was sent in the
-	// destination's epoch, and is sent again at retryAt or in a later epoch.
-	seq     uint64
-	epoch   cell.Epoch
-	retryAt time.Duration
+	// first and seq name the ends of the run under way, and seq is zero if there is none. It was sent
+	// in the destination's epoch, and begins again at retryAt or in a later epoch.
+	first, seq uint64
+	epoch      cell.Epoch
+	retryAt    time.Duration
+	// The last batch left at sentAt, with messages that were made up to the position through.
+	sentAt  time.Duration
+	through cell.Position
+	// broken says that a batch of the run has settled nothing, so that more would be in vain.
+	broken bool
+	// fresh says that the destination is in home.fresh.
+	fresh bool
 	// tries counts the batches in a row that got no acknowledgement.
 	tries int
 	// via is the store that passed the last batch on. It is used until
@@ -65,7 +72,7 @@ type backlogPace struct {
 func (h *home) endDrains() {
 	b := &h.backlog
 	b.out = slices.DeleteFunc(b.out, func(d drain) bool {
-		over := d.settled == 0 && h.now >= d.overdue || d.settled != 0 && d.settled <= h.applied.Position
+		over := d.settled == 0 && h.now >= d.overdue || d.settled != 0 && min(d.settled, h.log.last()) <= h.applied.Position
 		if over {
 			b.outBytes -= d.bytes
 		}
@@ -129,47 +136,56 @@ func (h *home) sendOutbox() (err error) {
 		left, h.backlog.until = 0, h.now+batchTimeout
 	}
 	h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
-		c, route := &h.outbox[to], h.host.Route(to)
-		if !c.waiting {
-			c.waiting, c.waitingSince = true, h.now
-		}
-		h.maybeAskRoute(c, to)
-		reachable := route.State.Active()
-		if route.State == cell.CatchingUp && h.now-c.waitingSince >= jointAfter {
-			route.Home, reachable = route.NextHome, true // It may be serving jointly.
-		}
-		retry := c.seq != 0 && route.Epoch == c.epoch
-		stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
-		if err != nil || !reachable || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
-			return
-		}
 		maxRead := left
 		if int(to) < first {
 			maxRead = 0
-		} else if retry || stuck {
-			maxRead = min(left, 1) // A cell that takes nothing must not use up the others' share.
 		}
-		var body []byte
-		var read int
-		h.tx.begin(h.log.last() + 1)
-		h.tx.state, h.witness.unproven = &h.witness, false
-		body, read, err = h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
-		h.tx.state = h.disk
-		if body != nil && err == nil {
-			h.sendBatch(h.nextBatch(to, route, body, retry))
+		var bytes, read int
+		if err == nil {
+			bytes, read, err = h.offer(to, maxRead)
 		}
-		h.tx.end()
 		if read == 0 {
 			return
 		}
 		b := &h.backlog
-		b.out = append(b.out, drain{seq: c.seq, bytes: len(body), overdue: h.now + batchTimeout})
-		left, b.outBytes, b.until = left-read, b.outBytes+len(body), h.now+batchTimeout
+		b.out = append(b.out, drain{seq: h.outbox[to].seq, bytes: bytes, overdue: h.now + batchTimeout})
+		left, b.outBytes, b.until = left-read, b.outBytes+bytes, h.now+batchTimeout
 		if left <= 0 || b.outBytes >= maxDrainBytes {
 			left, b.next = 0, int(to)+1
 		}
 	})
 	return err
+}
+
+// offer begins a run to a cell, if one is due. It returns the batch's size, and how many messages it has read from disk.
+func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
+	c, route := &h.outbox[to], h.host.Route(to)
+	if !c.waiting {
+		c.waiting, c.waitingSince = true, h.now
+	}
+	h.maybeAskRoute(c, to)
+	reachable := route.State.Active()
+	if route.State == cell.CatchingUp && h.now-c.waitingSince >= jointAfter {
+		route.Home, reachable = route.NextHome, true // It may be serving jointly.
+	}
+	retry := c.seq != 0 && route.Epoch == c.epoch
+	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
+	if !reachable || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
+		return 0, 0, nil
+	}
+	if retry || stuck {
+		maxRead = min(maxRead, 1) // A cell that takes nothing must not use up the others' share.
+	}
+	h.tx.begin(h.log.last() + 1)
+	h.tx.state, h.witness.unproven = &h.witness, false
+	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
+	h.tx.state = h.disk
+	if body != nil && err == nil {
+		h.beginRun(c, route, retry)
+		h.sendBatch(h.nextBatch(to, route.Home, body))
+	}
+	h.tx.end()
+	return len(body), read, err
 }
 
 // sendBatch sends the batch that has just been read from tx. It waits until the standby has agreed on what the machine loaded, and on
@@ -189,18 +205,27 @@ func (h *home) sendBatch(to msg.Addr, batch *msg.OutboxBatch) {
 	h.hold(to, batch)
 }
 
-// nextBatch makes a body the batch under way to a cell.
-func (h *home) nextBatch(to cell.ID, route cell.Route, body []byte, retry bool) (msg.Addr, *msg.OutboxBatch) {
-	c := &h.outbox[to]
+func (h *home) beginRun(c *outboxSender, route cell.Route, retry bool) {
 	if retry {
 		c.tries++
 	} else {
 		c.tries = 0
 	}
+	c.first, c.broken, c.epoch, c.via = h.seq+1, false, route.Epoch, h.detour(c, route.Home)
+	c.retryAt = h.now + c.patience()
+}
+
+// patience is how long a run may go without an acknowledgement.
+func (c *outboxSender) patience() time.Duration {
+	return batchTimeout * time.Duration(1+min(c.tries+1, maxBatchTries))
+}
+
+// nextBatch makes a body the last batch of the run to a cell.
+func (h *home) nextBatch(to cell.ID, store cell.NodeID, body []byte) (msg.Addr, *msg.OutboxBatch) {
+	c := &h.outbox[to]
 	h.seq++
-	c.seq, c.epoch, c.via = h.seq, route.Epoch, h.detour(c, route.Home)
-	c.retryAt = h.now + 2*MaxOutboxDelay + batchTimeout*time.Duration(min(c.tries+1, maxBatchTries))
-	return msg.Addr{Node: route.Home, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: route.Epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()}
+	c.seq, c.sentAt, c.through = h.seq, h.now, h.machineMark(h.applied).Position
+	return msg.Addr{Node: store, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: c.epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()}
 }
 
 // maybeAskRoute asks the standby for the record of a cell for which messages are held up.
@@ -229,58 +254,30 @@ func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
 	return via
 }
 
-// receive runs another cell's batch as a write. If there is no room for it, the
-// sender tries again.
-func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
-	if h.admit() != msg.Done {
-		return
+// noteAck takes an acknowledgement that the machine has run. If it has settled anything, that is in the entry being made.
+func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
+	c, last := &h.outbox[r.From], h.log.last()
+	if settled {
+		c.waiting, c.stuckUntil, last = false, 0, last+1
 	}
-	h.markCut(p.Cut)
-	ack, err := h.machine.Receive(&h.tx, h.begin(), p.From, p.Body)
-	if err := cmp.Or(h.tx.err, err); err != nil {
-		h.discard(err)
-		return
-	}
-	if h.dropIfTooLarge(ack) {
-		return
-	}
-	idle := len(h.tx.changes) == 0
-	h.appendEntry()
-	h.deferrable++
-	h.hold(from, &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: ack, Cut: h.cutToSend(), Idle: idle})
-}
-
-// settle records what became of a batch. If there is no room for that, the batch is sent again.
-func (h *home) settle(r *msg.OutboxAck) {
-	if h.unappliedBytes > maxSettlingBytes {
-		return
-	}
-	h.markCut(r.Cut)
-	if err := h.machine.Settle(&h.tx, h.begin(), r.From, r.Body); err != nil {
-		h.discard(err)
-		return
-	}
-	if h.dropIfTooLarge(nil) {
-		return
-	}
-	c := &h.outbox[r.From]
-	if len(h.tx.changes) > 0 {
-		h.appendEntry()
-		h.deferrable++
-		c.waiting, c.stuckUntil = false, 0
-	}
-	h.tx.begin(0)
 	if i := slices.IndexFunc(h.backlog.out, func(d drain) bool { return d.seq == r.Seq }); i >= 0 {
-		h.backlog.out[i].settled = h.log.last()
+		h.backlog.out[i].settled = last
 	}
-	if c.seq == r.Seq {
+	switch {
+	case r.Seq == c.seq:
 		if c.tries > 0 {
 			c.viaUntil = h.now + detourTime
 		}
 		c.seq, c.askAt, c.stuckUntil = 0, 0, 0
-		if r.Idle && c.waiting {
+		// Any but a run's first may be idle only because another was lost.
+		if r.Idle && c.waiting && r.Seq == c.first {
 			c.stuckUntil = h.now + min((h.now-c.waitingSince)/2, maxStuckPause)
 			c.askAt = c.stuckUntil + routePatience
 		}
+	case r.Seq < c.first || r.Seq > c.seq:
+	case settled:
+		c.retryAt, c.askAt = h.now+c.patience(), 0
+	default:
+		c.broken = true
 	}
 }

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// Batches and acknowledgements from other cells are run as writes. Nearly all hold one message, so they share
+// log entries: a batch waits for the flush that ends its turn, and an acknowledgement for that of a batch or a pulse.
+// They wait ahead of the fence, so to the protocol they have only come late.
+
+// arrivals are the batches and acknowledgements that wait to share an entry.
+type arrivals struct {
+	envelopes []envelope
+	// due says that the next flush is to run them, and running that it is doing so.
+	due, running bool
+}
+
+// exchange is the entry that is being made of batches and acknowledgements.
+type exchange struct {
+	open bool
+	at   Stamp
+	// acks are for its batches.
+	acks []waiter
+}
+
+// gathers reports whether a message is one that waits among the arrivals, and if so puts it there.
+func (c *Copy) gathers(l envelope) bool {
+	_, batch := l.m.(*msg.OutboxBatch)
+	_, ack := l.m.(*msg.OutboxAck)
+	if !batch && !ack || c.home == nil || c.home.stream == nil {
+		return false
+	}
+	a := &c.arrivals
+	a.envelopes = append(a.envelopes, l)
+	a.due = a.due || batch || len(a.envelopes) >= maxWaitingAcks
+	return true
+}
+
+func (c *Copy) runArrivals() {
+	a := &c.arrivals
+	a.running = true
+	for _, l := range a.envelopes {
+		c.fence(l)
+	}
+	clear(a.envelopes)
+	*a = arrivals{envelopes: a.envelopes[:0]}
+	if c.home != nil {
+		c.home.endExchange()
+	}
+}
+
+// receive runs another cell's batch. If there is no room for it, the sender tries again.
+func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
+	if h.admit() != msg.Done || !h.joinExchange(p.Cut) {
+		return
+	}
+	before := len(h.tx.changes)
+	body, err := h.machine.Receive(&h.tx, h.exchange.at, p.From, p.Body)
+	if !h.exchangeHolds(body, err) {
+		return
+	}
+	ack := &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: body, Cut: h.cutToSend(), Idle: len(h.tx.changes) == before}
+	h.exchange.acks = append(h.exchange.acks, waiter{to: from, answer: ack})
+	h.leaveExchange()
+}
+
+// settle records what became of a batch. If there is no room for that, the batch is sent again.
+func (h *home) settle(r *msg.OutboxAck) {
+	if h.unappliedBytes > maxSettlingBytes || !h.joinExchange(r.Cut) {
+		return
+	}
+	before := len(h.tx.changes)
+	if h.exchangeHolds(nil, h.machine.Settle(&h.tx, h.exchange.at, r.From, r.Body)) {
+		h.noteAck(r, len(h.tx.changes) > before)
+		h.leaveExchange()
+	}
+}
+
+// joinExchange sees that an exchange is open, after the mark of a cut. It reports false if the term has ended instead.
+func (h *home) joinExchange(cut uint64) bool {
+	if cut > h.meta.Cut {
+		h.endExchange()
+		if h.home == h {
+			h.markCut(cut)
+		}
+	}
+	if h.home == h && !h.exchange.open {
+		h.exchange.open, h.exchange.at = true, h.begin()
+	}
+	return h.home == h
+}
+
+// exchangeHolds takes what the machine has returned. If it reports false, the whole exchange is lost, as if on the way.
+func (h *home) exchangeHolds(answer []byte, err error) bool {
+	if err := cmp.Or(h.tx.err, err); err != nil {
+		h.discard(err)
+	} else if !h.dropIfTooLarge(answer) {
+		return true
+	}
+	h.exchange = exchange{}
+	return false
+}
+
+// leaveExchange ends the exchange, unless the next of the arrivals can join it.
+func (h *home) leaveExchange() {
+	if !h.arrivals.running || h.stream == nil || len(h.tx.changes)+len(h.tx.reads) >= maxSharedBytes {
+		h.endExchange()
+	}
+}
+
+// endExchange appends the open exchange, if there is one. A batch takes an entry even if it has changed
+// nothing, as a write does. A payee may be waiting for it, so only settlements are deferrable.
+func (h *home) endExchange() {
+	x := &h.exchange
+	switch {
+	case !x.open:
+		return
+	case len(x.acks) > 0:
+		h.appendEntry()
+		h.deferrable = 0
+	case len(h.tx.changes) > 0:
+		h.appendEntry()
+		h.deferrable++
+	default:
+		h.tx.begin(0)
+	}
+	for _, ack := range x.acks {
+		h.hold(ack.to, ack.answer)
+	}
+	clear(x.acks)
+	*x = exchange{acks: x.acks[:0]}
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// The messages of a cellgate.StreamingOutbox leave in the flush that applies them. The pulse is then left
+// with retries and backlogs, and with any message that could not go at once.
+
+// streamOf returns a machine as a StreamingOutbox, or nil. One that wraps an application's gives that with Unwrap.
+func streamOf(m Machine) cellgate.StreamingOutbox {
+	if wrapper, ok := m.(interface{ Unwrap() cellgate.Machine }); ok {
+		m = wrapper.Unwrap()
+	}
+	stream, _ := m.(cellgate.StreamingOutbox)
+	return stream
+}
+
+// freshMessages are those that have been applied, and not yet offered.
+type freshMessages struct {
+	// cells has the destinations of those that were made up to the position through.
+	cells   []cell.ID
+	through cell.Position
+	// note is home.noteFresh, which would otherwise be allocated at each flush.
+	note func(to cell.ID)
+}
+
+func (h *home) noteFresh(to cell.ID) {
+	if c := &h.outbox[to]; !c.fresh {
+		c.fresh, h.fresh.cells = true, append(h.fresh.cells, to)
+	}
+}
+
+// sendFresh sends the fresh messages, except to a cell that has had a batch within minBatchGap.
+func (h *home) sendFresh() {
+	if h.stream == nil || !h.open || h.disputed() {
+		return
+	}
+	f, applied := &h.fresh, h.machineMark(h.applied).Position
+	if applied > f.through {
+		h.stream.NewDestinations(f.through, applied, f.note)
+		f.through = applied
+	}
+	var err error
+	f.cells = slices.DeleteFunc(f.cells, func(to cell.ID) bool {
+		c := &h.outbox[to]
+		switch {
+		case err != nil, c.seq != 0 && h.now < c.sentAt+minBatchGap:
+			return false
+		case c.seq == 0:
+			_, _, err = h.offer(to, 0)
+		default:
+			h.extendRun(to)
+		}
+		c.fresh = false
+		return true
+	})
+	if err != nil {
+		h.discard(err)
+	}
+}
+
+// extendRun sends a cell the messages since its last batch, unless the run is in any trouble.
+func (h *home) extendRun(to cell.ID) {
+	c, route := &h.outbox[to], h.host.Route(to)
+	if c.broken || c.tries > 0 || c.stuckUntil != 0 || route.Epoch != c.epoch || !route.State.Active() {
+		return
+	}
+	if body := h.stream.NextBatch(to, c.through, h.machineMark(h.applied).Position); body != nil {
+		h.witness.unproven = false
+		h.sendBatch(h.nextBatch(to, route.Home, body))
+	}
+}
