@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 )
 
-func cellAcceptCommand() *cobra.Command {
+func cellAcceptCommand(app cellgate.App) *cobra.Command {
 	return copyCommand(&cobra.Command{
 		Use:   "accept CELL",
 		Short: "Take a stopped store's wrong copy of a cell for the truth",
@@ -28,7 +29,7 @@ the cell opens on that copy, and the others are refilled from it. Run it with
 --dry-run on each of the cell's stores first, and accept only one copy.`,
 		Example: "  cellgate cell accept 17 --name a-store-1 --dry-run --config /etc/cellgate/cluster.yaml",
 	}, func(w io.Writer, dir string, id cell.ID, dryRun bool) error {
-		found, err := storage.Accept(dir, id, dryRun)
+		found, err := storage.Accept(dir, id, app.Schema, dryRun)
 		if err != nil {
 			return err
 		}

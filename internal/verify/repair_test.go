@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/verify"
 	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
@@ -120,5 +121,25 @@ func TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded(t *testing.T) {
 	must(0, r.Kill(r.home))
 	r.says("Done", "discard", r.home, "--confirm")
 	must(0, r.Start(r.home))
+	r.awaitEqualCopies()
+}
+
+// The account's next entry would replace its last, and every copy would then fail its audit again.
+func TestACopyWhoseAccountIsBehindItsLedgerIsNotAccepted(t *testing.T) {
+	long.Test(t)
+	r := newRepair(t)
+	row := state.WrongRow{OnDisk: true}
+	must(0, must(wallet.NewSeeder(history)).Seed(wrongCell, func(key, _ []byte) error {
+		if wallet.Schema.IsNumbered(key[0]) {
+			row.Key, _ = wallet.Schema.Counters.Number(nil, key)
+		}
+		return nil
+	}))
+	store, _ := must(r.Config()).Named(r.home)
+	engine := must(storage.Open(store.DataDir, storage.Options{}))
+	must(0, errors.Join(engine.States().Current(wrongCell).Plant(row), engine.Close()))
+	r.says("would overwrite history", "accept", r.home, "--confirm")
+	r.says("Done", "accept", r.standby, "--confirm")
+	r.startAll()
 	r.awaitEqualCopies()
 }

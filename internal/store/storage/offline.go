@@ -39,8 +39,8 @@ func CopySeed(from, to string, id cell.ID) error {
 }
 
 // Accept is state.Accept.
-func Accept(dir string, id cell.ID, dryRun bool) (state.Findings, error) {
-	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, dryRun)
+func Accept(dir string, id cell.ID, schema kv.Schema, dryRun bool) (state.Findings, error) {
+	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, schema, dryRun)
 }
 
 // Discard empties one copy, and returns the last entry of its log. Its state is set aside.

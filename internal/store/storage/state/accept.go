@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // maxListedRows bounds Findings.Keys.
@@ -23,11 +25,13 @@ type Findings struct {
 	// Altered counts the rows that fail their checksums, and Keys has the first of them.
 	Altered int
 	Keys    []string
+	// Uncounted, if set, is a numbered row above its count. Writes would use its number again, so the state cannot be accepted.
+	Uncounted string
 }
 
 // Accept takes a wrong state's rows for the truth, in a folder that is not open: they get new checksums, and
 // provisional digests. It refuses a state with which nothing is wrong. A dry run only looks.
-func Accept(fs vfs.FS, dir string, id cell.ID, dryRun bool) (Findings, error) {
+func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, dryRun bool) (Findings, error) {
 	f := offlineFolder(fs, dir)
 	defer f.Close()
 	live, _, err := f.tidy()
@@ -38,11 +42,13 @@ func Accept(fs vfs.FS, dir string, id cell.ID, dryRun bool) (Findings, error) {
 	if err != nil {
 		return Findings{}, err
 	}
-	findings, err := f.examine(n)
+	findings, err := f.examine(n, schema)
 	switch {
 	case err != nil:
 	case !findings.Marked && findings.Altered+len(findings.Tables) == 0:
 		err = errors.New("the copy passes its audit, so there is nothing to accept")
+	case findings.Uncounted != "":
+		err = fmt.Errorf("the row that counts %q is lost or too low, so new writes would overwrite history: accept another copy, or restore", findings.Uncounted)
 	case !dryRun:
 		_, err = f.rewrite(n, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
 	}
@@ -54,13 +60,18 @@ func uncheckedValue(stored []byte) []byte {
 }
 
 // examine audits a live state that is not open, and goes on past every fault.
-func (f *Folder) examine(n name) (Findings, error) {
+func (f *Folder) examine(n name, schema kv.Schema) (Findings, error) {
 	s, least, err := f.liveState(n)
 	if err := errors.Join(err, s.recallWrong()); err != nil {
 		return Findings{}, err
 	}
 	findings := Findings{Marked: !s.Sound()}
-	err = s.readClosed(least, findings.gather)
+	err = s.readClosed(least, func(rows flushedRows) error {
+		if err := findings.gather(rows); err != nil || schema.Counters == nil {
+			return err
+		}
+		return findings.checkCounts(rows, schema)
+	})
 	return findings, err
 }
 
@@ -87,4 +98,29 @@ func (findings *Findings) gather(rows flushedRows) error {
 		}
 	}
 	return err
+}
+
+// checkCounts looks for a breach of the rule of kv.Counters.
+func (findings *Findings) checkCounts(rows flushedRows, schema kv.Schema) (failure error) {
+	var counter []byte
+	var count uint64
+	err := rows.scanStored(firstKey, nil, func(key, _ []byte) bool {
+		if !schema.IsNumbered(key[0]) {
+			return true
+		}
+		its, n := schema.Counters.Number(nil, key)
+		if !bytes.Equal(its, counter) {
+			var stored []byte
+			stored, failure = rows.getStored(its)
+			counter, count = its, 0
+			if value := uncheckedValue(stored); len(value) > 0 {
+				count = schema.Counters.Count(counter, value)
+			}
+		}
+		if n > count {
+			findings.Uncounted = string(key)
+		}
+		return failure == nil && n <= count
+	})
+	return errors.Join(err, failure)
 }
