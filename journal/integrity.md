@@ -44,6 +44,7 @@ After a crash of a cell's home, it answered balances, old keys and pages locally
 - The store did not pass the schema to its copies. Every test of the pure code passed, and real pages took a round trip.
 - The mutant `checked-first` survived every directed test and 200 seeds, since a home learns within a round trip that its standby cannot check. Only an early write gets there first.
 - Two seeds of 2,000 failed because the simulator took a write for appended once the machine had returned. A put's own lookup can now fail after that.
+- With lineage went the rule that a disputed home fills no spare. A spare that had failed its audit then became the clone of an unconfirmed home, `verify` showed two against one, and discarding that home only began a second dispute. A home is now silent to its spare until its digests are confirmed.
 - `cell accept` took a copy whose account was stale or lost, though the next write would then replace a line of its ledger. It now refuses. Dropping the lines above the count would let one flipped bit delete sound history.
 
 ## Left

@@ -239,6 +239,24 @@ func TestAPairWhoseProvisionalDigestsDifferWaitsForAnOperator(t *testing.T) {
 	}
 }
 
+// A clone would agree with the home, and so mislead the operator who must choose.
+func TestASpareIsRefilledOnlyFromAHomeWhoseDigestsAreConfirmed(t *testing.T) {
+	for _, wrong := range []string{"", "a"} {
+		for _, fault := range []string{"wipe c", "falsify c"} {
+			s := migrated(true, wrong)
+			s.do(t, fault)
+			c := s.named("c")
+			if err := c.copy().Scrub(); err != nil {
+				c.group.Discard(s.now, theCell, err)
+			}
+			s.do(t, "run 400ms; isolate; plan a a b; tell a b; run 50ms; open spare=c; tell a b c; run 2s")
+			if asked := c.source != 0; asked != (wrong == "") {
+				t.Errorf("with %q wrong, and after %q, the spare has asked for a snapshot: %t", wrong, fault, asked)
+			}
+		}
+	}
+}
+
 func TestDigestsFromTheLogOverruleProvisionalOnes(t *testing.T) {
 	for _, test := range []struct {
 		all   bool

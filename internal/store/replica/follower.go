@@ -165,7 +165,8 @@ func (f *follower) pulse() {
 		f.answer()
 	}
 	// A tail's gap is filled only once the cell has reopened, and a spare's only after the standby's.
-	if !f.complete() && f.record.State.Active() && (f.part != asSpare || f.record.State == cell.Serving || f.joined()) {
+	// A spare with a whole log need only have heard from its home, which is silent until its digests are confirmed.
+	if !f.complete() && f.record.State.Active() && (f.part != asSpare || f.record.State == cell.Serving || f.joined() && f.matched > 0) {
 		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
 	}
 }

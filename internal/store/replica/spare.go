@@ -54,7 +54,7 @@ func (a *ageing) advance(now time.Duration, last cell.Position) {
 func (h *home) feedSpare() {
 	h.ageing.advance(h.now, h.log.passed())
 	switch s := h.spare; {
-	case s == nil:
+	case s == nil, h.commit < h.confirmation: // A copy of an unconfirmed state would seem to bear it out.
 		h.freshBytes = 0
 	case s.resting():
 		s.sample(h.now, h.commit)
