@@ -42,3 +42,6 @@ A difference is audited with its whole base, so a return still takes longer as h
 | **Rewrite each state at start; old entries read what they replace** | Built |
 
 The log gets a segment of the new version first. Without it, a released program would take a migrated state for damaged, and set it aside.
+
+One store's folder of 37f6551, with 25.4 million seeded rows in 154 copies, took 13.6, 13.7 and 14.3 s on three cores, from the page cache.
+It grew from 1,058 to 1,346 MiB. The check for free space had allowed a quarter, from before there were segments, so a migration could have filled its disk past the point of no return. It now asks for half.

@@ -27,8 +27,8 @@ const (
 	progressInterval = 5 * time.Second
 	// A migration looks up from its work after each progressRows.
 	progressRows = 1 << 14
-	// A state needs up to this share more room with its checksums: a quarter.
-	growthShare = 4
+	// A state needs up to this share more room with its checksums and its segments' hash tables: a half. The wallet's grows by 27%.
+	growthShare = 2
 )
 
 // migration is one start's work on the states of version 1.
