@@ -139,8 +139,6 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 	return w.writeWhole(ctx, r, id)
 }
 
-var errPastTable = errors.New("past the table's keys")
-
 func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (archive.Point, error) {
 	return w.visitWhole(ctx, r, id, w.add)
 }
@@ -163,16 +161,13 @@ func (w *rowWriter) visitWhole(ctx context.Context, r *archive.Reader, id cell.I
 	if err != nil {
 		return end, err
 	}
-	err = r.Keys(ctx, id, w.Table.NewestFirst, func(key, value []byte) error {
-		switch {
-		case !w.inTable(key) && (string(key) < w.Table.Prefix) == w.Table.NewestFirst:
-			return errPastTable
-		case writes[string(key)] > 0:
+	err = r.Keys(ctx, id, w.Table.Prefix, w.Table.NewestFirst, func(key, value []byte) error {
+		if writes[string(key)] > 0 {
 			return nil
 		}
 		return each(key, value)
 	})
-	if err != nil && !errors.Is(err, errPastTable) {
+	if err != nil {
 		return end, err
 	}
 	_, err = r.Log(ctx, id, after, func(key, value []byte) error {

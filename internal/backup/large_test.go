@@ -26,7 +26,7 @@ func TestLargestValuesAreRestoredAndBackedUpAgain(t *testing.T) {
 		s := msg.Snapshot{Name: a.NameSnapshot(cell.ID(id), 1), Applied: last}
 		if id < cells {
 			s.Parts = 1
-			must(0, a.PutPart(ctx, s.Name, 0, state))
+			must(0, a.PutPart(ctx, &s, 0, state))
 		}
 		m.Heads = append(m.Heads, msg.Head{Cell: cell.ID(id), Last: last, Snapshots: []msg.Snapshot{s}})
 		m.Standstills = append(m.Standstills, msg.Standstill{Cell: cell.ID(id), Last: last, Cut: m.Cut})
@@ -41,7 +41,7 @@ func TestLargestValuesAreRestoredAndBackedUpAgain(t *testing.T) {
 	defer reader.Close()
 	for id := range cell.ID(cells) {
 		var got kv.Changes
-		must(0, reader.Keys(ctx, id, false, func(key, value []byte) error { got = got.Add(key, value); return nil }))
+		must(0, reader.Keys(ctx, id, "", false, func(key, value []byte) error { got = got.Add(key, value); return nil }))
 		if !bytes.Equal(got, state) {
 			t.Errorf("cell %d has %d bytes of %d", id, len(got), len(state))
 		}

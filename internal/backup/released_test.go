@@ -27,7 +27,7 @@ func TestArchiveOfEe73f9bIsContinued(t *testing.T) {
 		for id, head := range old.Heads {
 			var state kv.Changes
 			add := func(key, value []byte) error { state = state.Add(key, value); return nil }
-			must(0, reader.Keys(ctx, cell.ID(id), false, add))
+			must(0, reader.Keys(ctx, cell.ID(id), "", false, add))
 			must(reader.Log(ctx, cell.ID(id), old.Snapshot(cell.ID(id)).Applied, add))
 			h := history{epoch: head.Last.Epoch, cut: head.Cut}
 			for h.add(state); h.Applied() != head.Last; {

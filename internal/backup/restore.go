@@ -191,7 +191,7 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 		}
 		return nil
 	}
-	err := reader.Keys(ctx, id, false, add)
+	err := reader.Changes(ctx, id, add)
 	if err == nil {
 		_, err = reader.Log(ctx, id, reader.Snapshot(id).Applied, add)
 	}

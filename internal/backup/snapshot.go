@@ -114,35 +114,36 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 		return nil, errOvertaken
 	}
 	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
-	rest := time.Duration(laterRest)
-	if len(c.head.Snapshots) == 0 {
-		rest = firstRest
+	rest := u.rests(ctx, j, &c)
+	segments, err := uploadSegments(ctx, a, c.head.Cell, s.Seq, view, rest)
+	if err == nil {
+		err = a.PutSegmentList(ctx, s, segments)
 	}
-	var part kv.Changes
-	putPart := func() error {
+	if err != nil {
+		return nil, err
+	}
+	return s, uploadRows(partBytes, rest, view.AuditHot, func(part kv.Changes, _ bool) error {
+		if len(part) == 0 && (s.Parts > 0 || s.Segments == 0) {
+			return nil
+		}
+		_ = part.Each(func(_, _ []byte) { s.Keys++ }) // Add wrote them.
 		s.Parts, s.Bytes = s.Parts+1, s.Bytes+uint64(len(part))
-		err := a.PutPart(ctx, s.Name, s.Parts-1, part)
-		part = part[:0]
-		return err
-	}
-	began := time.Now()
-	err = view.Audit(func(key, value []byte) {
-		if replica.IsAppKey(key) {
-			part, s.Keys = part.Add(key, value), s.Keys+1
-		}
-	}, func() (err error) {
-		if !clock.Sleep(ctx, min(rest*time.Since(began), maxRest)) || !u.wanted(j, &c) {
-			err = errOvertaken
-		} else if len(part) >= partBytes {
-			err = putPart()
-		}
-		began = time.Now()
-		return err
+		return a.PutPart(ctx, s, s.Parts-1, part)
 	})
-	if err == nil && len(part) > 0 {
-		err = putPart()
+}
+
+// rests returns what a snapshot calls after each step, with the time that this took.
+func (u *Uploader) rests(ctx context.Context, j *job, c *uploaded) func(worked time.Duration) error {
+	factor := time.Duration(laterRest)
+	if len(c.head.Snapshots) == 0 {
+		factor = firstRest
 	}
-	return s, err
+	return func(worked time.Duration) error {
+		if !clock.Sleep(ctx, min(factor*worked, maxRest)) || !u.wanted(j, c) {
+			return errOvertaken
+		}
+		return nil
+	}
 }
 
 // adopt adds a snapshot that was begun for c to the cell's head.

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -20,7 +22,13 @@ type digests struct {
 
 func (v memoryView) Provisional() bool { return v.provisional }
 
-func (v memoryView) Audit(visit func(key, value []byte), rest func() error) (err error) {
+func (memoryView) Segments() []*segment.Segment { return nil }
+
+func (memoryView) AuditSegment(*segment.Segment, func(key, value []byte), func() error) error {
+	return errors.ErrUnsupported
+}
+
+func (v memoryView) AuditHot(visit func(key, value []byte), rest func() error) (err error) {
 	must(0, v.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
 		visit(key, value)
 		err = rest()
@@ -64,7 +72,7 @@ func TestAStateIsArchivedOnlyIfItAddsUpToTheLogsDigests(t *testing.T) {
 			m, _ := archive.ManifestOf([]msg.Head{b.head})
 			reader := must(b.archive.Read(m))
 			defer reader.Close()
-			must(0, reader.Keys(t.Context(), 0, false, func(key, value []byte) error {
+			must(0, reader.Keys(t.Context(), 0, "", false, func(key, value []byte) error {
 				if string(value) == "wrong" {
 					t.Errorf("the archive has the wrong value of %q", key)
 				}

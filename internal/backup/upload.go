@@ -22,6 +22,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -43,9 +44,10 @@ type View interface {
 	Applied() cell.Mark
 	// Provisional reports whether the view's digests come from its own rows, and not from the log.
 	Provisional() bool
-	// Audit gives every row to visit, in order, and then compares their sums with the digests.
-	// It calls rest between steps, and stops at its error.
-	Audit(visit func(key, value []byte), rest func() error) error
+	// These are as for a state.View.
+	Segments() []*segment.Segment
+	AuditSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error
+	AuditHot(visit func(key, value []byte), rest func() error) error
 	Close() error
 }
 

@@ -256,7 +256,7 @@ func (w *world) restore(cut uint64) error {
 	for id := range cell.Count {
 		restored := kv.Memory{}
 		add := func(key, value []byte) error { return restored.Apply(kv.Changes{}.Add(key, value)) }
-		if err := reader.Keys(ctx, cell.ID(id), false, add); err != nil {
+		if err := reader.Keys(ctx, cell.ID(id), "", false, add); err != nil {
 			return err
 		}
 		end, err := reader.Log(ctx, cell.ID(id), m.Snapshot(cell.ID(id)).Applied, add)

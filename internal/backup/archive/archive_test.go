@@ -157,7 +157,7 @@ func testExpiry(t *testing.T, a *Archive) {
 		if cut%10 == 0 {
 			snapshot = msg.Snapshot{Name: a.NameSnapshot(0, cut*SeqsPerCut), Parts: 1, Cut: cut - 1, Seq: cut * SeqsPerCut}
 			snapshots[cut] = partName(snapshot.Name, 0)
-			must(0, a.PutPart(ctx, snapshot.Name, 0, kv.Changes{}.Add([]byte("key"), []byte("value"))))
+			must(0, a.PutPart(ctx, &snapshot, 0, kv.Changes{}.Add([]byte("key"), []byte("value"))))
 		}
 		bundles[cut] = must(a.PutBundle(ctx, cut*SeqsPerCut+1, nil))
 		heads := slices.Repeat([]msg.Head{{Cut: cut, UnixMicro: second(int64(cut)).UnixMicro(), Snapshots: []msg.Snapshot{snapshot}}}, cell.Count)

@@ -31,6 +31,8 @@ type Checker struct {
 	mu sync.Mutex
 	// read has the number of each bundle that a check has read, by a hash of its name.
 	read map[uint64]uint64
+	// lists has those of the cut that Listed was last asked about.
+	lists segmentLists
 }
 
 // NewChecker returns a Checker that has read nothing.
@@ -53,7 +55,9 @@ func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 
 // Audit reads every object that some cells need at a cut.
 func (c *Checker) Audit(ctx context.Context, m *Manifest, cells []cell.ID) (Faults, error) {
-	r, err := c.check(ctx, m, nil, cells, c.archive.readPart)
+	r, err := c.check(ctx, m, nil, cells, func(ctx context.Context, name string) error {
+		return c.archive.noteIfDamaged(ctx, name, c.archive.readPart(ctx, name))
+	})
 	return r.faults, err
 }
 
@@ -72,9 +76,13 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 		if s.Applied != h.Last { // A cell at a standstill may have no log above its snapshot.
 			r.follow(t)
 		}
-		for part := uint64(0); part < s.Parts && t.sound.snapshot.Name != s.Name; part++ {
-			parts.Go(func() error { return r.note(id, checkPart(running, partName(s.Name, part))) })
+		if t.sound.snapshot.Name == s.Name {
+			continue
 		}
+		for _, name := range ownParts(s) {
+			parts.Go(func() error { return r.note(id, checkPart(running, name)) })
+		}
+		parts.Go(func() error { return r.note(id, c.archive.checkSegments(running, s, &t.sound.snapshot, checkPart)) })
 	}
 	err := parts.Wait()
 	for first := true; err == nil && len(r.waiting) > 0; first = false {
@@ -85,6 +93,29 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 	}
 	// What a place lacks, or has, says nothing of the archive unless the archive is there.
 	return r, c.archive.Check(ctx)
+}
+
+// checkSegments checks the parts of a snapshot's segments, but for those of a sound snapshot.
+func (a *Archive) checkSegments(ctx context.Context, s, sound *msg.Snapshot, checkPart func(context.Context, string) error) error {
+	l, err := a.getSegmentList(ctx, s)
+	if err != nil {
+		return err
+	}
+	known, err := a.getSegmentList(ctx, sound)
+	if err != nil && !Unusable(err) {
+		return err
+	}
+	for _, g := range l.Segments {
+		if slices.Contains(known.Segments, g) {
+			continue
+		}
+		for _, name := range g.partNames() {
+			if err := checkPart(ctx, name); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // trail is a cell's log on its way back. The next piece is in bundle, and must end with end.
@@ -249,16 +280,22 @@ func (c *Checker) Listed(ctx context.Context, m *Manifest) (bool, error) {
 	a, oldest := c.archive, m.OldestSeq()
 	c.mu.Lock()
 	maps.DeleteFunc(c.read, func(_, seq uint64) bool { return seq < oldest })
-	wanted := maps.Clone(c.read)
+	wanted, known := maps.Clone(c.read), c.lists
+	c.mu.Unlock()
+	lists, err := a.getSegmentLists(ctx, m, known)
+	if err != nil {
+		return false, err
+	}
+	c.mu.Lock()
+	c.lists = lists
 	c.mu.Unlock()
 	for id := range m.Heads {
-		s := m.Snapshot(cell.ID(id))
-		for part := range s.Parts {
-			wanted[maphash.String(c.seed, partName(s.Name, part))] = 0
+		for _, name := range lists.objectsOf(m.Snapshot(cell.ID(id))) {
+			wanted[maphash.String(c.seed, name)] = 0
 		}
 	}
 	found := func(name string) bool { delete(wanted, maphash.String(c.seed, name)); return true }
-	if err := errors.Join(a.scan(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.scan(ctx, a.allSnapshots(), "", found)); err != nil {
+	if err := errors.Join(a.scan(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.scan(ctx, a.allSnapshots(), "", found), a.scanSegments(ctx, found)); err != nil {
 		return false, err
 	}
 	if len(wanted) > 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"maps"
 	"math"
 	"path"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 const (
@@ -102,6 +104,8 @@ type Expirer struct {
 	seed    maphash.Seed
 	// folders is by a hash of the names of a folder's kept manifests.
 	folders map[uint64]*needs
+	// segments has, for each kept snapshot, a hash of the folder of each of its segments.
+	segments map[string][]uint64
 }
 
 // needs is what some manifests say.
@@ -109,12 +113,16 @@ type needs struct {
 	floors *floors
 	// before has the other manifests that those follow.
 	before []string
+	// snapshots has the cell of each snapshot of theirs that has segments.
+	snapshots map[msg.Snapshot]cell.ID
 }
 
 // floors has, for each cell, the lowest Seq of its snapshots that is needed. Its later bundles have higher ones.
 type floors [cell.Count]uint64
 
 func (f *floors) lower(id int, seq uint64) { f[id] = min(f[id], seq) }
+
+func newNeeds() *needs { return &needs{floors: noFloors(), snapshots: map[msg.Snapshot]cell.ID{}} }
 
 func noFloors() *floors {
 	return (*floors)(slices.Repeat([]uint64{math.MaxUint64}, cell.Count))
@@ -151,6 +159,10 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 			}
 		}
 	}
+	listed, unknown, err := e.listedSegments(ctx, needed)
+	if err != nil {
+		return err
+	}
 	if err := confirm(); err != nil {
 		return err
 	}
@@ -172,6 +184,12 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 	}
 	for id, seq := range needed.floors {
 		if err := e.removeBeneath(ctx, a.snapshots(cell.ID(id)), a.snapshotsFrom(cell.ID(id), seq), remove); err != nil {
+			return err
+		}
+		if unknown[id] {
+			continue
+		}
+		if err := e.removeSegments(ctx, cell.ID(id), seq, listed, remove); err != nil {
 			return err
 		}
 	}
@@ -204,7 +222,7 @@ func (e *Expirer) needsOf(ctx context.Context, names []string) (*needs, error) {
 	if e.folders == nil {
 		e.folders = map[uint64]*needs{}
 	}
-	all, used := &needs{floors: noFloors()}, map[uint64]*needs{}
+	all, used := newNeeds(), map[uint64]*needs{}
 	for len(names) > 0 {
 		n := 1
 		for n < len(names) && path.Dir(names[n]) == path.Dir(names[0]) {
@@ -220,6 +238,7 @@ func (e *Expirer) needsOf(ctx context.Context, names []string) (*needs, error) {
 		}
 		used[key], names = e.folders[key], names[n:]
 		all.before = append(all.before, used[key].before...)
+		maps.Copy(all.snapshots, used[key].snapshots)
 		for id, seq := range used[key].floors {
 			all.floors.lower(id, seq)
 		}
@@ -229,7 +248,7 @@ func (e *Expirer) needsOf(ctx context.Context, names []string) (*needs, error) {
 }
 
 func (e *Expirer) readNeeds(ctx context.Context, names []string) (*needs, error) {
-	f := &needs{floors: noFloors()}
+	f := newNeeds()
 	for _, name := range names {
 		m, err := e.archive.getManifest(ctx, name)
 		if err != nil {
@@ -241,9 +260,50 @@ func (e *Expirer) readNeeds(ctx context.Context, names []string) (*needs, error)
 		for id := range f.floors {
 			// The second bound spares what is being uploaded for later cuts, whose numbers are above it.
 			f.floors.lower(id, min(m.Snapshot(cell.ID(id)).Seq, m.Cut*SeqsPerCut))
+			for _, s := range m.Heads[id].Snapshots {
+				if s.Segments > 0 && s.Seq >= m.Snapshot(cell.ID(id)).Seq {
+					f.snapshots[s] = cell.ID(id)
+				}
+			}
 		}
 	}
 	return f, nil
+}
+
+// listedSegments returns a hash of the folder of each segment that is needed, and the cells for which a list is lost.
+func (e *Expirer) listedSegments(ctx context.Context, needed *needs) (listed map[uint64]bool, unknown [cell.Count]bool, _ error) {
+	listed, kept := map[uint64]bool{}, map[string][]uint64{}
+	for s, id := range needed.snapshots {
+		folders := e.segments[s.Name]
+		if folders == nil {
+			l, err := e.archive.getSegmentList(ctx, &s)
+			if err != nil && !Unusable(err) {
+				return nil, unknown, err
+			}
+			for _, g := range l.Segments {
+				folders = append(folders, maphash.String(e.seed, g.Folder))
+			}
+		}
+		kept[s.Name], unknown[id] = folders, unknown[id] || folders == nil
+		for _, folder := range folders {
+			listed[folder] = true
+		}
+	}
+	e.segments = kept
+	return listed, unknown, nil
+}
+
+// removeSegments removes those of a cell that are beneath a Seq and not listed.
+func (e *Expirer) removeSegments(ctx context.Context, id cell.ID, seq uint64, listed map[uint64]bool, remove func([]string) error) error {
+	names, err := e.archive.sorted(ctx, listing{folder: e.archive.segments(id)})
+	end := e.archive.segmentsFrom(id, seq)
+	names = slices.DeleteFunc(names, func(name string) bool { return name >= end || listed[maphash.String(e.seed, path.Dir(name))] })
+	for some := range slices.Chunk(names, removeAtOnce) {
+		if err == nil {
+			err = remove(some)
+		}
+	}
+	return err
 }
 
 // removeBeneath removes a folder's objects that sort beneath end.

@@ -77,7 +77,7 @@ func TestExpiryKeepsWhenInDoubt(t *testing.T) {
 
 func putCut(t *testing.T, a *Archive, cut, seq uint64) *Manifest {
 	s := msg.Snapshot{Name: a.NameSnapshot(0, seq), Parts: 1, Cut: cut - 1, Seq: seq}
-	must(0, a.PutPart(t.Context(), s.Name, 0, nil))
+	must(0, a.PutPart(t.Context(), &s, 0, nil))
 	m, _ := ManifestOf(slices.Repeat([]msg.Head{{Cut: cut, UnixMicro: int64(cut) * 1e6, Snapshots: []msg.Snapshot{s}}}, cell.Count))
 	must(0, a.PutManifest(t.Context(), m))
 	return m

@@ -23,7 +23,10 @@ type Inventory struct {
 	// oldest is the first of those that can be read, or nil. What only earlier cuts need is not counted.
 	oldest      *Manifest
 	bundlesFrom string
-	folders     map[string]tally
+	// lists has the segments of oldest, and listed their folders.
+	lists   segmentLists
+	listed  map[string]bool
+	folders map[string]tally
 	// lacking has the earlier tally of each folder that has shown less ever since.
 	lacking map[string]tally
 }
@@ -65,6 +68,9 @@ func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inve
 	if err := inv.listCuts(ctx, since, last.cuts); err != nil {
 		return nil, "", err
 	}
+	if err := inv.readLists(ctx, last.lists); err != nil {
+		return nil, "", err
+	}
 	var unlisted []string
 	if len(inv.gone) > 0 && !slices.Equal(inv.gone, last.gone[max(0, len(last.gone)-len(inv.gone)):]) {
 		shrunk, unlisted = a.manifests(), []string{inv.gone[0], inv.gone[len(inv.gone)-1]}
@@ -80,7 +86,7 @@ func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inve
 		return true
 	}
 	// A place that is unmounted lists nothing, so its label is looked for too.
-	if err := errors.Join(a.scan(ctx, a.bundles(), "", count), a.scan(ctx, a.allSnapshots(), "", count), a.Check(ctx)); err != nil {
+	if err := errors.Join(a.scan(ctx, a.bundles(), "", count), a.scan(ctx, a.allSnapshots(), "", count), a.scanSegments(ctx, count), a.Check(ctx)); err != nil {
 		return nil, "", err
 	}
 	inv.lacking = lacked.shrunk()
@@ -143,16 +149,33 @@ func (inv *Inventory) listCuts(ctx context.Context, since time.Time, known []str
 	return nil
 }
 
-// covers reports whether a kept cut may need a bundle, or a part of a snapshot.
-func (inv *Inventory) covers(name string) bool {
+func (inv *Inventory) readLists(ctx context.Context, known segmentLists) (err error) {
 	if inv.oldest == nil {
+		return nil
+	}
+	inv.lists, err = inv.archive.getSegmentLists(ctx, inv.oldest, known)
+	inv.listed = map[string]bool{}
+	for _, l := range inv.lists {
+		for _, g := range l.Segments {
+			inv.listed[g.Folder] = true
+		}
+	}
+	return err
+}
+
+// covers reports whether a kept cut may need a bundle, or an object of a snapshot or a segment.
+func (inv *Inventory) covers(name string) bool {
+	a := inv.archive
+	if inv.oldest == nil || strings.HasPrefix(name, a.bundles()) {
+		return inv.oldest != nil && name >= inv.bundlesFrom
+	}
+	id, err := strconv.ParseUint(path.Base(path.Dir(path.Dir(name))), 10, 64)
+	if err != nil || id >= cell.Count {
 		return false
 	}
-	rest, ok := strings.CutPrefix(name, inv.archive.allSnapshots())
-	if !ok {
-		return name >= inv.bundlesFrom
+	from := a.segmentsFrom
+	if strings.HasPrefix(name, a.allSnapshots()) {
+		from = a.snapshotsFrom
 	}
-	number, _, _ := strings.Cut(rest, "/")
-	id, err := strconv.ParseUint(number, 10, 64)
-	return err == nil && id < cell.Count && name >= inv.archive.snapshotsFrom(cell.ID(id), inv.oldest.Snapshot(cell.ID(id)).Seq)
+	return inv.listed[path.Dir(name)] || name >= from(cell.ID(id), inv.oldest.Snapshot(cell.ID(id)).Seq)
 }

@@ -18,7 +18,7 @@ func TestInventoryTellsOfALossThatNewObjectsMakeUpFor(t *testing.T) {
 	ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
 	h := withSnapshot(a, msg.Head{})
 	part := partName(h.Snapshots[0].Name, 0)
-	must(0, a.PutPart(ctx, h.Snapshots[0].Name, 0, nil))
+	must(0, a.PutPart(ctx, &h.Snapshots[0], 0, nil))
 	var inv *Inventory
 	next := func(want string) {
 		t.Helper()

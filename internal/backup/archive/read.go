@@ -49,11 +49,11 @@ type spooledPiece struct {
 
 // Read returns a Reader, which the caller closes.
 func (a *Archive) Read(m *Manifest) (*Reader, error) {
-	spool, err := os.CreateTemp("", "cellgate-archive-")
+	spool, err := newSpool()
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Manifest: m, archive: a, spool: spool}, os.Remove(spool.Name())
+	return &Reader{Manifest: m, archive: a, spool: spool}, nil
 }
 
 // Close frees the temporary file.
@@ -218,25 +218,6 @@ func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit fun
 		}
 	}
 	return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, ErrGap)
-}
-
-// Keys visits the keys of a cell's snapshot, in order or backwards.
-func (r *Reader) Keys(ctx context.Context, id cell.ID, backwards bool, visit func(key, value []byte) error) error {
-	s, each := r.Snapshot(id), eachAppKey
-	for part := range s.Parts {
-		if backwards {
-			part, each = s.Parts-1-part, eachAppKeyBackwards
-		}
-		var keys []byte
-		err := r.insist(ctx, func() (err error) { keys, err = r.archive.get(ctx, partName(s.Name, part)); return err })
-		if err == nil {
-			err = each(keys, visit)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func eachAppKey(changes kv.Changes, visit func(key, value []byte) error) (err error) {

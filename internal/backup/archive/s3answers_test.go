@@ -33,7 +33,7 @@ func smallArchive(t *testing.T, url string) (a *Archive, newest *Manifest) {
 	a = must(Create(t.Context(), url, "app"))
 	h := withSnapshot(a, msg.Head{})
 	h.Snapshots[0].Parts = 1
-	must(0, a.PutPart(t.Context(), h.Snapshots[0].Name, 0, kv.Changes{}.Add([]byte("key"), []byte("value"))))
+	must(0, a.PutPart(t.Context(), &h.Snapshots[0], 0, kv.Changes{}.Add([]byte("key"), []byte("value"))))
 	for cut := range uint64(2) {
 		h = grow(t, a, h, cut+1)
 		must(0, a.PutManifest(t.Context(), cutAt(h)))
@@ -52,7 +52,7 @@ func readSmallArchive(ctx context.Context, a *Archive) error {
 	r.Prefetch(ctx, m.OldestSeq(), func() {})
 	add := func(key, value []byte) error { got += string(key) + "=" + string(value); return nil }
 	end, err := r.Log(ctx, 0, m.Snapshot(0).Applied, add)
-	err = errors.Join(err, r.Keys(ctx, 0, false, add))
+	err = errors.Join(err, r.Keys(ctx, 0, "", false, add))
 	if err == nil && (got != "key=value" || end.Meta.Cut != 2) {
 		return errors.New("it reads wrongly, as " + got)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -65,7 +66,15 @@ func (a *Archive) NameSnapshot(id cell.ID, seq uint64) string {
 
 func partName(snapshot string, part uint64) string { return fmt.Sprintf("%s/%06d", snapshot, part) }
 
-// PutPart stores the next keys of a snapshot, which come in order. Parts count from zero.
-func (a *Archive) PutPart(ctx context.Context, snapshot string, part uint64, keys kv.Changes) error {
-	return a.put(ctx, partName(snapshot, part), keys)
+// ownPartName differs if the snapshot has segments. An earlier release then misses the part, and cannot take the hot state for the whole.
+func ownPartName(s *msg.Snapshot, part uint64) string {
+	if s.Segments > 0 {
+		return partName(s.Name, part) + "-hot"
+	}
+	return partName(s.Name, part)
+}
+
+// PutPart stores the next keys of a snapshot, which come in order, and after any list of segments. Parts count from zero.
+func (a *Archive) PutPart(ctx context.Context, s *msg.Snapshot, part uint64, keys kv.Changes) error {
+	return a.put(ctx, ownPartName(s, part), keys)
 }

@@ -96,9 +96,10 @@ type Head struct {
 
 // Snapshot describes a cell's whole state in the archive.
 type Snapshot struct {
-	// Name is the folder of its Parts, which hold Keys keys in Bytes bytes before compression.
-	Name               string
-	Parts, Keys, Bytes uint64
+	// Name is the folder of its Parts, which hold Keys keys, and of the list of its Segments, if it has
+	// any. All of those have Bytes bytes before compression.
+	Name                         string
+	Parts, Keys, Segments, Bytes uint64
 	// Applied is its last entry, and Cut the latest marked by then.
 	Applied cell.Mark
 	Cut     uint64
@@ -207,6 +208,7 @@ func codeSnapshot(c *codec.Coder, s *Snapshot) {
 	codec.Uint(c, &s.Cut)
 	codec.Uint(c, &s.Seq)
 	codec.Int(c, &s.UnixMicro)
+	codec.Uint(c, &s.Segments)
 }
 
 func (m *Restore) code(c *codec.Coder) {

@@ -65,13 +65,18 @@ func (n Name) Overlaps(o Name) bool {
 // Live picks from a folder's files the segments of a state at some position, oldest first. A crash may have left
 // others: those of a flush that did not end, and the inputs of a merge that did. Segments of one range
 // are parts of it, with different keys.
-func Live(files []string, applied cell.Position) (live []Name) {
+func Live(files []string, applied cell.Position) []Name {
 	var all []Name
 	for _, file := range files {
 		if n, ok := ParseName(file); ok && n.To <= applied {
 			all = append(all, n)
 		}
 	}
+	return Outermost(all)
+}
+
+// Outermost sorts some segments, and returns those that lie within no other.
+func Outermost(all []Name) (live []Name) {
 	slices.SortFunc(all, Name.compare)
 	var last Name
 	for _, n := range all {

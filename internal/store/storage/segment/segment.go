@@ -109,8 +109,13 @@ func (d Dir) open(n Name) (_ *Segment, err error) {
 // Size is that of the segment's file.
 func (g *Segment) Size() int64 { return g.size }
 
-// Rows counts the segment's rows.
-func (g *Segment) Rows() int64 { return g.rows }
+// Tables returns those of which the segment has rows.
+func (g *Segment) Tables() (tables []byte) {
+	for _, t := range g.tables {
+		tables = append(tables, t.table)
+	}
+	return tables
+}
 
 // Holds reports whether the segment has rows of any table from first through last.
 func (g *Segment) Holds(first, last byte) bool {
