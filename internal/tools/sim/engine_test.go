@@ -15,7 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
-var engineSeeds = flag.Uint64("engine-seeds", 30, "the number of seeds on the real storage engine")
+var engineSeeds = flag.Uint64("engine-seeds", 100, "the number of seeds on the real storage engine")
 
 // traceTail is how much of a failed run's trace is shown, since a replay may differ.
 const traceTail = 16 << 10
@@ -59,7 +59,7 @@ func TestRealEngine(t *testing.T) {
 	}
 	wg.Wait()
 	t.Log(&s)
-	for _, what := range []string{"engine: flushes", "engine: trims", "engine: differences", "engine: rows missing on disk", "engine: rows missing in memory", "snapshots installed"} {
+	for _, what := range []string{"engine: flushes", "engine: trims", "engine: differences", "engine: merges of segments", "engine: rows missing on disk", "engine: rows missing in memory", "snapshots installed"} {
 		if s.counts[what] == 0 {
 			t.Errorf("no run had %q", what)
 		}
