@@ -88,6 +88,12 @@ type Audit struct {
 	// Summarize runs in a store. It reads a cell's state, which does not change
 	// meanwhile, and returns JSON of at most a few megabytes.
 	Summarize func(id Cell, state kv.Reader) ([]byte, error)
+	// Checkpoint and SummarizeSince, if both are set, spare a routine `verify` the rows that it has read before. In their
+	// state, Get sees every row, but Scan sees the append-only ones only from an earlier checkpoint on. That is nil at first.
+	//
+	// Checkpoint's scans also stop short of the newest. It returns what later calls need to know of all append-only
+	// rows up to there, or nil if it cannot. SummarizeSince returns what Summarize would, or nil to have that called.
+	Checkpoint, SummarizeSince func(id Cell, earlier []byte, state kv.Reader) ([]byte, error)
 	// Reconcile runs in `verify`, on the summaries of the cells that could be read.
 	// They are of nearly, but not always exactly, one instant. It may be called more than once.
 	Reconcile func([]Summary) Books

@@ -19,40 +19,72 @@ func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) { return AuditIn(n
 // checks that accounts, ledgers, idempotency keys, holds and the outbox agree, and that
 // each entry was allowed. An error means that the state could not be read.
 func AuditIn(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) (Totals, error) {
+	return newAuditor(regions, id, state).readAll(state)
+}
+
+func newAuditor(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) *auditor {
 	a := &auditor{
 		Totals: Totals{Cell: id, Currencies: map[string]*CurrencyTotals{},
 			Sent: map[cellgate.Cell]*Outflow{}, Received: map[cellgate.Cell]*Inflow{}},
 		regions:  regions,
 		accounts: map[string]account{},
 		outbox:   map[outbox.ID]message{},
+		awaited:  map[match]bool{},
 		statuses: map[string][]account{},
 	}
+	a.tables.Reading(state)
+	return a
+}
+
+func (a *auditor) readAll(state kv.Reader) (Totals, error) {
+	a.readAccountsAndKeys()
+	a.checkStatuses()
+	a.readHolds(state)
+	a.readHistory()
+	a.finish()
+	a.shortenLists()
+	return a.Totals, a.err()
+}
+
+func (a *auditor) readAccountsAndKeys() {
 	t := &a.tables
-	t.Reading(state)
 	n := t.naming()
 	a.DefaultCurrency, a.Notices = n.currency, n.notices
 	t.ScanTable(tableAccount, a.account)
-	outbox.Audit(outboxConfig(regions), &t.State, a)
+	outbox.Audit(outboxConfig(a.regions), &t.State, a)
 	t.ScanTable(tableKey, a.outcome)
-	a.checkStatuses()
-	a.readHolds(state)
+	for _, changes := range a.statuses {
+		slices.SortFunc(changes, func(x, y account) int { return cmp.Compare(x.statusChanges, y.statusChanges) })
+	}
+}
+
+func (a *auditor) readHistory() {
+	a.tables.ScanTable(tableHoldEnd, a.holdEnd)
 	a.readLedgers()
-	a.finish()
-	a.shortenLists()
-	return a.Totals, t.Err()
+}
+
+func (a *auditor) err() error {
+	if a.older != nil {
+		return cmp.Or(a.tables.Err(), a.older.Err())
+	}
+	return a.tables.Err()
 }
 
 type auditor struct {
 	Totals
 	regions cellgate.Regions
 	tables  tables
+	// older is set if scans see only some append-only rows, and looks the others up; see audit_since.go.
+	older *tables
 	// accounts and outbox hold the records that no entry has explained yet.
 	accounts map[string]account
 	outbox   map[outbox.ID]message
 	// statuses has an account as each change of its status left it.
 	statuses map[string][]account
+	// awaited has the entry that follows each of those, until it is read. It must not lie before a checkpoint.
+	awaited map[match]bool
 	// Each of these compares two tables that should tell of the same things.
-	keys, returns, refunds, holds, captures, timers match
+	keys, returns, refunds, holds, captures, timers, runs match
 }
 
 // match compares two sets of any size. It rises with a hash of each member of
@@ -125,13 +157,14 @@ func (a *auditor) outcome(key, value []byte) {
 		a.holds += member(string(id), string(name), uint64(o.request.amount))
 	case o.applied(kindStatus):
 		a.statuses[string(id)] = append(a.statuses[string(id)], o.account)
+		a.awaited[member(string(id), "", o.account.version+1)] = true
 	}
 	if o.returned {
 		a.returns -= member(string(id), string(name))
 	}
 }
 
-// checkStatuses puts each account's changes in order, and checks that they lead to its status.
+// checkStatuses checks that each account's changes lead to its status.
 func (a *auditor) checkStatuses() {
 	for id, acct := range a.accounts {
 		if (acct.statusChanges != 0 || acct.status != StatusOpen) && a.statuses[id] == nil {
@@ -139,7 +172,6 @@ func (a *auditor) checkStatuses() {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.statuses)) {
-		slices.SortFunc(a.statuses[id], func(x, y account) int { return cmp.Compare(x.statusChanges, y.statusChanges) })
 		last, sound := account{}, true
 		for _, next := range a.statuses[id] {
 			sound = sound && next.statusChanges == last.statusChanges+1 && next.version >= last.version && last.status != StatusClosed
@@ -153,7 +185,9 @@ func (a *auditor) checkStatuses() {
 
 func (a *auditor) finish() {
 	for _, id := range slices.Sorted(maps.Keys(a.accounts)) {
-		if acct := a.accounts[id]; acct.version != 0 || acct.balance != 0 {
+		if acct := a.accounts[id]; a.older != nil {
+			a.runs -= standing(id, acct)
+		} else if acct.version != 0 || acct.balance != 0 {
 			a.Problem("account %q has no ledger", id)
 		}
 	}
@@ -164,6 +198,7 @@ func (a *auditor) finish() {
 		match
 		problem string
 	}{
+		{a.runs, "the ledgers do not lead from nothing to the accounts"},
 		{a.keys, "the idempotency keys do not match the ledgers"},
 		{a.returns, "the records of returns do not match the ledgers"},
 		{a.refunds, "the totals of refunds do not match the ledgers"},

@@ -9,7 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// readHolds checks that each account's held is the sum of its open holds, and that no hold ended early or was captured late.
+// readHolds checks that each account's held is the sum of its open holds.
 func (a *auditor) readHolds(state kv.Reader) {
 	t, unexplained := &a.tables, map[string]int64{}
 	for id, acct := range a.accounts {
@@ -37,9 +37,9 @@ func (a *auditor) readHolds(state kv.Reader) {
 		a.timers -= member(id, key, uint64(due))
 		return true
 	}))
-	t.ScanTable(tableHoldEnd, a.holdEnd)
 }
 
+// holdEnd checks that a hold did not end early, and was not captured late.
 func (a *auditor) holdEnd(key, value []byte) {
 	var e holdEnd
 	a.tables.Decode(key, value, e.code)

@@ -30,11 +30,11 @@ func (a *auditor) readLedgers() {
 	t := &a.tables
 	g := ledgerAudit{auditor: a, undone: map[uint64]Entry{}, refunded: map[uint64]payback{}}
 	t.ScanTable(tableLedger, func(key, value []byte) {
-		if id, _ := splitKey(key); string(id) != g.id {
-			g.end()
-			g.begin(string(id))
-		}
 		l := t.scannedLine(key, value)
+		if id, _ := splitKey(key); string(id) != g.id || a.older != nil && l.Version != g.next.version {
+			g.end()
+			g.begin(string(id), &l)
+		}
 		g.check(&l)
 		g.count(&l)
 	})
@@ -60,6 +60,9 @@ func (a *auditor) refundRow(last refunds, key, value []byte) refunds {
 	if r.id != last.id || r.credit != last.credit {
 		last = refunds{}
 	}
+	if r.rows != last.rows+1 && a.older != nil {
+		last = a.refundsBefore(r)
+	}
 	if r.rows != last.rows+1 {
 		a.Problem("the totals of refunds of entry %d of account %q have a gap", r.credit, r.id)
 	}
@@ -67,12 +70,20 @@ func (a *auditor) refundRow(last refunds, key, value []byte) refunds {
 	return r
 }
 
-func (g *ledgerAudit) begin(id string) {
+func (g *ledgerAudit) begin(id string, newest *line) {
 	g.id, g.next, g.newer, g.changes = id, g.accounts[id], Entry{}, g.statuses[id]
-	delete(g.accounts, id)
+	if g.older != nil {
+		g.beginRun(newest)
+	} else {
+		delete(g.accounts, id)
+	}
 }
 
 func (g *ledgerAudit) end() {
+	if g.older != nil {
+		g.endRun()
+		return
+	}
 	if g.next.version != 0 || g.next.balance != 0 {
 		g.Problem("the ledger of account %q does not start from nothing", g.id)
 	}
@@ -99,6 +110,9 @@ func (g *ledgerAudit) check(l *line) {
 	require(g.noteRefund(l), "is refunded by more than it credited, or to another than its payer")
 	g.next.balance, g.next.version, g.next.unixMicro = l.Balance-l.Amount, l.Version-1, l.UnixMicro
 	g.newer = l.Entry
+	if g.next.statusChanges != 0 {
+		delete(g.awaited, member(g.id, "", l.Version))
+	}
 }
 
 // statusAt returns the status under which the account got an entry.

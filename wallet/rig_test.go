@@ -22,13 +22,15 @@ type home struct {
 	id cellgate.Cell
 	*Machine
 	end, applied kv.Memory
-	at           cellgate.Stamp
-	committed    cellgate.Position
-	appliedAt    cellgate.Mark
+	// born has the position at which each append-only row was put.
+	born      map[string]cellgate.Position
+	at        cellgate.Stamp
+	committed cellgate.Position
+	appliedAt cellgate.Mark
 }
 
 func newHome(tb testing.TB, id cellgate.Cell) *home {
-	h := &home{TB: tb, id: id, applied: kv.Memory{}}
+	h := &home{TB: tb, id: id, applied: kv.Memory{}, born: map[string]cellgate.Position{}}
 	h.failOver()
 	return h
 }
@@ -55,18 +57,19 @@ func (h *home) stamp() cellgate.Stamp {
 // strictTx fails a test in which a row of an AppendOnly table is changed.
 type strictTx struct {
 	kv.Memory
-	tb testing.TB
+	home *home
 }
 
-func (h *home) tx() kv.Tx { return strictTx{h.end, h.TB} }
+func (h *home) tx() kv.Tx { return strictTx{h.end, h} }
 
 func (s strictTx) Put(key, value []byte) { s.check(key); s.Memory.Put(key, value) }
 func (s strictTx) Delete(key []byte)     { s.check(key); s.Memory.Delete(key) }
 
 func (s strictTx) check(key []byte) {
 	if Schema.IsAppendOnly(key[0]) && s.Memory[string(key)] != nil {
-		s.tb.Fatalf("the append-only row %q was changed", key)
+		s.home.Fatalf("the append-only row %q was changed", key)
 	}
+	s.home.born[string(key)] = s.home.at.Mark.Position
 }
 
 // start runs a command, and leaves a write uncommitted.
@@ -152,6 +155,7 @@ func (h *home) deliver(to *home) {
 func (h *home) audit() Totals {
 	totals, err := Audit(h.id, h.applied)
 	must(h, err)
+	h.compareWithAuditsInParts(totals)
 	totals.At = h.appliedAt
 	return totals
 }

@@ -23,13 +23,14 @@ const exitPartial = 4
 
 func verifyCommand(app cellgate.App) *cobra.Command {
 	var percent uint
+	var all bool
 	cmd := operatorCommand(&cobra.Command{
 		Use:   "verify [CELL]",
 		Short: "Compare each cell's copies and audit the application's data, while traffic runs",
 		Long: `Compare each cell's copies and audit the application's data, while traffic runs.
 
-Every copy is read whole, as it was at one instant. Nothing is changed, except that
-a copy which fails its checksums is set aside and refilled, as after any other read.
+Every copy is read as it was at one instant, but for the history that an earlier run has read.
+Nothing is changed, except that a copy which fails its checksums is set aside and refilled.
 Given a CELL, it reads only that cell's copies, and leaves out its transfers with others.
 It exits with 0 if all is sound; with 1 if it finds a fault or stalled messages, cannot run,
 or a force has not been signed off; and with 4 if it could not check everything, as when a store is down.`,
@@ -41,7 +42,7 @@ or a force has not been signed off; and with 4 if it could not check everything,
 		if percent < 1 || percent > 100 {
 			return exitError{exitUsage, errors.New("--cpu is a percentage of one core, from 1 to 100")}
 		}
-		options := verify.Options{Share: float64(percent) / 100}
+		options := verify.Options{Share: float64(percent) / 100, All: all}
 		if len(args) > 0 {
 			var err error
 			options.Only, err = parseCell(args[0])
@@ -68,6 +69,7 @@ or a force has not been signed off; and with 4 if it could not check everything,
 		}
 		return nil
 	})
+	cmd.Flags().BoolVar(&all, "all", false, "read all of history again")
 	cmd.Flags().UintVar(&percent, "cpu", 25, "the `percent` of one core that each store may spend on it")
 	return cmd
 }

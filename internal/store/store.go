@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	}
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
+	s.auditor.MemoDir = filepath.Join(n.Self.DataDir, "verified")
 	err = s.serve(ctx)
 	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
 	s.auditor.Close()

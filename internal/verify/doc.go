@@ -8,7 +8,8 @@
 //     furthest mark of a cell is its target, and is committed.
 //  3. Rolling. The store reads its own log from each view to the target, into
 //     memory. Every copy can now be read as it was at exactly the target.
-//  4. Reading. The store hashes each copy, slowly, and audits some.
+//  4. Reading. The store hashes each copy, slowly, and audits some. Unless it is asked
+//     to read all, it leaves out the segments that it has read before (audit/routine.go).
 //
 // A transfer is applied in its receiver's cell at least a commit after its sender's,
 // so targets noted closer together than that agree on every transfer. Nothing relies

@@ -38,7 +38,7 @@ type Result struct {
 	At time.Time `json:"at"`
 	// Only is the one cell that was checked, if it was not all. The money is then never Exact.
 	Only *cell.ID `json:"only_cell,omitempty"`
-	// Copies counts those that were read, and Keys and Bytes what they held.
+	// Copies counts those that were read, and Keys and Bytes what was read of them.
 	Copies int   `json:"copies"`
 	Keys   int64 `json:"keys"`
 	Bytes  int64 `json:"bytes"`

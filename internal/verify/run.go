@@ -40,6 +40,8 @@ type Cluster interface {
 type Options struct {
 	// Share is the part of one core that each store may use, above 0 and up to 1.
 	Share float64
+	// All has every row read, and not only the hot state and what is new to each store since the last run.
+	All bool
 	// Only, if set, is the one cell to check. Its transfers with others are then left out.
 	Only *cell.ID
 	// Progress, if set, is told how many copies have passed a stage.
@@ -189,7 +191,7 @@ func memberFor(cluster Cluster, s *admin.Status, store admin.Store) string {
 func (r *run) enlist(s *admin.Status) {
 	id := rand.Uint64()
 	for _, store := range s.Stores {
-		p := &party{store: store.Name, member: memberFor(r.cluster, s, store), heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share}}
+		p := &party{store: store.Name, member: memberFor(r.cluster, s, store), heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share, All: r.All}}
 		if !store.Alive {
 			p.err = fmt.Errorf("the store is %s", store.Health)
 		}

@@ -11,6 +11,23 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
+func auditIn(regions cellgate.Regions) *cellgate.Audit {
+	return &cellgate.Audit{
+		Summarize: func(id cellgate.Cell, state kv.Reader) ([]byte, error) { return summarize(regions, id, state) },
+		Checkpoint: func(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
+			return wallet.Checkpoint(regions, id, earlier, state)
+		},
+		SummarizeSince: func(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
+			totals, err := wallet.AuditSince(regions, id, earlier, state)
+			if err != nil || len(totals.Problems) > 0 { // Only a whole audit can say what is wrong.
+				return nil, err
+			}
+			return json.Marshal(totals)
+		},
+		Reconcile: reconcile,
+	}
+}
+
 func summarize(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) ([]byte, error) {
 	totals, err := wallet.AuditIn(regions, id, state)
 	if err != nil {

@@ -50,15 +50,12 @@ func app(regions cellgate.Regions) cellgate.App {
 			endpoint("name_currency", "PUT", "/v1/admin/currency", wallet.OpNameCurrency),
 			endpoint("currency", "GET", "/v1/admin/currency", wallet.OpCurrency),
 		},
-		Headers: []string{headerIfMatch, headerWait},
-		Final:   wallet.Lasting,
-		Inquiry: wallet.Inquiry,
-		CheckID: wallet.CheckName,
-		Tables:  wallet.Tables,
-		Audit: &cellgate.Audit{
-			Summarize: func(id cellgate.Cell, state kv.Reader) ([]byte, error) { return summarize(regions, id, state) },
-			Reconcile: reconcile,
-		},
+		Headers:     []string{headerIfMatch, headerWait},
+		Final:       wallet.Lasting,
+		Inquiry:     wallet.Inquiry,
+		CheckID:     wallet.CheckName,
+		Tables:      wallet.Tables,
+		Audit:       auditIn(regions),
 		WithRegions: app,
 	}
 }

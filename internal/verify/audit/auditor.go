@@ -62,6 +62,9 @@ type Copies interface {
 
 // Auditor does a store's part, for one run at a time. It is safe for concurrent use.
 type Auditor struct {
+	// MemoDir is where routine runs note what they have read. If it is empty, every run reads everything.
+	MemoDir string
+
 	rules  *cellgate.Audit
 	copies Copies
 	losses *Losses
@@ -260,7 +263,7 @@ func (a *audit) work(ctx context.Context) {
 	r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
 	r.rollAll(subjects, targets)
 	for i := range subjects {
-		finding := subjects[i].read(pace, a.rules, targets[i].Summarize)
+		finding := a.read(&subjects[i], pace, targets[i].Summarize)
 		subjects[i].release(nil)
 		if ctx.Err() != nil {
 			return
@@ -341,12 +344,38 @@ func (r *roller) roll(s *subject, target cell.Mark) error {
 	return nil
 }
 
-func (s *subject) read(pace *pacer, rules *cellgate.Audit, summarize bool) Finding {
+// reading is one way to read a subject: whole, or routine.
+type reading interface {
+	digest() (Finding, error)
+	// summarize returns nil if the application must read everything.
+	summarize(*cellgate.Audit) ([]byte, error)
+	checkFiles(*Finding) error
+}
+
+type whole struct {
+	*subject
+	pace *pacer
+}
+
+func (w whole) digest() (Finding, error) {
+	return digest(paced{&rolled{audited{w.view, w.view.Audit}, w.changes}, w.pace}, nil)
+}
+
+func (whole) summarize(*cellgate.Audit) ([]byte, error) { return nil, nil }
+func (w whole) checkFiles(*Finding) error               { return w.view.CheckFiles(w.pace.pause) }
+
+func (a *audit) read(s *subject, pace *pacer, summarize bool) Finding {
 	if s.err != nil {
 		return Finding{Skipped: s.err.Error()}
 	}
 	state := paced{&s.rolled, pace}
-	f, err := digest(paced{&rolled{audited{s.view}, s.changes}, pace})
+	var r reading = whole{s, pace}
+	if view, ok := s.view.(SegmentedView); ok && !a.first.All && a.MemoDir != "" {
+		routine := &routine{s, view, pace, loadMemo(memoPath(a.MemoDir, s.id))}
+		defer routine.save(memoPath(a.MemoDir, s.id))
+		r = routine
+	}
+	f, err := r.digest()
 	var meta replica.Meta
 	if err == nil {
 		meta, err = replica.ReadMeta(state)
@@ -354,15 +383,18 @@ func (s *subject) read(pace *pacer, rules *cellgate.Audit, summarize bool) Findi
 	if meta.Closed {
 		return Finding{Skipped: "the cell is being restored"}
 	}
-	if err == nil && summarize && rules != nil {
+	if err == nil && summarize && a.rules != nil {
 		f.Origin = meta.Origin
-		f.Summary, err = rules.Summarize(s.id, state)
+		f.Summary, err = r.summarize(a.rules)
+		if err == nil && f.Summary == nil {
+			f.Summary, err = a.rules.Summarize(s.id, state)
+		}
 		if err == nil && !json.Valid(f.Summary) {
 			err = errors.New("the application's summary is not JSON")
 		}
 	}
 	if err == nil {
-		err = s.view.CheckFiles(func() error { pace.rest(); return pace.ctx.Err() })
+		err = r.checkFiles(&f)
 	}
 	if err != nil {
 		return Finding{Unreadable: err.Error()}

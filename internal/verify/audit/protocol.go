@@ -21,6 +21,8 @@ type Order struct {
 	Cells []int `json:"cells"`
 	// Share is the part of its time, above 0 and up to 1, that the auditor works.
 	Share float64 `json:"share"`
+	// All asks for everything to be read, and not only what is hot or new.
+	All bool `json:"all,omitempty"`
 	// MarkAt is the instant of marking, on the store's clock.
 	MarkAt  time.Duration `json:"mark_at,omitempty"`
 	Targets []Target      `json:"targets,omitempty"`
@@ -66,7 +68,8 @@ type Report struct {
 
 // Finding is what a store read in one copy, at its target.
 type Finding struct {
-	// Digest is a SHA-256 of every key and value.
+	// Digest is a SHA-256 of every key and value. In a routine run, the sum of their hashes stands for those in segments.
+	// Keys and Bytes count what was read.
 	Digest string `json:"digest,omitempty"`
 	Keys   int64  `json:"keys"`
 	Bytes  int64  `json:"bytes"`

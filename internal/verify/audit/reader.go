@@ -57,12 +57,15 @@ func (r *rolled) Scan(from, to []byte, visit func(key, value []byte) bool) error
 	return err
 }
 
-// audited is a view whose Scan takes the whole of it, whatever the range, and is an audit too.
-type audited struct{ View }
+// audited is a view whose Scan gives the rows of an audit, whatever the range.
+type audited struct {
+	View
+	audit func(visit func(key, value []byte), rest func() error) error
+}
 
 func (v audited) Scan(_, _ []byte, visit func(key, value []byte) bool) error {
 	var stopped error
-	return v.Audit(func(key, value []byte) {
+	return v.audit(func(key, value []byte) {
 		if stopped == nil && !visit(key, value) {
 			stopped = errGivenUp
 		}
@@ -104,6 +107,12 @@ func (p *pacer) rest() bool {
 	return p.ctx.Err() == nil
 }
 
+// pause is like rest, for work that stops at an error.
+func (p *pacer) pause() error {
+	p.rest()
+	return p.ctx.Err()
+}
+
 // paced is a reader whose scans rest.
 type paced struct {
 	kv.Reader
@@ -125,16 +134,22 @@ func (p paced) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 // The range of keys that a machine can have written.
 var firstKey, pastLastKey = []byte{1}, bytes.Repeat([]byte{0xff}, 1<<10)
 
-func digest(state kv.Reader) (Finding, error) {
+// digest hashes some bytes, and then a state's rows.
+func digest(state kv.Reader, first []byte) (Finding, error) {
 	var f Finding
 	var pair kv.Changes
 	hash := sha256.New()
+	hash.Write(first)
 	err := state.Scan(firstKey, pastLastKey, func(key, value []byte) bool {
 		pair = pair[:0].Add(key, value)
 		hash.Write(pair)
-		f.Keys, f.Bytes = f.Keys+1, f.Bytes+int64(len(key)+len(value))
+		f.count(key, value)
 		return true
 	})
 	f.Digest = hex.EncodeToString(hash.Sum(nil))
 	return f, err
+}
+
+func (f *Finding) count(key, value []byte) {
+	f.Keys, f.Bytes = f.Keys+1, f.Bytes+int64(len(key)+len(value))
 }

@@ -101,8 +101,13 @@ func (s *Set) Scrub(n Name, rest func() error) error {
 	if g == nil {
 		return nil
 	}
+	return g.Scrub(nil, rest)
+}
+
+// Scrub is like Set.Scrub. visit is as for an Audit.
+func (g *Segment) Scrub(visit func(key, value []byte), rest func() error) error {
 	if err := files.DropCache(g.file); err != nil {
 		return err
 	}
-	return g.NewAudit().Run(rest)
+	return (&Audit{segment: g, Visit: visit}).Run(rest)
 }

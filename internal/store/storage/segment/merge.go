@@ -38,6 +38,21 @@ func (g Grid) Cuts(from, p, to cell.Position) bool {
 	return from < p && p < to && g.Rank(p) >= bits.Len64(cutFactor*uint64(to-from))
 }
 
+// Lasting picks a few of a state's Prefixes beyond some position, whose ends merges will take longest to
+// remove: the first, which may be all that was seeded or migrated, and then the ends of ever shorter blocks.
+func (g Grid) Lasting(prefixes []Name, after cell.Position) (picked []Name) {
+	const most = 4
+	for _, n := range prefixes {
+		for len(picked) > 0 && picked[len(picked)-1] != prefixes[0] && g.Rank(picked[len(picked)-1].To) < g.Rank(n.To) {
+			picked = picked[:len(picked)-1]
+		}
+		if n.To > after {
+			picked = append(picked, n)
+		}
+	}
+	return picked[:min(len(picked), most)]
+}
+
 // NextMerge returns the segments of the shortest block that has at least fanIn and is due, or nil. The
 // state has been flushed through flushed.
 func (s *Set) NextMerge(g Grid, flushed cell.Position, fanIn int) []*Segment {

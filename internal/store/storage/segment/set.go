@@ -186,8 +186,11 @@ func (s *Set) byName() map[Name]*Segment {
 }
 
 // Through returns the set without the segments of a flush beyond some position.
-func (s *Set) Through(applied cell.Position) *Set {
-	return s.dir.newSet(s.Layout, slices.DeleteFunc(slices.Clone(s.segments), func(g *Segment) bool { return g.To > applied }), s.index)
+func (s *Set) Through(applied cell.Position) *Set { return s.Between(0, applied) }
+
+// Between returns the set of the segments that lie between two boundaries.
+func (s *Set) Between(after, through cell.Position) *Set {
+	return s.dir.newSet(s.Layout, slices.DeleteFunc(slices.Clone(s.segments), func(g *Segment) bool { return g.To <= after || g.To > through }), s.index)
 }
 
 // Size is that of all the set's files.

@@ -78,6 +78,16 @@ func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return v.noteDamage(v.scanRows(from, to, visit))
 }
 
+// ScanBetween is like Scan, and sees only the segments between two of their boundaries.
+func (v *View) ScanBetween(after, through cell.Position, from, to []byte, visit func(key, value []byte) bool) error {
+	rows := flushedRows{v.db, v.segments.Between(after, through), v.header}
+	defer rows.segments.Release()
+	return v.noteDamage(rows.scanRows(from, to, visit))
+}
+
+// Seals reports whether a key belongs in segments.
+func (v *View) Seals(key []byte) bool { return v.segments.Seals(key) }
+
 // Segments returns those that hold the view's append-only rows, oldest first. They last until Close.
 func (v *View) Segments() []*segment.Segment { return v.segments.Segments() }
 
@@ -133,6 +143,19 @@ func (s *State) reporting(check func(rest func() error) error, rest func() error
 // and Scan may be answered by the cache, whatever has become of those. It calls
 // rest between steps, and gives up with that function's error.
 func (v *View) CheckFiles(rest func() error) error {
+	if err := v.CheckHotFiles(rest); err != nil {
+		return err
+	}
+	return v.state.scrubSegments(rest)
+}
+
+// CheckSegment is like AuditSegment, and reads past the kernel's cache.
+func (v *View) CheckSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error {
+	return v.state.reporting(func(rest func() error) error { return g.Scrub(visit, rest) }, rest)
+}
+
+// CheckHotFiles is like CheckFiles, but only makes sure that the segments are there.
+func (v *View) CheckHotFiles(rest func() error) error {
 	s := v.state
 	for checked := false; !checked && s.folder.Current(s.name.cell) == s; {
 		var err error
@@ -146,7 +169,7 @@ func (v *View) CheckFiles(rest func() error) error {
 			return err
 		}
 	}
-	return s.scrubSegments(rest)
+	return nil
 }
 
 // noteDamage reports a fault that a read has met. A view reads far sooner

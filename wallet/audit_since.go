@@ -1,0 +1,157 @@
+package wallet
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// An audit can go on from a checkpoint, which has what the rows before it add up to. Its scans then see only some
+// of the append-only rows. An account's entries come in runs, each checked as usual. That the runs fit together,
+// from nothing up to the account, is one more match. The few rules that reach back further look their rows up.
+
+// checkpointVersion changes with the layout or the rules, so that everything is read again.
+const checkpointVersion = 1
+
+type checkpoint struct {
+	Version int
+	// Totals leaves out what the hot tables add.
+	Totals   Totals
+	Matches  []match
+	Statuses map[string][][]byte
+	Awaited  map[match]bool
+}
+
+func (a *auditor) lastingMatches() []*match {
+	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs}
+}
+
+// Checkpoint is like AuditSince, and returns what that needs to go on after these rows. It returns nil if it
+// finds a problem, or if one of their transfers is not yet settled.
+func Checkpoint(regions cellgate.Regions, id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
+	a := resumeAudit(regions, id, earlier, state)
+	if a == nil {
+		return nil, nil
+	}
+	a.readAccountsAndKeys()
+	unsettled := len(a.outbox)
+	a.readHistory()
+	if err := a.err(); err != nil || len(a.Problems) > 0 || len(a.outbox) < unsettled {
+		return nil, err
+	}
+	c := checkpoint{Version: checkpointVersion, Totals: a.Totals, Awaited: a.awaited, Statuses: map[string][][]byte{}}
+	for _, sums := range a.Currencies {
+		sums.Sums = Sums{Entries: sums.Entries, In: sums.In, Out: sums.Out}
+	}
+	for _, out := range a.Sent {
+		out.Unsettled = nil
+	}
+	for _, in := range a.Received {
+		*in = Inflow{Credited: in.Credited, Rejected: in.Rejected}
+	}
+	for _, m := range a.lastingMatches() {
+		c.Matches = append(c.Matches, *m)
+	}
+	for id, changes := range a.statuses {
+		for _, change := range changes {
+			c.Statuses[id] = append(c.Statuses[id], slices.Clone(a.tables.Encode(change.code)))
+		}
+	}
+	return json.Marshal(c)
+}
+
+// AuditSince is like AuditIn, for a state whose scans leave out the rows of a Checkpoint, which may be nil. Its lookups see them.
+// A problem that it finds may be only that the checkpoint does not fit. It does not check that times rise from one run to the next.
+func AuditSince(regions cellgate.Regions, id cellgate.Cell, earlier []byte, state kv.Reader) (Totals, error) {
+	a := resumeAudit(regions, id, earlier, state)
+	if a == nil {
+		return Totals{Cell: id, Problems: Problems{"the checkpoint is malformed or of another version"}}, nil
+	}
+	totals, err := a.readAll(state)
+	for id := range a.statuses {
+		delete(a.awaited, member(id, "", a.accounts[id].version+1))
+	}
+	if len(a.awaited) > 0 {
+		totals.Problems.add("a change of status comes after entries that should follow it")
+	}
+	return totals, err
+}
+
+// resumeAudit returns nil if it cannot use the checkpoint.
+func resumeAudit(regions cellgate.Regions, id cellgate.Cell, earlier []byte, state kv.Reader) *auditor {
+	a := newAuditor(regions, id, state)
+	a.older = new(tables)
+	a.older.Reading(state)
+	if earlier == nil {
+		return a
+	}
+	c, matches := checkpoint{Totals: a.Totals, Awaited: a.awaited}, a.lastingMatches()
+	if json.Unmarshal(earlier, &c) != nil || c.Version != checkpointVersion || len(c.Matches) != len(matches) {
+		return nil
+	}
+	a.Totals = c.Totals
+	for i, m := range matches {
+		*m = c.Matches[i]
+	}
+	for id, changes := range c.Statuses {
+		a.statuses[id] = make([]account, len(changes))
+		for i, change := range changes {
+			if !a.tables.Parse(change, a.statuses[id][i].code) {
+				return nil
+			}
+		}
+	}
+	return a
+}
+
+// standing is an account as one of its entries left it. One with no entries counts for nothing.
+func standing(id string, a account) match {
+	if a.version == 0 && a.balance == 0 {
+		return 0
+	}
+	return member(id, a.currency, a.version, uint64(a.balance))
+}
+
+// beginRun takes the newest entry of a run for granted. A newer run, or the account, must lead to it.
+func (g *ledgerAudit) beginRun(l *line) {
+	g.next.version, g.next.balance = l.Version, l.Balance
+	g.runs += standing(g.id, g.next)
+}
+
+// endRun checks the older entries that the run's own refer to.
+func (g *ledgerAudit) endRun() {
+	g.runs -= standing(g.id, g.next)
+	sound := g.newer.Kind != KindTransferOut || g.newer.FeeOf == 0
+	for _, version := range slices.Collect(maps.Keys(g.undone)) {
+		debit, found := g.olderLine(version)
+		sound = sound && found && debit.Kind == KindTransferOut && g.noteReturn(&debit)
+	}
+	for version, paid := range g.refunded {
+		credit, found := g.olderLine(version)
+		sound = sound && found && credit.Kind == KindTransferIn && paid.to == credit.Counterparty &&
+			g.older.refunds(g.id, version).total <= credit.Amount
+	}
+	if !sound {
+		g.Problem("account %q has a fee, a return or a refund that does not fit its earlier entries", g.id)
+	}
+	clear(g.undone)
+	clear(g.refunded)
+}
+
+func (g *ledgerAudit) olderLine(version uint64) (l line, found bool) {
+	found = g.older.Get(ledgerKey(g.older.Key, g.id, version), l.code)
+	l.Version = version
+	return l, found
+}
+
+// refundsBefore returns the row of tableRefunded before one, or none.
+func (a *auditor) refundsBefore(r refunds) refunds {
+	r.rows--
+	if !a.older.Get(refundedKey(a.older.Key, r.id, r.credit, r.rows), r.code) {
+		return refunds{}
+	}
+	return r
+}
