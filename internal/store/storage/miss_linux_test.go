@@ -35,7 +35,7 @@ func TestATriedReadMissesWhatIsNotInMemoryAndSpoilsNothing(t *testing.T) {
 	table, err := vfs.Default.Open(tables[0])
 	must(t, err)
 	defer table.Close()
-	if _, err := unix.Preadv2(int(table.Fd()), [][]byte{{0}}, 0, unix.RWF_NOWAIT); err == unix.EOPNOTSUPP { //nolint:errorlint // It is bare.
+	if _, err := unix.Preadv2(int(table.Fd()), [][]byte{{0}}, 0, unix.RWF_NOWAIT); err == unix.EOPNOTSUPP {
 		t.Skip("this file system cannot read without waiting")
 	}
 
