@@ -21,3 +21,51 @@ Pebble keeps the hot tables. Each flush writes its append-only rows to a **segme
 | A replaced or deleted row | The newest segment wins. Released logs and archives rewrite idempotency keys, so this could not be an error. |
 | A changed schema | A table that has rows stays where it is. That costs only speed, and needs no migration. |
 | Released folders | The migration that adds checksums writes segments as it goes, so it is still one pass. Its segments all have the state's whole range, and differ in their keys. |
+
+Two things were weighed by argument only. Identical bytes on all copies, with a hash in the log, would let one file come from two sources. But every copy would have to seal at one entry, and no library could ever change its output.
+And entries that point to the one before would need no merging. But a restore renumbers positions, an old page would walk the whole chain, and a year would leave 200,000 files in each copy.
+
+## Measured
+
+`BenchmarkHistory` in `internal/store/storage` gives one copy 156,000 accounts, 32 MiB of memory and 1.5 million transfers, which is eleven times that memory. It flushes after each 15,000, as at the full size's peak.
+The kernel's cache was not limited, so reads are counted as calls, and the cold times follow an emptying of it. The machine was busy: equal runs differ by a tenth, and pages by more.
+
+MEASURED
+
+Single runs of other settings, each beside one that differs only in that:
+
+| Setting | CPU, µs | Written, B | Reads for a page | Page, µs |
+|---|---|---|---|---|
+| Merging 16 at a time | 9.8 | 603 | 8.2 | 91 |
+| Merging 4 at a time | 14.9 | 944 | 7.4 | 75 |
+| Never merging | 9.8 | 428 | 15.0 | 177 |
+| Zstandard | 27.6 | 434 | 8.1 | 405 |
+| Compacting the hot state twice as often, as before | 12.4 | 711 | 8.0 | 82 |
+
+- **Pages lose.** One database keeps an account's entries together, and segments keep them by time. Merging more eagerly hardly helps, since the newest entries are always in the newest segments. A page is a tenth of requests, so on a long history it takes back over half of the CPU that flushes save.
+  Segments were chosen for what the other design cannot do at all: be copied, backed up and verified once. a1363f99 is the last commit with one database.
+- **2 kB a transfer is missed.** Three copies write 1.6 kB, where they wrote 3.9, and the log adds about 0.9 to both. At a calm rate flushes are small, and rows are merged two or three times, not once. Only Zstandard comes near, at thrice the CPU.
+- Letting only one read in four fill the block cache took a page from 100 to 80 µs.
+- A radix sort, with the rows fetched ahead, took sorting from 2.5 to 1.4 µs a transfer. What is left is mostly Pebble's: half a microsecond for each row that it writes.
+- Pebble's older blocks of rows were a twentieth cheaper to write, and larger. Their writer also pools channels, which ends any test that runs on a fake clock.
+
+LAB
+
+## Copying, the backup and `verify`
+
+All three rest on one function, `segment.Match`, which says what rows two lists of segments have in common.
+
+| | Choice | Why |
+|---|---|---|
+| A refill | Large segments come first, from the home and another copy, each claiming the next. An ordinary snapshot follows. | Nothing waits for the second copy, and the hot state is fresh however long the rest took. |
+| The backup | It uploads rows, not files. A merged segment goes up only if that saves three quarters of its objects. | The archive stays independent of Pebble. Never uploading a row twice would leave millions of small objects, which could not be listed in a minute. |
+| Its retention | A home reuses only the last snapshot's segments, and those uploaded since. | Expiry can be removing neither, so the two need no lock. |
+| `export` | It merges a cell's segments through a temporary file. | Reading them in order of age looked enough. But a restored cell has its rows in the order of their loading, and an account's entries must come in order of version. |
+| `verify` | The wallet's audit leaves checkpoints at the boundaries that merges will remove last. Any problem falls back to a whole audit. | A checkpoint at the run's own instant would soon lie within a merged segment. With the fallback, only missing a fault can do harm, and every audit in the wallet's tests is repeated in parts to show that it does not. That found one: a change of status dated before a checkpoint. |
+
+## Left
+
+- A cell that loses its new standby still [waits for all the log since the first failover](bugs/near-in-bytes.md#still-open). Segments make that time shorter, but the protocol's difficulty is the same.
+- The leader still reads all that the newest cut needs when it takes over, and then for a hundredth of its time. A disputed append-only table is still audited whole.
+- Copies that were migrated at different positions share their first segments only once both are whole.
+- Every segment stays open: about a hundred files for each copy and year.
