@@ -159,7 +159,7 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 			}
 		}
 	}
-	listed, unknown, err := e.listedSegments(ctx, needed)
+	listed, segmentFloors, err := e.listedSegments(ctx, needed)
 	if err != nil {
 		return err
 	}
@@ -186,12 +186,9 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 		if err := e.removeBeneath(ctx, a.snapshots(cell.ID(id)), a.snapshotsFrom(cell.ID(id), seq), remove); err != nil {
 			return err
 		}
-		if unknown[id] {
-			continue
-		}
-		if err := e.removeSegments(ctx, cell.ID(id), seq, listed, remove); err != nil {
-			return err
-		}
+	}
+	if err := e.removeSegments(ctx, segmentFloors, listed, remove); err != nil {
+		return err
 	}
 	return e.removeBeneath(ctx, a.bundles(), a.bundlesFrom(slices.Min(needed.floors[:])), remove)
 }
@@ -270,34 +267,43 @@ func (e *Expirer) readNeeds(ctx context.Context, names []string) (*needs, error)
 	return f, nil
 }
 
-// listedSegments returns a hash of the folder of each segment that is needed, and the cells for which a list is lost.
-func (e *Expirer) listedSegments(ctx context.Context, needed *needs) (listed map[uint64]bool, unknown [cell.Count]bool, _ error) {
+// listedSegments returns a hash of the folder of each segment that is needed, and the floors beneath which
+// the others may go. A cell of which a list is lost keeps them all.
+func (e *Expirer) listedSegments(ctx context.Context, needed *needs) (listed map[uint64]bool, _ *floors, _ error) {
+	floors := new(*needed.floors)
 	listed, kept := map[uint64]bool{}, map[string][]uint64{}
 	for s, id := range needed.snapshots {
 		folders := e.segments[s.Name]
 		if folders == nil {
 			l, err := e.archive.getSegmentList(ctx, &s)
 			if err != nil && !Unusable(err) {
-				return nil, unknown, err
+				return nil, nil, err
 			}
 			for _, g := range l.Segments {
 				folders = append(folders, maphash.String(e.seed, g.Folder))
 			}
 		}
-		kept[s.Name], unknown[id] = folders, unknown[id] || folders == nil
+		kept[s.Name] = folders
+		if folders == nil {
+			floors[id] = 0
+		}
 		for _, folder := range folders {
 			listed[folder] = true
 		}
 	}
 	e.segments = kept
-	return listed, unknown, nil
+	return listed, floors, nil
 }
 
-// removeSegments removes those of a cell that are beneath a Seq and not listed.
-func (e *Expirer) removeSegments(ctx context.Context, id cell.ID, seq uint64, listed map[uint64]bool, remove func([]string) error) error {
-	names, err := e.archive.sorted(ctx, listing{folder: e.archive.segments(id)})
-	end := e.archive.segmentsFrom(id, seq)
-	names = slices.DeleteFunc(names, func(name string) bool { return name >= end || listed[maphash.String(e.seed, path.Dir(name))] })
+// removeSegments removes those that are beneath their cells' floors, and not listed.
+func (e *Expirer) removeSegments(ctx context.Context, f *floors, listed map[uint64]bool, remove func([]string) error) error {
+	var names []string
+	err := e.archive.scanSegments(ctx, func(name string) bool {
+		if id, ok := cellInName(name); ok && name < e.archive.segmentsFrom(id, f[id]) && !listed[maphash.String(e.seed, path.Dir(name))] {
+			names = append(names, name)
+		}
+		return true
+	})
 	for some := range slices.Chunk(names, removeAtOnce) {
 		if err == nil {
 			err = remove(some)

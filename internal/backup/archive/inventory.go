@@ -7,11 +7,8 @@ import (
 	"maps"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // Inventory is what a listing has shown of the kept cuts, and of the objects that they
@@ -169,13 +166,13 @@ func (inv *Inventory) covers(name string) bool {
 	if inv.oldest == nil || strings.HasPrefix(name, a.bundles()) {
 		return inv.oldest != nil && name >= inv.bundlesFrom
 	}
-	id, err := strconv.ParseUint(path.Base(path.Dir(path.Dir(name))), 10, 64)
-	if err != nil || id >= cell.Count {
+	id, ok := cellInName(name)
+	if !ok {
 		return false
 	}
 	from := a.segmentsFrom
 	if strings.HasPrefix(name, a.allSnapshots()) {
 		from = a.snapshotsFrom
 	}
-	return inv.listed[path.Dir(name)] || name >= from(cell.ID(id), inv.oldest.Snapshot(cell.ID(id)).Seq)
+	return inv.listed[path.Dir(name)] || name >= from(id, inv.oldest.Snapshot(id).Seq)
 }

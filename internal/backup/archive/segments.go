@@ -7,6 +7,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -83,6 +84,12 @@ func (a *Archive) segments(id cell.ID) string {
 
 func (a *Archive) segmentsFrom(id cell.ID, seq uint64) string {
 	return fmt.Sprintf("%s%016x", a.segments(id), seq)
+}
+
+// cellInName takes an object of a segment or a snapshot. It fails for a stray file.
+func cellInName(name string) (cell.ID, bool) {
+	id, err := strconv.ParseUint(path.Base(path.Dir(path.Dir(name))), 10, 64)
+	return cell.ID(id), err == nil && id < cell.Count
 }
 
 // scanSegments visits the objects of all cells' segments, one at a time.
