@@ -30,9 +30,18 @@ And entries that point to the one before would need no merging. But a restore re
 `BenchmarkHistory` in `internal/store/storage` gives one copy 156,000 accounts, 32 MiB of memory and 1.5 million transfers, which is eleven times that memory. It flushes after each 15,000, as at the full size's peak.
 The kernel's cache was not limited, so reads are counted as calls, and the cold times follow an emptying of it. The machine was busy: equal runs differ by a tenth, and pages by more.
 
-MEASURED
+| For each transfer and copy | One database (a1363f99) | Segments (41c5a8cf) |
+|---|---|---|
+| CPU of flushes, compactions and merges, µs | 26.1 | 10.3 |
+| Bytes that they write | 1,299 | 536 |
+| Bytes that stay | 220 | 245 |
+| A new key: reads; µs | 0.03; 3.5 | 1.01; 4.6 |
+| The newest page: mean and p99 of reads; µs; cold µs | 1.9, 3; 28; 225 | 8.4, 18; 64; 557 |
+| Any page: the same | 1.9, 4; 22; 183 | 7.0, 14; 51; 549 |
 
-Single runs of other settings, each beside one that differs only in that:
+The one database's filters still fitted in memory there, and those of the segments, which cover the ledger too, did not.
+
+Single runs of other settings, on the way there:
 
 | Setting | CPU, µs | Written, B | Reads for a page | Page, µs |
 |---|---|---|---|---|
@@ -40,7 +49,7 @@ Single runs of other settings, each beside one that differs only in that:
 | Merging 4 at a time | 14.9 | 944 | 7.4 | 75 |
 | Never merging | 9.8 | 428 | 15.0 | 177 |
 | Zstandard | 27.6 | 434 | 8.1 | 405 |
-| Compacting the hot state twice as often, as before | 12.4 | 711 | 8.0 | 82 |
+| Compacting the hot state twice as often | 12.4 | 711 | 8.0 | 82 |
 
 - **Pages lose.** One database keeps an account's entries together, and segments keep them by time. Merging more eagerly hardly helps, since the newest entries are always in the newest segments. A page is a tenth of requests, so on a long history it takes back over half of the CPU that flushes save.
   Segments were chosen for what the other design cannot do at all: be copied, backed up and verified once. a1363f99 is the last commit with one database.
@@ -49,7 +58,17 @@ Single runs of other settings, each beside one that differs only in that:
 - A radix sort, with the rows fetched ahead, took sorting from 2.5 to 1.4 µs a transfer. What is left is mostly Pebble's: half a microsecond for each row that it writes.
 - Pebble's older blocks of rows were a twentieth cheaper to write, and larger. Their writer also pools channels, which ends any test that runs on a fake clock.
 
-LAB
+In a lab on four cores, with five stores under `GOMEMLIMIT=160MiB` and 6,000 requests/s, one store was killed for 15 s. One run each, on 6d09c5e8; both passed the check, with no failed request.
+
+| | 256,000 entries | 21 million, 1.3 GB a store |
+|---|---|---|
+| Stores' CPU for a request, µs | 154 | 161 |
+| Largest store's memory, MiB | 113 | 173 |
+| p99 of reads and writes, ms | 100, 203 | 102, 207 |
+| Restart; until three copies; then until failback, s | 0.36; 3.0; 18.6 | 0.44; 2.0; 21.6 |
+| Written by the returning store, MB | 77 | 83 |
+
+The long history was seeded into ten cells, so few requests met it, and each page lay in one segment. With the cores half busy, an emptied store refilled 1.35 GB in 19 s with no failed request: about 100 MB/s after the first 6 s.
 
 ## Copying, the backup and `verify`
 

@@ -155,6 +155,7 @@ func TestOnlyABadSegmentIsFetchedAgain(t *testing.T) {
 			source.pay(12_000, 1000, 0)
 			harmed.pay(12_000, 1000, 0)
 			harm(harmed)
+			harmed.size() // Its lock orders the harm before the audit in the background.
 			time.Sleep(5 * time.Second)
 			if harmed.copy().Sound() {
 				t.Fatal("nothing has found the fault")
