@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"encoding/json"
 	"maps"
 	"slices"
 
@@ -16,7 +15,8 @@ import (
 // checkpointVersion changes with the layout or the rules, so that everything is read again.
 const checkpointVersion = 1
 
-type checkpoint struct {
+// Checkpoint is what AuditSince needs to know of the rows before it. It passes through JSON, and serves only one call.
+type Checkpoint struct {
 	Version int
 	// Totals leaves out what the hot tables add.
 	Totals   Totals
@@ -29,9 +29,9 @@ func (a *auditor) lastingMatches() []*match {
 	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs}
 }
 
-// Checkpoint is like AuditSince, and returns what that needs to go on after these rows. It returns nil if it
+// NextCheckpoint is like AuditSince, and returns what that needs to go on after these rows. It returns nil if it
 // finds a problem, or if one of their transfers is not yet settled.
-func Checkpoint(regions cellgate.Regions, id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
+func NextCheckpoint(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpoint, state kv.Reader) (*Checkpoint, error) {
 	a := resumeAudit(regions, id, earlier, state)
 	if a == nil {
 		return nil, nil
@@ -42,7 +42,7 @@ func Checkpoint(regions cellgate.Regions, id cellgate.Cell, earlier []byte, stat
 	if err := a.err(); err != nil || len(a.Problems) > 0 || len(a.outbox) < unsettled {
 		return nil, err
 	}
-	c := checkpoint{Version: checkpointVersion, Totals: a.Totals, Awaited: a.awaited, Statuses: map[string][][]byte{}}
+	c := &Checkpoint{Version: checkpointVersion, Totals: a.Totals, Awaited: a.awaited, Statuses: map[string][][]byte{}}
 	for _, sums := range a.Currencies {
 		sums.Sums = Sums{Entries: sums.Entries, In: sums.In, Out: sums.Out}
 	}
@@ -60,12 +60,12 @@ func Checkpoint(regions cellgate.Regions, id cellgate.Cell, earlier []byte, stat
 			c.Statuses[id] = append(c.Statuses[id], slices.Clone(a.tables.Encode(change.code)))
 		}
 	}
-	return json.Marshal(c)
+	return c, nil
 }
 
 // AuditSince is like AuditIn, for a state whose scans leave out the rows of a Checkpoint, which may be nil. Its lookups see them.
 // A problem that it finds may be only that the checkpoint does not fit. It does not check that times rise from one run to the next.
-func AuditSince(regions cellgate.Regions, id cellgate.Cell, earlier []byte, state kv.Reader) (Totals, error) {
+func AuditSince(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpoint, state kv.Reader) (Totals, error) {
 	a := resumeAudit(regions, id, earlier, state)
 	if a == nil {
 		return Totals{Cell: id, Problems: Problems{"the checkpoint is malformed or of another version"}}, nil
@@ -81,18 +81,18 @@ func AuditSince(regions cellgate.Regions, id cellgate.Cell, earlier []byte, stat
 }
 
 // resumeAudit returns nil if it cannot use the checkpoint.
-func resumeAudit(regions cellgate.Regions, id cellgate.Cell, earlier []byte, state kv.Reader) *auditor {
+func resumeAudit(regions cellgate.Regions, id cellgate.Cell, c *Checkpoint, state kv.Reader) *auditor {
 	a := newAuditor(regions, id, state)
 	a.older = new(tables)
 	a.older.Reading(state)
-	if earlier == nil {
+	if c == nil {
 		return a
 	}
-	c, matches := checkpoint{Totals: a.Totals, Awaited: a.awaited}, a.lastingMatches()
-	if json.Unmarshal(earlier, &c) != nil || c.Version != checkpointVersion || len(c.Matches) != len(matches) {
+	matches := a.lastingMatches()
+	if c.Version != checkpointVersion || len(c.Matches) != len(matches) {
 		return nil
 	}
-	a.Totals = c.Totals
+	a.Totals, a.awaited = c.Totals, c.Awaited
 	for i, m := range matches {
 		*m = c.Matches[i]
 	}

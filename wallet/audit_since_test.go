@@ -30,16 +30,16 @@ func (h *home) compareWithAuditsInParts(whole Totals) {
 		return // Each scan of a kv.Memory sorts it.
 	}
 	for _, step := range []cellgate.Position{h.committed/8 + 1, h.committed/2 + 1} {
-		var earlier []byte
+		var earlier *Checkpoint
 		var from cellgate.Position
 		for to := step; to <= h.committed; to += step {
-			next, err := Checkpoint(nil, h.id, earlier, part{h.applied, h.born, from, to})
+			next, err := NextCheckpoint(nil, h.id, throughJSON(h, earlier), part{h.applied, h.born, from, to})
 			must(h, err)
 			if next != nil {
 				earlier, from = next, to
 			}
 		}
-		totals, err := AuditSince(nil, h.id, earlier, part{h.applied, h.born, from, math.MaxUint64})
+		totals, err := AuditSince(nil, h.id, throughJSON(h, earlier), part{h.applied, h.born, from, math.MaxUint64})
 		must(h, err)
 		got, _ := json.Marshal(totals)
 		want, _ := json.Marshal(whole)
@@ -53,15 +53,15 @@ func TestACheckpointServesLaterStatesAndHidesNoFault(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, 100), b.fund(0, 0)
 	a.do(transfer(ann, "first", bob, 3), OK)
-	if early, err := Checkpoint(nil, a.id, nil, a.applied); early != nil || err != nil {
-		t.Fatalf("a pending transfer gave %s, %v", early, err)
+	if early, err := NextCheckpoint(nil, a.id, nil, a.applied); early != nil || err != nil {
+		t.Fatalf("a pending transfer gave %+v, %v", early, err)
 	}
 	a.deliver(b)
-	earlier, err := Checkpoint(nil, a.id, nil, a.applied)
+	earlier, err := NextCheckpoint(nil, a.id, nil, a.applied)
 	must(t, err)
 	from := a.committed + 1
 	since := func() Totals {
-		totals, err := AuditSince(nil, a.id, earlier, part{a.applied, a.born, from, math.MaxUint64})
+		totals, err := AuditSince(nil, a.id, throughJSON(t, earlier), part{a.applied, a.born, from, math.MaxUint64})
 		must(t, err)
 		totals.At = a.appliedAt
 		return totals
@@ -71,4 +71,11 @@ func TestACheckpointServesLaterStatesAndHidesNoFault(t *testing.T) {
 	equal(t, since(), a.audit())
 	a.applied.Delete(accountKey(nil, ann))
 	equal(t, len(since().Problems) > 0, true)
+}
+
+func throughJSON(tb testing.TB, c *Checkpoint) (back *Checkpoint) {
+	data, err := json.Marshal(c)
+	must(tb, err)
+	must(tb, json.Unmarshal(data, &back))
+	return back
 }

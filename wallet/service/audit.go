@@ -15,10 +15,14 @@ func auditIn(regions cellgate.Regions) *cellgate.Audit {
 	return &cellgate.Audit{
 		Summarize: func(id cellgate.Cell, state kv.Reader) ([]byte, error) { return summarize(regions, id, state) },
 		Checkpoint: func(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
-			return wallet.Checkpoint(regions, id, earlier, state)
+			next, err := wallet.NextCheckpoint(regions, id, parseCheckpoint(earlier), state)
+			if next == nil {
+				return nil, err
+			}
+			return json.Marshal(next)
 		},
 		SummarizeSince: func(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
-			totals, err := wallet.AuditSince(regions, id, earlier, state)
+			totals, err := wallet.AuditSince(regions, id, parseCheckpoint(earlier), state)
 			if err != nil || len(totals.Problems) > 0 { // Only a whole audit can say what is wrong.
 				return nil, err
 			}
@@ -26,6 +30,14 @@ func auditIn(regions cellgate.Regions) *cellgate.Audit {
 		},
 		Reconcile: reconcile,
 	}
+}
+
+// parseCheckpoint gives one of no version if the data is malformed.
+func parseCheckpoint(data []byte) (c *wallet.Checkpoint) {
+	if data != nil && json.Unmarshal(data, &c) != nil {
+		return new(wallet.Checkpoint)
+	}
+	return c
 }
 
 func summarize(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) ([]byte, error) {
