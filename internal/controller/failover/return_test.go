@@ -70,7 +70,7 @@ func TestFailbackWaitsForAStoreThatIsNotReady(t *testing.T) {
 			t.Errorf("%s: it was put in %d pairs", name, s.pairsOf(a))
 		}
 		a.trails, a.load = 0, usualLoad
-		if s.run(4 * time.Second); s.pairsOf(a) < 8 {
+		if s.run(6 * time.Second); s.pairsOf(a) < 8 {
 			t.Errorf("%s: once ready, it was put in only %d pairs", name, s.pairsOf(a))
 		}
 	}

@@ -12,24 +12,28 @@ const (
 	waitsPerCommit = 4
 	// A store's wait is remembered for one to two times queueMemory, since a delay is known only after the waits that made it.
 	queueMemory = time.Second
+	// Its usual wait is a mean over about usualMemory, to which no report adds more than longWait.
+	usualMemory = 4 * time.Second
 )
 
 // queue has the longest waits that a store has reported in the present period of queueMemory, and in the one before.
 type queue struct {
 	period, latest, earlier time.Duration
+	// usual is as of notedAt.
+	usual, notedAt time.Duration
 }
 
 func (q *queue) note(now, wait time.Duration) {
 	if period := now / queueMemory; period != q.period {
-		*q = queue{period: period, earlier: q.latest}
+		q.period, q.latest, q.earlier = period, 0, q.latest
 	}
 	q.latest = max(q.latest, wait)
+	weight := min(max(now-q.notedAt, 0), wholeMissed).Seconds() / usualMemory.Seconds()
+	q.usual, q.notedAt = q.usual+time.Duration(weight*float64(min(wait, longWait)-q.usual)), now
 }
 
-func (q *queue) peak() time.Duration { return max(q.latest, q.earlier) }
-
 // delay is how long the store's own queue may have held up an exchange with another.
-func (q *queue) delay() time.Duration { return waitsPerCommit * q.peak() }
+func (q *queue) delay() time.Duration { return waitsPerCommit * max(q.latest, q.earlier) }
 
 // onPath returns the part of a delay between two stores that their queues do not account for.
 func onPath(delay time.Duration, a, b *store) time.Duration {

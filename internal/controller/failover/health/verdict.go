@@ -210,14 +210,14 @@ type Gauges struct {
 	Paired bool
 	// Room is what more copies may take of its disk.
 	Room uint64
-	// Wait is the longest that its replication has waited in the last second or two.
+	// Wait is how long its replication has usually waited in the last few seconds.
 	Wait time.Duration
 }
 
 // Gauges returns a store's.
 func (j *Judge) Gauges(heard *facts.Store) Gauges {
 	s := j.store(heard.ID)
-	return Gauges{s.busy(), float64(s.cores), s.busyPercent >= nearFullPercent, s.beat.Paired, s.room(), s.queue.peak()}
+	return Gauges{s.busy(), float64(s.cores), s.busyPercent >= nearFullPercent, s.beat.Paired, s.room(), s.queue.usual}
 }
 
 // SiteDead reports whether a majority of members hear nothing from a site.

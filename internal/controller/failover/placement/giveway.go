@@ -22,8 +22,8 @@ const (
 	firstPause, maxPause = 2 * time.Second, 32 * time.Second
 	// fullShare is the share of its cores from which a store has no room for the bursts of another cell.
 	fullShare = 0.8
-	// Nor has one whose replication waits for fullWait, and waitFactor times as long as another's. Its host may be taking its cores.
-	fullWait, waitFactor = 50 * time.Millisecond, 3
+	// Nor has one whose replication usually waits for fullWait, and waitFactor times as long as another's. Its host may be taking its cores.
+	fullWait, waitFactor = 25 * time.Millisecond, 2
 	// A spare that trails the standby by farBehind is catching up, and not merely late.
 	farBehind = 2 * time.Second
 )
