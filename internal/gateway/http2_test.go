@@ -83,8 +83,11 @@ func TestAllStreamsMayBeResetAtOnceAndNoneIsThenRun(t *testing.T) {
 	c.sync()
 	r.move(6, cell.Isolated, false)
 	first := c.last + 2
-	for range h2.MaxStreams {
+	for i := range h2.MaxStreams {
 		c.pay(time.Minute)
+		if i%(crowd/2) == 0 {
+			c.sync() // On a slow machine, one burst could queue for long enough to be refused.
+		}
 	}
 	c.wants(c.pay(time.Minute), "REFUSED_STREAM")
 	r.awaitWaiting(t, h2.MaxStreams)

@@ -308,3 +308,9 @@ func checkAgainstSpec(t *testing.T, req *http.Request, resp *http.Response, body
 		t.Errorf("the answer %d %s breaks openapi.yaml: %v", resp.StatusCode, body, err)
 	}
 }
+
+func (r *rig) writesRun() cell.Position {
+	r.cluster.mu.Lock()
+	defer r.cluster.mu.Unlock()
+	return r.cluster.position
+}

@@ -272,3 +272,14 @@ func TestShutdownFinishesHeldRequests(t *testing.T) {
 	held.answer().is(200, `"balance":5`)
 	<-r.stopped
 }
+
+func withAndWithoutTLS(t *testing.T, test func(*testing.T, *rig)) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: lender.TLS.Certificates}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newRigWith(t, Options{}, secure))
+		})
+	}
+}

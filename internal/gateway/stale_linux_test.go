@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"bufio"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"strconv"
@@ -19,17 +17,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
-
-func (r *rig) writesRun() cell.Position {
-	r.cluster.mu.Lock()
-	defer r.cluster.mu.Unlock()
-	return r.cluster.position
-}
 
 // stall stops the event loop, as a pause would, once it has read the next request.
 func (r *rig) stall() (resume func()) {
@@ -145,17 +136,6 @@ func (r *rig) pause(t *testing.T, f func()) {
 	resume()
 	c.answer().is(http.StatusNotFound)
 	c.Close()
-}
-
-func withAndWithoutTLS(t *testing.T, test func(*testing.T, *rig)) {
-	lender := httptest.NewTLSServer(nil)
-	lender.Close()
-	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: lender.TLS.Certificates}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, newRigWith(t, Options{}, secure))
-		})
-	}
 }
 
 // A close waits in the caller's kernel, behind the requests that the gateway's has no room for.
