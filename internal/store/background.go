@@ -1,6 +1,10 @@
 package store
 
-import "github.com/ferrowise/cellgate/internal/admission"
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/admission"
+)
 
 // pressure is the signal by which all other work gives way to callers.
 func (s *store) pressure() admission.Pressure {
@@ -11,6 +15,11 @@ func (s *store) pressure() admission.Pressure {
 		return admission.Busy
 	}
 	return admission.Calm
+}
+
+// slowdown multiplies the rests of the work that the disk does in the background.
+func (s *store) slowdown() time.Duration {
+	return [...]time.Duration{admission.Calm: 1, admission.Busy: 4, admission.Full: 8}[s.pressure()]
 }
 
 // holdBackground slows copying before any request is shed, and handshakes once some are.

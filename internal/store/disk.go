@@ -34,6 +34,7 @@ func (d *diskFaults) recent() bool {
 // openEngine opens the data folder. It waits for a disk that fails its reads: the
 // data is most likely whole, and other stores may be waiting for the same disks.
 func (s *store) openEngine(ctx context.Context, opts storage.Options) (*storage.Engine, error) {
+	opts.Slowdown = s.slowdown
 	if fewCores() {
 		opts.FS = files.Resting(vfs.Default, s.pacer.backgroundRest)
 	}

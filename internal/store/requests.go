@@ -12,7 +12,7 @@ import (
 
 // The turns that one loop gives in a round take requests for batchTime in all, so that replication never waits long. On a shared core most of that may be a
 // wait for the core, so it goes on to leastBatchCost, for up to longestBatch.
-const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 1024, 50 * time.Millisecond
+const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 4096, 50 * time.Millisecond
 
 // shedder is the admission.Shedder that the workers share. Each consults it once in a turn.
 type shedder struct {
@@ -54,7 +54,7 @@ func (w *worker) serveRequests() {
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
 	turns := max(len(w.workers)/threads.Most, 1)
-	for cost, limit := 0, longestBatch/time.Duration(turns); time.Since(began) < limit; {
+	for cost, limit := 0, longestBatch; time.Since(began) < limit; {
 		runCost := w.popRun()
 		if runCost == 0 {
 			break

@@ -90,6 +90,7 @@ func (e *Engine) openStates() error {
 		FS:          e.opts.FS,
 		Dir:         dir,
 		Log:         e.opts.Log,
+		Slowdown:    e.opts.Slowdown,
 		MemoryBytes: e.opts.MemoryBytes,
 		AccessHints: e.opts.AccessHints,
 		Schema:      e.opts.Schema,

@@ -64,7 +64,7 @@ func BenchmarkSurgeOfTheReferenceMix(b *testing.B) {
 }
 
 func BenchmarkSurgeAtAFullRouter(b *testing.B) {
-	r := newRig(b, shape{workload: load.Reference, routers: true, slow: isFirstSitesRouter, busyLoops: 80})
+	r := newRig(b, shape{workload: load.Reference, routers: true, slow: isFirstSitesRouter, busyLoops: 45})
 	r.callFrom("a")
 	r.measure(surge(second))
 }

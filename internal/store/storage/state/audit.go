@@ -161,7 +161,7 @@ func (f *Folder) runAuditor() {
 func (s *State) auditFlushed(restFactor time.Duration) error {
 	began := time.Now()
 	rest := func() error {
-		s.folder.rest(restFactor*min(time.Since(began), maxAuditStep), s.reopened)
+		s.folder.rest(s.folder.giveWay(restFactor*min(time.Since(began), maxAuditStep)), s.reopened)
 		began = time.Now()
 		return s.checkCurrent()
 	}

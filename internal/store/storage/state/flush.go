@@ -69,7 +69,7 @@ func (f *Folder) runFlusher() {
 			}
 			s.claimed.Store(false)
 			if !urgent {
-				f.rest(min(restFactor*time.Since(began), maxFlushRest), nil)
+				f.rest(f.giveWay(min(restFactor*time.Since(began), maxFlushRest)), nil)
 			}
 		}
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	MemoryBytes int64
 	kv.AccessHints
 	Schema kv.Schema
+	// Slowdown, if set, multiplies the rests of audits, and of flushes that can wait.
+	Slowdown func() time.Duration
 	// FanIn is the fewest segments that are merged into one. Zero is the default.
 	FanIn int
 	// Migrating is called before any state of version 1 is rewritten. Closing Interrupt ends that work early.
@@ -260,6 +262,14 @@ func (f *Folder) rest(d time.Duration, signal <-chan struct{}) {
 	case <-signal:
 	case <-f.ctx.Done():
 	}
+}
+
+// giveWay lengthens a rest while callers need the machine.
+func (f *Folder) giveWay(rest time.Duration) time.Duration {
+	if f.Slowdown == nil {
+		return rest
+	}
+	return rest * f.Slowdown()
 }
 
 // Current returns a cell's state.
