@@ -376,7 +376,11 @@ func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testin
 			<-begin
 			for in := bufio.NewReader(c); !done.Load(); {
 				must(io.WriteString(c, request))
-				resp := must(http.ReadResponse(in, nil))
+				resp, err := http.ReadResponse(in, nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
 				resp.Body.Close()
 				switch {
 				case resp.StatusCode == http.StatusNotFound:

@@ -215,7 +215,7 @@ func (d *Dispatcher) letGoIfCutOff() {
 func (d *Dispatcher) Reincarnate(now time.Duration) {
 	d.now, d.vouched = now, false
 	for id := range d.routes {
-		d.uplink.forget(cell.ID(id))
+		d.forget(cell.ID(id))
 	}
 	d.letGo(Unavailable)
 }
