@@ -1,5 +1,7 @@
 # The gateway's front end
 
+[A loop for each core](gateway-loops.md) has since replaced the one loop and its helpers.
+
 **Problems.** A gateway with a goroutine for each connection cost 60 µs a request, which was the whole service's budget. And an HTTPS
 gateway that met more new clients than it could greet served nobody, for as long as they kept coming.
 
