@@ -38,6 +38,20 @@ At 130,000/s over five stores, the old ones took 36.4 to 40.9 µs a request. Fou
 
 A write waits for five rounds, two of them after a sync. We tried waiting for the sync within a round that has the time. Where a sync takes under a millisecond, a write's median fell from about 21 ms to 14, in one run. On the EPYC's slower disk it changed nothing, so it was left out.
 
+## In a whole lab
+
+`cellgate bench`, alternately with 37f6551, three runs each. The new side is 69f25e41, which also has checksums, digests and segments. The 32 cores' host was busy with others, so their latencies say little.
+
+| Stores' µs a request | 37f6551 | a15cecbc, before the loops | 69f25e41 |
+|---|---|---|---|
+| 130,000/s on 32 cores, ten stores of three threads | 55 to 61 | | 39 to 44; with rounds of 3 ms, 46 to 48 |
+| 25,000/s on six cores of a busy Xeon, five stores of two threads | 39 to 44 | 49 to 53 | 49 to 52 |
+
+**Small stores gained nothing,** since they already had long rounds, and they cost a fifth more than in 37f6551. Their old pacing in the new loops saved nothing (49 to 54), and added 5 ms or more to a write. One worker a core gave 45 to 50.
+There, p99 above the floor was 14 to 15 ms for reads, with the gateways' longer turns too, and 55 to 129 for writes on a shared disk. 37f6551 had 11 to 17, and 36 to 59.
+
+Over HTTP/2 on the 32 cores, in one run each, a cut at 400,000/s failed no request, with an outage of 0.85 s. At 500,000/s it failed 368,000. At 600,000/s the lab kept up until the cut, with stores at 18 µs, and then failed two million.
+
 ## Where the rest goes
 
 The profile is flat: no function has over 6%. On a busy 2.1 GHz Xeon, a pointer chase through 4,000 lines took 9 ns a step when warm, 50 after a sleep of 4 ms, and 155 after one of 20.

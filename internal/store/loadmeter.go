@@ -77,10 +77,12 @@ func (t *tally) sent(e *loadMeter, m msg.Message) {
 	case *msg.Reply:
 		work := workUnit + int64(workUnit*len(m.Body)/replyBytesPerUnit)
 		t.replies[m.Status]++
-		if m.Status == msg.Overloaded {
+		switch m.Status {
+		case msg.Overloaded:
 			work = 1
-		} else if m.Status == msg.Queued {
+		case msg.Queued:
 			return
+		default:
 		}
 		t.work += work
 		e.cells[m.Cell].answers.Add(work)
