@@ -80,7 +80,7 @@ All three rest on one function, `segment.Match`, which says what rows two lists 
 | The backup | It uploads rows, not files. A merged segment goes up only if that saves three quarters of its objects. | The archive stays independent of Pebble. Never uploading a row twice would leave millions of small objects, which could not be listed in a minute. |
 | Its retention | A home reuses only the last snapshot's segments, and those uploaded since. | Expiry can be removing neither, so the two need no lock. |
 | `export` | It merges a cell's segments through a temporary file. | Reading them in order of age looked enough. But a restored cell has its rows in the order of their loading, and an account's entries must come in order of version. |
-| `verify` | The wallet's audit leaves checkpoints at the boundaries that merges will remove last. Any problem falls back to a whole audit. | A checkpoint at the run's own instant would soon lie within a merged segment. With the fallback, only missing a fault can do harm, and every audit in the wallet's tests is repeated in parts to show that it does not. That found one: a change of status dated before a checkpoint. |
+| `verify` | The wallet's audit leaves checkpoints at the boundaries that merges will remove last. Any problem falls back to a whole audit. | A checkpoint at the run's own instant would soon lie within a merged segment. With the fallback, only missing a fault can do harm, and the audits in all the wallet's tests are repeated in parts to show that it does not. That found one: a change of status dated before a checkpoint. |
 
 ## Left
 

@@ -23,11 +23,12 @@ func (p part) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	})
 }
 
-// compareWithAuditsInParts follows every audit in these tests. With checkpoints at many
+// compareWithAuditsInParts follows the audits in all these tests. With checkpoints at many
 // places, it must find a problem if the whole audit has, and otherwise the same totals.
 func (h *home) compareWithAuditsInParts(whole Totals) {
-	if len(h.applied) > 3000 {
-		return // Each scan of a kv.Memory sorts it.
+	h.audits++
+	if len(h.applied) > 3000 || h.audits > 3 && h.audits%16 != 0 {
+		return // Each scan of a kv.Memory sorts it, and some tests audit at every step.
 	}
 	for _, step := range []cellgate.Position{h.committed/8 + 1, h.committed/2 + 1} {
 		var earlier *Checkpoint

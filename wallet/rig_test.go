@@ -22,6 +22,7 @@ type home struct {
 	id cellgate.Cell
 	*Machine
 	end, applied kv.Memory
+	audits       int
 	// born has the position at which each append-only row was put.
 	born      map[string]cellgate.Position
 	at        cellgate.Stamp

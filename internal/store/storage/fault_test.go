@@ -12,12 +12,14 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -361,6 +363,38 @@ func TestStoreStopsWhenItsFilesLeaveTheirPlace(t *testing.T) {
 				t.Fatal("a write was called durable")
 			}
 			await(t, func() bool { return len(failed) > 0 })
+		})
+	}
+}
+
+// A state's first flush makes its database, which has no header until that flush ends.
+func TestAFirstFlushThatStallsOrFailsIsNotTakenForDamage(t *testing.T) {
+	for name, fault := range map[string]error{"stall": nil, "failed read": syscall.EIO} {
+		bubble(t, name, func(t *testing.T) {
+			var met atomic.Bool
+			e := open(t, Options{
+				Schema: keySchema,
+				FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind != errorfs.OpFileReadAt || !strings.Contains(op.Path, "draft-") || met.Swap(true) {
+						return nil
+					}
+					time.Sleep(5 * time.Second)
+					return fault
+				})),
+				Damaged: func(_ cell.ID, err error) {
+					if fault == nil || !errors.Is(err, ErrUnreadable) {
+						t.Error(err)
+					}
+				},
+			})
+			defer e.Close()
+			at := write(t, e, 1, 1)
+			e.Flush()
+			e.States().Expect(1, state.ReadNow)
+			time.Sleep(5 * time.Second)
+			if c, saved := e.Copy(1); !c.Sound() || saved.Applied != at {
+				t.Errorf("it is flushed through %v, and sound: %t", saved.Applied, c.Sound())
+			}
 		})
 	}
 }

@@ -147,7 +147,7 @@ func (s *State) checkCurrent() error {
 func (f *Folder) runAuditor() {
 	for first := rand.N(cell.Count); f.ctx.Err() == nil; f.rest(watchInterval, nil) {
 		for i := 0; i < cell.Count && f.ctx.Err() == nil; i++ {
-			if s := f.current[(first+i)%cell.Count].Load(); s.database() != nil {
+			if s := f.current[(first+i)%cell.Count].Load(); s.hasFlushed() {
 				f.rest(auditGap, nil)
 				if s.Sound() {
 					_ = s.auditFlushed(auditRestFactor) // A fault has been reported.

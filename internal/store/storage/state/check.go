@@ -54,7 +54,7 @@ func (s *State) awaitRest(work func()) bool {
 // inspect reports what a check of a sound state's files finds.
 func (s *State) inspect(check func() error) {
 	s.atRest(func() {
-		if !s.Sound() || s.database() == nil {
+		if !s.Sound() || !s.hasFlushed() {
 			return
 		}
 		if err := check(); err != nil {
@@ -65,7 +65,7 @@ func (s *State) inspect(check func() error) {
 
 // watch measures the state and checks its names, unless its folder is as when they were last found right.
 func (s *State) watch() {
-	if s.database() == nil {
+	if !s.hasFlushed() {
 		return
 	}
 	changed := s.changedAt()
@@ -154,7 +154,7 @@ func (s *State) recheckLocked() {
 
 // checkFiles reads the manifest and the files that have failed before, and perhaps all hot tables.
 func (s *State) checkFiles(all bool) error {
-	if s.database() == nil {
+	if !s.hasFlushed() {
 		return nil
 	}
 	if err := errors.Join(s.checkNames(), s.checkOwnManifest(), s.checkSuspectSegmentsLocked()); err != nil {

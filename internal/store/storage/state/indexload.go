@@ -82,7 +82,7 @@ func (s *State) loadIndex(r allowance) {
 func (s *State) indexDatabaseLocked(r allowance) (_ *checksumIndex, err error) {
 	db, flushed := s.database(), new(header)
 	fresh, tables := s.unindexed()
-	if db != nil {
+	if s.hasFlushed() {
 		flushed, err = readHeader(db)
 		if err != nil {
 			return nil, err

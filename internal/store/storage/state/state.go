@@ -178,3 +178,6 @@ func (s *State) database() *pebble.DB {
 	defer s.mu.Unlock()
 	return s.mu.db
 }
+
+// hasFlushed reports whether there are files to check. The first flush makes the database before it gives that a header.
+func (s *State) hasFlushed() bool { return s.Flushed() != cell.Mark{} }
