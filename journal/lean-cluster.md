@@ -7,3 +7,38 @@ Each cause has since been reproduced and treated on one machine: [overload](../d
 
 One machine cannot show whether that is enough. It cannot run 2,000 gateways at this rate, a packet on its loopback costs a tenth of one between machines, and its stores share one page cache.
 So: does the plan now pass, with every answer checked, and if not, which role fills first? The plan's own machines are the smallest cluster that answers this.
+
+## The runs
+
+All are of 69f25e41, one after the other on the same data, each once. Processors differed by up to a factor of two, and packets went through a tunnel on each machine's own cores.
+Seeding took 38 to 56 s and 9 GB a store. Run 1 is the plan. When it passed, we asked the same machines which role fills first, with one gateway on each host and HTTP/2 over TLS.
+
+| | 37f6551 | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| Requests/s; gateways | 150,000; 2,000 | 150,000; 2,000 | 400,000; 25 | 1,000,000; 25, with `balance` |
+| Steady: failed | 275,385 | **0** | spoilt | **0** |
+| Steady p99, ms: reads, writes | 5,025; 5,178 | 131; 229 | spoilt | 178; 294 |
+| Outage | 23.9 s | **0.66 s** | 11.5 s | 7.1 s |
+| Longest gap in a cell's writes | 6.0 s | 0.62 s | 0.73 s | 2.7 s |
+| Served in the loss, of the rate | 35% | 99.7% | 99.7% | 99.6% |
+| Attempts failed at surviving sites: loss; return | 2,279,820; 656,173 | **0; 0** | 52,249; 0 | 14.5 million; 303,341 |
+| A route's way to the last gateway in the loss: median, worst | 2.5; 6.8 s | 53; 60 ms | 60; 88 ms | 30; 33 ms |
+| Median host busy in the loss: gateways', stores' | 96; 35% | 71; 28% | 24; 36% | 41; 59% |
+| The median store's process, steady | 1.0 core | 0.49 | 0.99 | 1.5 |
+| Check | not finished | passed, 18 million attempts in 27 s | passed, 46 million | passed, 127 million in 90 s |
+
+Run 2 was spoilt by our mistake. A start time had passed by a second, so the load hosts refused it, but site c's hosts did not, and froze the site in the next run's steady phase. Only 40 cells had gone back when the planned freeze came.
+
+## What they showed
+
+- **The plan passes.** In the loss the longest write from a surviving site took 0.76 s, and in the return 0.40 s. All 102 cells went back within 30 s, and none moved for any other reason.
+  The report's p99 in the loss is 1.0 to 1.1 s, but it counts callers who first tried the frozen site's gateways. There is no p99 for surviving sites alone. The generator dropped 31,261 attempts in the loss and 1,071 in the return.
+- **Eighty gateways on a host are still dear:** 440 µs of the host for a request, against 540 before. With one gateway and HTTP/2 at a million a second it is 36.
+  In a profile of a whole host, 36% of the busy time was our code, 40% the kernel on its behalf, and 15% the tunnel. No function of ours had 1%.
+- **A million a second fits on 185 cores, but not through a site's loss.** Callers who retried at once made 3.5 million attempts a second. The cluster went on serving the whole rate, and the storm ended by itself after 7 s.
+  Stores fill first: one's host was over 90% busy, with 2.5 cores in the process and the rest in the kernel and the tunnel. Two others refused probes while their hosts averaged 66 and 77%; the cause is not known.
+  In the return one store was over 90% busy for ten seconds.
+- **The outage counts until no later probe fails,** so one slow host decides it. In run 2 every cell took writes within 0.73 s. The failures came ten seconds later, through site a, while one gateways' host lost 65% of its cores to other tenants.
+  That they were that host's is an inference. Callers did not use `balance`.
+
+Not run: 400 million users, a backup, and any second run of the plan.
