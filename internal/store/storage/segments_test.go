@@ -265,6 +265,47 @@ func TestADamagedIndexHidesNoKeyAndIsMadeAgain(t *testing.T) {
 	})
 }
 
+// A write that the disk loses or misdirects leaves a page that is sound in itself.
+func TestAPageOfAnotherFileHidesNoKey(t *testing.T) {
+	const page = 4096
+	contents := func(s *sealer, path string) []byte {
+		data, err := s.fs.UnsafeGetFileDataBuffer(path)
+		must(s, err)
+		return data
+	}
+	// The last whole page of a file is one of its hash table.
+	lastPage := func(data []byte) []byte { return data[(len(data)/page-1)*page:][:page] }
+	for name, spoil := range map[string]func(*testing.T) *sealer{
+		"another segment": func(t *testing.T) *sealer {
+			s := newSealer(t, Options{})
+			s.pay(100, 50, 0)
+			paths := find(t, s.fs, dataDir, "segment-")
+			copy(lastPage(contents(s, paths[0])), lastPage(contents(s, paths[1])))
+			s.restart()
+			return s
+		},
+		"the index before": func(t *testing.T) *sealer {
+			s := newSealer(t, Options{MemoryBytes: 1 << 8})
+			s.pay(50, 50, 0)
+			before := bytes.Clone(lastPage(contents(s, find(t, s.fs, dataDir, "index")[0])))
+			s.pay(100, 50, 0)
+			copy(lastPage(contents(s, find(t, s.fs, dataDir, "index")[0])), before)
+			return s
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := spoil(t)
+				for p := cell.Position(1); p <= 100; p++ {
+					if value, err := s.copy().Get(paymentKey(p, 0)); value == nil && err == nil {
+						t.Fatalf("key %d is hidden", p)
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestATableKeepsItsRowsThroughChangesOfSchema(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, schemas := range [][]kv.Schema{{keySchema, {}, {AppendOnly: "l", Numbered: "k"}}, {{}, keySchema}} {

@@ -132,7 +132,7 @@ func (s *Set) BuildIndex(rest func() error) (*Index, error) {
 	}
 	defer draft.discard()
 	indexed, loose := s.countTags()
-	w := newLocatorWriter(draft, indexed+loose)
+	w := newLocatorWriter(draft, indexed+loose, s.Names()...)
 	want, err := mergeTags(s.tagSources(), w, rest)
 	if err != nil {
 		return nil, err

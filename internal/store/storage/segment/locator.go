@@ -121,13 +121,13 @@ var pages = sync.Pool{New: func() any { return new(page) }}
 func (p *page) count() int    { return int(byteOrder.Uint32(p[8*pageTags:])) }
 func (p *page) tag(i int) tag { return tag(byteOrder.Uint64(p[8*i:])) }
 
-// checksum depends on the page's number, so that one in the wrong place fails too.
-func (p *page) checksum(number int64) uint32 {
-	return crc32.Update(uint32(number), castagnoli, p[:pageBytes-4])
+// checksum depends on the locator and the page's number, so that a page in the wrong place fails too.
+func (p *page) checksum(l *locator, number int64) uint32 {
+	return crc32.Update(l.seed+uint32(number), castagnoli, p[:pageBytes-4])
 }
 
-func (p *page) check(number int64) error {
-	if p.checksum(number) != byteOrder.Uint32(p[pageBytes-4:]) || p.count() > pageTags {
+func (p *page) check(l *locator, number int64) error {
+	if p.checksum(l, number) != byteOrder.Uint32(p[pageBytes-4:]) || p.count() > pageTags {
 		return errPage
 	}
 	return nil
@@ -140,6 +140,8 @@ type locator struct {
 	// Hashes lead to the first homes of the pages.
 	homes, pages int64
 	tags         int64
+	// seed ties the pages to their segments. A lost or misdirected write may leave another file's page here, which would hide keys.
+	seed uint32
 }
 
 func (l *locator) code(c *codec.Coder) {
@@ -147,6 +149,7 @@ func (l *locator) code(c *codec.Coder) {
 	codec.Int(c, &l.homes)
 	codec.Int(c, &l.pages)
 	codec.Int(c, &l.tags)
+	codec.Uint(c, &l.seed)
 }
 
 // find visits the tags that meet one.
@@ -157,7 +160,7 @@ func (l *locator) find(file vfs.File, sought tag, visit func(tag)) error {
 		if err := readFull(file, p[:], l.offset+number*pageBytes); err != nil {
 			return err
 		}
-		if err := p.check(number); err != nil {
+		if err := p.check(l, number); err != nil {
 			return err
 		}
 		i := sort.Search(p.count(), func(i int) bool { return p.tag(i).hash() >= sought.hash() })
@@ -194,7 +197,7 @@ func (r *tagReader) next() ([]tag, error) {
 		}
 		for ; len(buf) > 0; buf, r.done = buf[pageBytes:], r.done+1 {
 			p := (*page)(buf)
-			if err := p.check(r.done); err != nil {
+			if err := p.check(r.locator, r.done); err != nil {
 				return nil, err
 			}
 			for i := range p.count() {
@@ -230,9 +233,12 @@ type locatorWriter struct {
 	count int
 }
 
-// newLocatorWriter makes room for so many tags. Its pages begin at the kernel's.
-func newLocatorWriter(to *draft, tags int64) *locatorWriter {
+// newLocatorWriter makes room for so many tags of some segments. Its pages begin at the kernel's.
+func newLocatorWriter(to *draft, tags int64, of ...Name) *locatorWriter {
 	w := &locatorWriter{to: to}
+	for _, n := range of {
+		w.seed = crc32.Update(w.seed, castagnoli, []byte(n.String()))
+	}
 	_ = to.Write(w.page[:-to.size&(pageBytes-1)])
 	w.offset, w.homes = to.size, tags/pageLoad+1
 	return w
@@ -250,7 +256,7 @@ func (w *locatorWriter) add(t tag) {
 func (w *locatorWriter) endPage() {
 	clear(w.page[8*w.count:])
 	byteOrder.PutUint32(w.page[8*pageTags:], uint32(w.count))
-	byteOrder.PutUint32(w.page[pageBytes-4:], w.page.checksum(w.pages))
+	byteOrder.PutUint32(w.page[pageBytes-4:], w.page.checksum(&w.locator, w.pages))
 	_ = w.to.Write(w.page[:])
 	w.pages, w.count = w.pages+1, 0
 }

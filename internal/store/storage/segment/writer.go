@@ -109,13 +109,14 @@ func (w *Writer) seal(from, to cell.Position) (_ *Segment, err error) {
 	}
 	w.tableBytes = w.draft.size
 	sortTags(w.tags)
-	l := newLocatorWriter(w.draft, int64(len(w.tags)))
+	name := Name{from, to, w.digest()}
+	l := newLocatorWriter(w.draft, int64(len(w.tags)), name)
 	for _, t := range w.tags {
 		l.add(t)
 		w.filterItems += int64(t.items())
 	}
 	w.locator, w.tags = l.finish(), nil
-	g := &Segment{Name: Name{from, to, w.digest()}, summary: w.summary, cache: w.dir.Cache}
+	g := &Segment{Name: name, summary: w.summary, cache: w.dir.Cache}
 	g.sharedFile, err = w.draft.seal(g.code)
 	return g, err
 }
