@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
@@ -49,4 +50,37 @@ func (s *store) tellHealth(m msg.Message) {
 	slices.SortFunc(stalls, func(a, b msg.Stall) int { return cmp.Compare(b.For, a.For) })
 	m.(*msg.Health).Stalls = stalls[:min(len(stalls), msg.MaxStalls)]
 	s.controlPlane.tell(m)
+}
+
+// On the grid most batches take two hops. That saves packets only if it has at most 1/gridSaving of
+// the links, and if the store has work enough for several batches to meet on each.
+const gridSaving, gridWork = 3, busyWork / 2
+
+// gridSwitch has the store's part of the grid for as long as that is worth using.
+type gridSwitch struct {
+	inUse atomic.Pointer[replica.Grid]
+	// Only the ticker uses these.
+	made   *replica.Grid
+	madeOf *cell.Topology
+}
+
+func (g *gridSwitch) follow(t *cell.Topology, self cell.NodeID, work uint64) {
+	if t != g.madeOf {
+		g.made, g.madeOf = new(replica.NewGrid(t, self)), t
+	}
+	if work >= gridWork && gridSaving*g.made.Links < len(t.Stores()) {
+		g.inUse.Store(g.made)
+	} else {
+		g.inUse.Store(nil)
+	}
+}
+
+// Relay implements replica.Host.
+func (w *worker) Relay(to cell.NodeID) cell.NodeID {
+	if g := w.grid.inUse.Load(); g != nil {
+		if relay := g.Relays[to]; relay != 0 && w.net.Connected(relay) {
+			return relay
+		}
+	}
+	return 0
 }

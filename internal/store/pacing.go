@@ -198,7 +198,11 @@ func (w *worker) transmit(to msg.Addr, m msg.Message) {
 	if window > 0 && s.pacer.isMoving(id) {
 		window = 0
 	}
-	w.out.Send(to, lane, m, gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores())))
+	wait := gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores()))
+	if to.Via != 0 && msg.RelayDelay(m) > 0 {
+		wait = replica.MaxOutboxDelay - msg.RelayDelay(m)
+	}
+	w.out.Send(to, lane, m, wait)
 }
 
 // hurryFor ends the loop's sleep if any of some records is news that concerns this store.

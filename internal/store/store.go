@@ -47,6 +47,7 @@ type store struct {
 	net          *wire.Net
 	pump         *wire.Pump
 	pacer        *pacer
+	grid         gridSwitch
 	agenda       agenda
 	workers      []*worker
 	readers      diskReaders

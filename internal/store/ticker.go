@@ -34,6 +34,7 @@ func (s *store) tick(ctx context.Context) {
 		now := clock.Now()
 		s.agenda.relieve(now)
 		s.pacer.noteWork(s.meter.workRate())
+		s.grid.follow(s.node.Config().Topology(), s.self.Store, s.meter.workRate())
 		interval := replica.TickInterval
 		if slowly && (fewCores() || s.meter.workRate() < busyWork) && now >= quickUntil && s.pressure() < admission.Full {
 			interval = replica.CalmTickInterval

@@ -90,6 +90,17 @@ type Ack struct {
 	Cut   uint64
 }
 
+// OutboxHopDelay is how long an OutboxBatch or an OutboxAck may wait for others to share its packet, on each of two hops.
+const OutboxHopDelay = 25 * time.Millisecond
+
+// RelayDelay is how long a store may keep a message that it passes on.
+func RelayDelay(m Message) time.Duration {
+	if k := m.kind(); k == kindOutboxBatch || k == kindOutboxAck {
+		return OutboxHopDelay
+	}
+	return 0
+}
+
 // OutboxBatch carries messages from the outbox of cell From to the home of Cell.
 type OutboxBatch struct {
 	Cell  cell.ID

@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
 
 // TickInterval is how often a driver calls Group.Tick, Heartbeater.Tick and RoutePublisher.Tick.
 const TickInterval = 10 * time.Millisecond
@@ -85,7 +89,7 @@ const (
 const (
 	// MaxOutboxDelay is how long a batch or an acknowledgement may be kept on its way, to share packets.
 	// A payee is to see the money within two round trips and 50 ms, of which the way and the commit take one and a half.
-	MaxOutboxDelay = 50 * time.Millisecond
+	MaxOutboxDelay = 2 * msg.OutboxHopDelay
 	// minBatchGap spaces the batches of a run, so that a busy pair of cells sends fewer than it has messages.
 	minBatchGap = 2 * TickInterval
 	// An entry takes no more batches or acknowledgements once it has maxSharedBytes, and no more than maxWaitingAcks wait for one.

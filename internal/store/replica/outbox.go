@@ -240,13 +240,14 @@ func (h *home) maybeAskRoute(c *outboxSender, to cell.ID) {
 	c.askAt = h.now + routePatience
 }
 
-// detour picks the store, if any, that is to pass a batch on. The link to the
-// destination may be cut while both cells serve, so retries take turns through
-// this cell's other stores, which are at other sites.
+// detour picks the store, if any, that is to pass a run on. A relay may be down, or the link to the destination cut,
+// while both cells serve. So retries take turns: through this cell's other stores, which are at other sites, and directly.
 func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
-	via := [...]cell.NodeID{0, h.record.Standby.Store, h.record.Spare}[c.tries%3]
-	if c.tries == 0 && h.now < c.viaUntil {
-		via = c.via
+	via := c.via
+	if c.tries > 0 {
+		via = [...]cell.NodeID{0, h.record.Standby.Store, h.record.Spare}[c.tries%3]
+	} else if h.now >= c.viaUntil {
+		via = h.host.Relay(destination)
 	}
 	if via == destination || destination == h.self.Store {
 		return 0

@@ -134,6 +134,8 @@ type Host interface {
 	Report(r msg.Report)
 	// Route returns the newest route that the store knows for any cell.
 	Route(id cell.ID) cell.Route
+	// Relay returns the store that should pass on a batch for another, to share packets, or zero. See Grid.
+	Relay(to cell.NodeID) cell.NodeID
 	// OpenMachine starts a cell's machine on the state as it will be at the end
 	// of the log. The machine must not keep that reader.
 	OpenMachine(id cell.ID, state kv.Reader) (Machine, error)

@@ -25,8 +25,10 @@ type courier struct {
 	script *script
 	rows   record.State
 	// lose is how many of the next batches are lost.
-	lose    int
-	carried []flight
+	lose int
+	// deadRelay, if it is set, is the host's choice, and passes nothing on.
+	deadRelay cell.NodeID
+	carried   []flight
 	// written and arrived have the time of each message, and entries the number of calls in each of the exchanges.
 	written, arrived []time.Duration
 	entries          map[cell.Mark]int
@@ -41,7 +43,11 @@ func newCourier(t *testing.T) *courier {
 	return c
 }
 
-func (c *courier) Route(cell.ID) cell.Route { return c.script.record.Route() }
+func (c *courier) Route(cell.ID) cell.Route {
+	route := c.script.record.Route()
+	route.Home = c.named("c").self.Store
+	return route
+}
 
 func (*courier) Query(kv.Reader, []byte) ([]byte, error) { return nil, nil }
 
@@ -87,7 +93,7 @@ func (c *courier) Send(to msg.Addr, m msg.Message) {
 	case *msg.Reply:
 	case *msg.OutboxBatch:
 		c.batchBytes += len(m.Body)
-		if c.lose--; c.lose < 0 {
+		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) {
 			c.carried = append(c.carried, flight{at: c.now + farWay, m: m})
 		}
 	case *msg.OutboxAck:
@@ -173,5 +179,16 @@ func TestBatchesAndAcknowledgementsThatComeTogetherShareAnEntry(t *testing.T) {
 	}
 	if !slices.Equal(calls, []int{5, 5}) {
 		t.Errorf("five batches and their acknowledgements were run in entries of %v", calls)
+	}
+}
+
+func TestBatchesGoRoundADeadRelayAndKeepToThatWay(t *testing.T) {
+	c := newCourier(t)
+	c.deadRelay = c.named("d").self.Store
+	c.write(1, 0)
+	c.expectAllWithin(t, time.Second+farWay+commitTime+50*time.Millisecond)
+	c.write(1, commitTime+farWay+2*time.Millisecond)
+	if len(c.arrived) != 2 {
+		t.Error("the next message was held up too")
 	}
 }

@@ -29,6 +29,9 @@ type storeHost struct {
 	awayAt time.Duration
 	// reached is when the process last had a link to each node that it has asked about.
 	reached map[cell.NodeID]time.Duration
+	// grid was made of the topology gridOf.
+	grid   replica.Grid
+	gridOf *cell.Topology
 }
 
 func (w *world) addStore(id cell.Node) {
@@ -261,6 +264,14 @@ func (s *storeHost) SendParcel(p replica.Parcel) {
 			s.Send(msg.To(p.To), m)
 		}
 	})
+}
+
+// Relay uses the grid in a cluster of any size, and whether or not the relay can be reached.
+func (s *storeHost) Relay(to cell.NodeID) cell.NodeID {
+	if s.gridOf != s.file {
+		s.grid, s.gridOf = replica.NewGrid(s.file, s.ID), s.file
+	}
+	return s.grid.Relays[to]
 }
 
 // CarriesParcel never knows, so that a slow parcel may come twice.

@@ -80,7 +80,7 @@ func (r *receiver) gather(frames []byte) error {
 			return fmt.Errorf("%w: a %s may not send %T", errProtocol, from.Node.Role(), m)
 		}
 		if f.kind == frameRelay || f.kind == frameOnward {
-			r.passOn(from, f, msg.LaneOf(m))
+			r.passOn(from, f, m)
 			continue
 		}
 		if from != r.from {
@@ -112,8 +112,8 @@ func (c *conn) hearControl(f frame) error {
 }
 
 // passOn relays a frame. It has been checked, so it cannot cost us the connection onward.
-func (r *receiver) passOn(from msg.Addr, f frame, lane msg.Lane) {
-	w := r.conn.net
+func (r *receiver) passOn(from msg.Addr, f frame, m msg.Message) {
+	w, lane := r.conn.net, msg.LaneOf(m)
 	if !r.conn.heeded() {
 		return
 	}
@@ -122,7 +122,7 @@ func (r *receiver) passOn(from msg.Addr, f frame, lane msg.Lane) {
 		w.sendFrame(f.other, lane, frame{kind: frameOnward, node: f.node, other: from.Node, encoded: f.encoded})
 		return
 	}
-	w.sendFrame(f.node, lane, frame{kind: frameRelayed, node: from.Node, other: from.Via, encoded: f.encoded})
+	w.sendFrame(f.node, lane, frame{kind: frameRelayed, node: from.Node, other: from.Via, encoded: f.encoded, gap: msg.RelayDelay(m)})
 }
 
 // sender says whose message a frame holds. A peer never names itself, and only
