@@ -39,6 +39,21 @@ Letting the measure fall four times more slowly took the failures from 4 to 1 of
 
 ## Still open
 
+These are of [the present design](shedding.md), and each has a test in `internal/admission/known_test.go`. The other sections are of 37f6551.
+
+| Case | Outcome, and bound | In 37f6551 | Tried |
+|---|---|---|---|
+| 2,000 gateways, seconds 4 to 7 of a storm | about 62%, for 90% | passed | The first refusals each cost half an answer, and come back as retries before the band has spread. Waiting for it to spread gave 58% for 47%, and rationing refusals 71%. More room for jerks lowered it again |
+| 2,000 gateways at four times the capacity | 84%, for 90% | 66% | A band expires at a gateway that is seldom answered. At 1.2 and 2 times it now passes |
+| 2,000 gateways and a hot cell | 135 to 900 of other cells' requests refused, for none | passed | Rations of 16, 24 and 40 refusals a sweep; one probe when a band expires |
+| 2,000 gateways and full hosts (three tests) | buried | buried | A sender with one request in 4 s cannot measure a path. Nothing was tried: use routers |
+| Throttled hosts, callers of 1 s | 42 to 89%, for 90% | failed 6 seeds of 19 | A path may hold 320 ms and a sender 600 before either is full, which is all of these callers' time. Half as much in the path gave 62 to 89%, and refused loads that fit at starved stores |
+| A hot cell on a throttled host | 500 to 1,200 of other cells' requests refused | 187 | Trimming the longest line first; 40 ms of room is less than one stop |
+| A cut and a pause at hosts 95% busy | about 1,000 refused, for none | failed 13 seeds of 19, by a few | The backlog is over the default patience. Suppressing resends, equal shares and a longer look at its growth each left over 500 |
+| A cut with callers who hang up after 250 ms | 70 to 78% from 2 s on, for 78%; it ends by 4 s | passed, but for 2,000 gateways on 4 seeds of 7 | Undeclared patience is taken for 1 s, so the queue must reach 0.6 s first |
+
+## Open in 37f6551
+
 Each has a test in `internal/admission/known_test.go`, unless it is said to be elsewhere.
 
 - **2,000 gateways without routers.** Each has a least window of three, and hears of a limit only when it is answered. A host of 500 requests/s is buried for good, with a queue of over a minute.

@@ -7,7 +7,7 @@ const (
 	// little. In return the store is never short of work, and the band can stay still while the store works in jerks.
 	headroom = 1.03
 	// One that still runs dry now and then gets jerkFactor times that part of the time more, up to jerkRoom.
-	jerkFactor, jerkRoom = 8, 0.25
+	jerkFactor, jerkRoom = 8, 0.35
 	// budgetTime is how far back a budget looks, once it has lasted.
 	budgetTime = 1500 * time.Millisecond
 	// After lullSteps in which no queue has stood, the past is no guide.

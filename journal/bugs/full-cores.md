@@ -32,7 +32,9 @@ Requests that failed, or that the generator had to drop, of 200,000. The builds 
 
 With batches fixed at 256, one longer run lost 17,457 for 32,443.
 
-## Still open
+## Open until the redesign
+
+This was so in 37f6551. [Shedding by bands](../shedding.md) has since replaced the law, and the tests named here pass.
 
 The last design was better each time, but still behind c6eda86, and it was not kept. It lengthens the rounds of any store whose peers' messages take long, which a full one-core machine's do.
 Long rounds are [what makes hurried callers' writes late](storm-outlasts-surge.md#on-processes-writes-were-late-after-the-queue), the model of overload has no such batches, and this machine was too unsteady to show the price.

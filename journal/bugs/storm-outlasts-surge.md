@@ -130,7 +130,9 @@ So waits are shorter than in either release, and one run in three still had call
 All cells were serving whenever a gateway said, but for one reading of 238 on 516a679. A third less was served than by c6eda86, for [reasons found later](full-cores.md).
 It is not the first sweep's entries for reads: two later runs without them served 939 and 1,239 a second, with 57 and 34 callers over 30 s. One with them and with sharing, in between, served 1,376, with 8.
 
-## Still open
+## Open until the redesign
+
+This was so in 37f6551. [Shedding by bands](../shedding.md) has since replaced the law, and the tests named here pass.
 
 - On processes the useful share is under 90%, and thousands of requests still fail over 3 s after a surge: see the table above. The stores' speed dips for a second or two, and each dip begins a small storm.
 - Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.

@@ -80,7 +80,9 @@ A light load that waits under a second in the path, or gets fewer than two answe
 
 **Tests:** `TestAThinPathIsLeftUnderALightLoad` (318 and 113 failed before), `TestASlowStoreIsNotTakenForAThinPath`.
 
-## Still open
+## Open until the redesign
+
+This was so in 37f6551. [Shedding by bands](../shedding.md) has since replaced the law, and the tests named here pass.
 
 **If the links of all of several senders to a router are thin, it may take itself for full.** It sets a limit if about eight requests for one store are late, and is then not left, though the other is idle.
 In the model 5,574 requests fail in 5 s. Leaving it cures that, at the price in the table's first two rows. Test: `TestSendersLeaveARouterToWhichAllTheirLinksAreSomewhatThin`.

@@ -1,0 +1,39 @@
+# Shedding by bands
+
+**The problem.** In 37f6551 credit returned when a store took a write, though most of a write's cost comes later. A storm's backlog so stood in replication, where nothing could refuse it, and most writes were done for callers who had left.
+[Overload](../docs/overload.md) has the rules that replaced that law, and [this page](overload-limits.md#still-open) what the model still fails.
+
+**Method.** Five stores and three busy loops share one core. Capacity is what 3,000 patient callers get. Callers offer half of it, then three times it for 10 s, hang up, and try three times. The figure is the goodput of the worst 5 s, as a part of the capacity.
+`internal/tools/storm` has the same rig. The steps below are single runs on a machine whose speed swung by a third, so trust only large gaps. [Results](../docs/results.md#storms) has the repeated runs.
+
+## What each change gained
+
+| Change | Callers of 0.5 s | Of 1 s | What showed the need |
+|---|---|---|---|
+| Bands, one queue, a gate on commits, shared results (a15cecbc) | 56 to 69%, and it never ended | 103% | |
+| A turn takes all transfers, and budgets follow what is served | 94%, over in 0.8 s | 119% | Pending transfers stayed at 6,000 after the surge. At 256 a turn they waited past their time-out, and were sent again |
+| The same (000bf9d1), once stores had a loop for each core | **7 and 9%** | 55% | Rounds took 100 to 400 ms, and pings waited for them. Senders took that for a full path, and refused repeats at random |
+| A pong says that its store is busy | 36% | | |
+| Repeats that wait for a lease tighten the gate | 31%; the mean rose from 43 to 69% | | A lease of 400 ms cannot outlast a round trip of 600, and then no repeat is answered in time |
+| A long turn sends before it begins on transfers | 60% | | |
+| Steps wait for every worker, and demand is smoothed | 53 and 60% | | The band still swung from 47 to 231: retries of what the queue had refused counted as demand |
+| Such retries are not counted (not kept) | **27%** | | They had been what drained the queue. The try that got served was now often a caller's last |
+| They are refused at once, and a surge is seen sooner (13532cf5) | 60% with a gate of 600 ms, 76% with 450 | | |
+| Whole batches on a shared core (68620763) | 76%, from a median of 50% | 79% | My own regression: once a write cost 10, a turn took only 34 |
+
+The reference mix collapsed to 5 to 10% until 2732f77c, and then gave 76%, with five busy loops for seven. Reads without a lease were cheap to take and did their work later, so no queue stood, and the cheap reads hid how long writes waited.
+
+## Options
+
+- **Steering the queue's length** (a15cecbc) swung the admitted part between 0.14 and 0.53, because the gate releases in jerks. Only a steady band lets repeats through. A budget now follows what its lane is served, and the queue's weights divide the capacity. That also removed the rules by which one class yielded to another.
+- **Refusing at a full path with no queue at the sender** (a15cecbc) cannot tell a burst from a storm until the path holds a second's work. In the model, full routers served 18% at ten times the load. Keeping requests back costs nothing when it is mistaken, and gave 96%. It is a window again, but only while pings are late.
+- **Windows in proportion to each sender's rate** left one site 13 to 65% of its share. The next hop now echoes the senders' mean rate, and the worst site has over 70%.
+- **Widening the window by the gap between pongs,** for a router that waits for a core, ran away: a longer queue makes longer gaps. It served nothing in the model, and was dropped.
+- **Repeats without a lease** would answer in an epoch that may have ended, so they were not tried.
+- **Merging at gateways** went (bde61464), since homes now share every keyed write's result. An inquiry stays, as it must not run the write.
+
+## The model
+
+It passed designs that failed on processes, twice: its stores have no leases, transfers or long rounds. A calendar in place of its heap, and ending a buried host's run early, took its long tests from 1,250 CPU-seconds to about 300.
+
+Two tests were changed. A store's longest wait may be 300 ms, for 100, since it was one queue of three. And a store under a quota no longer adds its own sleep to each stop, which cost it two slices whenever it ran dry. With that flaw the design serves 80 to 87%, for 90%.
