@@ -37,7 +37,8 @@ func (w *testWorker) request(write bool, cost uint32) *msg.Request {
 
 func (w *testWorker) offer(n int, write bool, cost uint32) {
 	for range n {
-		r, shed := w.request(write, cost), false
+		var shed bool
+		r := w.request(write, cost)
 		r.Shed, shed = w.bands.Judge(w.at, 1, r.Cell, r.Class(), func(bool) uint8 { return uint8(r.ID * 0x9e3779b97f4a7c15 >> 56) })
 		if !shed {
 			w.Push(w.at, msg.Addr{}, r)

@@ -54,6 +54,10 @@ func (v *valve) steer(asked float64) (passed float64, full bool) {
 		return 1, false
 	}
 	jerks := min(jerkFactor*v.dry.rate, jerkRoom)
-	v.budget = max(v.served.rate*(headroom+v.dry.rate+jerks), 1)
+	least := 1.0
+	if v.drySteps > 0 {
+		least = v.budget // Less was served only because less came.
+	}
+	v.budget = max(v.served.rate*(headroom+v.dry.rate+jerks), least)
 	return v.budget / max(asked, v.budget), asked > v.budget || v.drySteps == 0
 }
