@@ -60,7 +60,7 @@ Each has a test in `internal/admission/known_test.go`, unless it is said to be e
   Stores of 2,000/s serve 66% at four times the load, and a few dozen requests fail 10 s later. The throttle passed because each reply carried every store's level. The least rate, one request in 2 s from each, is itself twice that host's capacity.
   Sharing 100 a second among the senders instead, with rests and grants as long as that needs, still let the queue pass 6 s at 1.15 times the load: an equal share drains nothing. With cuts below the share it peaked at 5.4 s after 30 s,
   against the test's 0.5 s, since a grant comes back through the same queue. Neither was kept. Telling every gateway at once would pass in the model only because credit costs a host nothing there.
-- **Stores that wait 100 ms or more for a core** [waste work in a storm](bugs/storm-outlasts-surge.md#still-open) if they are very small.
+- **Stores that wait 100 ms or more for a core** [waste work in a storm](bugs/storm-outlasts-surge.md#open-until-the-redesign) if they are very small.
 - **A hot cell on a throttled host.** The fix above took other cells' refusals from 545 to 187, and their p99 still doubles. The queue is in the host, where the store cannot see whose it is.
   Charging that delay to a cell with over half of the work, from a third of the allowance and with a quarter of the usual floor, took the refusals from 93-1,440 to 9-97 over eight seeds, and p99 to 1.2 to 1.6 times.
   That still fails, and it would throttle a hot account for any delay of 40 ms that is no queue, so it was not kept.

@@ -10,7 +10,7 @@ The machine's load average was 80 to 115 on 32 cores, and its speed swung. Each 
 
 With no request at all, c6eda86's lab took 89% of the core, and d8ab982's 97%. The difference is the members: 25% against 32%. In a profile under load, their loop was 7.8% of all samples against 14.9%, mostly in judging and deciding.
 So requests get what the scheduler takes from that work, and a small rise in it is a large part of their share. In three pairs of runs, d8ab982 served 60, 43 and 17% of what c6eda86 did.
-No load fits there, and in both builds the longest that a cell's four callers all went without a write was about 30 s. That is the [unbounded tail](storm-outlasts-surge.md#still-open) of a lasting overload.
+No load fits there, and in both builds the longest that a cell's four callers all went without a write was about 30 s. That is the [unbounded tail](storm-outlasts-surge.md#open-until-the-redesign) of a lasting overload.
 
 ## Two full cores
 
