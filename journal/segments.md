@@ -30,14 +30,17 @@ And entries that point to the one before would need no merging. But a restore re
 `BenchmarkHistory` in `internal/store/storage` gives one copy 156,000 accounts, 32 MiB of memory and 1.5 million transfers, which is eleven times that memory. It flushes after each 15,000, as at the full size's peak.
 The kernel's cache was not limited, so reads are counted as calls, and the cold times follow an emptying of it. The machine was busy: equal runs differ by a tenth, and pages by more.
 
-| For each transfer and copy | One database (a1363f99) | Segments (41c5a8cf) |
+Each build ran three times, beside the other.
+
+| For each transfer and copy | One database (a1363f99) | Segments (226d977b) |
 |---|---|---|
-| CPU of flushes, compactions and merges, µs | 26.1 | 10.3 |
-| Bytes that they write | 1,299 | 536 |
-| Bytes that stay | 220 | 245 |
-| A new key: reads; µs | 0.03; 3.5 | 1.01; 4.6 |
-| The newest page: mean and p99 of reads; µs; cold µs | 1.9, 3; 28; 225 | 8.4, 18; 64; 557 |
-| Any page: the same | 1.9, 4; 22; 183 | 7.0, 14; 51; 549 |
+| CPU of flushes, compactions and merges, µs | 25.2, 23.9, 25.0 | 10.3, 9.7, 10.7 |
+| Bytes that they write | 1,265 to 1,310 | 541 to 547 |
+| Bytes that stay | 221 | 245 |
+| A new key: reads; µs | 0.04; 3.0 to 5.7 | 1.01; 4.3 to 4.8 |
+| The newest page: mean reads; their p99 | 1.8 to 2.5; 3 to 5 | 8.0 to 8.4; 15 to 18 |
+| Its time, and when cold, µs | 24 to 33; 112 to 271 | 58 to 86; 538 to 1,430 |
+| Any page: mean reads; their p99 | 1.6 to 1.8; 3 to 4 | 7.0 to 7.4; 13 to 17 |
 
 The one database's filters still fitted in memory there, and those of the segments, which cover the ledger too, did not.
 
@@ -51,9 +54,9 @@ Single runs of other settings, on the way there:
 | Zstandard | 27.6 | 434 | 8.1 | 405 |
 | Compacting the hot state twice as often | 12.4 | 711 | 8.0 | 82 |
 
-- **Pages lose.** One database keeps an account's entries together, and segments keep them by time. Merging more eagerly hardly helps, since the newest entries are always in the newest segments. A page is a tenth of requests, so on a long history it takes back over half of the CPU that flushes save.
+- **Pages lose.** One database keeps an account's entries together, and segments keep them by time. Merging more eagerly hardly helps, since the newest entries are always in the newest segments. A page is a tenth of requests, so by arithmetic, on a long history, it takes back about half of the CPU that flushes save.
   Segments were chosen for what the other design cannot do at all: be copied, backed up and verified once. a1363f99 is the last commit with one database.
-- **2 kB a transfer is missed.** Three copies write 1.6 kB, where they wrote 3.9, and the log adds about 0.9 to both. At a calm rate flushes are small, and rows are merged two or three times, not once. Only Zstandard comes near, at thrice the CPU.
+- **2 kB a transfer is missed.** Three copies write 1.6 kB, where they wrote 3.9, and the log adds about 0.9 to both, as measured on 37f6551. At a calm rate flushes are small, and rows are merged two or three times, not once. Only Zstandard comes near, at thrice the CPU.
 - Letting only one read in four fill the block cache took a page from 100 to 80 µs.
 - A radix sort, with the rows fetched ahead, took sorting from 2.5 to 1.4 µs a transfer. What is left is mostly Pebble's: half a microsecond for each row that it writes.
 - Pebble's older blocks of rows were a twentieth cheaper to write, and larger. Their writer also pools channels, which ends any test that runs on a fake clock.
@@ -68,7 +71,12 @@ In a lab on four cores, with five stores under `GOMEMLIMIT=160MiB` and 6,000 req
 | Restart; until three copies; then until failback, s | 0.36; 3.0; 18.6 | 0.44; 2.0; 21.6 |
 | Written by the returning store, MB | 77 | 83 |
 
-The long history was seeded into ten cells, so few requests met it, and each page lay in one segment. With the cores half busy, an emptied store refilled 1.35 GB in 19 s with no failed request: about 100 MB/s after the first 6 s.
+The store was restarted without that limit, by mistake. The long history was seeded into ten cells, so few requests met it, and each page lay in one segment.
+The refill had no limit either. With the cores half busy, an emptied store refilled 1.35 GB in 19 s with no failed request: about 100 MB/s after the first 6 s.
+
+The larger lab then ran for ten minutes at 3,000 requests/s, with a backup, three stores killed in turn and four runs of `verify`, on cores that were often full. No request of 2.3 million failed, and the check passed.
+The first cut took 145 s. `verify` read 128 million keys at first, 1.6 million just after, and 4.6 million six minutes later. With `--all` it read 133 million. The two routine runs still took 36 and 30 s, against 65 and 128.
+The stores that kept their limit had live heaps near it, and took three times the CPU of the others: 154 databases cost about 35 MB that no budget counts. An hour's run has not been made.
 
 ## Copying, the backup and `verify`
 
