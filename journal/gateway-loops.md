@@ -17,7 +17,27 @@ Figures marked *shared* are from four cores of a machine with a load average of 
 a1363f99 has the gateway, and 62934f09 moves what a router shares with it into package `shard`. Before them a turn was split among helper threads, and waited for the slowest.
 The price is that each busy loop probes and subscribes for itself, and has its own limits on held requests and its own page window.
 
-SCALING
+Thousands of requests a second from a process pinned to one core and to four, in three runs on 32 cores. The gateways' machine often had its cores taken away, hence the spread.
+
+| | One core | Four | Ratio |
+|---|---|---|---|
+| Gateway, 37f6551, HTTP/1.1: 1,200 callers a core, 70% balances, 10% pages, 20% deposits | 31, 43, 27 | 91, 54, 86 | 2.9, 1.2, 3.2 |
+| Gateway, 79b35ebe, the same | 24, 36, 51 | 141, 109, 146 | 5.8, 3.0, 2.9 |
+| Gateway, 79b35ebe, `h2load`, reads only | 127, 107, 159 | 448, 443, 351 | 3.5, 4.1, 2.2 |
+| Router, 843e3322, `BenchmarkCapacity` | 838, 890, 839 | 1,958, 2,041, 1,843 | 2.3, 2.3, 2.2 |
+
+Only statuses were checked in these. **The router misses the aim of 3.2,** and was not profiled on four cores. One guess is that a message is mostly decoded on one core and forwarded on another.
+
+The whole cluster at 130,000/s, by `cellgate bench --users 200000 --entries 1000000 --rate 130000 --cut none --warmup 3s --duration 4s` on 32 cores, in turn. Each run passed the check. Stores changed too.
+
+| | Gateways, µs | All servers, µs | p99 above the floor, ms: reads | writes |
+|---|---|---|---|---|
+| 37f6551 | 61.8, 61.7, 60.9 | 118, 115, 114 | 17.3, 14.2, 17.5 | 29.7, 26.9, 32.9 |
+| 843e3322, with turns of 4 ms | 32.7, 32.3, 32.7 | 75, 74, 74 | 19.0, 17.5, 18.0 | 41.8, 37.1, 38.2 |
+| The same over HTTP/2 | 16.8, 16.2, 15.6 | 60, 57, 56 | 16.3, 15.8, 15.8 | 36.3, 35.2, 34.9 |
+
+That is past the bounds of 15 and 30 ms, and a request waits for a turn twice. So **turns are back at 2 ms.** That gives up the 1 to 3 µs shown below. This table was not run again.
+
 ## What each change gained
 
 One gateway on one core, µs of its CPU for a request of the reference mix, *shared*.
@@ -30,6 +50,9 @@ One gateway on one core, µs of its CPU for a request of the reference mix, *sha
 | The same over HTTP/2 | 15.6, 15.5 | 12.3, 12.6 |
 
 The ring of attempts, the reuse of jobs and messages, and ticks that pass over cells (62934f09) were not timed alone. Routing was 11% of the profile before them, so they gained under 3 µs.
+
+At 13,000/s, in turn, 37f6551 took 30.1 to 30.5 µs, and 45.7 to 48.5 with TLS. 843e3322 took 20.5 to 21.5, and 36.9 to 42.2; over HTTP/2, 11.9 to 12.1, and 12.4 to 12.8.
+TLS is dear over HTTP/1.1 alone, probably as each connection's keys and buffers have gone cold.
 
 **What is left is mostly cold caches.** The kernel has 45% over HTTP/1.1, and no function of ours has over 2% to itself. The same code costs 7 µs over HTTP/2 when its core never sleeps.
 Rendering and decoding results are 6% together, so pages are still decoded at the gateway.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
@@ -37,7 +36,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		self:    n.Self,
 		log:     n.Log,
 		metrics: n.Metrics,
-		links:   shard.OnWire(n, peers, poller, func() time.Duration { return shortRound }),
+		links:   shard.OnWire(n, peers, poller, round),
 	}, app, o)
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
 		return err

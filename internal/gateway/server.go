@@ -14,15 +14,10 @@ import (
 )
 
 // A turn costs as much as ten requests: a wake-up, cold caches, and a packet each way for each store.
-// So a busy loop turns at intervals: longer ones while the load fits one loop, and its turns are small.
-const shortRound, longRound = 2 * time.Millisecond, 4 * time.Millisecond
+// So a busy loop turns only once in turnInterval. A request waits up to that long on each way.
+const turnInterval = 2 * time.Millisecond
 
-func (g *gateway) round() time.Duration {
-	if g.clients.Loops() > 1 {
-		return shortRound
-	}
-	return longRound
-}
+func round() time.Duration { return turnInterval }
 
 // fullHostDelay is the round trip to the host's router that shows a full host. A gateway
 // among many may get all the time that it asks for, while the router that they share starves.
@@ -37,7 +32,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
-		TurnInterval: g.round,
+		TurnInterval: round,
 		Loops:        g.shards.Needed,
 		Patience:     transferTimeout,
 		Idle:         g.options.Idle,
