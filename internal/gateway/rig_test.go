@@ -125,17 +125,25 @@ type rig struct {
 	// onRequest, if set, is called once, when the next request has been read.
 	onRequest atomic.Pointer[func()]
 	network   sync.WaitGroup
+	// lastSent is closed once the latest message has been answered.
+	lastSent atomic.Pointer[chan struct{}]
 	// stop tells the gateway to stop, and stopped is closed when it has.
 	stop    context.CancelFunc
 	stopped chan struct{}
 }
 
-// fakePort has the fakeCluster answer each message in a goroutine of its own.
+// fakePort has the fakeCluster answer the messages in order, as over a connection.
 type fakePort struct{ *rig }
 
 func (p fakePort) Send(to msg.Addr, m msg.Message) {
 	encoded := msg.Encode(nil, m)
+	done := make(chan struct{})
+	earlier := p.lastSent.Swap(&done)
 	p.network.Go(func() {
+		defer close(done)
+		if earlier != nil {
+			<-*earlier
+		}
 		if answer := p.cluster.answer(must(msg.Decode(encoded))); answer != nil {
 			p.shards.Post(to, []msg.Message{answer})
 		}
