@@ -56,7 +56,8 @@ Single runs of other settings, on the way there:
 
 - **Pages lose.** One database keeps an account's entries together, and segments keep them by time. Merging more eagerly hardly helps, since the newest entries are always in the newest segments. A page is a tenth of requests, so by arithmetic, on a long history, it takes back about half of the CPU that flushes save.
   Segments were chosen for what the other design cannot do at all: be copied, backed up and verified once. a1363f99 is the last commit with one database.
-- **2 kB a transfer is missed.** Three copies write 1.6 kB, where they wrote 3.9, and the log adds about 0.9 to both, as measured on 37f6551. At a calm rate flushes are small, and rows are merged two or three times, not once. Only Zstandard comes near, at thrice the CPU.
+- **2 kB a transfer is missed.** Three copies write 1.6 kB, where they wrote 3.9, and the log adds about 0.9 to both, as measured on 37f6551. Only Zstandard comes near, at thrice the CPU.
+- **At a calm rate the gain is small,** since flushes are small, and rows are merged more often. With a flush after each 1,000 of a million transfers, one run each, CPU went from 39 to 28 µs and bytes from 1,951 to 1,364. The shape with 1.6 million accounts has not been run.
 - Letting only one read in four fill the block cache took a page from 100 to 80 µs.
 - A radix sort, with the rows fetched ahead, took sorting from 2.5 to 1.4 µs a transfer. What is left is mostly Pebble's: half a microsecond for each row that it writes.
 - Pebble's older blocks of rows were a twentieth cheaper to write, and larger. Their writer also pools channels, which ends any test that runs on a fake clock.
