@@ -128,3 +128,18 @@ After a cut of only 10 s, every cell had three copies within 1 s of the heal and
 On small real machines, [packets](results-many-machines.md) are the first limit. In the design it is that **every gateway talks to every store**. With 20,000
 gateways each store would keep 20,000 connections, at a measured 34 KiB each, and a restarted one-core store would need 40 s to accept them at
 its limit of 500 handshakes a second. [Relays](scale-relays.md) would lift both, and cost more than they save at the present size.
+
+## Storms on one-core machines, under windows
+
+Callers send no header of Cellgate's, hang up, and retry at once. Each row is one unchecked surge of 12 s on one-core machines, of 770465e or 2bd082b. The generator could not offer ten times the capacity.
+
+| Full, and the most that it served | Callers hang up after | Attempts/s, at most | Served/s in the surge | Failed once it had been over for 3 s (hosts: 6 s) |
+|---|---|---|---|---|
+| 5 stores: 115,000/s | 1 s | 377,000; 542,000 | 112,000; 115,000 | 0; 1,748 |
+| | 0.5 s | 401,000; 598,000 | 99,000; **60,000** | 30,427; 227,134 |
+| A site's router: 96,000/s | 1 s | 410,000; 626,000 | **67,000; 62,000** | 0; 114,565 |
+| | 0.5 s | 331,000 | 92,000 | 0 |
+| 40 gateways' hosts, with HTTPS: 138,000/s | 1 s; 0.5 s | 157,000; 187,000 | 137,000; 138,000 | 0; 0 |
+| | 250 ms | 276,000 | 73,000 | 1,286 |
+
+No cell failed over, and apply lag stayed under 500 ms. The aim for stores and routers is 90%, which four of their seven runs miss: answers come after their callers have left. [The journal](patience.md#one-full-node) has the lab's figures.

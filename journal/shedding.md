@@ -19,9 +19,19 @@
 | Steps wait for every worker, and demand is smoothed | 53 and 60% | | The band still swung from 47 to 231: retries of what the queue had refused counted as demand |
 | Such retries are not counted (not kept) | **27%** | | They had been what drained the queue. The try that got served was now often a caller's last |
 | They are refused at once, and a surge is seen sooner (13532cf5) | 60% with a gate of 600 ms, 76% with 450 | | |
-| Whole batches on a shared core (68620763) | 76%, from a median of 50% | 79% | My own regression: once a write cost 10, a turn took only 34 |
+| Whole batches on a shared core (68620763) | 76% | 79% | My own regression: once a write cost 10, a turn took only 34 |
+| Flushes and audits give way (also 68620763) | 93% | 118% | Periodic flushes took 10 to 17% of a full store |
 
 The reference mix collapsed to 5 to 10% until 2732f77c, and then gave 76%, with five busy loops for seven. Reads without a lease were cheap to take and did their work later, so no queue stood, and the cheap reads hid how long writes waited.
+
+Before those last two steps, aa991e9d ran in turn with 37f6551 on a quiet machine, five rigs at once. It served 49, 80 and 82% to callers of 1 s, 19 to 80% to those of 0.5 s, and 6, 14 and 95% of the reference mix with seven busy loops, where 37f6551 served 85 to 96%.
+Its capacity was also lower: 2,900 to 5,000 a second, against 3,700 to 7,100. That comparison has not been repeated since.
+
+## What is missed
+
+- **A cut at 75%** leaves the survivors 94% busy before any copying. Their commits then take 0.6 s, and the slowest pass a second, so time-outs go on. Shedding cannot mend that: a store's fixed costs must fall.
+- **Callers of 0.5 s** time out now and then even at half of the capacity, so their failures never quite end.
+- **A full router** that shares a core with 45 busy loops serves about 73%, since its senders allow it less of a queue than it needs to batch. With 80 its capacity ranged from 40 to 3,600 a second, and one run collapsed. With 24 the callers filled their own cores, and 1% was served.
 
 ## Options
 
@@ -36,4 +46,5 @@ The reference mix collapsed to 5 to 10% until 2732f77c, and then gave 76%, with 
 
 It passed designs that failed on processes, twice: its stores have no leases, transfers or long rounds. A calendar in place of its heap, and ending a buried host's run early, took its long tests from 1,250 CPU-seconds to about 300.
 
-Two tests were changed. A store's longest wait may be 300 ms, for 100, since it was one queue of three. And a store under a quota no longer adds its own sleep to each stop, which cost it two slices whenever it ran dry. With that flaw the design serves 80 to 87%, for 90%.
+Two tests were changed. A store's longest wait may be 300 ms, for 100, since it was one queue of three. And a store under a quota no longer adds its own sleep to each stop, which cost it two slices whenever it ran dry. With that flaw the design served 80 to 87%, for 90%. Without it the test passes narrowly, and `jerkRoom` was chosen by it.
+The ordinary tests also pass on seeds 2 and 3. On seed 4 a feeble store serves 159 a second, for 160.

@@ -121,3 +121,12 @@ func TestStormOfHurriedCallersEndsWithinTwoSeconds(t *testing.T) {
 	}
 	inShapes(t, func(t *testing.T, m *model) { expectStormToEnd(t, m, 250*ms) }, crowd, direct, throng)
 }
+
+func TestAFeebleStoreGoesOnServingWhateverTheSeed(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	if knownbug.Shows(t, `a store that can serve 200`) {
+		return
+	}
+	t.Run("seed=4", TestFeebleStoreGoesOnServing)
+}
