@@ -6,7 +6,8 @@
 //		return
 //	}
 //
-// Then name the test, in backquotes, in the README's "Known issues". With the fix, remove both.
+// Then name the test, in backquotes, in the README's "Known issues" if the bug can lose writes or
+// keep a cell from serving, and otherwise in docs/known-issues.md. With the fix, remove both.
 package knownbug
 
 import (
@@ -39,7 +40,7 @@ func Shows(t testing.TB, symptom string) bool {
 	case err == nil && strings.Contains(string(out), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("%s", out)
 	case err == nil:
-		t.Errorf("the known bug did not show; if it is fixed, remove this mark and its line in the README\n%s", out)
+		t.Errorf("the known bug did not show; if it is fixed, remove this mark and its line in the known issues\n%s", out)
 	case found == nil:
 		t.Errorf("failed, but not with %q: %v\n%s", symptom, err, out)
 	default:

@@ -41,7 +41,7 @@ func TestOnlyTheExpectedFailurePasses(t *testing.T) {
 	}
 }
 
-func TestTheREADMEListsExactlyTheMarkedTests(t *testing.T) {
+func TestTheKnownIssuesListExactlyTheMarkedTests(t *testing.T) {
 	repository := os.DirFS("../../..")
 	marked := map[string]bool{}
 	err := fs.WalkDir(repository, ".", func(name string, _ fs.DirEntry, err error) error {
@@ -66,11 +66,15 @@ func TestTheREADMEListsExactlyTheMarkedTests(t *testing.T) {
 	}
 	_, section, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	section, _, _ = strings.Cut(section, "\n## ")
+	lesser, err := fs.ReadFile(repository, "docs/known-issues.md")
+	if err != nil {
+		t.Fatal(err)
+	}
 	listed := map[string]bool{}
-	for _, m := range regexp.MustCompile("`(Test\\w+)").FindAllStringSubmatch(section, -1) {
+	for _, m := range regexp.MustCompile("`(Test\\w+)").FindAllStringSubmatch(section+string(lesser), -1) {
 		listed[m[1]] = true
 	}
 	if !maps.Equal(marked, listed) {
-		t.Errorf("marked: %v\nin the README's known issues: %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
+		t.Errorf("marked: %v\nin the known issues: %v", slices.Sorted(maps.Keys(marked)), slices.Sorted(maps.Keys(listed)))
 	}
 }
