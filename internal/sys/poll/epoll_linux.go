@@ -2,6 +2,7 @@ package poll
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -18,6 +19,8 @@ type epoller struct {
 	bell
 	fd     int
 	events [MaxEvents]unix.EpollEvent
+	// alarm is 1 from a Rouse to the end of a Sleep.
+	alarm atomic.Uint32
 }
 
 // New returns a Poller for a loop that has a thread to itself: it keeps one of
@@ -82,13 +85,22 @@ func (p *epoller) collect(events []Event) (_ []Event, found bool) {
 	return events, n > 0
 }
 
-func (*epoller) Sleep(d time.Duration) {
+// Operations of futex(2), on a word that no other process sees.
+const futexWait, futexWake = 128, 129
+
+func (p *epoller) Sleep(d time.Duration) {
 	if d > 0 {
-		ppoll(nil, 0, d)
+		limit := unix.NsecToTimespec(int64(d))
+		_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&p.alarm)), futexWait, 0, uintptr(unsafe.Pointer(&limit)), 0, 0)
 	}
+	p.alarm.Store(0)
 }
 
-func (*epoller) Rouse() {}
+func (p *epoller) Rouse() {
+	if p.alarm.Swap(1) == 0 {
+		_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&p.alarm)), futexWake, 1)
+	}
+}
 
 // ppoll counts in nanoseconds, where epoll_wait counts in milliseconds.
 func ppoll(fds *unix.PollFd, count uintptr, timeout time.Duration) (ready bool) {

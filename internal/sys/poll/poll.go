@@ -49,8 +49,7 @@ type Poller interface {
 	// Sleep passes at most the given time, deaf to the sockets. A busy loop
 	// sleeps so that it wakes once for many of them.
 	Sleep(time.Duration)
-	// Rouse ends the present Sleep, or else the next. The Poller that New returns
-	// may ignore it: a loop with a thread to itself has no need of long sleeps.
+	// Rouse ends the present Sleep, or else the next.
 	Rouse()
 	// Wake ends the present wait, or else the next.
 	Wake()

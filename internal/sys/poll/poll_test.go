@@ -62,7 +62,7 @@ func TestASocketIsReportedWhileItIsReadyAndWanted(t *testing.T) {
 }
 
 func TestRouseEndsASleepWheneverItComes(t *testing.T) {
-	for _, open := range []func() (Poller, error){NewParking, NewPortable} {
+	for _, open := range []func() (Poller, error){New, NewParking, NewPortable} {
 		p, err := open()
 		check(t, err)
 		for i := range 200 {
