@@ -21,7 +21,7 @@ const roomyGCPercent = 200
 
 // Huge pages save a busy store 12% of its CPU (journal/cost-of-waiting.md). They are for hugePageShare of the
 // node's memory, and only with threads to spare: a fault may wait while the kernel gathers one.
-const hugePageShare, minThreadsForHugePages = 4, 3
+const hugePageShare = 4
 
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
@@ -29,13 +29,11 @@ func tuneRuntime(role cell.Role) {
 		debug.SetMemoryLimit(node.HeapBytes(node.MemoryBytes()))
 	}
 	if role == cell.RoleStore {
-		if threads.Most >= minThreadsForHugePages {
-			adviseHugePages(node.MemoryBytes())
-		}
 		if runtime.NumCPU() == 1 {
 			threads.Batch()
 		}
 		if threads.Most > 1 {
+			adviseHugePages(node.MemoryBytes())
 			// Busy loops hold a thread each. Go would keep a sync or a beat waiting 10 ms for one, where the kernel does not.
 			runtime.GOMAXPROCS(threads.Most*3/2 + 1)
 		}
