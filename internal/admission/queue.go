@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -69,6 +70,9 @@ func (a Arrival) reply(status msg.Status) *msg.Reply {
 // In each turn its worker calls Push for what has come, then Shedder.Consult and Sweep, and then Pop for as long as it
 // has time. Every reply goes through Stamp. The zero Queue is ready for use.
 type Queue struct {
+	// MaxBytes bounds the requests that it holds. Zero means maxBytes.
+	MaxBytes int
+
 	lanes [lanes]lane
 	bytes int
 	// clock is the virtual time of the lane that was last served.
@@ -119,7 +123,7 @@ func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 		return true
 	}
 	q.pushed = append(q.pushed, a)
-	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > maxBytes {
+	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > cmp.Or(q.MaxBytes, maxBytes) {
 		q.overflowed = true
 		return false
 	}

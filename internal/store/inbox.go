@@ -8,14 +8,16 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// What each of an inbox's queues holds. Past these, peers' messages are dropped, to be sent
+// Each of an inbox's queues holds maxMessages and queueBytes. Past those, peers' messages are dropped, to be sent
 // again, and clients' requests are refused.
-const (
-	maxMessages = 1 << 16
-	// maxPayloadBytes is of entries, transfers or requests. It does not hold back messages
-	// that have none, such as records, probes and acknowledgements.
-	maxPayloadBytes = 64 << 20
-)
+const maxMessages = 1 << 16
+
+// queueBytes shares an eighth of the node's memory among the workers' queues: an inbox's three, and the admission.Queue.
+// The least is one cell's window of replication.
+func queueBytes(memoryBytes int64, workers int) int {
+	const queues, least, most = 4, 4 << 20, 64 << 20
+	return int(min(max(memoryBytes/8/int64(queues*workers), least), most))
+}
 
 // arrival is a message and when it reached the store.
 type arrival struct {
@@ -28,6 +30,9 @@ type arrival struct {
 type inbox struct {
 	mu                               sync.Mutex
 	replication, requests, transfers messageQueue
+	// maxBytes is of each queue's entries, transfers or requests. It does not hold back messages
+	// that have none, such as records, probes and acknowledgements.
+	maxBytes int
 }
 
 // put queues messages, and returns those for which there was no room, in the same slice.
@@ -37,11 +42,11 @@ func (in *inbox) put(arrivals []arrival) (refused []arrival) {
 	return slices.DeleteFunc(arrivals, func(a arrival) bool {
 		switch a.m.(type) {
 		case *msg.Request:
-			return in.requests.put(a)
+			return in.requests.put(a, in.maxBytes)
 		case *msg.OutboxBatch, *msg.OutboxAck:
-			return in.transfers.put(a)
+			return in.transfers.put(a, in.maxBytes)
 		}
-		return in.replication.put(a)
+		return in.replication.put(a, in.maxBytes)
 	})
 }
 
@@ -51,6 +56,12 @@ func (in *inbox) take(q *messageQueue, batch []arrival, n int) (_ []arrival, mor
 	defer in.mu.Unlock()
 	batch = q.take(batch, n)
 	return batch, len(q.arrivals) > 0
+}
+
+func (in *inbox) empty(q *messageQueue) bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return len(q.arrivals) == 0
 }
 
 type messageQueue struct {
@@ -74,9 +85,9 @@ func payloadSize(m msg.Message) (size int) {
 	return size
 }
 
-func (q *messageQueue) put(a arrival) bool {
+func (q *messageQueue) put(a arrival, maxBytes int) bool {
 	size := payloadSize(a.m)
-	if len(q.arrivals) >= maxMessages || q.payloadBytes+size > maxPayloadBytes {
+	if len(q.arrivals) >= maxMessages || size > 0 && q.payloadBytes >= maxBytes {
 		return false
 	}
 	q.arrivals, q.payloadBytes = append(q.arrivals, a), q.payloadBytes+size

@@ -14,6 +14,9 @@ import (
 // A store works in rounds. In each it reads the connections, gives each worker that has work a turn, and then starts
 // one sync and writes each connection once. So a round's messages share packets, a sync and a wake-up.
 //
+// Two things happen between rounds. The end of a sync sends what waited for it, since a write waits for two. And a busy
+// store does its chores there, which no caller waits for.
+//
 // There is a loop for each core, and any of them does any of these jobs. A light round is one loop's, and the others
 // stay asleep. No loop waits for the end of another's turn: the first to run out of work starts the next round.
 
@@ -36,11 +39,15 @@ type agenda struct {
 	reading, turning int
 	// unsent says that the round has yet to start its sync and its writes.
 	unsent bool
+	// followsSync says that it is the first since one ended.
+	followsSync bool
 	// starting says that a loop is waiting to start the next round, at nextAt or later.
 	starting bool
 	nextAt   time.Duration
 	// backlog has the workers that left work over. The next round then starts at once.
 	backlog []*worker
+	// chores has those that have put off theirs until nothing else is to be done. They are not listed.
+	chores []*worker
 	// resting has the loops that are asleep. The last is woken first, since its core's cache is the warmest.
 	resting []*loop
 }
@@ -78,6 +85,8 @@ func (s *store) runLoop(ctx context.Context) {
 			}
 		case len(l.turns) > 0:
 			l.giveTurns()
+		case len(l.chores) > 0 && !l.roundDue():
+			l.doChores(takeFirst(&l.chores))
 		case !l.starting && l.reading == 0:
 			l.startRound(ctx)
 		default:
@@ -104,7 +113,8 @@ func takeFirst[T any](list *[]T) (first T) {
 // store idle does not wait. After a lull the next round spares itself that sleep.
 func (l *loop) startRound(ctx context.Context) {
 	var reads []wire.Job
-	nextAt := l.nextAt
+	var synced bool
+	nextAt, free := l.nextAt, len(l.chores) == 0
 	l.starting = true
 	if len(l.backlog) > 0 {
 		nextAt = 0
@@ -112,7 +122,12 @@ func (l *loop) startRound(ctx context.Context) {
 	l.unlocked(func() {
 		l.pump.Sleep(nextAt - clock.Now())
 		asked := clock.Now()
-		reads, nextAt = l.pump.Poll(func() bool { return ctx.Err() == nil && l.idle() }, l.untilTick(asked))
+		synced = l.syncEnded.Swap(false)
+		if synced && asked < nextAt && l.pacer.manyCores {
+			return // Those who waited for the sync have a round of their own, with no reads.
+		}
+		reads, nextAt = l.pump.Poll(func() bool { return ctx.Err() == nil && free && !synced && l.idle() }, l.untilTick(asked))
+		synced = l.syncEnded.Swap(false) || synced
 		l.tickWorkers(nextAt)
 		if round := l.pacer.round(nextAt); nextAt-asked < lullRounds*round {
 			nextAt += round
@@ -122,11 +137,21 @@ func (l *loop) startRound(ctx context.Context) {
 		l.passOn() // A turn is still going on, and what the others have produced must not wait for that.
 	}
 	l.starting, l.unsent, l.nextAt, l.reads, l.reading = false, true, nextAt, reads, len(reads)
+	l.followsSync = synced
 	l.turns, l.turning = append(l.turns, l.backlog...), l.turning+len(l.backlog)
 	l.wakeLoops(len(l.backlog))
 	l.backlog = l.backlog[:0]
 	if l.reading == 0 {
 		l.listTurns()
+	}
+}
+
+// noteSync gives a turn to the workers that wait for the disk. One core leaves that to the next round, which saves packets.
+func (s *store) noteSync() {
+	s.syncEnded.Store(true)
+	s.pump.Wake()
+	if s.pacer.manyCores {
+		s.pump.Rouse()
 	}
 }
 
@@ -136,22 +161,25 @@ func (s *store) idle() bool {
 			return false
 		}
 	}
-	return !s.pacer.syncOwed.Load() && !s.pacer.syncUrgent.Load()
+	return !s.syncEnded.Load() && !s.pacer.syncOwed.Load() && !s.pacer.syncUrgent.Load()
 }
 
 // listTurns follows a round's reads.
 func (l *loop) listTurns() {
 	var work time.Duration
 	for _, w := range l.workers {
-		switch {
-		case !w.due.Load():
+		switch due := w.due.Load(); {
+		case !due && (!l.followsSync || !w.waiting.Load()):
 		case w.listed:
 			w.missedRound = true
 		default:
 			w.listed, l.turns, l.turning = true, append(l.turns, w), l.turning+1
-			work += w.expectedTurn()
+			if due {
+				work += w.expectedTurn()
+			}
 		}
 	}
+	l.chores = slices.DeleteFunc(l.chores, func(w *worker) bool { return w.listed })
 	l.wakeLoops(min(int(work/loopShare), len(l.turns)-1))
 	if l.turning == 0 {
 		l.passOn()
@@ -163,28 +191,48 @@ func (l *loop) giveTurns() {
 	l.claimTurns()
 	l.unlocked(func() {
 		for _, w := range l.claimed {
-			began := time.Now()
 			w.more = w.turn(l.out, l.sendNow)
-			w.usual += (time.Since(began) - w.usual) / usualTurns
 		}
 		l.out.Commit() // Before another loop can send what comes after.
 	})
 	l.turning -= len(l.claimed)
 	last := l.turning == 0 && l.reading == 0
 	for _, w := range l.claimed {
-		switch {
-		case w.missedRound, w.more && l.starting:
-			l.turns, l.turning = append(l.turns, w), l.turning+1
-		case w.more:
-			w.due.Store(true)
-			l.backlog = append(l.backlog, w)
-		default:
-			w.listed = false
-		}
+		l.release(w)
 	}
 	if last {
 		l.passOn()
 	}
+}
+
+// release ends a loop's claim on a worker.
+func (a *agenda) release(w *worker) {
+	switch {
+	case w.missedRound, w.more && a.starting:
+		a.turns, a.turning = append(a.turns, w), a.turning+1
+	case w.more:
+		w.due.Store(true)
+		a.backlog = append(a.backlog, w)
+	case w.choresSince != 0:
+		w.listed, a.chores = false, append(a.chores, w)
+	default:
+		w.listed = false
+	}
+}
+
+// roundDue reports whether this loop should start a round now.
+func (l *loop) roundDue() bool {
+	return !l.starting && l.reading == 0 && (len(l.backlog) > 0 || l.syncEnded.Load() || clock.Now() >= l.nextAt)
+}
+
+// doChores leaves what they produce to the next round's sync and packets.
+func (l *loop) doChores(w *worker) {
+	w.listed = true
+	l.unlocked(func() {
+		w.more = w.choresAlone(l.out)
+		l.out.Commit()
+	})
+	l.release(w)
 }
 
 // expectedTurn is longer than usual for a task, which may wait for the disk, and in a move, which opens machines.

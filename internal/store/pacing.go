@@ -16,8 +16,8 @@ import (
 
 const (
 	// A packet, a sync and a wake-up each cost as much as several requests, so all in a round share them. A round lasts
-	// minRound, and grows to maxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
-	minRound, maxRound = time.Millisecond, 4 * time.Millisecond
+	// minRound, and grows to mamaxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
+	minRound, mamaxRound = time.Millisecond, 4 * time.Millisecond
 	busyWork           = 5000
 	// While one of its cells is moving a store "hurries": it does not wait to batch. It does so for hurryTime
 	// after each record, which outlasts one step of a move at twice the reference delay.
@@ -97,6 +97,11 @@ func (p *pacer) usualRound() time.Duration {
 	return max(p.window.Get(), time.Duration(p.byWork.Load()), minRound)
 }
 
+// hasGaps reports whether rounds are at their full length, so that another is sure to come, and work fits between them.
+func (p *pacer) hasGaps() bool {
+	return p.manyCores && !p.hurrying.Load() && time.Duration(p.byWork.Load()) == maxRound
+}
+
 // announced is how seldom the store asks gateways and routers to write. Each millisecond of that adds one to their answers.
 func (p *pacer) announced() time.Duration {
 	return max(p.window.Get(), time.Duration(p.byWork.Load())/2)
@@ -123,12 +128,13 @@ func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2
 func (p *pacer) takeSync(now time.Duration) bool {
 	due, last := p.syncUrgent.Swap(false), time.Duration(p.syncedAt.Load())
 	if p.manyCores {
-		due = due || last < now.Truncate(replica.TickInterval)
+		due = due || last < now.Truncate(replica.TickInterval) || p.syncOwed.Load() && now-last >= p.unhurriedGap()
 	} else {
 		due = due || now-last >= everyOtherRound(p.window.Get())
-		p.syncOwed.Store(!due)
+		p.syncOwed.Store(true)
 	}
 	if due {
+		p.syncOwed.Store(false)
 		p.syncedAt.Store(int64(now))
 	}
 	return due
@@ -147,11 +153,16 @@ func (p *pacer) isMoving(id cell.ID) bool {
 	return until != 0
 }
 
+// unhurriedGap keeps the short rounds of a hurry from multiplying the packets and syncs of the cells that are not moving.
+func (p *pacer) unhurriedGap() time.Duration {
+	if !p.hurrying.Load() {
+		return 0
+	}
+	return max(p.window.Get(), time.Duration(p.byWork.Load())-minRound/2)
+}
+
 // gap is how long after the last write to its connection a message may leave.
-//
-// Answers go in the round that makes them, and their gap only keeps the short rounds of
-// a hurry from multiplying packets.
-func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stores int) time.Duration {
+func gap(m msg.Message, lane msg.Lane, window, unhurried time.Duration, stores int) time.Duration {
 	switch m.(type) {
 	case *msg.OutboxBatch, *msg.OutboxAck:
 		// Every store has transfers for every other. A round for each keeps that to one packet a round.
@@ -160,7 +171,7 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stor
 		if lane == msg.LaneSpare {
 			return max(maxSpareGap*window/pace.Store, minBackgroundGap)
 		}
-		return everyOtherRound(window)
+		return max(everyOtherRound(window), unhurried)
 	case *msg.Ack:
 		if lane == msg.LaneSpare {
 			return minBackgroundGap
@@ -168,16 +179,16 @@ func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stor
 	case *msg.Notice:
 		return 0
 	}
-	if hurrying {
-		return window
-	}
-	return 0
+	return unhurried
 }
 
 // urgeSync has the writes that cannot wait synced at once.
 func (w *worker) urgeSync() {
-	if w.pacer.manyCores && w.group.NeedsSync() || w.pacer.window.Get() > 0 && w.group.AwaitsDisk(w.pacer.isMoving) {
-		w.pacer.syncUrgent.Store(true)
+	p := w.pacer
+	if (p.window.Get() > 0 || p.hurrying.Load()) && w.group.AwaitsDisk(p.isMoving) {
+		p.syncUrgent.Store(true)
+	} else if p.manyCores && w.group.NeedsSync() {
+		p.syncOwed.Store(true)
 	}
 }
 
@@ -195,10 +206,11 @@ func (w *worker) transmit(to msg.Addr, m msg.Message) {
 			lane = msg.LaneSpare
 		}
 	}
-	if window > 0 && s.pacer.isMoving(id) {
-		window = 0
+	unhurried := s.pacer.unhurriedGap()
+	if window+unhurried > 0 && s.pacer.isMoving(id) {
+		window, unhurried = 0, 0
 	}
-	wait := gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores()))
+	wait := gap(m, lane, window, unhurried, len(s.node.Config().Topology().Stores()))
 	if to.Via != 0 && msg.RelayDelay(m) > 0 {
 		wait = replica.MaxOutboxDelay - msg.RelayDelay(m)
 	}

@@ -38,8 +38,8 @@ func (s *shedder) admitted() float64 {
 	return s.core.Admitted()
 }
 
-// serveRequests queues the requests that have come, and serves a batch.
-func (w *worker) serveRequests() {
+// serveRequests queues the requests that have come, and serves a batch. It returns the time at its end.
+func (w *worker) serveRequests() time.Duration {
 	w.batch, _ = w.inbox.take(&w.inbox.requests, w.batch[:0], maxMessages)
 	now := clock.Now() // A lease must cover a time after each request arrived.
 	for _, a := range w.batch {
@@ -66,7 +66,7 @@ func (w *worker) serveRequests() {
 			limit = batchTime / time.Duration(turns)
 		}
 	}
-	w.noteProgress()
+	return w.noteProgress()
 }
 
 // popRun takes the next few requests into batch, and returns their cost.

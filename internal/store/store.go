@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -60,9 +61,11 @@ type store struct {
 	reserves chan *msg.Reserve
 
 	// synced is the disk's latest durable replica.Ticket.
-	synced  atomic.Uint64
-	usage   atomic.Pointer[msg.Usage]
-	leaving atomic.Bool
+	synced atomic.Uint64
+	// syncEnded says that a worker has waited for that, and no round has begun since.
+	syncEnded atomic.Bool
+	usage     atomic.Pointer[msg.Usage]
+	leaving   atomic.Bool
 	// tickedAt is when the workers were last ticked. It belongs to the loop that starts a round.
 	tickedAt time.Duration
 }
@@ -83,8 +86,9 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 
 func newStore(n *node.Node, app cellgate.App) *store {
 	s := &store{node: n, app: app, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
+	bytes := queueBytes(node.MemoryBytes(), workerCount())
 	for range workerCount() {
-		s.workers = append(s.workers, newWorker(s))
+		s.workers = append(s.workers, newWorker(s, bytes))
 	}
 	return s
 }
@@ -207,10 +211,8 @@ func (s *store) handOver() {
 
 func (s *store) onSynced(t replica.Ticket) {
 	s.synced.Store(uint64(t))
-	for _, w := range s.workers {
-		if w.waiting.Load() {
-			w.poke()
-		}
+	if slices.ContainsFunc(s.workers, func(w *worker) bool { return w.waiting.Load() }) {
+		s.noteSync()
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -25,6 +26,9 @@ const workersPerCore, maxWorkers = 3, 64
 
 // In a turn that usually takes longTurn, what callers wait for is sent before the rest is begun.
 const longTurn = 10 * time.Millisecond
+
+// Chores that have found no gap for maxChoreDelay are done in a turn.
+const maxChoreDelay = 2 * maxRound
 
 // batchTransfers is how many messages between cells a turn takes. It only guards against a stall: they finish accepted
 // work, and any that are left waiting are soon sent again.
@@ -51,17 +55,19 @@ type worker struct {
 	lastLoop            *loop
 
 	// These belong to the loop that has claimed it. usual is how long its turns have lately been, and more says that the last left work over.
-	usual      time.Duration
-	more       bool
-	group      *replica.Group
-	out        *wire.SendBuffer
-	tally      tally
-	batch      []arrival
-	queue      admission.Queue
-	heard      uint64
-	prefetcher state.Prefetcher
-	keys       kv.Changes
-	disputed   [cell.Count]bool
+	usual time.Duration
+	more  bool
+	// choresSince is when it first put off the chores that it still has, or zero.
+	choresSince time.Duration
+	group       *replica.Group
+	out         *wire.SendBuffer
+	tally       tally
+	batch       []arrival
+	queue       admission.Queue
+	heard       uint64
+	prefetcher  state.Prefetcher
+	keys        kv.Changes
+	disputed    [cell.Count]bool
 }
 
 func workerCount() int {
@@ -78,8 +84,10 @@ func workerIndex(id cell.ID, workers int) int {
 	return int(uint16(id)*goldenRatio) * workers >> 16
 }
 
-func newWorker(s *store) *worker {
-	return &worker{store: s, index: len(s.workers), tasks: make(chan func(time.Duration), 2*cell.Count)}
+func newWorker(s *store, queueBytes int) *worker {
+	w := &worker{store: s, index: len(s.workers), tasks: make(chan func(time.Duration), 2*cell.Count)}
+	w.inbox.maxBytes, w.queue.MaxBytes = queueBytes, queueBytes
+	return w
 }
 
 func (w *worker) poke() {
@@ -100,44 +108,72 @@ func (w *worker) do(task func(now time.Duration)) {
 // It finishes the writes that have been accepted before it takes new ones, and both before what no caller waits for.
 func (w *worker) turn(out *wire.SendBuffer, sendNow func()) (more bool) {
 	w.out = out
-	w.due.Store(false)
 	began := clock.Now()
 	w.busySince.Store(int64(began))
 	defer w.busySince.Store(0)
+	if !w.due.Swap(false) && !w.more && w.queue.Len() == 0 { // Only a sync has ended.
+		return w.flush(began)
+	}
+	defer w.timeTurn(time.Now())
 
 	now, _ := w.stepFrom(&w.inbox.replication, maxMessages)
 	w.hearReads(now)
 	w.hearSync(now)
 	w.group.Flush(now)
-	w.serveRequests()
+	now = w.serveRequests()
+	if w.putsOffChores(now) {
+		return w.flush(now)
+	}
 	if w.usual > longTurn {
-		w.group.Flush(clock.Now())
-		w.endTurn()
+		w.flush(now)
 		sendNow()
 	}
+	return w.doChores()
+}
 
-	now, more = w.stepFrom(&w.inbox.transfers, batchTransfers)
+// putsOffChores reports whether there are chores, and they can wait for the gap between two rounds.
+func (w *worker) putsOffChores(now time.Duration) bool {
+	if !w.pacer.hasGaps() || len(w.tasks) > 0 || !w.group.TickDue(now) && w.inbox.empty(&w.inbox.transfers) {
+		return false
+	}
+	w.choresSince = cmp.Or(w.choresSince, now)
+	return now+w.usual-w.choresSince < maxChoreDelay
+}
+
+func (w *worker) choresAlone(out *wire.SendBuffer) (more bool) {
+	w.out = out
+	w.busySince.Store(int64(clock.Now()))
+	defer w.busySince.Store(0)
+	return w.doChores()
+}
+
+// doChores ends a turn with what no caller waits for: messages between cells, a task, and the copies' periodic work.
+func (w *worker) doChores() (more bool) {
+	w.choresSince = 0
+	now, more := w.stepFrom(&w.inbox.transfers, batchTransfers)
 	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
 		(<-w.tasks)(now)
 	}
 	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
-	w.hearSync(now)
-	more = w.group.Flush(now) || more || len(w.tasks) > 0 || w.queue.Ready()
-	w.endTurn()
-	return more
+	return w.flush(now) || more
 }
 
-// endTurn hands on what the turn has produced.
-func (w *worker) endTurn() {
+func (w *worker) timeTurn(began time.Time) { w.usual += (time.Since(began) - w.usual) / usualTurns }
+
+// flush hands on what the worker has produced, and reports whether more work is waiting.
+func (w *worker) flush(now time.Duration) (more bool) {
+	w.hearSync(now)
+	more = w.group.Flush(now) || len(w.tasks) > 0 || w.queue.Ready()
 	w.count(&w.tally)
 	w.controlPlane.sendNews()
 	w.urgeSync()
 	awaitsDisk := w.group.AwaitsDisk(func(cell.ID) bool { return true })
 	w.waiting.Store(awaitsDisk || w.queue.Len() > 0)
 	if awaitsDisk && w.synced.Load() != w.heard { // Then onSynced may not have seen it waiting.
-		w.poke()
+		w.noteSync()
 	}
+	return more
 }
 
 func (w *worker) hearSync(now time.Duration) {
@@ -158,7 +194,11 @@ func (w *worker) stepFrom(q *messageQueue, n int) (now time.Duration, more bool)
 	return now, more
 }
 
-func (w *worker) noteProgress() { w.movedAt.Store(int64(clock.Now())) }
+func (w *worker) noteProgress() (now time.Duration) {
+	now = clock.Now()
+	w.movedAt.Store(int64(now))
+	return now
+}
 
 // stall is how long the worker has been stuck. A long turn that keeps moving
 // only counts as busy: were its cells moved, the next store would have as long a one.

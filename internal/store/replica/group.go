@@ -146,6 +146,9 @@ func (g *Group) Discard(now time.Duration, id cell.ID, cause error) {
 	}
 }
 
+// TickDue reports whether Tick would do anything.
+func (g *Group) TickDue(now time.Duration) bool { return int64(now/TickInterval) != g.ticks }
+
 // Tick does periodic work. It may be called late, or more often than needed.
 func (g *Group) Tick(now time.Duration) {
 	ticks := int64(now / TickInterval)
