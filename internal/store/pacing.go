@@ -16,10 +16,10 @@ import (
 
 const (
 	// A packet, a sync and a wake-up each cost as much as several requests, so all in a round share them. A round lasts
-	// minRound, and grows to mamaxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
-	minRound, mamaxRound = time.Millisecond, 4 * time.Millisecond
+	// minRound, and grows to maxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
+	minRound, maxRound = time.Millisecond, 4 * time.Millisecond
 	busyWork           = 5000
-	// While one of its cells is moving a store "hurries": it does not wait to batch. It does so for hurryTime
+	// While one of its cells is moving a store "hurries": no tick or chore waits. It does so for hurryTime
 	// after each record, which outlasts one step of a move at twice the reference delay.
 	hurryTime = 500 * time.Millisecond
 	// After the open record it hurries for openingTime, one round trip for the writes that gateways held.
@@ -33,7 +33,7 @@ const (
 
 // pacer says how long a round lasts, and how long each message may wait for others to
 // share its packet. A round grows with the store's work. Both grow with the window, which is zero unless the machine is
-// small and busy. A cell's move waits for neither.
+// small and busy. A cell's move does not wait for that.
 type pacer struct {
 	window *pace.Window
 	// byWork is the round that the work calls for.
@@ -41,7 +41,7 @@ type pacer struct {
 	// moving has, for each cell, the clock.Now until which it counts as moving. hurried is the latest of them.
 	hurried atomic.Int64
 	moving  [cell.Count]atomic.Int64
-	// hurrying says that the last round was cut short.
+	// hurrying says that the last round fell in a hurry.
 	hurrying atomic.Bool
 	// hurryMu keeps hurried in step with moving.
 	hurryMu sync.Mutex
@@ -107,11 +107,12 @@ func (p *pacer) announced() time.Duration {
 	return max(p.window.Get(), time.Duration(p.byWork.Load())/2)
 }
 
-// round is how long the round that has just been made is to last.
+// round is how long the round that has just been made is to last. A move cuts short only the long rounds of one core.
+// With more, that would save it a few milliseconds, for two thirds more CPU just when that is scarce.
 func (p *pacer) round(now time.Duration) time.Duration {
 	hurrying := p.hurries(now)
 	p.hurrying.Store(hurrying)
-	if hurrying {
+	if hurrying && !p.manyCores {
 		return minRound
 	}
 	return p.usualRound()
@@ -128,13 +129,12 @@ func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2
 func (p *pacer) takeSync(now time.Duration) bool {
 	due, last := p.syncUrgent.Swap(false), time.Duration(p.syncedAt.Load())
 	if p.manyCores {
-		due = due || last < now.Truncate(replica.TickInterval) || p.syncOwed.Load() && now-last >= p.unhurriedGap()
+		due = due || last < now.Truncate(replica.TickInterval)
 	} else {
 		due = due || now-last >= everyOtherRound(p.window.Get())
-		p.syncOwed.Store(true)
+		p.syncOwed.Store(!due)
 	}
 	if due {
-		p.syncOwed.Store(false)
 		p.syncedAt.Store(int64(now))
 	}
 	return due
@@ -153,16 +153,11 @@ func (p *pacer) isMoving(id cell.ID) bool {
 	return until != 0
 }
 
-// unhurriedGap keeps the short rounds of a hurry from multiplying the packets and syncs of the cells that are not moving.
-func (p *pacer) unhurriedGap() time.Duration {
-	if !p.hurrying.Load() {
-		return 0
-	}
-	return max(p.window.Get(), time.Duration(p.byWork.Load())-minRound/2)
-}
-
 // gap is how long after the last write to its connection a message may leave.
-func gap(m msg.Message, lane msg.Lane, window, unhurried time.Duration, stores int) time.Duration {
+//
+// Answers go in the round that makes them, and their gap only keeps the short rounds of
+// a hurry from multiplying packets.
+func gap(m msg.Message, lane msg.Lane, window time.Duration, hurrying bool, stores int) time.Duration {
 	switch m.(type) {
 	case *msg.OutboxBatch, *msg.OutboxAck:
 		// Every store has transfers for every other. A round for each keeps that to one packet a round.
@@ -171,7 +166,7 @@ func gap(m msg.Message, lane msg.Lane, window, unhurried time.Duration, stores i
 		if lane == msg.LaneSpare {
 			return max(maxSpareGap*window/pace.Store, minBackgroundGap)
 		}
-		return max(everyOtherRound(window), unhurried)
+		return everyOtherRound(window)
 	case *msg.Ack:
 		if lane == msg.LaneSpare {
 			return minBackgroundGap
@@ -179,16 +174,16 @@ func gap(m msg.Message, lane msg.Lane, window, unhurried time.Duration, stores i
 	case *msg.Notice:
 		return 0
 	}
-	return unhurried
+	if hurrying {
+		return window
+	}
+	return 0
 }
 
 // urgeSync has the writes that cannot wait synced at once.
 func (w *worker) urgeSync() {
-	p := w.pacer
-	if (p.window.Get() > 0 || p.hurrying.Load()) && w.group.AwaitsDisk(p.isMoving) {
-		p.syncUrgent.Store(true)
-	} else if p.manyCores && w.group.NeedsSync() {
-		p.syncOwed.Store(true)
+	if w.pacer.manyCores && w.group.NeedsSync() || w.pacer.window.Get() > 0 && w.group.AwaitsDisk(w.pacer.isMoving) {
+		w.pacer.syncUrgent.Store(true)
 	}
 }
 
@@ -206,11 +201,10 @@ func (w *worker) transmit(to msg.Addr, m msg.Message) {
 			lane = msg.LaneSpare
 		}
 	}
-	unhurried := s.pacer.unhurriedGap()
-	if window+unhurried > 0 && s.pacer.isMoving(id) {
-		window, unhurried = 0, 0
+	if window > 0 && s.pacer.isMoving(id) {
+		window = 0
 	}
-	wait := gap(m, lane, window, unhurried, len(s.node.Config().Topology().Stores()))
+	wait := gap(m, lane, window, s.pacer.hurrying.Load(), len(s.node.Config().Topology().Stores()))
 	if to.Via != 0 && msg.RelayDelay(m) > 0 {
 		wait = replica.MaxOutboxDelay - msg.RelayDelay(m)
 	}

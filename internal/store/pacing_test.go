@@ -13,7 +13,7 @@ import (
 
 func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 	for _, m := range []msg.Message{&msg.Reply{}, &msg.Append{}, &msg.Ack{}, &msg.Notice{}} {
-		if got := gap(m, msg.LaneMain, 0, 0, 65); got != 0 {
+		if got := gap(m, msg.LaneMain, 0, true, 65); got != 0 {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}
@@ -21,7 +21,7 @@ func TestNothingThatIsAwaitedWaitsWhileTheWindowIsShut(t *testing.T) {
 
 func TestOutboxMessagesAreNotKeptLongerThanItsSenderAllows(t *testing.T) {
 	for _, m := range []msg.Message{&msg.OutboxBatch{}, &msg.OutboxAck{}} {
-		if got := gap(m, msg.LaneMain, 2*pace.Store, 0, 200); got > replica.MaxOutboxDelay {
+		if got := gap(m, msg.LaneMain, 2*pace.Store, false, 200); got > replica.MaxOutboxDelay {
 			t.Errorf("%T waits %v", m, got)
 		}
 	}
@@ -29,7 +29,7 @@ func TestOutboxMessagesAreNotKeptLongerThanItsSenderAllows(t *testing.T) {
 
 func TestATransferSettlesWithinASecondOnTheFullestStores(t *testing.T) {
 	const roundTrip, window = 90 * time.Millisecond, 2 * pace.Store
-	wait := func(m msg.Message) time.Duration { return gap(m, msg.LaneMain, window, 0, 1000) + window }
+	wait := func(m msg.Message) time.Duration { return gap(m, msg.LaneMain, window, false, 1000) + window }
 	commit := roundTrip + 2*everyOtherRound(window) + window
 	if took := wait(&msg.OutboxBatch{}) + wait(&msg.OutboxAck{}) + roundTrip + 2*commit; took >= time.Second {
 		t.Errorf("between the farthest sites it may take %v", took)
