@@ -60,6 +60,8 @@ func (t *tally) took(m msg.Message, wait time.Duration) {
 	switch m := m.(type) {
 	case *msg.Append:
 		t.work, t.logWait = t.work+workUnit*int64(len(m.Entries)), max(t.logWait, wait)
+	case *msg.OutboxBatch, *msg.OutboxAck: // They share entries, so those alone would make light of them.
+		t.work += 2 * workUnit
 	case *msg.Ack, *msg.Records:
 		t.logWait = max(t.logWait, wait)
 	}
