@@ -1,0 +1,145 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and what went wrong. An entry tells of its own time, and later work may have replaced its design. The [manual](../README.md#documentation) describes the present.
+The folder [bugs](bugs) has an entry for each bug.
+
+## The key decisions
+
+| Entry | What it settles |
+|---|---|
+| [The log holds results, not commands](results-in-the-log.md) | Copies apply changes, and never run the application. |
+| [A warm spare, or tail-first standbys alone](scale-spare.md) | Why each cell has a third copy that nobody waits for. |
+| [Transfers are numbered by their log entry](wallet-transfers.md) | How money crosses between cells exactly once. |
+| [Keeping "never applied" true while resending](routing-attempts.md) | When a gateway may tell a caller that a write was refused. |
+| [Deciding that a site is dead](detection.md) | Why 150 ms of silence can be enough. |
+| [Shortening the write outage](outage.md) | Where the time of a failover goes. |
+| [Histories: no member trusts its disk](histories.md) | How the controller survives old and empty disks. |
+| [A copy that can tell that it is wrong](integrity.md) | Checksums, digests and audits, in place of votes between copies. |
+| [A small hot state, and sealed segments](segments.md) | Why a long ledger costs little to keep, copy and back up. |
+| [Shedding by bands](shedding.md) | How a storm of retries is made to end. |
+| [One planner, and a planned move that starts warm](planner.md) | Where cells belong, and how they move without failing requests. |
+| [A return that nobody notices](return.md) | Why a site's return hurt, and how failback gives way. |
+| [Routers](routers.md) | How thousands of gateways share packets. |
+| [A loop for each core](a-loop-for-each-core.md) | How a store uses a large machine. |
+| [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
+
+## Failover and the controller
+
+- [The controller's consensus: bad disks and a fast successor](controller-consensus.md)
+- [When all five members restart](controller-restart.md)
+- [Pushing routes without slowing the controller](controller-routes.md)
+- [Hearing 160 stores for the price of 15](aggregated-beats.md)
+- [Failing over while a partial fault lasts](lasting-faults.md)
+- [A pair that limps](late-paths.md)
+- [Slow stores](slow-stores.md)
+- [Where cells belong, and how they get there](placement.md)
+- [A log source that no complete copy reaches](log-relay.md)
+- [What a force keeps, and what it admits to](force.md)
+- [Three to nine sites](any-number-of-sites.md)
+- [Changing sites in a running cluster](changing-sites.md)
+- [Regions](regions.md)
+
+## Storage and copying
+
+- [One log for all copies, and what to do when it is damaged](storage-log.md)
+- [A hash table over Pebble, in place of its memtables](storage-state.md)
+- [What a store does when its disk misleads it](storage-faults.md)
+- [Checksums, digests and audits in the storage engine](storage-integrity.md)
+- [The standby checks each write](follower-check.md)
+- [Copying without tipping a store over](copying.md)
+- [Returning by difference](difference.md)
+
+## Gateways, routers and the wire
+
+- [The gateway's front end](gateway-front-end.md)
+- [A loop for each core, and a full host that keeps serving](gateway-loops.md)
+- [HTTP/2](http2.md)
+- [What a ready gateway can reach](gateway-reach.md)
+- [Every part of a request is honoured or refused](strict-requests.md)
+- [Transfers that arrived after the load had ended](stale-requests.md)
+- [Noticing silence without timers or storms](routing-silence.md)
+- [Gateways straight to every store, or through relays](scale-relays.md)
+- [A late push, many moves, and a lock that 2,000 gateways queued for](scale-routing.md)
+- [Reports through routers](router-reports.md)
+- [Side channels](side-channels.md)
+- [A wire that can evolve](wire-evolution.md)
+- [Names, keys and a file that 2,000 processes read](wire-identity.md)
+- [Finding dead links among 160,000 quiet ones](wire-liveness.md)
+- [Who writes to a connection, and when](wire-writes.md)
+
+## Overload
+
+- [A full gateway, and the callers of a lost site](gateway-overload.md)
+- [The admission tests restored, and what still fails](overload-limits.md)
+- [Surviving a retry storm](scale-storm.md)
+- [Admission by windows](admission.md)
+- [Holding back only when that pays](patience.md)
+
+## The wallet and applications
+
+- [The wallet's records are laid out for the fewest Gets and Puts](wallet-layout.md)
+- [A wallet whose history never changes](wallet-append-only.md)
+- [Old pending transfers wait on disk](wallet-backlog.md)
+- [Streaming transfers](streaming-transfers.md)
+- [Import checks the whole file first, and does not guess](wallet-import.md)
+- [Holds, fees, refunds and freezing: the corners and the cost](payments.md)
+- [Naming the default currency](default-currency.md)
+- [A final answer about a key, without paying](key-cancel.md)
+- [An answer that waits for a settlement](waiting.md)
+- [Timers by a cell's age](timers.md)
+- [An interface for applications](applications.md)
+- [appkit on the wallet's outbox](one-outbox.md)
+
+## Operating
+
+- [One list of findings](findings.md)
+- [Verifying a live cluster](verify.md)
+- [Finding one request, and scoping tokens](diagnosis.md)
+- [The page, and advice that works](live-page.md)
+- [What leaves the configuration loses its rights](departed-machines.md)
+
+## Cost and measurements
+
+- [The baseline](baseline.md)
+- [The cost of a request](cost-per-request.md)
+- [What the new checks cost on a large machine](cost-of-checks.md)
+- [What the fixes since ee73f9b cost on the request path](cost-of-fixes.md)
+- [Winning back the cost of the checks](cost-of-waiting.md)
+- [Fixed costs](fixed-costs.md)
+- [What a one-core store spends beside its requests](store-packets.md)
+- [A write's latency, and the highest rate](latency-and-rate.md)
+- [Why a small machine stands still](pauses.md)
+- [Real machines](real-machines.md)
+- [What only the full size showed](full-size.md)
+- [The large run, repeated](large-runs.md)
+- [The full size on 185 cores](lean-cluster.md)
+- [The first release on one machine](results-one-machine.md)
+- [The first release on many machines](results-many-machines.md)
+- [Overload, routing and size, in labs](results-overload.md)
+- [Drills, simulations and small benchmarks](results-faults.md)
+
+## Testing
+
+- [The simulator, the model and the mutants](simulator.md)
+- [The simulator on the real storage engine](simulator-engine.md)
+- [How the promises are checked](checker.md)
+- [Judging holds, fees, refunds and statuses](commerce-workload.md)
+- [Tools that do not distort what they measure](load-generator.md)
+- [Drills on real processes](drills.md)
+- [One scenario runner](scenario-runner.md)
+- [The lab's network: proxies, and what their wake-ups cost](lab-network.md)
+- [The lab's processes: a lock instead of a daemon](lab-processes.md)
+- [Tests that a newcomer will run](quick-tests.md)
+- [The tests on two cores](two-cores.md)
+- [Tests that had been loosened](weakened-tests.md)
+- [Which promises have had an independent tester](testers.md)
+- [Failures that were never explained](unexplained.md)
+
+## Reviews
+
+- [A newcomer's review: one write, one failover](design-review.md)
+- [Splitting the controller's logic](failover-packages.md)
+- [Where the guarantees promise less than the brief](promises-and-the-brief.md)
+- [What production routers and fencing tokens taught the design](prior-art.md)
+- [Failures of other systems](known-failures.md)
+- [A shorter manual](manual.md)
