@@ -6,6 +6,10 @@
 // and snapshots (Uploader). Nothing is queued for the archive: an upload reads the
 // store's own log, and if that has been trimmed meanwhile a snapshot takes its place.
 // So an archive that is slow or down holds no memory, no disk and no write.
+//
+// Cuts are numbered, and a home logs a mark when it hears a higher number than its own. Messages
+// between cells carry their sender's number, and the mark comes before the message. So no cut has
+// a transfer that has arrived but not left. A closed cell commits no mark: see standstill.go.
 package backup
 
 import (

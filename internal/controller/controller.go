@@ -1,5 +1,13 @@
 // Package controller is the process of one controller member: it drives package
 // member with a real clock, disk and network, and serves the admin API.
+//
+// The files raft.log and origin consist of frames, with little-endian integers:
+//
+//	crc32c[4] length[4] record[length]
+//
+// The log's first record is the text "cellgate raft log, version 2", and package consensus lays out
+// the others. A member reads up to the first bad frame. The file origin has one record of 8 bytes:
+// the most that any cell of a restored cluster is known to add to the epochs in its messages' ids.
 package controller
 
 import (

@@ -1,6 +1,10 @@
 // Package store is the store process. It connects the pure cores of package
 // replica to the disk, the network and the clock, and decides nothing but the
 // order in which work is done and how much of it to turn away.
+//
+// A store works in rounds. It reads the busy connections, gives each worker a turn with its share
+// of the copies, starts one sync of the shared log, and writes each connection once. Each core has
+// a loop, which takes any of those jobs (loop.go). Beats bypass the loops.
 package store
 
 import (

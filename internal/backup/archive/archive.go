@@ -6,6 +6,23 @@
 // before it. The controller's leader then writes a manifest, which names the last bundle
 // and the snapshots of every cell, once it has found them there (Checker). A cut can be
 // restored once it has a manifest, until it expires (Expirer).
+//
+// # Objects
+//
+// An object is the line "cellgate-archive 1", a body compressed with S2, and a SHA-256 of its name
+// and of those. The storage may list objects in any order.
+//
+//	label                 the archive's id, its application, and the id of the cluster's archive before it
+//	claim-ID              nothing; it reserves the place while the label is written
+//	ID/snapshots/CELL/…   a cell's hot keys in order, in parts of 4 MiB, and a list of its segments
+//	ID/segments/N/CELL/…  a segment's keys, in parts of 16 MiB, kept while any kept snapshot lists it
+//	ID/log/…              a bundle
+//	ID/cuts/…             a manifest; newer ones sort first
+//	ID/retention/…        nothing; its name has a retention and when it was set
+//	ID/announced          the latest manifest's name, so that no short listing can hide it
+//	ID/retained           the same for the latest retention
+//	ID/damage             the latest loss that was found, and when
+//	ID/expired            the highest cut that was removed, so that a longer retention takes none for lost
 package archive
 
 import (

@@ -4,6 +4,28 @@
 // cell. It holds their records and entries, and is the only thing that a write
 // waits for. Each copy has a state of its own (package state), which reaches the
 // disk later and in bulk; an entry stays in the log until it has.
+//
+// # The folder
+//
+// docs/formats.md lists what an operator meets. The log's frames are laid out in wal/format.go, and
+// its records in op.go. The small files are these, with sizes in bytes and otherwise as in package codec:
+//
+//	state/007-12.live  empty, or generation[8] epoch[8] position[8] crc32[4]: a mark that the database must reach
+//	reservation        crc32[4] history epoch, and a zero byte until a leader has vouched for the disk
+//	doubts-007         crc32[4] version[1] key: what was disputed, until its table has passed an audit
+//	verified/007       what verify has read, in JSON, and its SHA-256
+//	scrub              cell[1] table[8]: the scrubber's place
+//	probe              written and read back, after a read has failed
+//	lost/007-9.aside   in JSON, the writes that the forced plan of epoch 9 gave up
+//
+// A damaged reservation or doubt counts as none. A database with no file beside it that names its
+// purpose is a snapshot in transit or a leftover, and is removed at a start.
+//
+// A release that changes a format adds its data to the tests, and never rewrites what is there:
+//
+//	go test ./internal/store/storage -run Opens -keep-data testdata/RELEASE
+//	go test ./internal/store/storage -run OpensFormat -write-fixture testdata/v2
+//	CELLGATE_LONG=1 go test ./internal/tools/lab -run KeepData -keep-data testdata/data-RELEASE.zip
 package storage
 
 import (

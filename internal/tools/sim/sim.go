@@ -11,6 +11,43 @@
 // Nothing here reads a real clock, ranges over a map or shares state between
 // runs, so a seed always gives the same run. The exception is the range of seeds
 // that run the real storage engine (engine.go).
+//
+// # Kinds of run
+//
+// In TestSeeds, five runs in eight spoil one disk at a time, and everything must hold. The others wipe
+// both disks of a pair, force stuck cells, or lose all the members' disks. After a force, answers are
+// no longer held against the ledgers. Adding 10^15 to a seed draws from three to nine sites.
+//
+//   - TestRestoredMembers starts members on earlier folders and configurations.
+//   - TestIncarnations founds a cluster anew, and then brings the old one's folders and processes back.
+//   - TestRegions and TestChangingSites draw regions, and add and remove sites.
+//   - TestWrongRows spoils rows in memory and on disk.
+//   - TestMarkets adds the commerce workload.
+//   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
+//   - TestRealEngine adds power loss inside writes, failed calls and damaged files. It takes -engine-seeds.
+//
+// # Checks
+//
+//	not-durable         an entry is applied before both sites have synced it
+//	record-not-durable  a copy speaks in an epoch that is not on its disk
+//	lost-write          an applied entry or acknowledged write is missing
+//	doubled             one key makes two lines
+//	refused-applied     a refused or cancelled write is applied
+//	stale-applied       an entry outside the promoted log is applied
+//	outside-region      a record names a store at a site that the cell's region has never listed
+//	two-writers         any but the home answers or writes, early writes aside
+//	two-records         members disagree
+//	stale-read          a read misses what any client had seen
+//	false-answer        an answer was never true
+//	out-of-order        a cell skips a state or an epoch, or a leap falls short
+//	incomplete-standby  a cell is serving while its standby has a gap
+//	force               a force keeps less than it said, or than the reachable stores hold
+//	diverged            a sound copy is discarded
+//	money, torn-cut     a ledger, or a backup's cut, does not add up
+//	stuck, unsettled    a wait runs out, or a cell never comes to rest
+//	panic               an invariant breaks
+//	leak                at rest, a count of bytes or of callers is not zero
+//	engine              the real engine misreads, loses synced data, or stops without cause
 package sim
 
 import (
@@ -30,7 +67,7 @@ const reopenLimit = 30 * time.Second
 
 // Violation is a broken promise.
 type Violation struct {
-	// Promise is the short name under which docs/simulator.md lists it.
+	// Promise is the short name under which the package's comment lists it.
 	Promise string
 	At      time.Duration
 	Detail  string

@@ -18,6 +18,26 @@
 //
 // The tables of the latest flushes are kept, so that a copy that was away can be sent
 // only the difference (history.go).
+//
+// # Layout
+//
+// The database is in Pebble's format 21 (FormatTableFormatV6). Every value but the trail ends in a
+// checksum of 4 bytes. Beside the application's keys it has these:
+//
+//	\x00header  the last entry's mark, each table's digest, and their total over the segments
+//	\x00trail   the last flush: the stamp before its entries, and after each
+//	\x01        the latest cut of the backup, and any restore
+//	\x01\x01    the least that a force in a restored cluster adds to the epochs in messages' ids
+//
+// Version 1 has no checksums, and \x00applied for a header.
+//
+// A snapshot travels as one stream:
+//
+//	length[4]  version=3 cell position stamp count (name size identity)...  the contents of each file
+//
+// The files are a database or, if the position is not zero, the tables of each flush since the asker's
+// old state. The segments follow. A stamp is a hash of a mark and its digests. The source follows the
+// trails back from its own state, and sends a whole database unless it meets the asker's stamp.
 package state
 
 import (
