@@ -80,5 +80,5 @@ func machinesRefused(s *Status) string {
 	if len(s.Rollout.Refused) == 0 {
 		return ""
 	}
-	return "refused, as removed or revoked, but still running: " + some(s.Rollout.Refused)
+	return "refused, as removed, revoked or too new for a node's cluster.yaml: " + some(s.Rollout.Refused)
 }
