@@ -12,3 +12,8 @@ An audit would have found one in a segment, but nothing compares an index with t
 Comparing the sum of all tags when a filter is loaded was weighed, but would not cover the lookups that read one page.
 
 **Test.** `TestAPageOfAnotherFileHidesNoKey`.
+
+## A whole file, replaced under its name
+
+A segment stays open, and audits and `verify` read that open file. One that was replaced by a rename therefore seemed sound, until a restart or the filling of another copy met it, which is just when the copy is needed.
+The watch for lost files now compares each segment's inode, and not only its name. `TestASegmentThatIsReplacedUnderItsNameShows` keeps the case.

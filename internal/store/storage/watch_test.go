@@ -11,6 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestAnUnchangedFolderIsNotListedAndALossStillShows(t *testing.T) {
@@ -49,4 +53,27 @@ func TestAnUnchangedFolderIsNotListedAndALossStillShows(t *testing.T) {
 			await(t, func() bool { e.States().Watch(); return !c.Sound() })
 		})
 	}
+}
+
+// Reads and audits go on in the file that is open. Only a restart, or a copy that is being filled, would meet the other.
+func TestASegmentThatIsReplacedUnderItsNameShows(t *testing.T) {
+	dir := t.TempDir()
+	e, err := Open(dir, Options{Schema: keySchema})
+	must(t, err)
+	defer e.Close()
+	c, _ := e.Copy(1)
+	var tally integrity.Tally
+	key := paymentKey(1, 0)
+	tally.Change(key, nil, key)
+	entry := cell.Entry{Epoch: 2, Changes: kv.Changes{}.Add(key, key), Digest: tally.AppendDigest(nil, 0)}
+	must(t, c.Apply([]cell.Entry{entry}, cell.Mark{Epoch: 2, Position: 1}))
+	e.Flush()
+	if e.States().Watch(); !c.Sound() {
+		t.Fatal("the copy is not sound to begin with")
+	}
+
+	other := filepath.Join(dir, "other")
+	must(t, os.WriteFile(other, []byte("another file"), 0o600))
+	must(t, os.Rename(other, find(t, vfs.Default, dir, "segment-")[0]))
+	await(t, func() bool { e.States().Watch(); return !c.Sound() })
 }

@@ -35,6 +35,7 @@ var (
 type sharedFile struct {
 	file    vfs.File
 	path    string
+	id      files.ID
 	size    int64
 	holders atomic.Int64
 }
@@ -56,6 +57,7 @@ func openFile(fs vfs.FS, path string, footer func(*codec.Coder)) (*sharedFile, e
 
 func (f *sharedFile) readFooter(code func(*codec.Coder)) error {
 	info, err := f.file.Stat()
+	f.id, err = files.Identify(info, err)
 	if err != nil {
 		return err
 	}

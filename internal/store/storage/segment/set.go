@@ -134,6 +134,19 @@ func (s *Set) Check(digests *integrity.Digests) error {
 	return digests.Compare(found, integrity.FirstTable, integrity.LastTable)
 }
 
+// CheckPlaces makes sure that each segment's name still leads to the file that is open.
+func (s *Set) CheckPlaces() error {
+	for _, g := range s.segments {
+		err := files.CheckPlace(s.dir.FS, g.path, g.id)
+		if errors.Is(err, files.ErrDisplaced) {
+			return g.failed(fmt.Errorf("%w: %w", files.ErrDamaged, files.ErrDisplaced))
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Tidy removes what a crash has left beside the set's files. Nothing else may be writing there.
 func (s *Set) Tidy() error {
 	d, live := s.dir, s.byName()

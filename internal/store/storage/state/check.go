@@ -108,16 +108,13 @@ func (s *State) checkNames() error {
 	for _, t := range s.listTables() {
 		wanted = append(wanted, s.fs.PathBase(s.tablePath(t)))
 	}
-	for _, n := range s.segments().Names() {
-		wanted = append(wanted, n.String())
-	}
 	slices.Sort(names)
 	for _, prefix := range wanted {
 		if i, _ := slices.BinarySearch(names, prefix); i == len(names) || !strings.HasPrefix(names[i], prefix) {
 			return fmt.Errorf("%w: %s has lost its file %s", ErrDamaged, s.path(), prefix)
 		}
 	}
-	return nil
+	return s.segments().CheckPlaces()
 }
 
 // checkOwnManifest makes sure that a restart would find the state as it was last flushed.
