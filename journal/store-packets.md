@@ -80,6 +80,7 @@ The gap is now a round for each store, up to a limit. At full size, each for 15 
 
 The last was not kept: it adds 4 ms to a write. Nor was 450 ms. We had taken settling for work that nobody waits for, until a tester pointed out that the API promises it within a second,
 and a returned transfer waits twice. The limit is 250 ms, which by the two rows above keeps three fifths of the gain. A transfer that queues behind an unanswered batch between the same two cells can still take longer.
+The wait has since been cut to 50 ms, and the grid below built: see [streaming transfers](streaming-transfers.md).
 
 ## A failover does not wait
 
