@@ -38,8 +38,11 @@ func edge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...st
 	return "http://" + listener.Addr().String(), stop
 }
 
+// emptyMap avoids t.TempDir, which has the test's name in it: HAProxy's socket lies beside the map, and its path may have only 97 bytes.
 func emptyMap(t *testing.T) string {
-	path := filepath.Join(t.TempDir(), "cells.map")
+	dir := must(os.MkdirTemp("", "map"))
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	path := filepath.Join(dir, "cells.map")
 	return must(path, os.WriteFile(path, nil, 0o600))
 }
 
