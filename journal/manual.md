@@ -29,3 +29,34 @@ and empty folders. `status --safe-to-restart` passed at the 28th try, a second a
 
 **The size of disks** rests on one measurement: a store with 153 of 256 cells of 20 million seeded entries held [1,023 MiB](difference.md#measured), or 90 bytes an entry. The factor of two is
 reasoned, not measured: 1.25 for a lost site, 1.25 for a copy's room, and the rest for compactions. The 6 GiB are the log's 1, the reserve's 2, and a restore's few.
+
+## The second shortening
+
+Without the results, the README and docs had grown back to 33,500 words, or 36,400 by `wc -w`, which counts each bar of a table. The first shortening had packed sentences tighter, which made them hard to read and left every rule in.
+The aim was 26,000 with a tour of the code added, and 900 for the results.
+
+| Option | Outcome |
+|---|---|
+| Pack the sentences further | Not tried: that was the complaint |
+| Move whole pages, such as the plans' reference, out of `docs/` | Rejected. The count falls, and nobody has less to read |
+| **Delete what neither a caller nor an operator can act on** | Chosen: about 24,900 words, or 27,100 by `wc -w` |
+
+So the aim is met in words, and missed by 2,000 by `wc -w`. What is left is mostly the API, limits and steps.
+
+Most of the saving came from formats, failover, architecture and backup. Their thresholds are named constants with comments, and the second copy had rotted: the formats gave 768 MiB for what had become a share of the memory.
+That reverses the choice above to keep the formats whole. The layouts of the log, the wallet's keys and the frames already stood beside their code. Those of the small files, a state's own keys, snapshots and the archive moved to their packages' comments.
+The cost is that a release archive, which has no source, no longer describes its bytes.
+
+The [tour](../docs/tour.md) names files and does not link them, for the same reason. A test parses each step's files, and fails if a function that the step names is not declared there.
+
+### One word for one thing
+
+| Word | Keeps this meaning | The other is now |
+|---|---|---|
+| cut | a backup's consistent state | a *partition* of the network |
+| floor | the network's least latency | the *marker* |
+| history | the append-only rows | a *founding* of the controller |
+| patience | how long anyone waits before giving up | the same: a caller's and a detector's are one idea |
+
+"Restore point" was the first choice for a backup's cut. But JSON fields, the archive's paths and the commands' output all say `cut`, so the manual would have had a second word for it.
+`lab cut`, `link_cut` and `below_floor` stay, as programs use them. The code's identifiers were not renamed, and the glossary gives those that differ.
