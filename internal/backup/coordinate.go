@@ -106,6 +106,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx), confirm) })
 	upkeep := archive.Paced(ctx)
 	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
+	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
 	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })
 	wg.Go(func() { c.whileLeading(upkeep, c.surveyKept) })
 	wg.Go(func() {

@@ -26,8 +26,8 @@ type kept struct {
 	// condemned counts the times that the newest cut was found faulty, as earlier ones then may be.
 	condemned int
 	// found is the result of the last survey, or of the present one if only that has met a loss.
-	found                      admin.KeptCuts
-	listFailure, surveyFailure string
+	found                                    admin.KeptCuts
+	listFailure, surveyFailure, watchFailure string
 }
 
 // keptSince returns the time from which the present setting lets no cut expire.
@@ -106,14 +106,20 @@ func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, invent
 		if v.Fault != nil && found.Lost > t.kept.found.Lost {
 			t.kept.found = found
 		}
-		// The archive keeps this word, so the next leader shows it before its own survey has come that far.
-		if v.Fault != nil && found.Lost == 1 && !p.damagedUnder(c.cluster.Backup) {
-			p.news.Damage, p.news.DamagedUnixMicro = v.Fault.Error(), time.Now().UnixMicro()
-			c.log.Error("the backup's archive lacks what some kept cuts need", "error", v.Fault)
+		if v.Fault != nil && found.Lost == 1 {
+			c.noteLossLocked(p, v.Fault)
 		}
 	})
 	found.CheckedAt = time.Now().UTC()
 	return found, err
+}
+
+// noteLossLocked tells of an older cut's fault. The archive keeps this word, so the next leader shows it before it has looked itself.
+func (c *Coordinator) noteLossLocked(p *progress, fault error) {
+	if !p.damagedUnder(c.cluster.Backup) {
+		p.news.Damage, p.news.DamagedUnixMicro = fault.Error(), time.Now().UnixMicro()
+		c.log.Error("the backup's archive lacks what some kept cuts need", "error", fault)
+	}
 }
 
 // damagedUnder reports whether damage was found within a setting's retention, and since it was made.
@@ -125,7 +131,7 @@ func (p *progress) damagedUnder(setting failover.Backup) bool {
 // describe returns what is known. A folder that stays shrunk is told of if the survey that it caused is slow.
 func (k *kept) describe() admin.KeptCuts {
 	s := k.found
-	s.Failure = max(k.listFailure, k.surveyFailure)
+	s.Failure = max(k.listFailure, k.surveyFailure, k.watchFailure)
 	if k.lasting {
 		s.Shrunk = k.shrunk
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/kv"
@@ -22,7 +22,7 @@ const (
 )
 
 // uploadSegments returns the archive's segments that hold a view's append-only rows, and uploads those that it lacks.
-func uploadSegments(ctx context.Context, a *archive.Archive, id cell.ID, seq uint64, view View, rest func(time.Duration) error) (*archive.SegmentList, error) {
+func uploadSegments(ctx context.Context, a *archive.Archive, h *msg.Head, view View, rest func(time.Duration) error) (*archive.SegmentList, error) {
 	l, lacking := new(archive.SegmentList), map[segment.Name]*segment.Segment{}
 	for _, g := range view.Segments() {
 		lacking[g.Name], l.Tables = g, append(l.Tables, g.Tables()...)
@@ -32,7 +32,7 @@ func uploadSegments(ctx context.Context, a *archive.Archive, id cell.ID, seq uin
 	}
 	slices.Sort(l.Tables)
 	l.Tables = slices.Compact(l.Tables)
-	listed, since, err := a.Reusable(ctx, id)
+	listed, since, err := a.Reusable(ctx, h)
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +41,7 @@ func uploadSegments(ctx context.Context, a *archive.Archive, id cell.ID, seq uin
 		if lacking[g.Name] == nil {
 			continue
 		}
-		uploaded := a.NewSegment(id, seq, g.Name)
+		uploaded := a.NewSegment(h.Cell, h.Seq, g.Name)
 		err := uploadRows(segmentPartBytes, rest,
 			func(visit func(key, value []byte), rest func() error) error { return view.AuditSegment(g, visit, rest) },
 			func(part kv.Changes, last bool) error { return a.PutSegmentPart(ctx, uploaded, part, last) })

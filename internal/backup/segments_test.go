@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -165,12 +166,18 @@ func TestASegmentThatTheArchiveLosesIsFoundAndAloneUploadedAgain(t *testing.T) {
 				m := b.renew()
 				must(0, b.archive.PutManifest(ctx, m))
 				inventory, _, err := b.archive.TakeInventory(ctx, time.Time{}, nil)
-				if !must(checker.Listed(ctx, m)) || err != nil {
+				watch := b.archive.NewSegmentWatch()
+				must(0, watch.Adder()(ctx, m))
+				listed := func() bool {
+					missing, _, err := watch.Look(ctx, m.Cut, time.Time{})
+					return len(must(missing, err)) == 0
+				}
+				if !must(checker.Listed(ctx, m)) || !listed() || err != nil {
 					t.Fatal("a sound cut is not listed:", err)
 				}
 				must(0, harm(b.segmentObjects()[0]))
 				_, shrunk, err := b.archive.TakeInventory(ctx, time.Time{}, inventory)
-				if name == "missing" && (must(checker.Listed(ctx, m)) || shrunk == "") {
+				if name == "missing" && (listed() || shrunk == "") {
 					t.Error("the listings do not show the loss:", err)
 				}
 				if len(must(checker.Audit(ctx, m, []cell.ID{0}))) == 0 {
@@ -211,4 +218,46 @@ func TestRetentionKeepsASegmentWhileAnyCutNeedsIt(t *testing.T) {
 			t.Error("no segment has expired")
 		}
 	})
+}
+
+// A home that has been replaced leaves the list of a snapshot that no cut has, and it sorts last.
+func TestASnapshotReusesNothingThatIsAboutToExpire(t *testing.T) {
+	for _, gap := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBench(t)
+			b.newSealingHome(50)
+			ctx, retention := t.Context(), archive.Retention{Period: time.Second, Since: time.Now()}
+			must(0, b.archive.PutRetention(ctx, retention))
+			b.post(300)
+			first := b.renew()
+			abandoned, _, err := b.archive.Reusable(ctx, &first.Heads[0])
+			must(0, errors.Join(err, b.archive.PutManifest(ctx, first)))
+			var undo []func()
+			for _, path := range b.segmentObjects() { // A short listing has them all uploaded again.
+				undo = append(undo, harm(path, false))
+			}
+			second := b.renew()
+			for _, putBack := range undo {
+				putBack()
+			}
+			must(0, b.archive.PutManifest(ctx, second))
+			must(0, b.archive.PutSegmentList(ctx, &msg.Snapshot{Name: b.archive.NameSnapshot(0, b.head.Seq)}, &archive.SegmentList{Segments: abandoned}))
+			b.rounds(5)
+			newest, _ := archive.ManifestOf(slices.Repeat([]msg.Head{b.head}, cell.Count))
+			must(0, b.archive.PutManifest(ctx, newest))
+			if gap {
+				b.post(1)
+				b.trimmed = b.Applied().Position
+				b.rounds(1)
+			}
+			next := b.renew()
+			must(0, b.archive.NewExpirer().Expire(ctx, retention, newest, time.Now(), func() error { return b.archive.PutManifest(ctx, next) }))
+			if _, err := os.Stat(filepath.Join(b.folder, abandoned[0].Folder)); err == nil {
+				t.Error("the first segments have not expired")
+			}
+			if faults := must(b.archive.NewChecker().Audit(ctx, next, []cell.ID{0})); len(faults) > 0 {
+				t.Errorf("a cut that was announced during an expiry: %v", faults)
+			}
+		})
+	}
 }

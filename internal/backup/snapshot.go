@@ -115,7 +115,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 	}
 	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
 	rest := u.rests(ctx, j, &c)
-	segments, err := uploadSegments(ctx, a, c.head.Cell, s.Seq, view, rest)
+	segments, err := uploadSegments(ctx, a, &c.head, view, rest)
 	if err == nil {
 		err = a.PutSegmentList(ctx, s, segments)
 	}

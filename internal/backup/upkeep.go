@@ -80,10 +80,7 @@ func (c *Coordinator) audit(ctx context.Context, p *progress, t *tenure) {
 
 // readAll audits a cut. It returns when to do so next, or zero unless the cut was sound.
 func (c *Coordinator) readAll(ctx context.Context, p *progress, t *tenure, m *archive.Manifest) (next time.Time, err error) {
-	c.mu.Lock()
-	mending := p.news.Cut == 0
-	c.mu.Unlock()
-	if mending {
+	if c.isMending(p) {
 		return next, nil
 	}
 	began := time.Now()
@@ -94,13 +91,24 @@ func (c *Coordinator) readAll(ctx context.Context, p *progress, t *tenure, m *ar
 	if len(faults) == 0 {
 		return time.Now().Add(auditRest * time.Since(began)), nil
 	}
-	// A cell that has had a new snapshot meanwhile may need none of that, which may even have expired.
+	c.condemnUnlessReplaced(p, t, m, faults)
+	return next, nil
+}
+
+// isMending reports whether the newest cut has been condemned.
+func (c *Coordinator) isMending(p *progress) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return p.news.Cut == 0
+}
+
+// condemnUnlessReplaced spares a cell that has had a new snapshot since a cut. It may need nothing that was faulty there, which may even have expired.
+func (c *Coordinator) condemnUnlessReplaced(p *progress, t *tenure, m *archive.Manifest, faults archive.Faults) {
 	now, _, _ := c.during(p, t)
 	maps.DeleteFunc(faults, func(id cell.ID, _ error) bool { return now.sound.Snapshot(id).Name != m.Snapshot(id).Name })
 	if len(faults) > 0 {
 		c.condemn(p, t, m, faults)
 	}
-	return next, nil
 }
 
 var errUnconfirmed = errors.New("the leader or the setting has changed")

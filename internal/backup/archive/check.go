@@ -31,8 +31,6 @@ type Checker struct {
 	mu sync.Mutex
 	// read has the number of each bundle that a check has read, by a hash of its name.
 	read map[uint64]uint64
-	// lists has those of the cut that Listed was last asked about.
-	lists segmentLists
 }
 
 // NewChecker returns a Checker that has read nothing.
@@ -275,27 +273,25 @@ func (r *round) pass(t trail, p *outline) {
 // Listed reports whether the archive lists the snapshots of a cut, and the bundles since
 // then that checks have read. It reads no object, so it can be asked often. A listing
 // may be short, and a bundle may be needed no more, so only an Audit can condemn a cut.
-// One must follow a no, since Listed forgets the bundles that it missed.
+// One must follow a no, since Listed forgets the bundles that it missed. Segments are left to a SegmentWatch.
 func (c *Checker) Listed(ctx context.Context, m *Manifest) (bool, error) {
 	a, oldest := c.archive, m.OldestSeq()
 	c.mu.Lock()
 	maps.DeleteFunc(c.read, func(_, seq uint64) bool { return seq < oldest })
-	wanted, known := maps.Clone(c.read), c.lists
-	c.mu.Unlock()
-	lists, err := a.getSegmentLists(ctx, m, known)
-	if err != nil {
-		return false, err
-	}
-	c.mu.Lock()
-	c.lists = lists
+	wanted := maps.Clone(c.read)
 	c.mu.Unlock()
 	for id := range m.Heads {
-		for _, name := range lists.objectsOf(m.Snapshot(cell.ID(id))) {
+		s := m.Snapshot(cell.ID(id))
+		names := ownParts(s)
+		if s.Segments > 0 {
+			names = append(names, listOf(s.Name))
+		}
+		for _, name := range names {
 			wanted[maphash.String(c.seed, name)] = 0
 		}
 	}
 	found := func(name string) bool { delete(wanted, maphash.String(c.seed, name)); return true }
-	if err := errors.Join(a.scan(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.scan(ctx, a.allSnapshots(), "", found), a.scanSegments(ctx, found)); err != nil {
+	if err := errors.Join(a.scan(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.scan(ctx, a.allSnapshots(), "", found)); err != nil {
 		return false, err
 	}
 	if len(wanted) > 0 {

@@ -146,20 +146,6 @@ func (a *Archive) getSegmentList(ctx context.Context, s *msg.Snapshot) (*Segment
 // segmentLists has those of some snapshots, by name.
 type segmentLists map[string]*SegmentList
 
-// objectsOf names all that a snapshot needs.
-func (lists segmentLists) objectsOf(s *msg.Snapshot) []string {
-	names := ownParts(s)
-	if s.Segments > 0 {
-		names = append(names, listOf(s.Name))
-	}
-	if l := lists[s.Name]; l != nil {
-		for _, g := range l.Segments {
-			names = append(names, g.partNames()...)
-		}
-	}
-	return names
-}
-
 // getSegmentLists returns those of a cut, and reads the ones that are not known. One that is lost is left out.
 func (a *Archive) getSegmentLists(ctx context.Context, m *Manifest, known segmentLists) (segmentLists, error) {
 	read := make([]*SegmentList, len(m.Heads))
@@ -190,28 +176,32 @@ func (a *Archive) getSegmentLists(ctx context.Context, m *Manifest, known segmen
 	return lists, err
 }
 
-// Reusable returns the whole segments that a cell's next snapshot may list: those of its last snapshot, and
+// Reusable returns the whole segments that a head's next snapshot may list: those of its last snapshot, and
 // those that have been uploaded since, by any store. No expiry removes these meanwhile. Each
-// is in the snapshot of a kept cut, or has a Seq from that one's on.
-func (a *Archive) Reusable(ctx context.Context, id cell.ID) (listed, since []Segment, err error) {
-	whole, err := a.wholeSegments(ctx, id)
+// is in the snapshot of a kept cut, or has a Seq from that one's on. That is not so for a snapshot
+// that was abandoned, which is why the last one is not found by a listing.
+func (a *Archive) Reusable(ctx context.Context, h *msg.Head) (listed, since []Segment, err error) {
+	whole, err := a.wholeSegments(ctx, h.Cell)
 	if err != nil || len(whole) == 0 {
 		return nil, nil, err
 	}
-	names, err := a.sorted(ctx, listing{folder: a.snapshots(id)})
-	names = slices.DeleteFunc(names, func(name string) bool { return path.Base(name) != listName })
-	if err != nil || len(names) == 0 {
-		return nil, whole, err
+	snapshots := h.Snapshots
+	if len(snapshots) == 0 { // The cell holds back every cut, so the newest stays.
+		_, newest, err := a.End(ctx)
+		if err != nil || newest == nil {
+			return nil, whole, err
+		}
+		snapshots = newest.Heads[h.Cell].Snapshots
 	}
-	var last SegmentList
-	if err := a.getCoded(ctx, names[len(names)-1], last.code); err != nil && !Unusable(err) {
+	last := &snapshots[len(snapshots)-1]
+	l, err := a.getSegmentList(ctx, last)
+	if err != nil && !Unusable(err) {
 		return nil, nil, err
 	}
-	seq, _, _ := strings.Cut(strings.TrimPrefix(names[len(names)-1], a.snapshots(id)), "-")
 	for _, g := range whole {
-		if slices.Contains(last.Segments, g) {
+		if slices.Contains(l.Segments, g) {
 			listed = append(listed, g)
-		} else if g.Folder >= a.segments(id)+seq {
+		} else if g.Folder >= a.segmentsFrom(h.Cell, last.Seq) {
 			since = append(since, g)
 		}
 	}
