@@ -90,3 +90,16 @@ func TestAMoveOfTheHomeLosesLittleOfAFetch(t *testing.T) {
 		}
 	})
 }
+
+// The copy fits beside the reserve, but the disk has no room for what only saves copying.
+func TestANearlyFullDiskTakesALongHistoryOnce(t *testing.T) {
+	withTwoCopies(t, func(p *pair, sent func() (total, most int)) {
+		s := p.stores[target]
+		s.used.Store(diskBytes - s.engine.Room().Reserve() - historyBytes*5/4)
+		s.service.Learned(threeCopies, target)
+		p.mustGet(time.Minute, 1)
+		if total, _ := sent(); total > historyBytes*4/3 {
+			t.Errorf("of %d bytes, %d were sent", historyBytes, total)
+		}
+	})
+}

@@ -43,9 +43,16 @@ func (s *Snapshot) isWorthSharing(file listedFile) bool {
 	return !file.held && file.isSegment() && file.size > s.state.folder.MemoryBytes/smallShare
 }
 
+// hasRoomToShare reports whether the disk will not run short, which would empty the partial folder. What
+// a helper has written counts twice, until this snapshot has passed over it.
+func (s *Snapshot) hasRoomToShare() bool {
+	r := s.state.folder.Room()
+	return uint64(s.state.folder.expected.Load()+s.bytes)+shortFactor*r.Reserve() <= r.Free
+}
+
 // maybeShare comes once the snapshot knows what it lacks.
 func (s *Snapshot) maybeShare() {
-	if i := slices.IndexFunc(s.files, s.isWorthSharing); s.mayShare && i >= 0 && slices.ContainsFunc(s.files[i+1:], s.isWorthSharing) {
+	if i := slices.IndexFunc(s.files, s.isWorthSharing); s.mayShare && i >= 0 && slices.ContainsFunc(s.files[i+1:], s.isWorthSharing) && s.hasRoomToShare() {
 		s.claims = new(claims)
 	}
 	s.claimNext()
