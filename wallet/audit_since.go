@@ -13,7 +13,7 @@ import (
 // from nothing up to the account, is one more match. The few rules that reach back further look their rows up.
 
 // checkpointVersion changes with the layout or the rules, so that everything is read again.
-const checkpointVersion = 1
+const checkpointVersion = 2
 
 // Checkpoint is what AuditSince needs to know of the rows before it. It passes through JSON, and serves only one call.
 type Checkpoint struct {
@@ -64,7 +64,7 @@ func NextCheckpoint(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpo
 }
 
 // AuditSince is like AuditIn, for a state whose scans leave out the rows of a Checkpoint, which may be nil. Its lookups see them.
-// A problem that it finds may be only that the checkpoint does not fit. It does not check that times rise from one run to the next.
+// A problem that it finds may be only that the checkpoint does not fit.
 func AuditSince(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpoint, state kv.Reader) (Totals, error) {
 	a := resumeAudit(regions, id, earlier, state)
 	if a == nil {
@@ -124,6 +124,11 @@ func (g *ledgerAudit) beginRun(l *line) {
 // endRun checks the older entries that the run's own refer to.
 func (g *ledgerAudit) endRun() {
 	g.runs -= standing(g.id, g.next)
+	if g.next.version > 0 {
+		if before, _ := g.olderLine(g.next.version); before.UnixMicro > g.next.unixMicro {
+			g.Problem("entry %d of account %q does not lead to what follows it", before.Version, g.id)
+		}
+	}
 	sound := g.newer.Kind != KindTransferOut || g.newer.FeeOf == 0
 	for _, version := range slices.Collect(maps.Keys(g.undone)) {
 		debit, found := g.olderLine(version)

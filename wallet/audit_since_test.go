@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/json"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/ferrowise/cellgate"
@@ -79,4 +80,25 @@ func throughJSON(tb testing.TB, c *Checkpoint) (back *Checkpoint) {
 	must(tb, err)
 	must(tb, json.Unmarshal(data, &back))
 	return back
+}
+
+func TestATimeThatFallsAcrossACheckpointIsFound(t *testing.T) {
+	a := newHome(t, 1)
+	ann := a.fund(0, 100)
+	for _, key := range []string{"second", "third"} {
+		a.do(deposit(ann, key, 1), OK)
+	}
+	key := ledgerKey(nil, ann, 2)
+	var l line
+	a.tables.Reading(a.applied)
+	equal(t, a.tables.Get(key, l.code), true)
+	l.UnixMicro = 0
+	a.applied.Put(key, slices.Clone(a.tables.Encode(l.code)))
+	from := a.born[string(key)]
+	earlier, err := NextCheckpoint(nil, a.id, nil, part{a.applied, a.born, 0, from})
+	must(t, err)
+	equal(t, earlier != nil, true)
+	totals, err := AuditSince(nil, a.id, throughJSON(t, earlier), part{a.applied, a.born, from, math.MaxUint64})
+	must(t, err)
+	equal(t, len(totals.Problems), 1)
 }

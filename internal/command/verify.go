@@ -106,6 +106,9 @@ func printVerified(w io.Writer, r *verify.Result) {
 	}
 	fmt.Fprintf(w, "As of\t%s\n", r.At.Local().Format(time.DateTime))
 	fmt.Fprintf(w, "Copies\tequal in %d of %d cells; read %d copies, %d keys, %.1f MB\n", r.Agreed, cells, r.Copies, r.Keys, float64(r.Bytes)/1e6)
+	if r.Unread > 0 {
+		fmt.Fprintf(w, "Not read\t%.1f MB of history, which counts as earlier runs found it; --all reads it again\n", float64(r.Unread)/1e6)
+	}
 	if b.Text != nil {
 		fmt.Fprintln(w, strings.Join(b.Text(r.Exact), "\n"))
 	}

@@ -95,6 +95,7 @@ func (r *Result) amend(cells []cell.ID, later *Result) {
 		r.agreed[id] = later.agreed[id]
 	}
 	r.Agreed, r.Copies, r.Keys, r.Bytes = r.Agreed+later.Agreed, r.Copies+later.Copies, r.Keys+later.Keys, r.Bytes+later.Bytes
+	r.Unread += later.Unread
 	r.Differing, r.Skipped, r.Moving = append(r.Differing, later.Differing...), append(r.Skipped, later.Skipped...), later.Moving
 	r.Forces = append(r.Forces, later.Forces...)
 	r.Exact = r.Exact && len(r.Differing)+len(r.Forces) == 0

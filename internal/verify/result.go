@@ -18,7 +18,7 @@ type Verdict string
 
 // The verdicts.
 const (
-	// Sound means that every copy was read and compared, and the application's audit is exact.
+	// Sound means that every copy was compared, and read but for Result.Unread, and that the application's audit is exact.
 	Sound Verdict = "sound"
 	// Partial means that nothing wrong was found, but that not all was checked.
 	Partial Verdict = "partial"
@@ -42,6 +42,8 @@ type Result struct {
 	Copies int   `json:"copies"`
 	Keys   int64 `json:"keys"`
 	Bytes  int64 `json:"bytes"`
+	// Unread is the size on disk of the history that only earlier runs have read. Damage since then would not show.
+	Unread int64 `json:"unread_bytes"`
 	// Agreed counts the cells of which two or more copies were read, all equal.
 	Agreed int `json:"agreed"`
 	// Differing has the cells whose copies are not equal, or not all readable.
@@ -192,6 +194,7 @@ func (r *Result) spoiltByMove() bool {
 func (r *Result) compare(c Cell) {
 	for _, held := range c.Copies {
 		r.Copies, r.Keys, r.Bytes = r.Copies+1, r.Keys+held.Keys, r.Bytes+held.Bytes
+		r.Unread += held.Unread
 	}
 	if slices.ContainsFunc(c.Copies, func(held Copy) bool { return held.Unreadable != "" || held.Digest != c.Copies[0].Digest }) {
 		r.Differing = append(r.Differing, c)

@@ -73,6 +73,8 @@ type Finding struct {
 	Digest string `json:"digest,omitempty"`
 	Keys   int64  `json:"keys"`
 	Bytes  int64  `json:"bytes"`
+	// Unread is the size of the segments that were left out, because an earlier run has read their rows.
+	Unread int64 `json:"unread_bytes,omitempty"`
 	// Summary is from the application's Audit.
 	Summary json.RawMessage `json:"totals,omitempty"`
 	// Origin comes with it, and is what the application's marks are above the log's, after a restore.

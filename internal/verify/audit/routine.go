@@ -108,7 +108,9 @@ func (r *routine) checkFiles(f *Finding) error {
 	}
 	err := r.view.CheckHotFiles(r.pace.pause)
 	for _, g := range r.view.Segments() {
-		if err == nil && !read[g.Name] {
+		if read[g.Name] {
+			f.Unread += g.Size()
+		} else if err == nil {
 			err = r.view.CheckSegment(g, f.count, r.pace.pause)
 		}
 	}

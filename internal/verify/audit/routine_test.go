@@ -133,3 +133,13 @@ func TestAWrongRowIsFoundWhileItIsNewAndThenByAWholeRun(t *testing.T) {
 		})
 	}
 }
+
+func TestARunSaysHowMuchItLeftUnread(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCounter(t)
+		c.grow(1000, 500, 1)
+		if first, second, whole := c.verify(false, nil), c.verify(false, nil), c.verify(true, nil); first.Unread != 0 || second.Unread < 1000 || whole.Unread != 0 {
+			t.Errorf("a first run leaves %d bytes, a second %d and a whole one %d", first.Unread, second.Unread, whole.Unread)
+		}
+	})
+}
