@@ -18,7 +18,6 @@ func (c *Coordinator) watchSegments(ctx context.Context, p *progress, t *tenure)
 	}
 	watch := a.NewSegmentWatch()
 	var wg sync.WaitGroup
-	defer wg.Wait()
 	wg.Go(func() { // The cuts of earlier leaders may need segments that the newest does not.
 		for clock.Sleep(ctx, archive.LookAgain) {
 			if now, _, ok := c.during(p, t); !ok || now.kept.inventory != nil && watch.AddKept(ctx, now.kept.inventory) == nil {
@@ -26,6 +25,11 @@ func (c *Coordinator) watchSegments(ctx context.Context, p *progress, t *tenure)
 			}
 		}
 	})
+	c.keepWatch(ctx, p, t, watch)
+	wg.Wait()
+}
+
+func (c *Coordinator) keepWatch(ctx context.Context, p *progress, t *tenure, watch *archive.SegmentWatch) {
 	add := watch.Adder()
 	for next := time.Now(); clock.Sleep(ctx, max(time.Until(next), lookEvery)); {
 		now, _, ok := c.during(p, t)

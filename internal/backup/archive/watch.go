@@ -91,7 +91,8 @@ func (w *SegmentWatch) Look(ctx context.Context, cut uint64, keptSince time.Time
 		all.SetLimit(4 * checksAtOnce) // Nothing is read.
 		for _, s := range suspects {
 			all.Go(func() error {
-				if s.fault = w.archive.find(ctx, s.part); Unusable(s.fault) {
+				s.fault = w.archive.find(ctx, s.part)
+				if Unusable(s.fault) {
 					return nil
 				}
 				return s.fault
