@@ -44,7 +44,11 @@ var rewrites = [...]rewrite{
 	{"looks like a number that was given decimal places" + asText,
 		form(",.", `^-?(0|[1-9]\d*)[.,]0*$`), form(".", `^\d+(\.\d+)+$`)},
 	{"looks like a number that was formatted as money or a percentage" + asText,
-		form("$€£¥₹₦%", `^-?(\p{Sc}\p{Zs}*`+number+`|`+number+`(\p{Sc}|00\p{Zs}?%))$`), form("$", `^\$\pL`)},
+		form("$€£¥₹₦%", `^-?(\p{Sc}\p{Zs}*`+number+`|`+number+`(\p{Sc}|%))$`), form("$", `^\$\pL`)},
+	{"looks like a number in an accountant's parentheses" + asText,
+		form("(", `^\(\p{Sc}?(`+number+`)?\d\)$`), nil},
+	{"looks like a number with the suffix that a program gives its type; export the bare value",
+		form("Ln", `^-?[1-9]\d*(U?L|n)$`), digitThenLetter},
 	{"looks like an id that a spreadsheet took for a date" + asText,
 		form("- ", `^(\d\d?(-|\. | )`+month+`([- ]\d\d(\d\d)?)?|`+month+`[- ]\d\d)$`), form("- ", `^(\d+[- ]\pL+|\pL{3,4}[- ]\d+)$`)},
 	{"looks like an id that a spreadsheet took for a date or a time" + asText,
@@ -93,6 +97,11 @@ func word(words ...string) func(string) bool {
 }
 
 func hasNoDigit(id string) bool { return !strings.ContainsFunc(id, unicode.IsDigit) }
+
+// digitThenLetter knows ids such as 12345678Z, which ends in a check letter, and 7xKq.
+func digitThenLetter(id string) bool {
+	return strings.IndexFunc(id, unicode.IsDigit) == 0 && strings.ContainsFunc(id, unicode.IsLetter)
+}
 
 func beyondASCII(id string) bool { return utf8.RuneCountInString(id) < len(id) }
 
