@@ -61,7 +61,7 @@ type Options struct {
 	Log *slog.Logger
 	// FS is the file system, or nil for the real one.
 	FS vfs.FS
-	// Slowdown, if set, returns how many times longer than usual audits, and flushes that can wait, are to rest.
+	// Slowdown, if set, returns how many times longer than usual audits, and flushes that can wait, are to rest. Merges take that much longer.
 	Slowdown func() time.Duration
 	// Synced says that every write through a ticket is durable. Tickets are
 	// numbered across all copies.

@@ -349,3 +349,16 @@ func TestAKeyThatACachedBlockHasLostIsNotTakenForAbsent(t *testing.T) {
 		}
 	})
 }
+
+func TestMergesGiveWayToCallersAndStillEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		calm, full := newSealer(t, Options{FanIn: 4}), newSealer(t, Options{FanIn: 4, Slowdown: func() time.Duration { return 8 }})
+		calm.pay(30_000, 500, 0)
+		full.pay(30_000, 500, 0)
+		atOnce := len(full.segmentFiles())
+		time.Sleep(time.Second)
+		if want, later := len(calm.segmentFiles()), len(full.segmentFiles()); atOnce < 2*want || later != want {
+			t.Errorf("a calm store has %d segments, and a full one %d, and %d a second later", want, atOnce, later)
+		}
+	})
+}

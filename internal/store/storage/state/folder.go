@@ -43,7 +43,7 @@ type Config struct {
 	MemoryBytes int64
 	kv.AccessHints
 	Schema kv.Schema
-	// Slowdown, if set, multiplies the rests of audits, and of flushes that can wait.
+	// Slowdown, if set, multiplies the rests of audits, and of flushes that can wait, and the time that merges take.
 	Slowdown func() time.Duration
 	// FanIn is the fewest segments that are merged into one. Zero is the default.
 	FanIn int

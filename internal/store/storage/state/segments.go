@@ -16,6 +16,8 @@ import (
 const (
 	// mergers is two, so that a long merge does not keep the short ones waiting.
 	mergers = 2
+	// mergeStep is about how long a merge works between two pauses.
+	mergeStep = time.Millisecond
 	// Filters have the room that the images leave, and at least this share of the memory.
 	leastFilterShare = 16
 )
@@ -49,7 +51,7 @@ func (s *State) maybeMerge() (merged bool) {
 			s.mergedThrough = flushed
 			return nil
 		}
-		g, err := segments.Merge(run, s.pause)
+		g, err := segments.Merge(run, s.pauseMerge)
 		if err == nil {
 			s.replaceSegments(run, g)
 			merged = true
@@ -88,6 +90,14 @@ func (s *State) workOnSegments(work func(*segment.Set) error) bool {
 func (s *State) pause() error {
 	files.Rest(s.folder.FS)
 	return s.checkCurrent()
+}
+
+// pauseMerge divides a merge's pace by the folder's Slowdown. That is bounded, so merges go on under any load.
+func (s *State) pauseMerge() error {
+	if rest := s.folder.giveWay(mergeStep) - mergeStep; rest > 0 {
+		s.folder.rest(rest, nil)
+	}
+	return s.pause()
 }
 
 // runIndexer sees to it that a lookup in the segments of any state reads at most one page of an index. Spares
