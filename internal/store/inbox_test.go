@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -40,6 +41,28 @@ func TestAllQueuesTogetherTakeAnEighthOfTheMemory(t *testing.T) {
 			if all := int64(4 * workers * queueBytes(memory, workers)); all > memory/8 {
 				t.Errorf("%d cores and %d MiB: queues may hold %d MiB", cores, memory>>20, all>>20)
 			}
+		}
+	}
+}
+
+// Whether a message was dropped or taken, its bytes must leave the inbox's accounts.
+func TestInboxCountsNoBytesAtRest(t *testing.T) {
+	in, dropped := inbox{maxBytes: 64 << 20}, 0
+	queues := []*messageQueue{&in.replication, &in.requests, &in.transfers}
+	dice, data := rand.New(rand.NewPCG(1, 0)), make([]byte, 2<<20)
+	body := func() []byte { return data[:dice.IntN(len(data))] }
+	for range 2000 {
+		for range dice.IntN(80) {
+			dropped += len(in.put([]arrival{
+				{m: &msg.Append{Entries: []cell.Entry{{Changes: body()}, {}, {Changes: body()}}}},
+				{m: &msg.OutboxBatch{Body: body()}}, {m: &msg.OutboxAck{Body: body()}}, {m: &msg.Ack{}}, {m: &msg.Request{Body: body()}},
+			}))
+		}
+		in.take(queues[dice.IntN(len(queues))], nil, dice.IntN(400))
+	}
+	for i, q := range queues {
+		if in.take(q, nil, maxMessages); q.payloadBytes != 0 || dropped == 0 {
+			t.Errorf("after %d messages were dropped, the empty queue %d counts %d bytes", dropped, i, q.payloadBytes)
 		}
 	}
 }

@@ -355,6 +355,9 @@ func TestTheFirstLeapPassesAnyThatWasNotReserved(t *testing.T) {
 	c.inTransit = nil
 	c.restart(everySite...)
 	c.run(6 * time.Second) // No store is a witness, so the missing one is waited for until it is retired.
+	if epoch := c.leader().state.Record(0).Epoch; epoch >= 1<<20 {
+		t.Fatalf("it leapt to %d with no witness", epoch)
+	}
 	if err := c.change(c.leader(), failover.Request{Op: failover.OpRetire, Store: "e-store"}, false); err != nil {
 		t.Fatal(err)
 	}

@@ -43,3 +43,29 @@ func TestAWriteThatHasLeftIsAnsweredThoughItsCallerSeemsGoneButIsNotSentAgain(t 
 		}
 	}
 }
+
+func TestAWriteThatHasLeftIsNotReroutedForACallerWhoHasGone(t *testing.T) {
+	s := newSite()
+	answered := false
+	caller := &testCaller{answer: func(Answer) { answered = true }}
+	s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Keyed: true, Timeout: 5 * time.Second}, caller)
+	s.pass(0)
+	s.answer(0, msg.Queued)
+	caller.gone = true
+	s.pass(time.Second)
+
+	s.truth[testCell].Epoch++
+	s.gateway.Receive(s.now, msg.To(hostRouter), &msg.Routes{Routes: s.truth[:], Reach: msg.Ready})
+	if s.pass(replyWait); len(s.arrived) != 1 || !answered {
+		t.Errorf("it was sent %d times, and answered is %v", len(s.arrived), answered)
+	}
+}
+
+func TestRoutersPassOnASlowReply(t *testing.T) {
+	s := newSite()
+	answers := s.write(Request{})
+	s.pass(4 * time.Second)
+	if s.answer(0, msg.Done); !slices.Equal(outcomes(answers), []Outcome{Served}) {
+		t.Errorf("the caller got %v", outcomes(answers))
+	}
+}

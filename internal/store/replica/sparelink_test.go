@@ -201,15 +201,17 @@ func TestReturningSpareKeepsAThinLinksQueueShort(t *testing.T) {
 func TestReturningSpareIsFedSlowlyWhileEitherStoreIsBusy(t *testing.T) {
 	// Each is the lowest pace for the time of the test, and a first burst.
 	for busy, most := range map[string]int{"a": 6<<20 + 100<<10, "c": 2 << 20} {
-		synctest.Test(t, func(t *testing.T) {
-			c := newSharedSpare(t, 32, 32<<10)
-			c.busy = c.named(busy)
-			if c.run(5 * time.Second); c.sent < most/2 || c.sent > most {
-				t.Errorf("while %s was busy, the spare was sent %d bytes, and the pace allows %d", busy, c.sent, most)
-			}
-			c.busy = nil
-			c.mustCatchUp(t, 8*time.Second)
-		})
+		for entryBytes, excess := range map[int]int{32 << 10: 0, largeEntryBytes: 2 * largeEntryBytes} {
+			synctest.Test(t, func(t *testing.T) {
+				c := newSharedSpare(t, (1<<20)/entryBytes, entryBytes)
+				c.busy = c.named(busy)
+				if c.run(5 * time.Second); c.sent < most/2 || c.sent > most+excess {
+					t.Errorf("while %s was busy, the spare was sent %d bytes, and the pace allows %d", busy, c.sent, most)
+				}
+				c.busy = nil
+				c.mustCatchUp(t, 8*time.Second)
+			})
+		}
 	}
 }
 

@@ -82,6 +82,9 @@ func (w *world) noteEvent(e failover.Event, by *memberHost) {
 	}
 	last := m.last[e.Cell]
 	inOrder := e.Epoch == last.Epoch+1 && (e.State == cell.Isolated || slices.Contains(successors[last.State], e.State))
+	if e.State == last.State && e.State != cell.Isolated { // That is a change of spare.
+		inOrder = inOrder && e.Home == last.Home && e.Standby == last.Standby
+	}
 	leaps := e.Cause == failover.CauseRecovered && e.State == cell.Isolated && e.Epoch > last.Epoch
 	if !inOrder && !leaps {
 		w.fail("out-of-order", "cell %d goes from %v in epoch %d to %v in epoch %d", e.Cell, last.State, last.Epoch, e.State, e.Epoch)
