@@ -46,7 +46,8 @@ transfers, and read the payee's balance at its home site every 4 ms: about 30 in
 At a low rate a credit that does not wait for a pulse costs an `Append` of its own, and the stores use about 7% more.
 
 At 65 stores they used 15% more, and synced 300 times a second in place of 240. A round's length follows the store's work, which was counted in entries. So e0fd2511 counts batches and acknowledgements too.
-Its effect has not been measured.
+Three more alternate runs, on a noisier host, then gave 551, 584 and 566 µs, against 629, 681 and 552 before. A store sent 1,650 to 1,720 packets a second, against 2,130 and 2,210 (and 1,500 in a run that was starved of CPU).
+The worst payee was 32, 51 and 42 ms past two round trips: 1 of 89 missed the aim, against 25 of 73.
 
 These stores had cores to spare, so "before" waited only 25 ms for a packet. One-core stores waited 250 ms. By arithmetic, 65 of those at peak now send about 520 packets a second for transfers,
 where they sent 260 and some 130 bare acknowledgements; without the grid it would be 580 and 350. That has not been run.
