@@ -64,7 +64,7 @@ where they sent 260 and some 130 bare acknowledgements; without the grid it woul
 
 ## Checks
 
-2,000 seeds each of `TestSeeds`, `TestMarkets` and `TestCuts`, in which every store uses the grid. The mutant `batch-follows` is caught by `money`.
+2,000 seeds of `TestSeeds`, 666 of `TestMarkets` and 400 of `TestCuts` pass, in which every store uses the grid. The mutant `batch-follows` is caught by `money`.
 37f6551's stores were killed with about 190 transfers pending. This program opened their folders and settled all, and `verify` was sound.
 The commerce workload passed its check on 25 stores with the grid forced on, through a relay's death and a site's cut.
 
