@@ -117,6 +117,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [The first release on many machines](results-many-machines.md)
 - [Overload, routing and size, in labs](results-overload.md)
 - [Drills, simulations and small benchmarks](results-faults.md)
+- [Results up to 37f6551](results-to-37f6551.md)
 
 ## Testing
 

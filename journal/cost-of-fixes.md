@@ -1,7 +1,7 @@
 # What the fixes since ee73f9b cost on the request path
 
 Several fixes touch it: a gateway asks the kernel about each write's connection, messages carry a few more fields, a store's hash is seeded, the event loop counts its absences, and a home [sweeps its state](bugs/wrong-state.md).
-They were timed together at four commits, and not one by one. [Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the method and the later runs.
+They were timed together at four commits, and not one by one. [Results](results-to-37f6551.md#one-large-machine-against-earlier-commits-and-peers) has the method and the later runs.
 
 **At 301decf, before the sweep,** three runs each:
 

@@ -51,7 +51,7 @@ The rejected variants were switches on a branch of a few lines each, and are not
 
 ## Against c6eda86
 
-Two sittings of three alternating runs, by [the usual command](../docs/results.md#one-large-machine-against-earlier-commits-and-peers). All passed the check, with no failure at a surviving site. † marks a run in which the
+Two sittings of three alternating runs, by [the usual command](results-to-37f6551.md#one-large-machine-against-earlier-commits-and-peers). All passed the check, with no failure at a surviving site. † marks a run in which the
 vCPUs waited for the host for 2 to 5% of the time.
 
 | Requests/s | Commit | Outage, s | p99 above the floor, ms: reads | Writes | CPU per request, µs |

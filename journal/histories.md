@@ -38,7 +38,7 @@ One simulator family, `TestRestoredMembers`, replaced two. On the rules of ee73f
 That run left out the checks on events, which need a history's id.
 As first written the family was too stormy: few failovers got as far as a write, and it missed three planted bugs in 150 seeds. Most seeds are now calm between restores, and one fault aims at a store that joins.
 It then found a lost write at its 1st seed with two sites allowed to be missing, at its 67th with retirements trusted, and at its 305th with stores' later configurations ignored. Only a directed test catches a missing halt.
- [Results](../docs/results.md#the-simulator-and-drills) has the runs on the new rules.
+ [Results](results-to-37f6551.md#the-simulator-and-drills) has the runs on the new rules.
 Events are now compared within each history, with no member excused, and each history's epochs must pass all of the last one's. In 600 seeds the route check sees 25,996 routes sent in doubt.
 
 Seeds 6000001710717, 6000034220068 and 6000034180113 now belong to that family, and so take other courses. Their old ones are held by `TestALongerLineageDoesNotBringBackAnAbandonedLog`,

@@ -52,4 +52,4 @@ At 150,000 requests/s a read is 39 ms above the floor at the median. We timed ba
 
 The network alone thus takes 10 to 19 ms that the floor does not count, and its longest of 150 tries was 20 to 40 ms on each hop. Halving the waits doubles the packets, which brings the pauses back: that run had the same median and a worse p99.
 A third of the rate changed nothing either (36 and 99 ms). **So 50 ms at the 99th percentile is out of reach on these machines with this many links,** by any setting that we tried.
-Machines with more cores have no such quota to meet, and [need no windows](../docs/results.md#one-large-machine-against-earlier-commits-and-peers).
+Machines with more cores have no such quota to meet, and [need no windows](results-to-37f6551.md#one-large-machine-against-earlier-commits-and-peers).

@@ -180,7 +180,7 @@ From `/proc` over 5 s, after `cellgate lab up $LAB`. Two runs each of 9b79cac an
 
 ## After the first release, before the tuning
 
-These ran by [the current method](../docs/results.md#one-large-machine-against-earlier-commits-and-peers), after [the new checks](cost-of-checks.md) and before [their cost was won back](cost-of-waiting.md).
+These ran by [the current method](results-to-37f6551.md#one-large-machine-against-earlier-commits-and-peers), after [the new checks](cost-of-checks.md) and before [their cost was won back](cost-of-waiting.md).
 Every run passed the check. Here † marks a run in which the vCPUs waited for the host for 2 to 9% of the time; in the others it was under 1%.
 
 | Requests/s | Commit | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs | Failed at surviving sites |
@@ -204,7 +204,7 @@ The outage equalled c6eda86's. By the medians, CPU was 10% higher at 15,000 requ
 
 ## Notes on the runs of ccaed39
 
-[Results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers) has the figures. No run was discarded or repeated, and the older commit ran first in each pair.
+[Results](results-to-37f6551.md#one-large-machine-against-earlier-commits-and-peers) has the figures. No run was discarded or repeated, and the older commit ran first in each pair.
 
 - Against c6eda86 at 150,000 requests/s, the vCPUs waited for the host for 1.5, 2.3 and 0.2% of ccaed39's runs, and 2.6, 4.5 and 1.4% of c6eda86's. That may account for the 3% of CPU. At 15,000 they waited for about 0.1% or less.
 - The outage of 0.46 s is the only one with the controller's leader in the cut site.
@@ -214,7 +214,7 @@ The outage equalled c6eda86's. By the medians, CPU was 10% higher at 15,000 requ
 
 ## The cost of the fixes, on a1debfb
 
-Four runs each at 150,000 requests/s, after a warm-up of 40 s, by the method in [results](../docs/results.md#one-large-machine-against-earlier-commits-and-peers), which has the later runs.
+Four runs each at 150,000 requests/s, after a warm-up of 40 s, by the method in [results](results-to-37f6551.md#one-large-machine-against-earlier-commits-and-peers), which has the later runs.
 
 | Commit | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs |
 |---|---|---|---|---|
