@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // settle sends all that each store may now send.
 func (g *Gen) settle(s *State) {
 	var leases uint32
@@ -11,49 +13,69 @@ func (g *Gen) settle(s *State) {
 		case r.active() && g.is(s, i, r.home, bootHome):
 			r.pub, r.pubSent = me.log, true
 			me.lease |= 1 << me.epoch
-		case r.active() && g.is(s, i, r.standby, bootStandby):
-			me.promise |= 1 << me.epoch
-			s.granted |= 1 << me.epoch
-			s.heard.complete = s.heard.complete || now && r.state == open && me.log.complete()
+		case r.active() && g.follows(s, i, r):
+			s.grant(i)
+			if now && r.state == open && me.log.complete() {
+				s.heard.complete |= 1 << r.standbys.index(i)
+			}
 		case r.state == catchingUp && g.is(s, i, r.next, bootPlan):
 			if r.marker != 0 || !g.on(markerFirst) {
 				r.pub, r.pubSent = me.log, true
 			}
 			s.heard.homeMarker = s.heard.homeMarker || now && r.marker != 0 && me.dur >= r.marker && me.log.same(&r.pub, r.marker)
-		case r.state == catchingUp && now && r.marker != 0 && g.is(s, i, r.nsb, bootPlan):
+		case r.state == catchingUp && now && r.marker != 0 && g.follows(s, i, r):
 			synced := me.dur >= r.marker || !g.on(followerSync)
-			s.heard.standbyMarker = s.heard.standbyMarker || synced && (g.on(marker) || me.log.n == r.marker) && me.log.same(&r.pub, r.marker)
+			if synced && (g.on(marker) || me.log.n == r.marker) && me.log.same(&r.pub, r.marker) {
+				s.heard.standbyMarker |= 1 << r.nsbs.index(i)
+			}
+		}
+		if r.switched {
+			g.leaseSwitched(s, i, r)
 		}
 		leases |= me.lease
 	}
 	g.acknowledge(s)
+	s.heard.widened = s.heard.widened || g.maySwitch(s)
 	for i := range g.stores {
 		g.pass(s, i)
 	}
 	g.forget(s, leases)
 }
 
+// grant has store i give a lease in its epoch.
+func (s *State) grant(i int) {
+	s.st[i].promise |= 1 << s.st[i].epoch
+	s.granted[i] |= 1 << s.st[i].epoch
+}
+
 // acknowledge has each standby and next standby say how much of its sender's log it
 // has. That counts in the same pair's later epochs too.
 func (g *Gen) acknowledge(s *State) {
-	var term, ack uint8
+	var term uint8
+	var acks [maxProcs]uint8
 	for e := uint8(1); e <= s.cur; e++ {
 		r := &s.slot[e]
 		if r.state == 0 || r.state == isolated && g.on(ackTerm) {
 			continue
 		}
-		p, rule, sending := r.standby, bootStandby, r.active() && r.pubSent
+		sending := r.active() && r.pubSent
 		if r.state == catchingUp {
-			p, rule, sending = r.nsb, bootPlan, r.marker != 0 && (r.pub.n > r.marker || g.joint)
+			sending = r.marker != 0 && (r.pub.n > r.marker || g.joint || r.switched)
 		}
-		if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, rule) && (sb.epoch == e || sb.epoch > e && r.active() && !g.on(fence)) {
-			matched, _ := sb.log.match(&r.pub)
-			r.ack = max(r.ack, matched)
+		carries := r.term(e) == term && g.on(marker) || !g.on(ackTerm)
+		for k := range r.acks {
+			if carries && (!r.incoming(k) || !g.on(incomingAckAfresh)) {
+				r.acks[k] = max(r.acks[k], acks[k])
+			}
 		}
-		if r.term(e) == term && g.on(marker) || !g.on(ackTerm) {
-			r.ack = max(r.ack, ack)
+		followers := r.followers()
+		for k, p := range followers.all() {
+			if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, r.bootRule(k)) && (sb.epoch == e || sb.epoch > e && r.active() && !g.on(fence)) {
+				matched, _ := sb.log.match(&r.pub)
+				r.acks[k] = max(r.acks[k], matched)
+			}
 		}
-		term, ack = r.term(e), r.ack
+		term, acks = r.term(e), r.acks
 	}
 }
 
@@ -66,24 +88,27 @@ func (g *Gen) forget(s *State, leases uint32) {
 		}
 		can := func(p Proc, rule Rule) bool { return s.st[p.id].epoch <= e && g.is(s, int(p.id), p, rule) }
 		live := e == s.cur
+		if followers := r.followers(); r.active() || r.state == catchingUp {
+			for k, p := range followers.all() {
+				live = live || can(p, r.bootRule(k))
+			}
+		}
 		switch {
-		case r.active():
-			live = live || can(r.home, bootHome) || can(r.standby, bootStandby)
-		case r.state == promoted:
+		case r.active() || r.state == promoted:
 			live = live || can(r.home, bootHome)
 		case r.state == catchingUp:
-			live = live || can(r.next, bootPlan) || can(r.nsb, bootPlan) || g.joint && r.marker != 0 && (can(r.home, jointVerified) || can(r.standby, jointVerified))
+			live = live || can(r.next, bootPlan) || g.joint && r.marker != 0 && (can(r.home, jointVerified) || can(r.standbys.p[0], jointVerified))
 		}
 		if !live {
 			*r = Slot{}
-		} else if r.active() && can(r.home, bootHome) {
+		} else if (r.active() || r.switched) && can(r.home, bootHome) {
 			leases |= 1 << e
 		}
 	}
-	s.granted &= leases
 	for i := range g.stores {
 		me := &s.st[i]
 		me.promise &= leases
+		s.granted[i] &= leases
 		for me.epoch > 0 && s.slot[me.epoch].state == 0 && s.slot[me.epoch-1].state == 0 {
 			me.epoch--
 		}
@@ -98,7 +123,7 @@ func (g *Gen) check(s *State) {
 	for i := range g.stores {
 		me := &s.st[i]
 		held |= me.log.writes(me.dur)
-		if g.serves(s, i) && (me.lease&s.granted != 0 || !g.on(readLease)) || g.readsJointly(s, i) { // it could answer a read now
+		if (g.serves(s, i) || g.readsSwitched(s, i)) && (g.leased(s, i) || !g.on(readLease)) || g.readsJointly(s, i) { // it could answer a read now
 			got := me.log.writes(me.log.applied)
 			if s.seen&^got != 0 {
 				s.fail(staleRead)
@@ -106,14 +131,14 @@ func (g *Gen) check(s *State) {
 			s.seen |= got
 		}
 	}
-	if h := &s.st[r.home.id]; (r.active() || r.state == promoted) && g.is(s, int(r.home.id), r.home, bootHome) {
+	if h := &s.st[r.home.id]; (r.active() || r.state == promoted || r.switched && r.marker != 0) && g.is(s, int(r.home.id), r.home, bootHome) {
 		if s.acked&^h.log.writes(h.log.n) != 0 {
 			s.bad = lostAck
 		} else if s.truth.n > h.log.n || h.log.complete() && h.log.e[s.truth.n] != s.truth.e[s.truth.n] {
 			s.fail(appliedDropped)
 		}
 	}
-	if g.opt(wipeBoth | oldBoth) {
+	if g.losesBoth() {
 		return // data is gone; the cell need only refuse to open
 	}
 	if s.acked&^held != 0 {
@@ -121,10 +146,13 @@ func (g *Gen) check(s *State) {
 	}
 	// If every store came back and reported now, could the controller make a plan that finishes?
 	var rep [maxStores]Report
-	rep[r.home.id], rep[r.standby.id] = g.report(s, int(r.home.id)), g.report(s, int(r.standby.id))
+	members := r.members()
+	for _, p := range members.all() {
+		rep[p.id] = g.report(s, int(p.id))
+	}
 	ws, n := g.logSources(r, &rep, s.truth.n)
 	for _, w := range ws[:n] {
-		if g.reached(s, w.id) || g.relays(s, w, r.home.id) || g.relays(s, w, r.standby.id) {
+		if g.reached(s, w.id) || slices.ContainsFunc(members.all(), func(p Proc) bool { return g.relays(s, w, p.id) }) {
 			return
 		}
 	}

@@ -6,8 +6,8 @@ import "slices"
 func (g *Gen) move(t *State, state uint8) *Slot {
 	r := t.slot[t.cur]
 	t.cur++
-	t.slot[t.cur] = Slot{state: state, home: r.home, standby: r.standby, pairMarker: r.pairMarker, base: r.base}
-	t.heard = Heard{}
+	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base}
+	t.heard = Heard{widened: t.heard.widened && !g.on(widenedFresh)}
 	if g.on(freshReports) {
 		t.rep = [maxStores]Report{}
 	}
@@ -17,7 +17,10 @@ func (g *Gen) move(t *State, state uint8) *Slot {
 // isolate seals the cell. The controller has heard either the latest commit position, or none.
 func (g *Gen) isolate(t *State, heard bool) {
 	r := g.move(t, isolated)
-	if t.slot[t.cur-1].state == serving {
+	if was := &t.slot[t.cur-1]; was.state == serving {
+		if all := was.followers(); !g.on(incomingNoSource) && all.n < maxProcs {
+			r.standbys = all
+		}
 		r.base = uint8(r.pairMarker)
 	}
 	if heard && r.served() {
@@ -32,15 +35,11 @@ func (r *Slot) served() bool {
 
 // logSources lists the members that the log source rule allows, given a position known to be committed.
 func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [maxStores]Proc, n int) {
-	pair := [2]Proc{r.home, r.standby}
-	for k, p := range pair {
-		a, b := rep[p.id], rep[pair[1-k].id]
+	members := r.members()
+	for _, p := range members.all() {
+		a := rep[p.id]
 		verified := a.boot == p.boot || !g.on(bootVerified)
-		greater := a.last >= b.last || !g.on(greaterLast)
-		if !g.on(epochFirst) {
-			greater = uint8(a.last) >= uint8(b.last)
-		}
-		best := b.sent && !b.vouches(pair[1-k]) && greater || !b.sent && !g.on(bothReport)
+		best := a.sent && !verified && g.outlasts(p, members, rep)
 		floor := uint8(a.last) >= committed || !g.on(reachFloor)
 		if a.sent && (verified || best && floor && (a.last >= r.pairMarker || !g.on(reachMarker))) {
 			ws[n] = Proc{p.id, a.boot}
@@ -53,22 +52,47 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [
 	return
 }
 
+// outlasts says whether the other members have all reported, and none has a better claim than p.
+func (g *Gen) outlasts(p Proc, members Procs, rep *[maxStores]Report) bool {
+	a, reports := rep[p.id], uint8(1)
+	for _, o := range members.all() {
+		b := rep[o.id]
+		if o == p || !b.sent {
+			continue
+		}
+		greater := a.last >= b.last || !g.on(greaterLast)
+		if !g.on(epochFirst) {
+			greater = uint8(a.last) >= uint8(b.last)
+		}
+		if b.vouches(o) || !greater {
+			return false
+		}
+		reports++
+	}
+	return reports == members.n || reports == 2 && !g.on(eachReport) || !g.on(bothReport)
+}
+
 // vouches says whether a member's report rules out every other log: it is verified, and has not stood down.
 func (x Report) vouches(member Proc) bool { return x.boot == member.boot && !x.stoodDown }
 
-// withLaterCopies adds, to the log sources of two restarted members, the other sealed copies whose logs go on from theirs.
+// withLaterCopies adds, to the log sources of members that have all restarted, the other sealed copies whose logs go on from theirs.
 // The controller may not hear of those, except under old-both, where the latest must be taken.
 func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]Proc, int) {
 	r := &s.slot[s.cur]
-	home, standby := s.rep[r.home.id], s.rep[r.standby.id]
-	if n == 0 || !g.on(laterCopy) || !home.sent || !standby.sent || home.vouches(r.home) || standby.vouches(r.standby) {
+	if n == 0 || !g.on(laterCopy) {
 		return ws, n
 	}
-	last := max(home.last, standby.last)
+	members, last := r.members(), uint16(0)
+	for _, p := range members.all() {
+		if x := s.rep[p.id]; !x.sent || x.vouches(p) {
+			return ws, n
+		}
+		last = max(last, s.rep[p.id].last)
+	}
 	end := last
 	for i, c := range s.st[:g.stores] {
 		switch p := (Proc{uint8(i), c.boot}); {
-		case p.id == r.home.id || p.id == r.standby.id || c.log.last() <= last || !c.log.covers(end):
+		case members.has(i) || c.log.last() <= last || !c.log.covers(end):
 		case g.opt(oldBoth) && c.epoch != s.cur:
 			return ws, 0
 		case g.opt(oldBoth):
@@ -96,9 +120,9 @@ func (g *Gen) reached(s *State, w uint8) bool {
 // a complete copy reaches. It must be the source's partner, and the source must have restarted or stood down.
 func (g *Gen) relays(s *State, source Proc, a uint8) bool {
 	r, from, via := &s.slot[s.cur], &s.st[source.id].log, s.st[a].log
-	partner := a != source.id && (a == r.home.id || a == r.standby.id)
+	partner := a != source.id && r.members().has(int(a))
 	p, met := via.match(from)
-	verified := (source == r.home || source == r.standby) && s.st[source.id].stoodDown == 0
+	verified := r.members().names(source) && s.st[source.id].stoodDown == 0
 	if !g.on(relay) || !partner || verified || !met {
 		return false
 	}
@@ -132,6 +156,8 @@ func (g *Gen) controller() {
 		g.emit("ctl: change of spare, epoch %d, home s%d", int(t.cur), int(r.home.id))
 	}
 	switch h := s.heard; r.state {
+	case serving:
+		g.plannedMoves(r)
 	case isolated:
 		g.plans(r)
 	case catchingUp:
@@ -139,10 +165,10 @@ func (g *Gen) controller() {
 			g.isolate(g.fork(), true)
 			g.emit("ctl: isolated, epoch %d, as s%d has relayed the log", int(s.cur+1), int(r.next.id))
 		}
-		if (h.homeMarker || !g.on(homeMarker)) && (h.standbyMarker || !g.on(standbyMarker)) && h.leaseOver {
+		if (h.homeMarker || !g.on(homeMarker)) && (g.heardAll(h.standbyMarker, r.nsbs, eachMarker) || !g.on(standbyMarker)) && h.leaseOver {
 			t := g.fork()
 			o := g.move(t, promoted)
-			o.home, o.standby, o.pairMarker = r.next, r.nsb, uint16(s.cur)<<8|uint16(r.marker)
+			o.home, o.standbys, o.pairMarker = r.next, r.nsbs, uint16(s.cur)<<8|uint16(r.marker)
 			if !g.on(marker) {
 				o.pairMarker = r.pub.last()
 			}
@@ -152,12 +178,13 @@ func (g *Gen) controller() {
 		g.move(g.fork(), open)
 		g.emit("ctl: open, epoch %d, home s%d", int(s.cur+1), int(r.home.id))
 	case open:
-		if h.complete || !g.on(servingComplete) {
+		if g.heardAll(h.complete, r.standbys, eachComplete) || !g.on(servingComplete) {
 			t := g.fork()
 			g.move(t, serving).base = 0
 			if g.refill && t.paired(r) {
-				t.disks, t.spoilt = 0, 0
+				t.disks, t.spoilt, t.badDisks = 0, 0, 0
 			}
+			g.noteServed(t)
 			g.emit("ctl: serving, epoch %d, home s%d", int(t.cur), int(r.home.id))
 		}
 	}
@@ -175,16 +202,16 @@ func (g *Gen) plans(r *Slot) {
 	for _, w := range ws[:n] {
 		for a := range g.stores {
 			useful := !g.calm || reaches(&s.st[a].log, &s.st[w.id].log) || n == 1 && !g.reached(s, w.id) && g.relays(s, w, uint8(a))
-			for b := range g.stores {
-				if a == b || !useful || g.calm && (a == g.cut || b == g.cut || s.st[a].epoch != s.cur) {
-					continue
-				}
+			if !useful || g.calm && (g.cut>>a&1 != 0 || s.st[a].epoch != s.cur) {
+				continue
+			}
+			for standbys := range g.standbysFor(a) {
 				o := g.move(g.fork(), catchingUp)
-				o.source, o.next, o.nsb = w, Proc{uint8(a), s.st[a].boot}, Proc{uint8(b), s.st[b].boot}
+				o.source, o.next, o.nsbs = w, s.proc(a), standbys
 				if !g.on(pairAtPromoted) {
-					o.home, o.standby = o.next, o.nsb
+					o.home, o.standbys = o.next, o.nsbs
 				}
-				g.emit("ctl: catching up, source s%d, next home and standby %02d", int(w.id), a*10+b)
+				g.emit("ctl: catching up, source s%d, next home and standby "+standbys.format(), int(w.id), standbys.digits(a))
 			}
 		}
 	}

@@ -40,11 +40,16 @@ func (g *Gen) faults() {
 			g.emit("s%d crashes, keeping %d entries", i, int(me.dur))
 			g.suspend(i)
 		}
+		if !g.maySpoil(i) {
+			continue
+		}
 		g.damage(i)
 		if diskFault && !g.opt(wipeBoth) && me.log.n > 0 {
 			t := g.fork()
-			t.disks++
-			t.image, t.imageOf = Log{}, 0
+			g.spoil(t, i)
+			if int(t.disks) == g.disks {
+				t.image, t.imageOf = Log{}, 0
+			}
 			g.restart(t, i, &Log{})
 			g.emit("s%d restarts on an empty disk (had %d)", i, int(me.log.n))
 		}
@@ -55,7 +60,7 @@ func (g *Gen) faults() {
 		}
 		if diskFault && int(s.imageOf) == i+1 {
 			t := g.fork()
-			t.disks++
+			g.spoil(t, i)
 			t.image, t.imageOf = Log{}, 0
 			g.restart(t, i, &s.image)
 			g.emit("s%d restarts on its old disk of %d entries", i, int(s.image.n))
@@ -65,8 +70,8 @@ func (g *Gen) faults() {
 		t := g.fork()
 		t.disks++
 		g.restart(t, int(r.home.id), &Log{})
-		g.restart(t, int(r.standby.id), &Log{})
-		g.emit("s%d and s%d restart on empty disks", int(r.home.id), int(r.standby.id))
+		g.restart(t, int(r.standbys.p[0].id), &Log{})
+		g.emit("s%d and s%d restart on empty disks", int(r.home.id), int(r.standbys.p[0].id))
 	}
 	if int(s.disks) < g.disks && g.opt(oldBoth) {
 		g.agePair()
@@ -86,7 +91,7 @@ func (g *Gen) agePair() {
 		clear(old.e[n+1:])
 		old.n, old.applied = n, n
 		for i, c := range s.st[:g.stores] {
-			if i == int(r.home.id) || i == int(r.standby.id) {
+			if i == int(r.home.id) || i == int(r.standbys.p[0].id) {
 				continue
 			} else if c.epoch != s.cur || c.dur < c.log.n {
 				return
@@ -100,7 +105,7 @@ func (g *Gen) agePair() {
 		held |= t.truth.writes(t.truth.n)
 		t.acked, t.seen = t.acked&held, t.seen&held
 		g.restart(t, int(r.home.id), &old)
-		g.restart(t, int(r.standby.id), &old)
+		g.restart(t, int(r.standbys.p[0].id), &old)
 		g.emit("s%d and its partner restart on old disks of %d entries", int(r.home.id), int(n))
 	}
 }
@@ -117,7 +122,7 @@ func (g *Gen) damage(i int) {
 		t := g.fork()
 		t.damages++
 		if !again {
-			t.disks++
+			g.spoil(t, i)
 		}
 		t.spoilt = uint8(i + 1)
 		return &t.st[i].log

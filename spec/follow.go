@@ -22,7 +22,7 @@ func (g *Gen) follow(i int, src *Log) {
 		t := &g.fork().st[i]
 		t.log.push(src.e[l.n+1])
 		g.t.noteChecked(i, src.e[l.n+1])
-		if g.joint && g.on(jointForgets) {
+		if (g.joint || g.moves > 0) && g.on(jointForgets) {
 			t.disputed, t.disputedEntry = 0, 0
 		}
 		if g.on(followerSync) {
@@ -88,7 +88,7 @@ func (g *Gen) startTail(i int, src *Log, from uint8) {
 // spare lists the steps of a store outside an active pair. Any such store may be the spare.
 func (g *Gen) spare(i int, r *Slot) {
 	g.follow(i, g.spareLog(r))
-	if r.state != serving {
+	if r.state != serving && !r.switched {
 		g.startTail(i, &r.pub, r.base)
 		return
 	}
@@ -101,7 +101,7 @@ func (g *Gen) nextHome(i int, r *Slot) {
 	me := &g.s.st[i]
 	l := &me.log
 	if r.marker != 0 {
-		if !g.on(commitAtPromoted) && me.epoch == g.s.cur && g.s.heard.standbyMarker && me.dur >= r.marker && l.applied < r.marker {
+		if !g.on(commitAtPromoted) && me.epoch == g.s.cur && g.heardAll(g.s.heard.standbyMarker, r.nsbs, eachMarker) && me.dur >= r.marker && l.applied < r.marker {
 			g.fork().apply(i, r.marker)
 			g.emit("s%d applies through %d before promoted", i, int(r.marker))
 		}
@@ -149,7 +149,7 @@ func (g *Gen) nextStandby(i int, r *Slot) {
 func (g *Gen) trim(i int, r *Slot) {
 	l := &g.s.st[i].log
 	limit := l.applied
-	if r.state != serving {
+	if r.state != serving && !r.switched {
 		limit = min(limit, r.base)
 	}
 	if !g.calm && int(g.s.trims) < g.trims && limit > l.beneath {

@@ -12,7 +12,7 @@ func (g *Gen) pass(s *State, i int) {
 	me := &s.st[i]
 	r := &s.slot[me.epoch]
 	if r.active() && g.is(s, i, r.home, bootHome) || r.state == catchingUp && g.is(s, i, r.next, bootPlan) {
-		me.held = min(me.held, me.log.n-min(r.ack, me.log.n))
+		me.held = min(me.held, me.log.n-min(g.acked(r), me.log.n))
 		r.pubHeld = me.held
 	}
 }
@@ -42,7 +42,7 @@ func (g *Gen) spareLog(r *Slot) *Log {
 // noteChecked follows store i's copying of entry x. Neither a spare nor anyone in a later term checks it.
 func (t *State) noteChecked(i int, x uint8) {
 	e := t.st[i].epoch
-	if r := &t.slot[e]; x>>3 >= r.term(e) && (!r.active() || i == int(r.standby.id)) {
+	if r := &t.slot[e]; x>>3 >= r.term(e) && (!r.active() && !r.switched || r.followers().has(i)) {
 		t.unchecked &^= 1 << (x & 7)
 	}
 }

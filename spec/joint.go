@@ -5,7 +5,7 @@ package main
 
 // members visits those of the pair whose answers the next home needs.
 func (g *Gen) members(r *Slot, visit func(k int, p Proc)) {
-	for k, p := range [...]Proc{r.home, r.standby} {
+	for k, p := range [...]Proc{r.home, r.standbys.p[0]} {
 		if p != r.next && (k == 0 && g.on(jointHome) || k == 1 && g.on(jointStandby)) {
 			visit(k, p)
 		}
@@ -16,7 +16,7 @@ func (g *Gen) members(r *Slot, visit func(k int, p Proc)) {
 func (g *Gen) serveJointly(i int, r *Slot) {
 	s := g.s
 	me := &s.st[i]
-	through := min(me.dur, r.ack)
+	through := min(me.dur, g.acked(r))
 	if !g.on(jointNext) {
 		through = me.dur
 	}
@@ -25,7 +25,7 @@ func (g *Gen) serveJointly(i int, r *Slot) {
 		if !g.is(s, i, p, jointVerified) {
 			return
 		}
-		if !g.is(s, i, r.nsb, bootPlan) {
+		if !g.is(s, i, r.nsbs.p[0], bootPlan) {
 			g.follow(i, &r.pub)
 		}
 		if matched, _ := me.log.match(&r.pub); matched >= r.marker && matched > r.backed[k] && matched <= me.dur {
@@ -46,7 +46,7 @@ func (g *Gen) readsJointly(s *State, i int) bool {
 	me := &s.st[i]
 	r := &s.slot[me.epoch]
 	answers := func(p Proc, rule Rule) bool { return s.st[p.id].epoch <= me.epoch && g.is(s, int(p.id), p, rule) }
-	ok := g.joint && r.state == catchingUp && r.marker != 0 && me.log.applied >= r.marker && g.is(s, i, r.next, bootPlan) && answers(r.nsb, bootPlan)
+	ok := g.joint && r.state == catchingUp && r.marker != 0 && me.log.applied >= r.marker && g.is(s, i, r.next, bootPlan) && answers(r.nsbs.p[0], bootPlan)
 	g.members(r, func(_ int, p Proc) { ok = ok && (answers(p, jointVerified) || !g.on(jointRead)) })
 	return ok
 }

@@ -8,6 +8,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -16,11 +17,13 @@ import (
 // Config holds the bounds.
 type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
-	old, first, filling, refill, joint, held                                            bool
-	off                                                                                 Rule
+	standbys, moves                                                                     int
+	old, first, filling, refill, joint, held, narrow                                    bool
+	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
 	walks                                                                               int64
 	bits                                                                                int
+	start                                                                               *State // after an opening, or nil
 }
 
 // Result is the end of a search, or of a set of walks.
@@ -77,6 +80,10 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.refill, "refill", false, "allow a new bad disk each time the cell is serving again")
 	f.BoolVar(&c.joint, "joint", false, "let plans serve before they are promoted")
 	f.BoolVar(&c.held, "held", false, "have a home sync a write only once its standby has it")
+	f.IntVar(&c.standbys, "standbys", 1, "the most standbys that a cell may have, 1 or 2 (2 is not built)")
+	f.BoolVar(&c.narrow, "narrow", false, "start on one standby, however many are allowed")
+	f.IntVar(&c.moves, "moves", 0, "planned moves that widen and then switch (not built)")
+	from := f.String("from", "", "start after an opening: "+strings.Join(slices.Sorted(maps.Keys(openings)), " "))
 	f.Int64Var(&c.walks, "walks", 0, "take this many random walks instead of searching")
 	f.IntVar(&c.bits, "bits", 24, "log2 of the slots in the table of states, 8 bytes each, from 22 to 33")
 	f.Func("x", "rules to remove, with commas: "+strings.Join(ruleNames, " "), func(list string) error {
@@ -85,7 +92,7 @@ func parse(args []string) (Config, error) {
 			if err != nil {
 				return err
 			}
-			c.off |= 1 << i
+			c.off[i] = true
 		}
 		return nil
 	})
@@ -96,10 +103,17 @@ func parse(args []string) (Config, error) {
 	if err := f.Parse(args); err != nil {
 		return c, err
 	}
-	if c.stores < 3 || c.stores > maxStores || c.writes > maxWrites || c.bits < 22 || c.bits > 33 || f.NArg() > 0 {
+	if c.stores < 3 || c.stores > maxStores || c.writes > maxWrites || c.bits < 22 || c.bits > 33 || c.standbys < 1 || c.standbys > 2 || f.NArg() > 0 {
 		return c, errors.New("an argument is out of range; see -help")
 	}
-	return c, nil
+	if (c.standbys > 1 || c.moves > 0) && (c.joint || c.losesBoth()) {
+		return c, errors.New("-joint, wipe-both and old-both go with neither -standbys 2 nor -moves")
+	}
+	var err error
+	if *from != "" {
+		c.start, err = c.open(*from)
+	}
+	return c, err
 }
 
 func lookUp(names []string, name string) (uint8, error) {

@@ -1,10 +1,10 @@
 package main
 
 // Rule is a rule that -x removes. README.md says what each one is.
-type Rule uint64
+type Rule uint8
 
 const (
-	bootHome Rule = 1 << iota
+	bootHome Rule = iota
 	bootStandby
 	bootVerified
 	bootPlan
@@ -59,10 +59,41 @@ const (
 	heldDropped
 	heldPromoted
 
+	// The rules from here on are not built. These are for two standbys,
+	eachAck
+	eachLease
+	eachMarker
+	eachComplete
+	eachReport
+	openOnTwo
+	widenAgain
+	settingByMove
+	// and these for widening.
+	incomingAck
+	incomingLease
+	incomingBoot
+	incomingKeeps
+	incomingAckAfresh
+	incomingLeaseAfresh
+	incomingNoSource
+	widenedHome
+	widenedLevel
+	widenedComplete
+	widenedFresh
+	switchSet
+	switchUnpromoted
+	switchWaits
+	switchRead
+	switchServes
+	restartWaits
+	outsiderWaits
+
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
 	// Nor is oldBoth, which makes it both of the pair on old disks.
 	oldBoth
+
+	ruleCount
 )
 
 // ruleNames is in the order of the constants.
@@ -77,6 +108,12 @@ var ruleNames = []string{
 	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
+
+	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",
+	"incoming-ack", "incoming-lease", "incoming-boot", "incoming-keeps",
+	"incoming-ack-afresh", "incoming-lease-afresh", "incoming-no-source",
+	"widened-home", "widened-level", "widened-complete", "widened-fresh",
+	"switch-set", "switch-unpromoted", "switch-waits", "switch-read", "switch-serves", "restart-waits", "outsider-waits",
 
 	"wipe-both", "old-both",
 }

@@ -70,8 +70,8 @@ func step(g *Gen, s *State, k int) (next *State, text string) {
 }
 
 // replay describes a path from the initial state.
-func replay(c Config, path []uint8) []string {
-	g, s := &Gen{Config: c, cut: -1}, c.initial()
+func replay(c Config, path []uint16) []string {
+	g, s := &Gen{Config: c}, c.initial()
 	trace := make([]string, len(path))
 	for i, k := range path {
 		s, trace[i] = step(g, s, int(k))
@@ -88,7 +88,7 @@ type batch struct {
 
 type link struct {
 	parent uint16
-	step   uint8
+	step   uint16
 }
 
 // batchStates keeps a link's parent within 16 bits.
@@ -105,7 +105,7 @@ type searcher struct {
 	mu   sync.Mutex
 	next []*batch
 	bad  uint8
-	path []uint8
+	path []uint16
 }
 
 func search(c Config) Result {
@@ -161,7 +161,7 @@ func (x *searcher) add(b *batch) {
 
 // expand puts a batch's new successors in the next level.
 func (x *searcher) expand(in *batch) {
-	g, s, out := &Gen{Config: x.Config, cut: -1}, new(State), &batch{from: in}
+	g, s, out := &Gen{Config: x.Config}, new(State), &batch{from: in}
 	var l link
 	g.visit = func(t *State, _ string, _, _ int) {
 		if t.bad != 0 {
@@ -190,7 +190,7 @@ func (x *searcher) broken(bad uint8, in *batch, l link) {
 	if x.bad != 0 && x.bad <= bad {
 		return
 	}
-	x.bad, x.path = bad, []uint8{l.step}
+	x.bad, x.path = bad, []uint16{l.step}
 	for b, p := in, l.parent; b.from != nil; b, p = b.from, b.links[p].parent {
 		x.path = append(x.path, b.links[p].step)
 	}

@@ -76,11 +76,13 @@ func TestProtocolHolds(t *testing.T) {
 	}
 }
 
-// removals has, for each rule, bounds within which the protocol fails without it.
-var removals = []struct {
+// A removal has bounds within which the protocol fails without a rule.
+type removal struct {
 	rule, breaks, bounds string
 	slow                 bool
-}{
+}
+
+var removals = []removal{
 	{"boot-home", "two-writers", "-failovers 0 -crashes 1 -writes 2", false},
 	{"boot-standby", "lost-ack", "-crashes 1 -disks 1", true},
 	{"boot-verified", "lost-ack", "-disks 1", false},
@@ -140,7 +142,7 @@ var removals = []struct {
 func TestEachRuleIsNeeded(t *testing.T) {
 	long.Test(t)
 	tested := []string{"wipe-both", "old-both"}
-	for _, r := range removals {
+	for _, r := range slices.Concat(removals, unbuiltRemovals) {
 		tested = append(tested, r.rule)
 		t.Run(r.rule, func(t *testing.T) { expect(t, "-x "+r.rule+" -only "+r.breaks+" "+r.bounds, r.breaks, r.slow) })
 	}

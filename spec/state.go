@@ -37,15 +37,19 @@ type Proc struct{ id, boot uint8 }
 // Slot is one epoch: its record, and all that was ever sent in it. A store in that epoch
 // may take any part of that at any time or never, which gives loss, delay and reordering.
 type Slot struct {
-	src, pub          Log    // sent by the log source; sent by the home or next home
-	pairMarker        uint16 // (epoch, position) of the pair's marker
-	state, base, ack  uint8
-	marker            uint8    // its position, once the next home has appended it
-	backed            [2]uint8 // how far the home and the standby have answered the next home
-	pubHeld           uint8    // the entries at the end of pub that its sender holds back
-	srcSent, pubSent  bool
-	home, standby     Proc
-	source, next, nsb Proc
+	src, pub           Log    // sent by the log source; sent by the home or next home
+	pairMarker         uint16 // (epoch, position) of the pair's marker
+	state, base        uint8
+	acks               [maxProcs]uint8 // how far each of its followers has answered
+	marker             uint8           // its position, once the next home has appended it
+	backed             [2]uint8        // how far the home and the standby have answered the next home
+	pubHeld            uint8           // the entries at the end of pub that its sender holds back
+	srcSent, pubSent   bool
+	home, source, next Proc
+	standbys, nsbs     Procs // nsbs is the next standbys
+	// switched marks a plan that follows a widening. Its set is the cell's already, and oldHome has yet to hear of that.
+	switched, leaseOver bool
+	oldHome             uint8
 }
 
 // Store is a process and its disk. dur is how far the log is synced.
@@ -69,13 +73,17 @@ type Report struct {
 }
 
 // Heard is what has been sent to the controller in the current epoch, besides sealed reports.
-type Heard struct{ homeMarker, standbyMarker, complete, leaseOver bool }
+type Heard struct {
+	homeMarker, leaseOver, widened bool
+	// These are sets of standbys, by their place in the record.
+	standbyMarker, complete uint8
+}
 
 // State is the whole world. It holds no pointers, so that it can be hashed as bytes.
 type State struct {
 	st                    [maxStores]Store
-	granted               uint32 // epochs with a lease still running
-	truth, image          Log    // ghost: all that anyone applied; the old disk
+	granted               [maxStores]uint32 // epochs in which each store gave a lease that is still running
+	truth, image          Log               // ghost: all that anyone applied; the old disk
 	rep                   [maxStores]Report
 	waiter                [maxWrites + 1]struct{ store, pos uint8 }
 	heard                 Heard
@@ -86,6 +94,8 @@ type State struct {
 	crashes, disks, trims uint8
 	bumps, disputes       uint8
 	damages, spoilt       uint8 // spoilt is the damaged store + 1
+	moves                 uint8
+	badDisks, lastServed  uint8 // ghost: sets of stores, kept only if two disks may be bad
 	cur, bad              uint8
 	slot                  [maxEpoch + 1]Slot // must stay last
 }
@@ -93,24 +103,33 @@ type State struct {
 // Gen lists a state's successors.
 type Gen struct {
 	Config
-	s     *State
-	t     State
-	visit func(t *State, what string, a, b int)
-	calm  bool // no faults, and only plans that can finish
-	cut   int  // a store that does nothing, or -1
+	s         *State
+	t         State
+	visit     func(t *State, what string, a, b int)
+	calm      bool  // no faults, and only plans that can finish
+	cut       uint8 // the set of stores that do nothing
+	restoring bool  // though calm, the controller moves a cell that lacks a standby
+	noQuorum  bool  // the controller does nothing
 }
 
 func (c *Config) initial() *State {
+	if c.start != nil {
+		return new(*c.start)
+	}
 	s := &State{cur: 1}
 	if c.first {
-		s.slot[1] = Slot{state: isolated, home: Proc{0, noBoot}, standby: Proc{1, noBoot}}
+		s.slot[1] = Slot{state: isolated, home: Proc{0, noBoot}, standbys: procs(Proc{1, noBoot})}
 		return s
 	}
 	l := Log{applied: 1}
 	l.push(1 << 3)
 	s.truth = l
-	s.slot[1] = Slot{state: serving, standby: Proc{1, 0}, pairMarker: l.last()}
-	for i := range 2 {
+	s.slot[1] = Slot{state: serving, standbys: procs(Proc{1, 0}), pairMarker: l.last()}
+	if c.standbys > 1 && !c.narrow && !c.filling {
+		s.slot[1].standbys.add(Proc{2, 0})
+	}
+	c.noteServed(s)
+	for i := range 1 + s.slot[1].standbys.n {
 		s.st[i] = Store{log: l, dur: 1, epoch: 1}
 	}
 	if c.filling {
@@ -128,13 +147,16 @@ func (s *State) openOnTail() {
 	home.push(plan << 3)
 	tail.push(plan << 3)
 	s.slot[1], s.cur = Slot{}, opened
-	s.slot[opened] = Slot{state: open, standby: Proc{2, 0}, pairMarker: home.last(), base: 1}
+	s.slot[opened] = Slot{state: open, standbys: procs(Proc{2, 0}), pairMarker: home.last(), base: 1}
 	s.st[0], s.st[2] = Store{log: home, dur: 2, epoch: opened}, Store{log: tail, dur: 2, epoch: opened}
 }
 
-func (g *Gen) on(r Rule) bool  { return g.off&r == 0 }
-func (g *Gen) opt(r Rule) bool { return g.off&r != 0 }
+func (g *Gen) on(r Rule) bool  { return !g.off[r] }
+func (g *Gen) opt(r Rule) bool { return g.off[r] }
 func (g *Gen) fork() *State    { copy(g.t.bytes(g.s.cur), g.s.bytes(g.s.cur)); return &g.t }
+
+// losesBoth says whether both disks of a pair may be bad at once.
+func (c *Config) losesBoth() bool { return c.off[wipeBoth] || c.off[oldBoth] }
 
 // emit offers the forked state as a successor. what describes the step, with a and b as its arguments.
 func (g *Gen) emit(what string, a, b int) {
@@ -179,9 +201,11 @@ func (g *Gen) serves(s *State, i int) bool {
 
 func (g *Gen) successors(s *State) {
 	g.s = s
-	g.controller()
+	if !g.noQuorum {
+		g.controller()
+	}
 	for i := range g.stores {
-		if i != g.cut {
+		if g.cut>>i&1 == 0 {
 			g.store(i)
 		}
 	}
@@ -190,10 +214,13 @@ func (g *Gen) successors(s *State) {
 	}
 }
 
-// paired says whether both of a record's pair are still the processes that it names, and have not stood down.
+// paired says whether all of a record's set are still the processes that it names, and have not stood down.
 func (s *State) paired(r *Slot) bool {
-	acts := func(p Proc) bool {
-		return s.st[p.id].boot == p.boot && s.st[p.id].stoodDown < max(1, uint8(r.pairMarker>>8))
+	members := r.members()
+	for _, p := range members.all() {
+		if s.st[p.id].boot != p.boot || s.st[p.id].stoodDown >= max(1, uint8(r.pairMarker>>8)) {
+			return false
+		}
 	}
-	return acts(r.home) && acts(r.standby)
+	return true
 }

@@ -41,13 +41,14 @@ func (g *Gen) enter(t *State, i int) {
 
 // waitOut lets time pass until store i's promises have run out. Nothing else ends a lease.
 func (g *Gen) waitOut(t *State, i int) {
-	t.granted &^= t.st[i].promise
+	t.granted[i] &^= t.st[i].promise
 	t.st[i].promise = 0
+	g.waitWholeLease(t, i)
 }
 
 func (g *Gen) report(s *State, i int) Report {
 	r := &s.slot[s.cur]
-	if p := (Proc{uint8(i), s.st[i].boot}); (p == r.home || p == r.standby) && s.st[i].stoodDown == 0 {
+	if p := (Proc{uint8(i), s.st[i].boot}); r.members().names(p) && s.st[i].stoodDown == 0 {
 		return Report{boot: p.boot, sent: true}
 	}
 	return Report{s.st[i].log.last(), s.st[i].boot, true, s.st[i].stoodDown != 0}
@@ -59,7 +60,7 @@ func (g *Gen) store(i int) {
 	me := &s.st[i]
 	l := &me.log
 	r := &s.slot[me.epoch]
-	member := i == int(r.home.id) || i == int(r.standby.id)
+	member := r.members().has(i)
 
 	for e := me.epoch + 1; e <= s.cur; e++ {
 		if s.slot[e].state != 0 {
@@ -72,7 +73,7 @@ func (g *Gen) store(i int) {
 	}
 	if !g.on(fence) {
 		for e := uint8(1); e < me.epoch; e++ {
-			if o := &s.slot[e]; o.active() && o.pubSent && g.is(s, i, o.standby, bootStandby) {
+			if o := &s.slot[e]; o.active() && o.pubSent && g.follows(s, i, o) {
 				g.follow(i, &o.pub)
 			}
 		}
@@ -81,7 +82,7 @@ func (g *Gen) store(i int) {
 		g.fork().apply(i, uint8(r.pairMarker))
 		g.emit("s%d applies the marker at %d", i, int(uint8(r.pairMarker)))
 	}
-	if r.state == catchingUp && me.epoch == s.cur && !s.heard.leaseOver && g.is(s, i, r.source, bootSource) {
+	if r.state == catchingUp && !r.switched && me.epoch == s.cur && !s.heard.leaseOver && g.is(s, i, r.source, bootSource) {
 		t := g.fork()
 		if g.on(leaseWait) {
 			g.waitOut(t, i)
@@ -105,20 +106,24 @@ func (g *Gen) act(i int, r *Slot, member bool) {
 		}
 	case r.state == catchingUp && g.is(s, i, r.next, bootPlan):
 		g.nextHome(i, r)
-	case r.state == catchingUp && g.is(s, i, r.nsb, bootPlan):
+	case r.state == catchingUp && g.follows(s, i, r):
 		g.nextStandby(i, r)
 	case g.serves(s, i):
 		g.home(i, r)
-	case r.active() && r.pubSent && g.is(s, i, r.standby, bootStandby):
+	case r.active() && r.pubSent && g.follows(s, i, r):
 		g.follow(i, &r.pub)
-	case r.active() && r.pubSent && !member:
+	case (r.active() || r.switched) && r.pubSent && !member:
 		g.spare(i, r)
 	}
 	if g.joint && r.state == catchingUp && r.marker != 0 {
 		g.serveJointly(i, r)
 	}
+	if r.switched && g.is(s, i, r.next, bootPlan) {
+		g.serveSwitched(i, r)
+	}
 	g.trim(i, r)
-	if !member && l.n > 0 && !g.calm && (r.state == serving || r.state == open && !g.on(keepCopies)) {
+	incoming := r.widened() && r.followers().has(i) && g.on(incomingKeeps)
+	if !member && !incoming && l.n > 0 && !g.calm && (r.state == serving || r.state == open && !g.on(keepCopies)) {
 		t := g.fork()
 		t.st[i].log, t.st[i].dur = Log{}, 0
 		g.emit("s%d deletes its copy in epoch %d", i, int(me.epoch))
@@ -153,6 +158,9 @@ func (g *Gen) write(i int, r *Slot) {
 		if latest := s.slot[s.cur].pairMarker; r.pairMarker != latest && r.term(me.epoch) != uint8(latest>>8) {
 			t.never |= 1 << w // taken for a pair that a later one has replaced
 		}
+		if s.slot[s.cur].switched && me.epoch < s.cur && !g.on(switchUnpromoted) {
+			t.never |= 1 << w // likewise, if the switch itself is called the promotion
+		}
 		g.emit("s%d appends write %d", i, int(w))
 	}
 }
@@ -163,15 +171,24 @@ func (g *Gen) home(i int, r *Slot) {
 	l := &me.log
 	g.write(i, r)
 	g.dispute(i, r)
-	if p := l.applied + 1; l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= r.ack || !g.on(standbyAck)) {
-		t := g.fork()
-		t.apply(i, p)
-		sb := &t.st[r.standby.id]
-		if t.answer(i, p) && (me.dur < p || sb.epoch == me.epoch && t.disks == 0 && sb.boot == r.standby.boot && sb.dur < p) {
-			t.fail(notDurable)
-		}
-		g.emit("s%d commits and answers entry %d", i, int(p))
+	if p := l.applied + 1; l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= g.acked(r) || !g.on(standbyAck)) {
+		g.commit(i, r, p)
 	}
+}
+
+// commit has store i, the record's home, apply and acknowledge the entry at p.
+func (g *Gen) commit(i int, r *Slot, p uint8) {
+	t := g.fork()
+	t.apply(i, p)
+	unsynced := t.st[i].dur < p
+	for _, x := range r.standbys.all() {
+		sb := &t.st[x.id]
+		unsynced = unsynced || sb.epoch == t.st[i].epoch && t.disks == 0 && sb.boot == x.boot && sb.dur < p
+	}
+	if t.answer(i, p) && unsynced {
+		t.fail(notDurable)
+	}
+	g.emit("s%d commits and answers entry %d", i, int(p))
 }
 
 // answer has store i acknowledge the write at position p, and says whether a caller was waiting for it.

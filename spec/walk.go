@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -32,7 +33,7 @@ func (w *walker) weightOf(what string) float64 {
 	if strings.Contains(what, "snapshot") && w.rng.IntN(2) == 0 {
 		x = 0.0005 // gaps that stay open
 	}
-	for _, rare := range []string{"crashes", "restart", "stands down", "isolated", "spare", "deletes", "is copied", "trims"} {
+	for _, rare := range []string{"crashes", "restart", "stands down", "isolated", "spare", "deletes", "is copied", "trims", "widens"} {
 		if strings.Contains(what, rare) {
 			x /= float64(int(4) << w.rng.IntN(5))
 		}
@@ -73,17 +74,75 @@ func (w *walker) advance(s *State) bool {
 	return n > 0
 }
 
-// reopens stops the faults and asks for one new acknowledged write. If the cell is serving
-// on a verified pair, one member of it stays cut off.
+// reopens stops the faults and asks for one new acknowledged write. If the cell is serving on a
+// verified set, as many members stay cut off as it has standbys, provided that two stores are left.
 func (w *walker) reopens(s *State) bool {
 	r := s.slot[s.cur]
-	if r.state == serving && s.paired(&r) {
-		w.cut = int([]Proc{r.home, r.standby}[w.rng.IntN(2)].id)
+	if members := r.members(); r.state == serving && s.paired(&r) {
+		for bits.OnesCount8(w.cut) < min(int(r.standbys.n), w.stores-2) {
+			w.cut |= 1 << members.p[w.rng.IntN(int(members.n))].id
+		}
+	} else if w.standbys > 1 || w.moves > 0 {
+		w.cutAllButOne(s, members)
 	}
-	w.calm, w.epochs, w.writes = true, maxEpoch, 0
+	w.epochs = maxEpoch
 	w.isolate(s, true)
 	w.settle(s)
-	w.path = append(w.path, move{"faults stop; ctl: isolated, epoch %d (store cut off: %d)", int(s.cur), w.cut})
+	w.path = append(w.path, move{"faults stop; ctl: isolated, epoch %d (set of stores cut off: %05b)", int(s.cur), int(w.cut)})
+	return w.takesWrite(s)
+}
+
+// cutAllButOne is a further loss in mid-move, or while a tail fills. One member that is verified and complete must be enough.
+func (w *walker) cutAllButOne(s *State, members Procs) {
+	left := members.p[w.rng.IntN(int(members.n))]
+	if me := &s.st[left.id]; me.boot != left.boot || me.stoodDown != 0 || !me.log.complete() {
+		return
+	}
+	for _, p := range members.all() {
+		if p != left && bits.OnesCount8(w.cut) < w.stores-2 {
+			w.cut |= 1 << p.id
+		}
+	}
+}
+
+// servesWithoutQuorum asks a cell in mid-move, whose stores are all verified and sound, for a write with no help from the controller.
+// After the switch it has none from the stores that went out either. It leaves s as it is, unless that fails.
+func (w *walker) servesWithoutQuorum(s *State) bool {
+	r := &s.slot[s.cur]
+	if !r.switched && !r.widened() || !s.paired(r) || s.st[r.home.id].stoodDown != 0 || s.writes == maxWrites {
+		return true
+	}
+	followers, cut := r.followers(), ^uint8(1<<r.home.id)
+	for _, p := range followers.all() {
+		if p != s.proc(int(p.id)) || s.st[p.id].stoodDown != 0 {
+			return true
+		}
+		cut &^= 1 << p.id
+	}
+	before, steps := *s, len(w.path)
+	w.cut, w.noQuorum = cut, true
+	w.path = append(w.path, move{"faults stop, and so does the controller, in epoch %d with home s%d", int(s.cur), int(r.home.id)})
+	if !w.takesWrite(s) {
+		return false
+	}
+	*s, w.path, w.cut, w.noQuorum = before, w.path[:steps], 0, false
+	return true
+}
+
+// widensAgain brings every store back to a cell that has reopened on two, and asks for a write on three.
+func (w *walker) widensAgain(s *State) bool {
+	const moveEpochs = 6 // the widening, and the five states
+	if w.moves == 0 || int(s.slot[s.cur].standbys.n) == w.standbys || s.cur+moveEpochs > maxEpoch || s.writes == maxWrites || s.nearlyFull() {
+		return true
+	}
+	w.cut, w.restoring = 0, true
+	w.path = append(w.path, move{"every store is back, in epoch %d with home s%d", int(s.cur), int(s.slot[s.cur].home.id)})
+	return w.takesWrite(s) && s.slot[s.cur].state == serving && int(s.slot[s.cur].standbys.n) == w.standbys
+}
+
+// takesWrite lets the cell come to rest with no faults, and says whether it then acknowledges a new write.
+func (w *walker) takesWrite(s *State) bool {
+	w.calm, w.writes = true, 0
 	for range 2000 {
 		if ok := w.advance(s); s.bad != 0 || !ok && w.writes > 0 {
 			break
@@ -106,7 +165,7 @@ func walk(c Config) Result {
 	}
 	parallel(func() {
 		for i := taken.Add(1); i <= c.walks; i = taken.Add(1) {
-			w := &walker{Gen: Gen{Config: c, cut: -1}, rng: rand.New(rand.NewPCG(uint64(i), 1)), weight: map[string]float64{}}
+			w := &walker{Gen: Gen{Config: c}, rng: rand.New(rand.NewPCG(uint64(i), 1)), weight: map[string]float64{}}
 			bad := w.run()
 			steps.Add(int64(len(w.path)))
 			if bad == 0 {
@@ -139,7 +198,7 @@ func (w *walker) run() uint8 {
 		}
 		ok = w.advance(s)
 	}
-	if s.bad == 0 && !w.opt(wipeBoth|oldBoth) && (w.only == 0 || w.only == stuck) && !w.reopens(s) {
+	if s.bad == 0 && !w.losesBoth() && (w.only == 0 || w.only == stuck) && (!w.servesWithoutQuorum(s) || !w.reopens(s) || !w.widensAgain(s)) {
 		s.fail(stuck)
 	}
 	return s.bad

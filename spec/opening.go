@@ -1,0 +1,63 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+)
+
+// An opening is a list of steps, as a trace prints them. With -from, a search starts where they end, which is
+// deeper than it could reach by itself, and where walks seldom go. The steps count against the bounds.
+var openings = map[string][]string{
+	"two-stale": {
+		"s0 appends write 1", "s0 syncs through 2", "s1 copies entry 2", "s2 copies entry 2", "s0 commits and answers entry 2",
+		"s1 restarts without its log, on its state at 1", "s2 restarts without its log, on its state at 1",
+	},
+	"widened-again": slices.Concat(widenedToS2, []string{
+		"s0 appends write 1", "s2 copies entry 2", "s2 restarts on an empty disk (had 2)", "ctl: widens, epoch 3, to home and standby 21",
+	}),
+	"switched": switchedToS2,
+	"switched-restarted": slices.Concat(switchedToS2, []string{
+		"s1 crashes, keeping 1 entries", "s2 crashes, keeping 1 entries", "ctl: isolated, epoch 5, base 1",
+	}),
+	"switched-outsider": slices.Concat(switchedToS2, []string{
+		"s0 appends write 1", "s3 learns epoch 2", "s3 copies entry 1", "s3 copies entry 2",
+		"s1 crashes, keeping 1 entries", "s2 crashes, keeping 1 entries", "ctl: isolated, epoch 5, base 1",
+		"s1 learns epoch 5", "s2 learns epoch 5", "s3 learns epoch 5", "s1 reports sealed in epoch 5", "s2 reports sealed in epoch 5",
+		"ctl: catching up, source s3, next home and standby 32",
+	}),
+	"switched-failed": slices.Concat(switchedToS2, []string{
+		"ctl: isolated, epoch 5, base 1", "ctl: catching up, source s2, next home and standby 32",
+		"s2 learns epoch 6", "s3 learns epoch 6", "s3 copies entry 1", "s3 appends the marker at 2", "s3 syncs through 2",
+		"s2 copies entry 2", "s2 says its promise has run out, epoch 6", "ctl: promoted, epoch 7, home s3",
+	}),
+}
+
+var (
+	widenedToS2 = []string{
+		"ctl: widens, epoch 2, to home and standby 21", "s0 learns epoch 2", "s2 learns epoch 2", "s2 copies entry 1",
+	}
+	switchedToS2 = slices.Concat(widenedToS2, []string{"ctl: switches, epoch 4, home s2"})
+)
+
+// open takes the steps of an opening, and returns the state after them.
+func (c Config) open(name string) (*State, error) {
+	steps, ok := openings[name]
+	if !ok {
+		return nil, fmt.Errorf("unknown opening %q", name)
+	}
+	g, s := &Gen{Config: c}, c.initial()
+	for _, text := range steps {
+		var next *State
+		g.visit = func(t *State, what string, a, b int) {
+			if t.bad == 0 && fmt.Sprintf(what, a, b) == text {
+				next = new(*t)
+			}
+		}
+		g.successors(s)
+		if next == nil {
+			return nil, fmt.Errorf("these bounds and rules allow no sound step %q", text)
+		}
+		s = next
+	}
+	return s, nil
+}
