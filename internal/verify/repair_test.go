@@ -118,6 +118,10 @@ func TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded(t *testing.T) {
 	r.says("table 'a' do not add up", "accept", r.standby, "--confirm")
 	r.startAll()
 	r.awaitCell("disputed", func(c admin.Cell) bool { return c.Closed && strings.Contains(c.Reason, "different digests") })
+	must(0, r.Down())
+	if out := r.command("lab", "up"); !strings.Contains(out, "cell 17 is disputed") || !strings.Contains(out, "cell discard") || !r.Running() {
+		t.Fatalf("`lab up` should name the dispute and its remedy, and leave the lab up: %s", out)
+	}
 	must(0, r.Kill(r.home))
 	r.says("Done", "discard", r.home, "--confirm")
 	must(0, r.Start(r.home))

@@ -216,3 +216,23 @@ func TestCommands(t *testing.T) {
 	}
 	s.deposit(balance + 4)
 }
+
+func TestUpSaysWhatItWaitsForAndLeavesTheLabUpWhenAStoreStops(t *testing.T) {
+	t.Parallel()
+	l := labtest.Up(t, lab.Options{Sites: 3})
+	s := &shell{t, labtest.Binary(t), l.Dir(), "."}
+	// Restarted stores reopen their cells by failing over, which this keeps them from.
+	s.run("hold --failover --reason test --dir DIR")
+	s.check(l.Down())
+	var said string
+	_, err := lab.Up(t.Context(), l.Dir(), lab.Options{Binary: s.program, Progress: func(step string) {
+		if strings.HasPrefix(step, "still waiting: ") && strings.Contains(step, "take no writes") {
+			said = step
+			s.check(l.Kill("store-a1"))
+		}
+	}})
+	if said == "" || err == nil || !strings.Contains(err.Error(), "store-a1") || !strings.Contains(err.Error(), "left up") {
+		t.Errorf("Up said %q, and returned %v", said, err)
+	}
+	s.expectDown("store-a1")
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -18,6 +19,10 @@ const (
 	// restFor is longer than the pauses in a failback, and than the probation of a
 	// store that has failed once or twice, which comes before it.
 	restFor = 7 * time.Second
+	// explainEvery is how often a wait says what it is waiting for, if that has changed.
+	explainEvery = 10 * time.Second
+	// disputePatience is how long a dispute that only an operator can settle is watched before that is believed.
+	disputePatience = 5 * time.Second
 )
 
 // Admin returns a client for the controller's admin API. Close it after use.
@@ -41,23 +46,48 @@ func (l *Lab) Status(ctx context.Context) (*admin.Status, error) {
 
 // awaitStatus returns when the controller's status passes a test. It gives up at
 // once if a member or a store exits.
-func (l *Lab) awaitStatus(ctx context.Context, test func(*admin.Status) error) error {
+func (l *Lab) awaitStatus(ctx context.Context, options Options, test func(*admin.Status) error) error {
 	client, err := l.Admin()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	needed := l.group(slices.DeleteFunc(l.nodes(), func(n Node) bool { return !n.Role.KeepsData() }))
+	said, saidAt := "", time.Now()
 	return retry(ctx, statusInterval, func() error {
 		if i := slices.IndexFunc(needed, func(p process) bool { return !p.running() }); i >= 0 {
 			return fatalError{needed[i].failure()}
 		}
 		status, err := client.Status(ctx)
-		if err != nil {
-			return err
+		if err == nil {
+			err = test(status)
 		}
-		return test(status)
+		if err != nil && err.Error() != said && time.Since(saidAt) >= explainEvery {
+			said, saidAt = err.Error(), time.Now()
+			options.report("still waiting: %s", said)
+		}
+		return err
 	})
+}
+
+// service tells when callers are served, and when no wait will bring that about.
+type service struct{ disputedSince time.Time }
+
+// check says why callers are not served, or returns nil if they are.
+func (s *service) check(now time.Time, status *admin.Status) error {
+	// A store that has yet to be heard may settle a dispute.
+	unheard := slices.ContainsFunc(status.Stores, func(s admin.Store) bool { return !s.Alive && s.Homes+s.Standbys > 0 })
+	i := slices.IndexFunc(status.Cells, func(c admin.Cell) bool { return c.Closed && c.Wait == wait.Disputed && c.Remedy != "" })
+	switch {
+	case i < 0 || unheard:
+		s.disputedSince = time.Time{}
+	case s.disputedSince.IsZero():
+		s.disputedSince = now
+	case now.Sub(s.disputedSince) >= disputePatience:
+		c := status.Cells[i]
+		return fatalError{fmt.Errorf("cell %d is disputed: %s\nto settle that, %s", c.Cell, c.Reason, c.Remedy)}
+	}
+	return status.Check()
 }
 
 // rest tells when every cell serves and none is about to move. Cells that are held,
@@ -91,7 +121,7 @@ func (l *Lab) waitAtRest(ctx context.Context, options Options) error {
 	defer cancel()
 	var cells rest
 	explain := sync.OnceFunc(func() { options.report("waiting for cells that are moving back; requests are served meanwhile") })
-	return l.awaitStatus(ctx, func(status *admin.Status) error {
+	return l.awaitStatus(ctx, options, func(status *admin.Status) error {
 		if slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return c.Moving }) {
 			explain()
 		}
@@ -102,13 +132,14 @@ func (l *Lab) waitAtRest(ctx context.Context, options Options) error {
 // waitReady returns when the whole lab takes requests. The controller's word is
 // not enough: after a restart its records say `serving` until it has heard the
 // stores' new boot ids. So every cell must answer a read as well.
-func (l *Lab) waitReady(ctx context.Context) error {
+func (l *Lab) waitReady(ctx context.Context, options Options) error {
 	info, err := l.Info()
 	if err != nil {
 		return err
 	}
 	gateways := info.Gateways()
-	if err := l.awaitStatus(ctx, (*admin.Status).Check); err != nil {
+	var callers service
+	if err := l.awaitStatus(ctx, options, func(s *admin.Status) error { return callers.check(time.Now(), s) }); err != nil {
 		return err
 	}
 	err = each(ctx, gateways, func(ctx context.Context, n Node) error {

@@ -28,7 +28,8 @@ var errTimedOut = errors.New("timed out")
 // Up makes the lab in dir whole, creating it if need be: it starts whatever is
 // down, resumes whatever is paused and heals the network. It returns when every
 // gateway is ready, every cell serves and no failback is under way, and the lab
-// then runs until Down. If it fails or ctx ends, it kills the processes that it started.
+// then runs until Down. If a process fails to start, Up kills the others that it started. If it is
+// only the wait that fails, an untethered lab is left up, for an operator to look into.
 func Up(ctx context.Context, dir string, options Options) (*Lab, error) {
 	l, err := reserve(dir, options)
 	if err != nil {
@@ -43,17 +44,21 @@ func Up(ctx context.Context, dir string, options Options) (*Lab, error) {
 		started = slices.DeleteFunc(l.alive(), func(p process) bool { return slices.Contains(before, p) })
 		return err
 	})
-	if err == nil {
-		options.report("waiting for every cell to serve")
-		err = l.waitReady(starting)
-	}
-	if err == nil {
-		err = l.waitAtRest(ctx, options)
-	}
 	if err != nil {
 		return nil, errors.Join(err, started.kill())
 	}
-	return l, nil
+	options.report("waiting for every cell to serve")
+	err = l.waitReady(starting, options)
+	if err == nil {
+		err = l.waitAtRest(ctx, options)
+	}
+	switch {
+	case err == nil:
+		return l, nil
+	case l.tethered:
+		return nil, errors.Join(err, started.kill())
+	}
+	return nil, fmt.Errorf("%w\nthe lab is left up: `status` says more, `lab up` waits again, and `lab down` ends it", err)
 }
 
 // reserve makes the folder of a lab that may not exist yet.
