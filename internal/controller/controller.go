@@ -38,8 +38,8 @@ type envelope struct {
 	message msg.Message
 }
 
-// controller is the running process. Only the goroutine in loop touches member
-// and recent; the others hand it functions through calls.
+// controller is the running process. Only the goroutine in loop touches member,
+// recent and returns; the others hand it functions through calls.
 type controller struct {
 	node    *node.Node
 	net     *wire.Net
@@ -47,6 +47,7 @@ type controller struct {
 	metrics *metrics
 	member  *member.Member
 	recent  recentStatus
+	returns returns
 	relay   relay
 	traffic traffic
 	health  healthReports

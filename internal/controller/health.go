@@ -83,7 +83,11 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 			n.AgeMillis = (v.wall.Sub(r.at) + statusLife).Milliseconds()
 		}
 		for _, store := range r.Unreached {
-			if !v.down(store) {
+			switch {
+			case v.down(store):
+			case c.returns.explain(v.now, n.Site, store):
+				n.Connecting = true
+			default:
 				n.Unreached = append(n.Unreached, v.node(store))
 			}
 		}

@@ -46,6 +46,7 @@ func (c *controller) loop(ctx context.Context, disk *fileDisk) error {
 			if err := disk.checkPlace(); err != nil {
 				return err
 			}
+			c.returns.note(c.view(clock.Now()))
 		case call := <-calls:
 			began := clock.Now()
 			call(began)

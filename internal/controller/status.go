@@ -28,7 +28,7 @@ type recentStatus struct {
 func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 	return inLoop(ctx, c, func(now time.Duration) *admin.Status {
 		if r, raft := &c.recent, c.member.Raft(); r.status == nil || r.raft != raft || now-r.at > statusLife {
-			v := view{c.member, names{c.member.Topology()}, now, time.Now()}
+			v := c.view(now)
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
@@ -72,6 +72,10 @@ type view struct {
 	names
 	now  time.Duration
 	wall time.Time
+}
+
+func (c *controller) view(now time.Duration) view {
+	return view{c.member, names{c.member.Topology()}, now, time.Now()}
 }
 
 func (v view) status(self string) *admin.Status {

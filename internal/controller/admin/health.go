@@ -42,6 +42,7 @@ var Rules = []Rule{
 	{"failover_held", Risk, when(failoverHeld, "a hold keeps cells from failing over")},
 	{"cells_unprotected", Risk, cells("lack a third copy that is ready", func(c Cell) bool { return !c.redundant() })},
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
+	{"reconnecting", Risk, nodes("connections to stores are still being made after a return", func(n Node) bool { return n.Connecting })},
 	{"unreported", Risk, unreported},
 
 	{"backup_stale", Notice, backupStale},
