@@ -10,8 +10,11 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"strconv"
 	"time"
+
+	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -51,7 +54,7 @@ func (c *controller) routes() *http.ServeMux {
 		"POST /v1/stores/{store}/verify":  c.postVerify,
 		"POST /v1/stores/{store}/restore": c.postRestore,
 	} {
-		mux.Handle(pattern, c.guard(slots, h))
+		mux.Handle(pattern, gzhttp.GzipHandler(c.guard(slots, h)))
 	}
 	mux.HandleFunc("OPTIONS /v1/", allowBrowsers)
 	web.Mount(mux)
@@ -98,7 +101,7 @@ func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 }
 
 // parameters has the one parameter of each call that takes any.
-var parameters = map[string]string{"/v1/events": "after", "/v1/locate": "id"}
+var parameters = map[string]string{"/v1/events": "after", "/v1/traffic": "after", "/v1/locate": "id"}
 
 // checkQuery refuses what the call would ignore, such as ?dry_run=true.
 func checkQuery(r *http.Request) error {
@@ -137,8 +140,11 @@ func (c *controller) getEvents(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (c *controller) getMembers(w http.ResponseWriter, _ *http.Request) error {
-	writeJSON(w, admin.MembersOf(c.node.Config()))
-	return nil
+	path, err := filepath.Abs(c.node.ConfigPath())
+	if err == nil {
+		writeJSON(w, admin.MembersOf(c.node.Config(), path))
+	}
+	return err
 }
 
 // table refuses on a member without a leader. One in a site that is cut off

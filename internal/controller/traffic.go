@@ -1,14 +1,17 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -45,7 +48,8 @@ func (t *traffic) hear(self, from cell.NodeID, topology *cell.Topology, report *
 }
 
 // sample adds a sample.
-func (t *traffic) sample(now time.Time, topology *cell.Topology, connected func(cell.NodeID) bool) {
+func (t *traffic) sample(now time.Time, cfg *config.Cluster, connected func(cell.NodeID) bool) {
+	topology := cfg.Topology()
 	var sums cell.BySite[msg.Traffic]
 	for site := range topology.Sites().All {
 		for _, report := range t.reports[site].Fresh(now, connected) {
@@ -60,10 +64,16 @@ func (t *traffic) sample(now time.Time, topology *cell.Topology, connected func(
 			}
 		}
 	}
+	var silent []string
+	for _, n := range cfg.Nodes {
+		if n.Role == cell.RoleGateway && sums[n.Site].Health.Processes == 0 && !slices.Contains(silent, n.SiteName) {
+			silent = append(silent, n.SiteName)
+		}
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sampled = now
-	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites})
+	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites, Silent: silent})
 }
 
 func (t *traffic) bySite() (sums cell.BySite[msg.Traffic]) {
@@ -97,8 +107,9 @@ func (t *traffic) failedShare() float64 {
 // shareTraffic samples the traffic, and tells the other members of the sites that this one collects for.
 func (c *controller) shareTraffic(ctx context.Context) {
 	for range clock.Every(ctx, sampleEvery) {
-		self, topology := c.node.Self.ID, c.node.Config().Topology()
-		c.traffic.sample(time.Now(), topology, c.net.Connected)
+		cfg := c.node.Config()
+		self, topology := c.node.Self.ID, cfg.Topology()
+		c.traffic.sample(time.Now(), cfg, c.net.Connected)
 		for site, sum := range c.traffic.bySite() {
 			sum.Site = cell.Site(site)
 			for id := range cell.AllMembers {
@@ -110,10 +121,21 @@ func (c *controller) shareTraffic(ctx context.Context) {
 	}
 }
 
-func (c *controller) getTraffic(w http.ResponseWriter, _ *http.Request) error {
+func (c *controller) getTraffic(w http.ResponseWriter, r *http.Request) error {
+	after, err := strconv.ParseInt(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)
+	if err != nil {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter after must be a Unix time in milliseconds")
+	}
+	answer, topology := admin.Traffic{Now: time.Now(), Collects: []string{}}, c.node.Config().Topology()
+	for site := range topology.Sites().All {
+		if topology.Collector(site) == c.node.Self.ID {
+			answer.Collects = append(answer.Collects, topology.SiteNames[site])
+		}
+	}
 	c.traffic.mu.Lock()
 	samples := slices.Clone(c.traffic.samples)
 	c.traffic.mu.Unlock()
-	writeJSON(w, admin.Traffic{Now: time.Now(), Samples: samples})
+	answer.Samples = slices.DeleteFunc(samples, func(s admin.Sample) bool { return s.Time.UnixMilli() <= after })
+	writeJSON(w, answer)
 	return nil
 }

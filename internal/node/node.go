@@ -138,6 +138,9 @@ func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err e
 	return n.serveMetrics(ctx, cmp.Or(o.Metrics, n.Self.MetricsListenAddress()))
 }
 
+// ConfigPath returns the configuration file that the node was started with.
+func (n *Node) ConfigPath() string { return n.path }
+
 func findSelf(cfg *config.Cluster, path, name string, role cell.Role) (config.Node, error) {
 	self, ok := cfg.Named(name)
 	if !ok {

@@ -7,11 +7,13 @@ import (
 )
 
 // Traffic is the answer to GET /v1/traffic: a sample for each of the last 300
-// seconds, oldest first.
+// seconds, oldest first. With ?after=MILLIS it has only those of a later Unix time.
 type Traffic struct {
 	// Now is the member's clock, which the samples' times are on.
 	Now     time.Time `json:"now"`
 	Samples []Sample  `json:"samples"`
+	// Collects names the sites whose gateways report to this member. It hears of the others from other members.
+	Collects []string `json:"collects"`
 }
 
 // Sample has the wallet requests of each site's gateways. It leaves out a site
@@ -19,6 +21,8 @@ type Traffic struct {
 type Sample struct {
 	Time  time.Time       `json:"time"`
 	Sites map[string]Flow `json:"sites"`
+	// Silent names the sites that are left out although they have gateways.
+	Silent []string `json:"silent,omitempty"`
 }
 
 // Flow is requests a second. Failed are those answered with 429, or from 500 up.
@@ -31,6 +35,8 @@ type Flow struct {
 // Members is the answer to GET /v1/members.
 type Members struct {
 	Members []Member `json:"members"`
+	// Config is the path of the configuration file, on the machine that answers.
+	Config string `json:"config"`
 }
 
 // Member says where a member serves this API.
@@ -40,9 +46,9 @@ type Member struct {
 	URL  string `json:"url"`
 }
 
-// MembersOf lists a cluster's members.
-func MembersOf(cfg *config.Cluster) Members {
-	var list Members
+// MembersOf lists a cluster's members, from the configuration at a path.
+func MembersOf(cfg *config.Cluster, path string) Members {
+	list := Members{Config: path}
 	for _, m := range cfg.Members() {
 		list.Members = append(list.Members, Member{m.Name, m.SiteName, cfg.URL(m)})
 	}

@@ -1,6 +1,9 @@
 package web_test
 
 import (
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/base64"
 	"flag"
 	"fmt"
 	"io"
@@ -12,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,32 +47,47 @@ func (b tab) shoot(name string) {
 }
 
 // visit opens the page of a lab's member, on a desktop's screen.
-func visit(t *testing.T, member string) (tab, *lab.Lab) {
-	b := openBrowser(t)
-	l := labtest.Up(t, lab.Options{})
+func visit(t *testing.T, member string, options lab.Options) (tab, *lab.Lab) {
+	l := labtest.Up(t, options)
 	info := must(l.Info())
+	b := openBrowser(t, trusting(l))
 	page := info.Nodes[slices.IndexFunc(info.Nodes, func(n lab.Node) bool { return n.Name == member })].AdminURL
 	b.do(chromedp.EmulateViewport(1440, 1200), chromedp.Navigate(page+"/#token="+info.AdminToken))
 	b.await(`all('#rows .serving').length == 256`)
 	return b, l
 }
 
-// hammer reads one account through site a's gateway until the test ends.
-func hammer(t *testing.T, l *lab.Lab, account string) {
-	info := must(l.Info())
+// trusting has a browser accept the certificates of a lab's members, and no others.
+func trusting(l *lab.Lab) chromedp.ExecAllocatorOption {
+	var keys []string
+	for _, path := range must(filepath.Glob(filepath.Join(l.Dir(), "certs", "controller-*.pem"))) {
+		sum := sha256.Sum256(must(tls.LoadX509KeyPair(path, path)).Leaf.RawSubjectPublicKeyInfo)
+		keys = append(keys, base64.StdEncoding.EncodeToString(sum[:]))
+	}
+	return chromedp.Flag("ignore-certificate-errors-spki-list", strings.Join(keys, ","))
+}
+
+// hammer reads one account through a site's gateway until the test ends. It counts the reads that fail.
+func hammer(t *testing.T, l *lab.Lab, site, account string) *atomic.Int64 {
+	info, failed := must(l.Info()), new(atomic.Int64)
+	gateway := info.Gateways()[slices.IndexFunc(info.Gateways(), func(n lab.Node) bool { return n.Site == site })]
 	var callers sync.WaitGroup
 	t.Cleanup(callers.Wait)
 	for range 8 {
 		callers.Go(func() {
 			for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-				req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, info.Gateways()[0].URL+"/v1/accounts/"+account, nil))
+				req := must(http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.URL+"/v1/accounts/"+account, nil))
 				req.Header.Set("Authorization", "Bearer "+info.Token)
 				if resp, err := http.DefaultClient.Do(req); err == nil {
 					resp.Body.Close()
+					if resp.StatusCode != http.StatusNotFound {
+						failed.Add(1)
+					}
 				}
 			}
 		})
 	}
+	return failed
 }
 
 // run runs a command of the program on a lab, and returns what it prints.
@@ -83,7 +102,7 @@ func run(t *testing.T, l *lab.Lab, command string) string {
 
 func TestAHotAccountIsFoundAndFollowedThroughAFailoverByKeyboard(t *testing.T) {
 	t.Parallel()
-	b, l := visit(t, "controller-a")
+	b, l := visit(t, "controller-a", lab.Options{})
 	client := must(l.Admin())
 	defer client.Close()
 	cells, account := must(client.Status(t.Context())).Cells, "shop"
@@ -91,7 +110,7 @@ func TestAHotAccountIsFoundAndFollowedThroughAFailoverByKeyboard(t *testing.T) {
 		account += "+x"
 	}
 	id := cell.Of(account)
-	hammer(t, l, account)
+	hammer(t, l, "a", account)
 
 	b.do(chromedp.SendKeys(chromedp.CSS("#account"), account+"\r"))
 	b.await(`/^Cell %d: serving[^]*Home store-c[^]*number 1 of 256/.test(text('#cell'))`, id)
@@ -113,7 +132,7 @@ func TestAHotAccountIsFoundAndFollowedThroughAFailoverByKeyboard(t *testing.T) {
 	// On a phone: past the two forms to the cells' one stop, and along them.
 	b.do(chromedp.EmulateViewport(390, 800), chromedp.KeyEvent(kb.Escape), chromedp.KeyEvent("\t\t\t\t"))
 	const focus = `document.activeElement.dataset.cell`
-	b.await(`!text('#cell') && ` + focus + ` == 0 && all('#rows [tabindex="0"]').length == 1`)
+	b.await(`!text('#cell') && `+focus+` == %d && all('#rows [tabindex="0"]').length == 1`, id)
 	b.do(chromedp.KeyEvent(kb.Home + kb.ArrowDown + kb.ArrowUp + kb.ArrowRight))
 	b.await(`document.activeElement == all('#rows button')[1]`)
 	steps := must(chromedp.Run(b.ctx, chromedp.Evaluate[int](fmt.Sprintf(`[...document.querySelectorAll('#rows button')].findIndex(b => b.dataset.cell == %d)`, id))))
@@ -138,9 +157,9 @@ func TestAHotAccountIsFoundAndFollowedThroughAFailoverByKeyboard(t *testing.T) {
 
 func TestTheAdviceForTwoLostSitesWorksAndThePageOutlivesItsServer(t *testing.T) {
 	t.Parallel()
-	b, l := visit(t, "controller-a")
+	b, l := visit(t, "controller-a", lab.Options{HTTPS: true})
 	b.check(chromedp.Do(b.ctx, chromedp.Evaluate[chromedp.Void](`void navigator.serviceWorker.ready.then(() => { window.kept = true })`)))
-	b.await(`window.kept`)
+	b.await(`window.kept && location.protocol == 'https:'`)
 	b.check(l.Pause("a"))
 	b.check(l.Pause("b"))
 	b.check(l.Kill("a"))
@@ -150,14 +169,20 @@ func TestTheAdviceForTwoLostSitesWorksAndThePageOutlivesItsServer(t *testing.T) 
 	b.await(`!window.kept && all('#members a').length == 5 && /leader in term/.test(text('#source'))`)
 	b.await(`/STUCK: pair_down · (\d+)/.exec(text('#attention'))?.[1] == all('#rows .stuck').length && text('#attention').includes('cell force') &&
 		all('#attention [data-key^=true] .link').length == all('#rows .stuck').length && all('#rows .serving').length + all('#rows .stuck').length == 256`)
+	b.awaitEpisode("Failover", "not open yet")
 	b.shoot("stuck")
+	pasted := exec.CommandContext(t.Context(), "sh", "-c", b.text(`[...document.querySelectorAll('#attention code')].find(e => e.innerText.includes('cell force')).innerText`))
+	pasted.Dir, pasted.Env = t.TempDir(), []string{"PATH=" + filepath.Dir(labtest.Binary(t))}
+	if out, err := pasted.CombinedOutput(); err != nil {
+		t.Errorf("%s: %v\n%s", pasted, err, out)
+	}
 	advice := b.text(`document.querySelector('#attention').innerText`)
 	status := run(t, l, "status")
 	for _, text := range []string{advice, status} {
 		if strings.Contains(text, "store retire") || strings.Contains(text, "either back") {
 			t.Errorf("this advice could lose writes, or frees no cell:\n%s", text)
 		}
-		run(t, l, regexp.MustCompile(`cell force \d+( --[a-z-]+)+`).FindString(text))
+		run(t, l, strings.TrimSuffix(regexp.MustCompile(`cell force \d+( --[a-z-]+)+`).FindString(text), " --config"))
 	}
 	stores := strings.TrimPrefix(b.text(`document.querySelector('#attention .needed').innerText`), "Down, and in their pairs: ")
 	if !strings.Contains(status, stores) {
@@ -171,7 +196,7 @@ func TestTheAdviceForTwoLostSitesWorksAndThePageOutlivesItsServer(t *testing.T) 
 
 func TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver(t *testing.T) {
 	t.Parallel()
-	b, l := visit(t, "controller-c")
+	b, l := visit(t, "controller-c", lab.Options{})
 	client := must(l.Admin())
 	defer client.Close()
 	pairs := func(test func(home, standby string) bool) (n int) {

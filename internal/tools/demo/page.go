@@ -85,7 +85,7 @@ func (p *page) members(*http.Request) (any, error) {
 	return struct {
 		admin.Members
 		Controls string `json:"controls"`
-	}{admin.MembersOf(p.cfg), controls}, nil
+	}{admin.MembersOf(p.cfg, p.lab.ConfigPath()), controls}, nil
 }
 
 func (p *page) button(press func(*http.Request) error) http.HandlerFunc {

@@ -1,6 +1,6 @@
 // The cells, in a row for each home site.
 
-import { $, html, number, setText, shapes, show, some, words } from './dom.js';
+import { $, html, number, plural, setText, shapes, show, some, words } from './dom.js';
 import { isHot, meanWork, remarkOn } from './machines.js';
 
 const mostRemarks = 3;
@@ -15,10 +15,7 @@ export const condition = cell => (cell.stuck ? 'stuck' : cell.closed && ['servin
 const marks = { ...shapes, closed: '⊘', stuck: '!' };
 
 function rowOf(site) {
-  if (!rows.has(site)) {
-    rows.set(site, html('div', { class: 'row' }, html('div', {}), html('div', { class: 'cells' })));
-    $('#rows').append(rows.get(site));
-  }
+  if (!rows.has(site)) rows.set(site, html('div', { class: 'row' }, html('div', {}), html('div', { class: 'cells' })));
   return rows.get(site);
 }
 
@@ -27,7 +24,7 @@ function buttonOf(cell, picked, mean) {
   const button = buttons[id] ??= html('button', { 'data-cell': id });
   button.className = `mark ${state}${cell.protected ? '' : ' bare'}${isHot(cell, mean) ? ' hot' : ''}`;
   setText(button, marks[state] + id);
-  button.title = button.ariaLabel = `Cell ${id}: ${words(state)}, epoch ${cell.epoch}, work ${number(cell.work)} a second`;
+  button.title = button.ariaLabel = `Cell ${id}${cell.region ? ` of region ${cell.region}` : ''}: ${words(state)}, epoch ${cell.epoch}, work ${number(cell.work)} a second`;
   button.ariaPressed = picked === id;
   button.tabIndex = stop === id ? 0 : -1;
   return button;
@@ -43,8 +40,8 @@ function describeSite(s, site) {
   return [
     html('p', {}, html('b', {}, `Site ${site.name} `), remarks.length
       ? html('span', { class: `toned ${site.alive ? 'warn' : 'bad'}` }, some(remarks, mostRemarks))
-      : html('span', { class: 'dim' }, `${stores.length} of ${stores.length} stores up`)),
-    html('p', { class: 'dim' }, `${site.homes} homes · ${site.standbys} standbys · ${site.spares} spares`),
+      : html('span', { class: 'dim' }, `${stores.length} of ${plural(stores.length, 'store')} up`)),
+    html('p', { class: 'dim' }, `${plural(site.homes, 'home')} · ${plural(site.standbys, 'standby')} · ${plural(site.spares, 'spare')}`),
   ];
 }
 
@@ -57,21 +54,29 @@ function showLegend(cells, mean) {
     key('serving hot', '', 'hot', cell => isHot(cell, mean)));
 }
 
-// arrange moves only the buttons that have changed rows.
+// arrange gives an element those children, and moves only the ones that are out of place.
 function arrange(holder, wanted) {
-  for (const button of [...holder.children]) if (!wanted.includes(button)) button.remove();
-  wanted.forEach((button, i) => holder.children[i] !== button && holder.insertBefore(button, holder.children[i] ?? null));
+  for (const child of [...holder.children]) if (!wanted.includes(child)) child.remove();
+  wanted.forEach((child, i) => holder.children[i] !== child && holder.insertBefore(child, holder.children[i] ?? null));
+}
+
+function inView(element) {
+  const { top, bottom } = element.getBoundingClientRect();
+  return bottom > 0 && top < innerHeight;
 }
 
 export function showCells(s, picked) {
   const [focused, mean] = [document.activeElement, meanWork(s)];
+  const watched = focused === buttons[picked] && inView(focused);
+  stop = picked ?? stop;
+  arrange($('#rows'), s.sites.map(site => rowOf(site.name)));
   for (const site of s.sites) {
     const [label, holder] = rowOf(site.name).children;
     show(label, describeSite(s, site));
     arrange(holder, s.cells.filter(cell => cell.home === site.name).map(cell => buttonOf(cell, picked, mean)));
   }
-  // A button that moves loses the focus.
-  if (focused !== document.activeElement && buttons.includes(focused)) focused.focus();
+  // A button that moves loses the focus. The page scrolls after it only if it is the chosen one, and was in view.
+  if (focused !== document.activeElement && buttons.includes(focused)) focused.focus({ preventScroll: !watched });
   showLegend(s.cells.filter(cell => cell.epoch > 0), mean);
 }
 

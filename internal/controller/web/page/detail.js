@@ -41,7 +41,7 @@ export function showDetail(s, events) {
   $('#cell').hidden = !cell;
   if (!cell) return;
   const follower = (store, lag) => (store && !cell.closed ? `${store} (${duration(lag.ms)} behind)` : store || 'none');
-  const history = moves(events);
+  const history = moves(events ?? []);
   const region = cell.region ? ` of region ${cell.region}` : '';
   show($('#cell'),
     html('h2', {}, `Cell ${cell.cell}${region}: ${words(condition(cell))}, epoch ${cell.epoch}`, html('button', { id: 'close' }, 'Close')),
@@ -51,7 +51,7 @@ export function showDetail(s, events) {
     cell.wait && html('p', {}, `Waiting, ${cell.wait}: ${cell.reason}`),
     cell.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(cell.remedy)),
     html('h3', {}, 'Recent moves'),
-    html('div', { id: 'moves' }, history.length ? history : html('p', { class: 'dim' }, 'None among the events that are kept.')),
+    html('div', { id: 'moves' }, history.length ? history : html('p', { class: 'dim' }, events ? 'None among the events that are kept.' : 'Loading…')),
     html('table', {}, tableRow('th', 'Copy', 'Part', 'Epoch', 'Last', 'Applied', 'Age'),
       cell.copies.map(copy => tableRow('td', copy.store,
         words(copy.role) + (copy.verified ? ', verified' : '') + (copy.complete ? '' : ', incomplete'),

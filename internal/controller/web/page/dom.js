@@ -50,14 +50,22 @@ export function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
-// withCode sets the `commands` in a remedy apart.
-export const withCode = text => text.split('`').map((part, i) => (i % 2 ? html('code', {}, part) : part));
+let target = '';
+
+// setConfig names the cluster's configuration file, which every command needs.
+export function setConfig(path) {
+  const file = path || 'cluster.yaml';
+  target = ` --config ${/^[\w./-]+$/.test(file) ? file : `'${file.replaceAll("'", "'\\''")}'`}`;
+}
+
+// withCode sets the `commands` in a remedy apart, ready to be pasted into a shell.
+export const withCode = text => text.split('`').map((part, i) => (i % 2 ? html('code', {}, part.startsWith('cellgate ') && !part.startsWith('cellgate init') ? part + target : part) : part));
 
 export const shapes = { serving: '', isolated: '×', catching_up: '▲', promoted: '◆', open: '○' };
 
 export const words = code => code.replaceAll('_', ' ');
 export const number = n => (n > 0 && n < 1 ? n.toFixed(1) : Math.round(n).toLocaleString('en'));
-export const plural = (n, noun) => `${n} ${noun}${n === 1 ? '' : 's'}`;
+export const plural = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 export const duration = ms => (ms < 1000 ? `${Math.round(ms)} ms` : `${+(ms / 1000).toFixed(ms < 10000 ? 2 : 0)} s`);
 
 // moment gives a time in UTC, with its date unless that is today's.

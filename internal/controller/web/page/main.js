@@ -2,13 +2,14 @@
 
 import { showCells } from './cells.js';
 import { pick, picked, showDetail } from './detail.js';
-import { $, duration, html, moment, setText, show } from './dom.js';
-import { showLoad, showMachines } from './machines.js';
+import { $, duration, html, moment, setConfig, setText, show } from './dom.js';
+import { total } from './flows.js';
+import { showLoad, showMachines, showRegions } from './machines.js';
 import { showControls, showSites } from './sites.js';
-import { knownMembers, Source, Unauthorized } from './source.js';
+import { Invalid, knownMembers, sleep, Source, Unauthorized } from './source.js';
 import { showAttention, showFigures, showHeadline, verdict } from './summary.js';
 import { showTimeline } from './timeline.js';
-import { showTraffic, total } from './traffic.js';
+import { showTraffic } from './traffic.js';
 
 // Pauses between reads, in milliseconds, and the age at which a view is not live.
 const [statusPause, trafficPause, membersPause, staleAfter] = [250, 1000, 2000, 4000];
@@ -24,10 +25,12 @@ function showMembers() {
 
 function draw() {
   if (!source) return;
-  const { status: s, traffic } = source;
-  const age = Date.now() - (source.heardAt || source.openedAt);
-  const stale = age > staleAfter;
+  const { status: s, flows } = source;
+  const age = Date.now() - source.heardAt;
+  const stale = s ? age > staleAfter : source.unanswered;
   $('#board').hidden = !s && !stale;
+  if ($('#board').hidden) setText($('#source'), 'Loading…');
+  setConfig(source.config);
   // Only a leader, or a member that follows one, knows that its view is the cluster's.
   $('#board').className = stale ? 'stale' : s && !s.leader ? 'doubtful' : '';
   showMembers();
@@ -39,7 +42,8 @@ function draw() {
   showCells(s, picked);
   showDetail(s, source.events);
   if (stale) return;
-  const sample = traffic?.samples?.at(-1);
+  const present = flows.present(s.member);
+  const sample = flows.seconds.get(present) ?? flows.seconds.get(present + 1);
   setText($('#source'), `${moment(source.heardAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
   showHeadline(verdict(s));
   showFigures(s, total(sample));
@@ -48,8 +52,9 @@ function draw() {
   showAttention(s);
   showLoad(s);
   showMachines(s);
-  showTraffic(traffic);
-  showTimeline(source.events, s.stores, traffic);
+  showRegions(s);
+  showTraffic(flows, present);
+  showTimeline(source, present);
 }
 
 function choose(cell, account) {
@@ -80,28 +85,26 @@ async function repeat(own, pause, read) {
     } catch (error) {
       if (error instanceof Unauthorized && source === own) signOut('The cluster does not accept that token.');
     }
-    draw();
-    await new Promise(resolve => setTimeout(resolve, pause));
+    await sleep(pause);
   }
 }
 
 function signIn(token) {
   if (!/^[!-~]+$/.test(token)) return signOut('A token has no spaces, and only ASCII letters, digits and signs.');
   sessionStorage.setItem(tokenKey, token);
-  const own = source = Object.assign(new Source(token), { openedAt: Date.now() });
+  const own = source = new Source(token);
   [$('#login').hidden, $('#forget').hidden, $('#token').value] = [true, false, ''];
   repeat(own, membersPause, () => own.readMembers());
   repeat(own, trafficPause, () => own.readTraffic());
-  repeat(own, statusPause, async () => {
-    await own.readStatus();
-    await own.readEvents();
-  });
+  repeat(own, statusPause, () => own.readStatus());
+  repeat(own, statusPause, () => own.readEvents());
 }
 
 function signOut(why) {
   sessionStorage.removeItem(tokenKey);
   source = null;
   [$('#login').hidden, $('#forget').hidden, $('#board').hidden] = [false, true, true];
+  show($('#controls'));
   setText($('#refusal'), why);
   setText($('#source'), '');
   showMembers();
@@ -137,11 +140,13 @@ $('#find-cell').addEventListener('submit', event => {
 $('#find-account').addEventListener('submit', event => {
   event.preventDefault();
   const account = $('#account').value;
-  source.locate(account).then(cell => choose(cell, account), () => setText($('#not-found'), 'No member could look that up.'));
+  source.locate(account).then(cell => choose(cell, account), error =>
+    setText($('#not-found'), error instanceof Invalid ? error.message : 'No member could look that up.'));
 });
 $('#controls').addEventListener('click', ({ target }) => {
-  if (target.dataset.action) source.ask(`/v1/demo/${target.dataset.action}`, 'POST').catch(error => alert(error.message));
+  if (target.dataset.action) source.ask(`/v1/demo/${target.dataset.action}`, { method: 'POST' }).catch(error => alert(error.message));
 });
 addEventListener('hashchange', start);
+setInterval(draw, statusPause);
 start();
 keepCopy();

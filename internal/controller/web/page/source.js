@@ -1,11 +1,21 @@
 // Reads the cluster from whichever member leads.
 
-// A poll is soon repeated. A lookup is made once, so it waits for a busy member or browser.
-const askMillis = 1500;
-const locateMillis = 30000;
+import { Tallies } from './callers.js';
+import { Flows } from './flows.js';
+
+// A call that has taken hedgeMillis goes on while others are tried, since the link or the
+// member may only be slow. It is given up at askMillis, or when its answer is of no more use.
+const [hedgeMillis, askMillis] = [1500, 30000];
 const maxEvents = 8192;
 
 export class Unauthorized extends Error {}
+// Invalid is a member's reason for refusing a question.
+export class Invalid extends Error {}
+
+export const sleep = millis => new Promise(resolve => setTimeout(resolve, millis));
+
+// mostTelling picks one of the errors of several members.
+const mostTelling = ({ errors }) => errors.find(error => error instanceof Unauthorized || error instanceof Invalid) ?? new Error('no member answers');
 
 const fromLeader = status => status.leader === status.member;
 
@@ -21,80 +31,131 @@ const membersKey = 'cellgate-members';
 export const knownMembers = () => JSON.parse(localStorage.getItem(membersKey)) ?? [];
 
 export class Source {
-  // members and controls are from the server of the page, and member is the one in use.
+  // members, controls and config are from the server of the page, and member is the one in use.
   members = [];
   controls = '';
+  config = '';
   member = null;
   status = null;
   heardAt = 0;
-  events = [];
-  traffic = null;
+  // unanswered says that every member has been asked, to no avail.
+  unanswered = false;
+  // events is null until the history has been read.
+  events = null;
+  flows = new Flows();
+  tallies = new Tallies();
+  // inUse ends the calls to the member in use when another takes its place.
+  #inUse = new AbortController();
+  #askedForTraffic = new Set();
 
   constructor(token) {
     this.token = token;
   }
 
-  async ask(url, method = 'GET', millis = askMillis) {
+  async ask(url, { method, signal } = {}) {
     const response = await fetch(url, {
       method,
       headers: { Authorization: `Bearer ${this.token}` },
-      signal: AbortSignal.timeout(millis),
+      signal: AbortSignal.any([AbortSignal.timeout(askMillis), signal].filter(Boolean)),
     });
     if (response.status === 401) throw new Unauthorized();
+    if (response.status === 400) throw new Invalid((await response.json()).detail);
     if (!response.ok) throw new Error(`${url} answered ${response.status}`);
     return response.json();
   }
 
   async readMembers() {
+    const recall = () => {
+      if (this.members.length === 0) this.members = knownMembers();
+    };
+    const hedge = setTimeout(recall, hedgeMillis);
     try {
-      const { members, controls } = await this.ask('/v1/members');
+      const { members, controls, config } = await this.ask('/v1/members').catch(error => {
+        if (error instanceof Unauthorized) throw error;
+        recall();
+        this.unanswered ||= this.members.length === 0;
+        return this.#askAny('/v1/members');
+      });
       localStorage.setItem(membersKey, JSON.stringify(members));
       // The browser may know this server by another name than the configuration does.
       this.members = controls ? members : [...members, { url: '' }];
-      this.controls = controls ?? '';
-    } catch (error) {
-      if (this.members.length === 0 && !(error instanceof Unauthorized)) this.members = knownMembers();
-      throw error;
+      [this.controls, this.config] = [controls ?? '', config];
+    } finally {
+      clearTimeout(hedge);
+    }
+  }
+
+  async #askAny(path) {
+    const calls = new AbortController();
+    try {
+      return await Promise.any(this.members.map(({ url }) => this.ask(url + path, calls)));
+    } catch (failure) {
+      throw mostTelling(failure);
+    } finally {
+      calls.abort();
     }
   }
 
   // readStatus stays with a member while it leads. Otherwise it takes the first leader
   // to answer, or else the best view. Of equal views it keeps to the one that it has.
   async readStatus() {
-    const answers = [];
+    if (this.members.length === 0) return;
+    const [answers, calls, answered] = [[], new AbortController(), Promise.withResolvers()];
     const askLeader = async member => {
-      const status = await this.ask(`${member.url}/v1/status`);
+      const status = await this.ask(`${member.url}/v1/status`, calls);
       answers.push({ member, status });
+      answered.resolve();
       if (!fromLeader(status)) throw new Error('not the leader');
       return { member, status };
     };
-    const askAll = () => Promise.any(this.members.map(askLeader));
     const inUse = ({ status }) => status.member === this.status?.member;
-    let best;
+    const bestView = () => answers.sort((a, b) => worth(b.status) - worth(a.status) || inUse(b) - inUse(a) || b.status.applied - a.status.applied)[0];
+    const usual = this.status && fromLeader(this.status) && askLeader(this.member);
+    let best = usual && await Promise.race([usual.catch(() => null), sleep(hedgeMillis)]);
     try {
-      best = await (this.status && fromLeader(this.status) ? askLeader(this.member).catch(askAll) : askAll());
+      best ||= await Promise.race([
+        Promise.any(this.members.map(member => (usual && member.url === this.member.url ? usual : askLeader(member)))),
+        answered.promise.then(() => sleep(hedgeMillis)).then(bestView),
+      ]);
     } catch (failure) {
-      [best] = answers.sort((a, b) => worth(b.status) - worth(a.status) || inUse(b) - inUse(a) || b.status.applied - a.status.applied);
-      if (!best) throw failure.errors.find(error => error instanceof Unauthorized) ?? failure;
+      best = bestView();
+      this.unanswered = !best;
+      if (!best) throw mostTelling(failure);
+    } finally {
+      calls.abort();
+    }
+    if (best.status.member !== this.status?.member) {
+      this.#inUse.abort();
+      this.#inUse = new AbortController();
     }
     Object.assign(this, best, { heardAt: Date.now() });
   }
 
   async locate(id) {
-    const askOne = member => this.ask(`${member.url}/v1/locate?id=${encodeURIComponent(id)}`, 'GET', locateMillis);
-    return (await Promise.any(this.members.map(askOne))).cell;
+    return (await this.#askAny(`/v1/locate?id=${encodeURIComponent(id)}`)).cell;
   }
 
   async readEvents() {
-    let after = this.events.at(-1)?.seq ?? 0;
+    if (!this.status) return;
+    let [kept, after] = [this.events ?? [], this.events?.at(-1)?.seq ?? 0];
     // The numbers start again if the controller's disks are lost.
-    if (fromLeader(this.status) && this.status.last_event < after) [this.events, after] = [[], 0];
-    if (this.status.last_event <= after) return;
-    const { events } = await this.ask(`${this.member.url}/v1/events?after=${after}`);
-    this.events = [...this.events, ...events].slice(-maxEvents);
+    if (fromLeader(this.status) && this.status.last_event < after) [kept, after] = [[], 0];
+    if (this.status.last_event > after) {
+      const { events } = await this.ask(`${this.member.url}/v1/events?after=${after}`, this.#inUse);
+      kept = [...kept, ...events].slice(-maxEvents);
+    }
+    this.events = kept;
   }
 
-  async readTraffic() {
-    if (this.member) this.traffic = await this.ask(`${this.member.url}/v1/traffic`);
+  // readTraffic asks each member for its new samples, and waits for none. One that is out of reach is caught up with later.
+  readTraffic() {
+    if (!this.status) return;
+    for (const { name, url } of [{ ...this.member, name: this.status.member }, ...this.members]) {
+      if (!name || this.#askedForTraffic.has(name)) continue;
+      this.#askedForTraffic.add(name);
+      this.ask(`${url}/v1/traffic?after=${this.flows.after(name)}`)
+        .then(traffic => this.flows.add(name, traffic), () => {})
+        .finally(() => this.#askedForTraffic.delete(name));
+    }
   }
 }

@@ -2,7 +2,8 @@
 
 import { $, cellLink, duration, html, moment, number, plural, setText, show, withCode, words } from './dom.js';
 
-const sentence = text => text[0].toUpperCase() + text.slice(1);
+// sentence leaves a node's name, such as store-a1, as it is.
+const sentence = text => text.replace(/^[a-z](?=[a-z]*([ ,:]|$))/, letter => letter.toUpperCase());
 
 // A finding of more than longestTitle letters is headed by its code.
 const longestTitle = 100;
@@ -59,7 +60,7 @@ export function showFigures(s, flow) {
   const count = test => s.cells.filter(test).length;
   const worst = follower => Math.max(...s.cells.map(cell => cell[follower].ms));
   const [all, writing, spared] = [s.cells.length, count(cell => !cell.closed), count(cell => cell.protected && !cell.closed)];
-  const reporting = `from ${flow?.sites ?? 0} of ${s.sites.length} sites`;
+  const reporting = `from ${Math.min(flow?.sites ?? 0, s.sites.length)} of ${s.sites.length} sites`;
   const g = s.gateways;
   show($('#figures'),
     figure('Cells taking writes', `${writing} / ${all}`, `${count(cell => cell.stuck)} stuck`, writing < all && 'bad'),

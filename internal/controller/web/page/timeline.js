@@ -1,17 +1,27 @@
 // The timeline: the controller's events, gathered into episodes.
 
-import { $, cellLink, duration, html, moment, number, plural, shapes, show, some, svg, words } from './dom.js';
+import { describeCallers, openedAt } from './callers.js';
+import { $, cellLink, duration, html, moment, plural, shapes, show, some, svg, words } from './dom.js';
 
 const [shownEpisodes, mostNamed] = [12, 2];
-// Moves with one cause are one episode, unless this long passes between them.
+// Moves with one cause are one episode, unless this long passes between them. All
+// failovers count as of one cause, since callers cannot tell faults apart that come together.
 const episodeGapMillis = 5000;
 const [width, ticks, leastWidth] = [1000, 4, 4];
 
-function title(event, siteOf) {
+const faults = ['site_dead', 'link_cut', 'store_dead', 'store_stalled', 'store_slow', 'store_restarted'];
+
+// nameFailover gives a failover its title, and the sites that were lost.
+function nameFailover({ passages }, siteOf) {
+  const firsts = passages.map(steps => steps[0]);
+  const lost = [...new Set(firsts.filter(step => step.cause === 'site_dead').map(step => siteOf(step.store)))].sort();
+  const name = cause => (cause === 'site_dead' ? `site${lost.length > 1 ? 's' : ''} ${lost.join(' and ')} lost` : words(cause));
+  return { lost, title: `Failover: ${faults.filter(cause => firsts.some(step => step.cause === cause)).map(name).join(', ')}` };
+}
+
+function title(event) {
+  if (faults.includes(event.cause)) return 'Failover';
   switch (event.cause) {
-    case 'site_dead': return `Failover: site ${siteOf(event.store)} lost`;
-    case 'link_cut': return 'Failover: link cut';
-    case 'store_dead': case 'store_stalled': case 'store_slow': case 'store_restarted': return `Failover: ${words(event.cause)}`;
     case 'store_leaving': return 'Hand-over: store stopping';
     case 'operator': return 'Planned move';
     case 'failback': return 'Failback';
@@ -34,9 +44,9 @@ function gather(events, siteOf) {
     let passage = underWay.get(event.cell);
     if (event.state === 'isolated' && (!passage || passage.at(-1).state === 'open')) {
       passage?.push({ state: 'interrupted', at: step.at });
-      const name = title(event, siteOf);
+      const name = title(event);
       if (!(step.at - latest.get(name)?.last < episodeGapMillis)) {
-        latest.set(name, { key: event.seq, title: name, start: step.at, passages: [], culprits: new Set() });
+        latest.set(name, { key: event.seq, title: name, failover: faults.includes(event.cause), start: step.at, passages: [], culprits: new Set() });
         episodes.push(latest.get(name));
       }
       underWay.set(event.cell, passage = []);
@@ -47,10 +57,11 @@ function gather(events, siteOf) {
     passage?.push(step);
     if (event.state === 'serving') underWay.delete(event.cell);
   }
-  return episodes;
+  return episodes.map(episode => (episode.failover ? { ...episode, ...nameFailover(episode, siteOf) } : episode));
 }
 
-const openedAt = steps => steps.find(step => step.state === 'open')?.at ?? Infinity;
+// byCell has each cell's passages. One move can take several.
+const byCell = passages => [...Map.groupBy(passages, steps => steps[0].cell).values()];
 
 // roundUp returns a number that reads well on an axis.
 function roundUp(n) {
@@ -83,10 +94,10 @@ function waterfall({ start, passages }) {
 
 function outcome({ passages }) {
   const opened = passages.map(steps => openedAt(steps) - steps[0].at).filter(Number.isFinite);
-  const closed = passages.length - opened.length;
+  const [closed, cells] = [passages.length - opened.length, plural(byCell(passages).length, 'cell')];
   return closed > 0
-    ? html('p', {}, html('span', { class: 'toned bad' }, `${closed} of ${plural(passages.length, 'cell')} not open yet`))
-    : html('p', {}, `${plural(passages.length, 'cell')}, each open ${duration(Math.max(...opened))} after the decision`);
+    ? html('p', {}, html('span', { class: 'toned bad' }, `${closed} of ${cells} not open yet`))
+    : html('p', {}, `${cells}, open within ${duration(Math.max(...opened))} of each decision`);
 }
 
 // reached says when the last cell entered each state.
@@ -94,32 +105,6 @@ function reached({ start, passages }) {
   const states = [...Object.keys(shapes).slice(1), 'serving'];
   const times = states.map(state => Math.max(...passages.map(steps => steps.findLast(step => step.state === state)?.at - start)));
   return states.map((state, i) => times[i] >= 0 && `${words(state)} ${duration(times[i])}`).filter(Boolean).join(' → ');
-}
-
-// A wait is reported by a gateway, by each router on its way and by a member, each
-// once a second. One that ends in an episode has been sampled by reportMillis after.
-const reportMillis = 4000;
-// felt keeps what callers felt of each episode, for longer than members keep samples.
-const felt = new Map();
-
-// callers tells of an episode as the gateways saw it, which includes its detection.
-function callers({ start, passages }, samples) {
-  const end = Math.max(...passages.map(openedAt)) + reportMillis;
-  const flows = samples.filter(sample => Date.parse(sample.time) >= start && Date.parse(sample.time) <= end).flatMap(sample => Object.values(sample.sites));
-  if (Date.parse(samples[0]?.time) <= start) {
-    const sum = field => flows.reduce((n, flow) => n + flow[field], 0);
-    felt.set(start, { answered: sum('answered'), failed: sum('failed'), slowest: Math.max(0, ...flows.map(flow => flow.slowest_ms)) });
-  }
-  const seen = felt.get(start);
-  if (!seen) return html('p', {}, 'What callers felt is not known');
-  if (!seen.answered) return html('p', {}, 'No callers were reported');
-  const failed = `${seen.failed ? `about ${number(seen.failed)}` : 'none'} failed`;
-  // The callers of a stuck cell are refused at once, so no wait measures its outage.
-  if (end === Infinity) return html('p', { class: 'felt' }, `The outage goes on; ${failed} so far`);
-  const closed = end - reportMillis - start;
-  return html('p', { class: 'felt' }, seen.failed && closed > seen.slowest
-    ? `Callers were held or refused for over ${duration(closed)}; ${failed}`
-    : `Callers waited up to ${duration(seen.slowest)}; ${failed}`);
 }
 
 // whither lists an episode's cells by the change to their pair. A cell whose home
@@ -131,28 +116,32 @@ function whither({ passages }, siteOf) {
     const [part, field] = from.home_store !== to.home_store ? ['Home', 'home_store'] : ['Standby', 'standby_store'];
     return from[field] === to[field] ? 'Same pair' : `${part} ${siteOf(from[field])} → ${siteOf(to[field])}`;
   };
-  const groups = [...Map.groupBy(passages, change)].sort(([a], [b]) => a.localeCompare(b));
+  const groups = [...Map.groupBy(byCell(passages).map(own => own.flat()), change)].sort(([a], [b]) => a.localeCompare(b));
   return html('details', { class: 'whither' },
     html('summary', {}, groups.map(([name, group]) => `${name}: ${group.length}`).join(' · ')),
     groups.map(([name, group]) => html('p', { class: 'ids' }, html('b', {}, name), group.map(steps => steps[0].cell).sort((a, b) => a - b).map(cellLink))));
 }
 
-function describe(episode, siteOf, samples) {
+function describe(episode, siteOf, tally, present) {
   const heading = [html('p', {}, html('b', {}, episode.title)), html('p', {}, moment(episode.start), episode.culprits?.size > 0 && ` · ${some([...episode.culprits], mostNamed)}`)];
   const item = (...children) => html('li', { 'data-key': episode.key }, children);
   if (!episode.passages) return item(html('div', {}, heading), html('p', {}, episode.note));
   const chart = waterfall(episode);
   chart.append(html('p', {}, reached(episode) && `The last cell: ${reached(episode)}`), whither(episode, siteOf));
-  return item(html('div', {}, heading, callers(episode, samples), outcome(episode)), chart);
+  const hadCallers = episode.passages[0][0].cause !== 'first_boot';
+  return item(html('div', {}, heading, hadCallers && describeCallers(episode, tally, present), outcome(episode)), chart);
 }
 
 let drawn = {};
 
-export function showTimeline(events, stores, traffic) {
-  if (events === drawn.events && traffic === drawn.traffic) return;
-  drawn = { events, traffic };
-  const sites = new Map(stores.map(store => [store.name, store.site]));
+export function showTimeline({ events, status, flows, tallies }, present) {
+  if (events === drawn.events && flows.revision === drawn.revision) return;
+  drawn = { events, revision: flows.revision };
+  if (!events) return show($('#episodes'), html('li', { class: 'dim' }, 'Loading the history…'));
+  const sites = new Map(status.stores.map(store => [store.name, store.site]));
   const siteOf = name => sites.get(name) ?? name;
-  const episodes = gather(events, siteOf).slice(-shownEpisodes).reverse();
-  show($('#episodes'), episodes.length ? episodes.map(episode => describe(episode, siteOf, traffic?.samples ?? [])) : html('li', { class: 'dim' }, 'No cell has moved.'));
+  const episodes = gather(events, siteOf);
+  const felt = tallies.update(episodes, flows, present);
+  const items = episodes.slice(-shownEpisodes).reverse().map(episode => describe(episode, siteOf, felt.get(episode.start), present));
+  return show($('#episodes'), items.length ? items : html('li', { class: 'dim' }, 'No cell has moved.'));
 }

@@ -1,16 +1,9 @@
 // The charts of traffic.
 
 import { $, duration, html, number, show, svg } from './dom.js';
+import { total } from './flows.js';
 
 const shownSeconds = 120;
-
-// total adds up a sample's sites, and is null if none reported.
-export function total(sample) {
-  const flows = Object.values(sample?.sites ?? {});
-  const sum = field => flows.reduce((n, flow) => n + flow[field], 0);
-  if (flows.length === 0) return null;
-  return { sites: flows.length, answered: sum('answered'), failed: sum('failed'), slowest: Math.max(...flows.map(flow => flow.slowest_ms)) };
-}
 
 // chart draws a bar for each second, so a second without a report is a gap.
 function chart(points, label, field, format, tone) {
@@ -22,10 +15,8 @@ function chart(points, label, field, format, tone) {
       svg('path', { d: bars.join('') })));
 }
 
-export function showTraffic(traffic) {
-  const samples = traffic?.samples ?? [];
-  const ageOf = sample => Math.round((Date.parse(samples.at(-1).time) - Date.parse(sample.time)) / 1000);
-  const points = samples.map(sample => ({ age: ageOf(sample), ...total(sample) })).filter(point => point.sites && point.age < shownSeconds);
+export function showTraffic(flows, present) {
+  const points = Array.from({ length: shownSeconds }, (_, age) => ({ age, ...total(flows.seconds.get(present - age)) })).filter(point => point.sites);
   show($('#charts'),
     chart(points, 'Requests a second', 'answered', number, 'calm'),
     chart(points, 'Failed a second', 'failed', number, 'bad'),

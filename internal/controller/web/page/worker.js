@@ -1,8 +1,8 @@
 // Keeps a copy of the page's files, and gives it when their server does not answer.
 // The page then reads from the other members. No answer of the API is ever kept.
 
-const files = ['/', '/style.css', '/icon.svg', '/cells.js', '/detail.js', '/dom.js', '/machines.js', '/main.js',
-  '/sites.js', '/source.js', '/summary.js', '/timeline.js', '/traffic.js'];
+const files = ['/', '/style.css', '/icon.svg', '/callers.js', '/cells.js', '/detail.js', '/dom.js', '/flows.js', '/machines.js',
+  '/main.js', '/sites.js', '/source.js', '/summary.js', '/timeline.js', '/traffic.js'];
 const askMillis = 1500;
 
 const keep = async () => (await caches.open('page')).addAll(files.map(file => new Request(file, { signal: AbortSignal.timeout(10 * askMillis) })));
