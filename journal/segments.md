@@ -91,6 +91,19 @@ All three rest on one function, `segment.Match`, which says what rows two lists 
 | `export` | It merges a cell's segments through a temporary file. | Reading them in order of age looked enough. But a restored cell has its rows in the order of their loading, and an account's entries must come in order of version. |
 | `verify` | The wallet's audit leaves checkpoints at the boundaries that merges will remove last. Any problem falls back to a whole audit. | A checkpoint at the run's own instant would soon lie within a merged segment. With the fallback, only missing a fault can do harm, and the audits in all the wallet's tests are repeated in parts to show that it does not. That found one: a change of status dated before a checkpoint. |
 
+## What a second reader found
+
+| Fault | Fix | Test |
+|---|---|---|
+| [An announced cut could lose a segment to expiry](bugs/backup-reuses-expiring-segment.md) | Reuse goes by the head, not by a listing | `TestASnapshotReusesNothingThatIsAboutToExpire` |
+| A disk that is short of room empties the folder in which two sources leave their segments, so they were fetched again: 23.5 MB for 15.7 | Such a disk fetches from one source | `TestANearlyFullDiskTakesALongHistoryOnce` |
+| A routine `verify` called a ledger sound whose times fell across a checkpoint, even after `--all` had found that | It looks up the entry before each account's run. With 500,000 accounts and 130,000 new writes, a run takes 8.3, 8.9 and 8.4 s of the stores' CPU, against 6.6, 6.9 and 7.0, alternating on a busy machine | `TestATimeThatFallsAcrossACheckpointIsFound` |
+| It printed the same as a whole run, though damage to an old segment does not show in it | It says how much it left unread | `TestARunSaysHowMuchItLeftUnread` |
+| Merges took no notice of the store's pressure | They rest for 3 ms after each step of about 1 ms while it is busy, and 7 while it sheds. The gain has not been measured | `TestMergesGiveWayToCallersAndStillEnd` |
+
+Labs of all three releases were upgraded, once each: stopped or killed under load with a store paused, and with kills during the migration. Each then had a store wiped and another killed, and its old keys replayed.
+Their archives, old and continued, were restored and exported. A cell of 3 million entries, whose copies migrated into three parts at different positions, went the same way from 37f6551. Nothing was lost or differed.
+
 ## Left
 
 - A cell that loses its new standby still [waits for all the log since the first failover](bugs/near-in-bytes.md#still-open). Segments make that time shorter, but the protocol's difficulty is the same.

@@ -125,3 +125,33 @@ The harmless variant `small-limits` failed seed 21000000000029 of 330 that were 
 
 `go test ./...` of ad49743 took 69 minutes on two cores of a busy machine. `TestALoadedClusterIsUpgradedNodeByNode` failed, because 3,791 requests did, though every answer was right.
 Alone on two such cores it failed with 48, and the same test of ee73f9b with 1,111. Its lab has 25 nodes, and allows no failed request. The test was left as it is. The only other failure needed the network, which that run did not have.
+
+## A fifth reading
+
+A model that had written none of the changes read the lines that tests had lost since b09e398a in the store, storage, the backup, routing, the router, the drills and the controller's failover, and most of those in the gateway and the simulator.
+It left out the model of overload, and did not reach the tests of the transport, the load or the wallet's rig. 82c9955e restores these demands, and all pass:
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestInboxCountsNoBytesAtRest` | Deleted with the old inbox. Its successor took whole queues, of messages of one size | Back, for the new inbox |
+| `TestRoutersPassOnASlowReplyToAHurriedAttempt` | Deleted with hurried attempts | `TestRoutersPassOnASlowReply` |
+| `TestAHurriedWriteIsNotReroutedForACallerWhoHasGone` | Its successor had no change of route | `TestAWriteThatHasLeftIsNotReroutedForACallerWhoHasGone` |
+| `TestReturningSpareIsFedAtThePaceHoweverLargeItsEntries` | Its successor had entries of 32 KiB, not 200 | It has both, the large with their old allowance of two entries |
+| `TestTheFirstLeapPassesAnyThatWasNotReserved` | It retires the missing store, and did not show that this was needed | No leap may come before |
+| The simulator's order of states (35bc34b3) | Any step from open to open passed. The model has only a change of spare | The pair must stay, also from serving to serving |
+
+`TestInboxServesPeersFirstAndCellsInTurn` has no successor for its first half: that peers come first is now only the order of two calls in a worker's turn. The tests of a batch's size went with that mechanism.
+
+Two regenerated traces (898007d7) are as exact as before, but record a worse balance. In `pile_up` the fullest site has 115 homes where it had 87, and evening out ends after 27 s, not 9. In `partial_cuts` it has 103, not 95.
+
+These changes are sound:
+
+| Test | Change | Why |
+|---|---|---|
+| The compaction tests | Every count is doubled | So is `compactAt` |
+| `TestNewKeyCostsLittleWhenTheFiltersDoNotFit` | One more page | It asks for one more key than the quotient. The bound is exactly a page for each |
+| `TestRealEngine` | 100 seeds, not 30 | The first 30 stay, and a merge is now demanded too |
+| `TestOneMemberAtATimeMovesToAnotherSite` | Two refusals went | Sites may now change. `TestSitesComeAndGoOneAtATimeAndKeepTheirIDs` has the new refusals |
+| `TestAllStreamsMayBeResetAtOnceAndNoneIsThenRun` | Streams open in batches | All 4,096 still wait, and are reset at once |
+| `TestLostWritesAreSentAgainAsTheManualSays` | Its steps moved to `resendsteps_test.go` | They follow the manual, and equal balances are still demanded |
+| The router's tests | Rewritten on real connections | Both keep their demands |

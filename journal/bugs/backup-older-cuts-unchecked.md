@@ -28,9 +28,18 @@ The newest, if it is lost just as the leader changes, is still named by none; a 
 **Tests:** `TestStatusTellsWhichOlderCutsAreLost`, `TestManifestsThatVanishWhileNoLeaderLooksAreMissed`, `TestStatusTellsOfEveryCutThatALossReached`, `TestCutsThatExpireAreNotTakenForLost`, `TestInventoryTellsOfALossThatNewObjectsMakeUpFor`, `TestSurveyCondemnsJustTheCutsThatNeedAnObject`.
 `TestEveryAnnouncedCutRestores` now also demands, before it puts anything back, that status covers each cut that fails.
 
+## Segments are watched apart
+
+A missing segment spoils every later cut. It used to wait for the listing of the log, and for any reading that was under way, and then for another reading of all that the newest cut needs.
+Now a watch of its own lists only segments each 20 s, asks for any missing part by name, and has its cell take a new snapshot at once.
+`TestAMissingSegmentIsUploadedAgainWhileTheArchiveIsBeingRead` demands that within a minute in a lab whose reading never ends, and fails without the watch.
+
+By arithmetic, a year's 5 TB is 300,000 parts or more, in eight listings side by side: about 15 s at 400 ms a call. So the minute holds to about 12 TB on such storage, and not at any size.
+A new leader first reads the lists of one kept cut in each ten minutes, which takes minutes. What only the cuts between those need is left to the inventory.
+
 ## Still open
 
-Only in a small archive is a loss found within a minute. A missing object waits for the next listing, and a damaged one for the next survey, which rests for a hundred times as long as it took. One that went while no leader looked waits for the new leader's survey to reach it.
+Only in a small archive is any other loss found within a minute. A missing object waits for the next listing, and a damaged one for the next survey, which rests for a hundred times as long as it took. One that went while no leader looked waits for the new leader's survey to reach it.
 `TestDamageToAnOlderCutIsFoundWithinAMinute` is expected to fail: with 300 cuts and answers of 400 ms the survey needs 5 min 55 s to reach the damage.
 
 No fix was built. Damage that leaves a name shows only when the object is read, and no member can read 72 hours of a cluster's writes each minute. Reading cuts side by side, or listing folders side by side, would only move the size at which the minute is missed.
