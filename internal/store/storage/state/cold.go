@@ -2,14 +2,9 @@ package state
 
 import "github.com/ferrowise/cellgate/internal/protocol/cell"
 
-// Cold says which states are in demand and still wait to be loaded. Once the loader
-// has done what memory allows, none is.
-func (f *Folder) Cold() (cold [cell.Count]bool) {
-	if f.plan().state == nil {
-		return cold
-	}
-	for id := range f.current {
-		cold[id] = f.current[id].Load().resident() == nil && Demand(f.demands[id].Load()) != Unread
-	}
+// Cold says which states wait for the loader to read them from disk. Planned moves wait for those, so a state
+// is not cold if waiting would gain nothing: all of it is still in its buffer, or memory has no room for more of it.
+func (f *Folder) Cold() [cell.Count]bool {
+	_, cold := f.plan()
 	return cold
 }

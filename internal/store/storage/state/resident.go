@@ -61,7 +61,7 @@ func (f *Folder) runLoader() {
 	var scratch kv.Changes
 	for f.ctx.Err() == nil {
 		began := time.Now()
-		next := f.plan()
+		next, _ := f.plan()
 		switch {
 		case next.state == nil:
 			scratch = nil
@@ -78,9 +78,9 @@ func (f *Folder) runLoader() {
 	}
 }
 
-// plan drops the indexes and images that have lost their place, and returns the next to load, if any. For
-// each demand the indexes come first: without one a read costs a round trip, and without an image only CPU.
-func (f *Folder) plan() (next load) {
+// plan drops the indexes and images that have lost their place, and returns the next to load, if any, and the states that are Cold.
+// For each demand the indexes come first: without one a read costs a round trip, and without an image only CPU.
+func (f *Folder) plan() (next load, cold [cell.Count]bool) {
 	var states [ReadNow + 1][]*State
 	for id := range f.current {
 		demand := f.demands[id].Load()
@@ -93,15 +93,19 @@ func (f *Folder) plan() (next load) {
 			for _, s := range states[r.demand] {
 				s.mu.Lock()
 				bytes, wanted := fitLocked(s, r)
+				onDisk := s.mu.db != nil && s.mu.image == nil
 				s.mu.Unlock()
-				if wanted && next.state == nil && s.Sound() {
-					next = load{s, part == 0, r}
+				if wanted && s.Sound() {
+					cold[s.name.cell] = onDisk
+					if next.state == nil {
+						next = load{s, part == 0, r}
+					}
 				}
 				r.room -= bytes
 			}
 		}
 	}
-	return next
+	return next, cold
 }
 
 // fitImageLocked drops the image if it has no room. It returns what that takes, and whether it should be loaded.
