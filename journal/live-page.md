@@ -21,3 +21,30 @@ A fixed grid of cells would never lose the focus, but rows by home show a lost s
 its focus along. Everything else is now updated in place.
 
 The first mark for a closed cell was a dash, which made cell 5 read as -5. Only a screenshot showed it: `go test ./internal/controller/web -screenshots DIR` takes them.
+
+## Counting failures once
+
+Each episode summed the leader's last 300 samples, from its first move to its last. So episodes that overlapped counted the same
+failures, a long one froze, and a new leader's samples replaced the old one's. A partitioned site was in none of them.
+
+| Five sites on one machine, one run each | Before | Now |
+|---|---|---|
+| Two sites killed, and started 8 s apart | 1,379 in three episodes, where callers saw 982 | 783 in one, where they saw 844 |
+| Its failback | "held or refused for over 40 s" | "waited up to 301 ms; none failed" |
+| Callers at a partitioned site | not counted | 4,370 of 4,370, and 4,752 of 4,751 |
+| Two sites dead for 333 s | froze at 300 s, as reported | 5,374 of 5,862, and growing |
+
+No gateway can count a call to a dead one, so the page names the sites that were silent.
+
+The page now reads each site from the member that collects it, and charges each second to one episode. Two other designs were not built.
+Totals in the controller's log would survive a reload, but put figures for display into Raft, and still miss a partitioned site.
+Counts by cell would tell two simultaneous faults apart, at 256 counters in each gateway's report. Such faults are one episode instead.
+
+## Other faults
+
+| Fault | Cause | Now |
+|---|---|---|
+| No board over a slow link | Six statuses shared it, and each was aborted at 1.5 s | Answers are compressed, and a slow call goes on while others are tried. The test uses 4 Mbit/s, since the old page passed it at 8 |
+| "Check its address" after a heal | The store was up before all had dialled it again | For 10 s that is `reconnecting`. Hiding it would have let a rolling restart go on too soon. Noting when stores were last down missed a new site's, so members note since when each is up |
+| The demo's Heal button moved | Findings grew above it | The buttons come first |
+| One moved cell read "2 cells" | A move can take two passages | Cells are counted |
