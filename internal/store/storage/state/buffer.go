@@ -189,6 +189,7 @@ func (b *buffer) putAll(group []pair) {
 	}
 	for _, hash := range hashes[:len(group)] {
 		prefetch.Value(b.firstSlot(hash))
+		prefetch.Value(&b.parities[int(hash)&(len(b.table)-1)/paritySlots])
 	}
 	for _, hash := range hashes[:len(group)] {
 		b.prefetchChange(hash)
