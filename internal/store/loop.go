@@ -27,6 +27,8 @@ const (
 	lightTurns = 500 * time.Microsecond
 	// After lullRounds with nothing to do, a round is unlikely to have a successor worth sleeping for.
 	lullRounds = 2
+	// While syncs take less than quickSync, a busy round's packets wait for its own, and so carry what that releases too.
+	quickSync = 2 * time.Millisecond
 )
 
 // agenda is what is left of the present round. Its lock is taken for each job, and never for a message.
@@ -39,8 +41,12 @@ type agenda struct {
 	reading, turning int
 	// unsent says that the round has yet to start its sync and its writes.
 	unsent bool
-	// followsSync says that it is the first since one ended.
-	followsSync bool
+	// followsSync says that it is the first since one ended. An interim round is only for that, and reads nothing.
+	followsSync, interim bool
+	// syncDue is quickSync after the last sync's start, and holding says that the writes wait for its end until then.
+	// slowDisk says that the last to end was late.
+	syncDue           time.Duration
+	holding, slowDisk bool
 	// starting says that a loop is waiting to start the next round, at nextAt or later.
 	starting bool
 	nextAt   time.Duration
@@ -110,40 +116,65 @@ func takeFirst[T any](list *[]T) (first T) {
 }
 
 // startRound sleeps out the last round's time, and then waits for something to do. So a message that finds the
-// store idle does not wait. After a lull the next round spares itself that sleep.
+// store idle does not wait.
 func (l *loop) startRound(ctx context.Context) {
 	var reads []wire.Job
-	var synced bool
-	nextAt, free := l.nextAt, len(l.chores) == 0
 	l.starting = true
-	if len(l.backlog) > 0 {
-		nextAt = 0
+	l.sleep()
+	if !l.interim {
+		reads = l.poll(ctx)
 	}
-	l.unlocked(func() {
-		l.pump.Sleep(nextAt - clock.Now())
-		asked := clock.Now()
-		synced = l.syncEnded.Swap(false)
-		if synced && asked < nextAt && l.pacer.manyCores {
-			return // Those who waited for the sync have a round of their own, with no reads.
-		}
-		reads, nextAt = l.pump.Poll(func() bool { return ctx.Err() == nil && free && !synced && l.idle() }, l.untilTick(asked))
-		synced = l.syncEnded.Swap(false) || synced
-		l.tickWorkers(nextAt)
-		if round := l.pacer.round(nextAt); nextAt-asked < lullRounds*round {
-			nextAt += round
-		}
-	})
 	if l.unsent {
-		l.passOn() // A turn is still going on, and what the others have produced must not wait for that.
+		l.passOn(false) // A turn is still going on, and what the others have produced must not wait for that.
 	}
-	l.starting, l.unsent, l.nextAt, l.reads, l.reading = false, true, nextAt, reads, len(reads)
-	l.followsSync = synced
+	l.starting, l.unsent, l.reads, l.reading = false, true, reads, len(reads)
 	l.turns, l.turning = append(l.turns, l.backlog...), l.turning+len(l.backlog)
 	l.wakeLoops(len(l.backlog))
 	l.backlog = l.backlog[:0]
 	if l.reading == 0 {
 		l.listTurns()
 	}
+}
+
+func (l *loop) sleep() {
+	if len(l.backlog) > 0 {
+		l.nextAt = min(l.nextAt, clock.Now())
+	}
+	var now time.Duration
+	until := l.wakeAt()
+	l.unlocked(func() {
+		l.pump.Sleep(until - clock.Now())
+		now = clock.Now()
+	})
+	l.followsSync = l.syncEnded.Swap(false)
+	if l.followsSync || l.holding {
+		l.slowDisk = now >= l.syncDue
+	}
+	l.interim = (l.followsSync || l.holding) && now < l.nextAt && l.pacer.manyCores
+	l.unsent, l.holding = l.unsent || l.holding && !l.interim, false
+}
+
+func (a *agenda) wakeAt() time.Duration {
+	if a.holding {
+		return min(a.nextAt, a.syncDue)
+	}
+	return a.nextAt
+}
+
+// poll also sets the next round's time. After a lull, that has no sleep before it.
+func (l *loop) poll(ctx context.Context) (reads []wire.Job) {
+	var nextAt time.Duration
+	free := len(l.chores) == 0 && !l.followsSync
+	l.unlocked(func() {
+		asked := clock.Now()
+		reads, nextAt = l.pump.Poll(func() bool { return ctx.Err() == nil && free && l.idle() }, l.untilTick(asked))
+		l.tickWorkers(nextAt)
+		if round := l.pacer.round(nextAt); nextAt-asked < lullRounds*round {
+			nextAt += round
+		}
+	})
+	l.nextAt, l.followsSync = nextAt, l.syncEnded.Swap(false) || l.followsSync
+	return reads
 }
 
 // noteSync gives a turn to the workers that wait for the disk. One core leaves that to the next round, which saves packets.
@@ -182,7 +213,7 @@ func (l *loop) listTurns() {
 	l.chores = slices.DeleteFunc(l.chores, func(w *worker) bool { return w.listed })
 	l.wakeLoops(min(int(work/loopShare), len(l.turns)-1))
 	if l.turning == 0 {
-		l.passOn()
+		l.endRound()
 	}
 }
 
@@ -201,7 +232,7 @@ func (l *loop) giveTurns() {
 		l.release(w)
 	}
 	if last {
-		l.passOn()
+		l.endRound()
 	}
 }
 
@@ -222,7 +253,7 @@ func (a *agenda) release(w *worker) {
 
 // roundDue reports whether this loop should start a round now.
 func (l *loop) roundDue() bool {
-	return !l.starting && l.reading == 0 && (len(l.backlog) > 0 || l.syncEnded.Load() || clock.Now() >= l.nextAt)
+	return !l.starting && l.reading == 0 && (len(l.backlog) > 0 || l.syncEnded.Load() || clock.Now() >= l.wakeAt())
 }
 
 // doChores leaves what they produce to the next round's sync and packets.
@@ -258,21 +289,31 @@ func (l *loop) claimTurns() {
 }
 
 // passOn starts the sync and the sending of what the workers have produced.
-func (l *loop) passOn() {
-	if l.pacer.takeSync(clock.Now()) {
-		l.engine.Submit()
+func (l *loop) passOn(mayHold bool) {
+	now, awaited := clock.Now(), l.pacer.syncUrgent.Load()
+	l.holding, l.unsent = false, l.turning > 0
+	if l.pacer.takeSync(now) {
+		if l.engine.Submit() {
+			l.syncDue = now + quickSync
+			l.holding = mayHold && awaited && !l.slowDisk && l.pacer.hasGaps() && now+quickSync/2 < l.nextAt
+		}
 	} else if l.pacer.syncOwed.Load() {
 		l.pump.Wake()
 	}
-	l.writes, l.unsent = append(l.writes, l.pump.Writes()...), l.turning > 0
+	if !l.holding {
+		l.writes = append(l.writes, l.pump.Writes()...)
+	}
 }
+
+// endRound may hold the writes only if the next round has yet to go to sleep, and so can wake for them.
+func (l *loop) endRound() { l.passOn(!l.interim && !l.starting && len(l.backlog) == 0) }
 
 // sendNow is passOn in the middle of a turn. It is called without the lock.
 func (l *loop) sendNow() {
 	l.out.Commit()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.passOn()
+	l.passOn(false)
 	for len(l.writes) > 0 {
 		l.unlocked(takeFirst(&l.writes).Do)
 	}

@@ -70,3 +70,15 @@ func TestWithManyCoresOnlyAnUrgentSyncComesBeforeTheTick(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveShortensOnlyTheRoundsOfOneCore(t *testing.T) {
+	for manyCores, want := range map[bool]time.Duration{false: minRound, true: maxRound} {
+		p := newPacer()
+		p.manyCores = manyCores
+		p.noteWork(busyWork)
+		p.hurry(time.Hour, cell.Record{State: cell.Isolated})
+		if got := p.round(time.Hour); got != want || p.hasGaps() {
+			t.Errorf("many cores %v: a round lasts %v, want %v, and chores may wait: %v", manyCores, got, want, p.hasGaps())
+		}
+	}
+}

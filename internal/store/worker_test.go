@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
 func TestALongTurnIsAStallOnlyIfItIsStuck(t *testing.T) {
@@ -37,6 +38,23 @@ func TestNoWorkerHasMoreThanACoresShareOfEvenlySpacedHomes(t *testing.T) {
 			if slices.Max(homes) > cell.Count/stores/cores+1 {
 				t.Errorf("%d stores of %d cores: one's workers have %v homes", stores, cores, homes)
 			}
+		}
+	}
+}
+
+func TestChoresThatFindNoGapAreDoneInATurn(t *testing.T) {
+	const began = time.Hour
+	for usual, want := range map[time.Duration]time.Duration{0: maxChoreDelay, maxRound: maxRound, longTurn: 0} {
+		w := newWorker(&store{pacer: newPacer()}, 1<<20)
+		w.pacer.manyCores, w.usual, w.group = true, usual, replica.NewGroup(began, cell.Proc{}, w, nil)
+		w.pacer.noteWork(busyWork)
+		w.inbox.put([]arrival{{m: &msg.OutboxBatch{}}})
+		var waited time.Duration
+		for waited < time.Second && w.putsOffChores(began+waited) {
+			waited += time.Millisecond
+		}
+		if waited != want {
+			t.Errorf("with turns of %v, a batch waited %v, want %v", usual, waited, want)
 		}
 	}
 }

@@ -166,8 +166,8 @@ func (e *Engine) Copy(id cell.ID) (*Copy, replica.Saved) {
 func (e *Engine) States() *state.Folder { return e.states }
 
 // Submit starts to make the copies' writes durable. Until then they gather, to
-// share one sync.
-func (e *Engine) Submit() { e.log.Submit() }
+// share one sync. It reports whether any were new.
+func (e *Engine) Submit() bool { return e.log.Submit() }
 
 // Stall is the age of the oldest write that is not yet durable.
 func (e *Engine) Stall() time.Duration { return e.log.Stall() }

@@ -176,10 +176,13 @@ func (l *Log) oldestLocked() []byte { return binary.LittleEndian.AppendUint32(ni
 
 // Submit has every record appended so far made durable, and does not wait. A sync
 // costs from 0.1 to 1 ms of CPU, so the caller chooses how many records share one.
-func (l *Log) Submit() {
+// It reports whether any had not been submitted before.
+func (l *Log) Submit() (fresh bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	fresh = l.mu.submitted < l.mu.issued
 	l.submitLocked()
+	return fresh
 }
 
 func (l *Log) submitLocked() {
