@@ -53,20 +53,28 @@ func (w *worker) serveRequests() time.Duration {
 	w.shedder.consult(now, &w.queue, w.group.Unanswered(now))
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
+	w.serveBatch(func(run []arrival) time.Duration {
+		w.stepRun(now, run)
+		return time.Since(began)
+	})
+	return w.noteProgress()
+}
+
+// serveBatch gives runs of requests to serve, which returns how long the batch has taken so far.
+func (w *worker) serveBatch(serve func(run []arrival) time.Duration) {
 	turns := max(len(w.workers)/threads.Most, 1)
-	for cost, limit := 0, longestBatch; time.Since(began) < limit; {
+	for cost, took, limit := 0, time.Duration(0), longestBatch; took < limit; {
 		runCost := w.popRun()
 		if runCost == 0 {
 			break
 		}
-		w.stepRun(now, w.batch)
+		took = serve(w.batch)
 		clear(w.batch)
 		cost += runCost
 		if cost*turns >= leastBatchCost {
 			limit = batchTime / time.Duration(turns)
 		}
 	}
-	return w.noteProgress()
 }
 
 // popRun takes the next few requests into batch, and returns their cost.
