@@ -115,16 +115,17 @@ func (p *Path) Review(now time.Duration) (replies []*msg.Reply) {
 }
 
 // filling reports whether more than a burst is kept back, and that goes on growing. What a pause leaves may be as much, but shrinks.
+// Only the time between late pongs counts, since a path that waits for a lost packet is not full.
 func (p *Path) filling(now time.Duration) bool {
 	switch {
-	case now >= p.queuedUntil || p.size <= p.burst(now):
+	case now >= p.queuedUntil || p.delay < leastDelay || p.size <= p.burst(now):
 		p.overAt = 0
 		return false
 	case p.overAt == 0 || p.size < p.overSize:
 		p.overAt, p.overSize = now, p.size
 	}
 	const slowest = 10 // Growth by under a tenth of the rate may be another sender's gain.
-	since := now - p.overAt
+	since := p.heardAt - p.overAt
 	return since >= 3*p.allowance(now) && p.size > min(p.overSize+p.burst(now)/3+p.worth(since/slowest), 3*p.burst(now))
 }
 

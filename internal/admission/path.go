@@ -90,10 +90,13 @@ func (p *Path) Hear(now time.Duration, m *msg.Pong) {
 	if m.Sent < p.pingedAt {
 		p.owedSince = min(m.Sent+pingGap, p.pingedAt)
 	}
-	if m.Full && p.delay >= leastDelay {
+	switch {
+	case m.Full && p.delay >= leastDelay:
 		p.tighten(now)
-	} else if p.delay >= p.distance+Lateness {
+	case p.delay >= p.distance+Lateness:
 		p.queuedUntil = now + calmTime
+	case p.delay < leastDelay && now >= p.tightUntil:
+		p.queuedUntil = 0 // A queue would have lasted.
 	}
 	if p.delay < leastDelay && p.Kept() == 0 {
 		p.Relieve()
