@@ -5,6 +5,8 @@ import "time"
 const (
 	// A store may have as many writes unanswered as it answers in answerWithin. So it may reads.
 	answerWithin = 500 * time.Millisecond
+	// In an overload its writes get less, so that leases last and repeats are answered at once.
+	overloadedWithin = 350 * time.Millisecond
 	// It may have leastUnanswered in any case, and as many for each queue. One whose turns are short may have
 	// calmFactor times that, so that a sudden load which fits need not wait for the bound to grow.
 	leastUnanswered, calmFactor = 48, 8
@@ -25,6 +27,7 @@ type gate struct {
 	// repeats lower the bound, until commits are quick enough to keep leases alive.
 	repeats  int
 	least    int
+	within   time.Duration
 	answered meter
 }
 
@@ -33,6 +36,6 @@ type gate struct {
 func (g *gate) update(had, took, has int) (room int) {
 	g.answered.count += float64(max(had+took-has, 0))
 	g.open, g.queues = g.open+has-had, g.queues+min(has, 1)-min(had, 1)
-	limit := max(int(g.answered.rate*answerWithin.Seconds())-g.repeats, g.least)
+	limit := max(int(g.answered.rate*g.within.Seconds())-g.repeats, g.least)
 	return max(limit-g.open, limit/(g.queues+1-min(has, 1))-has)
 }

@@ -98,7 +98,7 @@ func (m *model) jerk(s *store, share float64) {
 		}
 		m.after(slice, func() {
 			stop := time.Duration(float64(slice) * (1/share - 1) * (0.5 + m.rand.Float64()))
-			s.busyUntil = max(s.workingUntil, m.now) + stop // A sleep runs out during the stop.
+			s.busyUntil = max(s.busyUntil, m.now) + stop
 			m.after(stop, run)
 		})
 	}

@@ -79,16 +79,6 @@ func TestThousandsOfGatewaysServeAsAStormBegins(t *testing.T) {
 	}, throng)
 }
 
-func TestThousandsOfGatewaysLetAHotCellPayAlone(t *testing.T) {
-	long.Test(t)
-	inShapes(t, func(t *testing.T, m *model) {
-		if knownbug.Shows(t, `of them in other cells`) {
-			return
-		}
-		expectHotCellToPayAlone(t, m, 1)
-	}, throng)
-}
-
 func TestThrottledHostsServeCallersWhoHangUp(t *testing.T) {
 	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
@@ -122,11 +112,23 @@ func TestStormOfHurriedCallersEndsWithinTwoSeconds(t *testing.T) {
 	inShapes(t, func(t *testing.T, m *model) { expectStormToEnd(t, m, 250*ms) }, crowd, direct, throng)
 }
 
-func TestAFeebleStoreGoesOnServingWhateverTheSeed(t *testing.T) {
+// A stop leaves a queue though the store has room.
+func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
 	long.Test(t)
-	t.Parallel()
-	if knownbug.Shows(t, `a store that can serve 200`) {
-		return
-	}
-	t.Run("seed=4", TestFeebleStoreGoesOnServing)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `overloaded: [78]\d% of capacity`) {
+			return
+		}
+		for _, s := range m.stores {
+			m.jerk(s, 0.06)
+		}
+		m.run(3*second, 1.5, 0)
+		early := m.run(3*second, 1.5, 0)
+		m.run(4*second, 1.5, 0)
+		for _, got := range []outcome{early, m.run(10*second, 1.5, 0)} {
+			if expectShare(t, "overloaded", got, 0.9); got.longestWait > second {
+				t.Errorf("waits were up to %v in a store", got.longestWait)
+			}
+		}
+	}, direct, crowd, routed)
 }

@@ -44,8 +44,7 @@ type node struct {
 	unread, unsent []packet
 	scheduled      bool
 	// busyUntil is when the process will be free.
-	// It sleeps from workingUntil.
-	busyUntil, workingUntil time.Duration
+	busyUntil time.Duration
 	// host is nil if that takes no time.
 	host *host
 	// slowdown multiplies its costs, and lag delays all that it reads.
@@ -141,7 +140,7 @@ func (m *model) goRound(n *node) {
 	n.unread = nil
 	cost, more := n.round(read)
 	took, unsent := m.cost(n, cost), n.unsent
-	n.unsent, n.scheduled, n.busyUntil, n.workingUntil = nil, false, m.now+took, m.now+took
+	n.unsent, n.scheduled, n.busyUntil = nil, false, m.now+took
 	m.after(took, func() {
 		for _, p := range unsent {
 			m.transmit(n, p.peer, p.m)

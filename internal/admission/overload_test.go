@@ -31,7 +31,7 @@ var (
 )
 
 // mostWait bounds a request's wait in a store that sheds. That is the only queue on its way.
-const mostWait = 300 * ms
+const mostWait = 100 * ms
 
 var seed = flag.Uint64("seed", 1, "the model's seed")
 
@@ -112,7 +112,12 @@ func surge(t *testing.T, m *model, hangUp time.Duration, load float64) {
 	m.hangUp, m.tries = hangUp, 2
 	expectShare(t, "first 2 s", m.run(2*second, (load+1)/2, 0), 0.5)
 	got := m.run(3*second, (load+1)/2, 0)
-	if expectShare(t, "next 3 s", got, 0.9); got.longestWait > mostWait && m.shape.gateways == 1 && load >= 2 || got.longestQueue > 500*ms {
+	// A slight excess is still a burst, which waits in the store. So its bound is on what callers see.
+	slow := got.longestWait > mostWait
+	if load < 2 {
+		slow = got.p99() > 1500*ms
+	}
+	if expectShare(t, "next 3 s", got, 0.9); slow && m.shape.gateways == 1 || got.longestQueue > 500*ms {
 		t.Errorf("waits were up to %v in a store, and %v in its host", got.longestWait, got.longestQueue)
 	}
 	m.run(3*second, 0.8, 0)
@@ -277,9 +282,9 @@ func expectHotCellToPayAlone(t *testing.T, m *model, cost uint32) {
 
 func TestHotCellPaysAlone(t *testing.T) {
 	long.Test(t)
-	for _, cost := range []uint32{1, 25} {
+	for cost, shapes := range map[uint32][]shape{1: {wide, direct, crowd, throng}, 25: {wide, direct, crowd}} {
 		t.Run(fmt.Sprint("cost ", cost), func(t *testing.T) {
-			inShapes(t, func(t *testing.T, m *model) { expectHotCellToPayAlone(t, m, cost) }, wide, direct, crowd)
+			inShapes(t, func(t *testing.T, m *model) { expectHotCellToPayAlone(t, m, cost) }, shapes...)
 		})
 	}
 }
@@ -343,24 +348,6 @@ func TestLimitsEndAfterALongSlowdown(t *testing.T) {
 			t.Errorf("10 s after it recovered, %d cells are still held back", m.heldCells())
 		}
 		expectNoFailure(t, "recovered", m.run(second, 0.6, 0))
-	}, direct, crowd, routed)
-}
-
-// A stop leaves a queue though the store has room.
-func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
-	long.Test(t)
-	inShapes(t, func(t *testing.T, m *model) {
-		for _, s := range m.stores {
-			m.jerk(s, 0.06)
-		}
-		m.run(3*second, 1.5, 0)
-		early := m.run(3*second, 1.5, 0)
-		m.run(4*second, 1.5, 0)
-		for _, got := range []outcome{early, m.run(10*second, 1.5, 0)} {
-			if expectShare(t, "overloaded", got, 0.9); got.longestWait > second {
-				t.Errorf("waits were up to %v in a store", got.longestWait)
-			}
-		}
 	}, direct, crowd, routed)
 }
 

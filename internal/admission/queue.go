@@ -19,7 +19,7 @@ const (
 	LongWait = 400 * time.Millisecond
 
 	// A sweep refuses only so much of a lane's surplus, so that refusing never stops the serving.
-	leastRefusals, refusalsPerAnswer = 24, 2
+	leastRefusals, refusalsPerAnswer, refusalsPerHotAnswer = 24, 2, 8
 
 	// A Queue holds maxCellRequests of one class for a cell, and maxBytes in all.
 	maxCellRequests, maxBytes = 1 << 14, 64 << 20
@@ -27,8 +27,9 @@ const (
 	overheadBytes = 192
 )
 
-// shortWait is all that a request may wait while others like it are shed. The newest then go first.
-const shortWait = 200 * time.Millisecond
+// While others like it are shed, a request may wait shortWait. What waits is the reserve that keeps the store from running
+// dry, so it is served in order.
+const shortWait = 70 * time.Millisecond
 
 // weights has each class's share of a full store.
 var weights = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.2, msg.ClassWrite: 0.75, msg.ClassPatientWrite: 0.75}
@@ -189,11 +190,12 @@ func (q *Queue) Pop() (Arrival, bool) {
 		return Arrival{}, false
 	}
 	l, class := &q.lanes[next], msg.Class(next)%msg.Classes
-	order := OldestFirst
-	if q.plan != nil && q.plan.full[next] {
-		order = NewestFirst
-	}
-	a, _ := l.Pop(func(cell.ID, time.Duration) Order { return order })
+	a, _ := l.Pop(func(_ cell.ID, oldest time.Duration) Order {
+		if q.plan != nil && q.plan.full[next] && q.now-oldest > shortWait+SweepGap {
+			return NewestFirst // The refusals are behind.
+		}
+		return OldestFirst
+	})
 	cost, share := charge(a.Request.Cost), weights[class]
 	if next == laneOf(class, true) {
 		share *= q.plan.hotShare
@@ -223,9 +225,21 @@ func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
 	q.sweptAt = q.now
 }
 
+// refusalsAllowed makes the hot cells pay for theirs with their own answers, and not with those of the other cells.
+func (q *Queue) refusalsAllowed(lane int) int {
+	least, answers := leastRefusals*int((q.now-q.sweptAt)/SweepGap), q.lanes[lane].popped
+	if lane >= laneOf(0, false) {
+		return least + refusalsPerAnswer*answers
+	}
+	for class := range msg.Classes {
+		least -= q.lanes[laneOf(class, false)].size
+	}
+	return max(least, 0) + refusalsPerHotAnswer*answers
+}
+
 func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {
 	l := &q.lanes[lane]
-	allowed := leastRefusals*int((q.now-q.sweptAt)/SweepGap) + refusalsPerAnswer*l.popped
+	allowed := q.refusalsAllowed(lane)
 	l.popped = 0
 	l.Sweep(func(a Arrival, at time.Duration) bool {
 		r := a.Request

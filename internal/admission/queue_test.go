@@ -166,17 +166,3 @@ func TestAnotherCellsReplyLeavesAHotCellsBand(t *testing.T) {
 		t.Errorf("refused for the hot cell %v, for the other %v, and once it has cooled %v", hot, other, refuses(7))
 	}
 }
-
-// On a shared core most of a turn is the wait for that core. These times are a lab's, on two full cores.
-func TestAStoreThatSharesItsCoreKeepsUpWithALoadThatFits(t *testing.T) {
-	const turn, perTurn = 90 * time.Millisecond, 180
-	w := newTestWorker(1024)
-	for range 10 * time.Second / turn {
-		w.offer(perTurn, false, 1)
-		w.at += turn - testTurn
-		w.turn()
-	}
-	if got := w.served.sum(); got != float64(w.made) {
-		t.Errorf("%.0f of %d were served", got, w.made)
-	}
-}

@@ -27,6 +27,7 @@ func TestSeedsThatHaveBeenHard(t *testing.T) {
 		"a lasting overload/seed=6":   TestLastingOverloadIsShedAndEnds,
 		"bursts/seed=16":              TestBurstsAreNotRefused,
 		"a caller who stays/seed=4":   TestACallerWhoStaysIsNotRefusedForOthersWhoLeft,
+		"a feeble store/seed=4":       TestFeebleStoreGoesOnServing,
 		"a feeble store/seed=15":      TestFeebleStoreGoesOnServing,
 		"starved stores/seed=5":       TestStarvedStoresServeAllThatTheyCan,
 		"a long wait/seed=15":         TestStoresThatWaitLongForACoreRefuseNoLoadThatTheyCanCarry,

@@ -111,6 +111,10 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	if now < s.busyUntil {
 		s.writes.least, s.reads.least = least, least
 	}
+	s.writes.within, s.reads.within = answerWithin, answerWithin
+	if now < s.overloadedUntil {
+		s.writes.within = overloadedWithin
+	}
 	s.writes.repeats += open.Repeats - known.open.Repeats
 	q.room = s.writes.update(known.open.Writes, q.writes, open.Writes)
 	q.readRoom = s.reads.update(known.open.Reads, q.reads, open.Reads)
@@ -175,7 +179,7 @@ func (s *Shedder) measure(length time.Duration) (overload, anyStood bool) {
 			left, stood, waiting = left+l.left, stood || !l.emptied && l.left > 0, max(waiting, l.waiting)
 			l.emptied, l.waiting = false, max(l.waiting-length, 0)
 		}
-		s.valves[i].step(length, waiting, stood)
+		s.valves[i].step(length, waiting, left, stood)
 		queued, anyStood = queued+left, anyStood || stood
 		if forWrites(i) {
 			writesQueued, writesStood = writesQueued+left, writesStood || stood

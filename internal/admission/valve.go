@@ -8,6 +8,8 @@ const (
 	headroom = 1.03
 	// One that still runs dry now and then gets jerkFactor times that part of the time more, up to jerkRoom.
 	jerkFactor, jerkRoom = 8, 0.35
+	// A lane that holds less than ownBacklog of work is not shed for another's overload.
+	ownBacklog = 50 * time.Millisecond
 	// budgetTime is how far back a budget looks, once it has lasted.
 	budgetTime = 1500 * time.Millisecond
 	// After lullSteps in which no queue has stood, the past is no guide.
@@ -26,10 +28,13 @@ type valve struct {
 	drySteps int
 	// stood is for how long one has not.
 	stood time.Duration
+	// left is the cost that was waiting when the last step ended.
+	left float64
 }
 
 // step ends a step, for so much of which requests were left waiting. stood says that some queue never ran dry.
-func (v *valve) step(length, waiting time.Duration, stood bool) {
+func (v *valve) step(length, waiting time.Duration, left int, stood bool) {
+	v.left = float64(left)
 	if stood {
 		v.drySteps, v.stood = 0, v.stood+length
 	} else {
@@ -45,11 +50,12 @@ func (v *valve) step(length, waiting time.Duration, stood bool) {
 	v.dry.step(last)
 }
 
-// steer begins a budget once the lane has stood for two steps, and ends it once it is well above what is asked for. It returns the part of that which
+// steer begins a budget once a backlog has stood for two steps, and ends it once it is well above what is asked for. It returns the part of that which
 // fits, and whether the lane is full.
 func (v *valve) steer(asked float64) (passed float64, full bool) {
 	const ample = 1.5
-	if v.budget == 0 && v.stood < 2*step || v.drySteps > 0 && v.budget > ample*asked {
+	backlogged := v.stood >= 2*step && v.left >= v.served.rate*ownBacklog.Seconds()
+	if v.budget == 0 && !backlogged || v.drySteps > 0 && v.budget > ample*asked {
 		v.budget = 0
 		return 1, false
 	}
