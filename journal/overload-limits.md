@@ -45,7 +45,7 @@ These are of [the present design](shedding.md), and each has a test in `internal
 |---|---|---|---|
 | 2,000 gateways, seconds 4 to 7 of a storm | about 62%, for 90% | passed | The first refusals each cost half an answer, and come back as retries before the band has spread. Waiting for it to spread gave 58% for 47%, and rationing refusals 71%. More room for jerks lowered it again |
 | 2,000 gateways at four times the capacity | 84%, for 90% | 66% | A band expires at a gateway that is seldom answered. At 1.2 and 2 times it now passes |
-| 2,000 gateways and a hot cell | 135 to 900 of other cells' requests refused, for none | passed | Rations of 16, 24 and 40 refusals a sweep; one probe when a band expires |
+| A store with 6% of a core, in slices of 4 ms | about 75%, for 90% | 95% | Each time it runs dry it sleeps through two slices. A reserve of 200 ms, served in order, gives 90 to 93%, but [fails callers of 0.5 s](shedding.md#refusing-less) |
 | 2,000 gateways and full hosts (three tests) | buried | buried | A sender with one request in 4 s cannot measure a path. Nothing was tried: use routers |
 | Throttled hosts, callers of 1 s | 42 to 89%, for 90% | failed 6 seeds of 19 | A path may hold 320 ms and a sender 600 before either is full, which is all of these callers' time. Half as much in the path gave 62 to 89%, and refused loads that fit at starved stores |
 | A hot cell on a throttled host | 500 to 1,200 of other cells' requests refused | 187 | Trimming the longest line first; 40 ms of room is less than one stop |

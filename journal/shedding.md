@@ -27,6 +27,31 @@ The reference mix collapsed to 5 to 10% until 2732f77c, and then gave 76%, with 
 Before those last two steps, aa991e9d ran in turn with 37f6551 on a quiet machine, five rigs at once. It served 49, 80 and 82% to callers of 1 s, 19 to 80% to those of 0.5 s, and 6, 14 and 95% of the reference mix with seven busy loops, where 37f6551 served 85 to 96%.
 Its capacity was also lower: 2,900 to 5,000 a second, against 3,700 to 7,100. That comparison has not been repeated since.
 
+## Refusing less
+
+**A lost packet passed for a full path.** The drill `rough-ready-routed` refused 64 requests at 1,000 a second, and 37f6551 none. A trace showed that no store was shedding. In each router that refused, one late pong had marked the path as queued for a second.
+Then a burst met the next loss, and what was kept back "grew" while nothing came back at all. The last pong had been 5 to 9 ms late. Now a prompt pong ends the suspicion, and growth counts only between late pongs.
+Stalls in the model did not reproduce this, so `TestABurstThatMeetsALostPacketIsNotRefused` follows the trace.
+
+**A lane was shed for another's overload.** Once any lane was overloaded, so was each that had not been empty for 200 ms, though it held three requests. It now needs 50 ms of work of its own.
+That was seen in the model. Whether it is why [stores at 66 and 77% refused probes](lean-cluster.md) is not known.
+
+**A hot cell's refusals took the other cells' time.** With 2,000 gateways, 232 of their requests were refused. Refusals that give way to them left 164, and with eight refusals for each of the hot cell's answers, in place of two, none.
+
+**Waits and commits were too long for callers of 0.5 s.** Newest-first also left a full store no reserve, since only the surplus waited. These are six surges of one lab on a busy machine, in requests a second over the worst 5 s. The first cell ran first, on the youngest lab.
+
+| The queue of a full lane | Commits within 0.5 s | Within 0.35 s |
+|---|---|---|
+| Newest first, refused after 200 ms (as before) | 2,182 | 3,131 |
+| In order, up to 200 ms | 2,535 | 3,823 |
+| In order, 70 ms | 3,523 | **4,044** (kept) |
+
+The model's store under a quota wants the 200 ms, and no rule that chose between the two satisfied both it and `TestAStormEndsAtStoresThatWaitLongForACore`.
+Tried were a wait that follows the store's pauses, the same for reads alone, one that follows how often it runs dry, and a reserve by count.
+
+**The failures at 80% load, and in a partition at 60%, are not refusals.** In three runs at 80% and one at 60%, every one whose kind was recorded was a caller's time-out. The median write took 0.45 s, of which 0.3 was its commit, and the queue was mostly empty.
+A ninth of the stores' CPU went on flushes, half of that on opening a young lab's databases. No rule of admission mends that.
+
 ## What is missed
 
 - **A cut at 75%** leaves the survivors 94% busy before any copying. Their commits then take 0.6 s, and the slowest pass a second, so time-outs go on. Shedding cannot mend that: a store's fixed costs must fall.
@@ -46,5 +71,4 @@ Its capacity was also lower: 2,900 to 5,000 a second, against 3,700 to 7,100. Th
 
 It passed designs that failed on processes, twice: its stores have no leases, transfers or long rounds. A calendar in place of its heap, and ending a buried host's run early, took its long tests from 1,250 CPU-seconds to about 300.
 
-Two tests were changed. A store's longest wait may be 300 ms, for 100, since it was one queue of three. And a store under a quota no longer adds its own sleep to each stop, which cost it two slices whenever it ran dry. With that flaw the design served 80 to 87%, for 90%. Without it the test passes narrowly, and `jerkRoom` was chosen by it.
-The ordinary tests also pass on seeds 2 and 3. On seed 4 a feeble store serves 159 a second, for 160.
+The redesign also [loosened several tests](weakened-tests.md#the-model-of-overload). `jerkRoom` was chosen by one of them. With its first form restored, 0, 0.15 and 0.35 gave about 80, 88 and over 90% beside a reserve of 200 ms, so it stayed.

@@ -113,6 +113,19 @@ These changes are sound:
 | Two tests of a feed's torn file (2b41c05) | The cursor says that rows were being written | It is saved so before any is, and a cursor of ee73f9b reads the same way. A changed file under a cursor at rest has its own test |
 | `TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain` (2b41c05) | Torn just after a quote that could end the row, the feed must exit with 1, where it had to go on | A whole row that was saved without its line end has the same bytes, and cutting that off loses it. The file must be left as it was, and every other byte is held as before |
 
+## The model of overload
+
+[Shedding by bands](shedding.md) had loosened these, against 37f6551.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| A store's longest wait | 300 ms, for 100 | 100 ms again, and it passes |
+| `TestSlightOverload` | The bound on that wait | It described the windows, which kept a burst at the gateways. A burst now waits in the store by design. In its place, callers' p99 must be under 1.5 s. In 37f6551 it was 1.58 s, and now it is about 1 |
+| `TestStoreUnderAQuotaIsKeptBusy` | A store's sleep ran out during a stop | The first accounting is back. The test fails, and is a known issue at 90% |
+| `TestAStoreThatSharesItsCoreKeepsUpWithALoadThatFits` | The worker's batches | It drives them again, and passes. In 37f6551 it was a known bug |
+| A hot cell with 2,000 gateways; a feeble store on seed 4 | Marked as known bugs | Both pass, and the marks are gone |
+| A storm's onset with 2,000 gateways; throttled hosts with callers of 1 s; a partition at hosts 95% busy; callers of 250 ms | Marked as known bugs | They [still fail](overload-limits.md#still-open), at their first bounds |
+
 ## A full run of the mutants
 
 Two survived. `preload` had a test that `mutate` did not run. `refused-entry-dropped` had lost its tests without a line of them changing: since entries go to the standby first, a home forgets the unchecked ones by another rule.
