@@ -33,10 +33,10 @@ Its capacity was also lower: 2,900 to 5,000 a second, against 3,700 to 7,100. Th
 Then a burst met the next loss, and what was kept back "grew" while nothing came back at all. The last pong had been 5 to 9 ms late. Now a prompt pong ends the suspicion, and growth counts only between late pongs.
 Stalls in the model did not reproduce this, so `TestABurstThatMeetsALostPacketIsNotRefused` follows the trace.
 
-**A lane was shed for another's overload.** Once any lane was overloaded, so was each that had not been empty for 200 ms, though it held three requests. It now needs 50 ms of work of its own.
+**A lane was shed for another's overload.** Once any lane was overloaded, so was each that had not been empty for 200 ms, though it held three requests. It now needs 100 ms of work of its own.
 That was seen in the model. Whether it is why [stores at 66 and 77% refused probes](lean-cluster.md) is not known.
 
-**A hot cell's refusals took the other cells' time.** With 2,000 gateways, 232 of their requests were refused. Refusals that give way to them left 164, and with eight refusals for each of the hot cell's answers, in place of two, none.
+**A hot cell's refusals took the other cells' time.** With 2,000 gateways, 232 of their requests were refused. Refusals that give way to them left 164, since the backlog then lasted until its deadline and went all at once. Eight refusals for each of the hot cell's answers came in bursts, and passed only some seeds. Twice the steady ration leaves none on seeds 1 to 8, and four times leaves hundreds.
 
 **Waits and commits were too long for callers of 0.5 s.** Newest-first also left a full store no reserve, since only the surplus waited. These are six surges of one lab on a busy machine, in requests a second over the worst 5 s. The first cell ran first, on the youngest lab.
 

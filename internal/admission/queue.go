@@ -19,7 +19,7 @@ const (
 	LongWait = 400 * time.Millisecond
 
 	// A sweep refuses only so much of a lane's surplus, so that refusing never stops the serving.
-	leastRefusals, refusalsPerAnswer, refusalsPerHotAnswer = 24, 2, 8
+	leastRefusals, refusalsPerAnswer = 24, 2
 
 	// A Queue holds maxCellRequests of one class for a cell, and maxBytes in all.
 	maxCellRequests, maxBytes = 1 << 14, 64 << 20
@@ -225,16 +225,16 @@ func (q *Queue) Sweep(send func(msg.Addr, msg.Message)) {
 	q.sweptAt = q.now
 }
 
-// refusalsAllowed makes the hot cells pay for theirs with their own answers, and not with those of the other cells.
+// refusalsAllowed gives hot cells twice the ration, since they have few answers, but has it give way to other cells' requests.
 func (q *Queue) refusalsAllowed(lane int) int {
-	least, answers := leastRefusals*int((q.now-q.sweptAt)/SweepGap), q.lanes[lane].popped
-	if lane >= laneOf(0, false) {
-		return least + refusalsPerAnswer*answers
+	ration := leastRefusals * int((q.now-q.sweptAt)/SweepGap)
+	if hot := lane < laneOf(0, false); hot {
+		ration *= 2
+		for class := range msg.Classes {
+			ration -= q.lanes[laneOf(class, false)].size
+		}
 	}
-	for class := range msg.Classes {
-		least -= q.lanes[laneOf(class, false)].size
-	}
-	return max(least, 0) + refusalsPerHotAnswer*answers
+	return max(ration, 0) + refusalsPerAnswer*q.lanes[lane].popped
 }
 
 func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {

@@ -9,7 +9,7 @@ const (
 	// One that still runs dry now and then gets jerkFactor times that part of the time more, up to jerkRoom.
 	jerkFactor, jerkRoom = 8, 0.35
 	// A lane that holds less than ownBacklog of work is not shed for another's overload.
-	ownBacklog = 50 * time.Millisecond
+	ownBacklog = 100 * time.Millisecond
 	// budgetTime is how far back a budget looks, once it has lasted.
 	budgetTime = 1500 * time.Millisecond
 	// After lullSteps in which no queue has stood, the past is no guide.
