@@ -46,7 +46,7 @@ In the run with 44,776 the load average was about 110, and the generator sent on
 - **Guessed wrong: a peak is the safer measure.** Any short memory has lucky moments, and moves only go one way.
 - A pause alone comes too late, since refusals begin only once a queue has stood.
 
-With no loops beside it, the store took all 102 cells back, and nothing failed. A store that stays short of time is never given its cells back, and `status` says so. It does take them from a store that sheds.
+With no loops beside it, the store took all 102 cells back, and nothing failed. A store that stays short of time gets its cells back only [at a crawl](bugs/drain-held-itself-up.md#a-floor), and `status` says why. It does take them from a store that sheds.
 
 ## Balance
 

@@ -80,6 +80,8 @@ type puppet struct {
 	late time.Duration
 	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
 	lag time.Duration
+	// cold has it report that none of its copies is loaded.
+	cold bool
 	// trails is how far behind it is as cell 0's spare.
 	trails time.Duration
 	cells  [cell.Count]puppetCopy
@@ -313,7 +315,7 @@ func (c *cluster) usage(s *puppet) *msg.Usage {
 			c.overfull++
 		}
 		u.FreeBytes -= min(c.cellBytes, u.FreeBytes)
-		used := msg.CopyUsage{Cell: cell.ID(id), Bytes: max(c.cellBytes, 1)}
+		used := msg.CopyUsage{Cell: cell.ID(id), Bytes: max(c.cellBytes, 1), Cold: s.cold}
 		if cpu += rate / 3 * float64(entryCost); p.record.Home.Store == s.ID {
 			used.Answers, used.Entries = uint64(rate), uint64(rate/3)
 			cpu += rate * float64(requestCost)

@@ -56,20 +56,51 @@ func TestACutIsFoundAsSoonBetweenOverloadedStores(t *testing.T) {
 	}
 }
 
+// unready has the ways in which a store may be sound, and yet not ready for more work.
+var unready = map[string]func(*puppet){
+	"cold":        func(a *puppet) { a.cold = true },
+	"catching up": func(a *puppet) { a.trails = 10 * time.Second },
+	"shedding":    func(a *puppet) { a.load.Shedding = true },
+	"long waits":  func(a *puppet) { a.load.LogWait = 60 * time.Millisecond },
+	"full cores":  func(a *puppet) { a.load.CPU = 7 * time.Second },
+}
+
+func TestFailbackCreepsOnToAStoreThatIsNeverReady(t *testing.T) {
+	long.Test(t)
+	for name, spoil := range unready {
+		s, a := afterCut(t)
+		spoil(a)
+		s.run(40 * time.Second)
+		first := s.pairsOf(a)
+		if s.run(35 * time.Second); first != 1 || s.pairsOf(a) < 2 {
+			t.Errorf("%s: it was in %d pairs after 40 s, and %d after 75 s", name, first, s.pairsOf(a))
+		}
+	}
+}
+
+func TestADrainGoesOnWhileEveryCopyIsCold(t *testing.T) {
+	long.Test(t)
+	s := &script{t: t}
+	s.lines("new stores=1", "watch")
+	for _, store := range s.stores {
+		store.cold = true
+	}
+	s.lines("run 3s")
+	had := s.pairsOf(s.named("a1"))
+	if got := s.lines("ask drain store=a1", "run 70s"); !strings.Contains(got, "moves: 2 isolated (operator)") || s.pairsOf(s.named("a1")) >= had {
+		t.Errorf("it is in %d pairs of %d:\n%s", s.pairsOf(s.named("a1")), had, got)
+	}
+}
+
 func TestFailbackWaitsForAStoreThatIsNotReady(t *testing.T) {
 	long.Test(t)
-	for name, spoil := range map[string]func(*puppet){
-		"catching up": func(a *puppet) { a.trails = 10 * time.Second },
-		"shedding":    func(a *puppet) { a.load.Shedding = true },
-		"long waits":  func(a *puppet) { a.load.LogWait = 60 * time.Millisecond },
-		"full cores":  func(a *puppet) { a.load.CPU = 7 * time.Second },
-	} {
+	for name, spoil := range unready {
 		s, a := afterCut(t)
 		spoil(a)
 		if s.run(10 * time.Second); s.pairsOf(a) > 0 {
 			t.Errorf("%s: it was put in %d pairs", name, s.pairsOf(a))
 		}
-		a.trails, a.load = 0, usualLoad
+		a.cold, a.trails, a.load = false, 0, usualLoad
 		if s.run(6 * time.Second); s.pairsOf(a) < 8 {
 			t.Errorf("%s: once ready, it was put in only %d pairs", name, s.pairsOf(a))
 		}

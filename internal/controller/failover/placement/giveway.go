@@ -20,6 +20,8 @@ const (
 	watchMoveFor, slowMove = 2 * time.Second, time.Second
 	// After a move that hurt, its pair get no work for firstPause, doubling up to maxPause. Each move that does not halves that again.
 	firstPause, maxPause = 2 * time.Second, 32 * time.Second
+	// maxStall is the longest that soft obstacles keep every cell from moving. A noisy host may never clear them.
+	maxStall = maxPause
 	// fullShare is the share of its cores from which a store has no room for the bursts of another cell.
 	fullShare = 0.8
 	// Nor has one whose replication usually waits for fullWait, and waitFactor times as long as another's. Its host may be taking its cores.
@@ -79,18 +81,40 @@ func (d *Round) loadObstacle(r cell.Record, home, standby *facts.Store) obstacle
 	if d.burdens(r, home, standby) {
 		return obstacle{kind: strained, store: home, other: standby}
 	}
+	if d.insisting {
+		return obstacle{}
+	}
 	for _, role := range [...][2]*facts.Store{{d.Store(r.Home.Store), home}, {d.Store(r.Standby.Store), standby}} {
 		switch from, to := role[0], role[1]; {
 		case to == from || to.ID == r.Home.Store || r.State == cell.Open: // An open cell gains a second whole copy by it.
 		case d.clock < d.pauses[to.ID].until || d.health.Of(to).Has(health.Shedding):
-			return obstacle{kind: strained, store: home, other: standby}
+			return obstacle{kind: strained, store: home, other: standby, soft: true}
 		case d.hasLessRoom(to, from):
-			return obstacle{kind: noTime, store: to}
+			return obstacle{kind: noTime, store: to, soft: true}
 		case d.catchingUp(to):
-			return obstacle{kind: behind, store: to}
+			return obstacle{kind: behind, store: to, soft: true}
 		}
 	}
 	return obstacle{}
+}
+
+// maybeInsist moves one of the cells that wait for soft obstacles, if no planned move has begun for maxStall.
+func (d *Round) maybeInsist(waiting []cell.ID, u *underWay) {
+	if len(waiting) == 0 || d.clock < d.nextMove || d.insistAt == 0 {
+		d.insistAt = d.clock + maxStall
+	}
+	if d.clock < d.insistAt {
+		return
+	}
+	d.insisting = true
+	defer func() { d.insisting = false }()
+	for _, id := range waiting {
+		if c, _ := d.chore(d.Records[id]); c.home != nil && d.admits(u, c) {
+			d.startMove(c)
+			d.insistAt = d.clock + maxStall
+			return
+		}
+	}
 }
 
 // hasLessRoom reports whether a store is nearly full, and fuller than the one that it would relieve.

@@ -17,6 +17,8 @@ type obstacle struct {
 	store, other *facts.Store
 	// why is set if the store is unhealthy.
 	why health.Reason
+	// soft says that the move would work, and waits only for callers' sake. See maxStall.
+	soft bool
 }
 
 type obstacleKind int
@@ -116,6 +118,11 @@ func (d *Round) pairObstacle(r cell.Record, to place.Placement) obstacle {
 // warmedBytes is the size from which a new copy counts as cold until its store has said otherwise.
 const warmedBytes = 1 << 20
 
+func (d *Round) isCold(r cell.Record, s *facts.Store, cause meta.Cause) bool {
+	usage := s.Usage(r.Cell)
+	return usage.Cold || cause.Routine() && s.Measured() && usage.Bytes == 0 && d.Store(r.Home.Store).Usage(r.Cell).Bytes >= warmedBytes
+}
+
 // switchObstacle says why two of a cell's stores should not become its pair now.
 //
 // One that is in the pair already may stay, or become the home, even on probation: a write
@@ -133,8 +140,8 @@ func (d *Round) switchObstacle(r cell.Record, home, standby *facts.Store, cause 
 		case !current:
 			return obstacle{kind: behind, store: s}
 		case cause == meta.CauseLeaving || s.ID == r.Home.Store:
-		case s.Usage(r.Cell).Cold, cause.Routine() && s.Measured() && s.Usage(r.Cell).Bytes == 0 && d.Store(r.Home.Store).Usage(r.Cell).Bytes >= warmedBytes:
-			return obstacle{kind: cold, store: s}
+		case !d.insisting && d.isCold(r, s, cause):
+			return obstacle{kind: cold, store: s, soft: true}
 		case s.ID == r.Spare:
 			if o := cmp.Or(d.barred(s), d.untrusted(home, standby)); o != (obstacle{}) {
 				return o

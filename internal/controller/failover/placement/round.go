@@ -44,6 +44,7 @@ type term struct {
 	watched     []watchedMove
 	pauses      map[cell.NodeID]pause
 	unrestUntil time.Duration
+	insistAt    time.Duration
 }
 
 // proposal is a cell's move from an epoch, which is taken to be on its way through the log until a time.
@@ -67,6 +68,8 @@ type Round struct {
 	// clock is the attentive clock.
 	clock time.Duration
 	steps []meta.Step
+	// insisting has soft obstacles ignored.
+	insisting bool
 	// These are worked out when first needed.
 	promised map[cell.NodeID]uint64
 	trailing map[cell.NodeID]bool

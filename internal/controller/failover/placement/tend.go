@@ -88,6 +88,7 @@ func (d *Round) MaybeTend() {
 		d.planInterim()
 	}
 	var chores []chore
+	var givingWay []cell.ID
 	lacksStores := d.LacksStores()
 	u := underWay{builds: make(map[cell.NodeID]int), joining: make(map[cell.NodeID]bool)}
 	for id := range d.Records {
@@ -120,7 +121,12 @@ func (d *Round) MaybeTend() {
 		if r.State != cell.Serving || !d.Free(r) {
 			continue
 		}
-		if c, _ := d.chore(*r); !c.empty() && (c.why.Cause == meta.CauseLeaving || d.Hold(*r) == nil && !lacksStores) {
+		switch c, o := d.chore(*r); {
+		case c.empty() && !o.soft:
+		case c.why.Cause != meta.CauseLeaving && (d.Hold(*r) != nil || lacksStores):
+		case c.empty():
+			givingWay = append(givingWay, r.Cell)
+		default:
 			chores = append(chores, c)
 		}
 	}
@@ -134,6 +140,7 @@ func (d *Round) MaybeTend() {
 			u.addSwitch(c.home.ID, c.standby.ID)
 		}
 	}
+	d.maybeInsist(givingWay, &u)
 }
 
 // tendOpen ends a move, or tries another standby if this one cannot end it. Cells
