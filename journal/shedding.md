@@ -52,11 +52,34 @@ Tried were a wait that follows the store's pauses, the same for reads alone, one
 **The failures at 80% load, and in a partition at 60%, are not refusals.** In three runs at 80% and one at 60%, every one whose kind was recorded was a caller's time-out. The median write took 0.45 s, of which 0.3 was its commit, and the queue was mostly empty.
 A ninth of the stores' CPU went on flushes, half of that on opening a young lab's databases. No rule of admission mends that.
 
+## Against 37f6551
+
+681abd36 and 37f6551 ran in turn, three times each, with five rigs at once on 32 EPYC vCPUs. Answers were not checked. **The host was crowded:** in each run of a minute, the vCPUs waited 100 to 915 s in all.
+The first run of 37f6551 had the worst of that, and measured so low a capacity that its other loads were light. In most of its later surges, and in ours of the reference mix, callers or gateways were full too.
+
+| Case, in the order of the runs | 37f6551 | 681abd36 |
+|---|---|---|
+| Capacity, transfers a second (the first rig) | 646; 4,405; 4,614 | **2,631; 2,511; 3,246** |
+| Capacity, the reference mix | 529; 8,565; 9,801 | **3,646; 4,703; 5,608** |
+| A surge, callers of 1 s: % of capacity | 8, 3, 9 | 25, 92, 50 |
+| Failures then went on for, s | over 7 each | 5.9, 0.9, over 6.9 |
+| Callers of 0.5 s (two rigs) | 18, 0, 1; 25, 1, 1 | 27, 67, 2; 5, 41, 4 |
+| Through routers | 6, 6, 3 | 33, 64, 34 |
+| The reference mix, seven busy loops | 43, 18, 31 | **8, 35, 11** |
+| A partition at 75%: % of capacity | 71, 2, 31 | 48, 64, 10 |
+| Failed attempts at 80% load | 11,709; 12,022; 2,062 | 6,581; 1,128; 1,379 |
+| In a burst | 2; 41,789; 62 | 15,375; 1; 11,329 |
+| In a partition at 60% | 69; 104,122; 25,538 | 22,039; 2,382; 51,050 |
+
+So on such a host no aim is met in the median run. Each commit was offered loads in proportion to its own capacity, and ours is 30 to 45% lower, as it was for aa991e9d. The cause is not known.
+The run cannot tell the host's part from that of the store's new rounds (cfbb3ff4), or of the shorter waits and commits (03e0f3b7).
+
 ## What is missed
 
+- **`rough-ready-routed` still fails,** in 6 runs of 9 with 1 to 19 refusals, where 37f6551 failed 2 of 7. Most ran three at once on six cores. Those that were read were writes, refused within a round trip. In the one run that was traced, their cells' commits had stalled for over 2 s, which is the home's limit in both commits.
 - **A cut at 75%** leaves the survivors 94% busy before any copying. Their commits then take 0.6 s, and the slowest pass a second, so time-outs go on. Shedding cannot mend that: a store's fixed costs must fall.
 - **Callers of 0.5 s** time out now and then even at half of the capacity, so their failures never quite end.
-- **A full router** that shares a core with 45 busy loops serves about 73%, since its senders allow it less of a queue than it needs to batch. With 80 its capacity ranged from 40 to 3,600 a second, and one run collapsed. With 24 the callers filled their own cores, and 1% was served.
+- **A full router** that shares a core with 45 busy loops serves about 73%, since its senders allow it less of a queue than it needs to batch. With 80 its capacity ranged from 40 to 3,600 a second, and one run collapsed. With 24 the callers filled their own cores, and 1% was served. On a busy machine 681abd36 served 54 and 60% over HTTP/2, and a commit just before it 28% over HTTP/1.1, with the callers full too.
 
 ## Options
 
