@@ -60,6 +60,11 @@ Five such stores on the Xeon's six cores, at 25,000/s over HTTP/1.1, in three al
 
 **So they answer sooner, but still cost 18 to 38% more.** They now sync twice as often, and have checksums, digests and streamed transfers. We have not parted those.
 
+## Mended after these runs
+
+- A loop claims several light turns at once, and frees them together. So a task that waited for the disk held up the other workers in its job. A test of stuck turns hung once, probably for that. A task now runs only in a turn that is claimed alone.
+- The short turn after a sync did not tell the shedder of its answers, so they took up room until the worker's next turn. We found that by reading, when the drill `rough-ready-routed` had refusals. It also has them without these changes.
+
 ## Not done
 
 - **A third of the cost.** The profile is flat and bound by memory: the same stores take 21 µs at 500,000/s. Syncs take 7%, and reading and writing connections 16%.

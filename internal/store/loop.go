@@ -283,6 +283,12 @@ func (l *loop) claimTurns() {
 	for work := time.Duration(0); work < lightTurns && len(l.turns) > 0; {
 		i := max(slices.IndexFunc(l.turns, func(w *worker) bool { return w.lastLoop == l && !w.missedRound && !w.more }), 0)
 		w := l.turns[i]
+		if len(w.tasks) > 0 {
+			if len(l.claimed) > 0 {
+				return
+			}
+			w.runsTask = true // Its expected turn fills the job.
+		}
 		w.lastLoop, w.missedRound, work = l, false, work+w.expectedTurn()
 		l.turns, l.claimed = slices.Delete(l.turns, i, i+1), append(l.claimed, w)
 	}

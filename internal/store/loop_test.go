@@ -102,3 +102,15 @@ func TestAWorkerHasEachTurnThatItAsksForAndOneAtATime(t *testing.T) {
 		t.Errorf("the workers counted %v turns, want %d each", turns, askers*each)
 	}
 }
+
+func TestATaskRunsOnlyInATurnThatIsClaimedAlone(t *testing.T) {
+	s := &store{pacer: newPacer()}
+	l := &loop{store: s, agenda: &agenda{turns: []*worker{newWorker(s, 0), newWorker(s, 0), newWorker(s, 0)}}}
+	l.turns[1].tasks <- func(time.Duration) {}
+	for i, w := range slices.Clone(l.turns) {
+		l.claimTurns()
+		if !slices.Equal(l.claimed, []*worker{w}) || w.runsTask != (i == 1) {
+			t.Fatalf("job %d has %d workers, and runs a task: %v", i, len(l.claimed), w.runsTask)
+		}
+	}
+}

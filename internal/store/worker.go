@@ -57,6 +57,8 @@ type worker struct {
 	// These belong to the loop that has claimed it. usual is how long its turns have lately been, and more says that the last left work over.
 	usual time.Duration
 	more  bool
+	// runsTask says that it has a task, and that the loop has claimed no other worker, which that could hold up.
+	runsTask bool
 	// choresSince is when it first put off the chores that it still has, or zero.
 	choresSince time.Duration
 	group       *replica.Group
@@ -112,7 +114,9 @@ func (w *worker) turn(out *wire.SendBuffer, sendNow func()) (more bool) {
 	w.busySince.Store(int64(began))
 	defer w.busySince.Store(0)
 	if !w.due.Swap(false) && !w.more && w.queue.Len() == 0 { // Only a sync has ended.
-		return w.flush(began)
+		more = w.flush(began)
+		w.shedder.consult(began, &w.queue, w.group.Unanswered(began)) // The answers make room in other workers too.
+		return more
 	}
 	defer w.timeTurn(time.Now())
 
@@ -151,7 +155,8 @@ func (w *worker) choresAlone(out *wire.SendBuffer) (more bool) {
 func (w *worker) doChores() (more bool) {
 	w.choresSince = 0
 	now, more := w.stepFrom(&w.inbox.transfers, batchTransfers)
-	if len(w.tasks) > 0 { // Only one, since it may wait for the disk.
+	if w.runsTask { // Only one, since it may wait for the disk.
+		w.runsTask = false
 		(<-w.tasks)(now)
 	}
 	w.group.Tick(now)
