@@ -118,9 +118,15 @@ func find(t testing.TB, fs vfs.FS, dir, part string) (paths []string) {
 
 func flip(t testing.TB, fs *vfs.MemFS, path string, offset int) {
 	t.Helper()
-	data, err := fs.UnsafeGetFileDataBuffer(path)
+	f, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	must(t, err)
-	data[offset] ^= 0x10
+	defer f.Close()
+	b := make([]byte, 1)
+	_, err = f.ReadAt(b, int64(offset))
+	must(t, err)
+	b[0] ^= 0x10
+	_, err = f.WriteAt(b, int64(offset))
+	must(t, err)
 }
 
 // await waits for work in the background.
