@@ -19,8 +19,10 @@ const (
 	// A step begins with a seek in each segment, which costs about a fifth as much as seekBytes of rows.
 	seekBytes = 32 << 10
 	// The audit in the background rests auditRestFactor times as long as it works. A step that took
-	// longer than maxAuditStep was mostly a wait, and earns no more rest.
+	// longer than maxAuditStep was mostly a wait, and earns no more rest. None counts for less than minAuditStep,
+	// or the audit would never rest on a clock that stands still while it works, as a test's does.
 	auditRestFactor = 100
+	minAuditStep    = time.Millisecond
 	maxAuditStep    = 10 * time.Millisecond
 	// auditGap lies between two states, so that small ones cost next to nothing.
 	auditGap = 250 * time.Millisecond
@@ -161,7 +163,7 @@ func (f *Folder) runAuditor() {
 func (s *State) auditFlushed(restFactor time.Duration) error {
 	began := time.Now()
 	rest := func() error {
-		s.folder.rest(s.folder.giveWay(restFactor*min(time.Since(began), maxAuditStep)), s.reopened)
+		s.folder.rest(s.folder.giveWay(restFactor*min(max(time.Since(began), minAuditStep), maxAuditStep)), s.reopened)
 		began = time.Now()
 		return s.checkCurrent()
 	}
