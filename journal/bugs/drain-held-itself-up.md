@@ -37,3 +37,8 @@ Now, if such waits have let no planned move begin for 32 s, one cell moves anywa
 | **One cell each 32 s, the longest pause after a move that hurt** | Kept. It takes about an hour for 100 cells, so it is a floor and not a pace |
 
 Failback still gives nothing to a store that is slow or strained, since failover would undo it. The floor is tested against simulated stores only, and its cost to callers has not been measured.
+
+## One drill failed afterwards
+
+On two cores, `add-and-drain` and `failback` passed, and `evacuate` failed with seed 2871678770: one cell took no write for 40 s, though it was serving and every answer was right.
+The load average rose to 271 in that run, and nearly every cell had failed requests, on all five stores. The same seed passed as the load fell. We put it down to overload, but did not trace why that cell, which had just moved, got no write through.
