@@ -649,7 +649,7 @@ components:
   headers:
     Cell: {required: true, description: The account's cell., schema: {type: integer, minimum: 0, maximum: 255}}
     ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
-    Site: {required: true, description: That store's site., schema: {type: string}}
+    Site: {required: true, description: That store's site. Empty if the gateway's configuration is too old to list it., schema: {type: string}}
     Ready: {description: This gateway is cut off or full or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}
     Transfer: {description: "Answers Cellgate-Wait. After pending, repeat the request.", schema: {type: string, enum: [pending, completed, returned]}}
     Replayed: {description: The result was recorded under the key earlier., schema: {type: string, enum: ["true"]}}

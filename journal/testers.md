@@ -50,3 +50,20 @@ Nor has one had clocks' rates, cells of several GB, or the units under systemd.
 
 Leads that nobody followed: a `backup start` that is interrupted can leave a label that its rerun refuses; a thin router's shun may be forgotten when the gateway gives that router up;
 and once, on starved cores, a backup that needed new snapshots during a failover was still stale after 70 s, where ee73f9b took 12 to 16.
+
+## Segments, loops, HTTP/2, bands and changes of sites
+
+One tester ran builds from 68620763 to 00e4fcb9 on three cores of a busy machine, with an earlier tester's checker and a raw HTTP/2 client. No recorded answer showed a lost write, a stale read or a second writer.
+
+| Promises | How | Finds |
+|---|---|---|
+| A refusal is final, a key applies once, and an answer goes to its own stream | 623,000 attempts, with resets, `GOAWAY`, small windows, and bursts of one key at several gateways, with routers and without. Nodes were starved, paused, killed and cut off. In two runs of three, a patch changed the number of loops every 0.4 s. One ended with a restore under running gateways | none |
+| No write is lost, and damage is never served | 754,000 attempts with 2 or 6 MiB of memory, mostly with the kernel's cache being emptied: wiped and old disks, spoilt segments, and an upgrade from 37f6551. Three runs were restored, and two of those had their keys replayed and pages walked. Five fills from a spoilt home | [a page of another file hid keys, and a replaced segment seemed sound](bugs/page-of-another-file.md); both found by reading, and shown at the engine |
+| Regions, sites and members | 43,000 attempts: a force in a confined region, failovers with a new site half rolled out, and a moved leader's old machine running on through a partition | `status` called the new site's machines removed; a gateway whose file lacks the home sends an empty `Cellgate-Site` |
+
+Two pauses were not explained:
+
+- Nearly all writes to all cells failed for up to 50 s, with one store down, while reads stayed quick. Slow syncs of the shared disk would do that, but were not measured. A repeat, whose syncs took 5 ms at most, had no pause of 5 s.
+- One cell committed nothing for 11 s after it failed over to a standby that ran under the race detector, at idle priority.
+
+Not tried: TLS, power loss, a backup's expiry or S3, segments over about 10 MB, the removal of a site, and the vouching for emptied stores.
