@@ -91,6 +91,17 @@ func TestAnAnnouncementThatIsHeardLateMakesNoCutLookFresh(t *testing.T) {
 	})
 }
 
+func TestGoingBackToAnEarlierCutDoesNotMakeItLookFresh(t *testing.T) {
+	p := &progress{began: time.Now().Add(-time.Minute)}
+	p.hear(msg.BackupNews{Cut: 14})
+	for _, cut := range []uint64{10, 11} {
+		p.hear(msg.BackupNews{Cut: cut})
+		if age := p.age(p.holdsBefore(cut), time.Now().Add(time.Hour)); age < time.Minute {
+			t.Errorf("cut %d, which nothing dates, is called %v old", cut, age)
+		}
+	}
+}
+
 func TestACutFromBeforeAMembersRunIsNoYoungerThanAnyClockSays(t *testing.T) {
 	withHomesAhead(t, func(w *world, ahead time.Duration) {
 		w.holdBackCuts()

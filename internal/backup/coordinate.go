@@ -68,8 +68,9 @@ type progress struct {
 	loaded bool
 	cells  [cell.Count]reported
 	news   msg.BackupNews
-	// newsAt is when the cut in that last changed.
+	// newsAt is when the cut in that last changed, and newest is the highest that it has been.
 	newsAt time.Time
+	newest uint64
 	// tenure is nil unless this member leads.
 	tenure *tenure
 	// failures has each store's, and at zero this member's own.
@@ -82,10 +83,13 @@ func newProgress(id, url string) *progress {
 }
 
 func (p *progress) hear(news msg.BackupNews) {
-	if news.Cut != p.news.Cut {
+	switch {
+	case news.Cut < p.newest:
+		p.newsAt = p.began // The answers that dated it may have been forgotten.
+	case news.Cut != p.news.Cut:
 		p.newsAt = time.Now()
 	}
-	p.news = news
+	p.news, p.newest = news, max(p.newest, news.Cut)
 }
 
 // failure has the Failure and Delay of a msg.BackupReport.
