@@ -26,7 +26,7 @@ An answer is only appended to its connection's output, and the loop writes each 
 
 ## Results
 
-The command is in [the results](../docs/results.md#http11-and-http2). The first sitting ran 37f6551 and d602ad1a in turn. The second ran bab523b0 with the two changes for [storms](#a-storm-on-a-full-gateway).
+The command is [below](#with-and-without-tls). The first sitting ran 37f6551 and d602ad1a in turn. The second ran bab523b0 with the two changes for [storms](#a-storm-on-a-full-gateway).
 Other work on gateways and stores lies between all three, so only rows of one commit show what the protocol gains. Totals include controllers. Every run passed the check, and none was long enough to flush.
 
 | Sitting | Protocol | Total, µs | Gateways | p99 above the floor, ms: reads | Writes |
@@ -78,3 +78,20 @@ curl 7.88, Node 20, Java 17, HAProxy 2.6 and h2load were run against a lab, with
 - **Java's client** has no prior knowledge. `Upgrade: h2c` is deprecated and was not built, so without TLS it stays on HTTP/1.1.
 - **The Go client** cannot assume prior knowledge, or released programs behind a plain proxy would break. It asks by a `Connection` option, which proxies drop, and tries a health check before any payment.
   It pings after 2 s of silence and gives up 3 s later, so a dead connection is gone when its gateway's 5 s of avoidance end.
+
+## With and without TLS
+
+CPU per request in µs, over three runs of each row on 32 idle AMD EPYC vCPUs. Each passed the check. [Above](#results) are the commits and latencies.
+
+```sh
+cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 150000 --warmup 2s --duration 5s --cut none
+```
+
+| Flags | Gateways | Stores | Generator |
+|---|---|---|---|
+| none | 31 to 33 | 33 to 35 | 27 to 28 |
+| `--https` | 36 to 39 | 30 to 35 | 33 to 35 |
+| `--http2` | 14 to 15 | 33 to 34 | 8 |
+| `--http2 --https` | 15 to 16 | 34 to 35 | 9 |
+
+On that machine `check` took 40 s and 0.7 GiB for 15 million attempts on 11 million ledgers, in one run.

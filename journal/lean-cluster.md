@@ -41,4 +41,11 @@ Run 2 was spoilt by our mistake. A start time had passed by a second, so the loa
 - **The outage counts until no later probe fails,** so one slow host decides it. In run 2 every cell took writes within 0.73 s. The failures came ten seconds later, through site a, while one gateways' host lost 65% of its cores to other tenants.
   That they were that host's is an inference. Callers did not use `balance`.
 
-Not run: 400 million users, a backup, and any second run of the plan.
+Not run: 400 million users, and a backup.
+
+## A second question
+
+Since those runs, transfers leave at once, a store answers between its rounds, and shedding begins sooner. The first two change the count of packets, which only real machines charge for. Does the plan still pass, on other machines?
+
+On aa95ce46 it again failed nothing at a surviving site, and passed the check. **The outage was 0.76 s, which misses the aim of 0.7.** The median cell's was as before, 0.49 s. The five slowest all went to sites e and a, which are 90 ms apart.
+The median write fell from 136 to 127 ms, and stores sent as many packets as before. [Results](../docs/results.md#the-full-size-run) has the rest.

@@ -4,7 +4,7 @@
 [Overload](../docs/overload.md) has the rules that replaced that law, and [this page](overload-limits.md#still-open) what the model still fails.
 
 **Method.** Five stores and three busy loops share one core. Capacity is what 3,000 patient callers get. Callers offer half of it, then three times it for 10 s, hang up, and try three times. The figure is the goodput of the worst 5 s, as a part of the capacity.
-`internal/tools/storm` has the same rig. The steps below are single runs on a machine whose speed swung by a third, so trust only large gaps. [Results](../docs/results.md#storms) has the repeated runs.
+`internal/tools/storm` has the same rig. The steps below are single runs on a machine whose speed swung by a third, so trust only large gaps. [Repeated runs](#the-first-repeated-runs) follow.
 
 ## What each change gained
 
@@ -95,3 +95,25 @@ The run cannot tell the host's part from that of the store's new rounds (cfbb3ff
 It passed designs that failed on processes, twice: its stores have no leases, transfers or long rounds. A calendar in place of its heap, and ending a buried host's run early, took its long tests from 1,250 CPU-seconds to about 300.
 
 The redesign also [loosened several tests](weakened-tests.md#the-model-of-overload). `jerkRoom` was chosen by one of them. With its first form restored, 0, 0.15 and 0.35 gave about 80, 88 and over 90% beside a reserve of 200 ms, so it stayed.
+
+## The first repeated runs
+
+Five stores and three busy loops share one core of a busy machine. Callers send transfers, hang up, and try three times. A surge is three times the capacity for 10 s. Each figure is one unchecked run's worst 5 s.
+The two columns are from different machines. A [benchmark](../docs/testing.md#bench) has the same rig.
+[On a crowded host](shedding.md#against-37f6551), the later 681abd36 did far worse: 25 to 92% for callers of 1 s, 2 to 67% for those of 0.5 s, and 30 to 45% less capacity than 37f6551.
+
+| Case, and when callers hang up | 37f6551 | About 51bc18fa | Aim |
+|---|---|---|---|
+| A surge, 1 s: capacity served | 22, 26, 113% | 99, 108, 123% | 85% |
+| Failures then end within | over 6 s | 1.1 s | 3 s |
+| A surge, 0.5 s | 5, 8, 41% | **21**, 74, 93% | 70% |
+| Through routers, 1 s | 5, 38, 45% | 106% | 85% |
+| The reference mix, 1 s, with five busy loops and two tries | | 131% | 85% |
+| A full router, 1 s | | about **73%** | 85% |
+| A cut at 75% of capacity, 1 s: load served | 8, 83, 92% | **87**%, and failures go on | 90%, and none after 3 s |
+| Failed attempts at 80% load; in a burst; in a cut at 60% | up to 624; 5,304; 4,796 | **5**; 0; **508** | none |
+
+## On a quiet host
+
+The crowded run left open whether capacity had fallen by a third. So 37f6551 and 83422421 ran in turn, three times each, where the vCPUs waited for the host for under 0.4 s a run. [Results](../docs/results.md#storms) has the figures.
+The medians of capacity differ by 11%, and the ranges overlap. Most of the crowded run's gap was therefore the host's, or else the new code suffers more from such a host: that is not settled.

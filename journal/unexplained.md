@@ -13,3 +13,8 @@ A model that had written none of the code tried each again, on six cores that ot
 | The units have never run under systemd | They still have not, as this machine does not run it. `systemd-analyze verify` of version 252 passed all four, in a root with the programs in place. A lab was started with a `NOTIFY_SOCKET` | Its 35 nodes, of all four roles, sent 35 `READY=1`. The sandbox settings and the restart delay remain untried |
 
 Two others have entries of their own: [the bench that failed `money_conserved`](stale-requests.md), and [the two writes to a paused pair](drills.md#an-outside-check).
+
+## A minute without writes in five labs at once
+
+Five labs of about 00e4fcb9 shared one machine and its disk with much other work. Within the same two minutes each had cells that took no write for up to 51 s, while the load average passed 270. No answer was wrong, and where reads were looked at they stayed quick.
+The drills `damaged-log`, `damaged-blocks`, `old-disk` and `evacuate` failed by it. The labs shared nothing but the machine, so a stall of the disk's syncs is the likely cause. Nobody measured them.
