@@ -19,8 +19,21 @@ A bucket now promises no order, and `list.go` makes it. Expiry stops if a kept m
 
 **Tests.** `TestS3ThatListsByAge`, `TestShortListingHidesNoCut`, `TestListingWithAHoleExpiresNothingThatIsKept`, `TestLostNewestManifestIsNamedAndNotPassedOver`.
 
+## Archives with no pointer
+
+An archive that only a released program has written has no pointer, so a short listing could hide any number of its cuts. Nothing in it names a later manifest.
+Bundles beyond the last listed cut prove nothing, since homes go on writing those while one closed cell holds back every cut. We first took that as a reason to ignore them. But they do not have to prove anything: doubt is enough to ask the operator.
+
+| Option | Verdict |
+|---|---|
+| Demand `--at` for every such archive | Closes it wholly, but breaks each documented restore of a released archive, on storage that lists correctly too |
+| Ask when the log goes on at all | A cluster that was killed always leaves two or three cuts of log past its last manifest |
+| Work out later manifests' names from the marks in the bundles, and get them | A name ends in the time of one of hundreds of marks, by a rule that differs between releases |
+| **Ask when the log goes on for over 30 cuts** | Chosen. That is the age at which `backup status` calls a backup stale, so the operator should hear of it in either case. It costs one listing |
+
+The test is `TestAReleasedArchiveWhoseLogOutrunsItsListedCutsIsRefused`.
+
 ## Still open
 
-An archive that only a released program has written has no pointer, so a listing that lacks its newest cuts still hides them. No reader can tell it from one whose cuts stopped there.
-Nothing in it names a later manifest, and a name ends in a time in microseconds, so it cannot be guessed. Bundles beyond the last listed cut prove nothing: homes go on writing those while one closed cell holds back every cut.
-The first cut after the upgrade writes the pointer.
+In such an archive a listing can still hide the last 30 cuts, or more if it leaves out their log too. What it then shows is exactly an archive whose cluster stopped at that moment.
+Amazon's S3 documents that its listings are complete. The first cut after the upgrade writes the pointer.

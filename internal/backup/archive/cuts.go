@@ -91,9 +91,33 @@ func (a *Archive) Newest(ctx context.Context, notAfter time.Time) (m *Manifest, 
 		if err != nil {
 			return fmt.Errorf("the cut of %s: %w", a.timeInName(found), err)
 		}
+		if _, latest := m.Times(); next == "" && !latest.Equal(notAfter) {
+			return a.confirmLast(ctx, m)
+		}
 		return nil
 	})
 	return m, err
+}
+
+// maxUnannounced is how many cuts the log of a working backup can be ahead of its manifests. Past that the backup is stale.
+const maxUnannounced = 30
+
+// confirmLast fails if only a listing says that no cut follows one, while the log goes on long after it.
+// No reader can tell whether later cuts were held back or are left out, so the operator has to name the cut.
+func (a *Archive) confirmLast(ctx context.Context, m *Manifest) error {
+	if announced, err := a.Announced(ctx); err != nil || announced > 0 {
+		return err
+	}
+	goesOn := false
+	err := a.retry(ctx, func() error {
+		return a.scan(ctx, a.bundles(), a.bundlesFrom((m.Cut+maxUnannounced+1)*SeqsPerCut), func(string) bool { goesOn = true; return false })
+	})
+	if err == nil && goesOn {
+		at := a.timeInName(a.manifestName(m))
+		return fmt.Errorf("the newest cut that the storage lists is of %s, but the archive's log goes on for over %d more: "+
+			"either the backup had stalled, or the listing is short; to take that cut all the same, give --at %[1]s", at, maxUnannounced)
+	}
+	return err
 }
 
 func (a *Archive) timeInName(manifest string) string {

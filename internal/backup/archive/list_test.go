@@ -80,6 +80,38 @@ func TestShortListingHidesNoCutOfAReleasedArchive(t *testing.T) {
 	}
 }
 
+func TestAReleasedArchiveWhoseLogOutrunsItsListedCutsIsRefused(t *testing.T) {
+	const first, last = 5, 5 + maxUnannounced + 1
+	ctx, mock := t.Context(), s3test.NewMock(t)
+	a := must(Create(ctx, mock.URL("prefix"), "app"))
+	cuts := linkedCuts(t, a, first, last, func(uint64) uint64 { return 1 })
+	var later []string
+	for cut := uint64(first + 1); cut <= last; cut++ {
+		must(a.PutBundle(ctx, cut*SeqsPerCut, nil))
+		later = append(later, a.manifestName(cuts[cut]))
+	}
+	must(0, a.remove(ctx, []string{a.announced()})) // No release wrote one.
+
+	hide(mock, later...)
+	for _, notAfter := range []time.Time{{}, time.Unix(last, 0)} {
+		if m, err := a.Newest(ctx, notAfter); err == nil {
+			t.Errorf("up to %v, cut %d passes for the newest", notAfter, m.Cut)
+		} else if !strings.HasSuffix(err.Error(), "--at 1970-01-01T00:00:05Z") {
+			t.Errorf("the refusal does not name the cut: %v", err)
+		}
+	}
+	if got := must(a.Newest(ctx, time.Unix(first, 0))).Cut; got != first {
+		t.Errorf("the time of cut %d gives cut %d", first, got)
+	}
+
+	// A cluster that was killed leaves some log past its last cut.
+	must(0, a.remove(ctx, later[1:]))
+	hide(mock)
+	if got := must(a.Newest(ctx, time.Time{})).Cut; got != first+1 {
+		t.Errorf("the newest cut is %d", got)
+	}
+}
+
 func TestLostNewestManifestIsNamedAndNotPassedOver(t *testing.T) {
 	ctx := t.Context()
 	a, m := smallArchive(t, "file://"+t.TempDir())
