@@ -49,7 +49,34 @@ The cost is that a release archive, which has no source, no longer describes its
 
 The [tour](../docs/tour.md) names files and does not link them, for the same reason. A test parses each step's files, and fails if a function that the step names is not declared there.
 
-### One word for one thing
+## The third shortening
+
+The second had met the aim only if a table's bars are not counted. By `wc -w`, which is how the first 32,000 were counted, the manual had grown to 28,206. It now has about 25,600.
+Of that gain, about 1,750 are words, and about 850 are marks: tables of a name and a sentence became lists. Tables of three columns stayed.
+
+| What went | Where it is |
+|---|---|
+| The meaning of each metric | Its `# HELP` line, which had the same words. The names stay, with the notes that no such line has |
+| The list of drills; the tables of `lab` and `trial` commands; splitting a check by hand | `drill --list` and `--help`. A test now fails if the guarantees name a drill that does not exist |
+| The glossary's second definition of the architecture's words | The architecture |
+| The fix for each refused row of an import | The message that refuses it |
+| Limits that two pages gave, such as how late a hold and a timer can be | One of them, with a link |
+
+## The tour, tried by a newcomer
+
+A model that had read nothing else of the project followed a transfer with only the tour. Every function was in the file that it named, and the order was right. It lost the thread at five calls that the tour left out:
+
+| Step | Where it got lost | The tour now names |
+|---|---|---|
+| 1 to 2 | `conn.Ready` never calls `accept`: the request is read in a function that is passed as a value | `conn.serve`, `conn.take` |
+| 2 to 3 | Nothing said who gathers a request. The way there leads through `stale.go`, which the tour listed only as an exception | `exchange.submit` |
+| 6 to 7 | `Copy` became `home` without a word, and `home` has `Copy`'s methods | `Copy.deliver`, and roles |
+| 9, 12 | `Group.Flush` does not call `sender.send`, and `home.acked` syncs nothing. Three runs of `home.flush` do all that | each run, and `log.pass` |
+| 14 | `onReply` answers through an interface, and rendering waits for the end of the step | `ending.deliver` |
+
+Step 7 also gave `Machine.pay` the work of `Machine.send`. The test of the tour checks that functions exist, and cannot check that one leads to the next.
+
+## One word for one thing
 
 | Word | Keeps this meaning | The other is now |
 |---|---|---|

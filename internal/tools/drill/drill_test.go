@@ -2,6 +2,7 @@ package drill
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -81,14 +82,27 @@ func TestSelect(t *testing.T) {
 	}
 }
 
+// The manual sends its readers to `drill --list`, which prints the summaries.
 func TestEveryDrillIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/drills.md")
+	for _, d := range Catalog() {
+		if d.Summary == "" {
+			t.Errorf("%s has no summary", d.Name)
+		}
+	}
+}
+
+func TestTheDrillsThatShowTheGuaranteesExist(t *testing.T) {
+	page, err := os.ReadFile("../../../docs/guarantees.md")
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, d := range Catalog() {
-		if !strings.Contains(string(page), "`"+d.Name+"`") {
-			t.Errorf("docs/drills.md lacks %s", d.Name)
+	names := regexp.MustCompile("`([a-z]+(?:-[a-z]+)+)`").FindAllStringSubmatch(string(page), -1)
+	if len(names) < 50 {
+		t.Errorf("found only %d names", len(names))
+	}
+	for _, name := range names {
+		if _, err := Select(name[1]); err != nil {
+			t.Errorf("docs/guarantees.md: %v", err)
 		}
 	}
 }
