@@ -173,4 +173,9 @@ These changes are sound:
 
 `TestUnreadAnswersAreBounded` once failed under the detector: its payment got 503, "not applied". It asks for about 500 tables of cells at once, and the run took 2 s.
 By our reading the loop took that turn for a pause, after which it gives up the writes that it held. The test now asks ten at a time, reads as little as before, and keeps its assertions. It has had no second reader.
-Rendering the table once for each change of routes would shorten such a turn, and was not tried.
+The gateway has since made the table once for each change of routes, and the test has its burst back.
+
+## A loop that is behind, on a loaded machine
+
+`TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel` failed once. Its loop was late only while the test's own goroutine kept it busy, and its crowd had to dial within 0.4 s.
+The worker now always has work, and the loop is held while the crowd dials, so a slow machine only makes the turns later. The counts and both assertions are as before.

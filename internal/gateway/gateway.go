@@ -75,6 +75,8 @@ type gateway struct {
 	clients  *eventloop.Server
 	meters   *meters
 	requests *requestLog
+	// cells is the last table that was asked for, or nil.
+	cells atomic.Pointer[cellTable]
 	// large counts the large requests in progress, and multiplexed the HTTP/2 connections.
 	large, multiplexed atomic.Int64
 	// fullUntil is the time.Duration until which it counts as full.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"time"
@@ -166,7 +165,7 @@ func (x *exchange) respond(p *problem) {
 func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	switch {
 	case e.Name == "cells":
-		g.writeCells(a)
+		a.setJSON(append(a.body, g.cellsJSON()...))
 	case e.Name == "readyz" && !g.ready():
 		return errNotReady
 	default:
@@ -239,20 +238,4 @@ func checkStatus(r cellgate.Response) error {
 		return fmt.Errorf("the application's status, %d, must be from %d to 599", status, least)
 	}
 	return nil
-}
-
-func (g *gateway) writeCells(a *answer) {
-	routes := g.routes()
-	t := g.config().Topology()
-	b := append(appendText(a.body, `{"site":`, t.SiteNames[g.self.Site]), `,"cells":[`...)
-	for _, r := range routes {
-		b = appendText(fmt.Appendf(b, `{"cell":%d,"epoch":%d`, r.Cell, r.Epoch), `,"state":`, r.State.String())
-		b = append(appendText(appendText(b, `,"home":`, t.SiteNameOf(r.Home)), `,"standby":`, t.SiteNameOf(r.Standby)), "},"...)
-	}
-	b = append(bytes.TrimSuffix(b, []byte(",")), ']')
-	if t.Regions != nil {
-		regions, _ := json.Marshal(t.Regions) // They hold only numbers and text.
-		b = append(append(b, `,"regions":`...), regions...)
-	}
-	a.setJSON(append(b, '}'))
 }

@@ -223,11 +223,8 @@ func TestAnswersKeepWithinTheCallersWindows(t *testing.T) {
 func TestUnreadAnswersAreBounded(t *testing.T) {
 	r := newRig(t, Options{})
 	c := r.dialHTTP2(t)
-	for i := range maxUnreadBytes/len(r.do(t, "GET /v1/cells", "").body) + 20 {
+	for range maxUnreadBytes/len(r.do(t, "GET /v1/cells", "").body) + 20 {
 		c.open("GET /v1/cells", true)
-		if i%10 == 0 {
-			c.sync() // Under the race detector, one turn for them all lasts long enough to count as a pause.
-		}
 	}
 	refused := c.last
 	payment := c.pay(time.Minute)

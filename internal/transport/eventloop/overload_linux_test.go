@@ -38,18 +38,41 @@ func TestOnlyLastingLatenessIsBeingBehind(t *testing.T) {
 	turns(10, 30*time.Millisecond, 5, false, true)
 }
 
+// swamped is a Worker that, while slow, always has work and takes at least 30 ms over it. Every turn is then late, on any machine.
+type swamped struct {
+	endTurn
+	slow atomic.Bool
+	// mu is held to keep the loop at the end of a turn.
+	mu    sync.Mutex
+	turns int64
+}
+
+func (w *swamped) BeginTurn() bool { return w.slow.Load() }
+
+func (w *swamped) EndTurn() {
+	if w.slow.Load() {
+		time.Sleep(30 * time.Millisecond)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.turns++
+}
+
+func (w *swamped) holding(f func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	f()
+}
+
 // A full gateway without TLS once took every connection, until each answer came too late.
 func TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel(t *testing.T) {
 	var (
-		slow          atomic.Bool
-		turns, served atomic.Int64
+		worker swamped
+		served atomic.Int64
+		before int64
 	)
 	cfg := usual(nil)
-	cfg.Start = endTurn(func() {
-		if turns.Add(1); slow.Load() {
-			time.Sleep(30 * time.Millisecond)
-		}
-	}).start
+	cfg.Start = func(*Loop) Worker { return &worker }
 	cfg.Open = func(c *Conn) Handler {
 		var once sync.Once
 		return handlerFunc(func(inTurn bool) {
@@ -64,22 +87,26 @@ func TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel(t *testing.T) {
 			r.exchange(regular, "hello", "hello")
 		}
 	}
-	slow.Store(true)
+	worker.slow.Store(true)
 	work(10)
-	before := turns.Load()
 	crowd := make([]net.Conn, 300)
-	for i := range crowd {
-		crowd[i] = r.dial()
-		must(io.WriteString(crowd[i], "hi"))
-	}
+	worker.holding(func() { // Or the door might narrow before a slow crowd had all dialled.
+		before = worker.turns
+		for i := range crowd {
+			crowd[i] = r.dial()
+			must(io.WriteString(crowd[i], "hi"))
+		}
+	})
 	work(20)
-	if in, took := served.Load()-1, turns.Load()-before; in == 0 || in > took {
-		t.Errorf("%d clients were let in during %d turns", in, took)
-	}
+	worker.holding(func() {
+		if in, took := served.Load()-1, worker.turns-before; in == 0 || in > took {
+			t.Errorf("%d clients were let in during %d turns", in, took)
+		}
+	})
 	if queue := must(unix.GetsockoptTCPInfo(r.listener, unix.IPPROTO_TCP, unix.TCP_INFO)).Sacked; queue != 1 {
 		t.Errorf("the kernel still takes %d connections at a time", queue)
 	}
-	slow.Store(false)
+	worker.slow.Store(false)
 	for _, c := range crowd {
 		r.exchange(c, "", "hi")
 	}
