@@ -46,7 +46,7 @@ That was seen in the model. Whether it is why [stores at 66 and 77% refused prob
 | In order, up to 200 ms | 2,535 | 3,823 |
 | In order, 70 ms | 3,523 | **4,044** (kept) |
 
-The model's store under a quota wants the 200 ms, and no rule that chose between the two satisfied both it and `TestAStormEndsAtStoresThatWaitLongForACore`.
+The model's store under a quota wants the 200 ms, and no rule that chose between the two satisfied both it and `TestAStormEndsWithItsSurgeWhateverTheSeed`.
 Tried were a wait that follows the store's pauses, the same for reads alone, one that follows how often it runs dry, and a reserve by count.
 
 **The failures at 80% load, and in a partition at 60%, are not refusals.** In three runs at 80% and one at 60%, every one whose kind was recorded was a caller's time-out. The median write took 0.45 s, of which 0.3 was its commit, and the queue was mostly empty.

@@ -6,13 +6,15 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// TestAStormEndsWithItsSurge has this case on one seed.
+// In these the stores wait 100 ms for a core.
 func TestAStormEndsWithItsSurgeWhateverTheSeed(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	for seed := uint64(1); seed <= 20 && !t.Failed(); seed++ {
-		t.Log("seed", seed)
-		expectStormToEndWithItsSurge(t, warmModel(direct.at(1000), seed), 500*ms, 100*ms)
+	for stores, seeds := range map[shape]uint64{direct.at(1000): 20, small.at(200): 10} {
+		for seed := uint64(1); seed <= seeds && !t.Failed(); seed++ {
+			t.Log(stores.name, "seed", seed)
+			expectStormToEndWithItsSurge(t, warmModel(stores, seed), 500*ms, 100*ms)
+		}
 	}
 }
 
@@ -36,14 +38,5 @@ func TestSeedsThatHaveBeenHard(t *testing.T) {
 		"2,000 gateways/seed=2":       TestThousandsOfGatewaysWithoutRoutersRecover,
 	} {
 		t.Run(name, test)
-	}
-}
-
-func TestAStormEndsAtStoresThatWaitLongForACore(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	for seed := uint64(1); seed <= 10 && !t.Failed(); seed++ {
-		t.Log("seed", seed)
-		expectStormToEndWithItsSurge(t, warmModel(small.at(200), seed), 500*ms, 100*ms)
 	}
 }

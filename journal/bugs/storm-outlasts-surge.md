@@ -135,6 +135,6 @@ It is not the first sweep's entries for reads: two later runs without them serve
 This was so in 37f6551. [Shedding by bands](../shedding.md) has since replaced the law, and the tests named here pass.
 
 - On processes the useful share is under 90%, and thousands of requests still fail over 3 s after a surge: see the table above. The stores' speed dips for a second or two, and each dip begins a small storm.
-- Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsAtStoresThatWaitLongForACore`). Two requests in each of three queues use up the callers' time.
+- Stores of 200/s that wait 100 ms for a core, behind two routers, do a third of their work for callers who have gone (`TestAStormEndsWithItsSurgeWhateverTheSeed`). Two requests in each of three queues use up the callers' time.
 - At 1,000/s with that wait and no routers, the storm ends within 3 s in 9 of 20 seeds. The others have 1 to 1,634 failures in the next 2 s (`TestAStormEndsWithItsSurgeWhateverTheSeed`). Hardly any work is wasted there: the store's limit stays near 65% of its capacity.
 - A caller's retry has no better chance than its first try, so in a lasting overload no wait is bounded. At four times the capacity, the unluckiest of 256 callers in the model waits 36 s (`TestEveryCallerIsServedWithin30sOfALastingOverload`).

@@ -54,8 +54,8 @@ const (
 	// bounds the work left at a promotion.
 	maxApplyLag        = 300 * time.Millisecond
 	maxApplyLagEntries = 4096
-	// Writes also stop while one has waited maxCommitAge to commit. That keeps a link
-	// that is only overloaded well short of the age at which its pair is given up.
+	// Writes also stop while one has waited maxCommitAge to commit. That keeps a thin link well short of the age
+	// at which its pair is given up. Two lost packets can take as long, so gateways are told to try again, and not to shed.
 	maxCommitAge = 2 * time.Second
 	// maxQuiet is how long a follower may be silent before it is sent only probes. If it is the standby, the
 	// home then refuses writes, rather than append them with an unknown outcome.

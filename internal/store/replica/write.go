@@ -58,9 +58,9 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 func (h *home) admit() msg.Status {
 	v := h.standby.view(h.now, h.commit)
 	switch {
-	case v.Quiet > maxQuiet, h.open && h.joint != nil && h.joint.quiet(h.now):
+	case v.Quiet > maxQuiet, h.uncommitted.age(h.now) > maxCommitAge, h.open && h.joint != nil && h.joint.quiet(h.now):
 		return msg.Unavailable
-	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries || h.uncommitted.age(h.now) > maxCommitAge,
+	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries,
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
 		return msg.Overloaded
 	}
