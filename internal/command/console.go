@@ -21,6 +21,7 @@ import (
 // console is what an operator's command works with.
 type console struct {
 	*admin.Client
+	cmd           *cobra.Command
 	regions       cell.Regions
 	out, progress io.Writer
 	json          bool
@@ -29,7 +30,7 @@ type console struct {
 // operatorCommand gives cmd the flags and the client that all operator's
 // commands share.
 func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []string) error) *cobra.Command {
-	cluster, c := AddTarget(cmd), new(console)
+	cluster, c := AddTarget(cmd), &console{cmd: cmd}
 	cmd.Flags().BoolVar(&c.json, "json", false, "print JSON")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		cfg, err := cluster.Load()
@@ -41,13 +42,16 @@ func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []s
 			return err
 		}
 		defer c.Close()
-		c.regions, c.out, c.progress = cfg.Topology().Regions, cmd.OutOrStdout(), cmd.ErrOrStderr()
+		c.regions, c.out, c.progress = cfg.Topology().Regions, cmd.OutOrStdout(), adviceWriter{cmd, cmd.ErrOrStderr()}
 		return run(cmd.Context(), c, args)
 	}
 	return cmd
 }
 
-func (c *console) show(v any, text func(io.Writer)) error { return Show(c.out, c.json, v, text) }
+// show is Show for what the cluster says, which may include advice.
+func (c *console) show(v any, text func(io.Writer)) error {
+	return Show(c.out, c.json, v, func(w io.Writer) { text(adviceWriter{c.cmd, w}) })
+}
 
 // Show prints v as JSON, or else calls text, whose tabs are aligned.
 func Show(out io.Writer, asJSON bool, v any, text func(io.Writer)) error {

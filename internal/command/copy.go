@@ -97,7 +97,7 @@ func copyCommand(cmd *cobra.Command, change func(w io.Writer, dir string, id cel
 		if dryRun {
 			fmt.Fprintln(cmd.OutOrStdout(), "Nothing was changed.")
 		} else {
-			fmt.Fprintf(cmd.OutOrStdout(), "Done. Start %s, and run `cellgate verify` once the cell is open.\n", name)
+			fmt.Fprintf(adviceWriter{cmd, cmd.OutOrStdout()}, "Done. Start %s, and run `cellgate verify` once the cell is open.\n", name)
 		}
 		return nil
 	}

@@ -47,7 +47,7 @@ It exits with 4 if the list may be short, as when a store is down or its disk is
 		if err := l.SearchStates(ctx, c.Client, app.In(c.regions).Tables); err != nil {
 			return err
 		}
-		if err := c.show(l, func(w io.Writer) { printLost(w, l, app.In(c.regions).Tables) }); err != nil {
+		if err := Show(c.out, c.json, l, func(w io.Writer) { printLost(w, l, app.In(c.regions).Tables) }); err != nil {
 			return err
 		}
 		if !l.Complete() {

@@ -114,7 +114,7 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(root.ErrOrStderr(), root.Name()+":", err)
+	fmt.Fprintln(root.ErrOrStderr(), root.Name()+":", pasteable(cmd, err.Error()))
 	if !parsed {
 		fmt.Fprintf(root.ErrOrStderr(), "See `%s --help`.\n", cmd.CommandPath())
 		return exitUsage

@@ -61,7 +61,7 @@ or a force has not been signed off; and with 4 if it could not check everything,
 		case verify.Faulty:
 			return errors.New(`the cluster's data is faulty: see "Verify finds a fault" in docs/runbook.md`)
 		case verify.Forced:
-			return errors.New("a force may have lost acknowledged writes: list them with `cellgate cell lost`, and then run `cellgate cell sign-off`")
+			return errors.New("a force may have lost acknowledged writes: list them with `cellgate cell lost`, and then run `cellgate cell sign-off CELL --reason TEXT`")
 		case verify.Stalled:
 			return errors.New(`some messages are not being delivered: see "CellgateTransfersStalled" in docs/runbook.md`)
 		case verify.Partial:

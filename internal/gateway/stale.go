@@ -22,21 +22,6 @@ const (
 	overdue
 )
 
-// maybeSubmit passes a request on, unless it has lain unread for too long.
-func (c *conn) maybeSubmit(inTurn bool) {
-	c.arrived = time.Now()
-	switch c.freshness() {
-	case fresh:
-		c.submit(inTurn)
-	case doubtful:
-		c.Go(c.awaitClose)
-	case stale:
-		c.refuseStale()
-	case overdue:
-		c.respond(errFull)
-	}
-}
-
 // freshness also dates the request's arrival. A payment must not be made long after its caller hung up.
 // A late read does no harm, so the kernel is asked about one only when time is scarce.
 func (c *conn) freshness() freshness {

@@ -49,19 +49,6 @@ func (c *multiplex) reviewDoubtLocked() {
 // deaf reports whether a pause may be hiding resets. A write that was held through it is then given up, and not sent.
 func (c *multiplex) deaf() bool { return c.paused.Load() || c.socket.Unheard(closeTime) }
 
-func (s *stream) maybeSubmit(inTurn bool) {
-	c := s.conn
-	s.arrived = c.now
-	if s.request.Write || driverOf(c.socket).Loop.Behind() {
-		s.arrived = c.now.Add(-c.waited)
-	}
-	if s.request.Write && c.doubt.number != 0 {
-		s.arrived, c.held = c.doubtSince, append(c.held, s)
-	} else {
-		s.submit(inTurn)
-	}
-}
-
 // releaseHeld passes on the held writes once the doubt has ended, or refuses them if it has lasted too long.
 func (c *multiplex) releaseHeld(inTurn bool) {
 	if c.doubt.number != 0 {

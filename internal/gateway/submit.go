@@ -8,6 +8,35 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
+// maybeSubmit passes a request on, unless it has lain unread for too long.
+func (c *conn) maybeSubmit(inTurn bool) {
+	c.arrived = time.Now()
+	switch c.freshness() {
+	case fresh:
+		c.submit(inTurn)
+	case doubtful:
+		c.Go(c.awaitClose)
+	case stale:
+		c.refuseStale()
+	case overdue:
+		c.respond(errFull)
+	}
+}
+
+// maybeSubmit passes a request on, unless it is a write whose caller may have gone during a pause.
+func (s *stream) maybeSubmit(inTurn bool) {
+	c := s.conn
+	s.arrived = c.now
+	if s.request.Write || driverOf(c.socket).Loop.Behind() {
+		s.arrived = c.now.Add(-c.waited)
+	}
+	if s.request.Write && c.doubt.number != 0 {
+		s.arrived, c.held = c.doubtSince, append(c.held, s)
+	} else {
+		s.submit(inTurn)
+	}
+}
+
 // submit hands a request to the dispatcher: with the rest of its turn, if it was read in one.
 func (x *exchange) submit(inTurn bool) {
 	if x.request.Write {

@@ -54,7 +54,7 @@ var Rules = []Rule{
 	{"gateways_missing", Notice, gatewaysMissing},
 	{"host_router_down", Notice, hostRoutersDown},
 	{"certificate_expiring", Notice, nodes("a certificate runs out within three weeks", expiresIn(restartMargin, renewalMargin))},
-	{"store_unused", Notice, stores("given no cells until `cellgate store add` is run", func(s Store) bool { return s.Alive && s.Unused })},
+	{"store_unused", Notice, stores("given no cells until `cellgate store add STORE` is run", func(s Store) bool { return s.Alive && s.Unused })},
 	{"disks_short", Notice, disksShort},
 	{"evacuated_in_use", Notice, sites("evacuated, but still in some pairs: a cell uses it after a fault, until another store has a copy", func(s Site) bool { return s.Evacuated && s.Homes+s.Standbys > 0 })},
 	{"balance_stopped", Notice, when(func(s *Status) bool { return s.BalanceStopped }, "since `cellgate stop`, nothing moves for balance: `cellgate rebalance` ends that")},
@@ -95,7 +95,7 @@ func forcesUnsigned(s *Status) string {
 	if forced == nil {
 		return ""
 	}
-	return "a force may have lost writes of " + some(forced) + ": see `cellgate cell lost`, and then `cellgate cell sign-off`"
+	return "a force may have lost writes of " + some(forced) + ": see `cellgate cell lost`, and then `cellgate cell sign-off CELL --reason TEXT`"
 }
 
 func disksShort(s *Status) string {

@@ -64,6 +64,25 @@ func TestNoScanTakesARowThatTheHomeHasLostForAbsent(t *testing.T) {
 	}
 }
 
+// A scan reads no row from memory. A forged row of history is left out too: docs/guarantees.md has that.
+func TestAPageWithAWrongRowIsNotAnsweredHoweverOftenItIsRead(t *testing.T) {
+	for _, fault := range wrongRows {
+		for table, schema := range map[string]kv.Schema{"hot": hot, "append-only": appendOnly, "numbered": numbered} {
+			if fault.kind != "altered" && (table != "hot" || fault.kind != "stale" && fault.kind != "missing") {
+				continue
+			}
+			for _, page := range []string{"a00007+3", "a00006+3", "a00005+3", "a00006~3"} {
+				s := seeded(schema, false)
+				s.do(t, openOnAB+"; read a "+page+"; run 25ms")
+				fault.spoil(s.named("a").copy(), fault.key)
+				if out := s.do(t, strings.Repeat("read a "+page+"; run 2ms; ", 30)+"run 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "a stands down") {
+					t.Errorf("%s, with a row of a %s table %s:\n%.300s", page, table, fault.kind, out)
+				}
+			}
+		}
+	}
+}
+
 func TestALongRowThatIsReplacedUnreadIsChecked(t *testing.T) {
 	s, long := seeded(hot, false), strings.Repeat("v", 100)
 	if out := s.do(t, "unload a; "+openOnAB+strings.Repeat("; write a m:"+long+"; run 200ms", 2)); strings.Count(out, ": done") != 2 {

@@ -151,7 +151,7 @@ func (d *draft) rebalance() error {
 		switch {
 		case d.next.Mode(s.ID) != meta.ModeActive:
 		case !d.next.IsAdded(s.ID):
-			d.warn("%s gets no cells until `cellgate store add` is run", s.Name)
+			d.warn("%s gets no cells until `cellgate store add %[1]s` is run", s.Name)
 		case !s.Up():
 			d.warn("%s is %s, and its cells are left as they are", s.Name, s.Health)
 		}
