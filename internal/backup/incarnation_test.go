@@ -12,7 +12,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -90,9 +89,6 @@ func TestAClusterThatWasNotEmptiedAtOnceIsNotFoundedAnew(t *testing.T) {
 func TestAFolderFromBeforeAnEarlierReleasesRestoreIsShutOut(t *testing.T) {
 	t.Parallel()
 	long.Test(t)
-	if knownbug.Shows(t, `the old folder takes part`) {
-		return
-	}
 	c, old, present := newCluster(t, lab.Options{Stores: 1, DelayScale: lab.NoDelay}), t.TempDir(), t.TempDir()
 	c.swapFolders(c.keepersExcept(), old, "")
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })

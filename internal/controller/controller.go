@@ -92,6 +92,9 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := n.Recall(c.member.SavedRecords); err != nil {
+		return err
+	}
 	c.backup = backup.NewCoordinator(c.net.Send, n.Log)
 	c.metrics = newMetrics(c)
 	listener, err := n.ListenHTTP()

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -32,7 +33,8 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
-			s.Incarnation = admin.Incarnation{Founded: c.node.Incarnation().ID.Founded(), Spent: c.member.Spent()}
+			own := c.node.Incarnation().ID
+			s.Incarnation = admin.Incarnation{Founded: own.Founded(), Upgrading: own == incarnation.Unstamped, Spent: c.member.Spent()}
 			s.Incarnation.Earlier, s.Incarnation.Later = c.node.Outsiders()
 			s.Waits, s.Findings = s.GroupWaits(), s.Diagnose()
 			*r = recentStatus{s, raft, now}

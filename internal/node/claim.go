@@ -22,6 +22,9 @@ import (
 // StampFile is the file in a data folder that says whose it is.
 const StampFile = "node.json"
 
+// AdmitFile is the empty file by which an operator vouches for a data folder of an earlier release. It goes once the folder is let in.
+const AdmitFile = "admit"
+
 // Format 1 had no incarnation and no checksum.
 const stampFormat = 2
 
@@ -41,7 +44,11 @@ type folderStamp struct {
 }
 
 func checksum(s incarnation.Stamp) uint32 {
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d", uint64(s.ID), s.SupersededBy))
+	text := fmt.Appendf(nil, "%d %d", uint64(s.ID), s.SupersededBy)
+	if len(s.Strangers)+len(s.Boots)+len(s.Awaited) > 0 {
+		text = fmt.Append(text, s.Strangers, s.Boots, s.Awaited)
+	}
+	return crc32.ChecksumIEEE(text)
 }
 
 func ownerOf(cluster string, self config.Node) owner {
@@ -79,6 +86,9 @@ func claim(dir string, o owner) (_ io.Closer, stamp incarnation.Stamp, _ error) 
 		err = ErrInUse
 	case err == nil:
 		stamp, err = readStamp(dir, o)
+	}
+	if _, absent := os.Stat(filepath.Join(dir, AdmitFile)); absent == nil {
+		stamp.Vouched = stamp.ID == incarnation.Unstamped
 	}
 	if err != nil {
 		return nil, stamp, fmt.Errorf("data folder %s: %w", dir, errors.Join(err, folder.Close()))

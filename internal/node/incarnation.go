@@ -1,8 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,9 +46,30 @@ func (n *Node) Join(id incarnation.ID) error {
 	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Join(id) })
 }
 
-// Meet takes the claim of a peer that has proved its name.
-func (n *Node) Meet(peer cell.NodeID, name string, theirs incarnation.Claim) error {
-	err := n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Meet(n.Self.Role, peer, theirs) })
+// Greeting returns what the node tells a peer as they meet.
+func (n *Node) Greeting() incarnation.Greeting {
+	n.membership.mu.Lock()
+	defer n.membership.mu.Unlock()
+	return n.membership.stamp.Greeting()
+}
+
+// Recall notes what the records in a folder of an earlier release say of its incarnation. A member
+// or a store calls it before it meets any peer. It calls records only for such a folder, and only once.
+func (n *Node) Recall(records func() []cell.Record) error {
+	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp {
+		return s.Recall(func() incarnation.Kinship { return incarnation.KinshipOf(records(), n.Config().Topology()) })
+	})
+}
+
+// Upgrade stamps a folder of an earlier release with the incarnation that its cluster has drawn.
+func (n *Node) Upgrade(id incarnation.ID) error {
+	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Upgrade(n.Self.Role, id) })
+}
+
+// Meet takes the greeting of a peer that has proved its name.
+func (n *Node) Meet(peer cell.NodeID, name string, theirs incarnation.Greeting) error {
+	self := cmp.Or(n.Self.ID, cell.FirstGuest) // A gateway has no id of its own.
+	err := n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Meet(self, peer, theirs) })
 	m := &n.membership
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -56,7 +80,8 @@ func (n *Node) Meet(peer cell.NodeID, name string, theirs incarnation.Claim) err
 	return err
 }
 
-// Outsiders names the members and stores that knock with an earlier incarnation than this node's, and all that have a later one.
+// Outsiders names the members and stores that knock with an earlier incarnation than this node's or are
+// strangers to it, and all that have a later one.
 func (n *Node) Outsiders() (earlier, later []string) {
 	m, cfg := &n.membership, n.Config()
 	m.mu.Lock()
@@ -70,14 +95,16 @@ func (n *Node) Outsiders() (earlier, later []string) {
 			earlier = append(earlier, name)
 		}
 	}
-	for _, id := range m.stamp.SupersededBy {
-		if peer, listed := cfg.Node(id); listed {
-			later = append(later, peer.Name)
+	withNames := func(names []string, ids []cell.NodeID) []string {
+		for _, id := range ids {
+			if peer, listed := cfg.Node(id); listed {
+				names = append(names, peer.Name)
+			}
 		}
+		slices.Sort(names)
+		return slices.Compact(names)
 	}
-	slices.Sort(earlier)
-	slices.Sort(later)
-	return earlier, slices.Compact(later)
+	return withNames(earlier, m.stamp.Strangers), withNames(later, m.stamp.SupersededBy)
 }
 
 // forgetDeparted ends the word of the stores that have left the configuration, as they can never take it back.
@@ -103,8 +130,15 @@ func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
 		}
 	}
 	m.set(next)
+	if was.Vouched && !next.Vouched {
+		_ = os.Remove(filepath.Join(n.Self.DataDir, AdmitFile)) // It means nothing in a stamped folder.
+	}
 	switch claim := next.Claim(); {
 	case claim == was.Claim():
+	case len(next.Strangers) > 0:
+		n.Log.Error("another node's data folder has no record in common with this one, and either may be from before a restore, so this node takes no part; see `status`")
+	case claim.Superseded && claim.ID == incarnation.Unstamped:
+		n.Log.Warn("this data folder is of an earlier release, and takes no part unless a member lets it in; see `status`")
 	case claim.Superseded:
 		n.Log.Error("the cluster has been founded anew since this data folder was written, so this node takes no part; see `status`", "folder", claim.ID.String())
 	default:

@@ -136,6 +136,9 @@ func (s *store) serve(ctx context.Context) error {
 	if err := s.loadReservation(); err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
 	}
+	if err := n.Recall(s.savedRecords); err != nil {
+		return err
+	}
 	n.KeepStores(s.controlPlane.route)
 	if err := s.net.Serve(s.receive); err != nil {
 		return err
@@ -180,6 +183,14 @@ func (s *store) openCopies() {
 		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
 		w.group.PulseTogether()
 	}
+}
+
+func (s *store) savedRecords() (records []cell.Record) {
+	for id := range cell.Count {
+		_, saved := s.engine.Copy(cell.ID(id))
+		records = append(records, saved.Record)
+	}
+	return records
 }
 
 func (s *store) vitals() replica.Vitals {

@@ -45,17 +45,36 @@ The rule by which [a gateway's routes give way to an older table](restore-in-pla
 **Tests.** `spec/founding` (51,810 states, and a violation without each of five rules), 600 seeds of the simulator's `TestIncarnations`, and `TestNoFolderFromBeforeARestoreCountsAfterIt` on real processes.
 The first model let a node take an id and records in one step, which made two of the rules look needless.
 
-## Still open
+## Folders of earlier releases
 
-Two folders that earlier releases founded have no id to differ by, so a restore that one of those made is not covered. Nothing else in them will do: two restores of one cut have the same origin, and a sound store may lack it.
-Refusing every such folder once all nodes had been upgraded would cover the time after that. It would also refuse the backups of members' folders, and a store's disk from the day before the upgrade.
+Those have no id, so at first all passed for one incarnation, and a restore that an earlier release had made was not covered. It was left as a known issue, on two wrong grounds.
 
-The migration cannot close it. At the upgrade, such a folder has the cluster's id, and epochs that the members do not know. So has a sound store whose members are on backups, and that one must win.
-Digests do not help, since the two sides never reach one position. Two more ways were weighed for the time after the upgrade, on paper:
+One was that nothing in such folders tells them apart. Origins do not: two restores of one cut have the same. Nor do epochs: a sound store whose members are on backups also has some that they do not know.
+But every member and store keeps all 256 records, and **records name boot ids**, which are random and end with the process. Two folders that name one boot id are of one incarnation: they are *kin*.
+The converse fails only for a folder so old that every store has restarted since. A store that a cell waits for is never that old, as the cell's record names its boot.
+
+The other was that a cure refuses every disk from before the upgrade. It does, and that is right: such a disk is an old disk, and emptying it loses nothing.
+
+| Step | Rule | Why |
+|---|---|---|
+| Folders meet at the upgrade | Those that are not kin both stand down, durably, and `status` says `folders_differ` | Kinship has no order, and numbers cannot decide |
+| The epochs have leapt | The leader commits an id, in an entry like a first boot's | The leap has had every store outside one site. Three members on old folders could otherwise make theirs the later before a sound store had finished migrating |
+| A node meets one that has the id | It takes that if it is kin, and is still awaited | A power loss in mid-stamping, a slow migration or a site that is down then need no operator |
+| A node has been met with the id | It is no longer awaited | Kinship is not enough for ever: a folder that the old bug let run on both sides is kin to both |
+| An operator puts `admit` in a folder | It counts as kin, and as awaited | For a disaster that leaves a mix of new folders and old. If only old ones are left, the upgrade is simply made again |
 
 | Option | Verdict |
 |---|---|
-| The cluster draws an id once all nodes have migrated | A power loss in mid-stamping could shut out both of a pair, so it takes two phases |
-| Each migration draws a nonce, and peers remember each node's first | Needs no agreement. But if the wrong folder comes first, the right one is refused |
+| Draw an id, and refuse all who were not there | A store that migrates a minute longer than the others is shut out of an ordinary upgrade |
+| Close the door once every cell serves | The same, for the fifth member |
+| Each migration draws a nonce, and peers remember each node's first | If the wrong folder comes first, the right one is refused |
+| Let the majority win at the upgrade | Four sites on old folders would have the operator empty the only sound one |
+| Have the operator stamp each folder | The operator knows less than the records do, and every upgrade would pay |
+| Only members let nodes in | If the leader dies just after it has let a store in, that store supersedes the other members. So stores let members in too |
 
-Both refuse every disk from before the upgrade, in all clusters, for the sake of those few that were restored in place and kept the old folders.
+These were judged on paper. Each node keeps its own list of the awaited, and members pass theirs on as they meet. So a member that was away can, for a moment, still await a node that has come in. It then lets in only kin.
+
+**What cannot be told.** If no node with a folder from after the restore runs at the upgrade, the old side is upgraded, and becomes the later. And a folder that ran on both sides passes for kin that one time.
+Both are assumptions in the guarantees, and the changelog has the step.
+
+**Tests.** `spec/founding` (2.3 million states, and a violation without each of five rules), 300 seeds of `TestUpgrades` with two mutants, and `internal/backup/upgrade_test.go`, on folders that 37f6551 wrote on both sides of a restore.

@@ -139,3 +139,23 @@ func TestNothingOfOneIncarnationCountsInAnother(t *testing.T) {
 		})
 	}
 }
+
+func TestAnUpgradeJoinsNoFoldersFromBothSidesOfARestore(t *testing.T) {
+	long.Test(t)
+	for name, test := range map[string]struct {
+		rules upgradeRules
+		sound bool
+	}{
+		"every rule":                     {upgradeRules{true, true, true, true, true}, true},
+		"unstamped folders all agree":    {upgradeRules{false, true, true, true, true}, false},
+		"the majority wins":              {upgradeRules{true, false, true, true, true}, false},
+		"any awaited folder is let in":   {upgradeRules{true, true, false, true, true}, false},
+		"kin is let in at any time":      {upgradeRules{true, true, true, false, true}, false},
+		"a gateway joins unstamped ones": {upgradeRules{true, true, true, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkSearch(t, upgrade{}, test.rules.steps, upgrade.sound, test.sound)
+		})
+	}
+}

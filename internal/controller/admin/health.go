@@ -12,6 +12,7 @@ import (
 // finding needs to reach `status`, its checks, the page, the metrics and the alerts.
 var Rules = []Rule{
 	{"superseded", Outage, superseded},
+	{"folders_differ", Outage, foldersDiffer},
 	{"no_leader", Outage, noLeader},
 	{"not_emptied", Outage, notEmptied},
 	{"records_lost", Outage, recordsLost},

@@ -7,9 +7,11 @@ import (
 
 // Incarnation says which founding of the cluster a member is of, and who is of another.
 type Incarnation struct {
-	// Founded is the time of its first boot. It is left out before that, and if an earlier release made it.
+	// Founded is the time of its first boot, or of its upgrade if an earlier release made that. It is left out until then.
 	Founded time.Time `json:"founded,omitzero"`
-	// Earlier names the members and stores that run on folders of an earlier one.
+	// Upgrading says that the member's folder is of an earlier release, and has not been given one.
+	Upgrading bool `json:"upgrading,omitempty"`
+	// Earlier names the members and stores that run on folders of an earlier one. While Upgrading, theirs may be the later.
 	Earlier []string `json:"earlier,omitempty"`
 	// Later names the nodes that are of a later one.
 	Later []string `json:"later,omitempty"`
@@ -21,15 +23,23 @@ func superseded(s *Status) string {
 	if len(s.Incarnation.Later) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("%s is on a data folder from before the cluster was restored or founded anew, as these know: %s; "+
+	return fmt.Sprintf("%s is on a data folder from before the cluster was restored, upgraded or founded anew, as these know: %s; "+
 		"do not recover, force or retire, but start each such node on its later folder, or else on an empty one (the runbook also says how to give up the later cluster instead)", s.Member, some(s.Incarnation.Later))
 }
 
-func oldFolders(s *Status) string {
-	if len(s.Incarnation.Earlier) == 0 {
+func foldersDiffer(s *Status) string {
+	if len(s.Incarnation.Earlier) == 0 || !s.Incarnation.Upgrading {
 		return ""
 	}
-	return fmt.Sprintf("shut out, being on a data folder from before the cluster was restored or founded anew: %s; "+
+	return fmt.Sprintf("the upgrade waits, as the data folder of %s has no record in common with those of %s, and either may be from before a restore; "+
+		"find which were in use until the upgrade, and start every other node on such a folder, or else on an empty one", s.Member, some(s.Incarnation.Earlier))
+}
+
+func oldFolders(s *Status) string {
+	if len(s.Incarnation.Earlier) == 0 || s.Incarnation.Upgrading {
+		return ""
+	}
+	return fmt.Sprintf("shut out, being on a data folder from before the cluster was restored, upgraded or founded anew: %s; "+
 		"stop each, move that folder aside, and start it on its later one, or else on an empty one", some(s.Incarnation.Earlier))
 }
 

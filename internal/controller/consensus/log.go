@@ -185,6 +185,17 @@ func (l *raftLog) maybeCompact(applied uint64, m Machine) error {
 	return l.rewrite()
 }
 
+// Saved returns the snapshot in the member's log, which may be empty, and the commands after it, committed or not.
+func (n *Node) Saved() (snapshot []byte, commands [][]byte) {
+	im := n.log.image()
+	for _, e := range im.entries {
+		if len(e.GetData()) > 0 {
+			commands = append(commands, e.GetData())
+		}
+	}
+	return im.snapshot.state, commands
+}
+
 // image returns the whole log.
 func (l *raftLog) image() image {
 	hard := l.hardState()

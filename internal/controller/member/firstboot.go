@@ -2,14 +2,18 @@ package member
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 )
 
 // The command that gives a cluster its first records also founds its incarnation. Both are in one entry of
 // the log, so no member has those records without the stamp, and no two first boots share an incarnation.
+
+// A cluster that an earlier release founded gets its incarnation from such an entry with no command.
 
 // firstBootPrefix begins such an entry, and no command.
 const firstBootPrefix = "\xff"
@@ -27,24 +31,63 @@ func (b *firstBoot) code(c *codec.Coder) {
 func (m *Member) proposeFirstBoot(command []byte) {
 	m.spent = m.cfg.Folder.Incarnation().ID != incarnation.None
 	if !m.spent && failover.Readable(command) {
-		c := codec.WireWriter([]byte(firstBootPrefix))
-		(&firstBoot{incarnation.New(m.cfg.Wall()), command}).code(&c)
-		m.raft.Propose(c.Buffer())
+		m.proposeIncarnation(command)
 	}
 }
 
-// commandOf returns a committed entry's command, or nil if that is the first boot of another incarnation.
-// All members of one incarnation agree on that, and they hear no others.
-func (m *Member) commandOf(entry []byte) ([]byte, error) {
-	rest, isFirstBoot := bytes.CutPrefix(entry, []byte(firstBootPrefix))
-	if !isFirstBoot {
-		return entry, nil
+// maybeProposeUpgrade waits for a leap, so that members on folders from before a restore do not pass those off as the later.
+func (m *Member) maybeProposeUpgrade() {
+	if m.cfg.Folder.Incarnation().ID != incarnation.Unstamped || m.upgradeTerm == m.ledTerm {
+		return
 	}
-	var b firstBoot
+	hasLeapt := func(r cell.Record) bool { return r.Epoch != 0 && !m.state.Unconfirmed(r.Cell) }
+	if slices.ContainsFunc(m.state.InUse(m.cfg.Topology), hasLeapt) && m.proposeIncarnation(nil) {
+		m.upgradeTerm = m.ledTerm
+	}
+}
+
+func (m *Member) proposeIncarnation(command []byte) bool {
+	c := codec.WireWriter([]byte(firstBootPrefix))
+	(&firstBoot{incarnation.New(m.cfg.Wall()), command}).code(&c)
+	return m.raft.Propose(c.Buffer())
+}
+
+// readEntry returns an entry's command, and the incarnation that it founds, if any.
+func readEntry(entry []byte) (b firstBoot, _ error) {
+	rest, founds := bytes.CutPrefix(entry, []byte(firstBootPrefix))
+	if !founds {
+		return firstBoot{command: entry}, nil
+	}
 	c := codec.WireReader(rest)
 	b.code(&c)
-	if c.Done() != nil || len(b.command) == 0 {
+	return b, c.Done()
+}
+
+// SavedRecords returns the records in the member's log, the latest last. It passes over what it cannot read.
+func (m *Member) SavedRecords() []cell.Record {
+	state := failover.NewState()
+	snapshot, entries := m.raft.Saved()
+	_ = state.Restore(snapshot)
+	records := state.Records()
+	for _, entry := range entries {
+		b, _ := readEntry(entry)
+		changed, _ := state.Apply(b.command)
+		records = append(records, changed...)
+	}
+	return append(records, state.Records()...)
+}
+
+// commandOf returns a committed entry's command, or nil if it has none, or that is the first boot of another incarnation.
+// All members of one incarnation agree on that, and they hear no others.
+func (m *Member) commandOf(entry []byte) ([]byte, error) {
+	b, err := readEntry(entry)
+	switch {
+	case err != nil:
 		return nil, codec.ErrMalformed
+	case b.incarnation == incarnation.None:
+		return b.command, nil
+	case len(b.command) == 0:
+		return nil, m.cfg.Folder.Upgrade(b.incarnation)
 	}
 	if err := m.cfg.Folder.Join(b.incarnation); err != nil || m.cfg.Folder.Incarnation().ID != b.incarnation {
 		return nil, err
@@ -66,5 +109,11 @@ func (f *MemoryFolder) Incarnation() incarnation.Claim { return f.Claim() }
 // Join implements Folder.
 func (f *MemoryFolder) Join(id incarnation.ID) error {
 	f.Stamp = f.Stamp.Join(id)
+	return nil
+}
+
+// Upgrade implements Folder.
+func (f *MemoryFolder) Upgrade(id incarnation.ID) error {
+	f.Stamp = f.Stamp.Upgrade(cell.RoleController, id)
 	return nil
 }

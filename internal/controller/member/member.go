@@ -46,6 +46,8 @@ type Folder interface {
 	Incarnation() incarnation.Claim
 	// Join durably gives it an incarnation, unless it has one.
 	Join(incarnation.ID) error
+	// Upgrade does so if an earlier release wrote it.
+	Upgrade(incarnation.ID) error
 }
 
 // Member is one member of the controller. It is not safe for concurrent use.
@@ -68,10 +70,12 @@ type Member struct {
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
 	// spent says that a first boot has been withheld; see Spent.
-	spent    bool
-	doubt    doubt
-	vouchers vouchers
-	pending  []pendingChange
+	spent bool
+	// upgradeTerm is the last term in which this member proposed an incarnation for an upgraded cluster.
+	upgradeTerm uint64
+	doubt       doubt
+	vouchers    vouchers
+	pending     []pendingChange
 
 	stores, gateways audience
 	census           census
@@ -273,6 +277,7 @@ func (m *Member) decide(now time.Duration) {
 		m.coordinator.Watch(now, m.cfg.Wall(), m.state)
 		return
 	}
+	m.maybeProposeUpgrade()
 	// If a command is dropped, the coordinator makes it again.
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil && m.state.Started() {
 		m.propose(command)

@@ -12,6 +12,7 @@
 //  5. A gateway or a router moves on to a later incarnation, without its routes. It never goes back.
 //
 // Only the last two depend on a clock. A wrong one can make the wrong side stand down, but cannot mix the two.
+// The rules for the folders of earlier releases are in upgrade.go.
 package incarnation
 
 import (
@@ -19,7 +20,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -29,7 +29,7 @@ type ID uint64
 const (
 	// None is the ID of an empty folder, and of a gateway or a router that has just started.
 	None ID = iota
-	// Unstamped is the ID of every cluster whose first boot drew none. It is earlier than any other.
+	// Unstamped is the ID of a folder that an earlier release wrote, until the upgrade gives it one. It is earlier than any other.
 	Unstamped
 )
 
@@ -60,12 +60,6 @@ type Claim struct {
 	Superseded bool
 }
 
-// CodeClaim gives the layout of a Claim.
-func CodeClaim(c *codec.Coder, v *Claim) {
-	codec.Uint(c, &v.ID)
-	codec.Bool(c, &v.Superseded)
-}
-
 func (c Claim) String() string {
 	if c.Superseded {
 		return c.ID.String() + " (superseded)"
@@ -88,37 +82,71 @@ type Stamp struct {
 	ID ID `json:"id"`
 	// SupersededBy lists the members and stores that were of a later incarnation when they were last met.
 	SupersededBy []cell.NodeID `json:"superseded_by,omitempty"`
+	// Strangers lists those that were Unstamped like this node, and not its kin.
+	Strangers []cell.NodeID `json:"strangers,omitempty"`
+	Kinship
+	// Vouched says that an operator takes an Unstamped folder for kin to any. It is not kept with the rest.
+	Vouched bool `json:"-"`
 }
 
 // Claim returns what the node tells its peers.
-func (s Stamp) Claim() Claim { return Claim{s.ID, len(s.SupersededBy) > 0} }
+func (s Stamp) Claim() Claim { return Claim{s.ID, len(s.SupersededBy)+len(s.Strangers) > 0} }
 
 // Equal reports whether two stamps say the same.
 func (s Stamp) Equal(t Stamp) bool {
-	return s.ID == t.ID && slices.Equal(s.SupersededBy, t.SupersededBy)
+	return s.ID == t.ID && slices.Equal(s.SupersededBy, t.SupersededBy) && slices.Equal(s.Strangers, t.Strangers) && s.equal(t.Kinship)
 }
 
 // Join returns the stamp with an ID, unless it has one.
-func (s Stamp) Join(id ID) Stamp { return Stamp{cmp.Or(s.ID, id), s.SupersededBy} }
+func (s Stamp) Join(id ID) Stamp {
+	s.ID = cmp.Or(s.ID, id)
+	return s
+}
 
-// Meet returns the stamp of a node in some role, once a peer has made a claim. A guest's
-// counts for nothing: it may have outlived its cluster, and has no right to stop one.
-func (s Stamp) Meet(self cell.Role, peer cell.NodeID, theirs Claim) Stamp {
+// Meet returns a node's stamp once a peer has greeted it. A guest's word counts
+// for nothing: it may have outlived its cluster, and has no right to stop one.
+func (s Stamp) Meet(self, peer cell.NodeID, theirs Greeting) Stamp {
 	switch {
 	case peer.Role() == cell.RoleGateway:
-	case s.ID == None || !self.KeepsData():
-		if !theirs.Superseded {
+		return s
+	case !self.Role().KeepsData():
+		if !theirs.Superseded && theirs.ID != Unstamped {
 			s.ID = max(s.ID, theirs.ID)
 		}
-	case theirs.ID <= s.ID:
-		return s.Without(func(id cell.NodeID) bool { return id == peer })
-	case !slices.Contains(s.SupersededBy, peer):
-		s.SupersededBy = append(slices.Clip(s.SupersededBy), peer)
+		return s
+	case s.ID == None:
+		if !theirs.Superseded {
+			s.ID = theirs.ID
+		}
+		if s.ID == Unstamped {
+			s.Kinship = theirs.Kinship
+		}
+		return s
+	case s.admittedBy(self, theirs):
+		s = s.Upgrade(self.Role(), theirs.ID)
+	}
+	s.SupersededBy = listed(s.SupersededBy, peer, theirs.ID > s.ID)
+	s.Strangers = listed(s.Strangers, peer, s.strangerTo(theirs))
+	if s.ID != Unstamped && theirs.ID == s.ID {
+		s.Kinship = s.having(peer, theirs)
 	}
 	return s
 }
 
+// listed returns a list that has a peer, or lacks it. The one given is left as it is.
+func listed(list []cell.NodeID, peer cell.NodeID, wanted bool) []cell.NodeID {
+	switch at := slices.Index(list, peer); {
+	case wanted && at < 0:
+		return append(slices.Clip(list), peer)
+	case !wanted && at >= 0:
+		return slices.Concat(list[:at], list[at+1:])
+	}
+	return list
+}
+
 // Without returns the stamp without the word of some peers.
 func (s Stamp) Without(gone func(cell.NodeID) bool) Stamp {
-	return Stamp{s.ID, slices.DeleteFunc(slices.Clone(s.SupersededBy), gone)}
+	s.SupersededBy = slices.DeleteFunc(slices.Clone(s.SupersededBy), gone)
+	s.Strangers = slices.DeleteFunc(slices.Clone(s.Strangers), gone)
+	return s
 }

@@ -33,14 +33,14 @@ func (n *node) readStamp() {
 // heeds stands in for the transport's check of incarnations, and reports whether the event's message may be taken.
 func (n *node) heeds(e event) bool {
 	was := n.folder.Claim()
-	if e.hop == nil || e.claim == was && !was.Superseded {
+	if e.hop == nil || e.greeting.Claim == was && !was.Superseded && len(n.folder.Awaited) == 0 {
 		return e.m != nil
 	}
 	peer := e.hop.ID
 	if e.m != nil {
 		peer = e.hop.idAt(e.m)
 	}
-	n.folder.Stamp = n.folder.Meet(n.ID.Role(), peer, e.claim)
+	n.folder.Stamp = n.folder.Meet(n.ID, peer, e.greeting)
 	own := n.folder.Claim()
 	if was.ID != incarnation.None && own.ID != was.ID {
 		switch p := n.program.(type) {
@@ -50,10 +50,10 @@ func (n *node) heeds(e event) bool {
 			p.boot()
 		}
 	}
-	if e.m != nil && !own.Agrees(e.claim) { // A refusal says why.
-		n.w.add(n.w.now+n.w.oneWay[n.Site][e.hop.Site], event{node: n.w.nodes[e.hop.index], hop: n, claim: own})
+	if e.m != nil && !own.Agrees(e.greeting.Claim) { // A refusal says why.
+		n.w.add(n.w.now+n.w.oneWay[n.Site][e.hop.Site], event{node: n.w.nodes[e.hop.index], hop: n, greeting: n.folder.Greeting()})
 	}
-	return e.m != nil && own.Heeds(e.claim)
+	return e.m != nil && own.Heeds(e.greeting.Claim)
 }
 
 // passToTwin delivers what was sent to a machine that may be running its node in the other world.
@@ -64,17 +64,23 @@ func (n *node) passToTwin(e event) {
 	}
 }
 
-func (w *world) playIncarnations(seed uint64) {
+// buildWithTwin builds the world, and returns another on the same machines.
+func (w *world) buildWithTwin(seed uint64) *world {
 	w.scenario = w.drawScenario(0)
 	w.mode, w.withRouters, w.ambush = modeSafe, seed%2 == 0, 0
 	w.logf("seed %d: %v", seed, &w.scenario)
-	old := &world{scenario: w.scenario, sites: w.sites, result: Result{Counts: map[string]int{}}}
+	old := &world{scenario: w.scenario, sites: w.sites, result: Result{Counts: map[string]int{}}, lastBoot: 1 << 32}
 	for _, each := range []*world{old, w} {
 		each.rand = rand.New(rand.NewPCG(seed, 1)) // Both have the same machines.
 		each.build()
 	}
-	old.runAlone()
 	w.rand = rand.New(rand.NewPCG(seed, 2))
+	return old
+}
+
+func (w *world) playIncarnations(seed uint64) {
+	old := w.buildWithTwin(seed)
+	old.runAlone()
 	wake := w.succeed(old)
 	w.startClients()
 	w.reopen(w.gateways)
@@ -124,10 +130,7 @@ func (w *world) succeed(old *world) (wake func()) {
 			w.nodes[i].inherit(n)
 		}
 	}
-	w.repeat(2*time.Millisecond, func() bool {
-		old.runFor(time.Millisecond)
-		return true
-	})
+	w.runBeside(old)
 	return func() {
 		for i, n := range w.nodes {
 			if old.nodes[i].up {
@@ -137,6 +140,20 @@ func (w *world) succeed(old *world) (wake func()) {
 		w.twin, old.twin = old, w
 		callAll(resumes)
 	}
+}
+
+// runBeside lets another world's time pass with this one's.
+func (w *world) runBeside(other *world) {
+	w.repeat(2*time.Millisecond, func() bool {
+		other.runFor(time.Millisecond)
+		return true
+	})
+}
+
+func (w *world) shuffledKeepers() []*node {
+	keepers := w.nodesWhere(func(n *node) bool { return n.ID.Role().KeepsData() })
+	w.rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	return keepers
 }
 
 // inherit makes a gateway or a router one that has run on from the old cluster, with all its routes.
@@ -153,8 +170,7 @@ func (n *node) inherit(old *node) {
 
 // putBackOldFolders starts any members and stores but one on their old folders. However many they are, they must come to nothing.
 func (w *world) putBackOldFolders() {
-	keepers := w.nodesWhere(func(n *node) bool { return n.ID.Role().KeepsData() })
-	w.rand.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	keepers := w.shuffledKeepers()
 	victims := keepers[:pick(w, 1, 1, 1+w.rand.IntN(len(keepers)-1), len(keepers)-1)]
 	w.logf("FAULT old folders: %s", names(victims))
 	w.count("fault: old folders")

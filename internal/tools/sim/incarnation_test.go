@@ -7,3 +7,5 @@ import (
 )
 
 func TestIncarnations(t *testing.T) { runSeeds(t, sim.Incarnations+*first, *seeds/10) }
+
+func TestUpgrades(t *testing.T) { runSeeds(t, sim.Upgrades+*first, *seeds/10) }

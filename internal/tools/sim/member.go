@@ -50,6 +50,7 @@ func (m *memberHost) boot() {
 	})
 	m.check(err)
 	m.core = core
+	m.recall(core.SavedRecords)
 	m.every(member.TickEvery, func() {
 		if m.core.Topology() != m.file {
 			m.core.SetTopology(m.clock(), m.file)

@@ -65,7 +65,7 @@ func (n *node) transmit(to *node, e event) {
 	if !arrives {
 		return
 	}
-	e.node, e.hop, e.claim = to, n, n.folder.Claim()
+	e.node, e.hop, e.greeting = to, n, n.folder.Greeting()
 	at := w.now + wait + w.oneWay[n.Site][to.Site] + l.delay + w.upTo(time.Millisecond/4+l.jitter)
 	if _, isRequest := e.m.(*msg.Request); !isRequest && w.chance(l.repeat) {
 		w.add(at+w.upTo(maxStraggle), e)

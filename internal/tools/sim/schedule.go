@@ -16,9 +16,9 @@ type event struct {
 
 	from msg.Addr
 	m    msg.Message
-	// hop is the node that sent or relayed the message, with its claim then. An event with no message has only that.
-	hop   *node
-	claim incarnation.Claim
+	// hop is the node that sent or relayed the message, with its greeting then. An event with no message has only that.
+	hop      *node
+	greeting incarnation.Greeting
 	// onward has the nodes to which the message is still to be passed, in turn.
 	onward []*node
 }

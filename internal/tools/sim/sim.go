@@ -20,6 +20,7 @@
 //
 //   - TestRestoredMembers starts members on earlier folders and configurations.
 //   - TestIncarnations founds a cluster anew, and then brings the old one's folders and processes back.
+//   - TestUpgrades does so for two clusters that an earlier release founded.
 //   - TestRegions and TestChangingSites draw regions, and add and remove sites.
 //   - TestWrongRows spoils rows in memory and on disk.
 //   - TestMarkets adds the commerce workload.
@@ -141,6 +142,9 @@ type world struct {
 
 // Run runs the cluster that a seed describes.
 func Run(seed uint64, trace Trace) Result {
+	if seed/LargeSites == Upgrades/LargeSites {
+		return run(seed, trace, func(w *world) { w.playUpgrade(w.drawSites(seed)) })
+	}
 	if seed/LargeSites == Incarnations/LargeSites {
 		return run(seed, trace, func(w *world) { w.playIncarnations(w.drawSites(seed)) })
 	}

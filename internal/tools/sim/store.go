@@ -68,6 +68,7 @@ func (s *storeHost) boot() {
 		c.drawMisses()
 		c.auditLater()
 	}
+	s.recall(s.savedRecords)
 	s.heartbeater = replica.NewHeartbeater(self, s.file, s.record, s.send)
 	s.heartbeater.Reserved(s.disk.Reserved)
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)

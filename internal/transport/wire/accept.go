@@ -156,7 +156,7 @@ func (a *acceptor) greet(c *conn, p *peer) error {
 		if p != nil {
 			id = p.id
 		}
-		err = c.meet(id, theirs.claim)
+		err = c.meet(id, theirs.greeting)
 	}
 	if err != nil {
 		return errors.Join(err, c.hello().write(c.tls))

@@ -18,24 +18,24 @@ import (
 // hello is the body of each side's first frame. The version comes first, so that
 // any later layout can still be told from this one.
 type hello struct {
-	version uint32
-	cluster string
-	lane    msg.Lane
-	claim   incarnation.Claim
+	version  uint32
+	cluster  string
+	lane     msg.Lane
+	greeting incarnation.Greeting
 }
 
-const maxHelloBytes = 256
+const maxHelloBytes = 256 + incarnation.MaxGreetingBytes
 
 func (h *hello) code(c *codec.Coder) {
 	codec.Uint(c, &h.version)
 	codec.String(c, &h.cluster)
 	codec.Uint(c, &h.lane)
-	codec.Struct(c, &h.claim, incarnation.CodeClaim)
+	codec.Struct(c, &h.greeting, incarnation.CodeGreeting)
 }
 
 // hello returns this end's, and binds the connection to its claim.
 func (c *conn) hello() hello {
-	own := c.net.node.Incarnation()
+	own := c.net.node.Greeting()
 	c.bind(own.ID) // If that fails, the connection is foreign.
 	return hello{msg.Version, c.net.node.Config().ID, c.lane, own}
 }
@@ -54,14 +54,14 @@ func (h hello) write(to io.Writer, then ...frame) error {
 // readHello reads a hello and nothing after it, and checks that we can talk.
 func readHello(from io.Reader, cluster string) (hello, error) {
 	var h hello
-	buf := make([]byte, headerBytes+maxHelloBytes)
-	if _, err := io.ReadFull(from, buf[:headerBytes]); err != nil {
+	buf := make([]byte, headerBytes)
+	if _, err := io.ReadFull(from, buf); err != nil {
 		return h, err
 	}
-	if frameKind(buf[0]) != frameHello || frameSize(buf) > len(buf) {
+	if frameKind(buf[0]) != frameHello || frameSize(buf) > headerBytes+maxHelloBytes {
 		return h, fmt.Errorf("%w: no hello", errProtocol)
 	}
-	body := buf[headerBytes:frameSize(buf)]
+	body := make([]byte, frameSize(buf)-headerBytes)
 	if _, err := io.ReadFull(from, body); err != nil {
 		return h, err
 	}
@@ -166,7 +166,7 @@ func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
 		if err != nil {
 			return err
 		}
-		return c.meet(p.id, theirs.claim)
+		return c.meet(p.id, theirs.greeting)
 	})
 }
 

@@ -20,8 +20,8 @@ var errIncarnation = errors.New("the two are not of one incarnation of the clust
 // message of the first is handled after that call, and none of the second before it. Call it before Serve.
 func (w *Net) OnReincarnation(f func()) { w.reincarnated = f }
 
-// meet takes a peer's claim, and returns an error unless the connection may be used.
-func (c *conn) meet(peer cell.NodeID, theirs incarnation.Claim) error {
+// meet takes a peer's greeting, and returns an error unless the connection may be used.
+func (c *conn) meet(peer cell.NodeID, theirs incarnation.Greeting) error {
 	w := c.net
 	if w.reincarnated != nil {
 		w.handling.Lock()
@@ -35,8 +35,8 @@ func (c *conn) meet(peer cell.NodeID, theirs incarnation.Claim) error {
 	if own != was && was.ID != incarnation.None {
 		w.leave()
 	}
-	if !own.Agrees(theirs) || !c.bind(theirs.ID) {
-		return fmt.Errorf("%w: the peer is of %v, and this node of %v", errIncarnation, theirs, was)
+	if !own.Agrees(theirs.Claim) || !c.bind(theirs.ID) {
+		return fmt.Errorf("%w: the peer is of %v, and this node of %v", errIncarnation, theirs.Claim, was)
 	}
 	return nil
 }
@@ -73,18 +73,18 @@ func (c *conn) heeded() bool { return c.net.node.Incarnation().Heeds(incarnation
 
 // introduceLocked reports whether messages may be queued. It first queues the claim of a node that has joined an incarnation since its hello.
 func (c *conn) introduceLocked() bool {
-	if own := c.net.node.Incarnation(); own.ID != incarnation.None && c.bound() == incarnation.None {
-		body := codec.WireWriter(nil)
-		incarnation.CodeClaim(&body, &own)
+	if c.net.node.Incarnation().ID != incarnation.None && c.bound() == incarnation.None {
+		own, body := c.net.node.Greeting(), codec.WireWriter(nil)
+		incarnation.CodeGreeting(&body, &own)
 		return c.queue.add(frame{kind: frameIncarnation, encoded: body.Buffer()}) && c.bind(own.ID)
 	}
 	return !c.foreign()
 }
 
 func (c *conn) hearIncarnation(encoded []byte) error {
-	var theirs incarnation.Claim
+	var theirs incarnation.Greeting
 	body := codec.WireReader(encoded)
-	incarnation.CodeClaim(&body, &theirs)
+	incarnation.CodeGreeting(&body, &theirs)
 	if body.Done() != nil {
 		return fmt.Errorf("%w: a malformed incarnation", errProtocol)
 	}

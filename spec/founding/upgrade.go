@@ -1,0 +1,135 @@
+package founding
+
+import "slices"
+
+// The names that a folder can have in an upgrade. Those above unstamped are drawn, in rising order.
+const (
+	unnamed uint8 = iota
+	unstamped
+	maxDrawn = unstamped + 2
+)
+
+// The two sides of a restore that an earlier release made.
+const beforeRestore, afterRestore set = 1, 2
+
+const everyKeeper set = 1<<keepers - 1
+
+// folder is a member's or a store's in an upgrade.
+type folder struct {
+	name uint8
+	// records has the sides whose records it holds, and boots those whose boot ids it can show.
+	records, boots set
+	// awaited has the nodes that it would let in, and opposed those that last showed it a later name, or were strangers.
+	awaited, opposed set
+}
+
+// upgrade is a state of a cluster whose machines have folders from both sides.
+type upgrade struct {
+	nodes   [keepers]folder
+	gateway folder
+	// drawn counts the names that have been drawn.
+	drawn uint8
+	// over says that every node has had one name, and awaited nobody.
+	over bool
+	// readmitted says that a folder took that name after that, and guessed that one was drawn beside a stranger.
+	readmitted, guessed bool
+}
+
+// upgradeRules are those that can be left out.
+type upgradeRules struct {
+	// strangersApart keeps unstamped folders apart unless they are kin, and strangersStop has them stand down too.
+	strangersApart, strangersStop bool
+	// admitKin and admitAwaited are the conditions for taking a name.
+	admitKin, admitAwaited bool
+	// gatewayWaits keeps a gateway from unstamped folders.
+	gatewayWaits bool
+}
+
+func (r upgradeRules) steps(u upgrade, visit func(upgrade)) {
+	for i, n := range u.nodes {
+		become := func(u upgrade, is folder) {
+			u.nodes[i] = is
+			visit(u)
+		}
+		become(u, folder{})
+		for _, side := range []set{beforeRestore, afterRestore} {
+			become(u, folder{name: unstamped, records: side, boots: side, awaited: everyKeeper})
+		}
+		// Drawing a name takes a majority that is kin.
+		if next := u; n.name == unstamped && unstamped+u.drawn < maxDrawn && u.hasFellow(i) && (n.opposed == 0 || !r.strangersStop) {
+			next.drawn, next.guessed = u.drawn+1, n.opposed != 0
+			n.name, n.opposed = unstamped+next.drawn, 0
+			become(next, n)
+		}
+		for from := range u.nodes {
+			if from != i {
+				met := r.meet(u, i, from)
+				visit(met)
+				visit(r.hear(met, i, from))
+			}
+		}
+		visit(r.route(u, u.nodes[i]))
+	}
+	first := u.nodes[0].name
+	u.over = u.over || first > unstamped && unstamped+u.drawn == maxDrawn &&
+		!slices.ContainsFunc(u.nodes[:], func(n folder) bool { return n.name != first || n.awaited != 0 })
+	visit(u)
+}
+
+func (u upgrade) hasFellow(i int) bool {
+	others := slices.Delete(slices.Clone(u.nodes[:]), i, i+1)
+	return slices.ContainsFunc(others, func(n folder) bool { return n.name == unstamped && n.boots&u.nodes[i].boots != 0 })
+}
+
+func (r upgradeRules) meet(u upgrade, to, from int) upgrade {
+	n, peer := &u.nodes[to], u.nodes[from]
+	kin := n.boots&peer.boots != 0
+	switch {
+	case n.name == unnamed:
+		if peer.opposed == 0 {
+			n.name = peer.name
+		}
+		if n.name == unstamped {
+			n.boots, n.awaited = peer.boots, peer.awaited
+		}
+		return u
+	case n.name == unstamped && peer.name > unstamped && peer.opposed == 0 && (kin || !r.admitKin) && (peer.awaited&(1<<to) != 0 || !r.admitAwaited):
+		n.name, n.opposed, u.readmitted = peer.name, 0, u.over
+	}
+	n.opposed &^= 1 << from
+	if peer.name > n.name || n.name == unstamped && peer.name == unstamped && !kin && r.strangersApart {
+		n.opposed |= 1 << from
+	}
+	if n.name > unstamped && peer.name == n.name {
+		n.awaited &^= 1 << from
+		if peer.boots != 0 {
+			n.awaited &= peer.awaited
+		}
+	}
+	return u
+}
+
+func (upgradeRules) hear(u upgrade, to, from int) upgrade {
+	if n, peer := &u.nodes[to], u.nodes[from]; n.name == peer.name && n.opposed|peer.opposed == 0 {
+		n.records |= peer.records
+	}
+	return u
+}
+
+func (r upgradeRules) route(u upgrade, from folder) upgrade {
+	g := &u.gateway
+	if from.opposed != 0 || from.name < g.name || from.name == unstamped && r.gatewayWaits {
+		return u
+	}
+	if from.name > g.name {
+		g.records = 0
+	}
+	g.name, g.records = from.name, g.records|from.records
+	return u
+}
+
+// sound reports whether no node has mixed the two sides, no side was chosen by a guess, and no folder came in after the end.
+func (u upgrade) sound() bool {
+	mixes := func(n folder) bool { return n.records.size() > 1 }
+	return !u.readmitted && !u.guessed && !mixes(u.gateway) && !slices.ContainsFunc(u.nodes[:], mixes)
+}
