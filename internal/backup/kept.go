@@ -63,6 +63,7 @@ func (c *Coordinator) listKept(ctx context.Context, p *progress, t *tenure) {
 		}
 		if shrunk != "" {
 			t.kept.shrunk, t.kept.shrunkAt = shrunk, time.Now()
+			next = time.Now().Add(archive.LookAgain) // The next listing says whether that lasts.
 		}
 		c.mu.Unlock()
 	}

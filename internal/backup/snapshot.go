@@ -139,7 +139,11 @@ func (u *Uploader) rests(ctx context.Context, j *job, c *uploaded) func(worked t
 		factor = firstRest
 	}
 	return func(worked time.Duration) error {
-		if !clock.Sleep(ctx, min(factor*worked, maxRest)) || !u.wanted(j, c) {
+		rest := min(factor*worked, maxRest)
+		if u.Slowdown != nil {
+			rest *= u.Slowdown()
+		}
+		if !clock.Sleep(ctx, rest) || !u.wanted(j, c) {
 			return errOvertaken
 		}
 		return nil

@@ -81,3 +81,26 @@ func TestAStateIsArchivedOnlyIfItAddsUpToTheLogsDigests(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotsGiveWayToCallersAndStillEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		rested := func(slowdown time.Duration) time.Duration {
+			b.uploader.Slowdown = func() time.Duration { return slowdown }
+			began := time.Now()
+			_ = b.uploader.rests(t.Context(), b.uploader.current(), new(uploaded))(time.Millisecond)
+			return time.Since(began)
+		}
+		if calm, full := rested(1), rested(8); calm != firstRest*time.Millisecond || full != 8*calm {
+			t.Errorf("a step earns a rest of %v on a calm store, and %v on a full one", calm, full)
+		}
+		b.head = msg.Head{}
+		b.newHome()
+		b.uploader.Slowdown = func() time.Duration { return 8 }
+		b.round()
+		b.round()
+		if len(b.head.Snapshots) == 0 {
+			t.Error("a full store takes no snapshot")
+		}
+	})
+}

@@ -74,6 +74,10 @@ type Store interface {
 
 // Uploader does a store's part. It costs nothing until it gets an order.
 type Uploader struct {
+	// Slowdown, if set before Run, multiplies the rests of snapshots while callers need the store.
+	// The log never waits for it: that bounds what a disaster can lose.
+	Slowdown func() time.Duration
+
 	store Store
 	log   *slog.Logger
 	// bundleDue and snapshotDue wake the two goroutines.

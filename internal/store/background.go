@@ -17,7 +17,7 @@ func (s *store) pressure() admission.Pressure {
 	return admission.Calm
 }
 
-// slowdown multiplies the rests of the work that the disk does in the background.
+// slowdown multiplies the rests of all work in the background. It is bounded, so that work ends under any load.
 func (s *store) slowdown() time.Duration {
 	return [...]time.Duration{admission.Calm: 1, admission.Busy: 4, admission.Full: 8}[s.pressure()]
 }

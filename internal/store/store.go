@@ -116,7 +116,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	}
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
-	s.auditor.MemoDir = filepath.Join(n.Self.DataDir, "verified")
+	s.auditor.MemoDir, s.auditor.Slowdown = filepath.Join(n.Self.DataDir, "verified"), s.slowdown
 	err = s.serve(ctx)
 	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
 	s.auditor.Close()
@@ -130,6 +130,7 @@ func (s *store) serve(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
+	s.uploader.Slowdown = s.slowdown
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()

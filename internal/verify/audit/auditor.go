@@ -64,6 +64,8 @@ type Copies interface {
 type Auditor struct {
 	// MemoDir is where routine runs note what they have read. If it is empty, every run reads everything.
 	MemoDir string
+	// Slowdown, if set, divides a run's share while callers need the store.
+	Slowdown func() time.Duration
 
 	rules  *cellgate.Audit
 	copies Copies
@@ -242,7 +244,7 @@ func (s *subject) release(err error) {
 
 // work goes through the four stages, unless ctx ends first.
 func (a *audit) work(ctx context.Context) {
-	pace := &pacer{ctx, a.first.Share, time.Now(), time.AfterFunc(stallAfter, func() { a.stop(errStalled) })}
+	pace := &pacer{ctx: ctx, share: a.first.Share, since: time.Now(), watchdog: time.AfterFunc(stallAfter, func() { a.stop(errStalled) })}
 	defer pace.watchdog.Stop()
 	subjects := make([]subject, len(a.first.Cells))
 	for i := 0; i < len(subjects) && pace.rest(); i++ {
@@ -262,6 +264,7 @@ func (a *audit) work(ctx context.Context) {
 	// All are rolled before any is read, as the log is kept for only so long.
 	r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
 	r.rollAll(subjects, targets)
+	pace.slowdown = a.Slowdown // Until now, any delay would have added to what must be rolled.
 	for i := range subjects {
 		finding := a.read(&subjects[i], pace, targets[i].Summarize)
 		subjects[i].release(nil)

@@ -84,7 +84,9 @@ const (
 type pacer struct {
 	ctx   context.Context
 	share float64
-	since time.Time
+	// slowdown, if set, divides the share.
+	slowdown func() time.Duration
+	since    time.Time
 	// watchdog, if set, fires when the work has not come to a rest for stallAfter.
 	watchdog *time.Timer
 }
@@ -101,7 +103,11 @@ func (p *pacer) waiting(wait func()) {
 // rest sleeps if a rest is due, and reports whether the run goes on.
 func (p *pacer) rest() bool {
 	if worked := time.Since(p.since); worked >= burst {
-		p.waiting(func() { clock.Sleep(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/p.share-1))) })
+		share := p.share
+		if p.slowdown != nil {
+			share /= float64(p.slowdown())
+		}
+		p.waiting(func() { clock.Sleep(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/share-1))) })
 		p.since = time.Now()
 	}
 	return p.ctx.Err() == nil

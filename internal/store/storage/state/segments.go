@@ -51,7 +51,7 @@ func (s *State) maybeMerge() (merged bool) {
 			s.mergedThrough = flushed
 			return nil
 		}
-		g, err := segments.Merge(run, s.pauseMerge)
+		g, err := segments.Merge(run, s.pause)
 		if err == nil {
 			s.replaceSegments(run, g)
 			merged = true
@@ -86,18 +86,14 @@ func (s *State) workOnSegments(work func(*segment.Set) error) bool {
 	return err == nil
 }
 
-// pause comes between the steps of long work on the state, and ends that once it is of no more use.
+// pause comes between the steps of a merge or of indexing, and ends that once it is of no more use.
+// It divides the work's pace by the folder's Slowdown. That is bounded, so the work goes on under any load.
 func (s *State) pause() error {
-	files.Rest(s.folder.FS)
-	return s.checkCurrent()
-}
-
-// pauseMerge divides a merge's pace by the folder's Slowdown. That is bounded, so merges go on under any load.
-func (s *State) pauseMerge() error {
 	if rest := s.folder.giveWay(mergeStep) - mergeStep; rest > 0 {
 		s.folder.rest(rest, nil)
 	}
-	return s.pause()
+	files.Rest(s.folder.FS)
+	return s.checkCurrent()
 }
 
 // runIndexer sees to it that a lookup in the segments of any state reads at most one page of an index. Spares
