@@ -37,9 +37,20 @@ Now a watch of its own lists only segments each 20 s, asks for any missing part 
 By arithmetic, a year's 5 TB is 300,000 parts or more, in eight listings side by side: about 15 s at 400 ms a call. So the minute holds to about 12 TB on such storage, and not at any size.
 A new leader first reads the lists of one kept cut in each ten minutes, which takes minutes. What only the cuts between those need is left to the inventory.
 
+## Listing and reading side by side
+
+Both went one call after another, so on storage that answers in 400 ms a listing covered 2,500 names a second, and a survey one cut in 1.2 s.
+
+| | Change | On a fake clock, with calls of 400 ms |
+|---|---|---|
+| A listing | 64 subfolders at once, taking turns so that no more than 50,000 names a second are parsed. Unpaced, 64 answers at once would keep a member's one thread from its heartbeats. A folder that has shrunk is listed again after 1 s, not 20. | A day of five stores, 432,000 bundles: the loss shows within the minute, where one listing alone took 173 s |
+| A survey | Up to 64 cuts at once, each against the one before, as far as 64 bundles go. At the first doubt it goes on one at a time, so verdicts are as before. | `TestDamageToAnOlderCutIsFoundWithinAMinute` passes. It took 5 min 55 s |
+
 ## Still open
 
-Only in a small archive is any other loss found within a minute. A missing object waits for the next listing, and a damaged one for the next survey, which rests for a hundred times as long as it took. One that went while no leader looked waits for the new leader's survey to reach it.
-`TestDamageToAnOlderCutIsFoundWithinAMinute` is expected to fail: with 300 cuts and answers of 400 ms the survey needs 5 min 55 s to reach the damage.
+The minute holds to about a million objects, and not at any size. Each store adds one a second, so ten stores at the default retention have 2.6 million, and a loss there takes up to 144 s to show
+(`TestAMissingObjectAmongMillionsIsFoundWithinAMinute`, expected to fail). The limit is now the leader's CPU: 65 stores have 17 million, which by arithmetic is three cores of parsing for a minute's round.
+Damage that leaves a name, and a loss while no leader looked, wait for a survey, which reads every byte and so takes hours in a large archive.
 
-No fix was built. Damage that leaves a name shows only when the object is read, and no member can read 72 hours of a cluster's writes each minute. Reading cuts side by side, or listing folders side by side, would only move the size at which the minute is missed.
+More width cannot mend that. Two designs could, and neither was built: each store lists its own bundles, which grows with the cluster but costs a call for each thousand objects each minute;
+or old bundles are joined into one for each minute, which removes the cause, but changes what restore, expiry and the feed follow.

@@ -73,17 +73,17 @@ func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inve
 		shrunk, unlisted = a.manifests(), []string{inv.gone[0], inv.gone[len(inv.gone)-1]}
 	}
 	known, lacked := recount{last.folders, map[string]tally{}}, recount{last.lacking, map[string]tally{}}
-	count := func(name string) bool {
+	count := func(name string) {
 		folder := path.Dir(name)
 		known.add(folder, name)
 		lacked.add(folder, name)
 		if inv.covers(name) {
 			inv.folders[folder] = inv.folders[folder].with(name)
 		}
-		return true
 	}
+	countAll := func(name string) bool { count(name); return true }
 	// A place that is unmounted lists nothing, so its label is looked for too.
-	if err := errors.Join(a.scan(ctx, a.bundles(), "", count), a.scan(ctx, a.allSnapshots(), "", count), a.scanSegments(ctx, count), a.Check(ctx)); err != nil {
+	if err := errors.Join(a.scanAll(ctx, a.bundles(), count), a.scan(ctx, a.allSnapshots(), "", countAll), a.scanSegments(ctx, countAll), a.Check(ctx)); err != nil {
 		return nil, "", err
 	}
 	inv.lacking = lacked.shrunk()
@@ -114,10 +114,11 @@ func (inv *Inventory) Lacks(folder string) bool {
 
 func (inv *Inventory) listCuts(ctx context.Context, since time.Time, known []string) error {
 	a := inv.archive
-	listed, err := a.sorted(ctx, listing{folder: a.manifests()})
-	if err != nil {
+	var listed []string
+	if err := a.scanAll(ctx, a.manifests(), func(name string) { listed = append(listed, name) }); err != nil {
 		return err
 	}
+	slices.Sort(listed)
 	expired, err := a.expiredThrough(ctx)
 	if err != nil {
 		return err

@@ -1,9 +1,12 @@
 package archive
 
 import (
+	"context"
 	"errors"
+	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -99,9 +102,6 @@ func TestCutsThatHaveExpiredSinceAnInventoryAreNotLost(t *testing.T) {
 // Five minutes of cuts, on storage that answers in 400 ms, stand for the hours that a real archive has.
 func TestDamageToAnOlderCutIsFoundWithinAMinute(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, "the damage is found only after") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
 		h := withSnapshot(a, msg.Head{})
@@ -127,4 +127,70 @@ func TestDamageToAnOlderCutIsFoundWithinAMinute(t *testing.T) {
 			t.Error("the damage is found only after", found)
 		}
 	})
+}
+
+// listedBucket adds made-up bundles to an archive's, and lists as S3 does: a thousand names in each call of 400 ms.
+type listedBucket struct {
+	bucket
+	folders map[string][]string
+}
+
+func (b listedBucket) list(ctx context.Context, l listing, visit func(string) bool) error {
+	names := b.folders[l.folder]
+	if l.shallow && strings.HasSuffix(l.folder, "/log/") {
+		names = slices.Collect(maps.Keys(b.folders))
+	}
+	for i, name := range names {
+		if i%1000 == 0 {
+			time.Sleep(400 * time.Millisecond)
+		}
+		if !visit(name) {
+			return nil
+		}
+	}
+	return b.bucket.list(ctx, l, visit)
+}
+
+// timeToMiss returns how long the loss of one of a cluster's bundles may go unseen, if it falls just behind a listing.
+func timeToMiss(t *testing.T, stores int, kept time.Duration) (took time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+		must(0, a.PutManifest(ctx, cutAt(grow(t, a, withSnapshot(a, msg.Head{}), 1))))
+		b, folder := listedBucket{a.bucket, map[string][]string{}}, ""
+		for cut := range uint64(kept.Seconds()) {
+			for store := range stores {
+				name := a.bundlesFrom((cut+1000)*SeqsPerCut) + "-" + strconv.Itoa(store)
+				folder = path.Dir(name) + "/"
+				b.folders[folder] = append(b.folders[folder], name)
+			}
+		}
+		a.bucket = b
+		began := time.Now()
+		inv, _, err := a.TakeInventory(ctx, time.Time{}, nil)
+		must(0, err)
+		b.folders[folder] = b.folders[folder][1:]
+		time.Sleep(20 * time.Second)
+		if _, shrunk, err := a.TakeInventory(ctx, time.Time{}, inv); err != nil || shrunk+"/" != folder {
+			t.Fatalf("%q has shrunk, not %q: %v", shrunk, folder, err)
+		}
+		took = time.Since(began)
+	})
+	return took
+}
+
+func TestAMissingObjectAmongADaysIsFoundWithinAMinute(t *testing.T) {
+	long.Test(t)
+	if took := timeToMiss(t, 5, 24*time.Hour); took > time.Minute {
+		t.Error("the loss is found only after", took)
+	}
+}
+
+func TestAMissingObjectAmongMillionsIsFoundWithinAMinute(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, "the loss is found only after") {
+		return
+	}
+	if took := timeToMiss(t, 10, 72*time.Hour); took > time.Minute {
+		t.Error("the loss is found only after", took)
+	}
 }

@@ -1,16 +1,27 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // Not every S3 server lists by name, or starts where it is asked to. So all order is made here.
 // A listing may also be short without saying so: that it lacks an object proves nothing.
+
+// A name takes about 10 µs to parse, on a member that may have one thread for its heartbeats too. So listings
+// that run side by side take turns, of namesPerTurn names or one call.
+const listingsAtOnce, namesPerSecond, namesPerTurn = 64, 50_000, 100
 
 var errNotListed = errors.New("it was written, but the archive does not list it")
 
@@ -34,6 +45,38 @@ func (a *Archive) ask(ctx context.Context, l listing, visit func(name string) bo
 		err = context.Cause(ctx)
 	}
 	return a.fault(l.folder, err)
+}
+
+// scanAll is like scan, for a folder that may hold millions of objects. It lists its subfolders side by side.
+func (a *Archive) scanAll(ctx context.Context, folder string, visit func(name string)) error {
+	children, err := a.sorted(ctx, listing{folder: folder, shallow: true})
+	if err != nil {
+		return err
+	}
+	var visiting sync.Mutex
+	var visited int
+	pace := rate.NewLimiter(namesPerSecond/namesPerTurn, 1)
+	all, ctx := errgroup.WithContext(ctx)
+	take := func(name string) bool {
+		visiting.Lock()
+		visit(name)
+		visited++
+		turnEnds := visited%namesPerTurn == 0
+		visiting.Unlock()
+		return !turnEnds || clock.Sleep(ctx, pace.Reserve().Delay())
+	}
+	all.SetLimit(listingsAtOnce)
+	for _, child := range children {
+		all.Go(func() error {
+			if !strings.HasSuffix(child, "/") {
+				take(child)
+				return ctx.Err()
+			}
+			clock.Sleep(ctx, pace.Reserve().Delay())
+			return cmp.Or(a.scan(ctx, child, "", take), ctx.Err())
+		})
+	}
+	return all.Wait()
 }
 
 // sorted returns all the names of a listing, in order.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -15,6 +16,9 @@ import (
 
 // An object is looked for so many times, so far apart, since shared storage may show it late.
 const looks, LookAgain = 3, time.Second
+
+// bundlesAtOnce bounds the memory of a survey, which reads as many cuts side by side as have so many between them.
+const bundlesAtOnce = 64
 
 // Patiently looks until nothing is missed, or for as long as an object may take to show.
 func Patiently(ctx context.Context, look func() (missed bool, err error)) error {
@@ -42,9 +46,20 @@ func (inv *Inventory) Survey(ctx context.Context, keptSince func() time.Time, vi
 	s := &survey{Inventory: inv, keptSince: keptSince}
 	var last surveyed
 	a, since := inv.archive, keptSince()
-	for _, name := range inv.cuts {
+	var ahead []*Manifest
+	for i, name := range inv.cuts {
+		if len(ahead) == 0 && last.Manifest != nil && len(last.faults) == 0 {
+			ahead = a.soundRun(ctx, inv.cuts[i:], last.Manifest)
+		}
 		next := last
+		if len(ahead) > 0 {
+			next, ahead = surveyed{Manifest: ahead[0]}, ahead[1:]
+		}
+		passed := next.Manifest != last.Manifest
 		v, err := s.judge(ctx, name, func() (fault, err error) {
+			if passed {
+				return nil, nil
+			}
 			next, fault, err = a.surveyCut(ctx, name, last)
 			return fault, err
 		})
@@ -124,6 +139,38 @@ type surveyed struct {
 	faults Faults
 }
 
+// soundRun reads the next few cuts side by side, each against the one before, and returns those
+// up to the first that is in any doubt. They follow a sound cut.
+func (a *Archive) soundRun(ctx context.Context, names []string, sound *Manifest) []*Manifest {
+	bundles := map[string]bool{}
+	for _, h := range sound.Heads {
+		bundles[h.Bundle] = true
+	}
+	cuts := make([]*Manifest, min(len(names), bundlesAtOnce/len(bundles)))
+	var wg sync.WaitGroup
+	for i := range cuts {
+		wg.Go(func() { cuts[i], _ = a.getManifest(ctx, names[i]) }) // The caller will meet any error again.
+	}
+	wg.Wait()
+	passed := make([]bool, len(cuts))
+	for i, m := range cuts {
+		if m == nil {
+			break
+		}
+		before := surveyed{Manifest: sound}
+		wg.Go(func() {
+			faults, err := a.surveyManifest(ctx, m, before)
+			passed[i] = err == nil && len(faults) == 0
+		})
+		sound = m
+	}
+	wg.Wait()
+	if doubted := slices.Index(passed, false); doubted >= 0 {
+		return cuts[:doubted]
+	}
+	return cuts
+}
+
 // surveyCut reads what a cut needs beyond the last one. It returns that one again if the manifest is unusable.
 func (a *Archive) surveyCut(ctx context.Context, name string, last surveyed) (next surveyed, fault, err error) {
 	m, err := a.getManifest(ctx, name)
@@ -132,9 +179,17 @@ func (a *Archive) surveyCut(ctx context.Context, name string, last surveyed) (ne
 	} else if err != nil {
 		return last, nil, err
 	}
-	faults, err := a.faultsThatLast(ctx, m, last)
+	faults, err := a.surveyManifest(ctx, m, last)
 	if err != nil {
 		return last, nil, err
+	}
+	return surveyed{m, faults}, faults.First(), nil
+}
+
+func (a *Archive) surveyManifest(ctx context.Context, m *Manifest, last surveyed) (Faults, error) {
+	faults, err := a.faultsThatLast(ctx, m, last)
+	if err != nil {
+		return nil, err
 	}
 	var cells []cell.ID
 	for id := range m.Heads {
@@ -148,10 +203,10 @@ func (a *Archive) surveyCut(ctx context.Context, name string, last surveyed) (ne
 	}
 	r, err := a.NewChecker().check(ctx, m, sound, cells, a.readPart)
 	if err != nil {
-		return last, nil, err
+		return nil, err
 	}
 	maps.Copy(faults, r.faults)
-	return surveyed{m, faults}, faults.First(), nil
+	return faults, nil
 }
 
 // faultsThatLast returns the faults of the cells whose logs only go on from those of
