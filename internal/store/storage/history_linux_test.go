@@ -32,6 +32,7 @@ import (
 //	written-B       what those write; the log is not counted
 //	stored-B        what stays on the disk
 //
+// It also gives the time to load the state at a start, its memory, and the longest pause of a worker,
 // and, for a new key, an account's newest page and any page, the mean and 99th percentile of reads from files.
 // Their times are with the kernel's cache full, and with it emptied.
 func BenchmarkHistory(b *testing.B) {
@@ -47,12 +48,16 @@ func BenchmarkHistory(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			dir, w := b.TempDir(), newTransfers(shape.accounts)
 			seedState(b, vfs.Default, dir, 1, w.seed)
+			began := time.Now()
 			e, err := Open(dir, Options{MemoryBytes: shape.memory, Schema: transferSchema, AccessHints: kv.AccessHints{Resident: "ac"}})
 			must(b, err)
 			defer e.Close()
 			e.States().Expect(1, state.ReadNow)
 			await(b, func() bool { return !e.States().Cold()[1] })
+			loading := time.Since(began)
 			w.grow(b, e, shape.flushEach)
+			b.ReportMetric(float64(loading.Milliseconds()), "load-ms")
+			b.ReportMetric(float64(e.Stats().ImageBytes)/float64(shape.accounts), "resident-B/account")
 			w.measureReads(b, &e.copies[1], func() { dropCaches(b, dir) })
 		})
 	}
@@ -162,8 +167,11 @@ func (w *transfers) grow(b *testing.B, e *Engine, flushEach int) {
 	defer runtime.UnlockOSThread()
 	background := func() time.Duration { return processorTime(b) - timeOf(b, syscall.RUSAGE_THREAD) - collectorTime() }
 	began, written, stored := background(), writtenKiB(b), e.Stats().TableBytes
+	var longest time.Duration
 	for n := 1; b.Loop(); n++ {
-		must(b, e.copies[1].Apply(w.next(), w.at))
+		entries, at := w.next(), time.Now()
+		must(b, e.copies[1].Apply(entries, w.at))
+		longest = max(longest, time.Since(at))
 		if n%flushEach == 0 {
 			e.Flush()
 		}
@@ -171,6 +179,7 @@ func (w *transfers) grow(b *testing.B, e *Engine, flushEach int) {
 	for last := uint64(0); last != writtenKiB(b); time.Sleep(3 * time.Second) {
 		last = writtenKiB(b)
 	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-apply-ms")
 	b.ReportMetric(float64(background()-began)/float64(b.N), "background-ns")
 	b.ReportMetric(float64(writtenKiB(b)-written)*1024/float64(b.N), "written-B")
 	b.ReportMetric(float64(e.Stats().TableBytes-stored)/float64(b.N), "stored-B")
