@@ -44,19 +44,21 @@ func BenchmarkOutage(b *testing.B) {
 	}
 }
 
+// worstOutage cuts off each site of a calm cluster.
+func worstOutage(sites int) (worst time.Duration) {
+	for site := range cell.Site(sites) {
+		worst = max(worst, calmWorld(uint64(site), sites).cutOnce(site)["4outage"])
+	}
+	return worst
+}
+
 func TestASitesLossCostsLittleMoreWithAnyNumberOfSites(t *testing.T) {
 	long.Test(t)
-	worst := func(sites int) (worst time.Duration) {
-		for site := range cell.Site(sites) {
-			worst = max(worst, calmWorld(uint64(site), sites).cutOnce(site)["4outage"])
-		}
-		return worst
-	}
-	usual := worst(geography.UsualSites)
+	usual := worstOutage(geography.UsualSites)
 	for _, sites := range []int{3, 4, 7, 9} {
 		t.Run(fmt.Sprint(sites), func(t *testing.T) {
 			t.Parallel()
-			if outage := worst(sites); outage > usual*12/10 {
+			if outage := worstOutage(sites); outage > usual*12/10 {
 				t.Errorf("the worst outage is %v, against %v with five sites", outage, usual)
 			}
 		})

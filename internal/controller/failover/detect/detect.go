@@ -9,7 +9,8 @@
 //
 // Silence is timed on a clock that stands still while the member is itself
 // stalled or hears no majority. Such a member gains no suspicions, and one that
-// stalls often still reaches a verdict.
+// stalls often still reaches a verdict. Afterwards it gives the others time to
+// connect, and meanwhile only seconds the suspicions of members that stayed.
 package detect
 
 import (
@@ -180,8 +181,9 @@ func (d *Detector) hearSite(id cell.Site) {
 
 // hear learns from the gap that just ended, unless it was so long that it must
 // have been an outage: a site that returns is not to be given longer next time.
+// Nor is one that was slow to connect.
 func (d *Detector) hear(s *stream, longest time.Duration) {
-	if gap := d.silence(s); s.heard && gap < longest/2 {
+	if gap := d.silence(s); gap < longest/2 && !d.connecting(s, longest) {
 		s.gaps.Note(d.now, gap)
 	}
 	s.heard, s.last = true, d.attentive
@@ -224,30 +226,39 @@ func (d *Detector) hearsMajority(within time.Duration) bool {
 	return heard >= cell.Quorum
 }
 
-// patience is the silence allowed to a stream. This member's own stalls count
-// because what stalls it, such as a shared machine, may stall the sender next.
+// usualPatience is the silence allowed to a stream that is connected. This member's own stalls
+// count because what stalls it, such as a shared machine, may stall the sender next.
 // They at most double the wait: the length of a shared stall is off the clock.
-func (d *Detector) patience(s *stream, least, most time.Duration) time.Duration {
-	if !s.heard {
-		return startPatience
-	}
-	usual := min(max(least, 2*s.gaps.At(d.now), 2*min(d.stalls.At(d.now), least)), most)
-	// What was already overdue when a long stall began gains nothing by it.
-	if d.wokeAt != nil && s.last+usual > *d.wokeAt && s.last < *d.wokeAt+backlogFor {
+func (d *Detector) usualPatience(s *stream, least, most time.Duration) time.Duration {
+	return min(max(least, 2*s.gaps.At(d.now), 2*min(d.stalls.At(d.now), least)), most)
+}
+
+// connecting reports whether a stream may be silent for want of a connection.
+// One that had been silent for overdue when a long stall began gains nothing by that.
+func (d *Detector) connecting(s *stream, overdue time.Duration) bool {
+	return !s.heard || d.wokeAt != nil && s.last+overdue > *d.wokeAt && s.last < *d.wokeAt+backlogFor
+}
+
+// patience lengthens a stream's usual one while it may be connecting.
+func (d *Detector) patience(s *stream, usual time.Duration) time.Duration {
+	if d.connecting(s, usual) {
 		return max(usual, startPatience)
 	}
 	return usual
 }
 
-// Patience returns the silence after which this member would suspect a site.
-func (d *Detector) Patience(id cell.Site) time.Duration {
-	s := &d.sites[id]
+func (d *Detector) usualSitePatience(s *site) time.Duration {
 	if s.streams < min(2, s.processes) {
 		// A site that is down to one process is no more than a lone store. If it never
 		// had more, a pause cannot be told from the site's loss, which must not wait.
-		return d.patience(&s.all, minStorePatience, maxStorePatience)
+		return d.usualPatience(&s.all, minStorePatience, maxStorePatience)
 	}
-	return d.patience(&s.all, minSitePatience, maxSitePatience)
+	return d.usualPatience(&s.all, minSitePatience, maxSitePatience)
+}
+
+// Patience returns the silence after which this member would suspect a site.
+func (d *Detector) Patience(id cell.Site) time.Duration {
+	return d.patience(&d.sites[id].all, d.usualSitePatience(&d.sites[id]))
 }
 
 // Tick brings the verdicts up to date, and returns this member's view.
@@ -283,13 +294,15 @@ func (d *Detector) look() *View {
 	v := &View{Sent: d.now, Abstains: !d.hearsMajority(abstainAfter)}
 	for id := range d.siteIDs.All {
 		if s := &d.sites[id]; id != d.self.site {
-			patience := d.Patience(id)
-			v.Sites.Set(id, !v.Abstains && d.silence(&s.all) > patience)
+			patience, silence := d.Patience(id), d.silence(&s.all)
+			v.Sites.Set(id, !v.Abstains && silence > patience)
+			v.Unsure.Set(id, !v.Abstains && silence <= patience && silence > d.usualSitePatience(s))
 			v.Unheard.Set(id, d.awake-s.lastAwake > patience+linkMargin)
 		}
 	}
 	for _, s := range d.stores {
-		if !v.Abstains && d.silence(&s.stream) > d.patience(&s.stream, minStorePatience+s.allowance(), maxStorePatience) {
+		usual := d.usualPatience(&s.stream, minStorePatience+s.allowance(), maxStorePatience)
+		if !v.Abstains && d.silence(&s.stream) > d.patience(&s.stream, usual) {
 			v.Stores = append(v.Stores, s.ID)
 		}
 	}
@@ -298,8 +311,8 @@ func (d *Detector) look() *View {
 
 func (d *Detector) judge() {
 	for id := range d.siteIDs.All {
-		s := &d.sites[id]
-		s.dead = d.verdict(s.dead, func(v *View) bool { return v.Sites.Has(id) })
+		s, seconded := &d.sites[id], d.seconded(id)
+		s.dead = d.verdict(s.dead, func(v *View) bool { return v.Sites.Has(id) || seconded && v.Unsure.Has(id) })
 	}
 	for _, s := range d.stores {
 		s.dead = d.verdict(s.dead, func(v *View) bool {
@@ -307,6 +320,21 @@ func (d *Detector) judge() {
 			return suspected
 		})
 	}
+}
+
+// seconded reports whether members that are unsure of a site count as suspecting it: another does, and none outside the
+// site hears it. With fewer than five sites, a verdict may need the members that have only just come back.
+func (d *Detector) seconded(id cell.Site) (suspected bool) {
+	for i := range d.members {
+		switch v := d.recentView(i); {
+		case v == nil || v.Abstains || d.members[i].site == id || v.Unsure.Has(id):
+		case v.Sites.Has(id):
+			suspected = true
+		default:
+			return false
+		}
+	}
+	return suspected
 }
 
 // verdict is the one rule of death: a majority of members suspect at once. It
@@ -336,10 +364,10 @@ func (d *Detector) verdict(dead bool, suspects func(*View) bool) bool {
 // SiteDead reports whether a majority of members hear nothing from a site.
 func (d *Detector) SiteDead(id cell.Site) bool { return d.sites[id].dead }
 
-// Suspects reports whether this member hears nothing from a site.
+// Suspects reports whether this member hears nothing from a site, and no longer waits for it to connect.
 func (d *Detector) Suspects(id cell.Site) bool {
 	v := d.self.view
-	return v != nil && v.Sites.Has(id)
+	return v != nil && (v.Sites.Has(id) || v.Unsure.Has(id) && d.sites[id].dead)
 }
 
 // StoreDead reports whether a store is dead, alone or with its site.

@@ -18,7 +18,7 @@ func (d *Detector) passOn() (views []Passed) {
 	var missed cell.SiteSet
 	for i := range d.members {
 		if v := d.recentView(i); v != nil {
-			missed |= v.Sites | v.Unheard
+			missed |= v.Sites | v.Unsure | v.Unheard
 		}
 	}
 	for i := range d.members {

@@ -18,6 +18,8 @@ type View struct {
 	// Sites and Stores, which is sorted, are those that the sender suspects.
 	Sites  cell.SiteSet
 	Stores []cell.NodeID
+	// Unsure has the sites that the sender would suspect, but that may be connecting.
+	Unsure cell.SiteSet
 	// Unheard has the sites from which nothing has come for a long while. It
 	// is filled in even when the sender abstains, and shows cut links.
 	Unheard cell.SiteSet
@@ -33,7 +35,7 @@ type Passed struct {
 
 // SameOpinion reports whether two views differ only in their time, and in what they pass on.
 func (v *View) SameOpinion(o *View) bool {
-	return v.Abstains == o.Abstains && v.Sites == o.Sites && v.Unheard == o.Unheard && slices.Equal(v.Stores, o.Stores)
+	return v.Abstains == o.Abstains && v.Sites == o.Sites && v.Unsure == o.Unsure && v.Unheard == o.Unheard && slices.Equal(v.Stores, o.Stores)
 }
 
 // CodeView gives the layout of a View.
@@ -52,6 +54,7 @@ func codeOpinion(c *codec.Coder, v *View, maxStores int) {
 	codec.Int(c, &v.Sent)
 	codec.Bool(c, &v.Abstains)
 	codec.Uint(c, &v.Sites)
+	codec.Uint(c, &v.Unsure)
 	codec.Uint(c, &v.Unheard)
 	codec.Slice(c, &v.Stores, maxStores, codec.Uint[cell.NodeID])
 }
