@@ -53,7 +53,7 @@ func (c *Copy) runArrivals() {
 
 // receive runs another cell's batch. If there is no room for it, the sender tries again.
 func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
-	if h.admit() != msg.Done || !h.joinExchange(p.Cut) {
+	if h.admitWithin(maxSettlingBytes, maxSettlingEntries) != msg.Done || !h.joinExchange(p.Cut) {
 		return
 	}
 	before := len(h.tx.changes)

@@ -48,8 +48,10 @@ const (
 const (
 	maxUnappliedBytes   = 8 << 20
 	maxUnappliedEntries = 1 << 16
-	// maxSettlingBytes lets acknowledgements in for a little longer than writes, since they shorten the outbox.
-	maxSettlingBytes = maxUnappliedBytes + 2<<20
+	// Other cells' batches and acknowledgements get in for a little longer than callers, who retry far more often
+	// and would take all the room that comes free.
+	maxSettlingBytes   = maxUnappliedBytes + 2<<20
+	maxSettlingEntries = maxUnappliedEntries + maxUnappliedEntries/4
 	// Writes stop while the standby's apply lag is past both of these, which
 	// bounds the work left at a promotion.
 	maxApplyLag        = 300 * time.Millisecond

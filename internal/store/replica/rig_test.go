@@ -220,6 +220,11 @@ func (appender) Query(state kv.Reader, query []byte) ([]byte, error) {
 	return state.Get([]byte("k"))
 }
 
+func (a appender) Receive(tx kv.Tx, at replica.Stamp, _ cell.ID, batch []byte) ([]byte, error) {
+	_, err := a.Execute(tx, at, batch)
+	return nil, err
+}
+
 func (appender) Destinations(cell.Position, func(cell.ID)) {}
 
 func (appender) Pending() int { return 0 }

@@ -56,15 +56,22 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 
 // admit says whether a write may be appended, or why not.
 func (h *home) admit() msg.Status {
+	status := h.admitWithin(maxUnappliedBytes, maxUnappliedEntries)
+	if status == msg.Done {
+		h.roomAt = h.now
+	}
+	return status
+}
+
+func (h *home) admitWithin(bytes, answers int) msg.Status {
 	v := h.standby.view(h.now, h.commit)
 	switch {
 	case v.Quiet > maxQuiet, h.uncommitted.age(h.now) > maxCommitAge, h.open && h.joint != nil && h.joint.quiet(h.now):
 		return msg.Unavailable
-	case h.unappliedBytes > maxUnappliedBytes || len(h.waiters) >= maxUnappliedEntries,
+	case h.unappliedBytes > bytes || len(h.waiters) >= answers,
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:
 		return msg.Overloaded
 	}
-	h.roomAt = h.now
 	return msg.Done
 }
 
