@@ -220,6 +220,9 @@ func (m *Member) Flush(now time.Duration) error {
 				m.decide(now)
 			}
 		}
+		if m.gateways.withheld {
+			m.publishRoutes()
+		}
 		err := m.raft.Flush(now)
 		if errors.Is(err, consensus.ErrStranded) {
 			err, m.due = m.boot(now), true

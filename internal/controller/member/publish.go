@@ -66,28 +66,39 @@ func (m *Member) Published(id cell.ID) cell.Record {
 
 // routed returns the record that gateways are told of. In doubt they get the stores' own,
 // which is not passed on to other stores: a lost promotion could then race with the leap.
+//
+// They keep a route that may still work until a store has reported a later record. Stores pass records on to each
+// other, and gateways cannot: were the members lost, those that alone had heard would ask in an epoch that nobody serves.
 func (m *Member) routed(id cell.ID) cell.Record {
 	if m.Doubts(id) {
 		return m.coordinator.Held(id)
 	}
-	return m.state.Record(id)
+	r, told := m.state.Record(id), m.gateways.told[id]
+	if r.Epoch > told.Epoch && m.coordinator.MayStillServe(told) {
+		m.gateways.withheld = true
+		return told
+	}
+	return r
 }
 
-// audience is the stores or the gateways, and the epochs that they were last told of.
+// audience is the stores or the gateways, and the records that they were last told of.
 type audience struct {
 	fanout.Set
-	epochs [cell.Count]cell.Epoch
+	told [cell.Count]cell.Record
+	// withheld says that a later one is being kept from them.
+	withheld bool
 }
 
 // update returns the records that have changed since the last call, and who is to be told.
 func (a *audience) update(now time.Duration, record func(cell.ID) cell.Record) (news []cell.Record, to []msg.Addr) {
 	var sum uint64
-	for id := range a.epochs {
+	a.withheld = false
+	for id := range a.told {
 		r := record(cell.ID(id))
-		if r.Epoch != a.epochs[id] && r.Epoch != 0 {
+		if r.Epoch != a.told[id].Epoch && r.Epoch != 0 {
 			news = append(news, r)
 		}
-		a.epochs[id], sum = r.Epoch, sum+uint64(r.Epoch)
+		a.told[id], sum = r, sum+uint64(r.Epoch)
 	}
 	if news == nil {
 		if sum != a.Sum() {
@@ -106,6 +117,10 @@ func (m *Member) publish() {
 	if news, to := m.stores.update(m.now, m.Published); len(to) > 0 {
 		m.cfg.Send(m.nearFirst(to), m.recordsMessage(news))
 	}
+	m.publishRoutes()
+}
+
+func (m *Member) publishRoutes() {
 	if news, to := m.gateways.update(m.now, m.routed); len(to) > 0 {
 		m.cfg.Send(to, m.routesMessage(news))
 	}

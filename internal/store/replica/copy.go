@@ -71,6 +71,8 @@ type Copy struct {
 	// halted says that the copy takes no record short of a leap. A lost promotion could
 	// otherwise reach it after the controller has decided to go on without that.
 	halted bool
+	// askAroundAt is zero until a message has waited in vain for a later record.
+	askAroundAt time.Duration
 
 	parked   parking
 	arrivals arrivals
@@ -129,7 +131,7 @@ func (c *Copy) learn(r cell.Record) {
 	if r.Epoch <= c.record.Epoch || c.halted && r.Epoch < c.record.Epoch+msg.LeapSpan {
 		return
 	}
-	c.halted = false
+	c.halted, c.askAroundAt = false, 0
 	c.maybeDropHeld(r)
 	c.maybeUnmark(r)
 	c.maybeSetAside(r)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -194,8 +195,33 @@ func (c *Copy) expireParked() {
 			c.park(l)
 		case epoch > c.record.Epoch:
 			c.turnAway(l, msg.Behind)
+			c.maybeAskAround()
 		default:
 			c.turnAway(l, msg.Unavailable)
+		}
+	}
+}
+
+// maybeAskAround asks the other stores for the cell's record, once senders have long been ahead of this copy.
+// They may have their route from a store that has no part in the cell, and the members may be gone.
+func (c *Copy) maybeAskAround() {
+	if c.now < c.askAroundAt {
+		return
+	}
+	first := c.askAroundAt == 0
+	c.askAroundAt = c.now + routePatience
+	if first {
+		return
+	}
+	var stores []cell.NodeID
+	for id := range cell.Count {
+		r := c.host.Route(cell.ID(id))
+		stores = append(stores, r.Home, r.Standby, r.Spare)
+	}
+	slices.Sort(stores)
+	for _, store := range slices.Compact(stores) {
+		if store != 0 && store != c.self.Store {
+			c.notify(msg.To(store))
 		}
 	}
 }
