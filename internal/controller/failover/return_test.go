@@ -62,6 +62,7 @@ var unready = map[string]func(*puppet){
 	"catching up": func(a *puppet) { a.trails = 10 * time.Second },
 	"shedding":    func(a *puppet) { a.load.Shedding = true },
 	"long waits":  func(a *puppet) { a.load.LogWait = 60 * time.Millisecond },
+	"strained":    func(a *puppet) { a.load.Wait = 300 * time.Millisecond },
 	"full cores":  func(a *puppet) { a.load.CPU = 7 * time.Second },
 }
 

@@ -78,8 +78,10 @@ func (d *Round) closedSince(m watchedMove) bool {
 
 // loadObstacle says why a next pair should not be given a cell's work by choice. A home that becomes the standby has less.
 func (d *Round) loadObstacle(r cell.Record, home, standby *facts.Store) obstacle {
-	if d.burdens(r, home, standby) {
-		return obstacle{kind: strained, store: home, other: standby}
+	// A store that is found slow would only have the cell failed over again.
+	slow := d.health.Of(home).Has(health.Slow) || d.health.Of(standby).Has(health.Slow)
+	if d.burdens(r, home, standby) && (slow || !d.insisting) {
+		return obstacle{kind: strained, store: home, other: standby, soft: !slow}
 	}
 	if d.insisting {
 		return obstacle{}
@@ -142,11 +144,29 @@ func (d *Round) catchingUp(s *facts.Store) bool {
 func (d *Round) noteUnrest() {
 	lost := func(s *facts.Store) bool { return d.health.SiteDead(s.Site) && d.State.Mode(s.ID) == meta.ModeActive }
 	if d.health.Storm() {
-		d.unrestUntil = d.clock + health.LoadWindow
-	} else if slices.ContainsFunc(d.Stores, lost) {
-		d.unrestUntil = max(d.unrestUntil, d.clock+swapAfter)
+		d.stormUntil = d.clock + health.LoadWindow
+	}
+	if slices.ContainsFunc(d.Stores, lost) {
+		d.lossUntil = d.clock + swapAfter
 	}
 }
 
 // inUnrest reports whether nothing should move for balance. Callers have enough to bear, and the load says little of what it will be.
-func (d *Round) inUnrest() bool { return d.clock < d.unrestUntil }
+func (d *Round) inUnrest() bool { return d.clock < max(d.stormUntil, d.lossUntil) }
+
+// pilesUp reports whether homes should be spread even while a site is lost. The placement spreads those of any one
+// site evenly. But those of several can gather at a site that has not failed, until it has twice its share of one.
+func (d *Round) pilesUp() bool {
+	var left cell.SiteSet
+	var gained cell.BySite[int]
+	for i := range d.Topology.Cells() {
+		id := cell.ID(i)
+		home, wanted := d.Store(d.Records[id].Home.Store), d.Store(d.Target(id).Home)
+		if d.State.Displaced(id) && home != facts.Nobody && wanted != facts.Nobody && home.Site != wanted.Site {
+			left.Add(wanted.Site)
+			gained[home.Site]++
+		}
+	}
+	sites := d.Topology.Sites().Count()
+	return d.clock >= d.stormUntil && left.Count() > 1 && slices.Max(gained[:])*sites*(sites-1) > 2*d.Topology.Cells()
+}

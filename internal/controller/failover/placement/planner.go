@@ -230,7 +230,7 @@ func (d *Round) planInterim() {
 	}
 	p.Repair()
 	repairing = false
-	if !d.inUnrest() {
+	if !d.inUnrest() || d.pilesUp() {
 		p.Balance(interimMoves)
 	}
 	for id := range d.Topology.Cells() {

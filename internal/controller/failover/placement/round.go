@@ -41,10 +41,11 @@ type term struct {
 	detours                                     [cell.Count]detour
 	proposals                                   [cell.Count]proposal
 	// These make moves give way to callers; see giveway.go.
-	watched     []watchedMove
-	pauses      map[cell.NodeID]pause
-	unrestUntil time.Duration
-	insistAt    time.Duration
+	watched []watchedMove
+	pauses  map[cell.NodeID]pause
+	// stormUntil and lossUntil outlast a storm and a site's loss.
+	stormUntil, lossUntil time.Duration
+	insistAt              time.Duration
 }
 
 // proposal is a cell's move from an epoch, which is taken to be on its way through the log until a time.
