@@ -29,5 +29,5 @@ No request failed at a surviving site, and each check passed. The sparse probes 
 ## What three sites give up
 
 - Two leaps may share only one site. A lost disk there once let an epoch be [reserved twice](bugs/emptied-store-as-witness.md). The second leap now waits instead.
-- A member that has just come back from a long cut gives others 3 s to connect. Five sites have three accusers without it, and three may not. In the drill `three-sites`, a cut 0.8 s after a heal took 3.6 s to mend, against 0.5 s. It was left, since that wait is what prevents false failovers after a heal.
+- A member that has just come back from a long cut gives others 3 s to connect. Five sites have three accusers without it, and three may not. In the drill `three-sites`, a cut 0.8 s after a heal took 3.6 s to mend, against 0.5 s. Such members [now second the others](bugs/loss-just-after-a-return.md).
 - With a site away, a store's death sends all its cells to its neighbour at once, tail first. Writes resumed in 2.1 to 2.5 s, and once in 8.4 s beside another drill on the same cores, though the controller had opened every cell within a second.

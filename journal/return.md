@@ -51,7 +51,8 @@ With no loops beside it, the store took all 102 cells back, and nothing failed. 
 ## Balance
 
 The leader swapped roles among the survivors from 5 s into a site's loss, and each swap held a full cell's writes for up to 1.1 s. Nothing now moves for balance until the site is back, or for 20 s after a storm.
-The price shows when sites flap in turn: in the trace `pile_up` the fullest site has 115 homes and not 87, until the flapping stops.
+The price shows when sites flap in turn: in the trace `pile_up` the fullest site had 115 homes and not 87, until the flapping stopped.
+So homes are spread after all, outside a storm, once those of two sites are away and some site has gained twice its share of one. The trace is again as it was in 37f6551. The first condition alone moved cells in the trace `slow`, and would have in any loss that follows an unfinished failback.
 
 ## A store that missed little rewrote everything
 

@@ -68,4 +68,4 @@ where they sent 260 and some 130 bare acknowledgements; without the grid it woul
 37f6551's stores were killed with about 190 transfers pending. This program opened their folders and settled all, and `verify` was sound.
 The commerce workload passed its check on 25 stores with the grid forced on, through a relay's death and a site's cut.
 
-Under `small-limits` some seeds of `TestMarkets` run out of time, such as 41000000000061. That one does so without these changes too.
+Under `small-limits` some seeds of `TestMarkets` run out of time, such as 41000000000061. That one does so without these changes too, and [has been traced](bugs/callers-starve-transfers.md).

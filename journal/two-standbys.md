@@ -72,7 +72,7 @@ These were foreseen, and the mutants confirm them:
 ## What the model does not show
 
 - **Time.** "One round trip more" and "within 1 s" need the simulator and a lab. A write that is in flight at the switch is in doubt, and its gateway sends it again, so that write may pay more.
-- **[A move that only gateways have heard of](bugs/only-gateways-hear-of-a-move.md)** is not cured by widening alone. Give gateways a switched route only once a store has reported the record. The old home serves until then, and afterwards answers with the new route.
+- **[A move that only gateways have heard of](bugs/only-gateways-hear-of-a-move.md)** is not cured by widening alone. Members now give gateways a route only once a store has reported the record. The old home serves until then, and afterwards answers with the new route.
 - **A controller that has lost records.** `Leap.mayBePromoted` takes a set to change only when its markers are on disk. A widened record may now have a successor that one store of the next set can act on. This is the riskiest part that is left.
   `Dispatcher.checkStamp` likewise takes it that one of the pair knows of any later epoch that serves. So keep one old member in every next set.
 - **`force`, the backup's cuts, and audits among three.** `spec/audit` still has one standby and a spare.

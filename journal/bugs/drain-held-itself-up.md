@@ -36,7 +36,7 @@ Now, if such waits have let no planned move begin for 32 s, one cell moves anywa
 | After some time, go on at the full pace | No: that is how [failback filled a store until it was failed over](../return.md) |
 | **One cell each 32 s, the longest pause after a move that hurt** | Kept. It takes about an hour for 100 cells, so it is a floor and not a pace |
 
-Failback still gives nothing to a store that is slow or strained, since failover would undo it. The floor is tested against simulated stores only, and its cost to callers has not been measured.
+The floor also holds for a store that stays strained. Only one that is found slow gets nothing, since failover would undo it; it is tried again when its probation ends. The floor is tested against simulated stores only, and its cost to callers has not been measured.
 
 ## One drill failed afterwards
 
