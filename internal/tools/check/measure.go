@@ -98,6 +98,8 @@ func (l *Latencies) add(o Latencies) {
 type Second struct {
 	Counts
 	Latencies
+	// Survivors has the requests whose first attempt went to a site that was not lost.
+	Survivors Survivors `json:"survivors,omitzero"`
 	// Codes divides FailedAtSurvivors.
 	Codes Codes `json:"codes,omitempty"`
 	// ProbesLate is the most by which a surviving site's probe left late.
@@ -112,6 +114,7 @@ type Second struct {
 func (s *Second) add(o Second) {
 	s.Counts.add(o.Counts)
 	s.Latencies.add(o.Latencies)
+	s.Survivors.Add(o.Survivors)
 	for name, n := range o.Codes {
 		s.Codes.count(name, n)
 	}
@@ -132,8 +135,10 @@ func (s *Summary) second(at time.Duration) *Second {
 func (c *cellCheck) measure(attempts []*history.Attempt) {
 	s := c.summary
 	steadyEnd := s.Scenario.steadyEnd(math.MaxInt64)
+	callers := callers{}
 	for _, a := range attempts {
 		second, counts := s.second(a.Received), c.count(a)
+		callers.count(a, s.Scenario.lost(c.Sites[a.From], a.Sent, a.Received), &second.Survivors)
 		second.Counts.add(counts)
 		if c.survivorsWrite(a) {
 			longest := &second.LongestWrite

@@ -101,7 +101,7 @@ func (h *Host) serve(ctx context.Context) error {
 	}
 	view("/samples/{start}/{seconds}", func(_ *http.Request, n func(string) int) ([]byte, error) { return h.samples(n("start"), n("seconds")) })
 	view("/cells/{start}/{checker}", func(_ *http.Request, n func(string) int) ([]byte, error) { return h.cells(n("start"), n("checker")) })
-	for _, phase := range []string{phaseLoad, phaseCheck} {
+	for _, phase := range []string{phaseJoin, phaseGo, phaseLoad, phaseCheck} {
 		view("/"+phase+"/{start}", func(r *http.Request, n func(string) int) ([]byte, error) {
 			for began := time.Now(); ; {
 				body, err := os.ReadFile(h.result(fmt.Sprint(phase, "-", n("start"), ".json")))

@@ -3,6 +3,7 @@ package scenario
 import (
 	"bytes"
 	"cmp"
+	"compress/gzip"
 	"context"
 	"encoding/json"
 	"errors"
@@ -28,6 +29,8 @@ import (
 const (
 	// The phases whose results a load host publishes.
 	phaseLoad, phaseCheck = "load", "check"
+	// Each host publishes that it has joined a run, and the first load host whether that goes ahead.
+	phaseJoin, phaseGo = "join", "go"
 
 	samplesPatience, figuresPatience = 30 * time.Second, 45 * time.Second
 	recordPatience, checkPatience    = 3 * time.Minute, 15 * time.Minute
@@ -48,9 +51,26 @@ type loaded struct {
 // Run follows the plan from the agreed start. A load host then reports and checks.
 func (h *Host) Run(ctx context.Context) error {
 	if h.client < 0 {
+		if err := h.agree(ctx, func() error { return nil }); err != nil {
+			return err
+		}
 		return h.follow(ctx)
 	}
-	if err := publish(h, phaseLoad, func() (loaded, error) { return h.sendLoad(ctx) }); err != nil {
+	if _, err := os.Stat(h.result(h.ofRun("record"))); err == nil {
+		return errors.New("a run has had that start; choose a later one, or use `report` or `judge`")
+	}
+	o := h.Plan.traffic()
+	var known check.Scenario
+	err := h.agree(ctx, func() error {
+		return together(
+			func() (err error) { o.Target, err = h.target(); return err },
+			func() (err error) { known, err = h.scenario(ctx); return err },
+			func() error { return h.requireAgreement(ctx) })
+	})
+	if err != nil {
+		return err
+	}
+	if err := publish(h, phaseLoad, func() (loaded, error) { return h.sendLoad(ctx, o, known) }); err != nil {
 		if h.client != 0 || time.Now().Unix() < h.Start {
 			return err
 		}
@@ -72,7 +92,11 @@ func (h *Host) target() (t load.Target, err error) {
 	for _, site := range sitesOf(h.Nodes) {
 		gateways := where(h.Nodes, func(n Node) bool { return n.Site == site && n.Role == cell.RoleGateway })
 		hands := max(len(gateways), clients)
-		for i := hands * client / clients; len(gateways) > 0 && i < hands*(client+1)/clients; i++ {
+		first, end := hands*client/clients, hands*(client+1)/clients
+		if h.Plan.Balance && len(gateways) > 1 {
+			end = max(end, first+2) // Balancing needs a choice.
+		}
+		for i := first; len(gateways) > 0 && i < end; i++ {
 			t.Gateways = append(t.Gateways, load.Gateway{URL: gateways[i%len(gateways)].URL, Site: site})
 		}
 	}
@@ -114,17 +138,8 @@ func (h *Host) scenario(ctx context.Context) (check.Scenario, error) {
 	return known, writeJSON(h.result(h.ofRun("status")+".json"), status)
 }
 
-func (h *Host) sendLoad(ctx context.Context) (result loaded, err error) {
-	o := h.Plan.traffic()
+func (h *Host) sendLoad(ctx context.Context, o load.Options, known check.Scenario) (result loaded, err error) {
 	o.Dir, o.Start, o.Client, o.Clients = h.result(h.ofRun("record")), time.Unix(h.Start, 0), h.client, len(h.Loaders)
-	var known check.Scenario
-	err = together(
-		func() (err error) { o.Target, err = h.target(); return err },
-		func() (err error) { known, err = h.scenario(ctx); return err },
-		func() error { return h.requireAgreement(ctx) })
-	if err != nil {
-		return result, err
-	}
 	go threads.Fit(1)
 	threads.Prompt()
 	run, err := load.Start(ctx, o)
@@ -160,7 +175,7 @@ func (h *Host) Report(ctx context.Context) error {
 		func() error {
 			return h.ask(ctx, func(ctx context.Context, c *admin.Client) (err error) { r.events, err = c.Events(ctx, 0); return err })
 		})
-	h.say("gathered the figures in %.0f s; they are kept in %s", time.Since(began).Seconds(), h.result(h.ofRun("report")))
+	h.say("gathered the figures in %.0f s; they are kept in %s", time.Since(began).Seconds(), h.reportDir())
 	version, _ := exec.CommandContext(ctx, h.Binary, "version").Output() // A report can do without it.
 	text := string(version) + r.text() + totals
 	if missing != nil {
@@ -169,15 +184,20 @@ func (h *Host) Report(ctx context.Context) error {
 	text += "check: NONE (nothing was checked for this report)\n"
 	fmt.Fprint(h.Out, text)
 	var events bytes.Buffer
+	packed := gzip.NewWriter(&events)
 	for _, e := range r.events {
-		_ = json.NewEncoder(&events).Encode(e)
+		_ = json.NewEncoder(packed).Encode(e)
 	}
+	_ = packed.Close() // A buffer takes every write.
 	return errors.Join(h.save("report.txt", text), h.save("timeline.txt", r.timeline()),
-		h.save("series.csv", string(r.traffic.SeriesCSV())), h.save("events.jsonl", events.String()))
+		h.save("series.csv", string(r.traffic.SeriesCSV())), h.save("events.jsonl.gz", events.String()))
 }
 
+// reportDir is apart from the records and samples, so that it is small enough to copy from anywhere.
+func (h *Host) reportDir() string { return filepath.Join(h.Work, "reports", fmt.Sprint(h.Start)) }
+
 func (h *Host) save(file, text string) error {
-	dir := h.result(h.ofRun("report"))
+	dir := h.reportDir()
 	return errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(filepath.Join(dir, file), []byte(text), 0o644))
 }
 
@@ -206,6 +226,12 @@ func (h *Host) gatherSamples(ctx context.Context, r *report) error {
 			}
 		}
 		slices.SortFunc(r.usage[host], func(a, b sample) int { return cmp.Compare(a.At, b.At) })
+		if rows := r.usage[host]; len(rows) > 0 && !slices.Contains(h.Loaders, host) {
+			r.serverCores += rows[0].Host["cores"]
+		}
+	}
+	if err != nil {
+		r.serverCores = 0 // Some are unknown.
 	}
 	return wrap("samples of hosts", err)
 }

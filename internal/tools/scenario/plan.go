@@ -39,6 +39,7 @@ type Plan struct {
 	SkewMillis   int         `json:"skew_ms,omitempty"`
 	CheckSeconds int         `json:"check_seconds,omitempty"`
 	RoundTrips   [][]float64 `json:"round_trips_ms,omitempty"`
+	Aims         Aims        `json:"aims,omitzero"`
 }
 
 // Step is one thing that happens from At to Until.
@@ -93,6 +94,8 @@ func (p Plan) validate() error {
 		return errors.New(`a plan needs "steps", and "users", "entries", "rate" and "seconds" above zero`)
 	case min(p.Gateways, p.ProbeHosts, p.SkewMillis, p.CheckSeconds) < 0:
 		return errors.New("a count or a time cannot be negative")
+	case min(p.Aims.OutageMillis, p.Aims.ReadP99Millis, p.Aims.WriteP99Millis, p.Aims.ServerCores, p.Aims.AnsweredPercent) < 0 || p.Aims.AnsweredPercent > 100:
+		return errors.New(`"aims" cannot be negative, nor "answered_percent" over 100`)
 	case len(p.Steady) != 2 || p.Steady[0] < 0 || p.Steady[0] >= p.Steady[1] || p.Steady[1] > p.Seconds:
 		return errors.New(`"steady" must be [FROM, UNTIL], in whole seconds within the run`)
 	case probeErr != nil:

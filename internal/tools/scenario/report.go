@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
-	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
 const (
@@ -22,7 +21,8 @@ const (
 	legend = `Times are s from the step's start. x/y is median/most, over hosts or over seconds. A role's columns:
   hosts' % busy, steal, kernel, iowait | MB/s read, written | TCP segments/s in, out, resent | a process's CPU %, most MiB
 busiest: a store (b3 is b-store-3), its host's % busy, steal, its CPU %, replies/s, of them shed, and segments/s both ways
-cell: its gap; home+standby (host % busy) at its start > end; its probes that failed in the step; the most that one left late
+survivors: requests whose first attempt went to a site that was not lost, without the seconds of an outage
+cell: its gap, or its wait by stages; home+standby (host % busy) at its start > end; its probes that failed in the step; the most that one left late
 longest write: any attempt from a surviving site. A planned move's is its cell's longest probe, sent in the second around it`
 )
 
@@ -38,6 +38,8 @@ type report struct {
 	before  *admin.Status
 	events  []admin.Event
 	traffic check.Report
+	// serverCores is zero in a lab.
+	serverCores float64
 
 	out strings.Builder
 }
@@ -66,24 +68,25 @@ func (r *report) text() string {
 	}
 	r.line("hosts: %s; processes: %s\n%s", counted(hosts), counted(processes), legend)
 	slices.SortFunc(r.notes, func(a, b note) int { return cmp.Compare(a.At, b.At) })
-	r.window("steady", r.plan.Steady[0], r.plan.Steady[1])
+	r.window(r.plan.parts()[0])
 	faults := 0
 	for _, step := range r.plan.Steps {
 		if step.Name != "" {
-			r.window(step.Name, step.At, step.Until)
+			r.window(part{step.Name, step.At, step.Until})
 		}
 		if step.Lost != nil {
 			r.outage(step, faults)
 			faults++
 		}
 	}
+	r.aims()
 	return r.out.String() + "\n"
 }
 
-func (r *report) window(name string, begin, end int) {
-	p, series := period{float64(begin), float64(end)}, r.traffic.Series
-	r.line("\n%s (%d to %d s)", name, begin, end)
-	r.callers(series[min(begin, len(series)):min(end, len(series))])
+func (r *report) window(whole part) {
+	p := period{float64(whole.begin), float64(whole.end)}
+	r.line("\n%s (%d to %d s)", whole.name, whole.begin, whole.end)
+	r.callers(whole)
 	for _, role := range []cell.Role{cell.RoleStore, cell.RoleController, cell.RoleRouter, cell.RoleGateway, roleLoad, roleProbe} {
 		r.role(role, p)
 	}
@@ -98,21 +101,21 @@ func (r *report) window(name string, begin, end int) {
 }
 
 func served(s check.Second) float64     { return float64(s.Reads.Total() + s.Writes.Total()) }
-func readP99(s check.Second) float64    { return 1000 * s.Reads.Quantile(0.99).Seconds() }
-func writeP99(s check.Second) float64   { return 1000 * s.Writes.Quantile(0.99).Seconds() }
+func readP99(s check.Second) float64    { return p99(s.Reads) }
+func writeP99(s check.Second) float64   { return p99(s.Writes) }
 func probesLate(s check.Second) float64 { return 1000 * s.ProbesLate.Seconds() }
 
-func (r *report) callers(series []check.Second) {
+func (r *report) callers(p part) {
+	series := r.series(p)
 	if len(series) == 0 {
 		return
 	}
 	var total float64
-	var attempts, failed, atSurvivors, dropped, late, behind, due int64
+	var attempts, failed, atSurvivors, dropped, late int64
 	codes, causes := figures{}, ""
 	for _, s := range series {
 		total, attempts = total+served(s), max(attempts, s.Answered+s.Failed)
 		failed, atSurvivors, dropped, late = failed+s.Failed, atSurvivors+s.FailedAtSurvivors, dropped+s.Dropped, late+s.Late
-		behind, due = behind+s.DroppedAtSurvivors+s.Late, due+s.DroppedAtSurvivors+s.Attempts
 		for code, n := range s.Codes {
 			codes[code] += float64(n)
 		}
@@ -124,7 +127,9 @@ func (r *report) callers(series []check.Second) {
 		total/float64(len(series)), slices.Min(each(series, served)), attempts, spread(series, 0, readP99), spread(series, 0, writeP99))
 	r.line(" failed %d, at survivors %d%s; generator dropped %d, late %d, probes late ms %s",
 		failed, atSurvivors, causes, dropped, late, spread(series, 0, probesLate))
-	r.out.WriteString(load.Shortfall(behind, due))
+	_, outside := r.survivors(p)
+	r.line(" survivors' p99 ms: read %.0f, write %.0f", p99(outside.Reads), p99(outside.Writes))
+	r.out.WriteString(shortfall(series))
 }
 
 // rates has the figures of each host of a role for which they are known.
@@ -226,6 +231,9 @@ func (r *report) control(p period) {
 		lasted("unsettled", func(m figures) bool { return m["cells_unsettled"] > 0 }),
 		cmp.Or(lasted("short of three copies", shortOfCopies), "; three copies throughout"),
 		lasted("gateways behind", func(m figures) bool { return m["gateways_current"] < 0.99*m["gateways"] }))
+	if backups := where(leaders, func(s sighting) bool { return s.Metrics["backup_on"] != 0 }); len(backups) > 0 {
+		r.line(" the backup's age, s: %s", spread(backups, 1, func(s sighting) float64 { return s.Metrics["backup_age_seconds"] }))
+	}
 
 	moves := where(r.events, func(e admin.Event) bool { return e.Cell != nil && e.State != 0 && p.has(r.at(e)) })
 	if len(moves) == 0 {
@@ -258,81 +266,7 @@ func (r *report) faults(p period) {
 	}
 }
 
-// cellOutage is one fault's effect on a cell, at the surviving site where it was worst.
-type cellOutage struct {
-	check.CellOutage
-	id        cell.ID
-	wait, gap float64
-	from      float64
-	site      string
-}
-
-func (r *report) outage(step Step, fault int) {
-	var cells []cellOutage
-	for _, c := range r.traffic.Cells {
-		o := cellOutage{CellOutage: c.Faults[fault], id: c.Cell}
-		for site, w := range o.Sites {
-			o.wait = max(o.wait, w.Length.Seconds())
-			if w.Gap.Seconds() >= o.gap {
-				o.gap, o.from, o.site = w.Gap.Seconds(), w.GapFrom.Seconds(), site
-			}
-		}
-		if len(o.Sites) > 0 {
-			cells = append(cells, o)
-		}
-	}
-	gap := func(o cellOutage) float64 { return o.gap }
-	r.ranks("gap", each(cells, gap))
-	if step.Do != "outside" { // A wait counts from the fault's instant, which is then unknown.
-		r.ranks("wait", each(cells, func(o cellOutage) float64 { return o.wait }))
-	}
-	for _, o := range top(cells, slowestCells, gap) {
-		p := period{o.from, o.from + o.gap}
-		r.line("  cell %d: %.2f from %.1f via %s; %s; %s; late %.2f", o.id, o.gap, o.from-float64(step.At), o.site,
-			strings.Join(distinct([]string{r.pair(o.id, p.begin, p), r.pair(o.id, p.end, p)}), " > "),
-			cmp.Or(counted(o.Codes), "none failed"), o.Late.Seconds())
-	}
-}
-
-func (r *report) ranks(what string, values []float64) {
-	slices.Sort(values)
-	if len(values) == 0 {
-		return
-	}
-	ranks := fmt.Sprintf("slowest %.2f", values[len(values)-1])
-	for _, rank := range []struct {
-		name string
-		nth  int
-	}{{"10th", 10}, {"51st", 51}, {"100th", 100}, {"fastest", len(values)}} {
-		if rank.nth <= len(values) {
-			ranks += fmt.Sprintf(", %s %.2f", rank.name, values[len(values)-rank.nth])
-		}
-	}
-	r.line(" cells' longest %s: %s", what, ranks)
-}
-
-// pair names a cell's home and standby at a time, each with how busy its host was in a period.
-func (r *report) pair(id cell.ID, at float64, p period) string {
-	stores := []string{"?"}
-	if int(id) < len(r.before.Cells) {
-		stores = []string{r.before.Cells[id].HomeStore, r.before.Cells[id].StandbyStore}
-	}
-	for _, e := range r.events {
-		if e.Cell != nil && *e.Cell == id && r.at(e) <= at && (e.State == cell.Open || e.State == cell.Serving) {
-			stores = []string{e.Home, e.Standby}
-		}
-	}
-	return strings.Join(each(stores, func(name string) string {
-		for _, n := range where(r.nodes, func(n Node) bool { return n.Name == name }) {
-			if host := r.usage[n.Host].host(p); host != nil {
-				return fmt.Sprintf("%s(%.0f)", short(name), host["busy"])
-			}
-		}
-		return short(name)
-	}), "+")
-}
-
-// timeline has a line for each second.
+// timeline has a line for each second. Its failures and latencies are those of surviving sites.
 func (r *report) timeline() string {
 	r.out.Reset()
 	r.line("  s  served  failed  read_p99 write_p99 probes_late  store_busy  load_busy")
@@ -340,7 +274,7 @@ func (r *report) timeline() string {
 		busy := func(role cell.Role) string {
 			return spread(r.rates(role, period{float64(at) + 0.5, float64(at) + 0.501}), 0, func(f figures) float64 { return f["busy"] })
 		}
-		r.line("%3d %7.0f %7d %9.0f %9.0f %11.0f %11s %10s", at, served(s), s.FailedAtSurvivors, readP99(s), writeP99(s), probesLate(s), busy(cell.RoleStore), busy(roleLoad))
+		r.line("%3d %7.0f %7d %9.0f %9.0f %11.0f %11s %10s", at, served(s), s.FailedAtSurvivors, p99(s.Survivors.Reads), p99(s.Survivors.Writes), probesLate(s), busy(cell.RoleStore), busy(roleLoad))
 	}
 	return r.out.String()
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -25,7 +26,7 @@ type figures = map[string]float64
 // sample is a machine and its nodes at one time.
 type sample struct {
 	At float64 `json:"at"`
-	// Host has the machine's counters, which only rise until it boots again.
+	// Host has the machine's cores, and its counters, which only rise until it boots again.
 	Host  figures               `json:"host"`
 	Nodes map[string]nodeSample `json:"nodes"`
 }
@@ -95,7 +96,7 @@ func counters(disks []string) figures {
 	stat := words("/proc/stat")
 	kernel, steal, iowait := number(stat, 3)+number(stat, 6)+number(stat, 7), number(stat, 8), number(stat, 5)
 	busy := number(stat, 1) + number(stat, 2) + kernel + steal
-	c := figures{"ticks": busy + number(stat, 4) + iowait, "busy": busy, "steal": steal, "kernel": kernel, "iowait": iowait}
+	c := figures{"ticks": busy + number(stat, 4) + iowait, "busy": busy, "steal": steal, "kernel": kernel, "iowait": iowait, "cores": float64(runtime.NumCPU())}
 	for _, device := range disks {
 		stat := words(filepath.Join(filepath.Dir(device), "stat"))
 		c["read"] += sectorBytes * number(stat, 2)

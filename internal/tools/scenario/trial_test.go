@@ -44,6 +44,7 @@ func listHosts() (hosts []string, list string) {
 
 const loopbackPlan = `{
   "users": 1000, "entries": 2000, "gateways": 6, "rate": 100, "probe_every": "3s", "seconds": 16, "steady": [1, 4],
+  "aims": {"outage_ms": 1, "answered_percent": 1, "read_p99_ms": 60000, "server_cores": 100000},
   "skew_ms": 500, "balance": true, "round_trips_ms": [[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0]],
   "steps": [
     {"name": "a pretended cut", "do": "cut", "on": "c-store-1", "at": 1, "until": 2, "surge": 2},
@@ -93,16 +94,20 @@ func TestTrialOnManyHosts(t *testing.T) {
 	on(hosts, "seed")
 	on(hosts, "start")
 	on(hosts[:1], "ready")
-	out := on(hosts, "run", "--start", fmt.Sprint(time.Now().Unix()+8))
+	out := on(hosts, "run", "--start", fmt.Sprint(time.Now().Unix()+10))
 	t.Log(out)
 	for _, want := range []string{
 		`processes: gateway 6, controller 5, store 5`, `served/s mean [1-9]`, `(?m)^ store +\d+/\d+ .* \| \d+/\d+ [1-9]\d*$`, `(?m)^ load +\d`,
 		`cut 127\S+ at 0\.`, `froze e-\S+ at 0\.\d+, and 1 more`, `killed .-controller after it isolated cell`, `moves: .*store_dead \d+`,
 		`cells' longest wait: slowest`, `cell \d+: .* via [a-d]; .1\(\d+\)\+.1`, `write latency above floor: p50`, `check: PASS`,
+		`cell \d+: \S+ via [a-d] = `, `MISSED outage of site e`, `met +answered`, `met +server cores: [1-9]`, `survivors' p99 ms: read [1-9]`,
 	} {
 		if !regexp.MustCompile(want).MatchString(out) {
 			t.Errorf("the report lacks %s", want)
 		}
+	}
+	if reports, _ := filepath.Glob(filepath.Join(dir, hosts[15], "reports", "*", "*")); len(reports) != 5 {
+		t.Errorf("the report's folder has %v", reports)
 	}
 	if strings.Contains(out, "MISSING") {
 		t.Error("something is missing from the report")

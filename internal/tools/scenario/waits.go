@@ -15,8 +15,7 @@ const slowestMoves = 3
 // waits gives the longest write of a period, and then what planned moves cost their own cells.
 // The first is often a slow host's doing, which the second tells apart.
 func (r *report) waits(p period) {
-	series := r.traffic.Series
-	series = series[min(int(p.begin), len(series)):min(int(p.end), len(series))]
+	series := r.series(part{begin: int(p.begin), end: int(p.end)})
 	if len(series) == 0 {
 		return
 	}
