@@ -53,6 +53,9 @@ func newRig(b *testing.B, s shape) *rig {
 	if s.routers {
 		options.Routers, options.GatewaysPerHost = 1, 1
 	}
+	if s.host > 0 {
+		options.Routers, options.Gateways, options.GatewaysPerHost, options.HTTPS = 1, s.host, s.host, true
+	}
 	r.pin(os.Getpid(), r.fast)
 	b.Cleanup(func() { r.pin(os.Getpid(), all) })
 

@@ -30,6 +30,8 @@ type shape struct {
 	routers   bool
 	slow      func(lab.Node) bool
 	busyLoops int
+	// host, unless zero, gives each site a host of so many HTTPS gateways, with their router.
+	host int
 }
 
 func isStore(n lab.Node) bool { return n.Role == cell.RoleStore }

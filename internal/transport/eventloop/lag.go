@@ -30,13 +30,24 @@ type lag struct {
 	events   float64
 	gap      time.Duration
 	hostFull bool
+	// wait is the gap that input has lately met, so each counts by its length. A lull shows that there is none.
+	wait time.Duration
 }
+
+// slow reports whether input waits long for its turn. It says so well before the loop is behind: on a
+// host of many, that much time spent on handshakes is enough to lose every caller who is in a hurry.
+func (g *lag) slow() bool { return g.wait > lateAfter || g.late && g.behind.Load() }
 
 // beginTurn is told whether the loop had been waiting for input, and whether its host is full.
 func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	gap := now - g.began
 	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited || hostFull
 	g.events, g.gap, g.hostFull = g.events+(float64(events)-g.events)/4, g.gap+(gap-g.gap)/4, hostFull
+	if waited {
+		g.wait = 0
+	} else {
+		g.wait += time.Duration(float64(min(gap, longTurn)-g.wait) * min(float64(gap)/float64(longTurn), 0.5))
+	}
 	if g.late {
 		g.debt = min(g.debt+min(gap, behindAfter/4), behindAfter)
 	} else {

@@ -27,12 +27,15 @@ const (
 	fullTurn = 256
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
-	greetingsPerThread = 8
+	greetingsPerThread = 4
 	// crowdedAfter is the wait in the lobby that shows a crowd.
 	crowdedAfter = 400 * time.Millisecond
 	// A server that is behind lets in a client in each rationGap at least. With none at all, those who
 	// keep it busy could keep all others out.
 	rationGap = 250 * time.Millisecond
+	// A door that has been narrowed stays so until its short queue has sufficed for calmAfter. While it is shut, that
+	// queue is still emptied once in freshFor: it is served in order, and would hold only clients about to give up.
+	calmAfter, freshFor = time.Second, 50 * time.Millisecond
 	// longestQueue is cut by the kernel to its own limit.
 	longestQueue = math.MaxUint16
 )
@@ -46,33 +49,44 @@ type door struct {
 	shut  bool
 	// crowded says, to any goroutine, that the queue is short.
 	crowded atomic.Bool
-	// queued says that the last turn to accept may have left some in the queue.
-	queued bool
+	// queued says that the last turn to accept may have left some in the queue, and leftOver that it may
+	// have left any number, from before the queue was shortened.
+	queued, leftOver bool
 	// served counts the events since admittedAt, when a client was last let in.
 	served                 int
 	admittedAt, acceptedAt time.Duration
+	// filledAt is when the queue was last found full.
+	filledAt time.Duration
 }
 
-// tend ends each turn of the first loop. It reports whether new clients are left waiting.
+// tend ends each turn of the first loop. It reports whether new clients may be waiting. The loop then
+// keeps turning, so that the gaps between its turns show how short of processor time it is.
 func (s *Server) tend(events []poll.Event) (backlog bool) {
 	s.fitLoops()
 	s.served += len(events) * s.Loops()
-	if s.shut && s.allowance() > 0 || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener }) {
+	if s.shut && (s.allowance() > 0 || s.now()-s.acceptedAt >= freshFor) || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener }) {
 		s.acceptedAt = s.now()
 		s.acceptSome()
 	}
 	backlog = s.greetSome()
 	s.fitDoor()
-	return backlog
+	return backlog || s.narrow()
 }
 
 // acceptSome outlasts a shortage of files or memory: the next turn tries again.
 func (s *Server) acceptSome() {
-	for range fullTurn {
+	most := min(fullTurn, s.queue+1) // Linux keeps one more than it is asked to.
+	if s.leftOver {
+		most = fullTurn
+	}
+	for taken := range most {
 		fd, err := accept(s.listener)
-		s.queued = !poll.WouldBlock(err)
+		s.queued, s.leftOver = !poll.WouldBlock(err), taken == fullTurn-1
 		if err != nil {
 			return
+		}
+		if taken == s.queue {
+			s.filledAt = s.now()
 		}
 		if s.Conns() >= s.cfg.MaxConns {
 			s.evict()
@@ -85,8 +99,9 @@ func (s *Server) acceptSome() {
 	}
 }
 
-// rationed reports whether more clients would only lengthen the wait of those who are in.
-func (s *Server) rationed() bool { return s.first.lag.late && s.Behind() }
+// rationed reports whether more clients would only lengthen the wait of those who are in. One slow loop among
+// several shows no more than an uneven deal.
+func (s *Server) rationed() bool { return s.first.lag.slow() && (s.Loops() == 1 || s.Behind()) }
 
 // allowance is how many clients the present turn may let in.
 func (s *Server) allowance() int {
@@ -106,7 +121,7 @@ func (s *Server) narrow() bool { return s.queue < longestQueue }
 // Crowded reports whether most new clients are being ignored.
 func (s *Server) Crowded() bool { return s.crowded.Load() }
 
-// fitDoor has the kernel ignore most of a crowd, until the lobby is empty. Merely
+// fitDoor has the kernel ignore most of a crowd, until it has gone. Merely
 // to accept and close them all can take the whole processor, and the listener's
 // queue, which is served in order, would then hold only clients that have left.
 func (s *Server) fitDoor() {
@@ -114,6 +129,7 @@ func (s *Server) fitDoor() {
 	oldest := s.lobby.Front()
 	crowded := oldest != nil && (s.narrow() || s.now()-oldest.Value.(*Conn).entered > crowdedAfter)
 	s.mu.Unlock()
+	crowded = crowded || s.narrow() && s.now()-s.filledAt < calmAfter
 	s.crowded.Store(crowded)
 	queue := longestQueue
 	if crowded {

@@ -99,9 +99,6 @@ func (l *Loop) turnUntil(done func() bool) {
 		if l.absence.counted() > absent {
 			rest = 0 // Until the next look ends, new input cannot be told from old.
 		}
-		if backlog && s.rationed() {
-			backlog, rest = false, lateAfter
-		}
 		if !worked && !backlog {
 			due = began // A turn that found nothing does not put off the next.
 		}

@@ -38,6 +38,65 @@ func TestOnlyLastingLatenessIsBeingBehind(t *testing.T) {
 	turns(10, 30*time.Millisecond, 5, false, true)
 }
 
+func TestALoopIsSlowFromItsFirstLongGapUntilItHasTimeToSpare(t *testing.T) {
+	var g lag
+	var now time.Duration
+	turns := func(n int, gap time.Duration, waited, want bool) {
+		t.Helper()
+		for range n {
+			now += gap
+			g.beginTurn(now, 10, waited, false)
+		}
+		if g.slow() != want {
+			t.Errorf("after %d turns, %v apart: slow is %t", n, gap, !want)
+		}
+	}
+	turns(5, time.Second, true, false)
+	turns(100, 10*time.Millisecond, false, false)
+	turns(1, 60*time.Millisecond, false, true)
+	turns(3, 2*time.Millisecond, false, true) // On a full host, turns come in bunches.
+	turns(50, 2*time.Millisecond, false, false)
+	turns(1, time.Minute, false, true)
+	turns(1, time.Millisecond, true, false)
+}
+
+// The door once opened wide whenever the lobby emptied, and a host spent a quarter of its time on clients who had left.
+func TestTheDoorStaysNarrowWhileItsQueueKeepsFilling(t *testing.T) {
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false)
+	listener := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0")).(*net.TCPListener)
+	address := listener.Addr().String()
+	s := must(New(listener, usual(secure(func(string) {}))))
+	defer s.Close()
+	pass := func(d time.Duration) { s.origin = s.origin.Add(-d) }
+
+	s.queue = 1
+	pass(time.Hour)
+	for range 2 {
+		defer must(new(net.Dialer).DialContext(t.Context(), "tcp", address)).Close()
+	}
+	eventually(t, "both are queued", func() bool {
+		return must(unix.GetsockoptTCPInfo(s.listener, unix.IPPROTO_TCP, unix.TCP_INFO)).Unacked == 2
+	})
+	s.acceptSome()
+	if s.filledAt < time.Hour {
+		t.Error("the queue was not seen to be full")
+	}
+	for _, c := range s.first.all() {
+		c.free()
+	}
+	s.filledAt = s.now() + time.Minute // However slow this machine is.
+	s.fitDoor()
+	if !s.Crowded() {
+		t.Error("the door was opened as soon as the lobby was empty")
+	}
+	pass(time.Minute + calmAfter)
+	s.fitDoor()
+	if s.Crowded() || s.narrow() {
+		t.Error("the door stays narrow after the crowd has gone")
+	}
+}
+
 // swamped is a Worker that, while slow, always has work and takes at least 30 ms over it. Every turn is then late, on any machine.
 type swamped struct {
 	endTurn
