@@ -38,10 +38,6 @@ type AccessHints struct {
 	Resident string
 	// Keys, unless it is nil, lets a store fetch many requests' rows from memory at once.
 	Keys KeyGuesser
-	// Sparse has no effect.
-	//
-	// Deprecated: List the table in Schema.AppendOnly, whose absent keys cost little to look for.
-	Sparse byte
 }
 
 // KeyGuesser appends to keys, with no values, those that a message will probably read. It must be quick,

@@ -136,7 +136,7 @@ func TestViewOutlivesChangesAndErase(t *testing.T) {
 
 // Images, key filters and iterators must follow the tables whenever they change.
 func TestGetNeverAnswersWithAnOldValue(t *testing.T) {
-	for _, hints := range []kv.AccessHints{{}, {Resident: "k"}, {Resident: "ak"}, {Sparse: 'k'}} {
+	for _, hints := range []kv.AccessHints{{}, {Resident: "k"}, {Resident: "ak"}} {
 		t.Run(fmt.Sprint(hints), func(t *testing.T) { testGetAfterChanges(t, hints) })
 	}
 }

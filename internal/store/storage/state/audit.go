@@ -18,12 +18,8 @@ const (
 	auditStepBytes = 256 << 10
 	// A step begins with a seek in each segment, which costs about a fifth as much as seekBytes of rows.
 	seekBytes = 32 << 10
-	// The audit in the background rests auditRestFactor times as long as it works. A step that took
-	// longer than maxAuditStep was mostly a wait, and earns no more rest. None counts for less than minAuditStep,
-	// or the audit would never rest on a clock that stands still while it works, as a test's does.
-	auditRestFactor = 100
-	minAuditStep    = time.Millisecond
-	maxAuditStep    = 10 * time.Millisecond
+	// The audit in the background takes auditRest after each step, and so about a hundredth of a core.
+	auditRest = 100 * time.Millisecond
 	// auditGap lies between two states, so that small ones cost next to nothing.
 	auditGap = 250 * time.Millisecond
 )
@@ -152,19 +148,17 @@ func (f *Folder) runAuditor() {
 			if s := f.current[(first+i)%cell.Count].Load(); s.hasFlushed() {
 				f.rest(auditGap, nil)
 				if s.Sound() {
-					_ = s.auditFlushed(auditRestFactor) // A fault has been reported.
+					_ = s.auditFlushed(auditRest) // A fault has been reported.
 				}
 			}
 		}
 	}
 }
 
-// auditFlushed audits all of the state's files, and rests so many times as long as it works. It writes nothing.
-func (s *State) auditFlushed(restFactor time.Duration) error {
-	began := time.Now()
+// auditFlushed audits all of the state's files, with a pause after each step. It writes nothing.
+func (s *State) auditFlushed(pause time.Duration) error {
 	rest := func() error {
-		s.folder.rest(s.folder.giveWay(restFactor*min(max(time.Since(began), minAuditStep), maxAuditStep)), s.reopened)
-		began = time.Now()
+		s.folder.rest(s.folder.giveWay(pause), s.reopened)
 		return s.checkCurrent()
 	}
 	err := s.tryAuditHot(rest)
