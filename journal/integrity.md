@@ -47,8 +47,24 @@ After a crash of a cell's home, it answered balances, old keys and pages locally
 - With lineage went the rule that a disputed home fills no spare. A spare that had failed its audit then became the clone of an unconfirmed home, `verify` showed two against one, and discarding that home only began a second dispute. A home is now silent to its spare until its digests are confirmed.
 - `cell accept` took a copy whose account was stale or lost, though the next write would then replace a line of its ledger. It now refuses. Dropping the lines above the count would let one flipped bit delete sound history.
 
+## A table that is too large to load
+
+A third case was first left out. With no index for a hot table, and a standby that cannot check, the home audited that table once in its term. A compaction that lost or revived a row after that went unseen, and a write could rest on it.
+The model never had the gap, since its audit sees the rows as they are. The simulator hid it, by having a block's checksum fail in just that case.
+
+| Option | Verdict |
+|---|---|
+| Audit the table again for each batch of writes | Exact, but every write during a fill would wait for a flush and a whole table |
+| Check each compaction's output against the digests | Costs every store at all times, for a case that needs two faults and too little memory |
+| A stored digest for each small range of keys | Another format, and more bytes for each write |
+| **An audit counts for entries older than it, and for later ones until the files change** | Built. The state counts its flushes and compactions. Writes wait once after each, and only in that case |
+
+The others were judged on paper. The simulator's excuse is gone, and without the rule it loses money at seed 31000000000093.
+
+A forged row of history stays. Any check that one copy keeps can be forged with the row, and accidents are caught by a block's checksum, or by the sums at each merge. `TestAForgedRowOfHistoryCountsOnlyUntilAnAudit` pins what it can do.
+
 ## Left
 
-- [Three cases](../docs/guarantees.md#wrong-copies) pass every check. A compaction could once lose an idempotency key unseen. We weighed a stored digest for each small range of keys; [segments](segments.md) removed the cause instead.
+- [Two cases](../docs/guarantees.md#wrong-copies) pass every check. A compaction could once lose an idempotency key unseen. We weighed a stored digest for each small range of keys; [segments](segments.md) removed the cause instead.
 - A failover onto a standby with no copy is slower. With one site down and a second cut off, at 5,000 requests/s, the load dropped 3,060 and 1,573 requests, against 1,246 and 318 on 37f6551.
   The likely cause is that the term's first entry waits for audits of the tables that the machine scanned. Proving such a scan against the index of checksums would remove that wait.

@@ -157,6 +157,47 @@ func TestAStandbyThatCannotCheckWaitsForTheHomesOwnCheck(t *testing.T) {
 	}
 }
 
+// Such a table is audited for the first write, and a compaction then spoils it.
+func TestNoWriteRestsOnAWrongRowOfATableThatIsTooLargeToLoad(t *testing.T) {
+	for name, value := range map[string][]byte{"lost": nil, "stale": []byte("w"), "right": []byte("v")} {
+		s := seeded(hot, false)
+		home := s.named("a").copy()
+		home.Unloaded, home.AuditPolls = true, 3
+		if out := s.do(t, openOnAB+"; "+fillD+"; write a a00008!; run 1s"); !strings.HasSuffix(out, "a00008!: done v\n") {
+			t.Fatal(out)
+		}
+		home.Miscompact(row(7), value)
+		out := s.do(t, "write a a00007!; run 1s")
+		if right := name == "right"; strings.Contains(out, ": done") != right || strings.Contains(out, "a stands down") == right {
+			t.Errorf("with a row that is %s:\n%s", name, out)
+		}
+	}
+}
+
+// This is all that docs/guarantees.md allows a forger. With a standby that can check, TestOnlyTheCopyWithAWrongRowStandsDown has the writes.
+func TestAForgedRowOfHistoryCountsOnlyUntilAnAudit(t *testing.T) {
+	for _, test := range []struct {
+		key, value, before, request, answer string
+	}{
+		{"a00070", "w", "", "read a a00070?", ": done w\n"},
+		{"a00070", "w", fillD, "write a a00070!", ": done w\n"},
+		{"a00007", "", fillD, "read a a00007?", ": done\n"},
+		{"a00007", "", fillD, "write a a00007!", ": done\n"},
+	} {
+		s := seeded(appendOnly, false)
+		s.do(t, strings.TrimSuffix(openOnAB+"; "+test.before, "; "))
+		home := s.named("a")
+		home.copy().Miscompact([]byte(test.key), []byte(test.value))
+		if out := s.do(t, test.request+"; run 1s"); out != test.request+test.answer {
+			t.Errorf("%+v: got %q, so the guarantees are out of date", test, out)
+		}
+		home.group.Discard(s.now, theCell, home.copy().Scrub())
+		if out := s.do(t, test.request+"; run 1s"); strings.Contains(out, ": done") || !home.report.Unsound {
+			t.Errorf("%+v, after the audit:\n%s", test, out)
+		}
+	}
+}
+
 // The home's own check cannot see this row's loss, but its disk has kept the entry from committing.
 func TestAWriteInDoubtThatOnlyTheHomeHasCheckedIsNotCommitted(t *testing.T) {
 	s := seeded(appendOnly, false)

@@ -116,6 +116,8 @@ type Audited interface {
 type Audit interface {
 	// Result does not wait. If the state is replaced or erased meanwhile, it may be anything.
 	Result() (done bool, err error)
+	// Current reports, once it has passed, whether reads still use the very files that it read.
+	Current() bool
 }
 
 // Machine is the application in a cell, for one term of a home.

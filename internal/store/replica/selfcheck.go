@@ -14,8 +14,27 @@ import (
 // selfCheck is that part of a home.
 type selfCheck struct {
 	checker
-	// audits has, by table, those that it has begun in this term.
-	audits map[byte]Audit
+	// audits has, by table, the last that it has begun in this term.
+	audits map[byte]*ownAudit
+}
+
+// ownAudit is an audit that began when the log ended at a position.
+type ownAudit struct {
+	Audit
+	after cell.Position
+}
+
+// covers reports whether an audit that has passed saw the rows that an entry was made from. A flush or a
+// compaction may lose a row or revive one, so the entry must be the older, or none may have come between.
+func (a *ownAudit) covers(p cell.Position) bool { return p <= a.after || a.Current() }
+
+// tooOldFor reports whether an entry needs another audit than this one, which may be nil.
+func (a *ownAudit) tooOldFor(p cell.Position) bool {
+	if a == nil {
+		return true
+	}
+	done, err := a.Result()
+	return done && err == nil && !a.covers(p)
 }
 
 // checkedThrough is how far the log has been checked, by the standby or by its home.
@@ -33,7 +52,7 @@ func (h *home) checkOwn(through cell.Position) error {
 		if integrity.Confirms(e) {
 			return nil // Only another copy can do that.
 		}
-		if ready, err := h.auditsPassed(e.Reads); err != nil || !ready {
+		if ready, err := h.auditsPassed(p, e.Reads); err != nil || !ready {
 			return err
 		}
 		if err := h.own.moveTo(h.Copy, thorough{h.disk}, p-1); err != nil {
@@ -59,9 +78,9 @@ func (t thorough) Get(key []byte) ([]byte, error) {
 	return t.Reread(key)
 }
 
-// auditsPassed reports whether each hot table that was scanned, or read without proof, has been audited in this
-// term [audit-unproven]. It begins the audits that are missing. Those of other tables would take as long as the history is.
-func (h *home) auditsPassed(reads kv.Changes) (bool, error) {
+// auditsPassed reports whether each hot table that an entry scanned, or read without proof, has passed an audit
+// that covers it [audit-unproven]. It begins the audits that are missing. Those of other tables would take as long as the history is.
+func (h *home) auditsPassed(p cell.Position, reads kv.Changes) (bool, error) {
 	passed := true
 	for len(reads) > 0 {
 		var key []byte
@@ -78,26 +97,27 @@ func (h *home) auditsPassed(reads kv.Changes) (bool, error) {
 			if h.schema.IsAppendOnly(byte(table)) {
 				continue
 			}
-			done, err := h.auditOf(byte(table), last).Result()
+			audit := h.auditOf(p, byte(table), last)
+			done, err := audit.Result()
 			if err != nil {
 				return false, err
 			}
-			passed = passed && done
+			passed = passed && done && audit.covers(p)
 		}
 	}
 	return passed, nil
 }
 
-// auditOf returns this term's audit of a hot table. A new one also takes the hot tables that follow, as far as limit.
-func (h *home) auditOf(table, limit byte) Audit {
-	if audit := h.own.audits[table]; audit != nil {
+// auditOf returns an audit of a hot table that may cover an entry. A new one also takes the hot tables that follow, as far as limit.
+func (h *home) auditOf(p cell.Position, table, limit byte) *ownAudit {
+	if audit := h.own.audits[table]; !audit.tooOldFor(p) {
 		return audit
 	}
 	last := table
-	for last < limit && !h.schema.IsAppendOnly(last+1) && h.own.audits[last+1] == nil {
+	for last < limit && !h.schema.IsAppendOnly(last+1) && h.own.audits[last+1].tooOldFor(p) {
 		last++
 	}
-	audit := h.disk.Audit(table, last)
+	audit := &ownAudit{h.disk.Audit(table, last), h.log.last()}
 	for t := int(table); t <= int(last); t++ {
 		h.own.audits[byte(t)] = audit
 	}

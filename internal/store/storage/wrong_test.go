@@ -195,6 +195,44 @@ func TestAnEntryThatDoesNotFitStopsTheCopy(t *testing.T) {
 	}
 }
 
+func TestAnAuditIsCurrentUntilTheFilesChange(t *testing.T) {
+	for name, change := range map[string]func(*home){
+		"a flush":     func(h *home) { h.put("h2", "x"); h.Flush() },
+		"a wrong row": func(h *home) { must(h, h.copy().state().Plant(state.WrongRow{Key: []byte("h1"), OnDisk: true})) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := newHome(t)
+			h.put("h1", "x")
+			h.settle()
+			h.put("h3", "x") // The audit's own flush does not count.
+			a := h.copy().Audit('h', 'h')
+			synctest.Wait()
+			h.put("h4", "x")
+			if done, err := a.Result(); !done || err != nil || !a.Current() {
+				t.Fatalf("the audit is done: %t, current: %t, %v", done, a.Current(), err)
+			}
+			if change(h); a.Current() {
+				t.Errorf("the audit outlasts %s", name)
+			}
+		})
+	}
+}
+
+// No checksum shows a row of history that a forger has added or removed.
+func TestAForgedRowOfHistoryIsReadWithoutProofUntilAnAudit(t *testing.T) {
+	eachWrongRow(t, "k", func(h *home, row state.WrongRow) {
+		if row.Altered || !row.OnDisk {
+			return
+		}
+		if value, proven, err := h.copy().Prove(row.Key); string(value) != string(row.Value) || proven || err != nil {
+			h.Errorf("got %q, proven: %t, %v", value, proven, err)
+		}
+		h.wantWrong("the audit", h.audit())
+		_, err := h.copy().Get(row.Key)
+		h.wantWrong("the next read", err)
+	})
+}
+
 func TestAHugeHotTableLeavesTheOthersProven(t *testing.T) {
 	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {

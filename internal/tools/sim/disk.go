@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
@@ -104,8 +103,6 @@ type copyDisk struct {
 	// record and span are as the copy has them, with the writes under way.
 	record cell.Record
 	span   cell.Span
-	// auditedIn has the term in which each table's last audit began.
-	auditedIn [integrity.LastTable + 1]cell.Epoch
 
 	// fetching is the store that a snapshot is coming from.
 	fetching   cell.NodeID

@@ -39,10 +39,13 @@ func (c *engineCopy) mayMisread(key, got []byte) bool {
 	}))
 }
 
-// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen.
+// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged in a write buffer.
 func (c *engineCopy) onlyAnAuditShows(key []byte) bool {
 	return slices.ContainsFunc(c.host.planted, func(r state.WrongRow) bool {
-		return !r.Altered && bytes.Equal(r.Key, key) && (r.OnDisk || r.Value != nil && !wallet.Schema.IsAppendOnly(key[0]))
+		if wallet.Schema.IsAppendOnly(key[0]) {
+			return !r.Altered && bytes.Equal(r.Key, key) && r.OnDisk
+		}
+		return !r.Altered && bytes.Equal(r.Key, key) && !r.OnDisk && r.Value != nil
 	})
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
 )
@@ -106,7 +105,7 @@ func (w *world) spoilRow(s *storeHost, h *history) string {
 		c.Misread(key, value)
 		kind += " in memory"
 	default:
-		w.books.must(c.State().Apply(kv.Changes{}.Add(key, value)))
+		c.Miscompact(key, value)
 		c.noteUnseen(key)
 		kind += " on disk"
 	}
@@ -140,36 +139,23 @@ func (c *copyDisk) loadLater() {
 	}
 }
 
-// A home whose standby cannot check has no way to see a row that has left its disk, or gone stale, since the table's last audit,
-// unless that is in memory or a block's checksum fails (docs/guarantees.md). So in just that case the simulator has a block's checksum fail.
+// A home whose standby cannot check has no way to see that a row of history has left its disk, unless a block's checksum
+// fails (docs/guarantees.md). It takes a forger to mend that, so in just that case the simulator has it fail.
 
 // unseenRow names such a row at a store.
 type unseenRow struct {
 	cell cell.ID
 	key  string
-	// term is the one whose audit it has escaped. It is zero for an append-only table, which no term audits.
-	term cell.Epoch
 }
 
 func (c *copyDisk) noteUnseen(key []byte) {
-	row := unseenRow{cell: c.history.id, key: string(key)}
-	if !wallet.Schema.IsAppendOnly(key[0]) {
-		row.term = max(c.auditedIn[key[0]], 1)
+	if wallet.Schema.IsAppendOnly(key[0]) {
+		c.store.unseen = append(c.store.unseen, unseenRow{c.history.id, string(key)})
 	}
-	c.store.unseen = append(c.store.unseen, row)
-}
-
-func (c *copyDisk) Audit(first, last byte) replica.Audit {
-	for table := int(first); table <= int(last); table++ {
-		c.auditedIn[table] = c.record.Term()
-	}
-	return c.Copy.Audit(first, last)
 }
 
 func (c *copyDisk) Reread(key []byte) ([]byte, error) {
-	unseen := slices.ContainsFunc(c.store.unseen, func(r unseenRow) bool {
-		return r.cell == c.history.id && r.key == string(key) && (r.term == 0 || r.term == c.record.Term())
-	})
+	unseen := slices.Contains(c.store.unseen, unseenRow{c.history.id, string(key)})
 	if unseen && len(c.Doubts.Suspect) == 0 {
 		if err := c.Scrub(); err != nil {
 			c.store.w.count("wrong rows that only a block's checksum shows")

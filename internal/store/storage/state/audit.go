@@ -104,7 +104,18 @@ func (a *audit) step() (more bool, err error) {
 }
 
 // Audit is an audit that runs by itself. It implements replica.Audit.
-type Audit struct{ result atomic.Pointer[error] }
+type Audit struct {
+	result atomic.Pointer[error]
+	// rewrites are the state's, of which ended had ended before it read a row.
+	rewrites *rewrites
+	ended    uint64
+}
+
+// rewrites counts the flushes and compactions of a database.
+type rewrites struct{ begun, ended atomic.Uint64 }
+
+// Current reports whether none has been under way since an audit that has passed began to read.
+func (a *Audit) Current() bool { return a.rewrites.begun.Load() == a.ended }
 
 // Result does not wait.
 func (a *Audit) Result() (done bool, err error) {
@@ -116,13 +127,14 @@ func (a *Audit) Result() (done bool, err error) {
 
 // Audit begins to audit some tables, with all that has been applied, as fast as it can.
 func (s *State) Audit(first, last byte) *Audit {
-	a := new(Audit)
+	a := &Audit{rewrites: &s.rewrites}
 	s.doubts.Add(1)
 	s.folder.workers.Go(func() {
 		s.auditing.Lock()
 		defer s.auditing.Unlock()
 		v, err := s.view()
 		if err == nil {
+			a.ended = v.rewritesEnded
 			err = errors.Join(v.auditTables(first, last, s.checkCurrent), v.Close())
 		}
 		if err == nil {

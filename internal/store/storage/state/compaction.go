@@ -78,15 +78,24 @@ func (g *gate) run(db pebble.DBForCompaction) {
 		retry = nil
 		if !g.state.writable.Load() || !g.state.Sound() {
 			retry = time.After(gatePoll)
-		} else if db.Schedule(g) {
-			<-g.ended
-			g.ask()
+		} else {
+			g.compact(db)
 		}
 		g.state.compacting.Unlock()
 		<-slots
 		if err := g.failure.Swap(nil); err != nil {
 			g.state.reportBetweenFlushes(*err)
 		}
+	}
+}
+
+// compact runs the compaction that is due, if one still is.
+func (g *gate) compact(db pebble.DBForCompaction) {
+	g.state.rewrites.begun.Add(1)
+	defer g.state.rewrites.ended.Add(1)
+	if db.Schedule(g) {
+		<-g.ended
+		g.ask()
 	}
 }
 

@@ -248,6 +248,8 @@ func (s *State) adopt(db *pebble.DB, t *trail, paths []string) error {
 			s.folder.Log.Warn("could not add to a copy's history", "cell", s.name.cell, "error", err)
 		}
 	}
+	s.rewrites.begun.Add(1)
+	defer s.rewrites.ended.Add(1)
 	return files.AsDamage(db.Ingest(context.Background(), paths)) // It reads the tables that are there.
 }
 

@@ -87,7 +87,8 @@ type State struct {
 	// says as much of a snapshot that reused its segments.
 	distrusted, segmentsDistrusted atomic.Bool
 	// doubts counts the audits that were asked for, and have not passed.
-	doubts atomic.Int64
+	doubts   atomic.Int64
+	rewrites rewrites
 	// keptAt is when the state was erased, if it is a kept one.
 	keptAt  time.Time
 	history struct {

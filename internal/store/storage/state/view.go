@@ -19,6 +19,8 @@ type View struct {
 	state    *State
 	snapshot *pebble.Snapshot
 	flushedRows
+	// rewritesEnded is the state's count from just before the snapshot.
+	rewritesEnded uint64
 }
 
 // View returns a cell's state at no earlier an entry than was applied before the
@@ -45,10 +47,11 @@ func (s *State) tryView() (*View, error) {
 
 // viewOf takes over a use of the state.
 func (s *State) viewOf(db *pebble.DB) (_ *View, err error) {
+	ended := s.rewrites.ended.Load()
 	s.mu.Lock() // A flush adds its segments first, so these reach at least as far as the snapshot.
 	snapshot, segments := db.NewSnapshot(), s.mu.segments.Hold()
 	s.mu.Unlock()
-	v := &View{s, snapshot, flushedRows{db: snapshot, segments: segments}}
+	v := &View{s, snapshot, flushedRows{db: snapshot, segments: segments}, ended}
 	v.header, err = readHeader(snapshot)
 	if err != nil {
 		return nil, errors.Join(v.noteDamage(err), v.Close())

@@ -91,6 +91,8 @@ type Copy struct {
 	Unloaded bool
 	// AuditPolls is how often an audit says that it is not done.
 	AuditPolls int
+	// rewrites counts the flushes and compactions.
+	rewrites int
 	// Misses, if set, says whether a read that is tried misses in memory.
 	Misses func() bool
 
@@ -112,7 +114,7 @@ func (c *Copy) State() State { return c.state }
 func (c *Copy) Snapshot() State { return c.state.clone() }
 
 // Flush makes the applied state durable.
-func (c *Copy) Flush() { c.flushed = c.state.clone() }
+func (c *Copy) Flush() { c.flushed, c.rewrites = c.state.clone(), c.rewrites+1 }
 
 // Flushed is the last applied entry that is durable.
 func (c *Copy) Flushed() cell.Mark { return c.flushed.Mark }

@@ -77,6 +77,12 @@ func (c *Copy) Alter(key, value []byte) {
 	c.state.altered[string(key)] = true
 }
 
+// Miscompact gives a row on disk another value with a good checksum, or none, as a faulty compaction would.
+func (c *Copy) Miscompact(key, value []byte) {
+	c.rewrites++
+	_ = c.state.Apply(kv.Changes{}.Add(key, value)) // It is well formed.
+}
+
 // Misread has Get give another value for a row, with a good checksum, or none. The row on disk stays right.
 func (c *Copy) Misread(key, value []byte) {
 	if c.misread == nil {
@@ -204,12 +210,16 @@ type audit struct {
 	of    *Copy
 	polls int
 	err   error
+	// rewrites is the copy's count as it began.
+	rewrites int
 }
 
 // Audit implements replica.Disk.
 func (c *Copy) Audit(first, last byte) replica.Audit {
-	return &audit{c, c.AuditPolls, errors.Join(c.health(), c.state.audit(first, last))}
+	return &audit{c, c.AuditPolls, errors.Join(c.health(), c.state.audit(first, last)), c.rewrites}
 }
+
+func (a *audit) Current() bool { return a.rewrites == a.of.rewrites }
 
 func (a *audit) Result() (bool, error) {
 	if a.polls > 0 {
