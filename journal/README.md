@@ -21,6 +21,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [A return that nobody notices](return.md) | Why a site's return hurt, and how failback gives way. |
 | [Routers](routers.md) | How thousands of gateways share packets. |
 | [A loop for each core](a-loop-for-each-core.md) | How a store uses a large machine. |
+| [What a request costs a store](store-costs.md) | Where its time goes, what each change saved, and how cells are dealt to workers. |
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
 

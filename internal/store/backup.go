@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
 // archived is the store as a backup.Store.
@@ -21,15 +22,16 @@ func (a archived) View(id cell.ID) (backup.View, error) {
 }
 
 func (a archived) Cut(n uint64) {
-	for _, w := range a.workers {
-		w.do(func(time.Duration) { w.group.Cut(n) })
+	a.cut.Store(n)
+	for _, w := range a.everyWorker {
+		w.do(task{run: func(_ time.Duration, g *replica.Group) { g.Cut(n) }})
 	}
 }
 
 func (a archived) Standstill(ctx context.Context, id cell.ID) (cell.Mark, uint64, error) {
 	var applied cell.Mark
 	var cut uint64
-	if err := onWorkers(ctx, []*worker{a.workerOf(id)}, func(w *worker) { applied, cut = w.group.Standstill(id) }); err != nil {
+	if err := a.onCell(ctx, id, func(g *replica.Group) { applied, cut = g.Standstill(id) }); err != nil {
 		return cell.Mark{}, 0, err
 	}
 	return applied, cut, nil
@@ -37,13 +39,9 @@ func (a archived) Standstill(ctx context.Context, id cell.ID) (cell.Mark, uint64
 
 func (a archived) Homes(ctx context.Context) ([cell.Count]bool, error) {
 	var homes [cell.Count]bool
-	err := onWorkers(ctx, a.workers, func(w *worker) {
-		for id := range cell.Count {
-			if a.workerOf(cell.ID(id)) == w {
-				_, cut := w.group.Standstill(cell.ID(id))
-				homes[id] = cut != 0
-			}
-		}
+	err := a.onEachCell(ctx, func(g *replica.Group, id cell.ID) {
+		_, cut := g.Standstill(id)
+		homes[id] = cut != 0
 	})
 	if err != nil {
 		return [cell.Count]bool{}, err

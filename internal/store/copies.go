@@ -2,9 +2,9 @@ package store
 
 import (
 	"context"
-	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
@@ -25,14 +25,7 @@ func (c copies) ScanAside(id cell.ID, from, to []byte, visit func(key, value []b
 
 func (c copies) Marks(ctx context.Context) ([cell.Count]cell.Mark, error) {
 	var marks [cell.Count]cell.Mark
-	err := onWorkers(ctx, c.workers, func(w *worker) {
-		for id := range cell.Count {
-			if c.workerOf(cell.ID(id)) == w {
-				marks[id] = w.group.Applied(cell.ID(id))
-			}
-		}
-	})
-	if err != nil {
+	if err := c.onEachCell(ctx, func(g *replica.Group, id cell.ID) { marks[id] = g.Applied(id) }); err != nil {
 		return [cell.Count]cell.Mark{}, err
 	}
 	return marks, nil
@@ -41,31 +34,9 @@ func (c copies) Marks(ctx context.Context) ([cell.Count]cell.Mark, error) {
 func (c copies) Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error) {
 	var entries []cell.Entry
 	var readErr error
-	read := func(w *worker) { entries, readErr = w.group.AppliedEntries(id, after, last) }
-	if err := onWorkers(ctx, []*worker{c.workerOf(id)}, read); err != nil {
+	read := func(g *replica.Group) { entries, readErr = g.AppliedEntries(id, after, last) }
+	if err := c.onCell(ctx, id, read); err != nil {
 		return nil, err
 	}
 	return entries, readErr
-}
-
-// onWorkers runs f on some workers at once, and waits for them. After an error
-// f may yet run.
-func onWorkers(ctx context.Context, workers []*worker, f func(*worker)) error {
-	done := make(chan struct{}, len(workers))
-	for _, w := range workers {
-		select {
-		case w.tasks <- func(time.Duration) { f(w); done <- struct{}{} }:
-			w.poke()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	for range workers {
-		select {
-		case <-done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
 }

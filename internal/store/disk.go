@@ -81,8 +81,7 @@ func (w *worker) Damaged(id cell.ID, cause error) {
 func (*worker) NewBoot(cell.ID) cell.BootID { return newBootID() }
 
 func (s *store) onDamaged(id cell.ID, cause error) {
-	w := s.workerOf(id)
-	w.do(func(now time.Duration) { w.group.Discard(now, id, cause) })
+	s.workerOf(id).do(task{cell: id, forCell: true, run: func(now time.Duration, g *replica.Group) { g.Discard(now, id, cause) }})
 }
 
 // onFailed ends the process at once. After a failed write or sync, or with its

@@ -76,8 +76,7 @@ func (d *diskReaders) read() {
 		if !late {
 			r.err = r.Fetch()
 		}
-		r.worker.doneReads.add(r)
-		r.worker.poke()
+		r.worker.readDone(r)
 		d.mu.Lock()
 		d.movedAt = clock.Now()
 	}
@@ -114,8 +113,17 @@ func (d *doneReads) take() (all []diskRead) {
 	return all
 }
 
+func (w *worker) readDone(r diskRead) {
+	w.doneReads.add(r)
+	w.poke()
+}
+
 func (w *worker) hearReads(now time.Duration) {
 	for _, r := range w.doneReads.take() {
-		w.group.ReadDone(now, r.DiskRead, r.err)
+		if w.group.Holds(r.Cell) {
+			w.group.ReadDone(now, r.DiskRead, r.err)
+		} else {
+			w.workerOf(r.Cell).readDone(r)
+		}
 	}
 }

@@ -3,20 +3,27 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
 // Each of an inbox's queues holds maxMessages and queueBytes. Past those, peers' messages are dropped, to be sent
 // again, and clients' requests are refused.
 const maxMessages = 1 << 16
 
-// queueBytes shares an eighth of the node's memory among the workers' queues: an inbox's three, and the admission.Queue.
+// queueBytes shares an eighth of the node's memory among the active workers' queues: an inbox's three, and the admission.Queue.
 // The least is one cell's window of replication.
 func queueBytes(memoryBytes int64, workers int) int {
 	const queues, least, most = 4, 4 << 20, 64 << 20
 	return int(min(max(memoryBytes/8/int64(queues*workers), least), most))
+}
+
+func (s *store) queueBytes() int {
+	return queueBytes(s.memoryBytes, max(int(s.dealer.active.Load()), 1))
 }
 
 // arrival is a message and when it reached the store.
@@ -30,24 +37,70 @@ type arrival struct {
 type inbox struct {
 	mu                               sync.Mutex
 	replication, requests, transfers messageQueue
-	// maxBytes is of each queue's entries, transfers or requests. It does not hold back messages
-	// that have none, such as records, probes and acknowledgements.
-	maxBytes int
+	// copies have been handed to the worker, and hasCopies says that there are any.
+	copies    []*replica.Copy
+	hasCopies atomic.Bool
 }
 
-// put queues messages, and returns those for which there was no room, in the same slice.
-func (in *inbox) put(arrivals []arrival) (refused []arrival) {
+// put queues messages, and returns those for which there was no room, in the same slice. maxBytes is of each queue's
+// entries, transfers or requests. It does not hold back messages that have none, such as records, probes and acknowledgements.
+func (in *inbox) put(arrivals []arrival, maxBytes int) (refused []arrival) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return slices.DeleteFunc(arrivals, func(a arrival) bool {
-		switch a.m.(type) {
-		case *msg.Request:
-			return in.requests.put(a, in.maxBytes)
-		case *msg.OutboxBatch, *msg.OutboxAck:
-			return in.transfers.put(a, in.maxBytes)
+	return slices.DeleteFunc(arrivals, func(a arrival) bool { return in.queueFor(a.m).put(a, maxBytes) })
+}
+
+func (in *inbox) queueFor(m msg.Message) *messageQueue {
+	switch m.(type) {
+	case *msg.Request:
+		return &in.requests
+	case *msg.OutboxBatch, *msg.OutboxAck:
+		return &in.transfers
+	}
+	return &in.replication
+}
+
+// takeCell removes a cell's messages, and returns them in order. It does nothing while one for all cells waits, which the cell would miss.
+func (in *inbox) takeCell(id cell.ID) (taken []arrival, ok bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, a := range in.replication.arrivals {
+		if _, forOne := replica.CellOf(a.m); !forOne {
+			return nil, false
 		}
-		return in.replication.put(a, in.maxBytes)
-	})
+	}
+	for _, q := range [...]*messageQueue{&in.replication, &in.requests, &in.transfers} {
+		q.arrivals = slices.DeleteFunc(q.arrivals, func(a arrival) bool {
+			its, _ := replica.CellOf(a.m)
+			if its == id {
+				taken, q.payloadBytes = append(taken, a), q.payloadBytes-payloadSize(a.m)
+			}
+			return its == id
+		})
+	}
+	return taken, true
+}
+
+// welcome takes a copy and its messages from another worker.
+func (in *inbox) welcome(c *replica.Copy, arrivals []arrival) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.copies = append(in.copies, c)
+	in.hasCopies.Store(true)
+	for _, a := range arrivals {
+		in.queueFor(a.m).add(a)
+	}
+}
+
+func (in *inbox) takeCopies() (copies []*replica.Copy) {
+	if !in.hasCopies.Load() {
+		return nil
+	}
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	copies, in.copies = in.copies, nil
+	in.hasCopies.Store(false)
+	return copies
 }
 
 // take moves up to n messages from one of the queues to batch, and reports whether more are waiting there.
@@ -86,12 +139,15 @@ func payloadSize(m msg.Message) (size int) {
 }
 
 func (q *messageQueue) put(a arrival, maxBytes int) bool {
-	size := payloadSize(a.m)
-	if len(q.arrivals) >= maxMessages || size > 0 && q.payloadBytes >= maxBytes {
+	if len(q.arrivals) >= maxMessages || q.payloadBytes >= maxBytes && payloadSize(a.m) > 0 {
 		return false
 	}
-	q.arrivals, q.payloadBytes = append(q.arrivals, a), q.payloadBytes+size
+	q.add(a)
 	return true
+}
+
+func (q *messageQueue) add(a arrival) {
+	q.arrivals, q.payloadBytes = append(q.arrivals, a), q.payloadBytes+payloadSize(a.m)
 }
 
 func (q *messageQueue) take(batch []arrival, n int) []arrival {

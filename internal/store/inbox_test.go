@@ -10,8 +10,8 @@ import (
 
 func TestEachKindOfMessageIsBoundedInBytesAndRecovers(t *testing.T) {
 	const maxPayloadBytes = 8 << 20
-	in := inbox{maxBytes: maxPayloadBytes}
-	put := func(m msg.Message) bool { return len(in.put([]arrival{{m: m}})) == 0 }
+	var in inbox
+	put := func(m msg.Message) bool { return len(in.put([]arrival{{m: m}}, maxPayloadBytes)) == 0 }
 	mebibyte := make([]byte, 1<<20)
 	for range 2 {
 		for _, m := range []msg.Message{&msg.Request{Body: mebibyte}, &msg.OutboxBatch{Body: mebibyte}, &msg.Append{Entries: []cell.Entry{{Changes: mebibyte}}}} {
@@ -47,7 +47,7 @@ func TestAllQueuesTogetherTakeAnEighthOfTheMemory(t *testing.T) {
 
 // Whether a message was dropped or taken, its bytes must leave the inbox's accounts.
 func TestInboxCountsNoBytesAtRest(t *testing.T) {
-	in, dropped := inbox{maxBytes: 64 << 20}, 0
+	in, dropped := inbox{}, 0
 	queues := []*messageQueue{&in.replication, &in.requests, &in.transfers}
 	dice, data := rand.New(rand.NewPCG(1, 0)), make([]byte, 2<<20)
 	body := func() []byte { return data[:dice.IntN(len(data))] }
@@ -56,7 +56,7 @@ func TestInboxCountsNoBytesAtRest(t *testing.T) {
 			dropped += len(in.put([]arrival{
 				{m: &msg.Append{Entries: []cell.Entry{{Changes: body()}, {}, {Changes: body()}}}},
 				{m: &msg.OutboxBatch{Body: body()}}, {m: &msg.OutboxAck{Body: body()}}, {m: &msg.Ack{}}, {m: &msg.Request{Body: body()}},
-			}))
+			}, 64<<20))
 		}
 		in.take(queues[dice.IntN(len(queues))], nil, dice.IntN(400))
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -46,7 +47,7 @@ func runningStore(t *testing.T, cores int) *store {
 		t.Fatal(err)
 	}
 	s, events := newStore(n, cellgate.App{}), make(chan error, 2)
-	s.workers[0].tasks <- func(time.Duration) { events <- nil }
+	s.workers[0].tasks <- task{run: func(time.Duration, *replica.Group) { events <- nil }}
 	go func() { events <- s.run(t.Context(), Limits{MemoryBytes: 64 << 20}) }()
 	if err := <-events; err != nil {
 		t.Fatal(err)
@@ -66,14 +67,14 @@ func TestTurnsThatAreStuckHoldUpNoOtherWorker(t *testing.T) {
 	ctx, release := context.WithTimeout(t.Context(), 20*time.Second)
 	defer release()
 	for _, w := range s.workers[:cores-1] {
-		w.do(func(time.Duration) {
+		w.do(task{run: func(time.Duration, *replica.Group) {
 			entered <- struct{}{}
 			<-ctx.Done()
-		})
+		}})
 		<-entered
 	}
 	for range 20 {
-		if err := onWorkers(ctx, s.workers[cores-1:], func(*worker) {}); err != nil || ctx.Err() != nil {
+		if err := onWorkers(ctx, s.workers[cores-1:], task{}, func(*replica.Group) {}); err != nil || ctx.Err() != nil {
 			t.Fatal("the last loop gave the others no turn")
 		}
 	}
@@ -89,7 +90,8 @@ func TestAWorkerHasEachTurnThatItAsksForAndOneAtATime(t *testing.T) {
 	for range askers {
 		asking.Go(func() {
 			for range each {
-				_ = onWorkers(ctx, s.workers, func(w *worker) { // The count shows any failure.
+				_ = onWorkers(ctx, s.workers, task{}, func(g *replica.Group) { // The count shows any failure.
+					w := s.workers[slices.IndexFunc(s.workers, func(w *worker) bool { return w.group == g })]
 					before := turns[w.index]
 					time.Sleep(rand.N(200 * time.Microsecond))
 					turns[w.index] = before + 1
@@ -105,8 +107,8 @@ func TestAWorkerHasEachTurnThatItAsksForAndOneAtATime(t *testing.T) {
 
 func TestATaskRunsOnlyInATurnThatIsClaimedAlone(t *testing.T) {
 	s := &store{pacer: newPacer()}
-	l := &loop{store: s, agenda: &agenda{turns: []*worker{newWorker(s, 0), newWorker(s, 0), newWorker(s, 0)}}}
-	l.turns[1].tasks <- func(time.Duration) {}
+	l := &loop{store: s, agenda: &agenda{turns: []*worker{newWorker(s), newWorker(s), newWorker(s)}}}
+	l.turns[1].tasks <- task{}
 	for i, w := range slices.Clone(l.turns) {
 		l.claimTurns()
 		if !slices.Equal(l.claimed, []*worker{w}) || w.runsTask != (i == 1) {

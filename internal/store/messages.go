@@ -9,7 +9,10 @@ import (
 )
 
 // sorter has a batch's messages by worker, so that each inbox is locked once for all of them.
-type sorter [maxWorkers][]arrival
+type sorter struct {
+	all      []arrival
+	byWorker [maxWorkers + 1][]arrival
+}
 
 var sorters = sync.Pool{New: func() any { return new(sorter) }}
 
@@ -17,7 +20,7 @@ var sorters = sync.Pool{New: func() any { return new(sorter) }}
 func (s *store) receive(from msg.Addr, batch []msg.Message) {
 	now := clock.Now()
 	sorted := sorters.Get().(*sorter)
-	enqueue := func(w *worker, m msg.Message) { sorted[w.index] = append(sorted[w.index], arrival{from, m, now}) }
+	enqueue := func(m msg.Message) { sorted.all = append(sorted.all, arrival{from, m, now}) }
 	for _, m := range batch {
 		if a, ok := m.(*msg.Append); ok && a.ToSpare && s.backfill.Refused(a.Cell) {
 			continue // To its home it is a lost spare, which the controller replaces.
@@ -26,21 +29,17 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 			continue
 		}
-		if id, ok := replica.CellOf(m); ok {
-			enqueue(s.workerOf(id), m)
+		if _, ok := replica.CellOf(m); ok {
+			enqueue(m)
 			continue
 		}
 		switch m := m.(type) {
 		case *msg.Records:
-			for _, w := range s.workers {
-				enqueue(w, m)
-			}
+			enqueue(m)
 			s.hurryFor(m.Records...)
 			s.controlPlane.hearRecords(from, m)
 		case *msg.Reserve:
-			for _, w := range s.workers {
-				enqueue(w, m)
-			}
+			enqueue(m)
 			select {
 			case s.reserves <- m:
 			default:
@@ -65,16 +64,45 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			go func() { s.net.Send(from, &msg.Verified{ID: m.ID, Report: s.auditor.Take(m.Order)}) }()
 		}
 	}
-	for i, arrivals := range sorted[:len(s.workers)] {
-		if len(arrivals) > 0 {
-			for _, a := range s.workers[i].inbox.put(arrivals) {
-				s.turnAway(a)
-			}
-			s.workers[i].poke()
-			clear(arrivals)
-			sorted[i] = arrivals[:0]
+	s.post(sorted)
+}
+
+// forward passes on a message whose cell has left its worker.
+func (s *store) forward(a arrival) {
+	sorted := sorters.Get().(*sorter)
+	sorted.all = append(sorted.all, a)
+	s.post(sorted)
+}
+
+// post puts each of a sorter's messages in the inbox of its cell's worker, or if it has no cell, in all. It then frees the sorter.
+func (s *store) post(sorted *sorter) {
+	var refused []arrival
+	maxBytes := s.queueBytes()
+	s.owners.mu.RLock()
+	for _, a := range sorted.all {
+		if id, ok := replica.CellOf(a.m); ok {
+			i := s.workerOf(id).index
+			sorted.byWorker[i] = append(sorted.byWorker[i], a)
+			continue
+		}
+		for i := range s.everyWorker {
+			sorted.byWorker[i] = append(sorted.byWorker[i], a)
 		}
 	}
+	for i, w := range s.everyWorker {
+		if arrivals := sorted.byWorker[i]; len(arrivals) > 0 {
+			refused = append(refused, w.inbox.put(arrivals, maxBytes)...)
+			w.poke()
+			clear(arrivals)
+			sorted.byWorker[i] = arrivals[:0]
+		}
+	}
+	s.owners.mu.RUnlock()
+	for _, a := range refused {
+		s.turnAway(a)
+	}
+	clear(sorted.all)
+	sorted.all = sorted.all[:0]
 	sorters.Put(sorted)
 }
 

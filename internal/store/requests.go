@@ -1,12 +1,12 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -41,7 +41,8 @@ func (s *shedder) admitted() float64 {
 // serveRequests queues the requests that have come, and serves a batch. It returns the time at its end.
 func (w *worker) serveRequests() time.Duration {
 	w.batch, _ = w.inbox.take(&w.inbox.requests, w.batch[:0], maxMessages)
-	now := clock.Now() // A lease must cover a time after each request arrived.
+	now := w.adopt() // A lease must cover a time after each request arrived.
+	w.queue.MaxBytes = w.queueBytes()
 	for _, a := range w.batch {
 		if r := a.m.(*msg.Request); w.group.Repeats(r) {
 			w.step(now, a)
@@ -54,7 +55,13 @@ func (w *worker) serveRequests() time.Duration {
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
 	w.serveBatch(func(run []arrival) time.Duration {
-		w.stepRun(now, run)
+		w.stepRun(now, slices.DeleteFunc(run, func(a arrival) bool {
+			if w.group.Holds(a.m.(*msg.Request).Cell) {
+				return false
+			}
+			w.forward(a)
+			return true
+		}))
 		return time.Since(began)
 	})
 	return w.noteProgress()
@@ -62,7 +69,7 @@ func (w *worker) serveRequests() time.Duration {
 
 // serveBatch gives runs of requests to serve, which returns how long the batch has taken so far.
 func (w *worker) serveBatch(serve func(run []arrival) time.Duration) {
-	turns := max(len(w.workers)/threads.Most, 1)
+	turns := max(int(w.dealer.active.Load())/threads.Most, 1)
 	for cost, took, limit := 0, time.Duration(0), longestBatch; took < limit; {
 		runCost := w.popRun()
 		if runCost == 0 {

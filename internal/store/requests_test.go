@@ -12,7 +12,7 @@ import (
 // On a shared core most of a turn is the wait for that core, whatever the batch. These times are a lab's, on two full cores.
 func TestAStoreThatSharesItsCoreKeepsUpWithALoadThatFits(t *testing.T) {
 	const fixed, each, apart = 80 * time.Millisecond, 60 * time.Microsecond, time.Second / 2000
-	w := newWorker(&store{}, 64<<20)
+	w := newWorker(&store{})
 	var next time.Duration
 	served := 0
 	for now := time.Duration(0); now < 10*time.Second; now += fixed {

@@ -41,20 +41,27 @@ const (
 )
 
 type store struct {
-	node         *node.Node
-	app          cellgate.App
-	self         cell.Proc
-	engine       *storage.Engine
-	backfill     *backfill.Service
-	auditor      *audit.Auditor
-	uploader     *backup.Uploader
-	losses       *audit.Losses
-	net          *wire.Net
-	pump         *wire.Pump
-	pacer        *pacer
-	grid         gridSwitch
-	agenda       agenda
-	workers      []*worker
+	node     *node.Node
+	app      cellgate.App
+	self     cell.Proc
+	engine   *storage.Engine
+	backfill *backfill.Service
+	auditor  *audit.Auditor
+	uploader *backup.Uploader
+	losses   *audit.Losses
+	net      *wire.Net
+	pump     *wire.Pump
+	pacer    *pacer
+	grid     gridSwitch
+	agenda   agenda
+	// everyWorker has the workers, and then aside, which takes no part in rounds.
+	workers, everyWorker []*worker
+	aside                *worker
+	dealer               dealer
+	owners               owners
+	// disputed is for each cell's worker.
+	disputed     [cell.Count]bool
+	memoryBytes  int64
 	readers      diskReaders
 	meter        loadMeter
 	shedder      shedder
@@ -64,6 +71,8 @@ type store struct {
 	// reserves has the reservation that waits to be saved, if any.
 	reserves chan *msg.Reserve
 
+	// cut is the backup's latest.
+	cut atomic.Uint64
 	// synced is the disk's latest durable replica.Ticket.
 	synced atomic.Uint64
 	// syncEnded says that a worker has waited for that, and no round has begun since.
@@ -90,9 +99,15 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 
 func newStore(n *node.Node, app cellgate.App) *store {
 	s := &store{node: n, app: app, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
-	bytes := queueBytes(node.MemoryBytes(), workerCount())
+	s.memoryBytes = node.MemoryBytes()
 	for range workerCount() {
-		s.workers = append(s.workers, newWorker(s, bytes))
+		s.workers = append(s.workers, newWorker(s))
+	}
+	s.aside = newWorker(s)
+	s.aside.poked, s.everyWorker = make(chan struct{}, 1), append(slices.Clone(s.workers), s.aside)
+	s.dealer.start(clock.Now(), len(s.workers))
+	for id := range cell.Count {
+		s.owners.of[id].Store(s.workers[s.dealer.deal[id].Load()])
 	}
 	return s
 }
@@ -151,6 +166,7 @@ func (s *store) serve(ctx context.Context) error {
 	for range min(threads.Most, len(s.workers)) {
 		wg.Go(func() { s.runLoop(running) })
 	}
+	wg.Go(func() { s.aside.standAside(running) })
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.pacer.follow(running) })
 	wg.Go(func() { s.reportUsage(running) })
@@ -166,8 +182,6 @@ func (s *store) serve(ctx context.Context) error {
 	return s.net.Close()
 }
 
-func (s *store) workerOf(id cell.ID) *worker { return s.workers[workerIndex(id, len(s.workers))] }
-
 func (s *store) openCopies() {
 	s.controlPlane.vitals, s.controlPlane.connected, s.controlPlane.changed = s.vitals, s.net.Connected, make(chan struct{}, 1)
 	s.controlPlane.heartbeater = replica.NewHeartbeater(s.self, s.node.Config().Topology(), s.controlPlane.record, s.net.Send)
@@ -179,7 +193,7 @@ func (s *store) openCopies() {
 		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved, Schema: s.app.Schema})
 	}
 	seed := maphash.MakeSeed()
-	for _, w := range s.workers {
+	for _, w := range s.everyWorker {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
 		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
 		w.group.PulseTogether()
@@ -200,7 +214,7 @@ func (s *store) vitals() replica.Vitals {
 	v.Load, v.DiskFault, v.Usage = s.measureLoad(now), s.faults.recent(), s.usage.Load()
 	v.Stall = max(v.Stall, s.readers.stall(now))
 	v.Unreadable = s.engine.States().Unreadable()
-	for _, w := range s.workers {
+	for _, w := range s.everyWorker {
 		v.Stall = max(v.Stall, w.stall(now))
 	}
 	return v
@@ -233,12 +247,11 @@ func (s *store) onSynced(t replica.Ticket) {
 }
 
 func (s *store) onSnapshot(id cell.ID, snapshot replica.Snapshot) {
-	w := s.workerOf(id)
-	w.do(func(now time.Duration) {
+	s.workerOf(id).do(task{cell: id, forCell: true, waits: snapshot != nil, run: func(now time.Duration, g *replica.Group) {
 		if snapshot == nil {
-			w.group.RejectSnapshot(now, id)
+			g.RejectSnapshot(now, id)
 		} else {
-			w.group.Install(now, id, snapshot)
+			g.Install(now, id, snapshot)
 		}
-	})
+	}})
 }

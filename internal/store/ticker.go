@@ -33,6 +33,7 @@ func (s *store) tick(ctx context.Context) {
 		s.holdBackground()
 		now := clock.Now()
 		s.agenda.relieve(now)
+		s.maybeRedeal(now)
 		s.pacer.noteWork(s.meter.workRate())
 		s.grid.follow(s.node.Config().Topology(), s.self.Store, s.meter.workRate())
 		interval := replica.TickInterval

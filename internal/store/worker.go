@@ -37,10 +37,9 @@ const batchTransfers = 8192
 // worker drives a share of the store's copies, and is their replica.Host. It has one turn at a time, on any loop.
 type worker struct {
 	*store
-	index int
-	inbox inbox
-	// tasks come from the disk and from backfill, and run on the worker.
-	tasks     chan func(now time.Duration)
+	index     int
+	inbox     inbox
+	tasks     chan task
 	doneReads doneReads
 	// due says that the worker needs a turn. waiting says that its last left writes to be synced, or requests queued.
 	due, waiting atomic.Bool
@@ -48,6 +47,11 @@ type worker struct {
 	// movedAt when the turn was last seen to get somewhere.
 	busySince, movedAt atomic.Int64
 	outboxes           outboxSample
+	effort             effort
+	// misdealt says that it has a cell which is dealt to another.
+	misdealt atomic.Bool
+	// poked is nil but for the worker that stands aside.
+	poked chan struct{}
 
 	// These are guarded by the agenda. listed says that it has a turn there, or is in one. missedRound says
 	// that a round has brought it work since.
@@ -69,7 +73,10 @@ type worker struct {
 	heard       uint64
 	prefetcher  state.Prefetcher
 	keys        kv.Changes
-	disputed    [cell.Count]bool
+	// work counts each cell's since the last tick.
+	work [cell.Count]int32
+	// unwanted has the cells whose copies are to be erased once their records are durable.
+	unwanted []cell.ID
 }
 
 func workerCount() int {
@@ -79,29 +86,18 @@ func workerCount() int {
 	return min(workersPerCore*threads.Most, maxWorkers)
 }
 
-// workerIndex deals the cells out by Fibonacci hashing. A store's homes are often every n-th cell, and a
-// remainder could give them all to one worker.
-func workerIndex(id cell.ID, workers int) int {
-	const goldenRatio = 0x9e37 // of 1 << 16
-	return int(uint16(id)*goldenRatio) * workers >> 16
-}
-
-func newWorker(s *store, queueBytes int) *worker {
-	w := &worker{store: s, index: len(s.workers), tasks: make(chan func(time.Duration), 2*cell.Count)}
-	w.inbox.maxBytes, w.queue.MaxBytes = queueBytes, queueBytes
-	return w
+func newWorker(s *store) *worker {
+	return &worker{store: s, index: len(s.workers), tasks: make(chan task, 2*cell.Count)}
 }
 
 func (w *worker) poke() {
-	w.due.Store(true)
-	w.pump.Wake()
-}
-
-// do queues a task. Those who send them repeat them, so one may be dropped.
-func (w *worker) do(task func(now time.Duration)) {
+	if w.poked == nil {
+		w.due.Store(true)
+		w.pump.Wake()
+		return
+	}
 	select {
-	case w.tasks <- task:
-		w.poke()
+	case w.poked <- struct{}{}:
 	default:
 	}
 }
@@ -112,7 +108,7 @@ func (w *worker) turn(out *wire.SendBuffer, sendNow func()) (more bool) {
 	w.out = out
 	began := clock.Now()
 	w.busySince.Store(int64(began))
-	defer w.busySince.Store(0)
+	defer w.endWork(time.Now())
 	if !w.due.Swap(false) && !w.more && w.queue.Len() == 0 { // Only a sync has ended.
 		more = w.flush(began)
 		w.shedder.consult(began, &w.queue, w.group.Unanswered(began)) // The answers make room in other workers too.
@@ -147,8 +143,15 @@ func (w *worker) putsOffChores(now time.Duration) bool {
 func (w *worker) choresAlone(out *wire.SendBuffer) (more bool) {
 	w.out = out
 	w.busySince.Store(int64(clock.Now()))
-	defer w.busySince.Store(0)
+	defer w.endWork(time.Now())
 	return w.doChores()
+}
+
+// endWork follows a turn, or chores.
+func (w *worker) endWork(began time.Time) {
+	w.followDeal()
+	w.effort.add(time.Since(began))
+	w.busySince.Store(0)
 }
 
 // doChores ends a turn with what no caller waits for: messages between cells, a task, and the copies' periodic work.
@@ -157,7 +160,10 @@ func (w *worker) doChores() (more bool) {
 	now, more := w.stepFrom(&w.inbox.transfers, batchTransfers)
 	if w.runsTask { // Only one, since it may wait for the disk.
 		w.runsTask = false
-		(<-w.tasks)(now)
+		w.runTask(now, <-w.tasks)
+	}
+	if w.group.TickDue(now) {
+		w.effort.addWork(&w.work)
 	}
 	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
@@ -191,7 +197,7 @@ func (w *worker) hearSync(now time.Duration) {
 // stepFrom acts on up to n of peers' messages. It returns a time after they all came, and whether more are waiting.
 func (w *worker) stepFrom(q *messageQueue, n int) (now time.Duration, more bool) {
 	w.batch, more = w.inbox.take(q, w.batch[:0], n)
-	now = clock.Now()
+	now = w.adopt()
 	for run := range slices.Chunk(w.batch, runMessages) {
 		w.stepRun(now, run)
 	}
@@ -229,7 +235,24 @@ func (w *worker) stepRun(now time.Duration, run []arrival) {
 
 func (w *worker) step(now time.Duration, a arrival) {
 	w.tally.took(a.m, now-a.at)
+	if id, ok := replica.CellOf(a.m); ok {
+		w.work[id] += workOf(a.m)
+	}
 	w.group.Step(now, a.from, a.m)
+}
+
+// workOf is about what a message costs, in balances.
+func workOf(m msg.Message) int32 {
+	const eachEntry = 3
+	switch m := m.(type) {
+	case *msg.Request:
+		return int32(min(max(m.Cost, 1), 1000))
+	case *msg.Append:
+		return 1 + eachEntry*int32(len(m.Entries))
+	case *msg.OutboxBatch:
+		return eachEntry
+	}
+	return 1
 }
 
 // Send implements replica.Host.
@@ -262,6 +285,7 @@ func (w *worker) Learned(r cell.Record) {
 		states.Expect(r.Cell, state.ReadMaybe)
 	default:
 		states.Expect(r.Cell, state.Unread)
+		w.unwanted = append(w.unwanted, r.Cell)
 	}
 }
 

@@ -45,10 +45,10 @@ func TestNoWorkerHasMoreThanACoresShareOfEvenlySpacedHomes(t *testing.T) {
 func TestChoresThatFindNoGapAreDoneInATurn(t *testing.T) {
 	const began = time.Hour
 	for usual, want := range map[time.Duration]time.Duration{0: maxChoreDelay, maxRound: maxRound, longTurn: 0} {
-		w := newWorker(&store{pacer: newPacer()}, 1<<20)
+		w := newWorker(&store{pacer: newPacer()})
 		w.pacer.manyCores, w.usual, w.group = true, usual, replica.NewGroup(began, cell.Proc{}, w, nil)
 		w.pacer.noteWork(busyWork)
-		w.inbox.put([]arrival{{m: &msg.OutboxBatch{}}})
+		w.inbox.put([]arrival{{m: &msg.OutboxBatch{}}}, 1<<20)
 		var waited time.Duration
 		for waited < time.Second && w.putsOffChores(began+waited) {
 			waited += time.Millisecond

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -18,6 +19,7 @@ type Stored struct {
 
 // Group is the copies that one loop drives. It ignores messages for other cells.
 type Group struct {
+	host   Host
 	copies [cell.Count]*Copy
 	all    []*Copy
 	// dirty has the copies that need a flush, and waiting those with disk
@@ -38,13 +40,32 @@ type Group struct {
 
 // NewGroup opens copies for a store whose process has just started.
 func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Group {
-	g := &Group{ticks: int64(now / TickInterval)}
+	g := &Group{host: host, ticks: int64(now / TickInterval)}
 	for _, s := range stored {
 		c := open(now, self, host, s)
 		g.copies[s.Cell], g.all = c, append(g.all, c)
 		g.dirty.add(c)
 	}
 	return g
+}
+
+// Holds reports whether the group has a cell's copy.
+func (g *Group) Holds(id cell.ID) bool { return g.copies[id] != nil }
+
+// Remove takes a copy out of the group, for another of the same store to Add.
+func (g *Group) Remove(id cell.ID) *Copy {
+	c := g.copies[id]
+	g.copies[id], g.dirty.has[id], g.waiting.has[id] = nil, false, false
+	for _, list := range []*[]*Copy{&g.all, &g.awake, &g.dirty.copies, &g.waiting.copies} {
+		*list = slices.DeleteFunc(*list, func(other *Copy) bool { return other == c })
+	}
+	return c
+}
+
+// Add takes a copy from another group. A Flush must follow.
+func (g *Group) Add(c *Copy) {
+	c.host, g.copies[c.id], g.all, g.awake = g.host, c, append(g.all, c), append(g.awake, c)
+	g.touch(c.now, c.id)
 }
 
 // HashKeysWith gives the copies a hash with a secret seed, which this package cannot draw. Call it before the first event.
