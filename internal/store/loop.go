@@ -29,6 +29,8 @@ const (
 	lullRounds = 2
 	// While syncs take less than quickSync, a busy round's packets wait for its own, and so carry what that releases too.
 	quickSync = 2 * time.Millisecond
+	// Chores that have found no gap for maxChoreDelay go ahead of the next round.
+	maxChoreDelay = 2 * maxRound
 )
 
 // agenda is what is left of the present round. Its lock is taken for each job, and never for a message.
@@ -150,7 +152,7 @@ func (l *loop) sleep() {
 	if l.followsSync || l.holding {
 		l.slowDisk = now >= l.syncDue
 	}
-	l.interim = (l.followsSync || l.holding) && now < l.nextAt && l.pacer.manyCores
+	l.interim = (l.followsSync || l.holding) && (now < l.nextAt || l.choresOverdue(now)) && l.pacer.manyCores
 	l.unsent, l.holding = l.unsent || l.holding && !l.interim, false
 }
 
@@ -222,7 +224,7 @@ func (l *loop) giveTurns() {
 	l.claimTurns()
 	l.unlocked(func() {
 		for _, w := range l.claimed {
-			w.more = w.turn(l.out, l.sendNow)
+			w.more = w.turn(l.out)
 		}
 		l.out.Commit() // Before another loop can send what comes after.
 	})
@@ -239,13 +241,13 @@ func (l *loop) giveTurns() {
 // release ends a loop's claim on a worker.
 func (a *agenda) release(w *worker) {
 	switch {
+	case w.choresSince != 0 && (!w.missedRound && !w.more || w.choresOverdue(clock.Now())):
+		w.listed, a.chores = false, append(a.chores, w)
 	case w.missedRound, w.more && a.starting:
 		a.turns, a.turning = append(a.turns, w), a.turning+1
 	case w.more:
 		w.due.Store(true)
 		a.backlog = append(a.backlog, w)
-	case w.choresSince != 0:
-		w.listed, a.chores = false, append(a.chores, w)
 	default:
 		w.listed = false
 	}
@@ -253,8 +255,21 @@ func (a *agenda) release(w *worker) {
 
 // roundDue reports whether this loop should start a round now.
 func (l *loop) roundDue() bool {
-	return !l.starting && l.reading == 0 && (len(l.backlog) > 0 || l.syncEnded.Load() || clock.Now() >= l.wakeAt())
+	now := clock.Now()
+	switch {
+	case l.starting || l.reading > 0:
+		return false
+	case l.choresOverdue(now):
+		return l.syncEnded.Load() && l.pacer.manyCores
+	}
+	return len(l.backlog) > 0 || l.syncEnded.Load() || now >= l.wakeAt()
 }
+
+func (a *agenda) choresOverdue(now time.Duration) bool {
+	return slices.ContainsFunc(a.chores, func(w *worker) bool { return w.choresOverdue(now) })
+}
+
+func (w *worker) choresOverdue(now time.Duration) bool { return now-w.choresSince >= maxChoreDelay }
 
 // doChores leaves what they produce to the next round's sync and packets.
 func (l *loop) doChores(w *worker) {
@@ -263,6 +278,7 @@ func (l *loop) doChores(w *worker) {
 		w.more = w.choresAlone(l.out)
 		l.out.Commit()
 	})
+	l.pump.Wake()
 	l.release(w)
 }
 
@@ -313,17 +329,6 @@ func (l *loop) passOn(mayHold bool) {
 
 // endRound may hold the writes only if the next round has yet to go to sleep, and so can wake for them.
 func (l *loop) endRound() { l.passOn(!l.interim && !l.starting && len(l.backlog) == 0) }
-
-// sendNow is passOn in the middle of a turn. It is called without the lock.
-func (l *loop) sendNow() {
-	l.out.Commit()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.passOn(false)
-	for len(l.writes) > 0 {
-		l.unlocked(takeFirst(&l.writes).Do)
-	}
-}
 
 func (a *agenda) wakeLoops(n int) {
 	for ; n > 0 && len(a.resting) > 0; n-- {

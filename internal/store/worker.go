@@ -24,12 +24,6 @@ const usualTurns = 8
 // A store has workersPerCore, so that a loop which has run out of work finds some that another has not begun.
 const workersPerCore, maxWorkers = 3, 64
 
-// In a turn that usually takes longTurn, what callers wait for is sent before the rest is begun.
-const longTurn = 10 * time.Millisecond
-
-// Chores that have found no gap for maxChoreDelay are done in a turn.
-const maxChoreDelay = 2 * maxRound
-
 // batchTransfers is how many messages between cells a turn takes. It only guards against a stall: they finish accepted
 // work, and any that are left waiting are soon sent again.
 const batchTransfers = 8192
@@ -104,7 +98,7 @@ func (w *worker) poke() {
 
 // turn is one pass of the loop that package replica asks of a driver. It reports whether more work is waiting.
 // It finishes the writes that have been accepted before it takes new ones, and both before what no caller waits for.
-func (w *worker) turn(out *wire.SendBuffer, sendNow func()) (more bool) {
+func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	w.out = out
 	began := clock.Now()
 	w.busySince.Store(int64(began))
@@ -124,20 +118,16 @@ func (w *worker) turn(out *wire.SendBuffer, sendNow func()) (more bool) {
 	if w.putsOffChores(now) {
 		return w.flush(now)
 	}
-	if w.usual > longTurn {
-		w.flush(now)
-		sendNow()
-	}
 	return w.doChores()
 }
 
 // putsOffChores reports whether there are chores, and they can wait for the gap between two rounds.
 func (w *worker) putsOffChores(now time.Duration) bool {
-	if !w.pacer.hasGaps() || len(w.tasks) > 0 || !w.group.TickDue(now) && w.inbox.empty(&w.inbox.transfers) {
+	if !w.pacer.hasGaps() && w.usual < lightTurns || len(w.tasks) > 0 || !w.group.TickDue(now) && w.inbox.empty(&w.inbox.transfers) {
 		return false
 	}
 	w.choresSince = cmp.Or(w.choresSince, now)
-	return now+w.usual-w.choresSince < maxChoreDelay
+	return true
 }
 
 func (w *worker) choresAlone(out *wire.SendBuffer) (more bool) {
