@@ -11,7 +11,7 @@ func (s *store) pressure() admission.Pressure {
 	switch {
 	case s.shedder.admitted() < 1:
 		return admission.Full
-	case s.meter.periodWait() > admission.BusyWait:
+	case s.meter.standingWait() > admission.BusyWait:
 		return admission.Busy
 	}
 	return admission.Calm

@@ -127,8 +127,13 @@ func raise(longest *atomic.Int64, wait time.Duration) {
 	}
 }
 
-// periodWait is the longest wait in the present period.
-func (e *loadMeter) periodWait() time.Duration { return time.Duration(e.wait.Load()) }
+// standingWait is the longest wait in the present period, or one that each of the last two has had. So it does not
+// fall to zero whenever a period begins.
+func (e *loadMeter) standingWait() time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return max(time.Duration(e.wait.Load()), min(e.periods[ratePeriods].wait, e.periods[ratePeriods-1].wait))
+}
 
 // measure must be called at every tick, since a period that ends late counts as a wait.
 // Periods end at multiples of periodTime, where even a calm store ticks. cpu is called only when one ends.

@@ -58,6 +58,8 @@ type agenda struct {
 	chores []*worker
 	// resting has the loops that are asleep. The last is woken first, since its core's cache is the warmest.
 	resting []*loop
+	// leastResting is how many of them would only take a core from the others.
+	leastResting int
 }
 
 // loop is a goroutine that does a round's jobs. Its methods are called with the agenda's lock, which they release while they work.
@@ -85,6 +87,8 @@ func (s *store) runLoop(ctx context.Context) {
 		switch {
 		case len(l.writes) > 0:
 			l.unlocked(takeFirst(&l.writes).Do)
+		case len(l.resting) < l.leastResting:
+			l.rest()
 		case len(l.reads) > 0:
 			l.unlocked(takeFirst(&l.reads).Do)
 			l.reading--
@@ -98,12 +102,17 @@ func (s *store) runLoop(ctx context.Context) {
 		case !l.starting && l.reading == 0:
 			l.startRound(ctx)
 		default:
-			l.resting = append(l.resting, l)
-			l.unlocked(func() { <-l.wake })
+			l.rest()
 		}
 	}
+	l.leastResting = 0
 	l.wakeLoops(len(l.resting))
 	l.mu.Unlock()
+}
+
+func (l *loop) rest() {
+	l.resting = append(l.resting, l)
+	l.unlocked(func() { <-l.wake })
 }
 
 func (a *agenda) unlocked(work func()) {
@@ -331,7 +340,7 @@ func (l *loop) passOn(mayHold bool) {
 func (l *loop) endRound() { l.passOn(!l.interim && !l.starting && len(l.backlog) == 0) }
 
 func (a *agenda) wakeLoops(n int) {
-	for ; n > 0 && len(a.resting) > 0; n-- {
+	for ; n > 0 && len(a.resting) > a.leastResting; n-- {
 		last := len(a.resting) - 1
 		a.resting[last].wake <- struct{}{}
 		a.resting = a.resting[:last]
@@ -339,9 +348,10 @@ func (a *agenda) wakeLoops(n int) {
 }
 
 // relieve wakes a loop if a round is overdue, as when a turn is far longer than usual.
-func (a *agenda) relieve(now time.Duration) {
+func (a *agenda) relieve(now time.Duration, leastResting int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.leastResting = leastResting
 	if !a.starting && now > a.nextAt+maxRound {
 		a.wakeLoops(1 + len(a.turns))
 	}

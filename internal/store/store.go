@@ -79,6 +79,8 @@ type store struct {
 	syncEnded atomic.Bool
 	usage     atomic.Pointer[msg.Usage]
 	leaving   atomic.Bool
+	// needlessLoops is how many loops would find no core.
+	needlessLoops atomic.Int64
 	// tickedAt is when the workers were last ticked. It belongs to the loop that starts a round.
 	tickedAt time.Duration
 }
@@ -169,6 +171,7 @@ func (s *store) serve(ctx context.Context) error {
 	wg.Go(func() { s.aside.standAside(running) })
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.pacer.follow(running) })
+	wg.Go(func() { s.followCrowding(running) })
 	wg.Go(func() { s.reportUsage(running) })
 	wg.Go(func() { s.keepReservations(running) })
 	wg.Go(func() { s.uploader.Run(running) })

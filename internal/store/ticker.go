@@ -32,7 +32,7 @@ func (s *store) tick(ctx context.Context) {
 		s.controlPlane.tick()
 		s.holdBackground()
 		now := clock.Now()
-		s.agenda.relieve(now)
+		s.agenda.relieve(now, s.loopsToRest(now))
 		s.maybeRedeal(now)
 		s.pacer.noteWork(s.meter.workRate())
 		s.grid.follow(s.node.Config().Topology(), s.self.Store, s.meter.workRate())

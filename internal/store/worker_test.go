@@ -8,6 +8,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
 func TestALongTurnIsAStallOnlyIfItIsStuck(t *testing.T) {
@@ -42,19 +44,54 @@ func TestNoWorkerHasMoreThanACoresShareOfEvenlySpacedHomes(t *testing.T) {
 	}
 }
 
-func TestChoresThatFindNoGapAreDoneInATurn(t *testing.T) {
-	const began = time.Hour
-	for usual, want := range map[time.Duration]time.Duration{0: maxChoreDelay, maxRound: maxRound, longTurn: 0} {
-		w := newWorker(&store{pacer: newPacer()})
-		w.pacer.manyCores, w.usual, w.group = true, usual, replica.NewGroup(began, cell.Proc{}, w, nil)
-		w.pacer.noteWork(busyWork)
-		w.inbox.put([]arrival{{m: &msg.OutboxBatch{}}}, 1<<20)
-		var waited time.Duration
-		for waited < time.Second && w.putsOffChores(began+waited) {
-			waited += time.Millisecond
-		}
-		if waited != want {
-			t.Errorf("with turns of %v, a batch waited %v, want %v", usual, waited, want)
-		}
+func TestChoresThatFindNoGapGoAheadOfTheNextRound(t *testing.T) {
+	s := &store{pacer: newPacer()}
+	s.pacer.manyCores = true
+	l, w := &loop{store: s, agenda: &s.agenda}, newWorker(s)
+	began := clock.Now() - maxChoreDelay
+	w.usual, w.group = maxRound, replica.NewGroup(began, cell.Proc{}, w, nil)
+	w.inbox.put([]arrival{{m: &msg.OutboxBatch{}}}, 1<<20)
+	if !w.putsOffChores(began) || w.choresOverdue(began+maxChoreDelay-1) {
+		t.Fatal("a batch should wait for the round's packets")
+	}
+	w.more, w.missedRound = true, true
+	l.release(w)
+	if !slices.Equal(l.chores, []*worker{w}) || len(l.turns) > 0 || l.roundDue() {
+		t.Errorf("after %v the batch should be next, whatever else has come", maxChoreDelay)
+	}
+	s.syncEnded.Store(true)
+	if !l.roundDue() {
+		t.Error("what waited for a sync should not wait for chores too")
+	}
+}
+
+// replyHost keeps a worker's replies, and drops all else that its copies say.
+type replyHost struct {
+	replica.Host
+	replies []msg.Status
+}
+
+func (*replyHost) Learned(cell.Record) {}
+func (*replyHost) Report(msg.Report)   {}
+
+func (h *replyHost) Send(_ msg.Addr, m msg.Message) {
+	if r, ok := m.(*msg.Reply); ok {
+		h.replies = append(h.replies, r.Status)
+	}
+}
+
+// A store that took requests first would keep its accepted writes waiting behind them.
+func TestPeersAreServedBeforeCallers(t *testing.T) {
+	w, host := newWorker(&store{pacer: newPacer(), engine: runningStore(t, 2).engine}), &replyHost{}
+	w.group = replica.NewGroup(clock.Now(), cell.Proc{}, host, []replica.Stored{new(memdisk.Disk).Stored(0)})
+	// The request would wait for its epoch, but the peer's later record makes it stale.
+	w.inbox.put([]arrival{
+		{m: &msg.Request{Epoch: 1, Timeout: time.Hour}, at: clock.Now()},
+		{m: &msg.Notice{Record: cell.Record{Epoch: 2, State: cell.Isolated}}, at: clock.Now()},
+	}, 1<<20)
+	w.due.Store(true)
+	w.turn(nil)
+	if !slices.Equal(host.replies, []msg.Status{msg.Stale}) {
+		t.Errorf("the replies are %v, want one that says stale", host.replies)
 	}
 }

@@ -14,8 +14,8 @@ const (
 	// maxBufferBytes is the size at which a buffer is flushed even within budget.
 	maxBufferBytes = 32 << 20
 	// When a segment of the log falls due, every copy may ask for a flush at once.
-	// A flusher rests after each of those, but for no longer than maxFlushRest.
-	maxFlushRest = 250 * time.Millisecond
+	// A flusher rests after each of those, but for no longer than maxFlushRest, or maxBusyRest while callers wait.
+	maxFlushRest, maxBusyRest = 250 * time.Millisecond, 10 * time.Second
 	// Apply waits, a backlogWait at a time, while the buffers hold backlogFactor
 	// times their budget. Only a disk that cannot keep up causes that.
 	backlogFactor = 2
@@ -54,25 +54,37 @@ func signal(c chan<- struct{}) {
 }
 
 func (f *Folder) runFlusher() {
+	// The last flush that could have waited took so long, and ended then.
+	var took time.Duration
+	var ended time.Time
 	for f.ctx.Err() == nil {
 		s, urgent := f.nextToFlush()
 		began := time.Now()
-		if s == nil {
+		switch rest := f.flushRest(took) - began.Sub(ended); {
+		case s == nil:
 			select {
 			case <-f.wake:
 			case <-f.ctx.Done():
 			}
-		} else if s.claimed.CompareAndSwap(false, true) {
+		case !urgent && rest > 0:
+			f.rest(min(rest, maxFlushRest), f.wake)
+		case s.claimed.CompareAndSwap(false, true):
 			if s.use() {
 				_ = s.flush() // It reports its own errors.
 				s.users.Done()
 			}
 			s.claimed.Store(false)
 			if !urgent {
-				f.rest(f.giveWay(min(restFactor*time.Since(began), maxFlushRest)), nil)
+				took, ended = time.Since(began), time.Now()
 			}
 		}
 	}
+}
+
+// flushRest is the time to leave after a flush that took so long. A slow one mostly waited for a core that callers needed.
+func (f *Folder) flushRest(took time.Duration) time.Duration {
+	rest := restFactor * took
+	return min(rest, maxFlushRest) + min(f.giveWay(rest)-rest, maxBusyRest)
 }
 
 // nextToFlush prefers the largest buffer, which frees the most memory for the
