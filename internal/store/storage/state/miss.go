@@ -21,7 +21,7 @@ func (s *State) EndTry() *files.Miss {
 	return s.missed
 }
 
-// MayMiss reports whether any state's read has lately needed the disk.
+// MayMiss reports whether any state's read of one row has lately needed the disk. Writes make no scans, so pages do not count.
 func (f *Folder) MayMiss() bool {
 	at := f.missedAt.Load()
 	if at != nil && time.Since(*at) > missMemory {
@@ -36,7 +36,9 @@ func (s *State) probe(read func()) (cutShort bool) {
 	if miss == nil {
 		return false
 	}
-	s.folder.missedAt.Store(new(time.Now()))
+	if !s.scanning {
+		s.folder.missedAt.Store(new(time.Now()))
+	}
 	s.missed = cmp.Or(s.missed, miss)
 	return s.trying
 }

@@ -286,6 +286,8 @@ func (s *State) scanBeneath(newer []pair, from, to []byte, scanSealed func(_ *se
 	if wrong != nil {
 		return wrong
 	}
+	s.scanning = true
+	defer func() { s.scanning = false }()
 	more := true
 	give := func(key, stored []byte) {
 		if more && len(stored) > 0 {

@@ -105,6 +105,8 @@ type State struct {
 	prober files.Prober
 	trying bool
 	missed *files.Miss
+	// scanning says that a scan is under way.
+	scanning bool
 
 	// reopened signals that the database has been opened for writing.
 	reopened chan struct{}
