@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -330,19 +331,23 @@ func TestAKeyThatACachedBlockHasLostIsNotTakenForAbsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, key := newSealer(t, Options{}), paymentKey(7, 0)
 		s.pay(1000, 1000, 0)
-		var copies [][]byte
-		s.opts.FS = meteredFS{s.fs, func(_ string, buf []byte) {
-			if i := bytes.Index(buf, key[len(key)-10:]); i >= 0 {
-				copies = append(copies, buf[i:])
+		var read [][]byte
+		s.opts.FS = meteredFS{s.fs, func(path string, buf []byte) {
+			if strings.Contains(path, "segment-") {
+				read = append(read, buf)
 			}
 		}}
 		s.restart()
-		for range 100 {
-			_, err := s.copy().Get(key)
-			must(t, err)
+		time.Sleep(2 * time.Second)
+		read = nil
+		_, err := s.copy().Get(key)
+		must(t, err)
+		// The first read is of the index of the blocks, which is cached. Its keys now all lead to the first block.
+		for _, at := range regexp.MustCompile(`k\d`).FindAllIndex(read[0], -1) {
+			read[0][at[0]] = 'z'
 		}
-		for _, buf := range copies {
-			buf[0] ^= 1
+		if value, err := s.copy().Get(key); value != nil || err != nil {
+			t.Fatalf("the fault hides nothing: %q, %v", value, err)
 		}
 		if value, err := s.copy().Reread(key); !errors.Is(err, integrity.ErrWrong) {
 			t.Errorf("it has %q, %v", value, err)

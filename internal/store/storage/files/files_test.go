@@ -1,7 +1,10 @@
 package files
 
 import (
+	"bytes"
 	"errors"
+	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -59,5 +62,27 @@ func BenchmarkCheckPlace(b *testing.B) {
 			}
 			_ = file.Close()
 		})
+	}
+}
+
+func TestADirectReadGivesTheSameBytesAtAnyOffset(t *testing.T) {
+	path, want := filepath.Join(t.TempDir(), "file"), make([]byte, 700_001)
+	random := rand.NewChaCha8([32]byte{})
+	_, _ = random.Read(want)
+	if err := os.WriteFile(path, want, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	file, err := OpenDirect(vfs.Default, path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for rng, i := rand.New(random), 0; i < 200; i++ {
+		at, got := rng.IntN(len(want)+5000), make([]byte, 1+rng.IntN(1<<rng.IntN(20)))
+		rest := want[min(at, len(want)):]
+		n, err := file.ReadAt(got, int64(at))
+		if !bytes.Equal(got[:n], rest[:min(len(got), len(rest))]) || (n < len(got)) != errors.Is(err, io.EOF) {
+			t.Fatalf("a read of %d bytes at %d gave %d, and %v", len(got), at, n, err)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 // ErrMiss ends a read that would have had to wait for the disk.
@@ -17,16 +18,29 @@ type Miss struct {
 	file   *probedFile
 	offset int64
 	length int
+	// earlier is another that the same read has missed, or nil.
+	earlier *Miss
 }
 
-// Fetch brings it there, and waits for that. Any goroutine may call it.
+// Fetch brings them all there, side by side, and waits for that. Any goroutine may call it.
 func (m *Miss) Fetch() error {
+	var all errgroup.Group
+	for other := m.earlier; other != nil; other = other.earlier {
+		all.Go(other.fetch)
+	}
+	return errors.Join(m.fetch(), all.Wait())
+}
+
+func (m *Miss) fetch() error {
 	_, err := m.file.File.ReadAt(make([]byte, m.length), m.offset)
 	if errors.Is(err, os.ErrClosed) {
 		return nil // The next try will look elsewhere.
 	}
 	return err
 }
+
+// trustAfter reads in a row have been in memory, the next is expected to be.
+const trustAfter = 64
 
 // Prober finds the reads of one goroutine that would wait for the disk, while other goroutines read the same files
 // as usual. Pebble passes nothing from a caller down to its files, so that goroutine is known by its thread.
@@ -37,6 +51,8 @@ type Prober struct {
 	reads  uint64
 	wait   bool
 	miss   *Miss
+	// hits counts the reads since the last that missed.
+	hits uint64
 }
 
 // Run calls read, and returns what that missed, if anything. Unless it may wait, it gets ErrMiss for what is not in memory.
@@ -91,12 +107,13 @@ func (f *probedFile) ReadAt(buf []byte, offset int64) (int, error) {
 	if p := f.prober; p.isCaller() {
 		switch err := f.readFromMemory(buf, offset); {
 		case err == nil:
+			p.hits++
 			return len(buf), nil
 		case !errors.Is(err, ErrMiss): // The ordinary read will report a fault.
 		case p.wait:
-			p.miss = &Miss{f, offset, len(buf)}
+			p.hits, p.miss = 0, &Miss{f, offset, len(buf), nil}
 		case f.openedIn != p.reads:
-			p.miss = &Miss{f, offset, len(buf)}
+			p.hits, p.miss = 0, &Miss{f, offset, len(buf), p.miss}
 			return 0, ErrMiss
 		}
 	}

@@ -1,8 +1,8 @@
 package files
 
 import (
-	"errors"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,20 +11,31 @@ func threadID() int64 { return int64(unix.Gettid()) }
 
 // readFromMemory fills buf from the page cache, or fails.
 //
-// It first asks what that holds, where Linux can say. Recent kernels start to read what RWF_NOWAIT has
+// Where reads have lately missed, it first asks what that holds. Recent kernels start to read what RWF_NOWAIT has
 // missed, so requests that are then refused would still fill the disk's queue.
 func (f *probedFile) readFromMemory(buf []byte, offset int64) error {
+	if f.prober.hits < trustAfter && f.lacks(offset, len(buf)) {
+		return ErrMiss
+	}
+	into := unix.Iovec{Base: unsafe.SliceData(buf)}
+	into.SetLen(len(buf))
+	// It cannot wait, so the scheduler need not be told.
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	switch {
+	case errno == unix.EAGAIN || errno == 0 && int(n) < len(buf):
+		return ErrMiss
+	case errno != 0:
+		return errno
+	}
+	return nil
+}
+
+// lacks reports whether Linux can say that some bytes are not in the page cache.
+func (f *probedFile) lacks(offset int64, length int) bool {
 	var held unix.Cachestat_t
-	page, end := int64(os.Getpagesize()), offset+int64(len(buf))
-	if unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(len(buf))}, &held, 0) == nil &&
-		int64(held.Cache) <= (end-1)/page-offset/page && !f.isOverlaid() {
-		return ErrMiss
-	}
-	n, err := unix.Preadv2(int(f.fd), [][]byte{buf}, offset, unix.RWF_NOWAIT)
-	if errors.Is(err, unix.EAGAIN) || err == nil && n < len(buf) {
-		return ErrMiss
-	}
-	return err
+	page, end := int64(os.Getpagesize()), offset+int64(length)
+	return unix.Cachestat(uint(f.fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &held, 0) == nil &&
+		int64(held.Cache) <= (end-1)/page-offset/page && !f.isOverlaid()
 }
 
 // isOverlaid reports whether the file's pages may be cached elsewhere than under its own name.

@@ -1,9 +1,10 @@
 package segment
 
 import (
-	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
@@ -15,21 +16,22 @@ const stepBytes = 256 << 10
 var errLocator = fmt.Errorf("%w: a segment's locator does not fit its rows", integrity.ErrWrong)
 
 // Audit adds up a segment's rows, a step at a time, and compares them with its digests and its locator.
-// It holds nothing between steps.
+// It holds nothing that must be closed.
 type Audit struct {
 	// Visit, if set, is given each row's key and value, once its checksum has passed. An empty value is a delete.
 	Visit func(key, value []byte)
 
 	segment *Segment
-	// next is the least key that has not been read.
-	next   []byte
+	table   *table
+	// rows stands at the least key that has not been read, once a step has been taken.
+	rows   *cursor
 	found  integrity.Digests
 	tags   []tag
 	tagSum uint64
 }
 
 // NewAudit begins one.
-func (g *Segment) NewAudit() *Audit { return &Audit{segment: g} }
+func (g *Segment) NewAudit() *Audit { return &Audit{segment: g, table: g.table} }
 
 // Run takes all the steps. It calls rest between them, and gives up with that function's error.
 func (a *Audit) Run(rest func() error) error {
@@ -52,8 +54,10 @@ func (a *Audit) Step() (more bool, err error) {
 		kinds[t.table] = t.kind
 		want.Add(t.table, t.sum)
 	}
-	c := cursor{segment: g}
-	err = c.open(a.next, nil, true)
+	if a.rows == nil {
+		a.rows, err = g.openCursor(a.table, nil, nil, false)
+	}
+	c := a.rows
 	for left := stepBytes; err == nil && c.key != nil && left > 0; {
 		left -= len(c.key) + len(c.stored)
 		err = a.add(c.key, c.stored, &kinds)
@@ -61,17 +65,16 @@ func (a *Audit) Step() (more bool, err error) {
 			err = c.advance()
 		}
 	}
-	a.next = bytes.Clone(c.key)
-	if err := cmp.Or(err, c.close()); err != nil {
+	if err != nil {
 		return false, err
 	}
-	if a.next != nil {
+	if c.key != nil {
 		last := len(a.tags) - 1 // Its run may go on.
 		a.tagSum += sumTags(a.tags[:last])
 		a.tags = append(a.tags[:0], a.tags[last])
 		return true, nil
 	}
-	return false, g.failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator()))
+	return false, g.failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator(), a.table.check(false)))
 }
 
 func (a *Audit) add(key, stored []byte, kinds *Layout) error {
@@ -88,7 +91,7 @@ func (a *Audit) add(key, stored []byte, kinds *Layout) error {
 }
 
 func (a *Audit) checkLocator() error {
-	sum, err := a.segment.locator.sum(a.segment.file)
+	sum, err := a.segment.locator.sum(a.table.file)
 	if err == nil && sum != a.tagSum+sumTags(a.tags) {
 		return errLocator
 	}
@@ -106,8 +109,13 @@ func (s *Set) Scrub(n Name, rest func() error) error {
 
 // Scrub is like Set.Scrub. visit is as for an Audit.
 func (g *Segment) Scrub(visit func(key, value []byte), rest func() error) error {
-	if err := files.DropCache(g.file); err != nil {
-		return err
+	a := &Audit{Visit: visit, segment: g, table: g.table}
+	switch file, err := files.OpenDirect(g.fs, g.path); {
+	case err == nil:
+		defer func() { _ = file.Close() }() // It was only read.
+		a.table = &table{file: file, size: g.table.size, root: g.table.root}
+	case !errors.Is(err, fs.ErrNotExist): // If it has been merged away, its disk no longer matters.
+		return g.failed(err)
 	}
-	return (&Audit{segment: g, Visit: visit}).Run(rest)
+	return a.Run(rest)
 }

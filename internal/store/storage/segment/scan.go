@@ -3,76 +3,10 @@ package segment
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
-
-// cursor stands at a row of a segment, or at the end if key is nil.
-type cursor struct {
-	segment     *Segment
-	iterator    sstable.Iterator
-	buffers     *block.BufferPool
-	key, stored []byte
-}
-
-// open goes to the first row of a range, either end of which may be nil. The caller closes the cursor in any case.
-func (c *cursor) open(from, to []byte, bulk bool) error {
-	r, err := c.segment.reader(bulk)
-	if err == nil {
-		c.buffers = c.segment.cache.takeBuffers(bulk)
-		c.iterator, err = r.NewPointIter(context.Background(), sstable.IterOptions{
-			Upper: to, Env: sstable.ReadEnv{Block: block.ReadEnv{BufferPool: c.buffers}},
-		})
-	}
-	if err != nil {
-		c.iterator = nil
-		return c.segment.failed(err)
-	}
-	if row := c.iterator.SeekGE(from, 0); row != nil {
-		return c.standAt(row.K.UserKey, row.InPlaceValue())
-	}
-	return c.end()
-}
-
-func (c *cursor) advance() error {
-	if row := c.iterator.Next(); row != nil {
-		return c.standAt(row.K.UserKey, row.InPlaceValue())
-	}
-	return c.end()
-}
-
-func (c *cursor) standAt(key, stored []byte) error {
-	if len(key) == 0 {
-		return c.segment.failed(errors.New("a row has no key"))
-	}
-	c.key, c.stored = key, stored
-	return nil
-}
-
-func (c *cursor) end() error {
-	c.key = nil
-	return c.segment.failed(c.iterator.Error())
-}
-
-func (c *cursor) close() error {
-	if c.segment == nil {
-		return nil
-	}
-	defer c.segment.cache.giveBack(c.buffers)
-	if c.iterator == nil {
-		return nil
-	}
-	return c.segment.failed(c.iterator.Close())
-}
-
-// before orders cursors by key, and then from the newest segment.
-func (c *cursor) before(o *cursor) bool {
-	order := bytes.Compare(c.key, o.key)
-	return order < 0 || order == 0 && c.segment.To > o.segment.To
-}
 
 // sink moves an item down a heap to its place. container/heap would cost calls through an interface for each row.
 func sink[T any](heap []T, i int, before func(a, b T) bool) {
@@ -99,24 +33,30 @@ func dropTop[T any](heap []T) []T {
 	return heap[:len(heap)-1]
 }
 
-// mergeRows visits the rows of some segments in order of key, deletes included. replaced says that a newer segment has that key too.
-func mergeRows(segments []*Segment, from, to []byte, bulk bool, visit func(key, stored []byte, replaced bool) bool) (err error) {
-	cursors := make([]cursor, len(segments))
-	heap := make([]*cursor, 0, 32)
+// mergeRows visits the rows of some segments in order of key, deletes included. replaced says that a newer segment
+// has that key too. A bulk scan leaves the cache alone.
+func mergeRows(segments []*Segment, from, to []byte, bulk bool, visit func(key, stored []byte, replaced bool) bool) error {
+	opened, heap := make([]*cursor, 0, 32), make([]*cursor, 0, 32)
 	defer func() {
-		for i := range cursors {
-			err = cmp.Or(err, cursors[i].close())
+		for _, c := range opened {
+			c.close()
 		}
 	}()
-	for i, g := range segments {
-		c := &cursors[i]
-		c.segment = g
-		if err := c.open(from, to, bulk); err != nil {
+	var missed error
+	for _, g := range segments {
+		c, err := g.openCursor(g.table, from, to, !bulk)
+		opened = append(opened, c)
+		switch {
+		case errors.Is(err, files.ErrMiss): // The disk is then asked for all the segments' blocks at once.
+			missed = cmp.Or(missed, err)
+		case err != nil:
 			return err
-		}
-		if c.key != nil {
+		case c.key != nil:
 			heap = append(heap, c)
 		}
+	}
+	if missed != nil {
+		return missed
 	}
 	heapify(heap, (*cursor).before)
 	last := make([]byte, 0, 128)

@@ -13,12 +13,9 @@ package segment
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -87,23 +84,32 @@ type Segment struct {
 	Name
 	*sharedFile
 	summary
-	cache  *Cache
+	table  *table
 	filter atomic.Pointer[filter]
-
-	// Readers are made as they are needed, so that a start reads only footers. Work
-	// that goes through many rows has one of its own, which leaves the cache alone.
-	cached, bulk atomic.Pointer[sstable.Reader]
+	fs     vfs.FS
 }
 
 func (d Dir) open(n Name) (_ *Segment, err error) {
-	g := &Segment{Name: n, cache: d.Cache}
+	g := &Segment{Name: n, fs: d.FS}
 	g.sharedFile, err = openFile(d.FS, d.PathOf(n), func(c *codec.Coder) {
 		g.code(c)
 		if g.digest() != n.Digest {
 			c.Fail()
 		}
 	})
-	return g, err
+	if err != nil {
+		return nil, err
+	}
+	return g, g.openTable(d.Cache)
+}
+
+// openTable releases the file if it fails.
+func (g *Segment) openTable(cache *Cache) (err error) {
+	g.table, err = openTable(g.file, g.tableBytes, cache)
+	if err != nil {
+		g.release()
+	}
+	return g.failed(err)
 }
 
 // Size is that of the segment's file.
@@ -127,25 +133,6 @@ func (g *Segment) Holds(first, last byte) bool {
 	return false
 }
 
-func (g *Segment) reader(bulk bool) (*sstable.Reader, error) {
-	slot := &g.cached
-	if bulk {
-		slot = &g.bulk
-	}
-	if r := slot.Load(); r != nil {
-		return r, nil
-	}
-	var options sstable.ReaderOptions
-	if !bulk {
-		options = g.cache.nextOptions()
-	}
-	r, err := sstable.NewReader(context.Background(), newTablePart(g.file, g.tableBytes), options)
-	if err == nil {
-		slot.Store(r)
-	}
-	return r, err
-}
-
 // CheckBlocks verifies the checksums of all blocks and pages, which takes a tenth of the time of an audit.
 func (d Dir) CheckBlocks(n Name) error {
 	g, err := d.open(n)
@@ -153,31 +140,6 @@ func (d Dir) CheckBlocks(n Name) error {
 		return err
 	}
 	defer g.release()
-	r, err := g.reader(true)
-	if err == nil {
-		_, err = g.locator.sum(g.file)
-		err = errors.Join(err, r.ValidateBlockChecksums())
-	}
-	return g.failed(err)
+	_, err = g.locator.sum(g.file)
+	return g.failed(errors.Join(err, g.table.check(true)))
 }
-
-// tablePart shows Pebble the start of a file. It holds nothing that must be closed, and so nor does its Reader.
-type tablePart struct {
-	file   vfs.File
-	size   int64
-	handle objstorage.NoopReadHandle
-}
-
-func newTablePart(file vfs.File, size int64) *tablePart {
-	p := &tablePart{file: file, size: size}
-	p.handle = objstorage.MakeNoopReadHandle(p)
-	return p
-}
-
-func (p *tablePart) ReadAt(_ context.Context, buf []byte, offset int64) error {
-	return readFull(p.file, buf, offset)
-}
-
-func (p *tablePart) Size() int64                                                   { return p.size }
-func (p *tablePart) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle { return &p.handle }
-func (*tablePart) Close() error                                                    { return nil }

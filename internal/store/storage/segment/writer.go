@@ -11,10 +11,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
-// tableOptions has no compression. Most of a row is random, so a fast one saves a twentieth,
-// and what shrinks it by a quarter triples the cost of merges and pages.
-var tableOptions = sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, Compression: sstable.NoCompression}
-
 // Writer makes one segment. The caller ends it with Discard, whether or not it has finished.
 type Writer struct {
 	dir    Dir
@@ -116,9 +112,12 @@ func (w *Writer) seal(from, to cell.Position) (_ *Segment, err error) {
 		w.filterItems += int64(t.items())
 	}
 	w.locator, w.tags = l.finish(), nil
-	g := &Segment{Name: name, summary: w.summary, cache: w.dir.Cache}
+	g := &Segment{Name: name, summary: w.summary, fs: w.dir.FS}
 	g.sharedFile, err = w.draft.seal(g.code)
-	return g, err
+	if err != nil {
+		return nil, err
+	}
+	return g, g.openTable(w.dir.Cache)
 }
 
 func (w *Writer) closeTable() error {
