@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -73,7 +74,9 @@ func (f *Folder) runLoader() {
 			scratch = next.state.loadImage(scratch[:0], next.room)
 		}
 		if next.demand != ReadNow {
-			f.rest(restFactor*time.Since(began), f.replan)
+			// This leaves it an eighth of the machine. Until it is done, a failover begins with a cold start.
+			worked := time.Since(began)
+			f.rest(f.giveWay((restFactor+1)*worked)/time.Duration(threads.Most)-worked, f.replan)
 		}
 	}
 }
