@@ -23,9 +23,11 @@ import (
 )
 
 const (
-	// These shares of the memory are for write buffers and for images, and the
-	// rest is for the cache.
-	bufferShare, imageShare = 4, 2
+	// These shares of the memory are for write buffers, for images and their indexes, and for the cache.
+	// Open databases have the rest, and filters whatever those and the images leave.
+	bufferShare, imageShare, cacheShare = 4, 2, 8
+	// databaseBytes is what an open database takes however small it is, mostly in Pebble's buffers for logs.
+	databaseBytes = 200 << 10
 
 	maxOpenTables = 4096
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
@@ -39,7 +41,7 @@ type Config struct {
 	FS  vfs.FS
 	Dir string
 	Log *slog.Logger
-	// MemoryBytes covers the block cache, the write buffers, the indexes and the images.
+	// MemoryBytes covers the databases and their cache, the write buffers, the indexes, the images and the filters.
 	MemoryBytes int64
 	kv.AccessHints
 	Schema kv.Schema
@@ -117,7 +119,7 @@ func newFolder(cfg Config) *Folder {
 	procs := threads.Most
 	f := &Folder{
 		Config:      cfg,
-		cache:       pebble.NewCache(cfg.MemoryBytes - cfg.MemoryBytes/bufferShare - cfg.MemoryBytes/imageShare),
+		cache:       pebble.NewCache(cfg.MemoryBytes / cacheShare),
 		files:       pebble.NewFileCache(min(procs, 4), maxOpenTables),
 		tables:      tableOptions(),
 		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),

@@ -18,7 +18,7 @@ const (
 	mergers = 2
 	// mergeStep is about how long a merge works between two pauses.
 	mergeStep = time.Millisecond
-	// Filters have the room that the images leave, and at least this share of the memory.
+	// Filters have the room that all else leaves, and at least this share of the memory.
 	leastFilterShare = 16
 )
 
@@ -113,11 +113,14 @@ func (f *Folder) indexNext() (worked bool) {
 		needed, loaded int64
 	}
 	var claims []claim
-	room, needed := f.MemoryBytes/imageShare, int64(0)
+	room, needed := f.MemoryBytes-f.budget-f.MemoryBytes/cacheShare, int64(0)
 	for id := range f.current {
 		c := claim{State: f.current[id].Load()}
 		c.needed, c.loaded = c.segments().FilterBytes()
 		room, needed = room-c.loadedBytes(), needed+c.needed
+		if c.database() != nil {
+			room -= databaseBytes
+		}
 		if c.needed > 0 && c.Sound() {
 			claims = append(claims, c)
 		}
