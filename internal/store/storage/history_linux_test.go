@@ -176,6 +176,7 @@ func (w *transfers) grow(b *testing.B, e *Engine, flushEach int) {
 			e.Flush()
 		}
 	}
+	e.Flush()
 	for last := uint64(0); last != writtenKiB(b); time.Sleep(3 * time.Second) {
 		last = writtenKiB(b)
 	}
