@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -366,4 +367,19 @@ func TestMergesGiveWayToCallersAndStillEnd(t *testing.T) {
 			t.Errorf("a calm store has %d segments, and a full one %d, and %d a second later", want, atOnce, later)
 		}
 	})
+}
+
+// Pebble times each read by the real clock, and takes another path after 5 ms.
+func TestASlowReadOfASegmentGivesItsRow(t *testing.T) {
+	fs, key := vfs.NewMem(), []byte("k1")
+	seedState(t, fs, dataDir, 1, func(put func(key, value []byte) error) error { return put(key, key) })
+	e := open(t, Options{Schema: keySchema, FS: meteredFS{fs, func(path string, _ []byte) {
+		if strings.Contains(path, "segment-") {
+			time.Sleep(6 * time.Millisecond)
+		}
+	}}})
+	defer e.Close()
+	if value, err := e.copies[1].Get(key); err != nil || !bytes.Equal(value, key) {
+		t.Errorf("it has %q, %v", value, err)
+	}
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"context"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,9 +16,7 @@ type Cache struct {
 
 // NewCache shares the cache of a store's databases. It is closed before that, and after all its segments.
 func NewCache(blocks *pebble.Cache) *Cache {
-	var defaults pebble.Options
-	defaults.EnsureDefaults()
-	c := &Cache{options: defaults.MakeReaderOptions().ReaderOptions}
+	c := &Cache{options: block.ReaderOptions{LoggerAndTracer: untraced{pebble.DefaultLogger}}}
 	c.options.CacheOpts.CacheHandle = blocks.NewHandle()
 	return c
 }
@@ -34,3 +33,9 @@ func (c *Cache) nextOptions() block.ReaderOptions {
 
 // assign sets a number whose type Pebble does not export.
 func assign[T ~uint64](to *T, n uint64) { *to = T(n) }
+
+// untraced is what Pebble asks, after a slow read, whether to trace that.
+type untraced struct{ pebble.Logger }
+
+func (untraced) IsTracingEnabled(context.Context) bool  { return false }
+func (untraced) Eventf(context.Context, string, ...any) {}
