@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
 )
 
-// cursor stands at a row of a segment, or at the end if key is nil. It takes one read for each block of rows. Those
+// cursor stands at a row of a segment, or at the end if key is nil. Blocks of rows
 // are never cached here: few are read again soon, and the kernel has them. Only a cached cursor must be closed.
 type cursor struct {
 	segment     *Segment
@@ -24,7 +24,7 @@ type cursor struct {
 	leaf        *indexBlock
 	rows        colblk.DataBlockIter
 	decoder     colblk.DataBlockDecoder
-	buf         []byte
+	blocks      blockReader
 }
 
 var cursors = sync.Pool{New: func() any { return new(cursor) }}
@@ -33,6 +33,7 @@ var cursors = sync.Pool{New: func() any { return new(cursor) }}
 func (g *Segment) openCursor(t *table, from, to []byte, cached bool) (*cursor, error) {
 	c := cursors.Get().(*cursor)
 	c.segment, c.table, c.cached, c.to, c.key, c.leaf = g, t, cached, to, nil, &c.root
+	c.root.blocks.next, c.lower.blocks.next, c.blocks.next = 0, 0, 0 // What they have read ahead is of another table.
 	c.rows.InitOnce(tableOptions.KeySchema, sstable.DefaultComparer, nil)
 	err := c.root.seek(t, t.root, cached, from)
 	if err == nil && c.root.Valid() && c.root.listsIndexBlocks() {
@@ -56,7 +57,7 @@ func (c *cursor) seekRow(from []byte) error {
 				return err
 			}
 		}
-		if err := c.table.read(&c.buf, c.leaf.handle(), c.decode); err != nil {
+		if err := c.blocks.read(c.table, c.leaf.handle(), c.decode); err != nil {
 			return err
 		}
 		if row := c.rows.SeekGE(from, 0); row != nil {

@@ -42,7 +42,7 @@ type sharedFile struct {
 
 // openFile reads a file's footer. The caller holds the result.
 func openFile(fs vfs.FS, path string, footer func(*codec.Coder)) (*sharedFile, error) {
-	file, err := fs.Open(path)
+	file, err := fs.Open(path, vfs.RandomReadsOption) // Or a lookup that misses would read up to megabytes, and push out as much.
 	if err != nil {
 		return nil, err
 	}

@@ -140,6 +140,7 @@ func (d Dir) CheckBlocks(n Name) error {
 		return err
 	}
 	defer g.release()
+	vfs.SequentialReadsOption.Apply(g.file)
 	_, err = g.locator.sum(g.file)
 	return g.failed(errors.Join(err, g.table.check(true)))
 }

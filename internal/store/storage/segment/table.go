@@ -65,17 +65,46 @@ func (t *table) holds(h block.Handle) bool {
 	return h.Length > 0 && max(h.Offset, h.Length) < uint64(t.size) && h.Offset+h.Length < uint64(t.size)
 }
 
-// read checks a block, and gives it to a decoder. It lasts until buf is used again.
-func (t *table) read(buf *[]byte, h block.Handle, decode func([]byte)) (err error) {
+// maxAheadBytes bounds what is read ahead of blocks that are read in turn.
+const maxAheadBytes = 128 << 10
+
+// blockReader has a block, aligned as the decoders need it, and what has been read ahead of that.
+type blockReader struct {
+	buf []byte
+	// ahead is the unused end of window, and begins at the offset next.
+	window, ahead []byte
+	next          int64
+}
+
+// fill reads only the first of a run of blocks by itself, and then twice as much each time.
+func (r *blockReader) fill(t *table, offset int64) error {
+	if offset != r.next || offset == 0 {
+		r.window, r.ahead, r.next = r.window[:0], nil, offset+int64(len(r.buf))
+		return readFull(t.file, r.buf, offset)
+	}
+	if len(r.ahead) < len(r.buf) {
+		size := max(len(r.buf), int(min(2*int64(len(r.window)), maxAheadBytes, t.size-offset)))
+		r.window, r.ahead = slices.Grow(r.window[:0], size)[:size], nil
+		if err := readFull(t.file, r.window, offset); err != nil {
+			return err
+		}
+		r.ahead = r.window
+	}
+	r.ahead, r.next = r.ahead[copy(r.buf, r.ahead):], offset+int64(len(r.buf))
+	return nil
+}
+
+// read checks a block, and gives it to a decoder. It lasts until the next.
+func (r *blockReader) read(t *table, h block.Handle, decode func([]byte)) (err error) {
 	if !t.holds(h) {
 		return errTable
 	}
 	size := int(h.Length + block.TrailerLen)
-	*buf = slices.Grow((*buf)[:0], size)[:size]
-	if err := readFull(t.file, *buf, int64(h.Offset)); err != nil {
+	r.buf = slices.Grow(r.buf[:0], size)[:size]
+	if err := r.fill(t, int64(h.Offset)); err != nil {
 		return err
 	}
-	if err := block.ValidateChecksum(tableOptions.Checksum, *buf, h); err != nil {
+	if err := block.ValidateChecksum(tableOptions.Checksum, r.buf, h); err != nil {
 		return err
 	}
 	defer func() { // That is how the decoders refuse a block.
@@ -83,7 +112,7 @@ func (t *table) read(buf *[]byte, h block.Handle, decode func([]byte)) (err erro
 			err = fmt.Errorf("%w: %v", errTable, refusal)
 		}
 	}()
-	decode((*buf)[:h.Length])
+	decode(r.buf[:h.Length])
 	return nil
 }
 
@@ -101,7 +130,7 @@ func (*table) Close() error  { return nil }
 // indexBlock stands at one of the blocks that it lists.
 type indexBlock struct {
 	colblk.IndexIter
-	buf []byte
+	blocks blockReader
 }
 
 // seek reads an index block, and goes to the first block that may have a key or a greater one, if there is any.
@@ -113,7 +142,7 @@ func (x *indexBlock) seek(t *table, h block.Handle, cached bool, key []byte) (er
 			err = x.InitHandle(sstable.DefaultComparer, held, block.NoTransforms)
 		}
 	} else {
-		err = t.read(&x.buf, h, func(data []byte) { _ = x.Init(sstable.DefaultComparer, data, block.NoTransforms) })
+		err = x.blocks.read(t, h, func(data []byte) { _ = x.Init(sstable.DefaultComparer, data, block.NoTransforms) })
 	}
 	if err == nil {
 		x.SeekGE(key)
