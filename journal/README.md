@@ -67,6 +67,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Reports through routers](router-reports.md)
 - [Side channels](side-channels.md)
 - [A wire that can evolve](wire-evolution.md)
+- [Trying the upgrade as the changelog gives it](upgrade.md)
 - [Names, keys and a file that 2,000 processes read](wire-identity.md)
 - [Finding dead links among 160,000 quiet ones](wire-liveness.md)
 - [Who writes to a connection, and when](wire-writes.md)

@@ -45,3 +45,8 @@ The log gets a segment of the new version first. Without it, a released program 
 
 One store's folder of 37f6551, with 25.4 million seeded rows in 154 copies, took 13.6, 13.7 and 14.3 s on three cores, from the page cache.
 It grew from 1,058 to 1,346 MiB. The check for free space had allowed a quarter, from before there were segments, so a migration could have filled its disk past the point of no return. It now asks for half.
+
+## The audit's pace
+
+It first rested 100 times as long as each step had taken, between two bounds, of which the lower was there only because a test's clock stands still. A step is a fixed number of bytes, so it now rests 100 ms and reads no clock.
+An idle store with 11 full-size copies read 69 MB in 25 s either way. It used 0.97 and 1.06 s of CPU, against 0.88 and 0.95 before, in turns on a busy machine.

@@ -1,0 +1,35 @@
+# Trying the upgrade as the changelog gives it
+
+## The steps
+
+Clusters of all three releases were made with their own `init`, and given writes and a store's crash. They then went through the steps to the letter, `install.sh` included, once each.
+Every acknowledged write was then looked up, 100 were repeated under their keys, and `verify` ran. So it did after restores of the archive as the release left it, and as this one continued it. c6eda86 has no backup, so it got one afterwards.
+
+| From | Writes | Lost or changed | Cells away from their stores after the start |
+|---|---|---|---|
+| 37f6551, stopped site by site | 2,242 | 0 | 219, of which 175 had a standby with no complete copy |
+| ee73f9b, members first | 2,774 | 0 | 0 |
+| c6eda86, members first | 1,084 | 0 | 62: its `--safe-to-restart` passes during a failback |
+
+Three steps were at fault, and no code:
+
+- "Stop the members and stores" allows site by site, which is what a tool that goes through machines does. Each store then hands its cells to those still running, and the upgrade begins with new standbys that have no state. At full size that is gigabytes for each store, on disks that step 2 had not sized for it. The members now stop first.
+- "Take a backup" cannot be done on c6eda86.
+- Nothing said that the steps of skipped releases still apply, such as `init`.
+
+## The migration at full size
+
+A store of [the lean cluster](lean-cluster.md) has about 51 copies, each of 156,000 accounts and 1.56 million entries. 37f6551 seeded 11 such copies: 37.9 million rows in 1.6 GB, which grew to 2.0.
+Each run began on a fresh copy of that folder, out of the page cache, on a busy machine. **The last column is scaled by copies,** which are migrated independently.
+
+| Cores | Three runs | CPU | Peak memory | For 51 copies |
+|---|---|---|---|---|
+| 2 | 14.9, 16.5, 18.6 s | 24 to 28 s | 700 MB | 69 to 86 s |
+| 1 | 30.4, 31.6, 33.1 s | 20 to 21 s | 470 MB | 141 to 154 s |
+
+The demand is five minutes, so nothing was tuned. A store reads 7.4 GB and writes 9.3, so a disk that moves less than about 60 MB/s would miss it.
+
+## What stays for earlier releases
+
+`AccessHints.Sparse` had no effect, and has gone. Whatever else names a release reads its data, but for two guards: a migration first marks the log, and the hot part of a snapshot with segments has another name.
+Without those, an old program would set migrated states aside, or restore a cell without its history.
