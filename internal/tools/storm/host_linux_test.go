@@ -13,9 +13,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
-func BenchmarkSurgeAtAFullHost(b *testing.B)        { newFullHost(b).measure(surge(second)) }
-func BenchmarkHurriedSurgeAtAFullHost(b *testing.B) { newFullHost(b).measure(surge(second / 2)) }
-
 func isOnFirstSitesHost(n lab.Node) bool {
 	return strings.HasPrefix(n.Name, "gateway-a") || strings.HasPrefix(n.Name, "router-a-host")
 }

@@ -49,7 +49,10 @@ func newRig(b *testing.B, s shape) *rig {
 	}
 	r.slow.Set(first)
 	r.fast.Clear(first)
-	options := lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(b), Tethered: true}
+	options := lab.Options{Stores: 1, Gateways: 1, Binary: *program, Tethered: true}
+	if *program == "" {
+		options.Binary = labtest.Binary(b)
+	}
 	if s.routers {
 		options.Routers, options.GatewaysPerHost = 1, 1
 	}

@@ -2,9 +2,11 @@ package storm_test
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"strings"
 	"testing"
+	"text/tabwriter"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -20,7 +22,10 @@ const (
 	sampleGap   = 100 * time.Millisecond
 )
 
-var http2 = flag.Bool("http2", false, "call over HTTP/2, which needs fewer cores")
+var (
+	http2   = flag.Bool("http2", false, "call over HTTP/2, which needs fewer cores")
+	program = flag.String("program", "", "run the nodes of this build of cellgate, to compare commits")
+)
 
 func TestMain(m *testing.M) { labtest.Main(m) }
 
@@ -52,43 +57,93 @@ func surge(hangUp time.Duration) storm {
 	return storm{usual: 0.5, peak: 3, lasts: 10 * second, hangUp: hangUp}
 }
 
-func BenchmarkSurge(b *testing.B)        { newRig(b, transfers).measure(surge(second)) }
-func BenchmarkHurriedSurge(b *testing.B) { newRig(b, transfers).measure(surge(second / 2)) }
-
-func BenchmarkSurgeThroughRouters(b *testing.B) {
-	s := transfers
-	s.routers = true
-	newRig(b, s).measure(surge(second))
+// aim is what a storm may cost.
+type aim struct {
+	// served is the least part of the capacity, or of a load that fits, in any five seconds.
+	served float64
+	// So long after the peak, failures must have fallen to a trickle, or if flawless is set, have ended.
+	within   time.Duration
+	flawless bool
 }
 
-func BenchmarkSurgeOfTheReferenceMix(b *testing.B) {
-	newRig(b, shape{workload: load.Reference, slow: isStore, busyLoops: 7}).measure(surge(second))
-}
+func on(s shape) func(*testing.B) *rig { return func(b *testing.B) *rig { return newRig(b, s) } }
 
-func BenchmarkSurgeAtAFullRouter(b *testing.B) {
+func newFullRouter(b *testing.B) *rig {
 	r := newRig(b, shape{workload: load.Reference, routers: true, slow: isFirstSitesRouter, busyLoops: 45})
 	r.callFrom("a")
-	r.measure(surge(second))
+	return r
 }
 
-func BenchmarkLoadThatFits(b *testing.B) {
-	newRig(b, transfers).measure(storm{usual: 0.8, peak: 0.8, hangUp: second})
+var (
+	routed       = shape{workload: load.Transfers, routers: true, slow: isStore, busyLoops: 3}
+	referenceMix = shape{workload: load.Reference, slow: isStore, busyLoops: 7}
+
+	served, hurried = aim{served: 0.85, within: 3 * second}, aim{served: 0.7, within: 3 * second}
+	// noFailure counts from before the load began.
+	noFailure = aim{within: -time.Hour, flawless: true}
+)
+
+var rows = []struct {
+	name  string
+	rig   func(*testing.B) *rig
+	storm storm
+	aim   aim
+}{
+	{"surge", on(transfers), surge(second), served},
+	{"hurried-surge", on(transfers), surge(second / 2), hurried},
+	{"routers", on(routed), surge(second), served},
+	{"reference-mix", on(referenceMix), surge(second), served},
+	{"full-router", newFullRouter, surge(second), served},
+	{"full-host", newFullHost, surge(second), served},
+	{"hurried-full-host", newFullHost, surge(second / 2), hurried},
+	{"cut-at-75", on(transfers), storm{usual: 0.75, peak: 0.75, hangUp: second, cut: "e"}, aim{0.9, 3 * second, true}},
+	{"load-of-80", on(transfers), storm{usual: 0.8, peak: 0.8, hangUp: second}, noFailure},
+	{"burst", on(transfers), storm{usual: 0.5, peak: 1.5, lasts: second, hangUp: second}, noFailure},
+	{"cut-at-60", on(transfers), storm{usual: 0.6, peak: 0.6, hangUp: second, cut: "e"}, noFailure},
 }
 
-func BenchmarkBurst(b *testing.B) {
-	newRig(b, transfers).measure(storm{usual: 0.5, peak: 1.5, lasts: second, hangUp: second})
+// BenchmarkStorms ends with a table of its rows. It fails for a wrong answer, and not for a missed aim.
+func BenchmarkStorms(b *testing.B) {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "CASE\tCAPACITY/S\tSERVED\tRECOVERY\tFAILED\tAFTER 3 S\tUNSENT\tAIM")
+	for _, row := range rows {
+		b.Run(row.name, func(b *testing.B) {
+			got := row.rig(b).measure(row.storm)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(100*got.share, "%served")
+			fmt.Fprintf(table, "%s\t%.0f\t%.0f%%\t%.1f s\t%d\t%d\t%d\t%s\n", row.name, got.capacity, 100*got.share, got.recovery.Seconds(),
+				got.failedAfter(noFailure.within), got.failedAfter(3*second), got.last().Dropped, got.verdict(row.aim))
+		})
+	}
+	_ = table.Flush() // It writes to memory.
+	fmt.Print(text.String())
 }
 
-func BenchmarkCutAt60(b *testing.B) {
-	newRig(b, transfers).measure(storm{usual: 0.6, peak: 0.6, hangUp: second, cut: "e"})
+// outcome is what a storm cost.
+type outcome struct {
+	timeline
+	capacity, share float64
+	// The peak ended at ended, and failures fell to a trickle so long after.
+	ended, recovery time.Duration
 }
 
-func BenchmarkCutAt75(b *testing.B) {
-	newRig(b, transfers).measure(storm{usual: 0.75, peak: 0.75, hangUp: second, cut: "e"})
+func (o outcome) failedAfter(d time.Duration) int64 {
+	if o.ended+d < 0 {
+		return o.last().Failed
+	}
+	return o.last().Failed - o.at(o.ended+d).Failed
 }
 
-// measure reports what was served in a storm's worst five seconds, as a part of what could have been.
-func (r *rig) measure(s storm) {
+func (o outcome) verdict(a aim) string {
+	if o.share < a.served || a.flawless && o.failedAfter(a.within) > 0 || !a.flawless && o.recovery > a.within {
+		return "MISSED"
+	}
+	return "met"
+}
+
+// measure finds the capacity, sends a storm, and checks every answer.
+func (r *rig) measure(s storm) outcome {
 	capacity, ended := r.capacity(), lead+s.lasts
 	if s.cut != "" {
 		r.callFrom("a", "b", "c", "d")
@@ -110,17 +165,13 @@ func (r *rig) measure(s storm) {
 	for at := second; at <= o.Duration && testing.Verbose(); at += second {
 		r.b.Logf("%v: %.0f served; so far %v", at, samples.served(at-second, at), samples.at(at))
 	}
-	worst := samples.worst(lead, o.Duration) / o.Rate
-	if s.lasts >= window {
-		worst = samples.worst(lead, ended) / capacity
-	}
-	r.b.ReportMetric(0, "ns/op")
-	r.b.ReportMetric(capacity, "capacity/s")
-	r.b.ReportMetric(100*worst, "%served")
-	r.b.ReportMetric(max(samples.calmFrom(o.Rate)-ended, 0).Seconds(), "s-to-recover")
-	r.b.ReportMetric(float64(samples.at(o.Duration).Failed), "failed")
-	r.b.ReportMetric(float64(samples.at(o.Duration).Dropped), "unsent")
 	r.check()
+	got := outcome{timeline: samples, capacity: capacity, ended: ended, recovery: max(samples.calmFrom(o.Rate)-ended, 0)}
+	got.share = samples.worst(lead, o.Duration) / o.Rate
+	if s.lasts >= window {
+		got.share = samples.worst(lead, ended) / capacity
+	}
+	return got
 }
 
 // window is the time over which goodput is taken.
@@ -130,6 +181,8 @@ const window = 5 * second
 type timeline []load.Stats
 
 func (t timeline) at(d time.Duration) load.Stats { return t[min(int(d/sampleGap), len(t)-1)] }
+
+func (t timeline) last() load.Stats { return t[len(t)-1] }
 
 func (t timeline) served(from, until time.Duration) float64 {
 	return float64(t.at(until).Answered-t.at(from).Answered) / (until - from).Seconds()
