@@ -23,12 +23,19 @@ const roomyGCPercent = 200
 // node's memory, and only with threads to spare: a fault may wait while the kernel gathers one.
 const hugePageShare = 4
 
+// A store's ballast is never touched, and so takes no memory, but the heap grows by as much more between two collections.
+// A small heap would otherwise be collected every second or two, and each time callers wait.
+const ballastShare, maxBallastBytes = 64, 128 << 20
+
+var ballast []byte
+
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(node.HeapBytes(node.MemoryBytes()))
 	}
 	if role == cell.RoleStore {
+		ballast = make([]byte, min(node.MemoryBytes()/ballastShare, maxBallastBytes))
 		if runtime.NumCPU() == 1 {
 			threads.Batch()
 		}

@@ -8,10 +8,10 @@ import (
 
 // pressure is the signal by which all other work gives way to callers.
 func (s *store) pressure() admission.Pressure {
-	switch {
+	switch _, wait := s.meter.waits(); {
 	case s.shedder.admitted() < 1:
 		return admission.Full
-	case s.meter.standingWait() > admission.BusyWait:
+	case wait > admission.BusyWait:
 		return admission.Busy
 	}
 	return admission.Calm
@@ -25,7 +25,8 @@ func (s *store) slowdown() time.Duration {
 // holdBackground slows copying before any request is shed, and handshakes once some are.
 func (s *store) holdBackground() {
 	pressure := s.pressure()
-	if pressure >= admission.Busy {
+	// The pace of copying has a memory of its own, and would be halved again and again for one wait.
+	if wait, _ := s.meter.waits(); pressure == admission.Full || wait > admission.BusyWait {
 		s.backfill.NoteBusy()
 	}
 	if pressure == admission.Full {

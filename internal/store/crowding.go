@@ -44,6 +44,8 @@ func (s *store) followCrowding(ctx context.Context) {
 	}
 }
 
+func (s *store) hasOneLoop() bool { return int(s.needlessLoops.Load()) == threads.Most-1 }
+
 // loopsToRest is how many loops should be left asleep, whatever work there is.
 func (s *store) loopsToRest(now time.Duration) int {
 	n := int(s.needlessLoops.Load())

@@ -127,12 +127,12 @@ func raise(longest *atomic.Int64, wait time.Duration) {
 	}
 }
 
-// standingWait is the longest wait in the present period, or one that each of the last two has had. So it does not
-// fall to zero whenever a period begins.
-func (e *loadMeter) standingWait() time.Duration {
+// waits returns the longest wait in the present period, and in the last few.
+func (e *loadMeter) waits() (present, lately time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return max(time.Duration(e.wait.Load()), min(e.periods[ratePeriods].wait, e.periods[ratePeriods-1].wait))
+	present = time.Duration(e.wait.Load())
+	return present, max(present, e.latest.Wait)
 }
 
 // measure must be called at every tick, since a period that ends late counts as a wait.

@@ -37,7 +37,7 @@ func (s *store) tick(ctx context.Context) {
 		s.pacer.noteWork(s.meter.workRate())
 		s.grid.follow(s.node.Config().Topology(), s.self.Store, s.meter.workRate())
 		interval := replica.TickInterval
-		if slowly && (fewCores() || s.meter.workRate() < busyWork) && now >= quickUntil && s.pressure() < admission.Full {
+		if slowly && (s.hasOneLoop() || s.meter.workRate() < busyWork) && now >= quickUntil && s.pressure() < admission.Full {
 			interval = replica.CalmTickInterval
 		}
 		timer.Reset(untilNext(now, interval))

@@ -54,20 +54,19 @@ func signal(c chan<- struct{}) {
 }
 
 func (f *Folder) runFlusher() {
-	// The last flush that could have waited took so long, and ended then.
-	var took time.Duration
-	var ended time.Time
+	// restUntil holds back only the flushes that can wait.
+	var restUntil time.Time
 	for f.ctx.Err() == nil {
 		s, urgent := f.nextToFlush()
 		began := time.Now()
-		switch rest := f.flushRest(took) - began.Sub(ended); {
+		switch {
 		case s == nil:
 			select {
 			case <-f.wake:
 			case <-f.ctx.Done():
 			}
-		case !urgent && rest > 0:
-			f.rest(min(rest, maxFlushRest), f.wake)
+		case !urgent && began.Before(restUntil):
+			f.rest(restUntil.Sub(began), f.wake)
 		case s.claimed.CompareAndSwap(false, true):
 			if s.use() {
 				_ = s.flush() // It reports its own errors.
@@ -75,7 +74,7 @@ func (f *Folder) runFlusher() {
 			}
 			s.claimed.Store(false)
 			if !urgent {
-				took, ended = time.Since(began), time.Now()
+				restUntil = time.Now().Add(f.flushRest(time.Since(began)))
 			}
 		}
 	}
