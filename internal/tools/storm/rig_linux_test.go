@@ -139,6 +139,7 @@ func (r *rig) capacity() float64 {
 	if samples.at(until).Dropped == 0 {
 		r.b.Fatal("the slow core is not the bottleneck: add busy loops")
 	}
+	r.check() // That also lets its transfers arrive, which the next record would not account for.
 	return samples.served(from, until)
 }
 
