@@ -27,7 +27,7 @@ const hugePageShare = 4
 // A small heap would otherwise be collected every second or two, and each time callers wait.
 const ballastShare, maxBallastBytes = 64, 128 << 20
 
-var ballast []byte
+var ballast []byte //nolint:unused // Only the collector looks at it.
 
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
 func tuneRuntime(role cell.Role) {
