@@ -50,10 +50,10 @@ var rewrites = [...]rewrite{
 	{"looks like a number with the suffix that a program gives its type; export the bare value",
 		form("Ln", `^-?[1-9]\d*(U?L|n)$`), digitThenLetter},
 	{"looks like an id that a spreadsheet took for a date" + asText,
-		form("- ", `^(\d\d?(-|\. | )`+month+`([- ]\d\d(\d\d)?)?|`+month+`[- ]\d\d)$`), form("- ", `^(\d+[- ]\pL+|\pL{3,4}[- ]\d+)$`)},
+		dayOrYear(form("- ", `^(\d\d?(-|\. | )`+month+`([- ]\d\d(\d\d)?)?|`+month+`[- ]\d\d)$`)), form("- ", `^(\d+[- ]\pL+|\pL{3,4}[- ]\d+)$`)},
 	{"looks like an id that a spreadsheet took for a date or a time" + asText,
-		form("-/.:", `^((`+year+`[-/]`+day+`[-/]`+day+`|`+day+`[-/.]`+day+`[-/.]`+year+`|`+day+`/`+day+`/\d\d)([ T]`+clock+`Z?)?|\d\d?:[0-5]\d(:00|(:00)?\p{Zs}[AP]M))$`),
-		form("-/.:", `^\d+[-/.:]\d+[-/.:]\d+$`)},
+		digitFirst(form("-/.:", `^((`+year+`[-/]`+day+`[-/]`+day+`|`+day+`[-/.]`+day+`[-/.]`+year+`|`+day+`/`+day+`/\d\d)([ T]`+clock+`Z?)?|\d\d?:[0-5]\d(:00|(:00)?\p{Zs}[AP]M))$`)),
+		digitFirst(form("-/.:", `^\d+[-/.:]\d+[-/.:]\d+$`))},
 	{"has the apostrophe or the quotes that mark text in a spreadsheet; export the bare value",
 		form(`'"`, `^('[\d=+@-].*|'.+'|".+")$`), nil},
 	{"is wrapped as a program prints a value; export the bare value",
@@ -91,6 +91,22 @@ func form(marks, pattern string) func(string) bool {
 		return false
 	}
 }
+
+// A hyphen is the mark of a date, and of most ids. These two spare ids like user-1234 the search.
+
+func digitFirst(matches func(string) bool) func(string) bool {
+	return func(id string) bool { return id != "" && isDigit(id[0]) && matches(id) }
+}
+
+// dayOrYear also passes an id that ends in two characters of their own, as Mar-01 does.
+func dayOrYear(matches func(string) bool) func(string) bool {
+	return func(id string) bool {
+		n := len(id)
+		return n >= 3 && (isDigit(id[0]) || id[n-3] == '-' || id[n-3] == ' ') && matches(id)
+	}
+}
+
+func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 func word(words ...string) func(string) bool {
 	return func(id string) bool { return slices.Contains(words, id) }

@@ -194,8 +194,12 @@ func (s *sums) countsAccounts(r row) bool { return r.Balance == s.rows-2 }
 
 // namesSum reports whether an id has a word for a sum among others, as "Total EUR" does.
 func namesSum(id string) bool {
-	words := strings.FieldsFunc(id, func(r rune) bool { return !unicode.IsLetter(r) })
-	return slices.ContainsFunc(words, isFooter)
+	for word := range strings.FieldsFuncSeq(id, func(r rune) bool { return !unicode.IsLetter(r) }) {
+		if isFooter(word) {
+			return true
+		}
+	}
+	return false
 }
 
 // namesOnlyMoney reports whether an id has nothing but words for a sum and for a currency.
@@ -212,6 +216,12 @@ func alike(a, b string) bool {
 	if strings.Contains(a, "@") && strings.Contains(b, "@") {
 		return true
 	}
-	x, y := digits.ReplaceAllString(a, "0"), digits.ReplaceAllString(b, "0")
-	return digits.MatchString(a) && digits.MatchString(b) && (x == y && x != "0" || len(a) == len(b) && !strings.Contains(a, " "))
+	if !strings.ContainsAny(a, "0123456789") || !strings.ContainsAny(b, "0123456789") {
+		return false
+	}
+	if len(a) == len(b) && !strings.Contains(a, " ") {
+		return true
+	}
+	shape := digits.ReplaceAllString(a, "0")
+	return shape != "0" && shape == digits.ReplaceAllString(b, "0")
 }
