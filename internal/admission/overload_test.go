@@ -112,12 +112,13 @@ func surge(t *testing.T, m *model, hangUp time.Duration, load float64) {
 	m.hangUp, m.tries = hangUp, 2
 	expectShare(t, "first 2 s", m.run(2*second, (load+1)/2, 0), 0.5)
 	got := m.run(3*second, (load+1)/2, 0)
-	// A slight excess is still a burst, which waits in the store. So its bound is on what callers see.
-	slow := got.longestWait > mostWait
+	// A slight excess is still a burst, which waits in the store. So its bounds are on what callers see,
+	// in every shape, and the part of their patience at which a queue becomes an overload.
+	slow := got.longestWait > mostWait && m.shape.gateways == 1
 	if load < 2 {
-		slow = got.p99() > 1500*ms
+		slow = got.p99() > 1500*ms || got.longestWait > hangUp*6/10
 	}
-	if expectShare(t, "next 3 s", got, 0.9); slow && m.shape.gateways == 1 || got.longestQueue > 500*ms {
+	if expectShare(t, "next 3 s", got, 0.9); slow || got.longestQueue > 500*ms {
 		t.Errorf("waits were up to %v in a store, and %v in its host", got.longestWait, got.longestQueue)
 	}
 	m.run(3*second, 0.8, 0)
