@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/outbox"
 )
@@ -221,6 +222,7 @@ func TestMessagesArriveOnceAndInOrder(t *testing.T) {
 }
 
 func TestOnlyAppliedMessagesLeaveAndAFullQueueRefuses(t *testing.T) {
+	long.Test(t)
 	w, bob := world{}, cellgate.CellOf("bob")
 	post := func(key int, to string) string {
 		return w.execute("ada", posting("ada", fmt.Sprint(key), note{To: []string{to}}))

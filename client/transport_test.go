@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // protocolServer answers with the major version of HTTP as the balance, and repeats the offer as a gateway does.
@@ -70,6 +72,7 @@ func (s severed) Write(p []byte) (int, error) {
 }
 
 func TestADeadConnectionIsReplacedWithinOneAttemptsTime(t *testing.T) {
+	long.Test(t)
 	t.Parallel()
 	s := protocolServer(t)
 	s.EnableHTTP2 = true

@@ -17,6 +17,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // edge runs the example before one stand-in for all the gateways, until stop is called. Settings override its environment.
@@ -98,6 +99,7 @@ func TestHAProxyKeepsItsAddressesThroughAReloadWhileLookupsFail(t *testing.T) {
 }
 
 func TestHAProxyIsReloadedOnceANameResolvesAtLast(t *testing.T) {
+	long.Test(t)
 	cellMap, gateway, member := emptyMap(t), standIn(t, http.StatusOK, says("served")), standIn(t, http.StatusOK, says(""))
 	base, stop := edge(t, cellMap, gateway, named(gateway, "-gone")...)
 	call(t, http.MethodGet, base+"/v1/accounts/ann", "secret")
@@ -163,6 +165,7 @@ func TestHAProxyPassesOnAHangUp(t *testing.T) {
 }
 
 func TestHAProxyUsesGatewaysThatAreNotReadyIfNoneIs(t *testing.T) {
+	long.Test(t)
 	base, _ := edge(t, emptyMap(t), standIn(t, http.StatusServiceUnavailable, says("served")))
 	// Its first checks are spread over a quarter of a second.
 	for until := time.Now().Add(2 * time.Second); time.Now().Before(until); time.Sleep(100 * time.Millisecond) {

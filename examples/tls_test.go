@@ -15,10 +15,12 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // All the nodes share a host here, so only their roles tell them apart.
 func TestTheExamplesSendTokensOnlyToTheRightRole(t *testing.T) {
+	long.Test(t)
 	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
 	cfg, _ := configtest.New(t, 1, 1)
 	for _, name := range []string{"a-gateway-1", "a-controller", "a-store-1"} {

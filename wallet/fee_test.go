@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/outbox"
 )
 
@@ -61,6 +62,7 @@ func TestReturnedPaymentHasNoFeeAndAReturnedFeeGoesToThePayee(t *testing.T) {
 }
 
 func TestAPlatformsStuckCellStopsNoPayment(t *testing.T) {
+	long.Test(t)
 	const payments = outbox.MaxQueueMessages + 100
 	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	ann, shop, platform := a.fund(0, 2*payments), b.fund(0, 0), stuck.fund(0, 0)

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func seed(id cellgate.Cell, spec SeedSpec, put func(key, value []byte) error) error {
@@ -34,6 +35,7 @@ func seededHome(tb testing.TB, id cellgate.Cell, spec SeedSpec) *home {
 }
 
 func TestSeedIsAHistoryThatTheAPICouldHaveMade(t *testing.T) {
+	long.Test(t)
 	for _, spec := range []SeedSpec{{Users: 3000, Entries: 30_000, Seed: 7}, {Users: 1, Entries: 300}, {Users: 100}, {}, {Users: 900, AgedCells: 3, AgedEntries: 300}} {
 		var homes []*home
 		for id := range cellgate.Cells {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/outbox"
 )
@@ -205,6 +206,7 @@ func TestCreditOfALostDebitIsAProblemAtOnce(t *testing.T) {
 }
 
 func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
+	long.Test(t)
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
 	fill := func(to string) {
@@ -357,6 +359,7 @@ func (w *world) checkEnds(t *testing.T) (ends [Returned + 1]int) {
 }
 
 func TestMoneyIsConservedOverALossyNetwork(t *testing.T) {
+	long.Test(t)
 	var completed, returned int
 	for seed := range uint64(40) {
 		t.Run("seed "+strconv.FormatUint(seed, 10), func(t *testing.T) {

@@ -76,6 +76,7 @@ func TestImpatientCallersAreHeldBackAtOnce(t *testing.T) {
 
 // What it refuses in each burst must not pass for capacity.
 func TestStoreThatRunsInBurstsIsSparedAndRecovers(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.hurry()
 		const load, cycle, cycles = 0.8, 452 * ms, 20

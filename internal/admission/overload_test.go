@@ -404,6 +404,7 @@ func TestQueueInTheHostDoesNotCreepUp(t *testing.T) {
 
 // A storm aims all its retries at the one store that fails.
 func TestIllHostIsNotBuried(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		const load = 0.48 - cell.Count*float64(second/probeEvery)/10000
 		m.probe()

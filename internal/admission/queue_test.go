@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 const testTurn = 10 * time.Millisecond
@@ -65,6 +66,7 @@ func (w *testWorker) turn() {
 }
 
 func TestPaymentsComeFirstAndEachClassKeepsItsFloor(t *testing.T) {
+	long.Test(t)
 	for writes, want := range map[int]byClass{300: {50, 200, 750}, 50: {100, 400, 500}} {
 		w := newTestWorker(1000)
 		for i := range 1000 {

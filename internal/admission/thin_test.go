@@ -43,6 +43,7 @@ var (
 
 // Ten requests a second to a store leave only a few in the path.
 func TestAThinPathIsLeftUnderALightLoad(t *testing.T) {
+	long.Test(t)
 	inShapes(t, func(t *testing.T, m *model) {
 		m.run(2*second, 0.1, 0)
 		hop, each := m.stores[4].id, 110*ms

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // withHomesAhead runs a test for each of some errors of the homes' wall clocks. A member's has the opposite effect.
@@ -44,6 +45,7 @@ func (w *world) holdBackCuts() {
 }
 
 func TestACutsAgeDoesNotRestOnWallClocks(t *testing.T) {
+	long.Test(t)
 	withHomesAhead(t, func(w *world, ahead time.Duration) {
 		if w.wantAges(ahead, 0); len(w.status().Behind) != 0 {
 			w.Errorf("the cells %v are behind", w.status().Behind)
@@ -74,6 +76,7 @@ func TestAnswersAreBoundedAndMakeNoCutLookFresh(t *testing.T) {
 }
 
 func TestAnAnnouncementThatIsHeardLateMakesNoCutLookFresh(t *testing.T) {
+	long.Test(t)
 	withHomesAhead(t, func(w *world, ahead time.Duration) {
 		const follower = 1
 		thaw := make(chan struct{})
@@ -103,6 +106,7 @@ func TestGoingBackToAnEarlierCutDoesNotMakeItLookFresh(t *testing.T) {
 }
 
 func TestACutFromBeforeAMembersRunIsNoYoungerThanAnyClockSays(t *testing.T) {
+	long.Test(t)
 	withHomesAhead(t, func(w *world, ahead time.Duration) {
 		w.holdBackCuts()
 		w.run(time.Minute)
@@ -120,6 +124,7 @@ func TestACutFromBeforeAMembersRunIsNoYoungerThanAnyClockSays(t *testing.T) {
 
 // The homes mark cuts that do not reach the archive, so members that restart announce those numbers again.
 func TestTheLastCutHoldsEveryEarlierWriteThoughNumbersAreUsedAgain(t *testing.T) {
+	long.Test(t)
 	withHomesAhead(t, func(w *world, _ time.Duration) {
 		w.stop()
 		for store := range cell.NodeID(worldStores) {

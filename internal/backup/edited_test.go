@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // edit saves a file without some text and without its last line end, in place or as a new file.
@@ -26,6 +28,7 @@ func interrupt(path string) {
 }
 
 func TestFeedKeepsTheLastRowOfAFileThatWasSavedWithoutALineEnd(t *testing.T) {
+	long.Test(t)
 	for name, inPlace := range map[string]bool{"in place": true, "as a new file": false} {
 		t.Run(name, func(t *testing.T) { inWorld(t, time.Hour, func(w *world) { w.followAcrossEdits(inPlace) }) })
 	}

@@ -142,6 +142,7 @@ func TestLostObjectIsShownAndMended(t *testing.T) {
 }
 
 func TestDamageIsRememberedThroughARestart(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		all := w.objects("log/*/*")
 		lost := all[len(all)/2]
@@ -255,6 +256,7 @@ func TestCutIsTimedByItsOwnMarks(t *testing.T) {
 }
 
 func TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens(t *testing.T) {
+	long.Test(t)
 	inWorld(t, 10*time.Second, func(w *world) {
 		w.change(func() { w.closed[busyCells], w.homeless[busyCells] = true, true })
 		w.run(3 * time.Second)

@@ -95,6 +95,7 @@ func TestFeedGoesOnFromAWriteThatEndedAnywhere(t *testing.T) {
 }
 
 func TestFeedWithdrawsWhatAForceLost(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		path := filepath.Join(w.TempDir(), "rows.csv")
 		length := func() (n int) { w.change(func() { n = len(w.cells[busyCells].entries) }); return n }

@@ -9,9 +9,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestFeedLosesNoRowToAFileThatIsRotatedAway(t *testing.T) {
+	long.Test(t)
 	for name, rotate := range map[string]func(string) error{
 		"removed": os.Remove,
 		"renamed": func(path string) error { return os.Rename(path, path+".1") },

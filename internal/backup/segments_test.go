@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -118,6 +119,7 @@ func (b *bench) segmentObjects() []string {
 }
 
 func TestASnapshotUploadsLittleMoreThanWhatIsNew(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t)
 		b.post(20_000)
@@ -193,6 +195,7 @@ func TestASegmentThatTheArchiveLosesIsFoundAndAloneUploadedAgain(t *testing.T) {
 }
 
 func TestRetentionKeepsASegmentWhileAnyCutNeedsIt(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t)
 		b.newSealingHome(50)

@@ -90,6 +90,7 @@ func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
 
 // The cell's home runs and its state is right, but nothing can check a snapshot of it.
 func TestCutsGoOnWhileAClosedCellNeedsASnapshot(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
 		w.change(func() { w.closed[0] = true })
 		w.failOver(0, 8)

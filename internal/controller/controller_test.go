@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestMain(m *testing.M) {
@@ -82,6 +83,7 @@ func (g *group) leaderStatus() *admin.Status {
 }
 
 func TestStatusOutlastsAFrozenLeaderAndAnEmptyDisk(t *testing.T) {
+	long.Test(t)
 	g := startGroup(t)
 	first := g.leaderStatus()
 	if c := first.Cells[0]; c.Wait != failover.WaitFirstBoot || len(first.Stores) != celltest.Sites {

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/appkit"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -44,6 +45,7 @@ func oddApp(responses map[string]cellgate.Response) cellgate.App {
 }
 
 func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
+	long.Test(t)
 	r := newRigFor(t, oddApp(map[string]cellgate.Response{
 		"no-status": {Problem: &cellgate.Problem{Code: "x"}},
 		"fine":      {Problem: &cellgate.Problem{Status: 200, Code: "x"}},

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -44,6 +45,7 @@ func (r *rig) answerWith(status msg.Status, result string) {
 }
 
 func TestAProvisionalAnswerWaitsAndThenGivesTheCommandsResultWhateverHappens(t *testing.T) {
+	long.Test(t)
 	r := newWaitingRig(t)
 	r.answerWith(msg.Done, "settled")
 	r.do(t, "POST /wait", "").is(200, "1").has("Awaited", "<>")

@@ -28,6 +28,7 @@ import (
 const overHTTP2 = "TestHTTP2"
 
 func TestHTTP2KeepsEveryRuleOfTheAPI(t *testing.T) {
+	long.Test(t)
 	for _, test := range []func(*testing.T){
 		TestWallet, TestAwkwardIDsAreDistinct, TestInvalidRequestsNameTheirFault, TestUnknownRoutes, TestTokens, TestImport, TestRefusals,
 		TestEqualHeldWritesGiveOneResultAndReplays, TestNothingThatAnApplicationReturnsStopsTheGateway, TestANamedTokenDoesOnlyWhatItsScopesAllow,
@@ -256,6 +257,7 @@ func TestSlowStreamsAreEnded(t *testing.T) {
 }
 
 func TestAnIdleConnectionIsToldBeforeItIsClosed(t *testing.T) {
+	long.Test(t)
 	const idle = 200 * time.Millisecond
 	r := newRig(t, Options{Idle: idle})
 	r.move(6, cell.Isolated, false)
@@ -270,6 +272,7 @@ func TestAnIdleConnectionIsToldBeforeItIsClosed(t *testing.T) {
 }
 
 func TestShutdownServesTheStreamsThatWereOnTheirWay(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{Drain: time.Millisecond})
 	r.move(6, cell.Isolated, false)
 	c, mute := r.dialHTTP2(t), r.dialHTTP2(t).sync()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func (r *rig) runLoops(t *testing.T, n int) {
@@ -47,6 +48,7 @@ func TestEachPaymentIsMadeOnceWhileLoopsStartAndStop(t *testing.T) {
 }
 
 func TestALoopThatWakesKnowsTheRoutesThatCameWhileItSlept(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	const loops, read = 3, "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer "
 	for _, epoch := range []cell.Epoch{10, 20} {

@@ -25,6 +25,7 @@ func (r *rig) askAtOnce(t *testing.T, n int, account func(i int) string, check f
 
 // A gateway once asked for every page at once, and then answered only callers who had left.
 func TestLongPagesAreAskedForAFewAtATime(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	most := 0
 	r.move(6, cell.Isolated, false)
@@ -44,6 +45,7 @@ func TestLongPagesAreAskedForAFewAtATime(t *testing.T) {
 }
 
 func TestOneAccountsPagesLeaveRoomForOthersAndAreAllServed(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	r.do(t, "PUT /v1/accounts/ann", "")
 	r.do(t, "PUT /v1/accounts/bob", "")
@@ -76,6 +78,7 @@ func TestSilentCellsLeaveThePageWindowToThoseThatAnswer(t *testing.T) {
 }
 
 func TestOnlyAnUnreadyGatewaySaysSo(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{Drain: time.Second})
 	r.move(6, cell.Isolated, false)
 	r.do(t, "GET /v1/accounts/ann", "", "Cellgate-Timeout-Ms: 10").is(http.StatusServiceUnavailable).has("Cellgate-Ready", "")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // logLines keeps what a gateway logs.
@@ -80,6 +81,7 @@ func TestASlowRequestIsLoggedWithWhereItsTimeWent(t *testing.T) {
 }
 
 func TestFailuresAreLoggedAtABoundedRateAndNothingElseIs(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{Slow: time.Hour})
 	r.do(t, "PUT /v1/accounts/ada", "", "X-Request-Id: well").is(201)
 	r.do(t, "POST /v1/accounts/ada/withdrawals", `{"amount":1}`, "Idempotency-Key: secret-key", "X-Request-Id: well").is(422)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // rawClient sends bytes that net/http would not.
@@ -96,6 +97,7 @@ func TestTheFormsOfHTTP(t *testing.T) {
 // A request may be read whole in a turn of the loop, or wait in a goroutine for any
 // part of itself, or lie behind another in the gateway's buffer or in that of TLS.
 func TestRequestsMayArriveInAnyPieces(t *testing.T) {
+	long.Test(t)
 	lender := httptest.NewTLSServer(nil)
 	lender.Close()
 	for name, secure := range map[string]*tls.Config{"plain": nil, "TLS": {Certificates: lender.TLS.Certificates}} {
@@ -216,6 +218,7 @@ func TestLastAnswerOutlastsAPipelinedRequest(t *testing.T) {
 }
 
 func TestConnectionsPastTheLimitAreRefused(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{MaxConns: 1})
 	first := r.dial(t, healthz)
 	first.answer().is(200)
@@ -256,6 +259,7 @@ func TestDrainingGatewayServesAndAsksClientsToLeave(t *testing.T) {
 }
 
 func TestShutdownFinishesHeldRequests(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{Drain: time.Millisecond})
 	r.do(t, "PUT /v1/accounts/ada", "").is(201)
 	idle := r.dial(t, healthz)

@@ -36,6 +36,7 @@ func (r *rig) stall() (resume func()) {
 }
 
 func TestAPausedGatewayRunsNoWriteWhoseCallerHasGone(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		payment := r.head(len(five)) + five
 		var read, unread, ahead, hurried, present *rawClient
@@ -161,6 +162,7 @@ func TestAPausedGatewayFindsACloseBehindAFullWindow(t *testing.T) {
 }
 
 func TestNothingStartsATimeOutAgainAfterAPause(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		head := strings.Replace(r.head(len(five)), "60000", "400", 1)
 		asking := strings.Replace(head, "Host:", "Expect: 100-continue\r\nHost:", 1)
@@ -196,6 +198,7 @@ func TestNothingStartsATimeOutAgainAfterAPause(t *testing.T) {
 }
 
 func TestAPauseIsNotHeldAgainstLaterRequests(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	const pause = 2 * time.Second
 	payment := strings.Replace(r.head(len(five)), "60000", "1900", 1) + five
@@ -218,6 +221,7 @@ func TestAPauseIsNotHeldAgainstLaterRequests(t *testing.T) {
 }
 
 func TestWritesBehindAHalfCloseAreServedHoweverLongTheyTakeInAll(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	const payments, each = 40, 10 * time.Millisecond
 	r.spoil(func(*msg.Reply) bool { time.Sleep(each); return true })
@@ -230,6 +234,7 @@ func TestWritesBehindAHalfCloseAreServedHoweverLongTheyTakeInAll(t *testing.T) {
 
 // It is read straight after an answer, so only the pause shows its age.
 func TestAWriteBehindAnotherIsNotRunAfterAPauseForACallerWhoHasGone(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	c := r.kept(t)
 	r.pause(t, func() {

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestAPausedGatewayRunsNoStreamWhoseCallerHasGone(t *testing.T) {
+	long.Test(t)
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		c, closed, mute := r.dialHTTP2(t).sync().sync(), r.dialHTTP2(t).sync().sync(), r.dialHTTP2(t).sync().sync()
 		mute.mute = true
@@ -37,6 +39,7 @@ func TestAPausedGatewayRunsNoStreamWhoseCallerHasGone(t *testing.T) {
 }
 
 func TestAStreamHeldThroughAPauseIsNotSentAheadOfItsReset(t *testing.T) {
+	long.Test(t)
 	r := newRig(t, Options{})
 	r.move(6, cell.Isolated, false)
 	c := r.dialHTTP2(t)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var someStore = owner{"ours", cell.RoleStore, "a-store-1", 10}
@@ -21,6 +22,7 @@ func TestAFolderOfFormat1IsOfTheEarliestIncarnation(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesAFoldersIncarnation(t *testing.T) {
+	long.Test(t)
 	dir, stamp := t.TempDir(), incarnation.Stamp{ID: 1_800_000_000_000_000_000, SupersededBy: []cell.NodeID{3, 11}}
 	must(t, writeStamp(dir, someStore, stamp))
 	path := filepath.Join(dir, StampFile)

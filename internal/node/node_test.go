@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -63,6 +64,7 @@ func TestStartRefusals(t *testing.T) {
 }
 
 func TestReload(t *testing.T) {
+	long.Test(t)
 	cfg, path := configtest.New(t, 1, 1)
 	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
 	foreign, _ := configtest.New(t, 1, 1)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
+	long.Test(t)
 	cfg, path := configtest.New(t, 2, 1)
 	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
 	var route atomic.Pointer[cell.Route]

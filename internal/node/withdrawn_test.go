@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func eventually(t *testing.T, what string, done func() bool) {
@@ -242,6 +243,7 @@ func TestAnOldBundleBringsNoCABack(t *testing.T) {
 }
 
 func TestAFileThatCouldNotBeReadIsTriedAgain(t *testing.T) {
+	long.Test(t)
 	x := newTheft(t)
 	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
 	seen := n.stampFiles()

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/transport/shard"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
@@ -164,6 +165,7 @@ func TestARouterHoldsNoRequestBeforeItHasHeardTheRevocations(t *testing.T) {
 }
 
 func TestEachRequestIsForwardedOnceWhileLoopsStartAndStop(t *testing.T) {
+	long.Test(t)
 	const rounds, each = 100, 300
 	var loops, forwarded atomic.Int64
 	start := newSite(t)

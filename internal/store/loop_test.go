@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestPanicInTheLoopEndsTheProcess(t *testing.T) {
@@ -81,6 +82,7 @@ func TestTurnsThatAreStuckHoldUpNoOtherWorker(t *testing.T) {
 }
 
 func TestAWorkerHasEachTurnThatItAsksForAndOneAtATime(t *testing.T) {
+	long.Test(t)
 	const askers, each = 8, 25
 	s := runningStore(t, 4)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

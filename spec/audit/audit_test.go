@@ -3,6 +3,7 @@ package audit
 import (
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/spec/explore"
 )
 
@@ -23,6 +24,7 @@ func holds(t *testing.T, m model) bool {
 }
 
 func TestNoWrongRowReachesACaller(t *testing.T) {
+	long.Test(t)
 	if !holds(t, model{}) {
 		t.Error("a wrong answer is given, or a right copy stands down")
 	}
@@ -35,6 +37,7 @@ func TestTheCaseThatIsLeftOutIsReal(t *testing.T) {
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {
+	long.Test(t)
 	for name, r := range map[string]rule{
 		"row-checksum": rowChecksum, "load-audit": loadAudit, "memory-digest": memoryDigest, "unproven-asks": unprovenAsks,
 		"absent-asks": absentAsks, "standby-check": standbyCheck, "checked-first": checkedFirst, "past-filters": pastFilters,

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -136,6 +137,7 @@ func TestUnreadableFileIsRefused(t *testing.T) {
 }
 
 func TestRepeatIsFoundAcrossBatches(t *testing.T) {
+	long.Test(t)
 	const rows = 300_000
 	f := read(t, manyRows(rows)+"user-1,1\nuser-2,0\n", Options{})
 	want := Problem{rows + 3, `id "user-2" has balance 0 here, but 2 on line 4`}

@@ -113,6 +113,7 @@ func TestHungFolderHoldsUpNoOther(t *testing.T) {
 }
 
 func TestPageThatIsNoListingFails(t *testing.T) {
+	long.Test(t)
 	t.Setenv("AWS_ACCESS_KEY_ID", "key")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
 	for _, page := range []string{"<html><body>Closed for now</body></html>", "<Error><Code>SlowDown</Code></Error>"} {

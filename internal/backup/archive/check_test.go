@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 type countingBucket struct {
@@ -57,6 +58,7 @@ func cutAt(h msg.Head) *Manifest {
 
 // A check covers all that was uploaded during the last, so it must take less time than that did.
 func TestCheckOutrunsTheStoresOnSlowStorage(t *testing.T) {
+	long.Test(t)
 	const stores, cuts = 65, 8
 	synctest.Test(t, func(t *testing.T) {
 		a := must(Create(t.Context(), "file://"+t.TempDir(), "app"))

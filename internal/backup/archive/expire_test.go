@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // shortListings ends each listing of a folder after so many names.
@@ -29,6 +30,7 @@ func (b shortListings) list(ctx context.Context, l listing, visit func(string) b
 
 // TestExpiryKeepsWhenInDoubt has cuts 101 to 160, one a second, each with a snapshot of its own. Those from 120 on are to be kept.
 func TestExpiryKeepsWhenInDoubt(t *testing.T) {
+	long.Test(t)
 	type scene struct {
 		*Archive
 		cuts    map[uint64]*Manifest

@@ -60,6 +60,7 @@ func readSmallArchive(ctx context.Context, a *Archive) error {
 }
 
 func TestNoFaultOnTheWayIsTakenForTheStoragesWord(t *testing.T) {
+	long.Test(t)
 	ctx, mock := t.Context(), quickMock(t)
 	for name, fault := range s3test.Faults {
 		t.Run(name, func(t *testing.T) {

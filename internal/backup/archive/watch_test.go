@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // shortBucket lists no segment.
@@ -23,6 +24,7 @@ func (b shortBucket) list(ctx context.Context, l listing, visit func(string) boo
 
 // Cuts 1 to 3 are an hour apart, and each has a segment of its own. Only the last is of this leader.
 func TestAWatchTellsOfJustTheMissingSegmentsThatKeptCutsNeed(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		lose, expired, keptFrom uint64
 		newest, older           bool

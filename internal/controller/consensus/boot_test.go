@@ -295,6 +295,7 @@ func randomFaults(g *group) {
 }
 
 func TestRandomFaults(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, *seeds, func(_ *testing.T, g *group) { randomFaults(g) })
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // warm runs the group under load until it is steady, and returns its leader.
@@ -67,6 +69,7 @@ func TestFalseAlarmsDeposeNobody(t *testing.T) {
 }
 
 func TestACutLinkKeepsTheLeader(t *testing.T) {
+	long.Test(t)
 	for _, from := range everyone {
 		for _, to := range except(from) {
 			g := newGroup(t, uint64(from*10+to))
@@ -99,6 +102,7 @@ func TestDeafLeaderMakesWay(t *testing.T) {
 }
 
 func TestLossAndDelayDeposeNobody(t *testing.T) {
+	long.Test(t)
 	g := newGroup(t, 1)
 	g.scale, g.jitter, g.loss = 2, 20*ms, 0.02
 	g.warm()

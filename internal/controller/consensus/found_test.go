@@ -15,6 +15,7 @@ func (g *group) historyOf(id cell.NodeID) uint64 { return g.members[id].node.Sta
 
 // The group checks that no committed entry is lost, so these also show that sound disks make a whole seed.
 func TestAHistoryIsFoundedOnlyWhenNoThreeRun(t *testing.T) {
+	long.Test(t)
 	for name, test := range map[string]struct {
 		restarted, lost []cell.NodeID
 		founds          bool
@@ -100,6 +101,7 @@ func TestAFounderTakesTheBetterLogOfAMemberThatCannotOffer(t *testing.T) {
 
 // The entries are on a, b and c. a's disk goes back, b is down, and c's one link carries no log until it heals.
 func TestAFounderWaitsForALogThatItKnowsItNeeds(t *testing.T) {
+	long.Test(t)
 	for name, old := range map[string]bool{"an empty disk": false, "an old disk": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 8, func(_ *testing.T, g *group) {
@@ -129,6 +131,7 @@ func TestAFounderWaitsForALogThatItKnowsItNeeds(t *testing.T) {
 
 // The leader's log has one entry more, which is not committed. Two folders are empty, so the founders wait for that log.
 func TestFoundersGoOnOnceTheMemberWhoseLogTheyAwaitHasDied(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(t *testing.T, g *group) {
 		best := g.warm()
 		rest := except(best.id)
@@ -157,6 +160,7 @@ func TestFoundersGoOnOnceTheMemberWhoseLogTheyAwaitHasDied(t *testing.T) {
 
 // The group checks that no committed entry is lost, and that no term has two leaders.
 func TestAMemberThatMissedAFoundingCountsBesideTwoOthers(t *testing.T) {
+	long.Test(t)
 	for name, restarts := range map[string]bool{"it has run on": false, "it has restarted": true} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 8, func(t *testing.T, g *group) {
@@ -232,6 +236,7 @@ func TestALineageStaysShort(t *testing.T) {
 
 // Each case leaves four members with enough sound links among them.
 func TestMembersThatRestartUnderBadLinksGetGoing(t *testing.T) {
+	long.Test(t)
 	large := func(env envelope) bool { return env.kind == kindAnswer || env.is(pb.MsgApp) || env.is(pb.MsgSnap) }
 	for name, test := range map[string]struct {
 		spoil           func(*group)

@@ -26,6 +26,7 @@ func TestALeaderWhoseEntriesAreLostYields(t *testing.T) {
 }
 
 func TestALeaderYieldsOnlyIfAQuorumSeesMore(t *testing.T) {
+	long.Test(t)
 	eachSeed(t, 8, func(t *testing.T, g *group) {
 		old := g.warm()
 		others := except(old.id)

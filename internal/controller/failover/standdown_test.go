@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // runUnusable has the stores whose program cannot use cell 0 stand down whenever they are its home, and counts how often.
@@ -24,6 +25,7 @@ func (c *cluster) runUnusable(d time.Duration, cannot func(cell.NodeID) bool) (t
 }
 
 func TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	home := c.state.Record(0).Home.Store
@@ -33,6 +35,7 @@ func TestACellIsNotFailedBackOverAndOverToAHomeThatStandsDown(t *testing.T) {
 }
 
 func TestACellLeavesAPairThatStandsDownInTurn(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	spare := c.state.Record(0).Spare

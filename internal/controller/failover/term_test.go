@@ -76,6 +76,7 @@ func TestFourLeadersByTurnsDelayNoneOfTheSlowVerdicts(t *testing.T) {
 
 // The member at d has long heard nothing of a1, whose beats are relayed to it only once it leads.
 func TestANewLeaderBlamesNoStoreForBeatsThatItMissedAsAFollower(t *testing.T) {
+	long.Test(t)
 	s := &script{t: t, cluster: newCluster(t, 1)}
 	s.run(3 * time.Second)
 	s.unheard[3] = s.named("a1").ID

@@ -46,7 +46,7 @@ import (
 //	ask OP [FIELD=VALUE…]        an operator's request
 func TestTraces(t *testing.T) {
 	datadriven.Walk(t, "testdata/traces", func(t *testing.T, path string) {
-		if slices.Contains(longTraces, filepath.Base(path)) {
+		if !slices.Contains(quickTraces, filepath.Base(path)) {
 			long.Test(t)
 		}
 		t.Parallel()
@@ -66,9 +66,8 @@ func TestTraces(t *testing.T) {
 	})
 }
 
-// longTraces take seconds each.
-var longTraces = strings.Fields(`busy constraints crowd disks evacuate fixed_costs half_speed lag link_cut load overloaded pile_up
-	retired_survivor second_site slow spares stores stuck thin_site unreadable wander`)
+// A trace takes seconds, so only these run among the quick tests.
+var quickTraces = strings.Fields("site_cut leader_lost restart move")
 
 type script struct {
 	*cluster

@@ -5,9 +5,11 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestALeaderThatMayOnlyTrailItsLogHaltsNoPlan(t *testing.T) {
+	long.Test(t)
 	for _, mayTrail := range []bool{true, false} {
 		c := newCluster(t, 1)
 		c.run(3 * time.Second)

@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // The next home has done its part, and then hears nothing more. It goes on beating, but never learns that the cell is open.
 func TestAnOpenCellWhoseHomeHasNotTakenTheRecordIsShownAsBroken(t *testing.T) {
+	long.Test(t)
 	s := &script{t: t}
 	s.lines("new stores=1", "watch", "run 3s", "start b1", "run 100ms")
 	s.lines("cut b a one-way", "cut c a one-way", "cut d a one-way", "cut e a one-way", "run 100ms")

@@ -14,6 +14,7 @@ import (
 // Only the fifth site hears of the first leap. It is away when the members go back to disks from
 // before it, and their clocks go back by years.
 func TestASecondLeapFromOneBackupPassesTheFirst(t *testing.T) {
+	long.Test(t)
 	for _, first := range []string{"restart", "recover"} {
 		t.Run(first, func(t *testing.T) {
 			c := newCluster(t)

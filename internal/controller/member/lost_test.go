@@ -9,11 +9,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // Followers learn of a commit from each other, and publish it. On a link that is slow towards the
 // leader, stores so keep knowing records that it has proposed, and has yet to see committed.
 func TestALeaderThatTrailsItsFollowersAdvisesNoRecovery(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	c.run(time.Second)
 	leader, trailed := c.leader(), 0

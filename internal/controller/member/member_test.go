@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // cluster is five members, and in each site a store that does at once whatever
@@ -274,6 +275,7 @@ func TestLostRecordsStopTheLeaderUntilARecovery(t *testing.T) {
 }
 
 func TestEpochsLeapOnlyAfterMostMembersHaveRestarted(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	c.run(time.Second)
 	before, history := c.leader().state.Records(), c.leader().Raft().History
@@ -318,6 +320,7 @@ func TestFourBackupsTakeTheLogOfASlowSurvivor(t *testing.T) {
 }
 
 func TestGatewaysAreAnsweredPushedCountedAndForgotten(t *testing.T) {
+	long.Test(t)
 	const gateways = 2000
 	c := newCluster(t)
 	c.run(time.Second)

@@ -181,6 +181,7 @@ func TestOneOldFolderOverwritesNothing(t *testing.T) {
 
 // The fifth member sleeps with a log that has been through more foundings than the backups will.
 func TestALongerLineageDoesNotBringBackAnAbandonedLog(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	c.run(time.Second)
 	restore := c.backUp()
@@ -206,6 +207,7 @@ func TestALongerLineageDoesNotBringBackAnAbandonedLog(t *testing.T) {
 }
 
 func TestARetirementInABackupExcusesNoStore(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	c.storeDown[2] = true
 	retire := failover.Request{Op: failover.OpRetire, Store: "c-store"}
@@ -316,6 +318,7 @@ func TestAStoreIsAddedOnlyOnceItsConfigurationHasSpread(t *testing.T) {
 }
 
 func TestUnconfirmedCellsHoldUpNoPlannedMove(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	for id := range cell.ID(failover.MaxSwitches) {
 		c.must(failover.Request{Op: failover.OpHold, Cell: &id, Failover: true, Reason: "test", For: time.Hour})

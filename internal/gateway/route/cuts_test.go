@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // cutLinks cuts the links between sites whose bits are set, of ten.
@@ -43,6 +44,7 @@ func (w *world) promised() (core, homes uint) {
 }
 
 func TestReadyGatewayReachesEveryPromisedCellUnderAnyCuts(t *testing.T) {
+	long.Test(t)
 	for _, shape := range []struct{ stores, callers int }{{1, 1}, {12, 400}} {
 		for links := range 1 << 10 {
 			w := newWorld(uint64(links), DefaultLimits)

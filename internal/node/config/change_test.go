@@ -31,6 +31,7 @@ func credentialsOf(t *testing.T, c *Cluster) map[string]*pki.Credentials {
 }
 
 func TestAMachineThatLeavesIsRefusedAndNoOtherIs(t *testing.T) {
+	long.Test(t)
 	for name, tc := range map[string]struct {
 		old, new, left string
 		changes        Changes

@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -175,6 +176,7 @@ func TestCAChangesInSafeSteps(t *testing.T) {
 }
 
 func TestRevokingCoversEveryEarlierCertificate(t *testing.T) {
+	long.Test(t)
 	for revoked, name := range map[string]string{"a-store-1": "a-store-1", "b-controller": "b-controller", "a.gateways": "a-gateway-1", "a-gateway-1.2": "a-gateway-1"} {
 		dir, spec := t.TempDir(), must(specOf(sample))
 		step := func(changes Changes) (own, peer *pki.Credentials) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -51,6 +52,7 @@ func (p *pair) fetchUntil(bytes uint64) {
 }
 
 func TestReturningStoreFetchesOnlyTheDifference(t *testing.T) {
+	long.Test(t)
 	withPair(t, func(p *pair) {
 		p.fill(1, largeKeys, 5)
 		p.mustGet(5*time.Second, 1)

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // linkDelay is what one direction of a link adds to its usual delay.
@@ -60,6 +62,7 @@ func loss(random *rand.Rand, bytes int) (extra time.Duration) {
 }
 
 func TestDelayThatIsNoQueueSlowsACopyLittle(t *testing.T) {
+	long.Test(t)
 	for _, c := range []struct {
 		name  string
 		extra func(*rand.Rand, int) time.Duration

@@ -41,6 +41,7 @@ func (p *pair) rateOf(span time.Duration, cells ...cell.ID) float64 {
 }
 
 func TestEitherEndSlowsCopyingWhileItIsBusy(t *testing.T) {
+	long.Test(t)
 	for name, node := range map[string]cell.NodeID{"source": source, "target": target} {
 		t.Run(name, func(t *testing.T) {
 			withPair(t, func(p *pair) {

@@ -93,6 +93,7 @@ func TestCopiesOverAThinLinkGoOnceAndKeepItsQueueShort(t *testing.T) {
 }
 
 func TestCopyYieldsWhenItsLinkGrowsThinAndRecoversAfter(t *testing.T) {
+	long.Test(t)
 	withPair(t, func(p *pair) {
 		p.fill(1, 10*largeKeys, 5)
 		link := &p.stores[source].out

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/backfill"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -185,6 +186,7 @@ func (c *sharedSpare) mustCatchUp(t *testing.T, limit time.Duration) {
 }
 
 func TestReturningSpareKeepsAThinLinksQueueShort(t *testing.T) {
+	long.Test(t)
 	const perByte, missedBytes = 2 * time.Microsecond, 1 << 20 // 4 Mbit/s
 	for _, entryBytes := range []int{8 << 10, 100 << 10, 256 << 10} {
 		synctest.Test(t, func(t *testing.T) {
@@ -199,6 +201,7 @@ func TestReturningSpareKeepsAThinLinksQueueShort(t *testing.T) {
 }
 
 func TestReturningSpareIsFedSlowlyWhileEitherStoreIsBusy(t *testing.T) {
+	long.Test(t)
 	// Each is the lowest pace for the time of the test, and a first burst.
 	for busy, most := range map[string]int{"a": 6<<20 + 100<<10, "c": 2 << 20} {
 		for entryBytes, excess := range map[int]int{32 << 10: 0, largeEntryBytes: 2 * largeEntryBytes} {
@@ -216,6 +219,7 @@ func TestReturningSpareIsFedSlowlyWhileEitherStoreIsBusy(t *testing.T) {
 }
 
 func TestReturningSpareOutrunsItsCellAtTheLowestPace(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := newSharedSpare(t, 100, 8<<10)
 		c.busy = c.named("c")

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -53,6 +54,7 @@ func oldKey(i int) []byte {
 }
 
 func TestNewKeyCostsLittleWhenTheFiltersDoNotFit(t *testing.T) {
+	long.Test(t)
 	const keys, memory = 1_000_000, 256 << 10 // 1.25 MB of filters, and room for 128 KiB
 	synctest.Test(t, func(t *testing.T) {
 		var read atomic.Int64
@@ -133,6 +135,7 @@ func TestScrubberGoesOnWhereTheLastProcessStopped(t *testing.T) {
 }
 
 func TestFrequentRestartsNeitherLengthenTheLogNorTheWorkOfAStart(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		for life := range 40 {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // fewTables is the most that a small state has once its compactions are done.
@@ -55,6 +56,7 @@ func uncompacted(t *testing.T, tables int) *holder {
 }
 
 func TestACopyCompactsAfterARestart(t *testing.T) {
+	long.Test(t)
 	t.Run("with writes", func(t *testing.T) {
 		h := uncompacted(t, 12)
 		h.age(2)

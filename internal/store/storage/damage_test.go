@@ -48,6 +48,7 @@ func TestDamagedLogIsSetAside(t *testing.T) {
 // Whichever file is damaged, the copy gives the right answer, an error or an older
 // state, and the copy beside it is untouched.
 func TestDamagedStateCostsOnlyItsCopy(t *testing.T) {
+	long.Test(t)
 	original := vfs.NewCrashableMem()
 	e := open(t, Options{FS: original})
 	last := write(t, e, 1, 300)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -116,6 +117,7 @@ func (h *holder) catchUp(from *holder, difference bool) int64 {
 }
 
 func TestReturnCostsWhatWasMissedAtAnyAge(t *testing.T) {
+	long.Test(t)
 	var received []int64
 	for _, flushes := range []int{4, 40} {
 		source, away := newHolder(t), newHolder(t)

@@ -45,7 +45,10 @@ func rewrite(t *testing.T, mem *vfs.MemFS, path string, change func([]byte) []by
 
 // Whichever file of a state is harmed, however and whenever, the state never has a
 // hole, and never falls behind its last flush without a report.
-func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) { hotAndSealed(t, testDamageToAnyFile) }
+func TestDamageToAnyFileIsReportedOrHarmless(t *testing.T) {
+	long.Test(t)
+	hotAndSealed(t, testDamageToAnyFile)
+}
 
 func testDamageToAnyFile(t *testing.T, base Options) {
 	original := vfs.NewCrashableMem()
@@ -325,6 +328,7 @@ func TestDamageAtAStartIsCounted(t *testing.T) {
 
 // These are done to real folders, with the calls that rm, mv and cp make.
 func TestStoreStopsWhenItsFilesLeaveTheirPlace(t *testing.T) {
+	long.Test(t)
 	replace := func(path string) error {
 		return errors.Join(os.Rename(path, path+".old"), os.CopyFS(path, os.DirFS(path+".old")))
 	}

@@ -35,6 +35,7 @@ func refusedByVersion1(t *testing.T, mem *vfs.MemFS) bool {
 }
 
 func TestAMigrationSurvivesAKillOrAPowerLossAtAnyPoint(t *testing.T) {
+	long.Test(t)
 	mem := killedInMemory(t)
 	before := find(t, mem, dataDir, ".live")
 	var mu sync.Mutex

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 )
@@ -88,6 +89,7 @@ func bubble(t *testing.T, name string, test func(*testing.T)) {
 
 // The two copies flush at different times, and so have no segment in common but by merging.
 func TestAReturnNeitherFetchesNorReadsWhatItHas(t *testing.T) {
+	long.Test(t)
 	for _, age := range []cell.Position{3000, 60_000} {
 		bubble(t, fmt.Sprint(age), func(t *testing.T) {
 			source, away := newSealer(t, Options{FanIn: 4}), newSealer(t, Options{FanIn: 4})
@@ -115,6 +117,7 @@ func TestAReturnNeitherFetchesNorReadsWhatItHas(t *testing.T) {
 }
 
 func TestARefillGoesOnFromAnotherSource(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		first, second, empty := newSealer(t, Options{}), newSealer(t, Options{}), newSealer(t, Options{})
 		first.pay(40_000, 200, 0)
@@ -143,6 +146,7 @@ func TestSegmentsOfAnotherHistoryAreNotReused(t *testing.T) {
 }
 
 func TestOnlyABadSegmentIsFetchedAgain(t *testing.T) {
+	long.Test(t)
 	for name, harm := range map[string]func(*sealer){
 		"lost":    func(s *sealer) { must(s, s.fs.Remove(s.segmentFiles()[0])) },
 		"damaged": func(s *sealer) { flip(s, s.fs.MemFS, s.segmentFiles()[0], 100) },
@@ -197,6 +201,7 @@ func TestAWrongSegmentIsNeitherInstalledNorMerged(t *testing.T) {
 }
 
 func TestReadsOfAHistoryThatIsNotInMemory(t *testing.T) {
+	long.Test(t)
 	const payments = 30_000
 	for _, memory := range []int64{1 << 10, 4 << 20} {
 		bubble(t, fmt.Sprint(memory), func(t *testing.T) {
@@ -309,6 +314,7 @@ func TestAPageOfAnotherFileHidesNoKey(t *testing.T) {
 }
 
 func TestATableKeepsItsRowsThroughChangesOfSchema(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		for _, schemas := range [][]kv.Schema{{keySchema, {}, {AppendOnly: "l", Numbered: "k"}}, {{}, keySchema}} {
 			h, model := newHolder(t), newHolder(t)
@@ -357,6 +363,7 @@ func TestAKeyThatACachedBlockHasLostIsNotTakenForAbsent(t *testing.T) {
 }
 
 func TestMergesGiveWayToCallersAndStillEnd(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		calm, full := newSealer(t, Options{FanIn: 4}), newSealer(t, Options{FanIn: 4, Slowdown: func() time.Duration { return 8 }})
 		calm.pay(30_000, 500, 0)

@@ -14,9 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestNoTableThatASnapshotReusesIsInstalledUnchecked(t *testing.T) {
+	long.Test(t)
 	for name, c := range map[string]struct {
 		// leave leaves tables on the receiver, in files whose names have part.
 		leave func(source, away *holder)

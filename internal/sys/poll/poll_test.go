@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func check(t *testing.T, err error) {
@@ -62,6 +64,7 @@ func TestASocketIsReportedWhileItIsReadyAndWanted(t *testing.T) {
 }
 
 func TestRouseEndsASleepWheneverItComes(t *testing.T) {
+	long.Test(t)
 	for _, open := range []func() (Poller, error){New, NewParking, NewPortable} {
 		p, err := open()
 		check(t, err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	h "github.com/ferrowise/cellgate/internal/tools/history"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // cleanWorld has one of everything that the API allows.
@@ -184,6 +185,7 @@ var breaches = []struct {
 }
 
 func TestEachBreachIsCaught(t *testing.T) {
+	long.Test(t)
 	for _, breach := range breaches {
 		t.Run(breach.name, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var sample = Attempt{
@@ -36,6 +37,7 @@ func record(t testing.TB, clients ...Client) (dir, file string) {
 }
 
 func TestClientsOfOneMachineShareAClock(t *testing.T) {
+	long.Test(t)
 	dir, _ := record(t, Client{"r", 0, 3, "m", 100}, Client{"r", 1, 3, "m", 105}, Client{"r", 2, 3, "n", time.Hour})
 	c, err := ReadCell(dir, sample.Account.Cell(nil))
 	if err != nil {
@@ -51,6 +53,7 @@ func TestClientsOfOneMachineShareAClock(t *testing.T) {
 }
 
 func TestIncompleteRecordIsRefused(t *testing.T) {
+	long.Test(t)
 	refused := func(dir, cause string) {
 		t.Helper()
 		if _, err := ReadCell(dir, sample.Account.Cell(nil)); err == nil || !strings.Contains(err.Error(), cause) {

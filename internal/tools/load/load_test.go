@@ -129,6 +129,7 @@ func TestAStormsCallersHangUpAndComeBackOnANewConnection(t *testing.T) {
 }
 
 func TestASurgeMultipliesTheNewRequestsWhileItLasts(t *testing.T) {
+	long.Test(t)
 	const third = 300 * time.Millisecond
 	_, finish := start(t, load.Options{Rate: 500, Workload: load.Peers, Duration: 3 * third, Surge: 4, SurgeFrom: third, SurgeUntil: 2 * third}, nil)
 	var due [3]int

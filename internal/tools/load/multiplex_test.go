@@ -10,9 +10,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/load/loadtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestWithHTTP2AHangUpKeepsTheConnection(t *testing.T) {
+	long.Test(t)
 	var peers sync.Map
 	var conns, resets atomic.Int64
 	options := load.Options{HTTP2: true, Rate: 500, Workload: load.Peers, Storm: 2, HangUp: 100 * time.Millisecond}
@@ -39,6 +41,7 @@ func TestWithHTTP2AHangUpKeepsTheConnection(t *testing.T) {
 
 // The server sends GOAWAY with every answer to a write, while other requests are on their way.
 func TestOnlyARequestThatGoAwayTurnedDownIsRecordedAsUnsent(t *testing.T) {
+	long.Test(t)
 	var seen atomic.Int64
 	run, finish := start(t, load.Options{HTTP2: true, Rate: 2000, Workload: load.Peers}, func(out http.ResponseWriter, _ *http.Request) {
 		seen.Add(1)

@@ -48,6 +48,7 @@ func TestConnectionsAreOpenBeforeTheyAreNeeded(t *testing.T) {
 }
 
 func TestAnAnswerMayCloseItsConnection(t *testing.T) {
+	long.Test(t)
 	server := httptest.NewUnstartedServer(loadtest.NewWallet(10, 1))
 	server.Config.SetKeepAlivesEnabled(false)
 	run, finish := startOn(t, server, load.Options{Rate: 500, Duration: 500 * time.Millisecond})
@@ -57,6 +58,7 @@ func TestAnAnswerMayCloseItsConnection(t *testing.T) {
 }
 
 func TestRequestsToADeadGatewayAreUnsent(t *testing.T) {
+	long.Test(t)
 	server := httptest.NewUnstartedServer(loadtest.NewWallet(10, 1))
 	run, finish := startOn(t, server, load.Options{Rate: 200})
 	server.Close()

@@ -15,6 +15,7 @@ import (
 )
 
 func TestCallersLeaveAnUnreadyGatewayWithoutWaiting(t *testing.T) {
+	long.Test(t)
 	wallet := loadtest.NewWallet(10, 1)
 	cutOff := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodPost {

@@ -53,6 +53,7 @@ func TestAMembersMessagesDoNotGrowWithStores(t *testing.T) {
 }
 
 func TestLosingAggregatorsKillsNoOtherStore(t *testing.T) {
+	long.Test(t)
 	for name, fault := range map[string]func(w *world, aggregators []*node){
 		"two stop": func(_ *world, aggregators []*node) { aggregators[0].stop(); aggregators[1].stop() },
 		"none reaches a member": func(w *world, aggregators []*node) {
@@ -76,6 +77,7 @@ func TestLosingAggregatorsKillsNoOtherStore(t *testing.T) {
 }
 
 func TestAnAggregatedStoreIsGivenUpPromptlyAndForGood(t *testing.T) {
+	long.Test(t)
 	for name, test := range map[string]struct {
 		fault  func(w *world, victim *node)
 		within time.Duration

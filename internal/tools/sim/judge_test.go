@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/commerce/judge"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 var runWithoutFaults = sync.OnceValues(func() (sound *trade, _ *Violation) {
@@ -51,6 +52,7 @@ func (t trade) falsified(lie func(i int, c *commerce.Call)) judge.Verdict {
 
 // The bugs of mutate/wallet.txt each need a build. These false answers keep every rule alive between such runs.
 func TestEachRuleCatchesAFalseAnswer(t *testing.T) {
+	long.Test(t)
 	sound := soundTrade(t)
 	for _, lie := range []struct {
 		rule     judge.Rule

@@ -1,9 +1,14 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
 
 // In each, a forced plan's own entries made its next home seem to reach a later log, so the plan gave way, over and over.
 func TestAForcedPlanIsNotOutdoneThroughItsOwnEntries(t *testing.T) {
+	long.Test(t)
 	for _, seed := range []uint64{701562, 705097, LargeSites + 700437} {
 		if v := Run(seed, Trace{}).Violation; v != nil {
 			t.Errorf("seed %d: %v", seed, v)

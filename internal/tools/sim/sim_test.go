@@ -38,7 +38,10 @@ func TestSeeds(t *testing.T) {
 
 func TestLargeSites(t *testing.T) { runSeeds(t, sim.LargeSites+*first, *seeds/5) }
 
-func TestAggregatedSites(t *testing.T) { runSeeds(t, sim.AggregatedSites+*first, *seeds/10) }
+func TestAggregatedSites(t *testing.T) {
+	long.Test(t)
+	runSeeds(t, sim.AggregatedSites+*first, *seeds/10)
+}
 
 func TestRouters(t *testing.T) { runSeeds(t, sim.WithRouters+*first, *seeds/2) }
 
@@ -46,9 +49,15 @@ func TestConcentrators(t *testing.T) { runSeeds(t, sim.WithConcentrators+*first,
 
 func TestCuts(t *testing.T) { runSeeds(t, sim.WithCuts+*first, *seeds/5) }
 
-func TestUnfinishedPlans(t *testing.T) { runSeeds(t, sim.UnfinishedPlans+*first, *seeds/3) }
+func TestUnfinishedPlans(t *testing.T) {
+	long.Test(t)
+	runSeeds(t, sim.UnfinishedPlans+*first, *seeds/3)
+}
 
-func TestDamagedFills(t *testing.T) { runSeeds(t, sim.DamagedFills+*first, *seeds/3) }
+func TestDamagedFills(t *testing.T) {
+	long.Test(t)
+	runSeeds(t, sim.DamagedFills+*first, *seeds/3)
+}
 
 func TestWrongRows(t *testing.T) { runSeeds(t, sim.WrongRows+*first, *seeds/3) }
 

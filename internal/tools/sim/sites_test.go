@@ -3,14 +3,24 @@ package sim_test
 import (
 	"testing"
 
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim"
 )
 
-func TestAnySites(t *testing.T) { runEachKind(t, sim.AnySites) }
+func TestAnySites(t *testing.T) {
+	long.Test(t)
+	runEachKind(t, sim.AnySites)
+}
 
-func TestRegions(t *testing.T) { runEachKind(t, sim.WithRegions) }
+func TestRegions(t *testing.T) {
+	long.Test(t)
+	runEachKind(t, sim.WithRegions)
+}
 
-func TestChangingSites(t *testing.T) { runEachKind(t, sim.ChangingSites) }
+func TestChangingSites(t *testing.T) {
+	long.Test(t)
+	runEachKind(t, sim.ChangingSites)
+}
 
 func runEachKind(t *testing.T, from uint64) {
 	for name, kind := range map[string]uint64{

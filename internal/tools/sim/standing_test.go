@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -14,6 +15,7 @@ import (
 // has every acknowledged write and the spare reaches that log, so the cell must reopen. If the log
 // cannot be read either, it must once the reads work.
 func TestAFaultOfTheStateDoesNotCostTheLogItsStanding(t *testing.T) {
+	long.Test(t)
 	for seed := range uint64(12) {
 		atHome, passing, after := seed&1 != 0, seed&2 != 0, time.Duration(seed/4)*400*time.Millisecond
 		t.Run(fmt.Sprintf("home=%t,passing=%t,after=%v", atHome, passing, after), func(t *testing.T) {

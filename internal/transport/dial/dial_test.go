@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // nameServer answers every name with 127.0.0.1, after a delay, unless it is silent.
@@ -75,11 +77,13 @@ func TestASilentNameServerIsPassedOver(t *testing.T) {
 }
 
 func TestASlowNameServerIsAwaited(t *testing.T) {
+	long.Test(t)
 	server := nameServer(t, new(atomic.Bool), 3*serverPatience)
 	connect(t, &Dialer{Dialer: net.Dialer{Timeout: 2 * serverPatience}}, unknownPatience, func() string { return server })
 }
 
 func TestAKnownHostNeedsNoNameServer(t *testing.T) {
+	long.Test(t)
 	var silent atomic.Bool
 	d, server := new(Dialer), nameServer(t, &silent, 0)
 	connect(t, d, unknownPatience, func() string { return server })

@@ -177,6 +177,7 @@ func (r *rig) expectEnd(c net.Conn, want string) {
 }
 
 func TestManyClientsGetTheirOwnAnswers(t *testing.T) {
+	long.Test(t)
 	inEachForm(t, asItIs, func(r *rig) {
 		var clients sync.WaitGroup
 		for i := range 40 {
@@ -195,6 +196,7 @@ func TestManyClientsGetTheirOwnAnswers(t *testing.T) {
 }
 
 func TestAClientThatStopsReadingLosesNothingAndDelaysNobody(t *testing.T) {
+	long.Test(t)
 	inEachForm(t, asItIs, func(r *rig) {
 		slow, sent := r.dial(), make([]byte, 12<<20)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(sent)

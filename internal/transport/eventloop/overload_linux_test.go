@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestOnlyLastingLatenessIsBeingBehind(t *testing.T) {
@@ -125,6 +126,7 @@ func (w *swamped) holding(f func()) {
 
 // A full gateway without TLS once took every connection, until each answer came too late.
 func TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel(t *testing.T) {
+	long.Test(t)
 	var (
 		worker swamped
 		served atomic.Int64
@@ -215,10 +217,16 @@ func TestTheLongestStalledMakeRoomForOtherAnswers(t *testing.T) {
 }
 
 // Gateways that had time to spare once spent it on handshakes, while their host's router starved.
-func TestAFullHostRationsNewClientsThoughTheLoopIsIdle(t *testing.T) { rationCrowd(t, false) }
+func TestAFullHostRationsNewClientsThoughTheLoopIsIdle(t *testing.T) {
+	long.Test(t)
+	rationCrowd(t, false)
+}
 
 // Such a crowd was once let in whole, between its arrival ceasing to be recent and its wait showing a crowd.
-func TestAFullHostRationsACrowdThatOneTurnAccepts(t *testing.T) { rationCrowd(t, true) }
+func TestAFullHostRationsACrowdThatOneTurnAccepts(t *testing.T) {
+	long.Test(t)
+	rationCrowd(t, true)
+}
 
 func rationCrowd(t *testing.T, atOnce bool) {
 	var (

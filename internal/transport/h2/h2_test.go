@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // message is a Receiver that keeps the body.
@@ -49,6 +51,7 @@ func talk(t *testing.T, a, b *Session) {
 
 // The bodies add up to several windows, and some streams stay open while thousands pass.
 func TestEachAnswerReachesItsOwnStream(t *testing.T) {
+	long.Test(t)
 	var asked []*message
 	server := NewServer(func(id uint32) Receiver {
 		return &message{id: id, whole: func(m *message) { asked = append(asked, m) }}

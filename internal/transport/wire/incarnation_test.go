@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 const earlier, later incarnation.ID = 100, 200
@@ -69,6 +70,7 @@ func TestANodeIsSupersededUntilItsWitnessGivesUp(t *testing.T) {
 }
 
 func TestAGatewayMovesOnAndNeverBack(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	gateway, blank := c.startIn(earlier, "a-gateway-1"), c.start("a-store-1")
 	gateway.connect(blank, msg.LaneMain)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestHandshakeLimiterLetsACrowdInByTurnsAndRefusesTheRest(t *testing.T) {
@@ -125,6 +126,7 @@ func TestOnlyGatewaysWaitForABusyNode(t *testing.T) {
 }
 
 func TestAGatewayKeepsItsPlaceInALongLine(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	c.tune = func(t *tuning) { t.acceptTimeout = time.Second }
 	store, gateway, link := c.startInLine()

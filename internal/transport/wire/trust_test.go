@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // machine returns the cluster on a copy of its present files, which no update reaches.
@@ -52,6 +53,7 @@ func TestRevocationsReachNodesThatLackTheFile(t *testing.T) {
 }
 
 func TestRetiringACAClosesOnlyTheConnectionsThatRestOnIt(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	store, renewed := c.start("a-store-1"), c.start("a-gateway-1")
 	renewed.Send(store.addr, &msg.Request{})

@@ -63,6 +63,7 @@ func TestABatchTakesOverWhatWaitsForTheInterval(t *testing.T) {
 }
 
 func TestFailoverLinksComeUpUnasked(t *testing.T) {
+	long.Test(t)
 	c := newCluster(t)
 	gateway, b, a := c.start("c-gateway-1"), c.start("b-store-1"), c.start("a-store-1")
 	m2, m1 := c.start("b-controller"), c.start("a-controller")

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -76,6 +77,7 @@ func (c *counter) verify(all bool, changes map[string]string) Finding {
 }
 
 func TestARoutineRunReadsLittleMoreThanWhatIsNew(t *testing.T) {
+	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {
 		a, b := newCounter(t), newCounter(t)
 		var keys int64

@@ -8,9 +8,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestListingOfSeveralTerabytes(t *testing.T) {
+	long.Test(t)
 	l := listing{cell: 7}
 	for i := range 500_000 {
 		l.files = append(l.files, listedFile{name: fmt.Sprintf("%09d.sst", i), size: tableBytes, identity: ^uint64(i)})

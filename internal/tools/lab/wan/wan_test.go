@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 const (
@@ -240,6 +241,7 @@ func TestConnectionsOpenedDuringCut(t *testing.T) {
 }
 
 func TestFullWindowPushesBack(t *testing.T) {
+	long.Test(t)
 	withRig(t, func(r *rig) {
 		client, _ := r.pair()
 		r.cut(true, false)

@@ -6,9 +6,12 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestARequestThatHasNotArrivedEndsWithItsStream(t *testing.T) {
+	long.Test(t)
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	must(t, err)
 	defer listener.Close()
