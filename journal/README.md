@@ -118,6 +118,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [What only the full size showed](full-size.md)
 - [The large run, repeated](large-runs.md)
 - [The full size on 185 cores](lean-cluster.md)
+- [A million requests a second for 400 million users](large-cluster.md)
 - [The first release on one machine](results-one-machine.md)
 - [The first release on many machines](results-many-machines.md)
 - [Overload, routing and size, in labs](results-overload.md)
