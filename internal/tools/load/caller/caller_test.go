@@ -57,3 +57,14 @@ func FuzzResponse(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkPage(b *testing.B) {
+	const entry = `{"version":1234,"kind":"transfer_out","amount":-512,"balance":1049231,"key":"00000004d2c1f09a77e3b5c8d0a1f2e3",` +
+		`"counterparty":"user-123456","time":"2025-06-01T12:00:00.123456Z"}`
+	r := Response{Status: 200, Epoch: 1, Site: []byte("a"), Body: []byte(`{"entries":[` + strings.Repeat(entry+",", history.PageSize-1) + entry + `]}`)}
+	for b.Loop() {
+		if a := r.Answer(history.ReadPage); a.Code != history.OK {
+			b.Fatal(a.Code)
+		}
+	}
+}
