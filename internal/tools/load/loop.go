@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// beat is the shortest time between two turns that leave nothing undone, so
-	// that requests share a wake-up. The wait counts in their latency.
+	// beat is the rest after a turn that leaves nothing undone, so that requests share a wake-up
+	// and a packet. The busier the loop, the more share them. The wait counts in their latency.
 	beat = 500 * time.Microsecond
 	// longestWait bounds how long the loop takes to notice that the run has stopped.
 	longestWait = 8 * time.Millisecond
@@ -158,11 +158,11 @@ func (l *loop) tendProbes(listen bool) {
 	l.sendProbes(now)
 }
 
-// wait follows a turn. The loop is deaf for the rest of its beat, unless it is behind.
+// wait follows a turn. The loop is deaf for a beat, unless it is behind.
 func (l *loop) wait(began, next time.Duration) {
 	var timeout time.Duration
 	if next > began && len(l.events) < poll.MaxEvents && len(l.dialled) == 0 {
-		l.poller.Sleep(began + beat - l.Elapsed())
+		l.poller.Sleep(beat)
 		if !l.dialsPending() && len(l.unflushed) == 0 {
 			timeout = max(0, min(next, began+longestWait)-l.Elapsed())
 		}

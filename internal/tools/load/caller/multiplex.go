@@ -143,13 +143,12 @@ func (c *Call) Headers(fields []hpack.HeaderField, end bool) {
 			m.spare = append(m.spare, new(Response))
 		}
 		r := m.spare[len(m.spare)-1]
-		*r = Response{Cell: -1, Body: r.Body[:0], wire: r.wire[:0], scanner: r.scanner}
+		*r = Response{Cell: -1, Site: r.Site[:0], Body: r.Body[:0], scanner: r.scanner}
 		c.response, m.spare = r, m.spare[:len(m.spare)-1]
 	}
-	r := c.response
-	for _, f := range fields {
-		r.wire = append(r.wire, f.Value...)
-		r.header([]byte(f.Name), r.wire[len(r.wire)-len(f.Value):], new(framing))
+	var unused framing
+	for i := range fields {
+		header(c.response, fields[i].Name, fields[i].Value, &unused)
 	}
 	c.Data(nil, end)
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httputil"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -41,7 +42,7 @@ type Response struct {
 	// OffersHTTP2 says that the http2Offer was repeated.
 	OffersHTTP2 bool
 
-	// wire is what has been read of the answer. Site and Body point into it.
+	// wire is what has been read of the answer. Body may point into it.
 	wire []byte
 	// scanner is reused for each answer.
 	scanner *scanner
@@ -74,7 +75,7 @@ type framing struct {
 }
 
 func (r *Response) parse() error {
-	*r = Response{Cell: -1, wire: r.wire, scanner: r.scanner}
+	*r = Response{Cell: -1, Site: r.Site[:0], wire: r.wire, scanner: r.scanner}
 	line, rest, whole := bytes.Cut(r.wire, []byte("\n"))
 	if !whole {
 		return errIncomplete
@@ -114,7 +115,7 @@ func (r *Response) parseHeaders(text []byte, f *framing) (rest []byte, err error
 		for i := range colon {
 			line[i] |= 'a' - 'A'
 		}
-		r.header(line[:colon], bytes.TrimSpace(line[colon+1:]), f)
+		header(r, line[:colon], bytes.TrimSpace(line[colon+1:]), f)
 	}
 }
 
@@ -131,7 +132,7 @@ func (r *Response) parseChunks(text []byte, f *framing) (rest []byte, err error)
 	return r.parseHeaders(text[len(text)-source.Len()-in.Buffered():], f)
 }
 
-func (r *Response) header(name, value []byte, f *framing) {
+func header[T string | []byte](r *Response, name, value T, f *framing) {
 	switch string(name) {
 	case ":status":
 		r.Status = number(value)
@@ -140,13 +141,13 @@ func (r *Response) header(name, value []byte, f *framing) {
 	case "transfer-encoding":
 		f.chunked = true
 	case "connection":
-		f.close, r.OffersHTTP2 = bytes.EqualFold(value, []byte("close")), string(value) == http2Offer
+		f.close, r.OffersHTTP2 = strings.EqualFold(string(value), "close"), string(value) == http2Offer
 	case "cellgate-cell":
 		r.Cell = number(value)
 	case "cellgate-epoch":
 		r.Epoch = uint64(max(0, number(value)))
 	case "cellgate-site":
-		r.Site = value
+		r.Site = append(r.Site[:0], value...)
 	case "idempotent-replayed":
 		r.Replayed = string(value) == "true"
 	case "cellgate-ready":
@@ -157,7 +158,7 @@ func (r *Response) header(name, value []byte, f *framing) {
 }
 
 // number returns -1 for anything but an integer.
-func number(digits []byte) int {
+func number[T string | []byte](digits T) int {
 	n, err := strconv.Atoi(string(digits))
 	if err != nil {
 		return -1
