@@ -63,18 +63,24 @@ func (s SeedSpec) Version(i int) uint64 {
 func (s SeedSpec) Balance(i int) int64 { return s.user(i).balance(s.Version(i)) }
 
 // Seeder writes a history. It is safe for concurrent use, and keeps 4 bytes for
-// each user and nothing for an entry.
+// each user of its cells, and nothing for an entry.
 type Seeder struct {
 	spec    SeedSpec
 	regions cellgate.Regions
-	// users lists each cell's in the order of their ids: 1, 10, 11, 2.
+	// users lists each cell's in the order of their ids: 1, 10, 11, 2. It is nil for a cell that is not wanted.
 	users [cellgate.Cells][]uint32
 }
 
 // NewSeeder sorts a history's users into the cells of a cluster without regions.
-func NewSeeder(spec SeedSpec) (*Seeder, error) { return newSeeder(nil, spec) }
+func NewSeeder(spec SeedSpec) (*Seeder, error) {
+	all := make([]cellgate.Cell, cellgate.Cells)
+	for id := range all {
+		all[id] = cellgate.Cell(id)
+	}
+	return newSeeder(nil, spec, all)
+}
 
-func newSeeder(regions cellgate.Regions, spec SeedSpec) (*Seeder, error) {
+func newSeeder(regions cellgate.Regions, spec SeedSpec, cells []cellgate.Cell) (*Seeder, error) {
 	if spec.Users < 0 || spec.Entries < 0 || max(spec.Users, spec.Entries) > seedMaxEntries {
 		return nil, fmt.Errorf("cannot seed %d users with %d entries: each must be from 0 to %d", spec.Users, spec.Entries, seedMaxEntries)
 	}
@@ -82,16 +88,21 @@ func newSeeder(regions cellgate.Regions, spec SeedSpec) (*Seeder, error) {
 		return nil, fmt.Errorf("cannot age %d cells by %d entries a user: they must be from 0 to %d and %d", spec.AgedCells, spec.AgedEntries, cellgate.Cells, most)
 	}
 	s := &Seeder{spec: spec, regions: regions}
-	s.list(append(make([]byte, 0, 32), seedPrefix...), 0)
+	for _, id := range cells {
+		s.users[id] = []uint32{}
+	}
+	if len(cells) > 0 {
+		s.list(append(make([]byte, 0, 32), seedPrefix...), 0)
+	}
 	return s, nil
 }
 
-// Records returns the Seed method of the history's Seeder.
-func (s SeedSpec) Records(regions cellgate.Regions) (func(cellgate.Cell, func(key, value []byte) error) error, error) {
+// Records returns the Seed method of a Seeder that knows only the given cells' users.
+func (s SeedSpec) Records(regions cellgate.Regions, cells []cellgate.Cell) (func(cellgate.Cell, func(key, value []byte) error) error, error) {
 	if s.Users < 1 || s.Entries < 0 {
 		return nil, errors.New("a history needs at least one user, and its entries cannot be negative")
 	}
-	seeder, err := newSeeder(regions, s)
+	seeder, err := newSeeder(regions, s, cells)
 	return seeder.Seed, err
 }
 
@@ -103,8 +114,9 @@ func (s *Seeder) list(name []byte, first int) {
 	name = append(name, 0)
 	for i := first; i < min(first+10, s.spec.Users); i++ {
 		name[len(name)-1] = byte('0' + i%10)
-		id := s.regions.CellOf(string(name))
-		s.users[id] = append(s.users[id], uint32(i))
+		if id := s.regions.CellOf(string(name)); s.users[id] != nil {
+			s.users[id] = append(s.users[id], uint32(i))
+		}
 		if i > 0 && i*10 < s.spec.Users {
 			s.list(name, i*10)
 		}
@@ -114,6 +126,9 @@ func (s *Seeder) list(name []byte, first int) {
 // Seed gives put the records of one cell, in key order. The arguments of put are
 // valid only during the call.
 func (s *Seeder) Seed(id cellgate.Cell, put func(key, value []byte) error) error {
+	if s.users[id] == nil {
+		return fmt.Errorf("cell %d is not one that the seeder was made for", id)
+	}
 	w := seedWriter{sink: put}
 	for _, write := range []func(seedUser){w.account, w.outcomes, w.ledger} {
 		for _, i := range s.users[id] {

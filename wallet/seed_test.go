@@ -92,3 +92,14 @@ func TestSeedStopsAtTheFirstError(t *testing.T) {
 	equal(t, errors.Is(err, errDisk), true)
 	equal(t, puts, 1)
 }
+
+func TestASeederOfSomeCellsWritesThemWholeAndRefusesOthers(t *testing.T) {
+	spec := SeedSpec{Users: 5000, Entries: 10_000}
+	some, err := spec.Records(nil, []cellgate.Cell{7})
+	must(t, err)
+	var got, want []byte
+	must(t, some(7, func(key, value []byte) error { got = append(append(got, key...), value...); return nil }))
+	must(t, seed(7, spec, func(key, value []byte) error { want = append(append(want, key...), value...); return nil }))
+	equal(t, len(got) > 0 && bytes.Equal(got, want), true)
+	equal(t, some(8, func(_, _ []byte) error { return nil }) != nil, true)
+}

@@ -25,9 +25,9 @@ import (
 
 // History is a made-up past for an application.
 type History interface {
-	// Records returns a function that gives put one cell's records, in key order. That
+	// Records returns a function that gives put the records of one of the cells, in key order. That
 	// is called concurrently.
-	Records(cell.Regions) (func(id cell.ID, put func(key, value []byte) error) error, error)
+	Records(cell.Regions, []cell.ID) (func(id cell.ID, put func(key, value []byte) error) error, error)
 	// Schema is the application's.
 	Schema() kv.Schema
 }
@@ -38,8 +38,12 @@ type records struct {
 	schema kv.Schema
 }
 
-func recordsOf(history History, regions cell.Regions) (records, error) {
-	r, err := history.Records(regions)
+func recordsOf(history History, regions cell.Regions, copies []seedCopy) (records, error) {
+	var cells []cell.ID
+	for _, c := range copies {
+		cells = append(cells, c.cell)
+	}
+	r, err := history.Records(regions, cells)
 	if err != nil {
 		return records{}, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
@@ -50,8 +54,7 @@ func recordsOf(history History, regions cell.Regions) (records, error) {
 // disks directly. It creates the lab if need be. Progress, which may be nil, is
 // told of each copy that is done, by one goroutine at a time.
 func Seed(ctx context.Context, dir string, options Options, history History, progress func(done, total int64)) error {
-	seeder, err := recordsOf(history, nil)
-	if err != nil {
+	if _, err := recordsOf(history, nil, nil); err != nil { // A wrong history makes no lab.
 		return err
 	}
 	l, err := reserve(dir, options)
@@ -71,10 +74,7 @@ func Seed(ctx context.Context, dir string, options Options, history History, pro
 		if err != nil {
 			return err
 		}
-		if l.RegionSpecs != nil {
-			return SeedStores(ctx, cluster, cluster.Stores(), history, progress)
-		}
-		return seedStores(ctx, cluster, cluster.Stores(), seeder, progress)
+		return SeedStores(ctx, cluster, cluster.Stores(), history, progress)
 	})
 }
 
@@ -82,15 +82,10 @@ func Seed(ctx context.Context, dir string, options Options, history History, pro
 // cluster's stores, whose data folders must be empty. Before the cluster first
 // runs, every one of its stores must be given the same history: copies are
 // matched by their place in the log, not by their content.
-func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, history History, progress func(done, total int64)) error {
-	seeder, err := recordsOf(history, cluster.Topology().Regions)
-	if err != nil {
+func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, history History, progress func(done, total int64)) (err error) {
+	if _, err := recordsOf(history, nil, nil); err != nil { // A wrong history claims no folder.
 		return err
 	}
-	return seedStores(ctx, cluster, stores, seeder, progress)
-}
-
-func seedStores(ctx context.Context, cluster *config.Cluster, stores []config.Node, seeder records, progress func(done, total int64)) (err error) {
 	var claimed []seedbed
 	defer func() {
 		for _, bed := range claimed {
@@ -105,7 +100,12 @@ func seedStores(ctx context.Context, cluster *config.Cluster, stores []config.No
 		}
 		claimed, folders[store.ID] = append(claimed, bed), bed.staging()
 	}
-	return seedCopies(ctx, placedCopies(cluster.Topology(), folders), seeder, progress)
+	copies := placedCopies(cluster.Topology(), folders)
+	seeder, err := recordsOf(history, cluster.Topology().Regions, copies)
+	if err != nil {
+		return err
+	}
+	return seedCopies(ctx, copies, seeder, progress)
 }
 
 // seedbed is a store's data folder, claimed for seeding. The copies are written
