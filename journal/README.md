@@ -119,6 +119,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [The large run, repeated](large-runs.md)
 - [The full size on 185 cores](lean-cluster.md)
 - [A million requests a second for 400 million users](large-cluster.md)
+- [A plan for 400 million users](large-plan.md)
 - [The first release on one machine](results-one-machine.md)
 - [The first release on many machines](results-many-machines.md)
 - [Overload, routing and size, in labs](results-overload.md)

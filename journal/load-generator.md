@@ -117,3 +117,24 @@ the machine's own packet queue, so `--probers` gives them machines of their own.
 A request costs up to four packets, two of them bare acknowledgements. The client's rides on the next request if the connection is reused within 40 ms,
 which taking the last one used already favours. Choosing the gateway by its warm connection was not built: it would steer load away from
 slow gateways, and so flatter the service.
+
+## Near the floor
+
+At 280,000 requests/s over HTTP/1.1 the generator takes 8 of the 32 cores, and at 600,000 over HTTP/2 it took 5.5. The proxies take 1.3 to 1.5, four fifths in the kernel, and follow the nodes' packets.
+Three quarters of the first figure is the kernel too, on sockets that are cold: 22,000 requests are in flight, each on its own. Neither profile has a function of ours above 5%.
+
+A turn's fixed cost, a wake-up and a packet for each gateway, was a third over HTTP/2. So the loop now rests a whole beat after its turn, not what is left of one, and a busy loop turns less often while an idle one is as prompt as before.
+Headers are also read in place. The two were not timed apart. Three runs each, in turn, with the same servers; the first pair shared its host with other tenants:
+
+| | Before, µs a request | After |
+|---|---|---|
+| HTTP/2, 600,000/s | 9.4, 9.3, 9.2 | **8.1, 8.2, 7.9** |
+| HTTP/1.1, 280,000/s | 29.8, 28.8, 28.9 | **27.6, 27.4, 25.8** |
+| Its gateways | 32.4, 32.4, 31.8 | 33.1, 33.0, 30.9 |
+| Its outage, s | 3.56, 0.51, 0.55 | 0.45, 0.48, 0.52 |
+
+| Not kept | Why |
+|---|---|
+| `go-faster/jx` for answers, which are a sixth of the cost over HTTP/2 | `BenchmarkPage` took 13.3, 13.7 and 11.5 µs against 9.1, 18.5 and 14.8, on a crowded machine. That is no clear gain, for three more modules in the program |
+| A digest of a page's bytes, with no parsing. Not built | It would save about 1 µs, but tie the checker to one way of writing JSON |
+| Using the idle connections less often. Not built | It would warm the gateways' caches too, and so lighten the run |
