@@ -2,12 +2,15 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
@@ -25,7 +28,21 @@ func newReleased(t *testing.T) released {
 	long.Test(t)
 	c := released{newCluster(t, lab.Options{Stores: 1, DelayScale: lab.NoDelay})}
 	c.stop(c.keepersExcept()...)
+	c.restartGateways()
 	return c
+}
+
+func (c released) restartGateways() {
+	for _, g := range must(c.Info()).Gateways() {
+		must(0, c.Kill(g.Name))
+		must(0, c.Start(g.Name))
+	}
+}
+
+func (c released) account(patience time.Duration, id string) (client.Account, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	defer cancel()
+	return c.wallet.Account(ctx, id)
 }
 
 // stop kills nodes, and removes their folders.
@@ -62,7 +79,7 @@ func (c released) startOn(side string, names ...string) {
 func (c released) expectPresent() {
 	c.t.Helper()
 	for i := range 32 {
-		if a, err := c.wallet.Account(c.t.Context(), fmt.Sprint("u", i)); err != nil || a.Balance != 102 {
+		if a, err := c.account(time.Minute, fmt.Sprint("u", i)); err != nil || a.Balance != 102 {
 			c.t.Fatalf("an account is %+v, %v", a, err)
 		}
 	}
@@ -85,7 +102,7 @@ func TestAnUpgradeGuessesNothingOfFoldersFromBothSidesOfARestore(t *testing.T) {
 	c.startOn("before", "store-c1")
 	c.startOn("present", c.keepersExcept("controller-b", "store-b1", "store-c1")...)
 	c.awaitFinding("folders_differ", "store-c1")
-	if s := must(c.Status(t.Context())); !s.Incarnation.Founded.IsZero() {
+	if s := must(c.Status(t.Context())); !s.Incarnation.Upgrading {
 		t.Fatalf("the upgrade went on: %+v", s.Incarnation)
 	}
 	c.stop("store-c1")
@@ -96,7 +113,10 @@ func TestAnUpgradeGuessesNothingOfFoldersFromBothSidesOfARestore(t *testing.T) {
 func TestANodeBringsOneFolderThroughAnUpgrade(t *testing.T) {
 	c := newReleased(t)
 	c.startOn("present", c.keepersExcept("controller-e", "store-e1")...)
-	await(t, "the upgrade", func() bool { s, err := c.Status(t.Context()); return err == nil && !s.Incarnation.Founded.IsZero() })
+	await(t, "the upgrade", func() bool {
+		s, err := c.Status(t.Context())
+		return err == nil && s.FromLeader() && !s.Incarnation.Upgrading
+	})
 
 	// A site that was down comes in by itself, but not on folders from before the restore.
 	c.startOn("before", "controller-e", "store-e1")
@@ -122,9 +142,33 @@ func TestANodeBringsOneFolderThroughAnUpgrade(t *testing.T) {
 		t.Error("the operator's word outlasts its use")
 	}
 
-	// If only folders from before the upgrade are left, it is simply made again.
-	c.stop(c.keepersExcept()...)
+}
+
+func TestFoldersThatAreUpgradedAgainCountOnlyOnceNothingKnowsOfTheFirstTime(t *testing.T) {
+	c := newReleased(t)
 	c.startOn("present", c.keepersExcept()...)
+	c.awaitWhole()
+	must(0, c.Kill("store-e1"))
+	most := c.keepersExcept("store-e1")
+	for _, side := range []string{"before", "present"} {
+		c.stop(most...)
+		c.startOn(side, most...)
+		await(t, "the second upgrade", func() bool {
+			s, err := c.Status(t.Context())
+			return err == nil && s.FromLeader() && !s.Incarnation.Upgrading
+		})
+		c.awaitFinding("superseded", "gateway")
+		if a, err := c.account(2*time.Second, "u0"); err == nil {
+			t.Fatalf("the old folders gave %+v", a)
+		}
+	}
+	must(0, c.Start("store-e1"))
+	c.awaitFinding("superseded", "store-e1")
+
+	// This is the way in when only such folders are left.
+	c.stop("store-e1")
+	c.startOn("present", "store-e1")
+	c.restartGateways()
 	c.awaitWhole()
 }
 

@@ -24,6 +24,7 @@ func TestAFolderOfFormat1IsOfTheEarliestIncarnation(t *testing.T) {
 func TestNoFlippedBitChangesAFoldersIncarnation(t *testing.T) {
 	long.Test(t)
 	dir, stamp := t.TempDir(), incarnation.Stamp{ID: 1_800_000_000_000_000_000, SupersededBy: []cell.NodeID{3, 11}}
+	stamp.Strangers, stamp.Boots, stamp.Awaited = []cell.NodeID{4}, []cell.BootID{7, 1<<63 + 1}, []cell.NodeID{5, 12}
 	must(t, writeStamp(dir, someStore, stamp))
 	path := filepath.Join(dir, StampFile)
 	sound, err := os.ReadFile(path)

@@ -14,3 +14,6 @@ Scrubbing kept states was rejected: a round takes days, and they last one.
 **Cost.** A returning store reads each cell once from its own disk. It still fetches only what it missed.
 
 **Test.** `TestNoTableThatASnapshotReusesIsInstalledUnchecked`, for a kept state, a live one and an earlier attempt.
+
+**Since [segments](../segments.md)** this holds for the hot state only. A segment that has passed an audit on this disk is reused unread, or a return would take as long as the history is.
+So the tester's case shows again if the damage is in a segment: the copy becomes the home, and stands down once a read, an audit or `verify --all` meets the block. No answer is wrong.

@@ -61,7 +61,8 @@ The other was that a cure refuses every disk from before the upgrade. It does, a
 | The epochs have leapt | The leader commits an id, in an entry like a first boot's | The leap has had every store outside one site. Three members on old folders could otherwise make theirs the later before a sound store had finished migrating |
 | A node meets one that has the id | It takes that if it is kin, and is still awaited | A power loss in mid-stamping, a slow migration or a site that is down then need no operator |
 | A node has been met with the id | It is no longer awaited | Kinship is not enough for ever: a folder that the old bug let run on both sides is kin to both |
-| An operator puts `admit` in a folder | It counts as kin, and as awaited | For a disaster that leaves a mix of new folders and old. If only old ones are left, the upgrade is simply made again |
+| An operator puts `admit` in a folder | It counts as kin, and as awaited | For a disaster that leaves a mix of new folders and old |
+| Old folders are upgraded again, out of everyone's reach | Their id is *earlier* than the first upgrade's, and than any first boot's | Whoever knows of that stops them. If only they are left, restarting the gateways is the way in |
 
 | Option | Verdict |
 |---|---|
@@ -74,7 +75,9 @@ The other was that a cure refuses every disk from before the upgrade. It does, a
 
 These were judged on paper. Each node keeps its own list of the awaited, and members pass theirs on as they meet. So a member that was away can, for a moment, still await a node that has come in. It then lets in only kin.
 
-**What cannot be told.** If no node with a folder from after the restore runs at the upgrade, the old side is upgraded, and becomes the later. And a folder that ran on both sides passes for kin that one time.
+**A wrong first version** drew the id from the clock, as a first boot does. Old folders that came up alone then became the *latest* incarnation: running gateways moved on to them, and a sound store was told that its folder was old. Its own test showed this, as the way in after a disaster.
+
+**What cannot be told.** If no node with a folder from after the restore runs at the upgrade, the old side is upgraded, and the other is shut out. And a folder that ran on both sides passes for kin that one time.
 Both are assumptions in the guarantees, and the changelog has the step.
 
-**Tests.** `spec/founding` (2.3 million states, and a violation without each of five rules), 300 seeds of `TestUpgrades` with two mutants, and `internal/backup/upgrade_test.go`, on folders that 37f6551 wrote on both sides of a restore.
+**Tests.** `spec/founding` (3.2 million states, and a violation without each of six rules), 300 seeds of `TestUpgrades` with two mutants, and `internal/backup/upgrade_test.go`, on folders that 37f6551 wrote on both sides of a restore.

@@ -146,12 +146,13 @@ func TestAnUpgradeJoinsNoFoldersFromBothSidesOfARestore(t *testing.T) {
 		rules upgradeRules
 		sound bool
 	}{
-		"every rule":                     {upgradeRules{true, true, true, true, true}, true},
-		"unstamped folders all agree":    {upgradeRules{false, true, true, true, true}, false},
-		"the majority wins":              {upgradeRules{true, false, true, true, true}, false},
-		"any awaited folder is let in":   {upgradeRules{true, true, false, true, true}, false},
-		"kin is let in at any time":      {upgradeRules{true, true, true, false, true}, false},
-		"a gateway joins unstamped ones": {upgradeRules{true, true, true, true, false}, false},
+		"every rule":                     {upgradeRules{true, true, true, true, true, true}, true},
+		"unstamped folders all agree":    {upgradeRules{false, true, true, true, true, true}, false},
+		"the majority wins":              {upgradeRules{true, false, true, true, true, true}, false},
+		"any awaited folder is let in":   {upgradeRules{true, true, false, true, true, true}, false},
+		"kin is let in at any time":      {upgradeRules{true, true, true, false, true, true}, false},
+		"the last upgrade wins":          {upgradeRules{true, true, true, true, true, false}, false},
+		"a gateway joins unstamped ones": {upgradeRules{true, true, true, true, false, true}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -1,8 +1,11 @@
 package founding
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
-// The names that a folder can have in an upgrade. Those above unstamped are drawn, in rising order.
+// The names that a folder can have in an upgrade. Those above unstamped are drawn.
 const (
 	unnamed uint8 = iota
 	unstamped
@@ -27,10 +30,12 @@ type folder struct {
 type upgrade struct {
 	nodes   [keepers]folder
 	gateway folder
-	// drawn counts the names that have been drawn.
-	drawn uint8
-	// over says that every node has had one name, and awaited nobody.
+	// drawn counts the names that have been drawn, and first is the first of them.
+	drawn, first uint8
+	// over says that every node has had that name, and awaited nobody.
 	over bool
+	// reverted says that the gateway has left it for another.
+	reverted bool
 	// readmitted says that a folder took that name after that, and guessed that one was drawn beside a stranger.
 	readmitted, guessed bool
 }
@@ -43,6 +48,8 @@ type upgradeRules struct {
 	admitKin, admitAwaited bool
 	// gatewayWaits keeps a gateway from unstamped folders.
 	gatewayWaits bool
+	// firstWins draws the names in falling order.
+	firstWins bool
 }
 
 func (r upgradeRules) steps(u upgrade, visit func(upgrade)) {
@@ -59,6 +66,10 @@ func (r upgradeRules) steps(u upgrade, visit func(upgrade)) {
 		if next := u; n.name == unstamped && unstamped+u.drawn < maxDrawn && u.hasFellow(i) && (n.opposed == 0 || !r.strangersStop) {
 			next.drawn, next.guessed = u.drawn+1, n.opposed != 0
 			n.name, n.opposed = unstamped+next.drawn, 0
+			if r.firstWins {
+				n.name = maxDrawn - u.drawn
+			}
+			next.first = cmp.Or(u.first, n.name)
 			become(next, n)
 		}
 		for from := range u.nodes {
@@ -70,9 +81,7 @@ func (r upgradeRules) steps(u upgrade, visit func(upgrade)) {
 		}
 		visit(r.route(u, u.nodes[i]))
 	}
-	first := u.nodes[0].name
-	u.over = u.over || first > unstamped && unstamped+u.drawn == maxDrawn &&
-		!slices.ContainsFunc(u.nodes[:], func(n folder) bool { return n.name != first || n.awaited != 0 })
+	u.over = u.over || u.drawn > 0 && !slices.ContainsFunc(u.nodes[:], func(n folder) bool { return n.name != u.first || n.awaited != 0 })
 	visit(u)
 }
 
@@ -94,7 +103,7 @@ func (r upgradeRules) meet(u upgrade, to, from int) upgrade {
 		}
 		return u
 	case n.name == unstamped && peer.name > unstamped && peer.opposed == 0 && (kin || !r.admitKin) && (peer.awaited&(1<<to) != 0 || !r.admitAwaited):
-		n.name, n.opposed, u.readmitted = peer.name, 0, u.over
+		n.name, n.opposed, u.readmitted = peer.name, 0, u.over && peer.name == u.first
 	}
 	n.opposed &^= 1 << from
 	if peer.name > n.name || n.name == unstamped && peer.name == unstamped && !kin && r.strangersApart {
@@ -122,14 +131,14 @@ func (r upgradeRules) route(u upgrade, from folder) upgrade {
 		return u
 	}
 	if from.name > g.name {
-		g.records = 0
+		g.records, u.reverted = 0, u.drawn > 0 && g.name == u.first
 	}
 	g.name, g.records = from.name, g.records|from.records
 	return u
 }
 
-// sound reports whether no node has mixed the two sides, no side was chosen by a guess, and no folder came in after the end.
+// sound reports whether no node has mixed the two sides, no side was chosen by a guess, and no folder counted after the end.
 func (u upgrade) sound() bool {
 	mixes := func(n folder) bool { return n.records.size() > 1 }
-	return !u.readmitted && !u.guessed && !mixes(u.gateway) && !slices.ContainsFunc(u.nodes[:], mixes)
+	return !u.readmitted && !u.reverted && !u.guessed && !mixes(u.gateway) && !slices.ContainsFunc(u.nodes[:], mixes)
 }

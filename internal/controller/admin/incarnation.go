@@ -7,7 +7,7 @@ import (
 
 // Incarnation says which founding of the cluster a member is of, and who is of another.
 type Incarnation struct {
-	// Founded is the time of its first boot, or of its upgrade if an earlier release made that. It is left out until then.
+	// Founded is the time of its first boot. It is left out before that, and if an earlier release made it.
 	Founded time.Time `json:"founded,omitzero"`
 	// Upgrading says that the member's folder is of an earlier release, and has not been given one.
 	Upgrading bool `json:"upgrading,omitempty"`

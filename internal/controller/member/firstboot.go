@@ -31,7 +31,7 @@ func (b *firstBoot) code(c *codec.Coder) {
 func (m *Member) proposeFirstBoot(command []byte) {
 	m.spent = m.cfg.Folder.Incarnation().ID != incarnation.None
 	if !m.spent && failover.Readable(command) {
-		m.proposeIncarnation(command)
+		m.proposeEntry(firstBoot{incarnation.New(m.cfg.Wall()), command})
 	}
 }
 
@@ -41,14 +41,14 @@ func (m *Member) maybeProposeUpgrade() {
 		return
 	}
 	hasLeapt := func(r cell.Record) bool { return r.Epoch != 0 && !m.state.Unconfirmed(r.Cell) }
-	if slices.ContainsFunc(m.state.InUse(m.cfg.Topology), hasLeapt) && m.proposeIncarnation(nil) {
+	if slices.ContainsFunc(m.state.InUse(m.cfg.Topology), hasLeapt) && m.proposeEntry(firstBoot{incarnation: incarnation.Upgraded(m.cfg.Wall())}) {
 		m.upgradeTerm = m.ledTerm
 	}
 }
 
-func (m *Member) proposeIncarnation(command []byte) bool {
+func (m *Member) proposeEntry(b firstBoot) bool {
 	c := codec.WireWriter([]byte(firstBootPrefix))
-	(&firstBoot{incarnation.New(m.cfg.Wall()), command}).code(&c)
+	b.code(&c)
 	return m.raft.Propose(c.Buffer())
 }
 

@@ -23,7 +23,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// ID names an incarnation by the time of its first boot, in Unix nanoseconds.
+// ID names an incarnation by the time of its first boot, in Unix nanoseconds from firstFounded on.
 type ID uint64
 
 const (
@@ -31,25 +31,30 @@ const (
 	None ID = iota
 	// Unstamped is the ID of a folder that an earlier release wrote, until the upgrade gives it one. It is earlier than any other.
 	Unstamped
+	// maxUpgraded bounds the IDs that upgrades draw.
+	maxUpgraded  ID = 1 << 52
+	firstFounded    = maxUpgraded + 1
 )
 
 // New returns the ID for a first boot at a time.
-func New(at time.Time) ID { return max(ID(max(at.UnixNano(), 0)), Unstamped+1) }
+func New(at time.Time) ID { return firstFounded + ID(max(at.UnixNano(), 0)) }
 
 // Founded returns the time of the first boot, or the zero time if that is not known.
 func (id ID) Founded() time.Time {
-	if id <= Unstamped {
+	if id <= maxUpgraded {
 		return time.Time{}
 	}
-	return time.Unix(0, int64(id)).UTC()
+	return time.Unix(0, int64(id-firstFounded)).UTC()
 }
 
 func (id ID) String() string {
-	switch id {
-	case None:
+	switch {
+	case id == None:
 		return "no incarnation"
-	case Unstamped:
+	case id == Unstamped:
 		return "an incarnation that an earlier release founded"
+	case id <= maxUpgraded:
+		return "the incarnation upgraded at " + time.UnixMicro(int64(maxUpgraded-id)).UTC().Format(time.RFC3339)
 	}
 	return "the incarnation founded at " + id.Founded().Format(time.RFC3339)
 }

@@ -2,6 +2,7 @@ package incarnation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -17,8 +18,15 @@ import (
 //  8. An Unstamped node takes that ID from a peer which is kin and still awaits it. A member awaits each node until it,
 //     or another member, has met that node with the ID. A store awaits only members. So a node brings in one folder.
 //  9. Any other Unstamped node is superseded by rule 4, unless an operator vouches for its folder.
+//  10. An upgrade's ID is earlier than any first boot's, and than that of any upgrade before it. Folders that are
+//     upgraded out of everyone's reach are therefore superseded in the end, and no gateway moves on to them.
 //
 // See journal/bugs/old-disk-undoes-restore.md.
+
+// Upgraded returns the ID for an upgrade at a time.
+func Upgraded(at time.Time) ID {
+	return maxUpgraded - min(ID(max(at.UnixMicro(), 0)), maxUpgraded-Unstamped-1)
+}
 
 // MaxBoots is more boot ids than one record of each cell can name.
 const MaxBoots = 8 * cell.Count

@@ -1,0 +1,75 @@
+package incarnation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+)
+
+var (
+	leader, follower = cell.Member(0), cell.Member(1)
+	store, other     = cell.FirstStore, cell.FirstStore + 1
+	upgradedAt       = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+)
+
+// released returns the stamp of an earlier release's folder, whose records name some boot ids.
+func released(boots ...cell.BootID) Stamp {
+	var records []cell.Record
+	for _, boot := range boots {
+		records = append(records, cell.Record{Home: cell.Proc{Store: store, Boot: boot}})
+	}
+	return Stamp{ID: Unstamped}.Recall(func() Kinship { return KinshipOf(records, celltest.Topology(5, 1)) })
+}
+
+func TestEachUpgradeIsEarlierThanTheLastAndThanAnyFirstBoot(t *testing.T) {
+	rising := []ID{Unstamped, Upgraded(upgradedAt.AddDate(200, 0, 0)), Upgraded(upgradedAt.Add(time.Second)), Upgraded(upgradedAt), Upgraded(time.Time{}), New(time.Unix(0, 0)), New(upgradedAt)}
+	for i, id := range rising[1:] {
+		if id <= rising[i] {
+			t.Errorf("%d is followed by %d", rising[i], id)
+		}
+	}
+}
+
+func TestFoldersWithNoBootInCommonStandDownUntilOneIsReplaced(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, theirs Stamp
+		strangers   bool
+	}{
+		"one in common":  {released(9, 1), released(2, 9), false},
+		"none in common": {released(1), released(2), true},
+		"no boot at all": {released(0), released(0), true},
+	} {
+		met := test.own.Meet(leader, store, test.theirs.Greeting())
+		if met.Claim().Superseded != test.strangers || met.Meet(leader, store, Stamp{}.Greeting()).Claim().Superseded {
+			t.Errorf("with %s, the stamp is %+v", name, met)
+		}
+	}
+}
+
+func TestAStoreLetsMembersInIfTheLeaderIsLostAtOnce(t *testing.T) {
+	id := Upgraded(upgradedAt)
+	first := released(1).Meet(store, leader, released(1).Upgrade(cell.RoleController, id).Greeting())
+	if got := released(1).Meet(follower, store, first.Greeting()); got.Claim() != (Claim{ID: id}) {
+		t.Errorf("the member has %+v", got)
+	}
+	if got := released(1).Meet(other, store, first.Greeting()); got.Claim() != (Claim{Unstamped, true}) {
+		t.Errorf("another store has %+v", got)
+	}
+}
+
+func TestAMemberLearnsFromAnotherWhoHasComeIn(t *testing.T) {
+	id := Upgraded(upgradedAt)
+	away := released(1).Upgrade(cell.RoleController, id)
+	informed := away.Meet(leader, store, Stamp{ID: id}.Greeting())
+	for name, test := range map[string]struct {
+		peer     Stamp
+		admitted bool
+	}{"an informed one": {informed, false}, "an emptied one": {Stamp{ID: id}, true}} {
+		greeting := away.Meet(follower, leader, test.peer.Greeting()).Greeting()
+		if got := released(1).Meet(store, follower, greeting); (got.ID == id) != test.admitted {
+			t.Errorf("after the member has met %s, the store has %+v", name, got)
+		}
+	}
+}
