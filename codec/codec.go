@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"unsafe"
 )
 
 // ErrMalformed means that bytes do not have the expected layout.
@@ -22,6 +23,7 @@ type Coder struct {
 	reading bool
 	wire    bool
 	skim    bool
+	borrow  bool
 	failed  bool
 }
 
@@ -133,7 +135,11 @@ func String(c *Coder, v *string) {
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	if !c.skim {
+	switch {
+	case c.skim:
+	case c.borrow:
+		*v = unsafe.String(unsafe.SliceData(c.buf), n)
+	default:
 		*v = string(c.buf[:n])
 	}
 	c.buf = c.buf[n:]
@@ -152,11 +158,17 @@ func Rest(c *Coder, v *[]byte) {
 func Slice[T any](c *Coder, v *[]T, limit int, item func(*Coder, *T)) {
 	n := c.length(len(*v))
 	if c.reading {
-		*v = nil
-		if n > limit {
+		switch {
+		case n > limit:
+			*v = nil
 			c.Fail()
-		} else if n > 0 {
+		case c.borrow && n <= cap(*v):
+			*v = (*v)[:n]
+			clear(*v)
+		case n > 0:
 			*v = make([]T, n)
+		default:
+			*v = nil
 		}
 	}
 	for i := range *v {

@@ -126,6 +126,19 @@ func (r *Result) Decode(buf []byte) error {
 	return k.Done()
 }
 
+// A Viewer reads one result after another into the same memory.
+type Viewer struct {
+	result Result
+	coder  codec.Coder
+}
+
+// View is like Result.Decode, but the result points into buf, and is valid only until the next call.
+func (v *Viewer) View(buf []byte) (*Result, error) {
+	v.result, v.coder = Result{Entries: v.result.Entries[:0]}, codec.WireBorrower(buf)
+	v.result.code(&v.coder)
+	return &v.result, v.coder.Done()
+}
+
 func (r *Result) codeHead(k *codec.Coder) {
 	codeVersion(k)
 	codec.Uint(k, &r.Op)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -18,29 +19,34 @@ const (
 	headerTransfer = "Cellgate-Transfer"
 )
 
+// commands spares an allocation of several cache lines, since whatever is encoded is on the heap.
+var commands = sync.Pool{New: func() any { return new(wallet.Command) }}
+
 // parse makes a valid command, or fails the request.
 func parse(regions cellgate.Regions, op wallet.Op, r cellgate.Request) cellgate.Command {
-	cmd := wallet.Command{Op: op}
+	cmd := commands.Get().(*wallet.Command)
+	defer commands.Put(cmd)
+	*cmd = wallet.Command{Op: op}
 	if !forAdmin(op) {
 		cmd.Account = r.Path("id")
 	}
 	var await []byte
 	switch op {
 	case wallet.OpDeposit:
-		depositBody(r, keyed(r, &cmd))
+		depositBody(r, keyed(r, cmd))
 	case wallet.OpWithdraw:
-		withdrawalBody(r, keyed(r, &cmd))
+		withdrawalBody(r, keyed(r, cmd))
 	case wallet.OpTransfer:
-		transferBody(r, keyed(r, &cmd))
-		await = settlement(r, &cmd)
+		transferBody(r, keyed(r, cmd))
+		await = settlement(r, cmd)
 	case wallet.OpHold:
-		holdBody(r, keyed(r, &cmd))
+		holdBody(r, keyed(r, cmd))
 	case wallet.OpSetStatus:
-		statusBody(r, keyed(r, &cmd))
+		statusBody(r, keyed(r, cmd))
 	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel, wallet.OpHoldStatus, wallet.OpRelease:
 		cmd.Key = keyOf(r.Path("key"))
 	case wallet.OpEntries:
-		page(r, &cmd)
+		page(r, cmd)
 	case wallet.OpStatement:
 		cmd.From, cmd.Until = unixMicro(r, "from"), unixMicro(r, "until")
 	case wallet.OpImport:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,9 +13,13 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
+var viewers = sync.Pool{New: func() any { return new(wallet.Viewer) }}
+
 func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
-	var r wallet.Result
-	if err := r.Decode(reply.Result); err != nil {
+	viewer := viewers.Get().(*wallet.Viewer)
+	defer viewers.Put(viewer)
+	r, err := viewer.View(reply.Result)
+	if err != nil {
 		return cellgate.Response{}, err
 	}
 	answer := cellgate.Response{Replayed: r.Replayed || reply.Shared && (r.Code == wallet.OK || r.Code.Declined())}
@@ -24,9 +29,9 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 			answer.Status = http.StatusCreated
 		}
 		if reply.Await != nil {
-			renderWait(&answer, &r, reply.Awaited)
+			renderWait(&answer, r, reply.Awaited)
 		}
-		answer.Body = renderResult(buf, reply.Command, &r)
+		answer.Body = renderResult(buf, reply.Command, r)
 	case r.Code == wallet.Invalid:
 		// The gateway found it valid, so the store is of another release. That one has not
 		// looked for the key, and an earlier attempt may have been applied.
