@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
 // bandLife is how long a band holds if no other reply comes.
@@ -39,6 +40,9 @@ func (b *Bands) Hear(now time.Duration, store cell.NodeID, m *msg.Reply) {
 	}
 	b.stores[store] = heard
 }
+
+// Fetch starts fetching the memory that Hear and Judge need for a cell.
+func (b *Bands) Fetch(id cell.ID) { prefetch.Value(&b.cells[id]) }
 
 // Sheds reports whether a store has a band.
 func (b *Bands) Sheds(now time.Duration, store cell.NodeID) bool { return now < b.stores[store].until }

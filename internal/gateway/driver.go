@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,9 +28,11 @@ type driver struct {
 type dispatcher struct {
 	*route.Dispatcher
 	gateway *gateway
-	// owed has the requests to which it owes an answer. Each knows its place.
-	owed  []*exchange
-	pages pageWindow
+	// owed has the requests to which it owes an answer. Each knows its place, and none moves, since
+	// that would touch its cold memory. vacant has the places that are nil.
+	owed   []*exchange
+	vacant []int
+	pages  pageWindow
 	// ended gathers the present step's answers.
 	ended  *endings
 	counts counts
@@ -55,15 +58,24 @@ func (d *driver) EndTurn() {
 	d.Shard.EndTurn()
 }
 
-// Take fetches each reply's job a little ahead, since that has gone cold while it waited.
+// Take first fetches the memory that some replies will need, which has gone cold while they were awaited.
+// Each step finds its address in what the one before has fetched.
 func (d *dispatcher) Take(now time.Duration, letters []shard.Letter) {
-	const ahead = 4
-	for i := -ahead; i < len(letters); i++ {
-		if i+ahead < len(letters) {
-			prefetch.Value(d.JobOf(letters[i+ahead].Message))
+	const together = 32
+	for part := range slices.Chunk(letters, together) {
+		for _, l := range part {
+			d.FetchAttempt(l.Message)
 		}
-		if i >= 0 {
-			d.Receive(now, letters[i].From, letters[i].Message)
+		for _, l := range part {
+			d.FetchJob(l.Message)
+		}
+		for _, l := range part {
+			if x, ok := d.FetchNeighbours(l.Message).(*exchange); ok {
+				prefetch.Value(x)
+			}
+		}
+		for _, l := range part {
+			d.Receive(now, l.From, l.Message)
 		}
 	}
 }
@@ -86,8 +98,10 @@ func (d *dispatcher) Renew(now time.Duration, layout route.Layout, net route.Net
 
 // endAll answers every request in hand with a problem.
 func (d *dispatcher) endAll(why func(*exchange) *problem) {
-	for len(d.owed) > 0 {
-		d.end(ending{exchange: d.owed[0], failure: why(d.owed[0])})
+	for _, x := range d.owed {
+		if x != nil {
+			d.end(ending{exchange: x, failure: why(x)})
+		}
 	}
 	for _, lane := range d.pages.lanes() {
 		lane.queue.Sweep(func(x *exchange, _ time.Duration) bool {
@@ -98,7 +112,7 @@ func (d *dispatcher) endAll(why func(*exchange) *problem) {
 }
 
 func (d *dispatcher) Awaken(now time.Duration, first *dispatcher) { d.Follow(now, first.Dispatcher) }
-func (d *dispatcher) Idle() bool                                  { return len(d.owed) == 0 && !d.pages.queued() }
+func (d *dispatcher) Idle() bool                                  { return d.owing() == 0 && !d.pages.queued() }
 
 func (g *gateway) lasting(result []byte) bool {
 	// False is always safe, and spares the dispatcher's other requests.

@@ -97,7 +97,7 @@ func TestPagesThatWaitForRoomAreRefusedLikeThoseThatAreHeld(t *testing.T) {
 	eventually(t, "some are held, and the others wait for room", func() (both bool) {
 		for d := range r.shards.Cores {
 			queued := d.pages.answering.queue.Len() + d.pages.waiting.queue.Len()
-			both = queued > 0 && queued+len(d.owed) == pages
+			both = queued > 0 && queued+d.owing() == pages
 		}
 		return both
 	})

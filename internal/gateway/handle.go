@@ -20,6 +20,8 @@ type carrier interface {
 	Gone() bool
 	// maybeSubmit passes the request on, unless it has lain unread for too long.
 	maybeSubmit(inTurn bool)
+	// fetch starts fetching the memory that send will need.
+	fetch()
 	// clogged reports whether the caller has left too much unread.
 	clogged() bool
 	// send passes the answer on. The exchange is then no longer its sender's.

@@ -13,6 +13,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/net/http2"
 
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
@@ -180,6 +181,11 @@ func (h *headers) read(all *fasthttp.RequestHeader, ids *requestIDs) *problem {
 		h.add(name, value, ids)
 	}
 	return nil
+}
+
+func (c *conn) fetch() {
+	prefetch.Value(c)
+	c.FetchForSend()
 }
 
 // clogged is false, since a request is read only once the last answer has been taken.

@@ -16,7 +16,7 @@ func (r *rig) pageAccounts() (expected int, atRest bool) {
 	r.shards.First.Step(func(d *dispatcher, _ time.Duration) {
 		w := &d.pages
 		expected = w.answering.out + w.waiting.out
-		atRest = w.answering.out == 0 && w.waiting.out == 0 && !w.queued() && len(d.owed) == 0
+		atRest = w.answering.out == 0 && w.waiting.out == 0 && !w.queued() && d.owing() == 0
 		for _, c := range w.cells {
 			atRest = atRest && c.out == 0
 		}

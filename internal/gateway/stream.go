@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/h2"
 )
 
@@ -29,6 +30,8 @@ type stream struct {
 	whole bool
 	// in is borrowed until the request has been checked.
 	in *incoming
+	// entry is where the session first kept the stream.
+	entry *h2.Entry
 	exchange
 }
 
@@ -57,6 +60,7 @@ func (c *multiplex) openLocked(id uint32) h2.Receiver {
 	s.conn, s.id, s.whole, s.in = c, id, false, incomings.Get().(*incoming)
 	s.gateway, s.socket, s.carrier = c.gateway, c.socket, s
 	s.gone.Store(false)
+	s.entry = c.session.EntryOf(id)
 	s.begin(c.now)
 	c.inProgress++
 	return s
@@ -283,6 +287,8 @@ func (in *incoming) release() {
 		incomings.Put(in)
 	}
 }
+
+func (s *stream) fetch() { prefetch.Value(s.entry) }
 
 func (s *stream) clogged() bool {
 	c := s.conn

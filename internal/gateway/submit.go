@@ -54,6 +54,9 @@ func (x *exchange) submit(inTurn bool) {
 func (d *driver) submit(batch ...*exchange) {
 	d.Step(func(d *dispatcher, now time.Duration) {
 		for _, x := range batch {
+			d.FetchCell(x.request.Cell)
+		}
+		for _, x := range batch {
 			if x.wantsLongPage() {
 				d.pages.sort(d.Dispatcher, now, x.request.Cell)
 				d.pages.push(now, x)
@@ -66,25 +69,31 @@ func (d *driver) submit(batch ...*exchange) {
 
 // hand is called within a step.
 func (d *dispatcher) hand(now time.Duration, x *exchange, request route.Request) {
-	d.owed = append(d.owed, x)
-	x.place = len(d.owed)
+	if last := len(d.vacant) - 1; last >= 0 {
+		x.place, d.vacant = d.vacant[last], d.vacant[:last]
+		d.owed[x.place-1] = x
+	} else {
+		d.owed = append(d.owed, x)
+		x.place = len(d.owed)
+	}
 	request.Waited = max(now-x.arrived.Sub(d.gateway.shards.Origin), 0)
 	if p := x.safely(func() *problem { d.Submit(now, request, x); return nil }); p != nil {
 		d.end(ending{exchange: x, failure: p})
 	}
 }
 
+func (d *dispatcher) owing() int { return len(d.owed) - len(d.vacant) }
+
 // Answer implements route.Caller.
 func (x *exchange) Answer(a route.Answer) { x.driver.core.end(ending{exchange: x, answer: a}) }
 
 // end is called within a step.
 func (d *dispatcher) end(e ending) {
-	place, last := e.exchange.place, len(d.owed)-1
+	place := e.exchange.place
 	if place == 0 {
 		return
 	}
-	d.owed[place-1], d.owed[last].place = d.owed[last], place
-	d.owed[last], d.owed = nil, d.owed[:last]
+	d.owed[place-1], d.vacant = nil, append(d.vacant, place)
 	e.exchange.place = 0
 	d.pages.release(e.exchange, &e.answer)
 	d.queue(e)
@@ -109,17 +118,18 @@ type endings []ending
 
 var spareEndings = sync.Pool{New: func() any { return new(endings) }}
 
-// Do answers the callers. It first fetches the memory of the whole batch, which has gone cold while it waited.
+// Do answers the callers. It first fetches what Take has not of the batch's memory.
 func (all *endings) Do() {
 	batch := *all
 	for i := range batch {
-		prefetch.Value(batch[i].exchange)
-	}
-	for i := range batch {
 		prefetch.Value(batch[i].exchange.socket)
+		prefetch.Bytes(batch[i].exchange.request.Body)
 		prefetch.Bytes(batch[i].exchange.request.Body)
 	}
 	for i := range batch {
+		if i+1 < len(batch) {
+			batch[i+1].exchange.fetch()
+		}
 		batch[i].deliver()
 	}
 	clear(batch)

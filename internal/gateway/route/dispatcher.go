@@ -158,17 +158,6 @@ func (d *Dispatcher) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	d.letGoIfCutOff()
 }
 
-// JobOf returns the memory that Receive will need for a message, or nil, so that a driver can prefetch a batch's.
-func (d *Dispatcher) JobOf(m msg.Message) *Job {
-	if reply, ok := m.(*msg.Reply); ok {
-		return d.jobOf(reply.ID)
-	}
-	return nil
-}
-
-// Job is the Dispatcher's record of a request.
-type Job = job
-
 func (d *Dispatcher) jobOf(attempt uint64) *job {
 	if j := d.attempts.find(attempt); j != nil {
 		return *j

@@ -14,6 +14,8 @@ const (
 	lookEvery, absentAfter = 100 * time.Millisecond, 250 * time.Millisecond
 	// slowHandshake is longer than a round trip to any client.
 	slowHandshake = 500 * time.Millisecond
+	// A wait that is known to be under negligible is not worth asking the kernel about.
+	negligible = 10 * time.Millisecond
 )
 
 // absence is a clock that runs only while the loop is absent. Only the loop's goroutine changes it, but for resume.
@@ -25,6 +27,8 @@ type absence struct {
 	// Look number sweep, the latest before this turn's to have reported every ready socket, began at the reading swept.
 	sweep uint64
 	swept time.Duration
+	// sweptAt is the time.Duration at which, or after which, that look began.
+	sweptAt atomic.Int64
 	// doorEmpty is the reading at which the listener's queue was last known to be empty.
 	doorEmpty time.Duration
 }
@@ -92,10 +96,13 @@ type Arrival struct {
 	Delayed bool
 }
 
-// Arrival costs a system call. alone says that the request was read at once, and with nothing behind it.
+// Arrival costs a system call, unless the loop is prompt. alone says that the request was read at once, and with nothing behind it.
 func (c *Conn) Arrival(alone bool) (a Arrival) {
 	now := c.server.now()
 	absent := c.loop.absence.read(now)
+	if alone && c.drained && c.answered && absent == c.since && c.heldBack == 0 && now-time.Duration(c.loop.absence.sweptAt.Load()) < negligible {
+		return Arrival{} // It came since that sweep, or since the last answer.
+	}
 	age, slow := inputHistory(c.fd)
 	known, bound := age, absent-c.since
 	if c.answered {

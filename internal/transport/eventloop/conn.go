@@ -35,7 +35,8 @@ type Conn struct {
 	// answered says that the handler has sent something.
 	answered bool
 	// tls is set once the handshake is over.
-	tls *tls.Conn
+	tls                *tls.Conn
+	readKeys, sendKeys cipherMemory
 	// active is when it was opened or last sent something. Mere input keeps no connection open.
 	active time.Duration
 	transfers

@@ -226,6 +226,7 @@ func (c *Conn) handshake() {
 		return
 	}
 	c.tls, c.established, c.active = secure, true, c.server.now()
+	c.readKeys, c.sendKeys = findCipher(secure, "in"), findCipher(secure, "out")
 	c.handler.Ready(false) // A request may have come with the handshake's last bytes.
 }
 

@@ -73,13 +73,14 @@ func (l *Loop) turnUntil(done func() bool) {
 	)
 	for busy := false; !done(); {
 		look, absent := l.absence.looks.Add(1), l.absence.counted()
-		waited := !busy
+		waited, lookedAt := !busy, s.now()
 		if waited {
 			events = l.lull(rest, events[:0])
 			busy = s.now() < due
 		}
 		if busy {
 			l.poller.Sleep(due - s.now())
+			lookedAt = s.now()
 			events = l.poller.Wait(0, events[:0])
 		}
 		began := s.now()
@@ -91,6 +92,7 @@ func (l *Loop) turnUntil(done func() bool) {
 		if len(events) < poll.MaxEvents {
 			due += s.cfg.TurnInterval()
 			l.absence.sweep, l.absence.swept = look, absent
+			l.absence.sweptAt.Store(int64(lookedAt))
 			if l == s.first && !s.shut && !s.queued {
 				l.absence.doorEmpty = absent
 			}
@@ -127,10 +129,13 @@ func (l *Loop) lull(rest time.Duration, events []poll.Event) []poll.Event {
 func (l *Loop) turn(events []poll.Event) (worked bool) {
 	worked = l.worker.BeginTurn()
 	l.findReady(events)
-	for _, c := range l.ready {
-		if c.stir(l) {
-			c.handler.Ready(true)
+	l.ready = slices.DeleteFunc(l.ready, func(c *Conn) bool { return !c.stir(l) })
+	for i, c := range l.ready {
+		if i+1 < len(l.ready) {
+			next := l.ready[i+1]
+			next.fetchTLS(&next.readKeys)
 		}
+		c.handler.Ready(true)
 	}
 	clear(l.ready)
 	nudged := l.serveNudged()

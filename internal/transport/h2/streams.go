@@ -12,6 +12,12 @@ type stream struct {
 	received, sent bool
 }
 
+// Entry is a session's record of a stream.
+type Entry = stream
+
+// EntryOf returns the memory that Send will probably need for a stream, so that its owner can prefetch it.
+func (s *Session) EntryOf(id uint32) *Entry { return s.streams.place(id) }
+
 // streams has the open ones. They are numbered in order and mostly end in about that order, so in a
 // ring each is next to one that has just been used. A map would miss the processor's cache every time.
 type streams struct {
