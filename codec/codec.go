@@ -10,7 +10,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"unsafe"
 )
 
 // ErrMalformed means that bytes do not have the expected layout.
@@ -23,7 +22,7 @@ type Coder struct {
 	reading bool
 	wire    bool
 	skim    bool
-	borrow  bool
+	reuse   bool
 	failed  bool
 }
 
@@ -135,11 +134,7 @@ func String(c *Coder, v *string) {
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	switch {
-	case c.skim:
-	case c.borrow:
-		*v = unsafe.String(unsafe.SliceData(c.buf), n)
-	default:
+	if !c.skim {
 		*v = string(c.buf[:n])
 	}
 	c.buf = c.buf[n:]
@@ -162,7 +157,7 @@ func Slice[T any](c *Coder, v *[]T, limit int, item func(*Coder, *T)) {
 		case n > limit:
 			*v = nil
 			c.Fail()
-		case c.borrow && n <= cap(*v):
+		case c.reuse && n <= cap(*v):
 			*v = (*v)[:n]
 			clear(*v)
 		case n > 0:

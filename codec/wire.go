@@ -13,9 +13,8 @@ func WireWriter(buf []byte) Coder { return Coder{buf: buf, wire: true} }
 // value, fields that are missing read as zero, and those that are left over are skipped.
 func WireReader(buf []byte) Coder { return Coder{buf: buf, wire: true, reading: true} }
 
-// WireBorrower is WireReader for a value that is used at once. Its strings point into buf, which must
-// not change while they are in use, and its lists are read into the memory that they have.
-func WireBorrower(buf []byte) Coder { return Coder{buf: buf, wire: true, reading: true, borrow: true} }
+// WireRereader is WireReader, but reads each list into the memory that it has, if that is enough.
+func WireRereader(buf []byte) Coder { return Coder{buf: buf, wire: true, reading: true, reuse: true} }
 
 // Struct codes a value that is nested in another. On the wire it can gain fields at its end.
 func Struct[T any](c *Coder, v *T, layout func(*Coder, *T)) {

@@ -132,9 +132,9 @@ type Viewer struct {
 	coder  codec.Coder
 }
 
-// View is like Result.Decode, but the result points into buf, and is valid only until the next call.
+// View is like Result.Decode, but the result is valid only until the next call.
 func (v *Viewer) View(buf []byte) (*Result, error) {
-	v.result, v.coder = Result{Entries: v.result.Entries[:0]}, codec.WireBorrower(buf)
+	v.result, v.coder = Result{Entries: v.result.Entries[:0]}, codec.WireRereader(buf)
 	v.result.code(&v.coder)
 	return &v.result, v.coder.Done()
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
 // bandLife is how long a band holds if no other reply comes.
@@ -14,11 +13,12 @@ const bandLife = 2 * time.Second
 // Bands is what a sender has heard of the stores' bands. The zero value refuses nothing.
 type Bands struct {
 	// stores has the latest band of each, and cells the one that came with each one's last reply.
-	stores map[cell.NodeID]heardBand
-	cells  [cell.Count]heardBand
+	stores map[cell.NodeID]HeardBand
+	cells  [cell.Count]HeardBand
 }
 
-type heardBand struct {
+// HeardBand is a band that a store has told of.
+type HeardBand struct {
 	msg.Band
 	store cell.NodeID
 	until time.Duration
@@ -29,20 +29,20 @@ func (b *Bands) Hear(now time.Duration, store cell.NodeID, m *msg.Reply) {
 	if !m.Banded {
 		return
 	}
-	heard := heardBand{m.Band, store, now + bandLife}
+	heard := HeardBand{m.Band, store, now + bandLife}
 	b.cells[m.Cell] = heard
 	if m.Band.All == [msg.Classes]msg.Width{} {
 		delete(b.stores, store)
 		return
 	}
 	if b.stores == nil {
-		b.stores = map[cell.NodeID]heardBand{}
+		b.stores = map[cell.NodeID]HeardBand{}
 	}
 	b.stores[store] = heard
 }
 
-// Fetch starts fetching the memory that Hear and Judge need for a cell.
-func (b *Bands) Fetch(id cell.ID) { prefetch.Value(&b.cells[id]) }
+// MemoryOf returns what Hear and Judge need for a cell, so that it can be prefetched.
+func (b *Bands) MemoryOf(id cell.ID) *HeardBand { return &b.cells[id] }
 
 // Sheds reports whether a store has a band.
 func (b *Bands) Sheds(now time.Duration, store cell.NodeID) bool { return now < b.stores[store].until }

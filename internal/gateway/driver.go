@@ -8,7 +8,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 	"github.com/ferrowise/cellgate/internal/transport/shard"
 )
@@ -59,21 +58,9 @@ func (d *driver) EndTurn() {
 }
 
 // Take first fetches the memory that some replies will need, which has gone cold while they were awaited.
-// Each step finds its address in what the one before has fetched.
 func (d *dispatcher) Take(now time.Duration, letters []shard.Letter) {
-	const together = 32
-	for part := range slices.Chunk(letters, together) {
-		for _, l := range part {
-			d.FetchAttempt(l.Message)
-		}
-		for _, l := range part {
-			d.FetchJob(l.Message)
-		}
-		for _, l := range part {
-			if x, ok := d.FetchNeighbours(l.Message).(*exchange); ok {
-				prefetch.Value(x)
-			}
-		}
+	for part := range slices.Chunk(letters, fetchTogether) {
+		d.fetch(part)
 		for _, l := range part {
 			d.Receive(now, l.From, l.Message)
 		}

@@ -54,7 +54,7 @@ func (x *exchange) submit(inTurn bool) {
 func (d *driver) submit(batch ...*exchange) {
 	d.Step(func(d *dispatcher, now time.Duration) {
 		for _, x := range batch {
-			d.FetchCell(x.request.Cell)
+			d.fetchCell(x.request.Cell)
 		}
 		for _, x := range batch {
 			if x.wantsLongPage() {

@@ -158,13 +158,6 @@ func (d *Dispatcher) Receive(now time.Duration, from msg.Addr, m msg.Message) {
 	d.letGoIfCutOff()
 }
 
-func (d *Dispatcher) jobOf(attempt uint64) *job {
-	if j := d.attempts.find(attempt); j != nil {
-		return *j
-	}
-	return nil
-}
-
 // Due is when Tick should next be called. A tick may look over every request, so with thousands waiting
 // ticks are further apart. They would otherwise take the time that is needed to serve them.
 func (d *Dispatcher) Due() time.Duration {

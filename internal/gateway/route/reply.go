@@ -18,7 +18,7 @@ const (
 const queuedFor = 3 * time.Second
 
 func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
-	j := d.jobOf(m.ID)
+	j := d.JobOf(m.ID)
 	if j == nil {
 		d.hearPair(m)
 		if home := d.routes[m.Cell].Home; home != 0 && m.Route == nil {

@@ -107,12 +107,12 @@ func newBell() (bell, error) {
 }
 
 // Wake ignores a full pipe, which wakes the poller as well.
-func (b bell) Wake() { _, _ = unix.Write(b.out, []byte{0}) }
+func (b bell) Wake() { rawio.Ring(b.out) }
 
 // report appends what the kernel says of a descriptor, unless it is the bell.
 func (b bell) report(events []Event, fd int, bits uint32) []Event {
 	if fd == b.in {
-		_, _ = unix.Read(fd, make([]byte, 256))
+		rawio.Drain(fd)
 		return events
 	}
 	event := Event{FD: fd}

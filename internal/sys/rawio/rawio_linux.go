@@ -62,3 +62,14 @@ func TCPInfo(fd int) (info unix.TCPInfo, err error) {
 	}
 	return info, nil
 }
+
+// Ring writes a byte to a pipe that does not block, unless that is full.
+func Ring(fd int) {
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(fd), uintptr(unsafe.Pointer(new(byte))), 1)
+}
+
+// Drain drops what Ring has written, or 256 bytes of it.
+func Drain(fd int) {
+	var rung [256]byte
+	_, _, _ = unix.RawSyscall(unix.SYS_READ, uintptr(fd), uintptr(unsafe.Pointer(&rung)), uintptr(len(rung)))
+}

@@ -35,3 +35,9 @@ func Ready(fd int, events int16) bool {
 	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: events}}, 0)
 	return err == nil && n > 0
 }
+
+// Ring writes a byte to a pipe that does not block, unless that is full.
+func Ring(fd int) { _, _ = unix.Write(fd, []byte{0}) }
+
+// Drain drops what Ring has written, or 256 bytes of it.
+func Drain(fd int) { _, _ = unix.Read(fd, make([]byte, 256)) }

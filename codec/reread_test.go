@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestABorrowerReusesAListAndKeepsNothingOfItsItems(t *testing.T) {
+func TestARereaderReusesAListAndKeepsNothingOfItsItems(t *testing.T) {
 	type item struct{ name, note string }
 	layout := func(c *Coder, it *item) {
 		String(c, &it.name)
@@ -17,7 +17,7 @@ func TestABorrowerReusesAListAndKeepsNothingOfItsItems(t *testing.T) {
 	for _, want := range [][]item{{{"a", "x"}, {"b", "y"}}, {{"c", ""}}, {}} {
 		w := WireWriter(nil)
 		Slice(&w, &want, 9, layout)
-		r, room := WireBorrower(w.Buffer()), cap(list)
+		r, room := WireRereader(w.Buffer()), cap(list)
 		Slice(&r, &list, 9, layout)
 		if r.Done() != nil || !slices.Equal(list, want) || cap(list) < room {
 			t.Errorf("read %v into room for %d, want %v", list, cap(list), want)
