@@ -8,6 +8,7 @@ Every acknowledged write was then looked up, 100 were repeated under their keys,
 | From | Writes | Lost or changed | Cells away from their stores after the start |
 |---|---|---|---|
 | 37f6551, stopped site by site | 2,242 | 0 | 219, of which 175 had a standby with no complete copy |
+| 37f6551, members first | 2,660 | 0 | 0 |
 | ee73f9b, members first | 2,774 | 0 | 0 |
 | c6eda86, members first | 1,084 | 0 | 62: its `--safe-to-restart` passes during a failback |
 
