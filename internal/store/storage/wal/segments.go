@@ -18,6 +18,7 @@ const (
 	// pieceBytes is how much is written at a time. Linux caches a file in units
 	// as large as its first writes, and each sync walks the whole of a unit.
 	pieceBytes = 16 << 10
+	pageBytes  = 4 << 10
 	// aheadBytes is how much a segment that had no spare grows by at a time.
 	aheadBytes = 128 << 10
 )

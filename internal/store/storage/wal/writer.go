@@ -87,13 +87,15 @@ func (l *Log) store(b *batch) error {
 // writeBatch writes a batch and syncs it. A sync that lengthens the file also commits
 // the file system's journal, so such a one lengthens it for many.
 func (l *Log) writeBatch(b *batch, file vfs.File) error {
-	if s, end := b.segment, b.offset+len(b.buf); end > s.filled {
+	// Linux reads a page that is not in memory before it writes a part of it, and that read may wait behind many others.
+	data := append(b.buf, zeros[:min(-(b.offset+len(b.buf))&(pageBytes-1), max(0, l.SegmentBytes-b.offset-len(b.buf)))]...) //nolint:gocritic // The padding is no part of the batch.
+	if s, end := b.segment, b.offset+len(data); end > s.filled {
 		s.filled = max(end, min(end+aheadBytes, l.SegmentBytes))
 		if err := writeZeros(file, end, s.filled); err != nil {
 			return err
 		}
 	}
-	return writeSynced(file, b.buf, b.offset)
+	return writeSynced(file, data, b.offset)
 }
 
 func (l *Log) finish(b *batch) {
