@@ -167,6 +167,7 @@ func (s *State) flushOneLocked() error {
 	}
 	image := s.resident()
 	var resident kv.Changes
+	var ends [][]byte
 	err = s.ingest(h, &b.trail, func(put func(key, stored []byte) error) error {
 		return s.sealLocked(b, h, func(key, stored []byte) error {
 			if _, err := openRow(key, stored); err != nil {
@@ -175,6 +176,10 @@ func (s *State) flushOneLocked() error {
 			if image != nil && s.folder.isResident(key[0]) {
 				resident = resident.Add(key, stored)
 			}
+			if n := len(ends) - 1; n >= 0 && ends[n][0] == key[0] {
+				ends = ends[:n]
+			}
+			ends = append(ends, key)
 			return put(key, stored)
 		})
 	})
@@ -190,6 +195,7 @@ func (s *State) flushOneLocked() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
+	s.mu.lastKeys = s.mu.lastKeys.with(ends...)
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
 		s.mu.image, s.mu.imageBytes = image, image.bytes()
 	}

@@ -69,8 +69,12 @@ func (s *State) loadIndex(r allowance) {
 	s.flushing.Lock() // The database must not change before the index is in place.
 	defer s.flushing.Unlock()
 	loaded, err := s.indexDatabaseLocked(r)
+	var last lastKeys
 	if err == nil {
-		err = s.installIndex(loaded, r.demand)
+		last, err = readLastKeys(s.database())
+	}
+	if err == nil {
+		err = s.installIndex(loaded, last, r.demand)
 	}
 	if err != nil {
 		s.report(files.AsDamage(err))
@@ -121,7 +125,7 @@ func (s *State) unindexed() (fresh *checksumIndex, tables []byte) {
 }
 
 // installIndex lays the buffers over tables that were loaded from the database, and puts them in place.
-func (s *State) installIndex(fresh *checksumIndex, demand Demand) error {
+func (s *State) installIndex(fresh *checksumIndex, last lastKeys, demand Demand) error {
 	s.applying.Lock()
 	defer s.applying.Unlock()
 	s.mu.Lock()
@@ -138,6 +142,6 @@ func (s *State) installIndex(fresh *checksumIndex, demand Demand) error {
 			return err
 		}
 	}
-	s.mu.index, s.mu.indexedAt, s.mu.indexedFor = fresh, time.Now(), demand
+	s.mu.index, s.mu.lastKeys, s.mu.indexedAt, s.mu.indexedFor = fresh, last, time.Now(), demand
 	return nil
 }

@@ -2,53 +2,50 @@ package state
 
 import (
 	"bytes"
+	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
-// A queue's keys rise, so the put of a new one would search the database in vain, at the home and at the standby.
-// A state therefore remembers the last key there of each table in which it has looked for an absent row.
+// A queue's keys rise, and many tables are empty. The search for such a row would be in vain, at the home and at the
+// standby, and could keep a worker waiting for the disk. So a state that is being read knows where each hot table ends.
 
-// lastKey is a table's last in the database, or nil if it has none.
-type lastKey struct {
-	table byte
-	key   []byte
-}
+// lastKeys has, for each table with rows in the database, a key that none of those is above. A nil one knows nothing.
+type lastKeys [][]byte
 
-// pastLastKeyLocked reports whether that shows a key not to be in the database.
-func (s *State) pastLastKeyLocked(key []byte) bool {
-	for _, last := range s.mu.lastKeys {
-		if last.table == byte(lead(key)) {
-			return bytes.Compare(key, last.key) > 0
+// rulesOut reports whether a key is sure not to be in the database.
+func (l lastKeys) rulesOut(key []byte) bool {
+	for _, last := range l {
+		if lead(last) == lead(key) {
+			return bytes.Compare(key, last) > 0
 		}
 	}
-	return false
+	return l != nil
 }
 
-// learnLastKey looks a table's up, unless it is known.
-func (s *State) learnLastKey(table byte) error {
-	s.mu.Lock()
-	seekers, known := s.mu.seekers, table == integrity.LastTable
-	for _, last := range s.mu.lastKeys {
-		known = known || last.table == table
-	}
-	s.mu.Unlock()
-	if known {
-		return nil
-	}
-	last := lastKey{table: table}
-	err := s.withSeeker([]byte{table}, []byte{table + 1}, func(stored *pebble.Iterator) error {
-		if stored != nil && stored.Last() {
-			last.key = bytes.Clone(stored.Key())
+// with returns them as they are once the database has some more keys.
+func (l lastKeys) with(keys ...[]byte) lastKeys {
+	for _, key := range keys {
+		if l.rulesOut(key) {
+			l = append(slices.DeleteFunc(l, func(last []byte) bool { return lead(last) == lead(key) }), bytes.Clone(key))
 		}
-		return nil
-	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if err == nil && s.mu.seekers == seekers {
-		s.mu.lastKeys = append(s.mu.lastKeys, last)
 	}
-	return err
+	return l
+}
+
+// readLastKeys takes a database that may be nil.
+func readLastKeys(db *pebble.DB) (lastKeys, error) {
+	l := lastKeys{}
+	if db == nil {
+		return l, nil
+	}
+	rows, err := db.NewIter(nil)
+	if err != nil {
+		return nil, err
+	}
+	for more := rows.Last(); more; more = rows.SeekLT([]byte{byte(lead(rows.Key()))}) {
+		l = append(l, bytes.Clone(rows.Key()))
+	}
+	return l, errors.Join(rows.Error(), rows.Close())
 }

@@ -49,7 +49,7 @@ func (s *State) Plant(w WrongRow) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.dropSeekerLocked()
-	s.mu.image = nil
+	s.mu.image, s.mu.lastKeys = nil, s.mu.lastKeys.with(p.key)
 	return err
 }
 

@@ -32,9 +32,6 @@ func (s *State) Prove(key []byte) (value []byte, proven bool, err error) {
 	stored, known := s.recall(key)
 	if !known {
 		stored, err = s.seek(key, true)
-		if err == nil && len(stored) == 0 && !s.layout().Seals(key) {
-			err = s.learnLastKey(byte(lead(key)))
-		}
 		if err != nil {
 			return nil, false, err
 		}
@@ -137,7 +134,7 @@ func (s *State) recall(key []byte) (stored []byte, known bool) {
 	case sealed:
 		return nil, s.mu.segments.RulesOut(key)
 	}
-	return nil, s.pastLastKeyLocked(key)
+	return nil, s.mu.lastKeys.rulesOut(key)
 }
 
 // GetNewer implements kv.Layered. A row that is wrong counts as none, and fails the next read.
@@ -235,7 +232,7 @@ func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pe
 // dropSeekerLocked lets go of the tables that the seeker has pinned. One that is
 // in use is closed when it comes back.
 func (s *State) dropSeekerLocked() {
-	s.mu.seekers, s.mu.lastKeys = s.mu.seekers+1, nil
+	s.mu.seekers++
 	if s.mu.seeker != nil {
 		_ = s.mu.seeker.Close() // A seeker that has failed is not kept.
 		s.mu.seeker = nil

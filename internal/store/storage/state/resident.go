@@ -179,6 +179,6 @@ func (s *State) loadedBytes() (bytes int64) {
 func (s *State) dropResident() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.mu.image, s.mu.index = nil, nil
+	s.mu.image, s.mu.index, s.mu.lastKeys = nil, nil, nil
 	s.mu.segments.DropFilters()
 }

@@ -150,8 +150,8 @@ type State struct {
 		// counts the times that they have been dropped.
 		seeker  *pebble.Iterator
 		seekers uint64
-		// lastKeys go with the seeker.
-		lastKeys         []lastKey
+		// lastKeys are loaded with the index, and changed only by one who holds flushing.
+		lastKeys         lastKeys
 		applied, flushed cell.Mark
 		// These are the totals of the digests, as of applied and of flushed.
 		total, flushedTotal uint64
