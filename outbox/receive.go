@@ -96,11 +96,25 @@ func (o *Outbox) passedOver(from cellgate.Cell, id ID) bool {
 	return last.Less(id)
 }
 
-// Peek visits the messages of a batch, and changes nothing. It is for [cellgate.Preloader].
-func (o *Outbox) Peek(from cellgate.Cell, body []byte, visit func(payload []byte)) {
-	if b := (batch{route: route{from, o.cell}}); o.state.Parse(body, b.code) {
-		for _, m := range b.messages {
-			visit(m.payload)
+// Peek visits the new messages of a batch, reads the outbox's rows that Receive will, and changes nothing.
+// visit reports whether a message is likely to be rejected. It is for [cellgate.Preloader].
+func (o *Outbox) Peek(from cellgate.Cell, body []byte, visit func(payload []byte) (rejected bool)) {
+	b, last := batch{route: route{from, o.cell}}, o.cursors[from]
+	if !o.state.Parse(body, b.code) {
+		return
+	}
+	if last == (ID{}) {
+		last = o.id(o.cellKey(o.Tables.Cursors, from))
+	}
+	for _, m := range b.messages {
+		if !last.Less(m.id) || visit(m.payload) {
+			o.state.Has(o.rejectionKey(from, m.id))
+		}
+		if last.Epoch != m.id.Epoch {
+			o.state.Has(o.earlierKey(from, max(last.Epoch, m.id.Epoch)))
+		}
+		if last.Less(m.id) {
+			last = m.id
 		}
 	}
 }

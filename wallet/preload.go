@@ -34,11 +34,9 @@ func (m *Machine) PreloadBatch(state kv.Reader, from cellgate.Cell, batch []byte
 	t := &m.tables
 	t.Reading(state)
 	batch, _ = cutCurrency(batch)
-	m.outbox.Peek(from, batch, func(payload []byte) {
+	m.outbox.Peek(from, batch, func(payload []byte) bool {
 		var msg message
-		if t.Parse(payload, msg.code) {
-			t.Has(accountKey(t.Key, msg.to))
-		}
+		return !t.Parse(payload, msg.code) || !t.Has(accountKey(t.Key, msg.to))
 	})
 }
 
