@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math"
 	"sync"
 	"time"
 
@@ -14,15 +15,23 @@ const (
 	// A query is refused once it has waited maxReadWait for a reader. Any message is, past maxQueuedReads.
 	maxReadWait    = 100 * time.Millisecond
 	maxQueuedReads = 1 << 14
+	// A disk serves in turn, so a write's read waits for all that are under way. Queries therefore have only minQueries
+	// there, and as many more as the disk has lately got through in queueTime. That is judged over about rateTime.
+	minQueries          = 2
+	queueTime, rateTime = 10 * time.Millisecond, 200 * time.Millisecond
 )
 
-// diskReaders fetch what the loops have missed in memory, the urgent first.
+// diskReaders fetch what the loops have missed in memory, the writes' first.
 type diskReaders struct {
 	running sync.WaitGroup
 
-	mu             sync.Mutex
-	urgent, others []diskRead
-	readers        int
+	mu sync.Mutex
+	// begun has the queries that the disk has already worked for.
+	writes, begun, others []diskRead
+	// queries counts the readers that work for one.
+	readers, queries int
+	// lately counts the reads that have ended, each for less as it ages.
+	lately float64
 	// movedAt is when a read last ended, or the first began.
 	movedAt time.Duration
 }
@@ -43,15 +52,17 @@ func (d *diskReaders) start(r diskRead) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	queue := &d.others
-	if r.Urgent {
-		queue = &d.urgent
+	if r.Urgent && r.Query {
+		queue = &d.begun
+	} else if r.Urgent {
+		queue = &d.writes
 	}
 	if len(*queue) >= maxQueuedReads {
 		return false
 	}
 	*queue = append(*queue, r)
 	if d.readers == 0 {
-		d.movedAt = r.at
+		d.moveLocked(r.at)
 	}
 	if d.readers < maxReaders {
 		d.readers++
@@ -60,28 +71,51 @@ func (d *diskReaders) start(r diskRead) bool {
 	return true
 }
 
-// read is a reader. It ends when nothing waits.
+func (d *diskReaders) moveLocked(now time.Duration) {
+	d.lately, d.movedAt = d.lately*math.Exp(-float64(max(0, now-d.movedAt))/float64(rateTime)), now
+}
+
+// nextLocked returns the queue whose turn it is, or nil.
+func (d *diskReaders) nextLocked() *[]diskRead {
+	switch {
+	case len(d.writes) > 0:
+		return &d.writes
+	case d.queries >= minQueries+int(d.lately*float64(queueTime)/float64(rateTime)):
+	case len(d.begun) > 0:
+		return &d.begun
+	case len(d.others) > 0:
+		return &d.others
+	}
+	return nil
+}
+
+// read is a reader. It ends when it may take nothing.
 func (d *diskReaders) read() {
 	d.mu.Lock()
-	for len(d.urgent)+len(d.others) > 0 {
-		queue := &d.urgent
-		if len(d.urgent) == 0 {
-			queue = &d.others
-		}
+	defer d.mu.Unlock()
+	for queue := d.nextLocked(); queue != nil; queue = d.nextLocked() {
 		r := (*queue)[0]
 		(*queue)[0], *queue = diskRead{}, (*queue)[1:]
-		late := !r.Urgent && d.movedAt-r.at > maxReadWait
+		late, query := !r.Urgent && d.movedAt-r.at > maxReadWait, 0
+		if queue != &d.writes {
+			query = 1
+		}
+		d.queries += query
 		d.mu.Unlock()
 		r.err = replica.ErrDiskBusy
 		if !late {
 			r.err = r.Fetch()
 		}
-		r.worker.readDone(r)
+		r.worker.doneReads.add(r)
+		r.worker.poke()
 		d.mu.Lock()
-		d.movedAt = clock.Now()
+		d.queries -= query
+		d.moveLocked(clock.Now())
+		if !late {
+			d.lately++
+		}
 	}
 	d.readers--
-	d.mu.Unlock()
 }
 
 // stall is how long reads have been under way with none ending.

@@ -37,3 +37,22 @@ func TestAStuckDiskShowsAsAStallAndCostsQueriesBeforeWrites(t *testing.T) {
 		t.Errorf("%d reads ended, the stall is %v, and the worker's due %v", len(done), stall, w.due.Load())
 	}
 }
+
+func TestQueriesLeaveASlowDisksQueueShortForWrites(t *testing.T) {
+	w, disk, done := &worker{store: &store{pump: new(wire.Pump)}}, make(heldMiss), make(heldMiss)
+	for range 10 * maxReaders {
+		w.StartRead(replica.DiskRead{Miss: disk, Urgent: true, Query: true})
+	}
+	w.StartRead(replica.DiskRead{Miss: done, Urgent: true})
+	done <- struct{}{} // The write is at the disk, though no query has ended.
+	w.readers.mu.Lock()
+	if w.readers.queries > minQueries {
+		t.Errorf("%d queries are at the disk", w.readers.queries)
+	}
+	w.readers.mu.Unlock()
+	close(disk)
+	w.readers.running.Wait()
+	if ended := len(w.doneReads.take()); ended != 10*maxReaders+1 {
+		t.Errorf("%d reads ended", ended)
+	}
+}

@@ -25,7 +25,9 @@ type DiskRead struct {
 	Miss
 	Cell cell.ID
 	// Urgent says that it is for a write, or for a query that the disk has already worked for.
-	Urgent  bool
+	Urgent bool
+	// Query says that no write waits for it.
+	Query   bool
 	message *coldMessage
 }
 
@@ -111,7 +113,7 @@ func (c *Copy) awaitReads(l envelope, urgent bool, misses ...Miss) {
 	w := &coldMessage{l, len(misses)}
 	room := c.cold.bytes <= maxParkedBytes
 	for _, miss := range misses {
-		room = room && c.host.StartRead(DiskRead{miss, c.id, urgent || l.tries > 0, w})
+		room = room && c.host.StartRead(DiskRead{miss, c.id, urgent || l.tries > 0, !urgent, w})
 	}
 	if !room {
 		c.turnAway(l, msg.Overloaded)
