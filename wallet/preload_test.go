@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/ferrowise/cellgate/kv"
@@ -51,4 +52,40 @@ func FuzzALineThatIsCopiedReadsAsIfDecoded(f *testing.F) {
 		must(t, got.Decode((&Result{Op: OpEntries, page: p.entries}).Encode(nil)))
 		equal(t, got.Entries, []Entry{want})
 	})
+}
+
+// readsOf notes the append-only rows that are looked up, which may be only on disk. A store looks up what is put too.
+type readsOf struct {
+	kv.Memory
+	keys map[string]bool
+}
+
+func (r readsOf) note(key []byte) {
+	if Schema.IsAppendOnly(key[0]) && !Schema.IsNumbered(key[0]) {
+		r.keys[string(key)] = true
+	}
+}
+
+func (r readsOf) Get(key []byte) ([]byte, error) { r.note(key); return r.Memory.Get(key) }
+func (r readsOf) Put(key, value []byte)          { r.note(key); r.Memory.Put(key, value) }
+
+func TestABatchPreloadsTheHistoryThatItReads(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	payer, payee := a.fund(0, 100), b.fund(0, 100)
+	for i, to := range []string{payee, b.name(1), payee} { // The second is rejected, and each is sent again.
+		a.failOver()
+		a.do(transfer(payer, strconv.Itoa(i), to, 1), OK)
+		preloaded, read := readsOf{b.end, map[string]bool{}}, readsOf{b.end, map[string]bool{}}
+		b.PreloadBatch(preloaded, a.id, a.batch(b))
+		_, err := b.Receive(read, b.stamp(), a.id, a.batch(b))
+		must(t, err)
+		if len(read.keys) == 0 {
+			t.Fatal("a batch of a new epoch reads no history")
+		}
+		for key := range read.keys {
+			if !preloaded.keys[key] {
+				t.Errorf("batch %d reads %q, which was not preloaded", i, key)
+			}
+		}
+	}
 }
