@@ -37,7 +37,8 @@ func (s *store) tick(ctx context.Context) {
 		s.pacer.noteWork(s.meter.workRate())
 		s.grid.follow(s.node.Config().Topology(), s.self.Store, s.meter.workRate())
 		interval := replica.TickInterval
-		if slowly && (s.hasOneLoop() || s.meter.workRate() < busyWork) && now >= quickUntil && s.pressure() < admission.Full {
+		mayRelieve := !s.hasOneLoop() && s.dealer.active.Load() > 1 && s.meter.workRate() >= busyWork
+		if slowly && !mayRelieve && now >= quickUntil && s.pressure() < admission.Full {
 			interval = replica.CalmTickInterval
 		}
 		timer.Reset(untilNext(now, interval))
