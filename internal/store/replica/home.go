@@ -88,6 +88,7 @@ type home struct {
 func newHome(c *Copy, term cell.Epoch) *home {
 	return &home{
 		Copy: c, term: term, began: c.now, usedAt: c.now, roomAt: c.now, ageing: ageing{next: c.applied.Position},
+		recent:  recentWrites{results: pending{hash: c.hashKey}},
 		witness: witness{disk: c.disk, schema: c.schema}, own: selfCheck{audits: map[byte]*ownAudit{}},
 	}
 }

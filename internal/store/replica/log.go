@@ -121,10 +121,11 @@ func (l *log) write() {
 }
 
 func (l *log) synced(ticket Ticket) {
-	for len(l.writes) > 0 && l.writes[0].ticket <= ticket {
-		l.durable = l.writes[0].through
-		l.writes = l.writes[1:]
+	n := 0
+	for ; n < len(l.writes) && l.writes[n].ticket <= ticket; n++ {
+		l.durable = l.writes[n].through
 	}
+	l.writes = slices.Delete(l.writes, 0, n)
 }
 
 // settled reports whether the disk has all of the log.

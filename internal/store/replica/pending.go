@@ -23,26 +23,35 @@ type pending struct {
 	dropped, last uint64
 	// ring and heads have the same length, a power of two.
 	ring []change
-	// heads has the number of each bucket's newest change, which may have been dropped.
-	heads []uint64
+	// heads leads to each bucket's newest change, which may have been dropped.
+	heads []link
 }
+
+// link is a change's number, above a bit for the hash of each key from there on. So a search for an absent key seldom fetches a change.
+type link uint64
+
+const linkBits = 16
+
+func (l link) number() uint64 { return uint64(l >> linkBits) }
 
 // change is a key's value, nil if deleted, and the entry that set it.
 type change struct {
 	key, value []byte
 	position   cell.Position
-	// older is the number of the bucket's previous change.
-	older uint64
+	// older leads to the bucket's previous change.
+	older link
 }
 
 func (p *pending) at(number uint64) *change { return &p.ring[number&uint64(len(p.ring)-1)] }
 
-func (p *pending) head(key []byte) *uint64 {
+// head returns a key's bucket, and its bit in a link.
+func (p *pending) head(key []byte) (head *link, bit link) {
 	hash := p.hash
 	if hash == nil {
 		hash = xxhash.Sum64
 	}
-	return &p.heads[hash(key)&uint64(len(p.heads)-1)]
+	sum := hash(key)
+	return &p.heads[sum&uint64(len(p.heads)-1)], 1 << (sum >> 32 % linkBits)
 }
 
 // put keeps both slices. Positions must not fall from one call to the next.
@@ -53,14 +62,17 @@ func (p *pending) put(key, value []byte, position cell.Position) {
 	if len(value) == 0 {
 		value = nil
 	}
-	head := p.head(key)
+	head, bits := p.head(key)
+	if head.number() > p.dropped {
+		bits |= *head % (1 << linkBits)
+	}
 	p.last++
-	*p.at(p.last), *head = change{key, value, position, *head}, p.last
+	*p.at(p.last), *head = change{key, value, position, *head}, link(p.last)<<linkBits|bits
 }
 
 func (p *pending) grow() {
 	old, size := *p, max(2*len(p.ring), leastPending)
-	*p = pending{hash: p.hash, ring: make([]change, size), heads: make([]uint64, size)}
+	*p = pending{hash: p.hash, ring: make([]change, size), heads: make([]link, size)}
 	for c := range old.all {
 		p.put(c.key, c.value, c.position)
 	}
@@ -68,17 +80,26 @@ func (p *pending) grow() {
 
 // get returns a key's newest value.
 func (p *pending) get(key []byte) (value []byte, found bool) {
-	if p.last == p.dropped {
-		return nil, false
-	}
-	for number := *p.head(key); number > p.dropped; {
-		c := p.at(number)
-		if bytes.Equal(c.key, key) {
-			return c.value, true
-		}
-		number = c.older
+	if c := p.find(key); c != nil {
+		return c.value, true
 	}
 	return nil, false
+}
+
+// find returns a key's newest change, or nil.
+func (p *pending) find(key []byte) *change {
+	if p.last == p.dropped {
+		return nil
+	}
+	head, bit := p.head(key)
+	for next := *head; next&bit != 0 && next.number() > p.dropped; {
+		c := p.at(next.number())
+		if bytes.Equal(c.key, key) {
+			return c
+		}
+		next = c.older
+	}
+	return nil
 }
 
 // all yields the changes from the oldest, with those that have been replaced.
@@ -105,6 +126,7 @@ func (p *pending) dropThrough(position cell.Position) {
 func (p *pending) dropNewest(position cell.Position) {
 	for ; p.last > p.dropped && p.at(p.last).position == position; p.last-- {
 		c := p.at(p.last)
-		*p.head(c.key), *c = c.older, change{}
+		head, _ := p.head(c.key)
+		*head, *c = c.older, change{}
 	}
 }

@@ -57,12 +57,13 @@ func TestKeysThatAreMadeToCollideAreSpread(t *testing.T) {
 	(&Group{all: []*Copy{c}}).HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
 	p := c.newOverlay(nil).pending
 	for position := range cell.Position(2) { // In between, the ring is given up.
-		buckets := map[*uint64]bool{}
+		buckets := map[*link]bool{}
 		for _, key := range keys {
 			p.put(key, key, position)
 		}
 		for _, key := range keys {
-			buckets[p.head(key)] = true
+			head, _ := p.head(key)
+			buckets[head] = true
 		}
 		if len(buckets) < count/4 {
 			t.Errorf("%d keys share %d buckets", count, len(buckets))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -25,10 +26,11 @@ type firstResult struct {
 
 // recentWrites has the results of a term's latest writes that may be shared, by their commands.
 type recentWrites struct {
-	newer, older map[string]firstResult
-	// newer holds so many bytes, and was begun at since.
-	bytes int
-	since time.Duration
+	results pending
+	// Those above the position older hold so many bytes, end at newest, and were begun at since.
+	older, newest cell.Position
+	bytes         int
+	since         time.Duration
 }
 
 func (w *recentWrites) add(command []byte, first firstResult) {
@@ -39,13 +41,14 @@ func (w *recentWrites) add(command []byte, first firstResult) {
 	if w.bytes+size > repeatBytes {
 		w.turn()
 	}
-	if w.newer == nil {
-		w.newer = map[string]firstResult{}
-	}
-	w.newer[string(command)], w.bytes = first, w.bytes+size
+	w.results.put(bytes.Clone(command), first.result, first.position)
+	w.newest, w.bytes = first.position, w.bytes+size
 }
 
-func (w *recentWrites) turn() { w.older, w.newer, w.bytes = w.newer, nil, 0 }
+func (w *recentWrites) turn() {
+	w.results.dropThrough(w.older)
+	w.older, w.bytes = w.newest, 0
+}
 
 func (w *recentWrites) expire(now time.Duration) {
 	if now-w.since >= repeatTime {
@@ -59,12 +62,10 @@ func (w *recentWrites) find(r *msg.Request) (first firstResult, found bool) {
 	if !r.MayShare {
 		return first, false
 	}
-	command := r.Body
-	first, found = w.newer[string(command)]
-	if !found {
-		first, found = w.older[string(command)]
+	if c := w.results.find(r.Body); c != nil {
+		return firstResult{c.position, c.value}, true
 	}
-	return first, found
+	return first, false
 }
 
 // repeats reports whether a write is to be taken as a read. An early one cannot be, as there is no lease yet.
