@@ -99,7 +99,10 @@ func (o *Outbox) Destinations(applied cellgate.Position, visit func(to cellgate.
 
 // NewDestinations does the work of that method of a cellgate.StreamingOutbox.
 func (o *Outbox) NewDestinations(after, applied cellgate.Position, visit func(to cellgate.Cell)) {
-	first := sort.Search(len(o.sent), func(i int) bool { return o.sent[i].id.Position > after })
+	first := len(o.sent)
+	for first > 0 && o.sent[first-1].id.Position > after { // They are the last few, where a search by halves would fetch ten lines.
+		first--
+	}
 	for _, s := range o.sent[first:] {
 		if s.id.Position > applied {
 			return

@@ -108,10 +108,14 @@ func (q *Lines[T]) take(l *line[T], order Order) T {
 	return e.item
 }
 
-// shift takes one end off a slice. One that it empties keeps its memory.
+// shift takes one end off a slice. A short one keeps its memory.
 func shift[T any](s *[]T, order Order) (v T) {
-	if last := len(*s) - 1; order == NewestFirst || last == 0 {
+	const short = 64
+	if last := len(*s) - 1; order == NewestFirst {
 		v, (*s)[last], *s = (*s)[last], v, (*s)[:last]
+	} else if last < short {
+		v = (*s)[0]
+		*s = slices.Delete(*s, 0, 1)
 	} else {
 		v, (*s)[0], *s = (*s)[0], v, (*s)[1:]
 	}

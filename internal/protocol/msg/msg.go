@@ -173,6 +173,10 @@ func run(m Message, c codec.Coder) codec.Coder {
 		m.code(&c)
 	case *Reply:
 		m.code(&c)
+	case *OutboxBatch:
+		m.code(&c)
+	case *OutboxAck:
+		m.code(&c)
 	default:
 		onHeap := c
 		m.code(&onHeap)

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxScratchBytes bounds the encoding buffer that each copy keeps.
+	// maxScratchBytes bounds an encoding buffer that is kept.
 	maxScratchBytes = 64 << 10
 	// entryBytes is what an entry counts for beyond its changes, so that a size
 	// limit also bounds a run of empty entries.
@@ -42,7 +42,6 @@ type Copy struct {
 	recordIn, logIn uint32
 	// rewrites counts the ops that did more to the log than extend it.
 	rewrites uint64
-	scratch  []byte
 	// bad is the chunk that a read has failed on, until it is read or dropped.
 	bad *chunk
 	// hadData says that a log that was set aside had entries of this copy.
@@ -70,14 +69,18 @@ func (c *Copy) writeLocked(o op) replica.Ticket {
 	return ticket
 }
 
+// encoders are shared by all copies, and so stay in the processor's cache.
+var encoders = sync.Pool{New: func() any { return new(codec.Coder) }}
+
 func (c *Copy) queueLocked(o *op) (wal.Addr, replica.Ticket) {
 	o.cell = c.id
-	w := codec.Writer(c.scratch[:0])
-	o.code(&w)
-	if cap(w.Buffer()) <= maxScratchBytes {
-		c.scratch = w.Buffer()
-	}
+	w := encoders.Get().(*codec.Coder)
+	*w = codec.Writer(w.Buffer()[:0])
+	o.code(w)
 	at, ticket := c.engine.log.Append(w.Buffer())
+	if cap(w.Buffer()) <= maxScratchBytes {
+		encoders.Put(w)
+	}
 	return at, replica.Ticket(ticket)
 }
 
