@@ -6,7 +6,7 @@ import "slices"
 func (g *Gen) move(t *State, state uint8) *Slot {
 	r := t.slot[t.cur]
 	t.cur++
-	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base}
+	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base, holders: r.holders}
 	t.heard = Heard{widened: t.heard.widened && !g.on(widenedFresh)}
 	if g.on(freshReports) {
 		t.rep = [maxStores]Report{}
@@ -168,6 +168,7 @@ func (g *Gen) controller() {
 		if (h.homeMarker || !g.on(homeMarker)) && (g.heardAll(h.standbyMarker, r.nsbs, eachMarker) || !g.on(standbyMarker)) && h.leaseOver {
 			t := g.fork()
 			o := g.move(t, promoted)
+			g.notePair(o, r)
 			o.home, o.standbys, o.pairMarker = r.next, r.nsbs, uint16(s.cur)<<8|uint16(r.marker)
 			if !g.on(marker) {
 				o.pairMarker = r.pub.last()
@@ -180,7 +181,8 @@ func (g *Gen) controller() {
 	case open:
 		if g.heardAll(h.complete, r.standbys, eachComplete) || !g.on(servingComplete) {
 			t := g.fork()
-			g.move(t, serving).base = 0
+			o := g.move(t, serving)
+			o.base, o.holders = 0, 0
 			if g.refill && t.paired(r) {
 				t.disks, t.spoilt, t.badDisks = 0, 0, 0
 			}
@@ -199,9 +201,11 @@ func (g *Gen) plans(r *Slot) {
 	}
 	ws, n := g.logSources(r, &s.rep, committed)
 	ws, n = g.withLaterCopies(s, ws, n)
+	ws, n = g.withChain(s, ws, n)
 	for _, w := range ws[:n] {
 		for a := range g.stores {
-			useful := !g.calm || reaches(&s.st[a].log, &s.st[w.id].log) || n == 1 && !g.reached(s, w.id) && g.relays(s, w, uint8(a))
+			useful := !g.calm || reaches(&s.st[a].log, &s.st[w.id].log) || n == 1 && !g.reached(s, w.id) && g.relays(s, w, uint8(a)) ||
+				g.isNextLink(s, ws[:n], w, a)
 			if !useful || g.calm && (g.cut>>a&1 != 0 || s.st[a].epoch != s.cur) {
 				continue
 			}

@@ -153,5 +153,8 @@ func (g *Gen) damage(i int) {
 	loseState()
 	g.t.st[i].stoodDown = max(1, s.st[i].epoch)
 	g.t.resign(i)
+	if me := &g.t.st[i]; me.disputed <= l.applied { // It still knows how far it has committed.
+		me.disputed, me.disputedEntry = 0, 0
+	}
 	g.emit("s%d stands down without its state, on its log above %d", i, beneath)
 }

@@ -140,6 +140,7 @@ func (g *Gen) nextStandby(i int, r *Slot) {
 	}
 	if g.on(tailFromBase) {
 		g.startTail(i, &r.pub, r.base)
+		g.skipAhead(i, r)
 	} else {
 		g.startTail(i, &r.pub, r.pub.applied)
 	}

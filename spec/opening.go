@@ -15,6 +15,12 @@ var openings = map[string][]string{
 	"widened-again": slices.Concat(widenedToS2, []string{
 		"s0 appends write 1", "s2 copies entry 2", "s2 restarts on an empty disk (had 2)", "ctl: widens, epoch 3, to home and standby 21",
 	}),
+	"skipped": skipped,
+	"skipped-relayed": slices.Concat(skipped, []string{
+		"ctl: isolated, epoch 10, base 1", "ctl: catching up, source s3, next home and standby 21", "s3 learns epoch 11", "s2 learns epoch 11",
+		"s2 copies entry 4", "ctl: isolated, epoch 12, base 1", "s2 learns epoch 12", "s3 learns epoch 12", "s3 reports sealed in epoch 12",
+		"s3 says that its sealed log ends at 4", "ctl: catching up, source s2, next home and standby 12", "s1 learns epoch 13", "s2 learns epoch 13",
+	}),
 	"switched": switchedToS2,
 	"switched-restarted": slices.Concat(switchedToS2, []string{
 		"s1 crashes, keeping 1 entries", "s2 crashes, keeping 1 entries", "ctl: isolated, epoch 5, base 1",
@@ -33,6 +39,13 @@ var openings = map[string][]string{
 }
 
 var (
+	// With -filling: s3 takes s2's place, and skips the write that s2 has.
+	skipped = []string{
+		"s0 applies the marker at 2", "s0 appends write 1", "s0 syncs through 3", "s2 copies entry 3", "s0 commits and answers entry 3",
+		"ctl: isolated, epoch 6, base 1", "ctl: catching up, source s0, next home and standby 03", "s0 learns epoch 7", "s3 learns epoch 7",
+		"s0 appends the marker at 4", "s0 syncs through 4", "s3 starts a tail above 3", "s3 copies entry 4", "s0 says its promise has run out, epoch 7",
+		"ctl: promoted, epoch 8, home s0", "ctl: open, epoch 9, home s0", "s0 learns epoch 9", "s3 learns epoch 9", "s0 applies the marker at 4",
+	}
 	widenedToS2 = []string{
 		"ctl: widens, epoch 2, to home and standby 21", "s0 learns epoch 2", "s2 learns epoch 2", "s2 copies entry 1",
 	}

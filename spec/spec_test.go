@@ -17,6 +17,8 @@ const (
 	// walks is as many as it takes: they stop at the first violation.
 	walks      = " -walks 1000000" + deep
 	jointWalks = "-joint -walks 1000000 -failovers 8 -writes 6"
+	skipWalks  = "-skip -filling -stores 4" + walks
+	relayed    = "-skip -filling -stores 4 -failovers 3 -writes 2 -from skipped-relayed"
 )
 
 func expect(t *testing.T, args, verdict string, isSlow bool) {
@@ -54,6 +56,13 @@ func TestProtocolHolds(t *testing.T) {
 		{"-held -x old-both -disks 1", false},
 		{"-held -joint -walks 3000 -stores 4 -trims 4 -disputes 3" + deep, false},
 		{"-held -joint -walks 3000 -trims 4 -filling -damages 4" + deep, false},
+		{"-skip -held -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4" + deep, false},
+		{"-skip -held -joint -walks 3000 -stores 5 -trims 4 -disputes 3" + deep, false},
+		{"-skip -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4 -from skipped" + deep, false},
+		{relayed, true},
+		{"-skip -held -joint -walks 100000 -stores 4 -trims 4 -filling -damages 4" + deep, true},
+		{"-skip -held -joint -walks 100000 -stores 5 -trims 4 -filling -disputes 3" + deep, true},
+		{"-skip -joint -walks 100000 -stores 5 -trims 4 -filling -damages 4 -disputes 3 -from skipped" + deep, true},
 		{"-held -joint -walks 20000 -trims 4 -disputes 3" + deep, true},
 		{"-joint -crashes 1 -disputes 1 -bits 28", true},
 		{"-joint -walks 100000 -stores 3 -trims 4 -disputes 3" + deep, true},
@@ -136,6 +145,10 @@ var removals = []removal{
 	{"spare-last", "unchecked", "-held" + walks, false},
 	{"held-dropped", "unchecked", "-held", false},
 	{"held-promoted", "unchecked", "-held" + walks, false},
+	{"holders-keep", "stuck", skipWalks, false},
+	{"chain", "stuck", skipWalks, false},
+	{"chain-covers", "applied-dropped", skipWalks, false},
+	{"chain-lease", "stale-read", relayed, false},
 	{"later-copy", "lost-ack", "-x old-both -disks 1", false},
 }
 

@@ -40,6 +40,7 @@ type Slot struct {
 	src, pub           Log    // sent by the log source; sent by the home or next home
 	pairMarker         uint16 // (epoch, position) of the pair's marker
 	state, base        uint8
+	holders            uint8           // with -skip, the set of stores in the pairs that have been replaced since the cell served
 	acks               [maxProcs]uint8 // how far each of its followers has answered
 	marker             uint8           // its position, once the next home has appended it
 	backed             [2]uint8        // how far the home and the standby have answered the next home
@@ -77,6 +78,8 @@ type Heard struct {
 	homeMarker, leaseOver, widened bool
 	// These are sets of standbys, by their place in the record.
 	standbyMarker, complete uint8
+	// ends has the last entry of each sealed member whose promise has run out; see reportEnd.
+	ends [maxStores]uint16
 }
 
 // State is the whole world. It holds no pointers, so that it can be hashed as bytes.
@@ -133,7 +136,9 @@ func (c *Config) initial() *State {
 		s.st[i] = Store{log: l, dur: 1, epoch: 1}
 	}
 	if c.filling {
+		first := s.slot[1]
 		s.openOnTail()
+		(&Gen{Config: *c}).notePair(&s.slot[s.cur], &first)
 	}
 	(&Gen{Config: *c}).settle(s)
 	return s

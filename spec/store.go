@@ -101,9 +101,11 @@ func (g *Gen) act(i int, r *Slot, member bool) {
 	switch {
 	case r.state == isolated:
 		if x := g.report(s, i); member && me.epoch == s.cur && x != s.rep[i] {
-			g.fork().rep[i] = x
+			t := g.fork()
+			t.rep[i], t.heard.ends[i] = x, 0
 			g.emit("s%d reports sealed in epoch %d", i, int(me.epoch))
 		}
+		g.reportEnd(i)
 	case r.state == catchingUp && g.is(s, i, r.next, bootPlan):
 		g.nextHome(i, r)
 	case r.state == catchingUp && g.follows(s, i, r):

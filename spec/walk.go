@@ -163,6 +163,9 @@ func walk(c Config) Result {
 	if c.damages > 0 {
 		c.epochs -= 2 // and for a relay
 	}
+	if c.skip {
+		c.epochs -= 2 * (c.stores - 2) // and for a chain of them
+	}
 	parallel(func() {
 		for i := taken.Add(1); i <= c.walks; i = taken.Add(1) {
 			w := &walker{Gen: Gen{Config: c}, rng: rand.New(rand.NewPCG(uint64(i), 1)), weight: map[string]float64{}}

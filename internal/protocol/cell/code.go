@@ -60,25 +60,32 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	if r.Kept != (Mark{}) || r.Earlier != (Force{}) {
 		flags |= flagKept
 	}
+	if r.Holders != 0 {
+		flags |= flagHolders
+	}
 	codec.Uint(c, &flags)
 	if c.Reading() {
-		r.Stuck, r.Kept, r.Earlier = flags&flagStuck != 0, Mark{}, Force{}
+		r.Stuck, r.Kept, r.Earlier, r.Holders = flags&flagStuck != 0, Mark{}, Force{}, 0
 	}
 	if flags&flagKept != 0 {
 		CodeMark(c, &r.Kept)
 		codec.Uint(c, &r.Earlier.Epoch)
 		CodeMark(c, &r.Earlier.Kept)
 	}
+	if flags&flagHolders != 0 {
+		codec.Uint(c, &r.Holders)
+	}
 	for range bits.OnesCount64(flags / firstUnknownFlag) {
 		codec.Bytes(c, new([]byte))
 	}
 }
 
-// The flags of an encoded Record. flagKept says that Kept and Earlier follow. Each flag that a later
-// release adds must announce one field with a length, so that this one can skip it, on disk as on the wire.
+// The flags of an encoded Record. flagKept says that Kept and Earlier follow, and flagHolders that Holders does.
+// Each flag that a later release adds must announce one field with a length, so that this one can skip it, on disk as on the wire.
 const (
 	flagStuck = 1 << iota
 	flagKept
+	flagHolders
 	firstUnknownFlag
 )
 

@@ -82,6 +82,9 @@ type Record struct {
 	// serves again. A next standby's tail starts here, so that each member of that
 	// pair can reach the tail. The promotion of a forced plan moves it to Kept.
 	Base Position `json:"base"`
+	// Holders has the members of each pair that has been replaced since the cell last served. A next
+	// standby that is none of them may start its tail above Base, as they keep what it skips [holders-keep].
+	Holders StoreSet `json:"holders,omitzero"`
 	// Forced is the epoch of the latest plan that an operator's force made; see force.go.
 	// A copy may have applied older entries that the cell's log has lost.
 	Forced Epoch `json:"forced"`
@@ -92,6 +95,18 @@ type Record struct {
 	// Stuck marks an isolated cell for which no safe plan exists at present.
 	Stuck bool `json:"stuck"`
 }
+
+// StoreSet has every store that was added, and in a large cluster perhaps others that share a bit with one.
+type StoreSet uint64
+
+// AllStores is the StoreSet that has every store.
+const AllStores = ^StoreSet(0)
+
+// With returns the set with one more store.
+func (s StoreSet) With(store NodeID) StoreSet { return s | 1<<(store%64) }
+
+// MayHave is false only for a store that was never added.
+func (s StoreSet) MayHave(store NodeID) bool { return s.With(store) == s }
 
 // Names reports whether the record gives the store any part.
 func (r Record) Names(store NodeID) bool {

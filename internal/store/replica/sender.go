@@ -202,7 +202,10 @@ func (s *sender) acked(m *msg.Ack) {
 func (s *sender) rewind(theirs cell.Span) {
 	match, met := s.log.span.Match(theirs)
 	tail, mayTail := s.tailStart()
-	far := s.part == asNextStandby && met && mayTail && (match.Position+nearEntries < tail || !s.log.fits(match.Position, tail, nearBytes))
+	if ahead, ok := s.skipTo(theirs); ok && !s.near(max(tail, match.Position), ahead) {
+		tail, mayTail = ahead, true
+	}
+	far := s.part == asNextStandby && met && mayTail && !s.near(match.Position, tail)
 	switch {
 	case mayTail && (!met || far):
 		s.next, s.start = tail+1, msg.StartTail
@@ -226,4 +229,18 @@ func (s *sender) tailStart() (cell.Position, bool) {
 	}
 	_, held := s.log.span.At(p)
 	return p, held && (s.part == asSpare || s.part == asNextStandby)
+}
+
+// skipTo is a later position at which a next standby may begin its tail, so that a cell need not stay closed for
+// all the log since the base. What it skips is committed, and stays on the holders' disks [holders-keep].
+func (s *sender) skipTo(theirs cell.Span) (cell.Position, bool) {
+	p := s.applied.Position
+	_, held := s.log.span.At(p)
+	mayDrop := !s.record.Holders.MayHave(s.to) || theirs.Last().Position == 0
+	return p, held && mayDrop && s.part == asNextStandby && p > s.base()
+}
+
+// near reports whether the entries between two positions are better sent than left to a snapshot.
+func (s *sender) near(above, through cell.Position) bool {
+	return above+nearEntries >= through && s.log.fits(above, through, nearBytes)
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -103,13 +102,23 @@ func TestASpareWithOnlyATailSucceedsAStandbyThatIsFilling(t *testing.T) {
 }
 
 func TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover(t *testing.T) {
-	if knownbug.Shows(t, `was sent \d+ bytes while the cell was closed`) {
-		return
-	}
 	b := newHeavyCell(t)
 	b.play(t, fmt.Sprintf("cut a c\nisolate base=%d\nplan b b d\ntell b d\nrun 500ms\nopen\ntell b d\nrun 200ms", b.named("b").report.Applied.Position))
 	b.write("b", largeEntries)
 	b.failOver("cut d\nheal c\nisolate\nplan b b c\ntell b c", "c", "c")
+}
+
+// a has the only other copy of the log up to the base, unless its disk was lost.
+func TestAMemberOfAnEarlierPairSkipsNothing(t *testing.T) {
+	for _, back := range []string{"crash a", "wipe a"} {
+		b := newHeavyCell(t)
+		b.play(t, fmt.Sprintf("cut a c\nisolate base=%d\nplan b b d\ntell b d\nrun 500ms\nopen\ntell b d\nrun 200ms", b.named("b").report.Applied.Position))
+		b.write("b", largeEntries)
+		b.play(t, "cut d\nheal a\n"+back+"\nisolate\nplan b b a\ntell b a\nrun 1s")
+		if r := b.named("a").report; !r.Marked || r.Complete != (back == "crash a") {
+			t.Errorf("after %q: %+v", back, r)
+		}
+	}
 }
 
 func TestReportTellsWhereUnappliedEpochsEnd(t *testing.T) {

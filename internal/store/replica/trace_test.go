@@ -17,7 +17,7 @@ import (
 // `do`, with one step on each line:
 //
 //	isolate | open | serve [spare=S]     the next record (open passes promoted)
-//	plan SOURCE HOME STANDBY [base=N] [forced]
+//	plan SOURCE HOME STANDBY [base=N] [holder=S] [forced]
 //	tell STORE...                        hand the newest record to stores
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
@@ -102,9 +102,13 @@ func (s *script) move(st step) {
 	case "open":
 		r.Marker = s.stores[r.Plan.Home.Store-cell.FirstStore].report.Last
 		r.Epoch++
+		r.Holders = r.Holders.With(r.Home.Store).With(r.Standby.Store)
 		r.State, r.Home, r.Standby, r.Spare, r.Plan = cell.Open, r.Plan.Home, r.Plan.Standby, 0, cell.Plan{}
 	case "serve":
-		r.State, r.Base = cell.Serving, 0
+		r.State, r.Base, r.Holders = cell.Serving, 0, 0
+	}
+	if holder, ok := st.options["holder"]; ok {
+		r.Holders = r.Holders.With(s.named(holder).self.Store)
 	}
 	if spare, ok := st.options["spare"]; ok {
 		r.Spare = s.named(spare).self.Store

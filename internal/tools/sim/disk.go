@@ -166,6 +166,9 @@ func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 	c.store.effect()
 	c.store.w.logf("%s restarts the log of cell %d above %v", c.store.Name, c.history.id, beneath)
 	c.store.w.count("logs restarted")
+	if r := c.Record; r.State == cell.CatchingUp && !r.Forcing() && beneath.Position > max(r.Base, c.State().Mark.Position) {
+		c.store.w.count("tails above the base")
+	}
 	c.span = cell.Span{Beneath: beneath}
 	return c.Copy.Reset(beneath)
 }

@@ -25,6 +25,7 @@ const (
 	costUnwelcome cost = 20
 	costSlow      cost = 25
 	costNoCopy    cost = 50
+	costLongLog   cost = 75
 	// costRereads is for a source whose disk has failed, and a next home outside the pair, which needs more of its log.
 	costRereads cost = 100
 	// costUnfitHome is for a next home that keeps standing down. Any other whole copy is better, whatever its standby.
@@ -133,6 +134,9 @@ func (d *Round) nextHomes(r cell.Record, source cell.Proc) []*facts.Store {
 	if homes == nil || log.Unsound {
 		homes = append(homes, d.relay(r, source, log)...)
 	}
+	if homes == nil && rules.Skipped(r, log) {
+		homes = d.nextLinks(r, source, log)
+	}
 	return homes
 }
 
@@ -170,6 +174,28 @@ func (d *Round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*facts
 	return []*facts.Store{partner}
 }
 
+// nextLinks lists the copies that would bring a tail nearer to a complete copy [chain]. As next home, one copies
+// the source's log and gives the plan up. It is then a log source itself, whose log begins earlier.
+func (d *Round) nextLinks(r cell.Record, source cell.Proc, log *msg.Report) (links []*facts.Store) {
+	for _, s := range d.Stores {
+		if own, sealed := d.Fresh(r, s.ID); sealed && d.health.MayFollow(r, source, s) && !own.Covers(log.Last) && d.leadsDown(r, own, log) {
+			links = append(links, s)
+		}
+	}
+	return links
+}
+
+// leadsDown reports whether a log seems to reach one that begins later, and to be reached by a complete copy, if only through others.
+func (d *Round) leadsDown(r cell.Record, own, later *msg.Report) bool {
+	if own.Last.Less(later.Beneath) || own.Beneath.Position >= later.Beneath.Position {
+		return false
+	}
+	return slices.ContainsFunc(d.Stores, func(s *facts.Store) bool {
+		c := s.Report(r.Cell)
+		return s.Up() && (c.Complete && !c.Last.Less(own.Beneath) || d.leadsDown(r, c, own))
+	})
+}
+
 // seemsComplete reports whether a member of the pair is thought to be complete.
 func (d *Round) seemsComplete(r cell.Record, s *facts.Store) bool {
 	// A serving pair is complete until it meets an error, whatever an older report says.
@@ -187,7 +213,7 @@ func (d *Round) bestStandby(r cell.Record, home *facts.Store) (*facts.Store, cos
 			if s.Site == home.Site || !anyStore && !s.HasCopy(r.Cell) || !d.Usable(s) || !d.mayServe(r, s) || rules.DisputeBars(d.Moment, r, home, s) {
 				return costImpossible
 			}
-			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s)
+			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s) + when(d.mustCatchUp(r, home, s), costLongLog)
 			if !s.HasCopy(r.Cell) && !r.Names(s.ID) {
 				// A snapshot takes time that a saturated store lacks, and a new partner costs both ends packets.
 				c += when(d.health.Of(s).Has(health.Saturated), costSaturated) + when(!partners[s.ID], costStranger)
@@ -201,6 +227,15 @@ func (d *Round) bestStandby(r cell.Record, home *facts.Store) (*facts.Store, cos
 	}
 	partners = d.partners(home)
 	return among(true)
+}
+
+// longLog is how many entries take longer to send than a failover does.
+const longLog = 1 << 14
+
+// mustCatchUp reports whether a next standby would keep the cell closed while it took a long stretch of log, which it may not skip.
+func (d *Round) mustCatchUp(r cell.Record, home, s *facts.Store) bool {
+	last := s.Report(r.Cell).Last.Position
+	return r.Holders.MayHave(s.ID) && last > 0 && max(last, r.Base)+longLog < home.Report(r.Cell).Last.Position
 }
 
 // partners returns the stores that follow one of a store's cells, or that it follows.

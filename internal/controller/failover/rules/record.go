@@ -48,18 +48,23 @@ func isolated(r cell.Record, heard cell.Mark) cell.Record {
 // The base rises only while the record's pair is the last that served [tail-from-base]: both are complete,
 // so each can reach a tail that starts there. A pair that has not served has its marker above the base.
 func Rebased(r cell.Record, heard cell.Mark) cell.Record {
-	served := r.Marker.Epoch != 0 && r.Base >= r.Marker.Position
 	// An earlier pair's positions may have been lost to a force.
-	if served && heard.Epoch >= r.Marker.Epoch {
+	if Served(r) && heard.Epoch >= r.Marker.Epoch {
 		r.Base = max(r.Base, heard.Position)
 	}
 	return r
 }
 
+// Served reports whether a closed cell's pair is the last that served.
+func Served(r cell.Record) bool { return r.Marker.Epoch != 0 && r.Base >= r.Marker.Position }
+
 // CatchingUp starts a plan. The pair stays as it is [pair-at-promoted].
 func CatchingUp(r cell.Record, plan cell.Plan) cell.Record {
 	next := Successor(r, cell.CatchingUp)
 	next.Plan = plan
+	if r.Holders == 0 && r.Marker.Epoch != 0 && !Served(r) {
+		next.Holders = cell.AllStores // The pair was promoted by a release that listed none.
+	}
 	return next
 }
 
@@ -71,6 +76,7 @@ func Promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
 	} else {
 		next = Unforced(next)
 	}
+	next.Holders = r.Holders.With(r.Home.Store).With(r.Standby.Store) // [holders-keep]
 	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
 	return next
 }
@@ -100,6 +106,6 @@ func Unforced(r cell.Record) cell.Record {
 // Serving ends a move, and lets the stores that r does not name drop their copies.
 func Serving(r cell.Record) cell.Record {
 	next := Successor(r, cell.Serving)
-	next.Base = 0
+	next.Base, next.Holders = 0, 0
 	return next
 }

@@ -178,3 +178,37 @@ func TestAForceKeepsANamedStateThoughAnotherCopyComesToReachItsLostTail(t *testi
 		}
 	}
 }
+
+func TestACopyThatHasAllOfASkippedTailIsALogSourceToo(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Marker: mark(6, 20), Base: 5}
+	for name, spoil := range map[string]func(tail, heir *msg.Report){
+		"":                                func(_, _ *msg.Report) {},
+		"the tail's promise still runs":   func(tail, _ *msg.Report) { tail.LeaseOver = false },
+		"the tail has not sealed":         func(tail, _ *msg.Report) { tail.Epoch-- },
+		"the copy has not sealed":         func(_, heir *msg.Report) { heir.Epoch-- },
+		"it lacks the last entry":         func(_, heir *msg.Report) { heir.Last.Position-- },
+		"a failed plan's marker is there": func(_, heir *msg.Report) { heir.Last = mark(8, 30) },
+	} {
+		tail := msg.Report{Epoch: 9, Beneath: mark(4, 19), Last: mark(6, 30), LeaseOver: true}
+		heir := msg.Report{Epoch: 9, Beneath: mark(2, 5), Last: mark(6, 30)}
+		spoil(&tail, &heir)
+		if got := LogSources(having(heard{procB, tail}, heard{procC, heir}), r); slices.Contains(got, procC) != (name == "") {
+			t.Errorf("%q: the log sources are %v", name, got)
+		}
+	}
+}
+
+func TestHoldersLastUntilTheCellServes(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Serving, Home: procA, Standby: procB, Marker: mark(6, 10)}
+	r = Promoted(CatchingUp(isolated(r, cell.Mark{}), cell.Plan{Source: procA, Home: procA, Standby: procC}), mark(11, 20), 0)
+	next := func(r cell.Record) cell.StoreSet {
+		return CatchingUp(isolated(Successor(r, cell.Open), cell.Mark{}), cell.Plan{}).Holders
+	}
+	if h := next(r); !h.MayHave(procB.Store) || h.MayHave(procC.Store+1) || Serving(r).Holders != 0 {
+		t.Errorf("the holders are %b, and then %b", h, Serving(r).Holders)
+	}
+	r.Holders = 0
+	if next(r) != cell.AllStores {
+		t.Error("after a promotion by an earlier release, some store may skip")
+	}
+}

@@ -20,6 +20,43 @@ func Verified(m *facts.Moment, id cell.ID, member cell.Proc) bool {
 // A verified member need not have reported yet [plan-at-once]. If it has in
 // fact restarted, it cannot act on a plan that has its old boot id.
 func LogSources(m *facts.Moment, r cell.Record) []cell.Proc {
+	found := firstSources(m, r)
+	for _, source := range found {
+		for _, p := range heirs(m, r, source) {
+			if !slices.Contains(found, p) {
+				found = append(found, p)
+			}
+		}
+	}
+	return found
+}
+
+// heirs lists the sealed copies that have all of a member's log, if that is a tail which begins above the base.
+// Perhaps no complete copy reaches it, so it is passed down to copies that begin earlier [chain].
+//
+// A plan waits only for its own source's promise, so the member's must be over already [chain-lease].
+func heirs(m *facts.Moment, r cell.Record, source cell.Proc) (found []cell.Proc) {
+	log, sealed := m.FreshFrom(r, source)
+	member := source.Store == r.Home.Store || source.Store == r.Standby.Store
+	if !sealed || !member || !Skipped(r, log) || !log.LeaseOver {
+		return nil
+	}
+	for _, s := range m.Stores {
+		own, ok := m.Fresh(r, s.ID)
+		if ok && own.Beneath.Position < log.Beneath.Position && own.Covers(log.Last) { // [chain-covers]
+			found = append(found, cell.Proc{Store: s.ID, Boot: own.Boot})
+		}
+	}
+	return found
+}
+
+// Skipped reports whether a copy has a gap, and the last serving pair may not reach the tail above it.
+func Skipped(r cell.Record, log *msg.Report) bool {
+	return !log.Complete && log.Beneath.Position > r.Base && !r.Forcing()
+}
+
+// firstSources returns the log sources whose standing is their own.
+func firstSources(m *facts.Moment, r cell.Record) []cell.Proc {
 	var found []cell.Proc
 	pair := [2]cell.Proc{r.Home, r.Standby}
 	for _, member := range pair {

@@ -1,0 +1,105 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
+)
+
+// longStretch is more entries than a next standby is sent while its cell is closed.
+const longStretch = 8400
+
+func (w *world) depositMany(n int) {
+	for ; n > 0; n -= 600 {
+		var orders []*order
+		for range min(n, 600) {
+			orders = append(orders, w.deposit())
+		}
+		w.await("many writes", func() bool { return !slices.ContainsFunc(orders, func(o *order) bool { return !o.acked }) })
+	}
+}
+
+// loseFillingStandbys has a cell lose its standby and spare, and then so many new standbys, each after a
+// long stretch of log and before it is complete. It returns those that were lost, the last first.
+func (w *world) loseFillingStandbys(h *history, n int) (lost []*storeHost) {
+	w.reopen(w.gateways)
+	w.copyTime = time.Hour
+	w.store(h.latest.Spare).stop()
+	for i := range n + 1 {
+		was := h.latest
+		lost = slices.Insert(lost, 0, w.store(was.Standby.Store))
+		before := w.store(was.Home.Store).disk.Copy(h.id).Span.Last().Position
+		lost[0].stop()
+		o := w.deposit()
+		w.await("a write on a new standby", func() bool { return o.acked })
+		r := h.latest
+		if tail := w.store(r.Standby.Store).disk.Copy(h.id).Span.Beneath.Position; i > 0 && tail+longStretch/2 < before {
+			w.fail("stuck", "the cell was closed while its standby took the log from %d to %d", tail, before)
+		}
+		w.depositMany(longStretch)
+	}
+	return lost
+}
+
+// Only the last standby then has the newest writes, only those before it the ones between, and only the first the state.
+func TestALogThatStandbysSkippedIsPassedDownWhenTheHomesDiskIsLost(t *testing.T) {
+	long.Test(t)
+	for _, standbys := range []int{1, 2} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("lost=%d,restarts=%t", standbys, restarts), func(t *testing.T) {
+				t.Parallel()
+				result := run(1, Trace{}, func(w *world) {
+					w.startCalm(1, 2, 1)
+					h := w.histories[0]
+					lost := w.loseFillingStandbys(h, standbys)
+					home, standby := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
+					home.stop()
+					w.expose(home, h)
+					home.disk = &memdisk.Disk{}
+					if restarts {
+						standby.stop()
+						lost = append(lost, standby, home)
+					}
+					for _, s := range lost {
+						w.runFor(3 * time.Second)
+						if h.latest.State.Active() {
+							w.fail("lost-write", "the cell opened without %s", s.Name)
+						}
+						s.start()
+					}
+					w.reopen(w.gateways)
+					w.closeBooks()
+				})
+				if result.Violation != nil {
+					t.Fatal(result.Violation)
+				}
+			})
+		}
+	}
+}
+
+// The first standby has the only other complete copy, and may skip nothing. It returns just before the second is lost.
+func TestALogThatIsLongIsNotSentToAnEarlierStandbyIfAnotherStoreWillDo(t *testing.T) {
+	long.Test(t)
+	result := run(1, Trace{}, func(w *world) {
+		w.startCalm(1, 2, 1)
+		h := w.histories[0]
+		first := w.loseFillingStandbys(h, 0)[0]
+		w.depositMany(2 * longStretch)
+		first.start()
+		w.runFor(time.Second)
+		w.store(h.latest.Standby.Store).stop()
+		w.reopen(w.gateways)
+		if r := h.latest; r.Standby.Store == first.ID || r.State != cell.Open {
+			w.fail("stuck", "the cell waited for %s:%s", first.Name, w.describeCells())
+		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}

@@ -1,0 +1,83 @@
+package main
+
+import "slices"
+
+// While a cell does not serve, its base stays put, and a next standby that began there would need all the log since.
+// With -skip it may begin at any committed position instead. What it skips is then on earlier pairs' disks alone. So
+// their members, the holders, never skip, and if the home is lost the last tail is passed down them to a complete copy.
+
+// notePair adds the pair that a promotion replaces to the holders.
+func (g *Gen) notePair(next, old *Slot) {
+	members := old.members()
+	for _, p := range members.all() {
+		if g.skip && g.on(holdersKeep) {
+			next.holders |= 1 << p.id
+		}
+	}
+}
+
+// skipAhead lists the tails above the base that store i, a next standby, may start.
+func (g *Gen) skipAhead(i int, r *Slot) {
+	if holder := r.holders>>i&1 != 0; !g.skip || holder && g.s.st[i].log.n > 0 {
+		return
+	}
+	for p := r.base + 1; p <= r.pub.applied; p++ {
+		g.startTail(i, &r.pub, p)
+	}
+}
+
+// reportEnd has store i, a member that has reported, say where its sealed log ends, and that its promise has run out.
+func (g *Gen) reportEnd(i int) {
+	s, me := g.s, &g.s.st[i]
+	if g.skip && me.epoch == s.cur && s.rep[i] == g.report(s, i) && s.heard.ends[i] == 0 && me.log.beneath > s.slot[s.cur].base && me.dur == me.log.n {
+		t := g.fork()
+		if g.on(chainLease) {
+			g.waitOut(t, i)
+		}
+		t.heard.ends[i] = me.log.last()
+		g.emit("s%d says that its sealed log ends at %d", i, int(me.log.n))
+	}
+}
+
+// withChain adds to the log sources the other sealed copies that hold the end of one's log.
+func (g *Gen) withChain(s *State, ws [maxStores]Proc, n int) ([maxStores]Proc, int) {
+	for _, w := range ws[:n] {
+		end := s.heard.ends[w.id]
+		for i, c := range s.st[:g.stores] {
+			listed := slices.ContainsFunc(ws[:n], func(p Proc) bool { return int(p.id) == i })
+			if end != 0 && g.on(chain) && !listed && c.epoch == s.cur && c.dur == c.log.n && (c.log.covers(end) || !g.on(chainCovers)) {
+				ws[n] = s.proc(i)
+				n++
+			}
+		}
+	}
+	return ws, n
+}
+
+// extends returns what a log becomes by copying another that it meets, and that begins later.
+func extends(via Log, from *Log) (Log, bool) {
+	p, met := via.match(from)
+	if !met || via.beneath >= from.beneath {
+		return via, false
+	}
+	clear(via.e[p+1:])
+	copy(via.e[p+1:], from.e[p+1:from.n+1])
+	via.n = from.n
+	return via, true
+}
+
+// chained says whether a complete copy reaches a log, or would once that had been passed down other copies.
+func (g *Gen) chained(s *State, l *Log) bool {
+	return slices.ContainsFunc(s.st[:g.stores], func(c Store) bool {
+		via, ok := extends(c.log, l)
+		return reaches(&c.log, l) || ok && g.skip && g.on(chain) && g.chained(s, &via)
+	})
+}
+
+// isNextLink says whether passing a source's log to store a brings it nearer to a complete copy, which reaches no source yet.
+func (g *Gen) isNextLink(s *State, ws []Proc, source Proc, a int) bool {
+	from := &s.st[source.id].log
+	via, ok := extends(s.st[a].log, from)
+	done := slices.ContainsFunc(ws, func(w Proc) bool { return g.reached(s, w.id) })
+	return g.skip && ok && !done && from.beneath > s.slot[s.cur].base && !s.st[a].log.covers(from.last()) && g.chained(s, &via)
+}
