@@ -106,7 +106,7 @@ Their archives, old and continued, were restored and exported. A cell of 3 milli
 
 ## Left
 
-- A cell that loses its new standby still [waits for all the log since the first failover](bugs/near-in-bytes.md#still-open). Segments make that time shorter, but the protocol's difficulty is the same.
+- A cell that lost its new standby still waited for all the log since the first failover. It now [skips that](skipping-log.md).
 - The leader still reads all that the newest cut needs when it takes over, and then for a hundredth of its time. A disputed append-only table is still audited whole.
 - Copies that were migrated at different positions share their first segments only once both are whole.
 - Every segment stays open: about a hundred files for each copy and year.

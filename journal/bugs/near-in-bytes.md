@@ -22,7 +22,7 @@ would wait for it, and in a dispute, which keeps the cell closed until the spare
 
 ## A second new standby took all the log since the first failover
 
-The longer the first new standby took to fill, the more log the second had to take while the cell was closed. The attempts [below](#still-open) tried to open without that log, and the model refuses them, with reason: it is then on one disk that is up.
+The longer the first new standby took to fill, the more log the second had to take while the cell was closed. The attempts [below](#what-that-left) tried to open without that log, and the model refuses them, with reason: it is then on one disk that is up.
 
 **Fix.** Send it earlier. An open cell kept its dead spare however long it stayed open. It now replaces it after the usual minute, with a store that follows the log from the base, and that one is the next standby.
 The model already lets the spare change in an open cell, and lets it start a tail at the base, so no rule changed. The new spare fetches no snapshot until the standby has its own, and gives way to a whole copy that returns.
@@ -30,15 +30,15 @@ So the wait is bounded by about a minute's log, whatever the cell's size.
 
 **Tests.** `TestACellWhoseStandbyFillsForLongGetsASpareToSucceedIt` and `TestASpareWithOnlyATailSucceedsAStandbyThatIsFilling`.
 
-## Still open
+## What that left
 
-That does not help in the first minute, or while only two sites are up, as in a cluster of three that has lost one.
+[Skipping the log](../skipping-log.md) has since mended this. The spare did not help in the first minute, or while only two sites are up, as in a cluster of three that has lost one.
 
 A cell's base stays put until its new standby is complete. If that one is lost meanwhile, the next must take all the log since the first failover before the cell opens. Moving the base breaks the model's
 `tail-from-base`: should the home then be lost too, no complete copy would reach the tail that has the newest writes.
 
 A second attempt let only an empty store start its tail above the base, so that no copy drops an entry for it. The model still finds `stuck`, in walk 49,878 with four stores: the home's disk is lost, and the only complete copies
-end beneath the new tail. Any design that opens without sending that stretch of log leaves it on the home and the lost standby alone. So it would also need all of these, and none was built:
+end beneath the new tail. Any design that opens without sending that stretch of log leaves it on the home and the lost standby alone. So it would also need all of these, and none was built then:
 
 - A relay through a chain of tails outside the pair. Today only a force does that, so one lost disk would need an operator where now it does not.
 - A rule that the old home and each earlier standby never restart their logs, though they are the stores most likely to be chosen. The record has no room to name them.
