@@ -33,6 +33,16 @@ A record that an earlier release promoted lists no holders, so its next plan cou
 
 With the simulator's limits shrunk as in `small-limits`, 3,050 seeds of four kinds started 330 tails above the base, and none failed.
 
+## On real processes
+
+A lab had two stores a site, links of 12 Mbit/s, and one cell with 450,000 entries that took about 2,500 more a second. Its standby and spare were killed, and 15 s later the new standby. Each ran once.
+
+| | Before | After |
+|---|---|---|
+| From the second `isolated` to `open` | 3.07 s, a fifth of the time since the first | 0.28 s |
+
+Then the home's folder was deleted. The cell waited until both lost standbys were back, and opened 0.8 s after its first plan. The check passed on 80,000 acknowledged writes.
+
 ## What it costs
 
 The skipped log is on the home and the lost standby until the snapshot ends, or a spare has caught up. If that standby's disk is gone for good and the home's then goes too, it is lost. That is two bad disks of one pair, which was never covered, but the window was
