@@ -108,6 +108,7 @@ The folder [bugs](bugs) has an entry for each bug.
 
 - [The baseline](baseline.md)
 - [The cost of a request](cost-per-request.md)
+- [Everything else that users call](every-call.md)
 - [What the new checks cost on a large machine](cost-of-checks.md)
 - [What the fixes since ee73f9b cost on the request path](cost-of-fixes.md)
 - [Winning back the cost of the checks](cost-of-waiting.md)

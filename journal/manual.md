@@ -76,6 +76,16 @@ A model that had read nothing else of the project followed a transfer with only 
 
 Step 7 also gave `Machine.pay` the work of `Machine.send`. The test of the tour checks that functions exist, and cannot check that one leads to the next.
 
+## Files as people save them
+
+Each kind of file that users write was saved again in other ways, such as with other line ends, encodings, separators and spellings of numbers: 64 forms of an import, 27 of the sites, 31 of `cluster.yaml`, 51 of a plan, 11 of the hosts, 10 of a token and 28 of S3 keys.
+None was misread, and none crashed a command. Each refusal named its line or its cause, but for a hosts file or a file of keys whose lines end in a lone carriage return, and a key's name in capitals. Those get a general message, and were left.
+
+## Remedies that can be pasted
+
+The controller words the advice, and cannot know how an operator names the cluster, or what an application's program is called. The page added `--config`; the commands added nothing.
+They now complete each quoted command as they print it, with the flag that they were given, if the advised command takes it. Adding the flag at each of some 30 messages would have missed the next one. JSON, exports and `cell lost` are left as they are.
+
 ## One word for one thing
 
 | Word | Keeps this meaning | The other is now |

@@ -31,3 +31,15 @@ One lab of real processes stays among the quick tests, so that they notice a pro
 ## What it costs
 
 The quick tests see no failover on real processes under load, and no exhaustive search of the protocol. CI runs the quick tests twice, since it calls the README's command as it stands.
+
+## From an empty build cache
+
+The first limit had left out the build. On two cores of a busy machine, d6b103ec took 398 s from an empty cache, and building alone took 211: of its 410 s of CPU, 121 compile this module, 55 the standard library, 51 link, 37 vet, and about 40 compile the C of a zstd that Pebble imports.
+
+| Option | |
+|---|---|
+| Pebble's build tag for a zstd in Go, or `-vet=off` | Not tried: people type the plain command |
+| **A test is long from about half a second (kept)** | 147 of 1,160 tests, and all but four traces of the failover |
+
+The README's lab, the simulator's first seeds, crashes at any point of the storage and the wallet's rules stay quick. a5c23e2e took **261 s from an empty cache and 91 s from a full one,** each once, beside a load average of 100 or more on the other 30 cores.
+The cost is that the quick tests see less, so a change to a package needs its long tests too. CI and the mutants run them all, as before.

@@ -169,6 +169,31 @@ These changes are sound:
 | `TestLostWritesAreSentAgainAsTheManualSays` | Its steps moved to `resendsteps_test.go` | They follow the manual, and equal balances are still demanded |
 | The router's tests | Rewritten on real connections | Both keep their demands |
 
+## A sixth reading
+
+A model that had written none of the changes read what the fifth had left out, against 37f6551.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| `TestSlightOverload` | Any bound on the wait in a store, which is now 1.4 to 1.6 s where it was under 100 ms. The bound on p99 that replaced it left out routers | The p99 holds in both shapes, and the wait may not pass 0.6 of the callers' patience, the documented start of an overload. **The old 100 ms is not restored:** it contradicts the design |
+| `pages_test.go`, deleted with the sweep | Its successors put a wrong row only under a lookup, and under a scan only a missing one | `TestAPageWithAWrongRowIsNotAnsweredHoweverOftenItIsRead` is back. It leaves out forged rows of history, as the guarantees do. Its other cases are in `TestWhichReadsWaitForTheStandby` and `TestNoScanTakesARowThatTheHomeHasLostForAbsent` |
+
+`TestSlightOverload` never demanded it, but in its surge 37f6551 failed no attempt and served 100% of the capacity, with a p99 of 1.6 s and 2.4 to 2.8 s afterwards. 6dc728f0 fails about 24,000 and serves 93%, with a p99 of 1.0 s and 0.2 s afterwards.
+
+These changes are sound:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestASegmentThatTheArchiveLosesIsFoundAndAloneUploadedAgain` | A `SegmentWatch` must see the loss, not the checker | That job moved, and the leader runs the watch. Both must still pass a sound cut |
+| The page's tests | Tab returns to the found cell, not to cell 0; one test uses HTTPS, and runs a remedy as pasted; one headline is reworded | Each demands as much or more |
+| The tests of the transport and the load | New signatures, and `long.Test` | No bound changed. The event loop's now also change the number of loops as they run |
+| appkit's `earlier_test.go` | Deleted with the search for old keys | Three cases replayed a key of ee73f9b under a changed struct, and now get `key_unmatched` with the result. That is a [weaker promise](bugs/old-key-search.md#the-end-of-the-search), which the changelog gives. `repeat_test.go` demands it, and bounds a miss's cost |
+| The backup's `compare_test.go` | Deleted, as no standby is asked | `TestAStateIsArchivedOnlyIfItAddsUpToTheLogsDigests` has the same ending: no wrong value is archived, and the next home's state is |
+| `age_linux_test.go` | Deleted | It was a benchmark, with no demand. `BenchmarkHistory` follows it |
+| The model's `servesWithoutQuorum` | New | It is not vacuous: 77 of 5,000 walks reach its demand, 30 of them after the switch. Without the rule `switch-serves`, walk 405 fails in it |
+
+`TestEveryDrillIsDocumented` changed in this reading, and has had no second reader. The manual no longer lists the drills, so it demands a summary for `drill --list`, and a new test demands that each drill which the guarantees name exists.
+
 ## Unread answers under the race detector
 
 `TestUnreadAnswersAreBounded` once failed under the detector: its payment got 503, "not applied". It asks for about 500 tables of cells at once, and the run took 2 s.
