@@ -7,3 +7,24 @@ The [lean cluster](lean-cluster.md) served a million requests a second for 40 mi
 
 `large-fifth.json` gives each machine the same requests and data, on a fifth of the machines. So it is the smallest cluster that can say whether a store of eight cores carries its share through a site's loss with a storm, with and without a backup.
 It cannot show what 20 partners cost a store, or cells of 1.6 million accounts. The whole plan runs only once the fifth has met its aims.
+
+## The fifth
+
+Three runs of a5c23e2e, one after the other on the same 100 server cores and data: 80 million users, and 200,000 requests/s. Seeding took 23 to 34 s. The stores were restarted before run 3.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The most that other tenants took of a store's host in the loss | **47%** | 4% | 22% |
+| Steady p99, ms: reads, writes | 109, 209 | 105, 203 | 173, 263 |
+| Outage | **23.8 s** | 0.55 s | **0.87 s** |
+| Attempts failed at surviving sites: loss; return | **361,400; 962,597** | 0; 0 | 0; 0 |
+| The busiest store's process in the loss, cores | 1.9 | 1.2 | 2.8 |
+| Check | passed, 27 million attempts | not run | not run |
+
+- **A store has ample room, if it gets its cores.** In run 2 one served 53,000 requests/s in the loss on 1.2 of its eight.
+- **One crowded host spoilt run 1.** Every one of the slowest cells had its home on that store. It had about four cores left, used under two, and its standbys' lag reached 2.3 s.
+- **We guessed that the lost time was our own doing.** That store's profile was full of first touches of memory, its heap grew by 2 GB in the loss, and a virtual machine can count the host's page faults as stolen time.
+  So run 3 recorded both for each second, on fresh processes. One store grew by 2.5 GB with no time stolen, and another lost two cores while it did not grow. The guess was wrong.
+- A store allocated 90 MB/s, or 2 kB a request.
+
+A fourth run was to have a backup. Its first cut took 217 s on the idle cluster. The run was then called off, as it should be, since one load host's clock had drifted by 25 ms, and we gave the machines back before we saw that.
