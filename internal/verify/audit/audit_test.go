@@ -147,6 +147,24 @@ func TestThePacerWorksItsShare(t *testing.T) {
 	})
 }
 
+func TestThePacerTakesAWaitForRestUnlessTheStoreIsBusy(t *testing.T) {
+	for slowdown, want := range map[time.Duration]time.Duration{1: 4 * time.Second, 4: 48 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			start, used := time.Now(), time.Duration(0)
+			p := &pacer{ctx: t.Context(), share: 0.25, since: start}
+			p.slowdown, p.processorTime = func() time.Duration { return slowdown }, func() time.Duration { return used }
+			for range 1000 {
+				time.Sleep(3 * time.Millisecond)
+				used += time.Millisecond
+				p.rest()
+			}
+			if took := time.Since(start); took != want {
+				t.Errorf("with a slowdown of %d, a second of work and two of waiting took %v", slowdown, took)
+			}
+		})
+	}
+}
+
 func FuzzOrder(f *testing.F) {
 	f.Add(fmt.Appendf(nil, `{"version":%d,"cells":[1,255],"share":1,"have":7,"targets":[{},{}]}`, Version))
 	f.Add(fmt.Appendf(nil, `{"version":%d,"cells":[256],"share":0,"have":-1}`, Version))

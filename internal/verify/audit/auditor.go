@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -246,6 +247,9 @@ func (s *subject) release(err error) {
 func (a *audit) work(ctx context.Context) {
 	pace := &pacer{ctx: ctx, share: a.first.Share, since: time.Now(), watchdog: time.AfterFunc(stallAfter, func() { a.stop(errStalled) })}
 	defer pace.watchdog.Stop()
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	pace.processorTime, pace.usedBefore = threadTime, threadTime()
 	subjects := make([]subject, len(a.first.Cells))
 	for i := 0; i < len(subjects) && pace.rest(); i++ {
 		s := &subjects[i]

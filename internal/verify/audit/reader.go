@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -87,6 +89,9 @@ type pacer struct {
 	// slowdown, if set, divides the share.
 	slowdown func() time.Duration
 	since    time.Time
+	// processorTime, if set, is that of the goroutine's thread. It was usedBefore at the last rest.
+	processorTime func() time.Duration
+	usedBefore    time.Duration
 	// watchdog, if set, fires when the work has not come to a rest for stallAfter.
 	watchdog *time.Timer
 }
@@ -102,14 +107,24 @@ func (p *pacer) waiting(wait func()) {
 
 // rest sleeps if a rest is due, and reports whether the run goes on.
 func (p *pacer) rest() bool {
-	if worked := time.Since(p.since); worked >= burst {
-		share := p.share
-		if p.slowdown != nil {
-			share /= float64(p.slowdown())
-		}
-		p.waiting(func() { clock.Sleep(p.ctx, time.Duration(float64(min(worked, maxBurst))*(1/share-1))) })
-		p.since = time.Now()
+	passed := time.Since(p.since)
+	if passed < burst {
+		return p.ctx.Err() == nil
 	}
+	share, worked := p.share, min(passed, maxBurst)
+	if p.slowdown != nil {
+		share /= float64(p.slowdown())
+	}
+	rest := time.Duration(float64(worked) * (1/share - 1))
+	if p.processorTime != nil {
+		// On a calm store, a wait for the disk is rest enough.
+		if used := p.processorTime() - p.usedBefore; share == p.share {
+			rest = min(rest, time.Duration(float64(used)/share)-passed)
+		}
+		p.usedBefore = p.processorTime()
+	}
+	p.waiting(func() { clock.Sleep(p.ctx, max(rest, 0)) })
+	p.since = time.Now()
 	return p.ctx.Err() == nil
 }
 
@@ -158,4 +173,10 @@ func digest(state kv.Reader, first []byte) (Finding, error) {
 
 func (f *Finding) count(key, value []byte) {
 	f.Keys, f.Bytes = f.Keys+1, f.Bytes+int64(len(key)+len(value))
+}
+
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // Every system has that clock.
+	return time.Duration(t.Nano())
 }
