@@ -19,6 +19,8 @@ const (
 	// minRound, and grows to maxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
 	minRound, maxRound = time.Millisecond, 4 * time.Millisecond
 	busyWork           = 5000
+	// Beneath lightWork, syncs are a quarter of a store's cost, and writes have the time to wait for every other round's.
+	lightWork = 4 * busyWork
 	// While one of its cells is moving a store "hurries": no tick or chore waits. It does so for hurryTime
 	// after each record, which outlasts one step of a move at twice the reference delay.
 	hurryTime = 500 * time.Millisecond
@@ -38,6 +40,8 @@ type pacer struct {
 	window *pace.Window
 	// byWork is the round that the work calls for.
 	byWork atomic.Int64
+	// light says that it is beneath lightWork.
+	light atomic.Bool
 	// moving has, for each cell, the clock.Now until which it counts as moving. hurried is the latest of them.
 	hurried atomic.Int64
 	moving  [cell.Count]atomic.Int64
@@ -90,6 +94,7 @@ func (p *pacer) hurries(now time.Duration) bool { return int64(now) < p.hurried.
 
 func (p *pacer) noteWork(work uint64) {
 	p.byWork.Store(int64(maxRound) * int64(min(work, busyWork)) / busyWork)
+	p.light.Store(work < lightWork)
 }
 
 // usualRound is how long a round lasts while no cell is moving.
@@ -124,12 +129,18 @@ func (p *pacer) round(now time.Duration) time.Duration {
 func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2 }
 
 // takeSync reports whether the log is to be synced now. With many cores it is synced whenever a caller
-// waits for that, and otherwise once a tick. With few the window sets the pace, and a sync that is put
-// off makes the loop owe another round.
+// waits for that, and otherwise once a tick; but under a light load only in every other round. With few the window sets
+// the pace. A sync that is put off makes the loop owe another round.
 func (p *pacer) takeSync(now time.Duration) bool {
 	due, last := p.syncUrgent.Swap(false), time.Duration(p.syncedAt.Load())
 	if p.manyCores {
 		due = due || last < now.Truncate(replica.TickInterval)
+		early := due && p.light.Load() && p.hasGaps() && now-last < everyOtherRound(maxRound)
+		p.syncOwed.Store(early)
+		if early {
+			p.syncUrgent.Store(true)
+			return false
+		}
 	} else {
 		due = due || now-last >= everyOtherRound(p.window.Get())
 		p.syncOwed.Store(!due)

@@ -82,3 +82,31 @@ func TestAMoveShortensOnlyTheRoundsOfOneCore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyALightStoreAtRestSyncsInEveryOtherRound(t *testing.T) {
+	const rounds = 10
+	for name, tc := range map[string]struct {
+		work   uint64
+		moving bool
+		want   int
+	}{
+		"light":  {busyWork, false, rounds / 2},
+		"moving": {busyWork, true, rounds},
+		"busy":   {lightWork, false, rounds},
+	} {
+		p, syncs := &pacer{manyCores: true}, 0
+		p.noteWork(tc.work)
+		p.hurrying.Store(tc.moving)
+		for round := range time.Duration(rounds) {
+			p.syncUrgent.Store(true)
+			if p.takeSync(time.Hour + round*maxRound) {
+				syncs++
+			} else if !p.syncOwed.Load() || !p.syncUrgent.Load() {
+				t.Errorf("%s: a sync that was put off is forgotten", name)
+			}
+		}
+		if syncs != tc.want {
+			t.Errorf("%s: %d rounds had %d syncs, want %d", name, rounds, syncs, tc.want)
+		}
+	}
+}
