@@ -39,6 +39,8 @@ type Wait struct {
 	Length time.Duration `json:"ns"`
 	// Unended means that the probes stopped first, so Length is a lower bound.
 	Unended bool `json:"unended,omitempty"`
+	// First is the time to the first such acknowledgement, whatever failed later. It is zero if there was none.
+	First time.Duration `json:"first_ns,omitempty"`
 	// Gap is the longest time between acknowledgements of the probes sent while
 	// the fault lasted. It times a fault that reached each cell at its own instant.
 	Gap     time.Duration `json:"gap_ns"`
@@ -111,10 +113,15 @@ func (f Fault) covers(t time.Duration) bool { return t >= f.At && (f.Until == 0 
 
 func wait(bySent []*history.Attempt, f Fault) (w Wait, probed bool) {
 	w.Unended = true
+	var first time.Duration
 	for _, p := range bySent {
-		switch {
-		case p.Sent < max(f.At, f.InForce):
+		if p.Sent < max(f.At, f.InForce) {
 			continue
+		}
+		if p.Code == history.OK && (first == 0 || p.Received-f.At < first) {
+			first = p.Received - f.At
+		}
+		switch {
 		case p.Code == history.OK && (w.Unended || p.Received-f.At < w.Length):
 			w = Wait{Length: p.Received - f.At}
 		case p.Code != history.OK && (w.Unended || f.Until == 0 || p.Sent < f.Until):
@@ -122,6 +129,7 @@ func wait(bySent []*history.Attempt, f Fault) (w Wait, probed bool) {
 		}
 		probed = true
 	}
+	w.First = first
 	return w, probed
 }
 

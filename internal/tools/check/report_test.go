@@ -66,6 +66,9 @@ func TestGapIsTimedForEachSiteWithinTheFault(t *testing.T) {
 	if b := o.Sites["b"]; b.Gap != 1400*ms || b.GapFrom != 1500*ms || o.Sites["c"].Gap != 350*ms {
 		t.Errorf("got %+v", o.Sites)
 	}
+	if c := o.Sites["c"]; c.First != 450*ms || c.Length != 700*ms {
+		t.Errorf("site c first wrote after %v, and waited %v", c.First, c.Length)
+	}
 	if want := (check.Codes{"cell_unavailable": 1, "dropped": 1}); !reflect.DeepEqual(o.Codes, want) {
 		t.Errorf("the surviving sites' probes had %v, want %v", o.Codes, want)
 	}

@@ -10,9 +10,12 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestARunGoesAheadOnAllHostsOrOnNone(t *testing.T) {
+	long.Test(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs Linux's loopback addresses")
 	}

@@ -56,6 +56,14 @@ func (r *report) survivors(p part) (all, outside check.Survivors) {
 
 func p99(h check.Histogram) float64 { return 1000 * h.Quantile(0.99).Seconds() }
 
+// figure writes a whole number, of which zero means that nothing was measured.
+func figure(value float64) string {
+	if value == 0 {
+		return "n/a"
+	}
+	return fmt.Sprintf("%.0f", value)
+}
+
 // shortfall is the generator's, as load.Shortfall words it.
 func shortfall(series []check.Second) string {
 	var behind, due int64
@@ -78,9 +86,7 @@ func (r *report) aims() {
 	if aims == (Aims{}) {
 		return
 	}
-	listed := func(values []float64) string {
-		return strings.Join(each(values, func(v float64) string { return fmt.Sprintf("%.0f", v) }), ", ")
-	}
+	listed := func(values []float64) string { return strings.Join(each(values, figure), ", ") }
 	r.line("\naims (a list has a figure for each part above)")
 	rates := each(parts, func(p part) (mean float64) {
 		for _, s := range r.series(p) {

@@ -17,6 +17,8 @@ type cellOutage struct {
 	id        cell.ID
 	wait, gap float64
 	from      float64
+	// first is the time until every site had written once.
+	first float64
 	// site has the longest gap, and waitSite the longest wait.
 	site, waitSite string
 }
@@ -26,6 +28,7 @@ func (r *report) outage(step Step, fault int) {
 	for _, c := range r.traffic.Cells {
 		o := cellOutage{CellOutage: c.Faults[fault], id: c.Cell}
 		for site, w := range o.Sites {
+			o.first = max(o.first, cmp.Or(w.First, w.Length).Seconds())
 			if w.Length.Seconds() >= o.wait {
 				o.wait, o.waitSite = w.Length.Seconds(), site
 			}
@@ -49,11 +52,16 @@ func (r *report) outage(step Step, fault int) {
 	if step.Do == "outside" { // A wait counts from the fault's instant, which is then unknown.
 		return
 	}
+	r.ranks("wait for a first write", each(cells, func(o cellOutage) float64 { return o.first }))
 	wait := func(o cellOutage) float64 { return o.wait }
 	r.ranks("wait", each(cells, wait))
 	for _, o := range top(cells, slowestCells, wait) {
-		p := period{float64(step.At), float64(step.At) + o.wait}
-		r.line("  cell %d: %.2f via %s = %s; %s", o.id, o.wait, o.waitSite, r.stages(o.id, p), describe(o, p))
+		at := float64(step.At)
+		stages := r.stages(o.id, period{at, at + o.first})
+		if o.wait > o.first {
+			stages += fmt.Sprintf(" + %.2f until none failed", o.wait-o.first)
+		}
+		r.line("  cell %d: %.2f via %s = %s; %s", o.id, o.wait, o.waitSite, stages, describe(o, period{at, at + o.wait}))
 	}
 }
 

@@ -128,7 +128,7 @@ func (r *report) callers(p part) {
 	r.line(" failed %d, at survivors %d%s; generator dropped %d, late %d, probes late ms %s",
 		failed, atSurvivors, causes, dropped, late, spread(series, 0, probesLate))
 	_, outside := r.survivors(p)
-	r.line(" survivors' p99 ms: read %.0f, write %.0f", p99(outside.Reads), p99(outside.Writes))
+	r.line(" survivors' p99 ms: read %s, write %s", figure(p99(outside.Reads)), figure(p99(outside.Writes)))
 	r.out.WriteString(shortfall(series))
 }
 
@@ -269,12 +269,13 @@ func (r *report) faults(p period) {
 // timeline has a line for each second. Its failures and latencies are those of surviving sites.
 func (r *report) timeline() string {
 	r.out.Reset()
-	r.line("  s  served  failed  read_p99 write_p99 probes_late  store_busy  load_busy")
+	r.line("  s  served  failed  read_p99 write_p99 probes_late  store_busy store_steal gateway_steal  load_busy")
 	for at, s := range r.traffic.Series[:min(len(r.traffic.Series), r.plan.Seconds)] {
-		busy := func(role cell.Role) string {
-			return spread(r.rates(role, period{float64(at) + 0.5, float64(at) + 0.501}), 0, func(f figures) float64 { return f["busy"] })
+		share := func(role cell.Role, of string) string {
+			return spread(r.rates(role, period{float64(at) + 0.5, float64(at) + 0.501}), 0, func(f figures) float64 { return f[of] })
 		}
-		r.line("%3d %7.0f %7d %9.0f %9.0f %11.0f %11s %10s", at, served(s), s.FailedAtSurvivors, p99(s.Survivors.Reads), p99(s.Survivors.Writes), probesLate(s), busy(cell.RoleStore), busy(roleLoad))
+		r.line("%3d %7.0f %7d %9.0f %9.0f %11.0f %11s %11s %13s %10s", at, served(s), s.FailedAtSurvivors, p99(s.Survivors.Reads), p99(s.Survivors.Writes), probesLate(s),
+			share(cell.RoleStore, "busy"), share(cell.RoleStore, "steal"), share(cell.RoleGateway, "steal"), share(roleLoad, "busy"))
 	}
 	return r.out.String()
 }
