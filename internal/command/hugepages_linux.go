@@ -3,7 +3,9 @@ package command
 import (
 	"runtime"
 	"runtime/debug"
+	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -31,4 +33,22 @@ func adviseHugePages(memoryBytes int64) {
 	}
 	runtime.KeepAlive(pieces)
 	debug.FreeOSMemory()
+}
+
+// onHeap is an object whose address shows where the heap is.
+var onHeap *byte
+
+// gatherHeap moves the heap that is already in use to huge pages, from Linux 6.1. A small heap never leaves those addresses.
+func gatherHeap() {
+	onHeap = new(byte)
+	at := uintptr(unsafe.Pointer(onHeap))
+	self, _ := procfs.Self() // Only speed depends on any of this.
+	mappings, _ := self.ProcMaps()
+	for _, m := range mappings {
+		if m.StartAddr <= at && at < m.EndAddr {
+			for _, advice := range []uintptr{unix.MADV_HUGEPAGE, unix.MADV_COLLAPSE} {
+				_, _, _ = unix.Syscall(unix.SYS_MADVISE, m.StartAddr, m.EndAddr-m.StartAddr, advice)
+			}
+		}
+	}
 }

@@ -3,3 +3,5 @@
 package command
 
 func adviseHugePages(int64) {}
+
+func gatherHeap() {}

@@ -23,6 +23,9 @@ const roomyGCPercent = 200
 // node's memory, and only with threads to spare: a fault may wait while the kernel gathers one.
 const hugePageShare = 4
 
+// They save a gateway 2 to 8%, and cost it about 3 MiB (journal/gateway-costs.md). Its heap seldom passes routingHugeBytes.
+const routingHugeBytes = 64 << 20
+
 // A store's ballast is never touched, and so takes no memory, but the heap grows by as much more between two collections.
 // A small heap would otherwise be collected every second or two, and each time callers wait.
 const ballastShare, maxBallastBytes = 64, 128 << 20
@@ -47,6 +50,8 @@ func tuneRuntime(role cell.Role) {
 		return // Its loops wake each other only when there is work for them.
 	}
 	if !role.KeepsData() {
+		gatherHeap()
+		adviseHugePages(min(node.MemoryBytes(), hugePageShare*routingHugeBytes))
 		collectLess()
 		threads.FitOnCall()
 		return
