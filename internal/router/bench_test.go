@@ -22,7 +22,7 @@ import (
 //
 //	CELLGATE="taskset -c 0-3 $PWD/cellgate" taskset -c 4-31 go test ./internal/router -run - -bench Capacity -benchtime 5s
 func BenchmarkCapacity(b *testing.B) {
-	const gateways, window = 16, 3000
+	const gateways, window = 16, 10_000
 	program := strings.Fields(os.Getenv("CELLGATE"))
 	if len(program) == 0 {
 		b.Skip("CELLGATE must be the command that runs the program")

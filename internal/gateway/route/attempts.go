@@ -18,6 +18,8 @@ type attemptTable[T any] struct {
 	// late has, in order, the earlier ones that were open when the ring came round.
 	late []slot[T]
 	open int
+	// peak is the most that were open lately. It fades at each trim.
+	peak int
 }
 
 type slot[T any] struct {
@@ -41,6 +43,7 @@ func (t *attemptTable[T]) add(id uint64, value T) {
 	}
 	*s, t.newest = slot[T]{id, true, value}, id
 	t.open++
+	t.peak = max(t.peak, t.open)
 }
 
 func (t *attemptTable[T]) slotOf(id uint64) *slot[T] {
@@ -87,15 +90,16 @@ func (t *attemptTable[T]) all(yield func(uint64, *T) bool) {
 	}
 }
 
-// trim gives back the memory of a burst. It may move any value.
+// trim gives back the memory of a burst, though not between batches that each need it. It may move any value.
 func (t *attemptTable[T]) trim() {
 	t.late = slices.DeleteFunc(t.late, func(s slot[T]) bool { return !s.open })
 	if len(t.late) == 0 {
 		t.late = nil
 	}
-	if len(t.ring) > leastSlots && t.open < len(t.ring)/16 {
+	if len(t.ring) > leastSlots && t.peak < len(t.ring)/16 {
 		t.resize(len(t.ring) / 2)
 	}
+	t.peak = max(t.open, t.peak/2)
 }
 
 func (t *attemptTable[T]) resize(slots int) {
