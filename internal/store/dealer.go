@@ -33,6 +33,8 @@ type dealer struct {
 
 	// The rest belongs to the caller of redeal. needed is the most workers that any period since calmSince has called for.
 	weights [cell.Count]float64
+	// needless is how many workers would find no core.
+	needless int
 	// cores is how many all workers have lately kept busy.
 	cores              float64
 	needed             int
@@ -92,6 +94,7 @@ func (d *dealer) workersFor(now time.Duration, busy []time.Duration) int {
 	if float64(slices.Max(busy)) > fullShare*period {
 		need = len(busy)
 	}
+	need = max(min(need, len(busy)-d.needless), 1)
 	active := int(d.active.Load())
 	d.needed = max(d.needed, need)
 	if need >= active || now-d.calmSince >= calmTime {

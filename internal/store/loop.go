@@ -29,8 +29,9 @@ const (
 	lullRounds = 2
 	// While syncs take less than quickSync, a busy round's packets wait for its own, and so carry what that releases too.
 	quickSync = 2 * time.Millisecond
-	// Chores that have found no gap for maxChoreDelay go ahead of the next round.
-	maxChoreDelay = 2 * maxRound
+	// Chores that have found no gap for choreTurns of their worker's turns go ahead of the next round. So a full
+	// store does more of them at once, and less often.
+	choreTurns, minChoreDelay, maxChoreDelay = 10, 2 * maxRound, 60 * time.Millisecond
 )
 
 // agenda is what is left of the present round. Its lock is taken for each job, and never for a message.
@@ -278,7 +279,9 @@ func (a *agenda) choresOverdue(now time.Duration) bool {
 	return slices.ContainsFunc(a.chores, func(w *worker) bool { return w.choresOverdue(now) })
 }
 
-func (w *worker) choresOverdue(now time.Duration) bool { return now-w.choresSince >= maxChoreDelay }
+func (w *worker) choresOverdue(now time.Duration) bool {
+	return now-w.choresSince >= min(max(choreTurns*w.usual, minChoreDelay), maxChoreDelay)
+}
 
 // doChores leaves what they produce to the next round's sync and packets.
 func (l *loop) doChores(w *worker) {

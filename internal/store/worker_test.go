@@ -49,7 +49,7 @@ func TestChoresThatFindNoGapGoAheadOfTheNextRound(t *testing.T) {
 	s.pacer.manyCores = true
 	l, w := &loop{store: s, agenda: &s.agenda}, newWorker(s)
 	began := clock.Now() - maxChoreDelay
-	w.usual, w.group = maxRound, replica.NewGroup(began, cell.Proc{}, w, nil)
+	w.usual, w.group = maxChoreDelay, replica.NewGroup(began, cell.Proc{}, w, nil)
 	w.inbox.put([]arrival{{m: &msg.OutboxBatch{}}}, 1<<20)
 	if !w.putsOffChores(began) || w.choresOverdue(began+maxChoreDelay-1) {
 		t.Fatal("a batch should wait for the round's packets")

@@ -16,7 +16,7 @@ const (
 	// A copy may hold back a due segment for this share of LogAge before its
 	// entries are moved. Most let go long before, with their next flush.
 	moveAfterShare = 10
-	// A state is flushed at least once in this share of LogAge.
+	// A state is flushed at least once in this share of LogAge, unless callers need the machine.
 	flushAfterShare = 2
 )
 
@@ -39,9 +39,16 @@ func (e *Engine) collectOnce() error {
 		return err
 	}
 	e.checkRoom()
+	// Copies that are overdue catch up at twice the usual pace, and not all at once.
+	flushes := 1 + 2*cell.Count*flushAfterShare*collectInterval/e.opts.LogAge
+	if e.opts.Slowdown != nil && e.opts.Slowdown() > 1 {
+		flushes = 0 // They wait for a lull, or until the log is due to be trimmed.
+	}
 	for id := range e.copies {
 		e.copies[id].recheckLog()
-		e.copies[id].flushIfOld()
+		if e.copies[id].flushIfOld(flushes > 0) {
+			flushes--
+		}
 	}
 	defer e.log.Submit() // What it has moved or carried over.
 	return errors.Join(e.shorten(), e.log.Prepare())
@@ -52,16 +59,20 @@ func (e *Engine) collectOnce() error {
 //
 // The entries that a start found are flushed as soon as they have been applied. So a
 // failover just after the next start has only this process's to wait for.
-func (c *Copy) flushIfOld() {
+func (c *Copy) flushIfOld(hasTime bool) (asked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.state()
 	switch applied, flushed := s.Applied().Position, s.Flushed().Position; {
 	case flushed != c.flushed || applied == flushed || c.flushAt.IsZero():
 		c.flushed, c.flushAt = flushed, c.nextTurn(time.Now())
-	case flushed < c.found && c.found <= applied, !time.Now().Before(c.flushAt):
+	case flushed < c.found && c.found <= applied:
 		s.FlushSoon()
+	case hasTime && !time.Now().Before(c.flushAt):
+		s.FlushSoon()
+		return s.Sound()
 	}
+	return false
 }
 
 // nextTurn spreads the cells' flushes evenly over their period. Copies that began to take writes together would otherwise always flush together.
