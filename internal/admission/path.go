@@ -16,6 +16,8 @@ const (
 	// A path whose delay has been seen to grow may hold storeWait of requests, or on the way to a router,
 	// routerWait. That is less, or a full router would take its own delay for that of its paths.
 	storeWait, routerWait = 80 * time.Millisecond, 20 * time.Millisecond
+	// A few large senders may still fill a router for batchWait, which it needs to gather whole batches.
+	batchWait = 60 * time.Millisecond
 	// One whose pong is only overdue may hold overdueFactor times as much.
 	overdueFactor = 4
 	// spareRate is added to a sender's, so that one with few requests is not held down by a delay that is no queue.
@@ -131,14 +133,24 @@ func (p *Path) checkDistance(now time.Duration) {
 	}
 }
 
-// hasRoom reports whether a request would wait only briefly in the path. One that has fallen silent is not full, but broken.
+// hasRoom reports whether a request would wait only briefly in the path. One that has fallen silent has no
+// more room than before, since its next hop may only be paused, and would be buried as it woke.
 func (p *Path) hasRoom(now time.Duration) bool {
-	if !p.answers(now) || now < p.busyUntil || now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
+	if p.heardAt == 0 || now < p.busyUntil || now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
 		return true
 	}
-	travel, wait := (p.base + p.distance + pingGap).Seconds(), p.allowance(now).Seconds()
+	distance := p.distance
+	if p.ToRouter { // It is near, so a long delay was its own pause.
+		distance = min(distance, storeWait)
+	}
+	travel, wait := (p.base + distance + pingGap).Seconds(), p.allowance(now).Seconds()
 	if now < p.tightUntil { // Equal places in the queue make for equal shares.
-		return float64(p.sent-p.read) < p.rate*travel+(cmp.Or(p.fair, p.rate)+spareRate)*wait+leastBacklog
+		fair := cmp.Or(p.fair, p.rate)
+		places := (fair+spareRate)*wait + leastBacklog
+		if now >= p.hurriedUntil {
+			places = max(places, fair*batchWait.Seconds())
+		}
+		return float64(p.sent-p.read) < p.rate*travel+places
 	}
 	rate := (p.rate + p.usual) / 2
 	return float64(p.sent-p.read) < rate*travel+max(rate, p.fair)*overdueFactor*wait+pingRequests/2
