@@ -39,12 +39,14 @@ type dialler struct {
 	cold []*pool
 }
 
-// lane is the dials of one kind of pool.
+// lane is the dials and the writes of one kind of pool.
 type lane struct {
 	// steps lets one handshake compute until it next waits for its peer.
 	steps chan struct{}
 	// needy are the pools that may lack a dial, in the order of their turns.
 	needy []*pool
+	// unflushed has the shared connections that may have something to write.
+	unflushed []*conn
 }
 
 // dial is the outcome of an attempt to connect.
@@ -183,7 +185,7 @@ func (l *loop) adopt(d dial) {
 		return
 	}
 	p.shared = append(p.shared, d.conn)
-	l.willFlush(d.conn)
+	d.willFlush()
 	l.serveWaiting(p)
 }
 

@@ -129,14 +129,16 @@ func (l *loop) turn(now time.Duration) (next time.Duration) {
 		l.sweep(now)
 	}
 	next = min(l.sendTraffic(now), l.sendLater(l.Elapsed()))
-	l.flush()
+	l.flush(&l.probeLane)
+	l.flush(&l.trafficLane)
+	l.turns++
 	return min(next, l.probeDue)
 }
 
 // worked follows each piece of work that is not the probes'.
 func (l *loop) worked() {
 	l.sinceProbes++
-	if l.sinceProbes == probesEvery {
+	if l.sinceProbes >= probesEvery {
 		l.tendProbes(true)
 	}
 }
@@ -156,6 +158,7 @@ func (l *loop) tendProbes(listen bool) {
 	}
 	l.probesTended, l.sinceProbes = now, 0
 	l.sendProbes(now)
+	l.flush(&l.probeLane)
 }
 
 // wait follows a turn. The loop is deaf for a beat, unless it is behind.
@@ -163,7 +166,7 @@ func (l *loop) wait(began, next time.Duration) {
 	var timeout time.Duration
 	if next > began && len(l.events) < poll.MaxEvents && len(l.dialled) == 0 {
 		l.poller.Sleep(beat)
-		if !l.dialsPending() && len(l.unflushed) == 0 {
+		if !l.dialsPending() && len(l.probeLane.unflushed)+len(l.trafficLane.unflushed) == 0 {
 			timeout = max(0, min(next, began+longestWait)-l.Elapsed())
 		}
 	}

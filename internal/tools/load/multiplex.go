@@ -18,10 +18,8 @@ type multiplexing struct {
 	// calls and callDeadlines are indexed by call.index. A deadline is zero unless its call is in progress.
 	calls, spareCalls []*call
 	callDeadlines     []time.Duration
-	// unflushed has the connections that may have something to write.
-	unflushed []*conn
-	turns     int
-	input     [64 << 10]byte
+	turns             int
+	input             [64 << 10]byte
 }
 
 // shared is the state of an HTTP/2 connection.
@@ -85,7 +83,7 @@ func (l *loop) sendCall(c *conn, j *job) {
 	call.conn, call.job, call.sent = c, *j, l.Elapsed()
 	l.callDeadlines[call.index], c.silentSince = cmp.Or(j.hangUp, call.sent+answerTimeout), cmp.Or(c.silentSince, call.sent)
 	c.multiplex.Send(&call.Call, l.client.Run, &j.Request)
-	l.willFlush(c)
+	c.willFlush()
 }
 
 // Answered implements caller.Caller.
@@ -103,30 +101,36 @@ func (c *call) Failed(ignored bool) {
 func (c *call) end(o outcome) {
 	l := c.loop
 	l.callDeadlines[c.index] = 0
+	l.sinceProbes++
 	l.finish(c.conn.pool.gateway, &c.job, o, c.sent, l.Elapsed())
 	l.spareCalls = append(l.spareCalls, c)
 }
 
 func (l *loop) receiveShared(c *conn) {
 	c.silentSince = 0
-	if c.multiplex.Receive(l.input[:]) != nil {
+	// After a failover thousands of answers come at once, and the probes' with them.
+	between := func() {
+		if !c.pool.isProbes() && l.sinceProbes >= probesEvery {
+			l.tendProbes(true)
+		}
+	}
+	if c.multiplex.Receive(l.input[:], between) != nil {
 		l.close(c)
 		return
 	}
-	l.willFlush(c)
+	c.willFlush()
 	l.serveWaiting(c.pool)
 }
 
-func (l *loop) willFlush(c *conn) {
+func (c *conn) willFlush() {
 	if !c.unflushed {
-		c.unflushed, l.unflushed = true, append(l.unflushed, c)
+		c.unflushed, c.pool.lane.unflushed = true, append(c.pool.lane.unflushed, c)
 	}
 }
 
-// flush ends a turn. What a socket has no room for is tried again in the next.
-func (l *loop) flush() {
-	l.turns++
-	l.unflushed = slices.DeleteFunc(l.unflushed, func(c *conn) bool {
+// flush writes to a lane's connections. What a socket has no room for is tried again the next time.
+func (l *loop) flush(lane *lane) {
+	lane.unflushed = slices.DeleteFunc(lane.unflushed, func(c *conn) bool {
 		if c.closed {
 			return true
 		}
@@ -145,7 +149,7 @@ func (l *loop) sweepCalls(now time.Duration) {
 		if deadline != 0 && deadline < now {
 			c := l.calls[i]
 			c.HangUp()
-			l.willFlush(c.conn)
+			c.conn.willFlush()
 			c.Failed(false)
 		}
 	}

@@ -119,8 +119,9 @@ func (m *Multiplex) Flush() (all bool, err error) {
 }
 
 // Receive reads what has arrived through buf, and tells the Callers. A Flush must follow.
-func (m *Multiplex) Receive(buf []byte) error {
-	for m.socket.dry = false; ; {
+// It calls between after each read, when buf is free for other use.
+func (m *Multiplex) Receive(buf []byte, between func()) error {
+	for m.socket.dry = false; ; between() {
 		n, err := m.conn.Read(buf)
 		if err := m.session.Receive(buf[:n]); err != nil {
 			return err
