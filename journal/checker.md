@@ -49,3 +49,5 @@ By the workload's distribution, 150 million attempts on 400 million users touch 
 
 On four busy cores shared with the lab, 482,000 ledgers took 9.2 s against 17.0, of which 2 s are a fixed wait. On 32 idle cores with five stores and 40 million users, 15 million attempts on 11.4 million ledgers took 39.8 s and 722 MiB.
 Each is one run. Ten times that would be under seven minutes and about 7 GiB, but **it has not been run,** and those ledgers were short and in memory. The checker uses HTTP/1.1 until a gateway offers HTTP/2, so it still works through proxies and on earlier releases.
+
+Later, on five crowded cores shared with the lab, 1.65 million ledgers of 8 million users took 19 s and 109 MiB, and 15 µs of the checker's CPU each. Its profile is flat, and its memory follows the attempts of the cells in hand, never the users.

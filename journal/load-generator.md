@@ -138,3 +138,10 @@ Headers are also read in place. The two were not timed apart. Three runs each, i
 | `go-faster/jx` for answers, which are a sixth of the cost over HTTP/2 | `BenchmarkPage` took 13.3, 13.7 and 11.5 µs against 9.1, 18.5 and 14.8, on a crowded machine. That is no clear gain, for three more modules in the program |
 | A digest of a page's bytes, with no parsing. Not built | It would save about 1 µs, but tie the checker to one way of writing JSON |
 | Using the idle connections less often. Not built | It would warm the gateways' caches too, and so lighten the run |
+
+**Probes behind a burst.** Over HTTP/2 the loop tended its probes after 32 connections, each of which may bring thousands of answers, and wrote them only at the end of a turn. Held requests are all answered as a failover ends, so that wait counted in the outage.
+It now tends and writes them between reads. Six processes each sent 100,000 requests/s with TLS through a cut, in three runs of each build. The longest that one ignored its probes had been 22 to 62 ms, and is now **8 or 9,** which is its idle wait.
+Each took 0.75 to 0.81 of a core. With the machine full, 2 to 9% of its attempts were late, so `bench` still gives a process 75,000.
+
+**What limits a cut on 32 cores.** Four to seven cores are idle at these rates, and no process is at its limit. By arithmetic, a failover at 280,000/s holds about 39,000 requests, which cost over three core-seconds at their release, and the probes queue among them.
+We take that for the 0.05 to 0.15 s by which these outages exceed a calm lab's. At 600,000/s the three runs after the longer rest had outages of 0.45, 0.56 and 0.55 s, and failed nothing.
