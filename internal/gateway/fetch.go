@@ -19,6 +19,7 @@ func (d *dispatcher) fetch(letters []shard.Letter) {
 		if reply, ok := l.Message.(*msg.Reply); ok {
 			replies = append(replies, reply.ID)
 			prefetch.Value(d.SlotOf(reply.ID))
+			prefetch.Bytes(reply.Body)
 			d.fetchCell(reply.Cell)
 		}
 	}

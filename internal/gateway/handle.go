@@ -92,7 +92,7 @@ func (x *exchange) safely(step func() *problem) (p *problem) {
 	return step()
 }
 
-// accept checks a whole request, and keeps all that is needed of it.
+// accept checks a whole request, and keeps all that is needed of it. It takes no step, and so answers no other.
 func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	g := x.gateway
 	x.endpoint = g.api.find(&r.path, method)
@@ -114,11 +114,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	}
 	x.request, x.items, p = r.parse(x.endpoint)
 	x.awaits = r.command.Await
-	switch {
-	case p != nil:
-	case !x.endpoint.needsCell():
-		p = g.answerAlone(x.endpoint, x.answer())
-	case r.command.Scope != "":
+	if p == nil && r.command.Scope != "" {
 		_, p = g.authorize(r.headers.authorization, newNeed(x.endpoint.token, []string{r.command.Scope}))
 	}
 	return p
@@ -126,6 +122,9 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 
 // proceed answers a request that has been read, or has a home run it.
 func (x *exchange) proceed(p *problem, inTurn bool) {
+	if p == nil && !x.endpoint.needsCell() {
+		p = x.safely(func() *problem { return x.gateway.answerAlone(x.endpoint, x.answer()) })
+	}
 	if p == nil && x.endpoint.Name == "readyz" && x.gateway.unsure() {
 		x.socket.Go(x.respondWhenSure)
 		return

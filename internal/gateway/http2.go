@@ -45,7 +45,7 @@ type multiplex struct {
 	hearing
 	swamp
 
-	// mu is not held while a request is checked or submitted, since that may answer another.
+	// mu is not held while a request is started, since that may answer another.
 	mu      sync.Mutex
 	session *h2.Session
 	// awake says that Ready is running or will be called, so that new output needs no nudge.

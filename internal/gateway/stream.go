@@ -28,8 +28,9 @@ type stream struct {
 	gone atomic.Bool
 	// whole says that no more of the request is wanted.
 	whole bool
-	// in is borrowed until the request has been checked.
-	in *incoming
+	// in is borrowed until then. refusal is the answer, if that is then clear.
+	in      *incoming
+	refusal *problem
 	// entry is where the session first kept the stream.
 	entry *h2.Entry
 	exchange
@@ -42,8 +43,6 @@ type incoming struct {
 	method, text, body []byte
 	// length is the Content-Length, or -1.
 	length int64
-	// refusal is the answer, if that was clear before the request was checked.
-	refusal *problem
 }
 
 var (
@@ -82,11 +81,20 @@ func (s *stream) malformed() {
 	s.Reset(http2.ErrCodeProtocol)
 }
 
-// finish has the request started, or refused, once the connection's input has been read.
+// finish has the request started, or refused, once the connection's input has been read. It
+// checks it at once, so that the next can be read into the same memory while that is in the cache.
 func (s *stream) finish(refusal *problem) {
-	if !s.whole {
-		s.whole, s.in.refusal, s.conn.finished = true, refusal, append(s.conn.finished, s)
+	if s.whole {
+		return
 	}
+	in := s.in
+	s.whole, s.in, s.reading = true, nil, s.conn.now.Sub(s.began)
+	if refusal == nil && !s.gone.Load() {
+		in.request.text = in.body
+		refusal = s.safely(func() *problem { return s.accept(in.request, in.method) })
+	}
+	in.release()
+	s.refusal, s.conn.finished = refusal, append(s.conn.finished, s)
 }
 
 // Headers implements h2.Receiver.
@@ -260,18 +268,10 @@ func (s *stream) keptBytes() int {
 	return streamBytes + cap(s.in.text) + min(cap(s.in.body), largeRequestBytes)
 }
 
-// start checks a request that has been read, and answers it or has it run.
+// start answers a request that has been checked, or has it run.
 func (s *stream) start(inTurn bool) {
-	in, p, gone := s.in, s.in.refusal, s.gone.Load()
-	s.reading = s.conn.now.Sub(s.began)
-	if p == nil && !gone {
-		in.request.text = in.body
-		p = s.safely(func() *problem { return s.accept(in.request, in.method) })
-	}
-	s.in = nil
-	in.release()
-	if !gone {
-		s.proceed(p, inTurn)
+	if !s.gone.Load() {
+		s.proceed(s.refusal, inTurn)
 		return
 	}
 	s.endLarge()
