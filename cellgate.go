@@ -86,7 +86,7 @@ type Table struct {
 // Audit checks rules that span a cell or the cluster, such as that no money is made.
 type Audit struct {
 	// Summarize runs in a store. It reads a cell's state, which does not change
-	// meanwhile, and returns JSON of at most a few megabytes.
+	// meanwhile, and returns JSON of at most a few megabytes. It and the next two may run for several cells at once.
 	Summarize func(id Cell, state kv.Reader) ([]byte, error)
 	// Checkpoint and SummarizeSince, if both are set, spare a routine `verify` the rows that it has read before. In their
 	// state, Get sees every row, but Scan sees the append-only ones only from an earlier checkpoint on. That is nil at first.

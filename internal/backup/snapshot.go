@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -20,37 +21,65 @@ const (
 	minLogBytes   = 16 << 20
 	partBytes     = 4 << 20
 	// After each step a snapshot rests, for so many times as long as it has worked:
-	// firstRest while the cell has none, which holds back every cut, and laterRest otherwise.
+	// firstRest while the cell has none, which holds back every cut, and laterRest otherwise. An idle store takes first ones without rests.
 	firstRest, laterRest = 3, 50
 	maxRest              = 500 * time.Millisecond
 )
 
-// uploadSnapshots takes those that are due, one at a time.
+// uploadSnapshots takes those that are due: one at a time, but for the first ones of an idle store.
 func (u *Uploader) uploadSnapshots(ctx context.Context, j *job) {
-	var tried [cell.Count]bool
-	for c, ok := u.nextSnapshot(j, &tried); ok && u.current() == j; c, ok = u.nextSnapshot(j, &tried) {
-		s, err := u.uploadSnapshot(ctx, j, c)
-		if errors.Is(err, errOvertaken) || errors.Is(err, integrity.ErrWrong) { // A wrong copy stands down, and says so itself.
-			continue
+	var tried [cell.Count]bool // Guarded by u.mu.
+	var failed atomic.Bool
+	u.snapshotters.Run(func(stay func() bool) {
+		for !failed.Load() && stay() {
+			c, ok := u.nextSnapshot(j, &tried)
+			if !ok || u.current() != j {
+				return
+			}
+			switch s, err := u.uploadSnapshot(ctx, j, c); {
+			case errors.Is(err, errOvertaken), errors.Is(err, integrity.ErrWrong): // A wrong copy stands down, and says so itself.
+			case err != nil:
+				failed.Store(true)
+				u.report(j, &j.snapshotFailure, err)
+			default:
+				u.adopt(j, c, *s)
+				u.noteSuccess(j, &failed)
+			}
 		}
-		u.noteSnapshot(j, err)
-		if err != nil {
-			clock.Sleep(ctx, assignedFor)
-			break
-		}
-		u.adopt(j, c, *s)
+	})
+	if failed.Load() {
+		clock.Sleep(ctx, assignedFor)
 	}
 }
 
-// noteSnapshot leaves a success to the next bundle's report.
-func (u *Uploader) noteSnapshot(j *job, err error) {
-	if err != nil {
-		u.report(j, &j.snapshotFailure, err)
-		return
+// spareCores returns the idle ones while a cell holds back every cut.
+func (u *Uploader) spareCores() int {
+	u.mu.Lock()
+	wanted := u.job != nil && u.job.lacksSnapshot()
+	u.mu.Unlock()
+	if !wanted || u.IdleCores == nil {
+		return 0
 	}
+	return u.IdleCores()
+}
+
+// lacksSnapshot reports whether one of the store's cells has none.
+func (j *job) lacksSnapshot() bool {
+	for i := range j.cells {
+		if c := &j.cells[i]; len(c.head.Snapshots) == 0 && c.assigned() {
+			return true
+		}
+	}
+	return false
+}
+
+// noteSuccess leaves it to the next bundle's report, unless another snapshot has just failed.
+func (u *Uploader) noteSuccess(j *job, failed *atomic.Bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	j.snapshotFailure = nil
+	if !failed.Load() {
+		j.snapshotFailure = nil
+	}
 }
 
 // nextSnapshot puts the cells that have none first.
@@ -86,10 +115,8 @@ var errOvertaken = errors.New("the cell has moved on")
 func (u *Uploader) wanted(j *job, c *uploaded) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for i := range j.cells {
-		if other := &j.cells[i]; len(c.head.Snapshots) > 0 && other.assigned() && len(other.head.Snapshots) == 0 {
-			return false
-		}
+	if len(c.head.Snapshots) > 0 && j.lacksSnapshot() {
+		return false
 	}
 	now := &j.cells[c.head.Cell]
 	return u.job == j && now.breaks == c.breaks && now.assigned()
@@ -139,7 +166,7 @@ func (u *Uploader) rests(ctx context.Context, j *job, c *uploaded) func(worked t
 		factor = firstRest
 	}
 	return func(worked time.Duration) error {
-		rest := min(factor*worked, maxRest)
+		rest := min(factor*worked, maxRest) * time.Duration(u.snapshotters.Sharers())
 		if u.Slowdown != nil {
 			rest *= u.Slowdown()
 		}

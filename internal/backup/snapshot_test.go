@@ -82,6 +82,25 @@ func TestAStateIsArchivedOnlyIfItAddsUpToTheLogsDigests(t *testing.T) {
 	}
 }
 
+func TestOnlyFirstSnapshotsTakeAnIdleStoresCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newBench(t)
+		b.uploader.IdleCores = func() int { return 3 }
+		rested := func() time.Duration {
+			began := time.Now()
+			_ = b.uploader.rests(t.Context(), b.uploader.current(), new(uploaded))(time.Millisecond)
+			return time.Since(began)
+		}
+		if spare, rest := b.uploader.spareCores(), rested(); spare != 0 || rest == 0 {
+			t.Errorf("with a snapshot of every cell, %d cores are spare and a step earns a rest of %v", spare, rest)
+		}
+		b.uploader.Hear(&msg.BackupOrder{Archive: b.archive.ID, URL: b.archive.URL, Cut: b.cut, Heads: []msg.Head{{Cell: 1}}})
+		if spare, rest := b.uploader.spareCores(), rested(); spare != 3 || rest != 0 {
+			t.Errorf("while a cell has none, %d cores are spare and a step earns a rest of %v", spare, rest)
+		}
+	})
+}
+
 func TestSnapshotsGiveWayToCallersAndStillEnd(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newBench(t)

@@ -28,6 +28,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/crew"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -77,11 +78,16 @@ type Uploader struct {
 	// Slowdown, if set before Run, multiplies the rests of snapshots while callers need the store.
 	// The log never waits for it: that bounds what a disaster can lose.
 	Slowdown func() time.Duration
+	// IdleCores, if set before Run, returns how many cores callers leave to first snapshots.
+	IdleCores func() int
 
 	store Store
 	log   *slog.Logger
 	// bundleDue and snapshotDue wake the two goroutines.
 	bundleDue, snapshotDue chan struct{}
+
+	// snapshotters take the snapshots.
+	snapshotters crew.Crew
 
 	mu  sync.Mutex
 	job *job
@@ -130,7 +136,9 @@ func without(h msg.Head, spoilt []string) msg.Head {
 
 // NewUploader returns an Uploader, which Run sets going.
 func NewUploader(store Store, log *slog.Logger) *Uploader {
-	return &Uploader{store: store, log: log, bundleDue: make(chan struct{}, 1), snapshotDue: make(chan struct{}, 1)}
+	u := &Uploader{store: store, log: log, bundleDue: make(chan struct{}, 1), snapshotDue: make(chan struct{}, 1)}
+	u.snapshotters.Spare = u.spareCores
+	return u
 }
 
 // Hear takes an order without waiting. Every member sends much the same one.

@@ -193,7 +193,8 @@ func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began t
 	var said string
 	var watch admin.CutWatch
 	for wellAt, saidAt := began, began; ; {
-		if !clock.Sleep(ctx, 200*time.Millisecond) {
+		// Each status costs every member some work, and a large cluster's first cut takes minutes.
+		if !clock.Sleep(ctx, min(max(time.Since(began)/20, 200*time.Millisecond), time.Second)) {
 			return errors.New("no longer waiting; the backup goes on, see `backup status`")
 		}
 		s, err := c.Status(ctx)

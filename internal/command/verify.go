@@ -24,7 +24,8 @@ const exitPartial = 4
 func verifyCommand(app cellgate.App) *cobra.Command {
 	var percent uint
 	var all bool
-	cmd := operatorCommand(&cobra.Command{
+	var cmd *cobra.Command
+	cmd = operatorCommand(&cobra.Command{
 		Use:   "verify [CELL]",
 		Short: "Compare each cell's copies and audit the application's data, while traffic runs",
 		Long: `Compare each cell's copies and audit the application's data, while traffic runs.
@@ -42,7 +43,7 @@ or a force has not been signed off; and with 4 if it could not check everything,
 		if percent < 1 || percent > 100 {
 			return exitError{exitUsage, errors.New("--cpu is a percentage of one core, from 1 to 100")}
 		}
-		options := verify.Options{Share: float64(percent) / 100, All: all}
+		options := verify.Options{Share: float64(percent) / 100, UseIdle: !cmd.Flags().Changed("cpu"), All: all}
 		if len(args) > 0 {
 			var err error
 			options.Only, err = parseCell(args[0])
@@ -70,7 +71,7 @@ or a force has not been signed off; and with 4 if it could not check everything,
 		return nil
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "read all of history again")
-	cmd.Flags().UintVar(&percent, "cpu", 25, "the `percent` of one core that each store may spend on it")
+	cmd.Flags().UintVar(&percent, "cpu", 25, "the `percent` of one core that each store may spend on it; unless this is given, an idle store uses more")
 	return cmd
 }
 

@@ -4,6 +4,14 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
+)
+
+const (
+	// A store counts as idle below idleWork of Load.Work, which is about 400 requests a second.
+	idleWork = 1000
+	// maxIdleCores bounds the memory of the work on them: a snapshot holds about 50 MB.
+	maxIdleCores = 8
 )
 
 // pressure is the signal by which all other work gives way to callers.
@@ -20,6 +28,14 @@ func (s *store) pressure() admission.Pressure {
 // slowdown multiplies the rests of all work in the background. It is bounded, so that work ends under any load.
 func (s *store) slowdown() time.Duration {
 	return [...]time.Duration{admission.Calm: 1, admission.Busy: 4, admission.Full: 8}[s.pressure()]
+}
+
+// idleCores is how many cores a first snapshot or a verify may use without resting. One is always left to callers.
+func (s *store) idleCores() int {
+	if s.meter.workRate() >= idleWork || s.pressure() != admission.Calm {
+		return 0
+	}
+	return min(threads.Most-1, maxIdleCores)
 }
 
 // holdBackground slows copying before any request is shed, and handshakes once some are.

@@ -134,6 +134,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
 	s.auditor.MemoDir, s.auditor.Slowdown = filepath.Join(n.Self.DataDir, "verified"), s.slowdown
+	s.auditor.IdleCores = s.idleCores
 	err = s.serve(ctx)
 	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
 	s.auditor.Close()
@@ -147,7 +148,7 @@ func (s *store) serve(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
-	s.uploader.Slowdown = s.slowdown
+	s.uploader.Slowdown, s.uploader.IdleCores = s.slowdown, s.idleCores
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()

@@ -40,6 +40,8 @@ type Cluster interface {
 type Options struct {
 	// Share is the part of one core that each store may use, above 0 and up to 1.
 	Share float64
+	// UseIdle lets a store that has next to no callers use its other cores too, without rests.
+	UseIdle bool
 	// All has every row read, and not only the hot state and what is new to each store since the last run.
 	All bool
 	// Only, if set, is the one cell to check. Its transfers with others are then left out.
@@ -191,7 +193,7 @@ func memberFor(cluster Cluster, s *admin.Status, store admin.Store) string {
 func (r *run) enlist(s *admin.Status) {
 	id := rand.Uint64()
 	for _, store := range s.Stores {
-		p := &party{store: store.Name, member: memberFor(r.cluster, s, store), heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share, All: r.All}}
+		p := &party{store: store.Name, member: memberFor(r.cluster, s, store), heardAt: r.start, order: audit.Order{Version: audit.Version, Run: id, Share: r.Share, UseIdle: r.UseIdle, All: r.All}}
 		if !store.Alive {
 			p.err = fmt.Errorf("the store is %s", store.Health)
 		}

@@ -133,6 +133,67 @@ func TestARunOnAStalledDiskEndsAndMakesWay(t *testing.T) {
 	})
 }
 
+// slowStore has cells with as many rows as their numbers. Each takes a second to open, and the lower ones take the longest to read.
+type slowStore struct{ emptyStore }
+
+type slowView struct{ memoryView }
+
+func (v slowView) CheckFiles(func() error) error {
+	time.Sleep(time.Second - time.Duration(len(v.Memory))*time.Millisecond)
+	return nil
+}
+
+func (*slowStore) Marks(context.Context) (marks [cell.Count]cell.Mark, _ error) { return marks, nil }
+
+func (s *slowStore) View(id cell.ID) (View, error) {
+	time.Sleep(time.Second)
+	s.open.Add(1)
+	rows := kv.Memory{}
+	for i := range id {
+		rows[fmt.Sprint("key", i)] = []byte("value")
+	}
+	return slowView{memoryView{rows, &s.open}}, nil
+}
+
+func TestARunUsesIdleCoresOnlyIfItMayAndKeepsItsOrder(t *testing.T) {
+	const cells = 16
+	for _, c := range []struct {
+		useIdle            bool
+		idleCores, seconds int
+	}{{true, 4, 1 + cells/4}, {true, 0, 2 * cells}, {false, 4, 2 * cells}} {
+		synctest.Test(t, func(t *testing.T) {
+			store, began := new(slowStore), time.Now()
+			a := NewAuditor(nil, store, new(Losses))
+			a.IdleCores = func() int { return c.idleCores }
+			o := Order{Version: Version, Share: 1, UseIdle: c.useIdle}
+			for id := range cells {
+				o.Cells = append(o.Cells, id)
+			}
+			for ; o.Have < cells; time.Sleep(10 * time.Millisecond) {
+				encoded, _ := json.Marshal(o)
+				r, err := a.take(encoded)
+				if err != nil {
+					t.Fatal(err)
+				}
+				for _, f := range r.Findings {
+					if f.Keys != int64(o.Have) {
+						t.Errorf("%+v: the finding for cell %d is %+v", c, o.Have, f)
+					}
+					o.Have++
+				}
+				o.MarkAt, o.Targets = 1, make([]Target, cells)
+				if r.Marks == nil {
+					o.Targets = nil
+				}
+			}
+			a.Close()
+			if took := time.Since(began).Round(time.Second); took != time.Duration(c.seconds)*time.Second || store.open.Load() != 0 {
+				t.Errorf("%+v: it took %v, and left %d views open", c, took, store.open.Load())
+			}
+		})
+	}
+}
+
 func TestThePacerWorksItsShare(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()

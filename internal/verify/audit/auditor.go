@@ -8,12 +8,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/crew"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -31,6 +33,8 @@ const (
 	maxRolledBytes = 256 << 20
 	changeBytes    = 64
 	maxFindings    = 16
+	// pinsPerCore views are opened at once on each idle core, since each mostly waits for a flush's syncs.
+	pinsPerCore = 4
 )
 
 var (
@@ -67,6 +71,8 @@ type Auditor struct {
 	MemoDir string
 	// Slowdown, if set, divides a run's share while callers need the store.
 	Slowdown func() time.Duration
+	// IdleCores, if set, returns how many cores callers leave to a run that may use them.
+	IdleCores func() int
 
 	rules  *cellgate.Audit
 	copies Copies
@@ -245,38 +251,79 @@ func (s *subject) release(err error) {
 
 // work goes through the four stages, unless ctx ends first.
 func (a *audit) work(ctx context.Context) {
-	pace := &pacer{ctx: ctx, share: a.first.Share, since: time.Now(), watchdog: time.AfterFunc(stallAfter, func() { a.stop(errStalled) })}
-	defer pace.watchdog.Stop()
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	pace.processorTime, pace.usedBefore = threadTime, threadTime()
 	subjects := make([]subject, len(a.first.Cells))
-	for i := 0; i < len(subjects) && pace.rest(); i++ {
+	defer func() {
+		for i := range subjects {
+			subjects[i].release(nil)
+		}
+	}()
+	a.eachCopy(ctx, pinsPerCore, func(i int, _ *pacer) {
 		s := &subjects[i]
 		s.id = cell.ID(a.first.Cells[i])
 		s.view, s.err = a.copies.View(s.id)
-		defer s.release(nil)
 		a.update(func() { a.pinned++ })
-	}
-	if !a.mark(pace) {
-		return
-	}
-	targets, ok := await(pace, a.targets)
+	})
+	var targets []Target
+	var ok bool
+	a.withPacer(ctx, &crew.Crew{Spare: a.spare(1)}, func(pace *pacer) {
+		if a.mark(pace) {
+			targets, ok = await(pace, a.targets)
+		}
+		if ok { // All are rolled before any is read, as the log is kept for only so long.
+			r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
+			r.rollAll(subjects, targets)
+		}
+	})
 	if !ok {
 		return
 	}
-	// All are rolled before any is read, as the log is kept for only so long.
-	r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
-	r.rollAll(subjects, targets)
-	pace.slowdown = a.Slowdown // Until now, any delay would have added to what must be rolled.
-	for i := range subjects {
+	found := make([]*Finding, len(subjects))
+	a.eachCopy(ctx, 1, func(i int, pace *pacer) {
+		pace.slowdown = a.Slowdown // Until now, any delay would have added to what must be rolled.
 		finding := a.read(&subjects[i], pace, targets[i].Summarize)
 		subjects[i].release(nil)
-		if ctx.Err() != nil {
-			return
-		}
-		a.update(func() { a.findings = append(a.findings, finding) })
+		a.update(func() { // Findings are reported in the order of the cells.
+			found[i] = &finding
+			for n := len(a.findings); n < len(found) && found[n] != nil && ctx.Err() == nil; n++ {
+				a.findings = append(a.findings, *found[n])
+			}
+		})
+	})
+}
+
+// spare returns a crew's Spare, with so many workers for each core.
+func (a *audit) spare(perCore int) func() int {
+	if !a.first.UseIdle || a.IdleCores == nil {
+		return nil
 	}
+	return func() int { return perCore * a.IdleCores() }
+}
+
+// eachCopy calls do with the index of each of the run's cells, until ctx ends.
+func (a *audit) eachCopy(ctx context.Context, perCore int, do func(i int, pace *pacer)) {
+	var taken atomic.Int64
+	workers := &crew.Crew{Spare: a.spare(perCore)}
+	workers.Run(func(stay func() bool) {
+		a.withPacer(ctx, workers, func(pace *pacer) {
+			for pace.rest() && stay() {
+				i := int(taken.Add(1)) - 1
+				if i >= len(a.first.Cells) {
+					return
+				}
+				do(i, pace)
+			}
+		})
+	})
+}
+
+// withPacer runs one worker's work, and gives the run up if that stalls.
+func (a *audit) withPacer(ctx context.Context, workers *crew.Crew, work func(*pacer)) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	pace := &pacer{ctx: ctx, share: a.first.Share, sharers: workers.Sharers, since: time.Now(), processorTime: threadTime, usedBefore: threadTime()}
+	pace.watchdog = time.AfterFunc(stallAfter, func() { a.stop(errStalled) })
+	defer pace.watchdog.Stop()
+	work(pace)
 }
 
 func (a *audit) mark(pace *pacer) bool {

@@ -21,6 +21,8 @@ type Order struct {
 	Cells []int `json:"cells"`
 	// Share is the part of its time, above 0 and up to 1, that the auditor works.
 	Share float64 `json:"share"`
+	// UseIdle lifts that limit while the store has next to no callers.
+	UseIdle bool `json:"use_idle,omitempty"`
 	// All asks for everything to be read, and not only what is hot or new.
 	All bool `json:"all,omitempty"`
 	// MarkAt is the instant of marking, on the store's clock.

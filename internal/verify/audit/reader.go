@@ -88,7 +88,9 @@ type pacer struct {
 	share float64
 	// slowdown, if set, divides the share.
 	slowdown func() time.Duration
-	since    time.Time
+	// sharers, if set, is that of the goroutine's crew.
+	sharers func() int
+	since   time.Time
 	// processorTime, if set, is that of the goroutine's thread. It was usedBefore at the last rest.
 	processorTime func() time.Duration
 	usedBefore    time.Duration
@@ -114,6 +116,13 @@ func (p *pacer) rest() bool {
 	share, worked := p.share, min(passed, maxBurst)
 	if p.slowdown != nil {
 		share /= float64(p.slowdown())
+	}
+	if p.sharers != nil {
+		if n := p.sharers(); n > 0 {
+			share /= float64(n)
+		} else {
+			share = 1
+		}
 	}
 	rest := time.Duration(float64(worked) * (1/share - 1))
 	if p.processorTime != nil {
