@@ -58,7 +58,7 @@ func (f Format) appendValue(buf []byte, value any) ([]byte, error) {
 	case int64:
 		return strconv.AppendInt(buf, v, 10), nil
 	case time.Time:
-		return append(v.UTC().AppendFormat(append(buf, '"'), "2006-01-02T15:04:05.000000Z"), '"'), nil
+		return append(appendTime(append(buf, '"'), v), '"'), nil
 	case string:
 		if f == CSV {
 			return appendCSVText(buf, v), nil
@@ -69,6 +69,15 @@ func (f Format) appendValue(buf []byte, value any) ([]byte, error) {
 	return nil, fmt.Errorf("the application gave a value of type %T", value)
 }
 
+// appendTime gives a time in UTC, with six decimals. Package time writes RFC 3339 several times faster than any other layout.
+func appendTime(buf []byte, t time.Time) []byte {
+	buf = t.UTC().AppendFormat(buf, time.RFC3339)
+	point := len(buf) - len("Z")
+	buf = strconv.AppendInt(buf[:point], int64(1e6+t.Nanosecond()/1e3), 10)
+	buf[point] = '.' // In place of the 1 that kept the leading zeros.
+	return append(buf, 'Z')
+}
+
 // formulaStarts has what makes a spreadsheet run a field, also in the full-width forms.
 const formulaStarts = "=+-@＝＋－＠"
 
@@ -76,8 +85,11 @@ const formulaStarts = "=+-@＝＋－＠"
 // apostrophe before a formula, and before another apostrophe so that one can always be taken off.
 func appendCSVText(buf []byte, text string) []byte {
 	buf = append(buf, '"')
-	if first, _ := utf8.DecodeRuneInString(text); strings.ContainsRune(formulaStarts+"'", first) || unicode.IsSpace(first) {
+	if first, _ := utf8.DecodeRuneInString(text); text != "" && !unicode.IsLetter(first) && (strings.ContainsRune(formulaStarts+"'", first) || unicode.IsSpace(first)) {
 		buf = append(buf, '\'')
 	}
-	return append(append(buf, strings.ReplaceAll(text, `"`, `""`)...), '"')
+	if strings.IndexByte(text, '"') >= 0 {
+		text = strings.ReplaceAll(text, `"`, `""`)
+	}
+	return append(append(buf, text...), '"')
 }

@@ -5,7 +5,16 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 )
+
+func TestTimesHaveSixDecimals(t *testing.T) {
+	for _, at := range []time.Time{{}, time.Unix(-1, 999), time.Unix(1.8e9, 1000), time.Unix(1.8e9, 999999999).In(time.FixedZone("", 3600)), time.Unix(1e12, 5e8)} {
+		if got, want := string(appendTime([]byte("x"), at)), at.UTC().Format("x2006-01-02T15:04:05.000000Z"); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
 
 func TestTextStaysText(t *testing.T) {
 	for text, inCSV := range map[string]string{

@@ -22,6 +22,9 @@ import (
 // timeLayout is RFC 3339, as --at takes it.
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
+// exportBallastBytes is like a store's ballast. An export's rows are all garbage, and its heap is small.
+const exportBallastBytes = 32 << 20
+
 // source is an archive and a time in it, as flags give them.
 type source struct{ url, at string }
 
@@ -163,6 +166,7 @@ that no spreadsheet runs it. JSON Lines has text exactly.`,
 		if err != nil {
 			return err
 		}
+		ballast = make([]byte, exportBallastBytes)
 		export := backup.Export{Archive: a, Table: app.Tables[i], Format: backup.Format(format), Out: cmd.OutOrStdout()}
 		export.Note = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
 		if cursor != "" {

@@ -234,14 +234,23 @@ func eachAppKey(changes kv.Changes, visit func(key, value []byte) error) (err er
 	return err
 }
 
-func eachAppKeyBackwards(changes kv.Changes, visit func(key, value []byte) error) error {
-	var pairs [][2][]byte
-	err := eachAppKey(changes, func(key, value []byte) error {
-		pairs = append(pairs, [2][]byte{key, value})
-		return nil
-	})
-	for i := len(pairs) - 1; i >= 0 && err == nil; i-- {
-		err = visit(pairs[i][0], pairs[i][1])
+// eachAppKeyBackwards notes only where each key starts, which gives the collector nothing to trace. An object is far below 4 GiB.
+func eachAppKeyBackwards(changes kv.Changes, visit func(key, value []byte) error) (err error) {
+	var starts []uint32
+	for rest := changes; len(rest) > 0; {
+		start := uint32(len(changes) - len(rest))
+		var key []byte
+		key, _, rest = rest.Cut()
+		if len(key) == 0 {
+			return codec.ErrMalformed
+		}
+		if replica.IsAppKey(key) {
+			starts = append(starts, start)
+		}
+	}
+	for i := len(starts) - 1; i >= 0 && err == nil; i-- {
+		key, value, _ := changes[starts[i]:].Cut()
+		err = visit(key, value)
 	}
 	return err
 }
