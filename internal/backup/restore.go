@@ -23,8 +23,10 @@ import (
 )
 
 const (
-	// cellsAtOnce covers the round trip of each one's commits, and is within a member's limit on calls.
+	// cellsAtOnce are read and loaded together, which covers the round trip of each one's commits.
 	cellsAtOnce = 48
+	// callsPerMember is within a member's limit. Steps without rows wait only for that.
+	callsPerMember = 56
 	// A step has at most batchBytes of changes, or one larger change alone.
 	batchBytes = 512 << 10
 	// A step is tried for stepPatience, which outlasts a failover that is followed by another.
@@ -45,6 +47,8 @@ type Restore struct {
 	restUntil atomic.Pointer[time.Time]
 	// excess bounds what the steps under way have beyond batchBytes. A member drops what overfills its queue for a store.
 	excess *semaphore.Weighted
+	// calls has a *semaphore.Weighted for each member's name.
+	calls sync.Map
 
 	mu          sync.Mutex
 	status      *admin.Status
@@ -72,7 +76,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	// The logs are read first: a fault there then leaves the cluster as it was.
 	reader.Prefetch(ctx, m.OldestSeq(), func() { r.advance(0) })
 	var origins [cell.Count]cell.Mark
-	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error {
+	err = eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) error {
 		end, err := reader.Log(ctx, id, m.Snapshot(id).Applied, func(_, _ []byte) error { return nil })
 		origins[id] = end.Meta.At.Mark
 		return err
@@ -93,7 +97,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err := r.refuseBackup(ctx); err != nil {
 		return nil, err
 	}
-	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
+	err = eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
 	if err == nil {
 		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
 	}
@@ -116,9 +120,9 @@ func (r *Restore) awaitStatus(ctx context.Context) error {
 	}
 }
 
-func eachCell(ctx context.Context, f func(context.Context, cell.ID) error) error {
+func eachCell(ctx context.Context, atOnce int, f func(context.Context, cell.ID) error) error {
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(cellsAtOnce)
+	all.SetLimit(atOnce)
 	for id := 0; id < cell.Count && ctx.Err() == nil; id++ {
 		all.Go(func() error { return f(ctx, cell.ID(id)) })
 	}
@@ -135,7 +139,7 @@ func firstThenEach(ctx context.Context, f func(context.Context, cell.ID) error) 
 	if err := f(ctx, 0); err != nil {
 		return err
 	}
-	return eachCell(ctx, f)
+	return eachCell(ctx, cell.Count, f)
 }
 
 func (r *Restore) close(ctx context.Context, id cell.ID) error {
@@ -247,6 +251,17 @@ func (r *Restore) step(ctx context.Context, step *msg.Restore) error {
 	}
 }
 
+// call sends a step to a store through a member, once that has room for the call.
+func (r *Restore) call(ctx context.Context, member, store string, step *msg.Restore) ([]byte, error) {
+	found, _ := r.calls.LoadOrStore(member, semaphore.NewWeighted(callsPerMember))
+	room := found.(*semaphore.Weighted)
+	if err := room.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer room.Release(1)
+	return r.Cluster.Restore(ctx, member, store, msg.Encode(nil, step))
+}
+
 func (r *Restore) tryStep(ctx context.Context, step *msg.Restore, try int) error {
 	status, err := r.locate(ctx)
 	if err != nil {
@@ -259,7 +274,7 @@ func (r *Restore) tryStep(ctx context.Context, step *msg.Restore, try int) error
 	step.Epoch = c.Epoch
 	// The home's own member saves a trip, and the one that gave the status is known to be up.
 	member := [...]string{r.Cluster.MemberAt(c.Home), status.Member}[try%2]
-	answer, err := r.Cluster.Restore(ctx, member, c.HomeStore, msg.Encode(nil, step))
+	answer, err := r.call(ctx, member, c.HomeStore, step)
 	if err != nil {
 		return err
 	}

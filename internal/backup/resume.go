@@ -72,7 +72,7 @@ func (r *Restore) refuseBackup(ctx context.Context) error {
 
 // survey learns how every cell stands. If a caller has written to the cluster, it fails, and first opens the closed cells if none was loaded.
 func (r *Restore) survey(ctx context.Context) error {
-	err := eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
+	err := eachCell(ctx, cell.Count, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
 	used := slices.IndexFunc(r.cells[:], func(c replica.Restored) bool { return servesData(c) && !opened(&c) })
 	if err != nil || used < 0 {
 		return err
@@ -85,7 +85,7 @@ func (r *Restore) survey(ctx context.Context) error {
 		}
 		outcome = "the cells that a restore had closed are open again"
 	}
-	err = eachCell(ctx, func(ctx context.Context, id cell.ID) error {
+	err = eachCell(ctx, cell.Count, func(ctx context.Context, id cell.ID) error {
 		if c := r.cells[id]; c.Closed {
 			return r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Source: c.Source, Origin: c.Origin})
 		}

@@ -19,5 +19,5 @@ func TakeStep(ctx context.Context, cluster *admin.Client, step *msg.Restore) (re
 // Survey returns how every cell stands.
 func Survey(ctx context.Context, cluster *admin.Client) ([]replica.Restored, error) {
 	r := &Restore{Cluster: cluster}
-	return r.cells[:], eachCell(ctx, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
+	return r.cells[:], eachCell(ctx, cell.Count, func(ctx context.Context, id cell.ID) error { return r.step(ctx, &msg.Restore{Cell: id}) })
 }

@@ -75,8 +75,8 @@ type home struct {
 	// witness is the applied state as queries and batches read it.
 	witness witness
 	own     selfCheck
-	// highestRestored is the highest key that a restore has loaded, or nil unless its loading began in this term.
-	highestRestored []byte
+	// highestRestored has the highest key of each table that a restore has loaded. It is nil unless its loading began in this term.
+	highestRestored *[256][]byte
 
 	outbox   [cell.Count]outboxSender
 	fresh    freshMessages

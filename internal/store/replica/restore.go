@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -82,14 +83,15 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 }
 
 // restoreRows makes a step's changes, which may replace the rows of any table. first says that the cell is empty.
-// A snapshot's rows come in order, so most need no lookup to tell that they replace none.
+// Each table of a snapshot comes in order, so most rows need no lookup to tell that they replace none.
 func (h *home) restoreRows(changes kv.Changes, first bool) {
 	if first {
-		h.highestRestored = []byte{}
+		h.highestRestored = new([256][]byte)
 	}
+	h.tx.changes = slices.Grow(h.tx.changes, len(changes)+typicalChangesBytes)
 	_ = changes.Each(func(key, value []byte) { // restoreStep has read them.
-		if h.highestRestored != nil && bytes.Compare(key, h.highestRestored) > 0 {
-			h.highestRestored = append(h.highestRestored[:0], key...)
+		if highest := h.highestRestored; highest != nil && bytes.Compare(key, highest[key[0]]) > 0 {
+			highest[key[0]] = append(highest[key[0]][:0], key...)
 			h.tx.change(key, nil, value)
 		} else {
 			h.tx.change(key, h.tx.replaced(key), value)

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
@@ -108,6 +109,27 @@ func TestCutIsMarkedBeforeTheMessageThatBringsIt(t *testing.T) {
 	}
 	if want := []uint64{7, 0, 9, 0, 0, 10}; !slices.Equal(cuts, want) {
 		t.Errorf("the entries mark %v, not %v", cuts, want)
+	}
+}
+
+func TestRestoredRowsInAnyOrderAddUpToTheDigests(t *testing.T) {
+	b := newBackedUp(t)
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
+	var loaded uint64
+	for _, keys := range [][]string{{"z1", "z2", "a1", "z3", "a3"}, {"a4", "a3", "z1", "a2", "m1", "m1"}} {
+		var changes kv.Changes
+		for _, key := range keys {
+			changes = changes.Add([]byte(key), fmt.Append(nil, len(changes), loaded))
+		}
+		loaded = b.step(msg.Restore{Step: msg.RestoreLoad, Source: "s", Loaded: loaded, Changes: changes}).Loaded
+	}
+	var sum uint64
+	c := b.home().disk.Copy(theCell)
+	for key, value := range c.State().Memory {
+		sum += integrity.Hash([]byte(key), value)
+	}
+	if digests := c.Digests(); digests.Total() != sum || len(b.keys()) != 8 {
+		t.Errorf("the rows %v add up to %x, and the digests to %x", b.keys(), sum, digests.Total())
 	}
 }
 
