@@ -162,6 +162,9 @@ func (t *table) next() (r row, err error) {
 			quote(strings.Join(fields, string(t.delimiter))), len(fields), len(t.names), t.delimiter)}
 	}
 	r.ID = fields[t.id]
+	if r.ID == "" {
+		return r, Problem{t.line, fmt.Sprintf("%s has no id; give it one of 1 to 128 bytes, or delete the row if it is no account", quote(strings.Join(fields, string(t.delimiter))))}
+	}
 	if err := t.options.checkID(r.ID); err != nil {
 		return r, Problem{t.line, fmt.Sprintf("id %s %v", quote(r.ID), err)}
 	}

@@ -47,19 +47,25 @@ func keysInFile() (keys credentials.Value, err error) {
 	if err != nil {
 		return keys, err
 	}
-	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true}, text)
+	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, InsensitiveKeys: true}, text)
 	if err != nil {
 		return keys, fmt.Errorf("%s has a line that is neither [PROFILE] nor NAME = VALUE", path) // The parser's error quotes it, and it may hold a secret.
 	}
-	profile := file.Section(cmp.Or(os.Getenv("AWS_PROFILE"), "default"))
+	name := cmp.Or(os.Getenv("AWS_PROFILE"), "default")
+	profile, err := file.GetSection(name)
+	if err != nil {
+		return keys, fmt.Errorf("%s has no line [%s]; add it above the keys, or name their profile in AWS_PROFILE", path, name)
+	}
 	keys = credentials.Value{
 		AccessKeyID:     profile.Key("aws_access_key_id").Value(),
 		SecretAccessKey: profile.Key("aws_secret_access_key").Value(),
 		SessionToken:    profile.Key("aws_session_token").Value(),
 		SignerType:      credentials.SignatureV4,
 	}
-	if keys.AccessKeyID == "" || keys.SecretAccessKey == "" {
-		return keys, fmt.Errorf("%s needs aws_access_key_id and aws_secret_access_key under [%s]; credential_process and single sign-on are not used", path, profile.Name())
+	for _, key := range []string{"aws_access_key_id", "aws_secret_access_key"} {
+		if profile.Key(key).Value() == "" {
+			return keys, fmt.Errorf("%s has no value for %s under [%s]; credential_process and single sign-on are not used", path, key, name)
+		}
 	}
 	return keys, nil
 }

@@ -58,6 +58,7 @@ func TestKeysAreReadFromAFileAsPeopleSaveIt(t *testing.T) {
 	t.Setenv("AWS_PROFILE", "ledger")
 	for _, text := range []string{
 		clean, "\ufeff" + clean, strings.TrimSpace(clean), strings.ReplaceAll(clean, "\n", " \r\n"), strings.ReplaceAll(clean, " = ", "="),
+		strings.ReplaceAll(clean, "\n", "\r"), strings.ReplaceAll(clean, "aws_access_key_id", "AWS_ACCESS_KEY_ID"),
 		"# keys\n" + strings.ReplaceAll(clean, "= id", "= id # new"), must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)),
 	} {
 		must(0, os.WriteFile(path, []byte(text), 0o600))
@@ -65,9 +66,11 @@ func TestKeysAreReadFromAFileAsPeopleSaveIt(t *testing.T) {
 			t.Errorf("%q gives %+v, %v", text, keys, err)
 		}
 	}
-	for _, text := range []string{"", "[ledger]\naws_secret_access_key = hunter2", "[ledger]\naws_access_key_id = id\nhunter2"} {
+	for text, cause := range map[string]string{
+		"": "no line [ledger]", "[ledger]\naws_secret_access_key = hunter2": "no value for aws_access_key_id", "[ledger]\naws_access_key_id = id\nhunter2": "NAME = VALUE",
+	} {
 		must(0, os.WriteFile(path, []byte(text), 0o600))
-		if _, err := (storedKeys{}).Retrieve(); err == nil || !strings.Contains(err.Error(), path) || strings.Contains(err.Error(), "hunter2") {
+		if _, err := (storedKeys{}).Retrieve(); err == nil || !strings.Contains(err.Error(), path) || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q gives %v", text, err)
 		}
 	}

@@ -122,6 +122,9 @@ func readHosts(path string, spec *config.Spec) (loaders []string, err error) {
 			return nil, wrong("in HOST SITE ROLE, the role must be controller (at most two a site), store, router, gateway or load")
 		}
 	}
+	if err == nil && len(seen) == 0 {
+		err = fmt.Errorf("%s: the file has no line of HOST SITE ROLE", path)
+	}
 	return loaders, err
 }
 

@@ -89,9 +89,11 @@ func ReadPlan(path string) (p Plan, err error) {
 func (p Plan) validate() error {
 	_, probeErr := time.ParseDuration(cmp.Or(p.ProbeEvery, "0"))
 	short := func(row []float64) bool { return len(row) != len(p.RoundTrips) }
-	switch {
-	case p.Users < 1 || p.Entries < 1 || p.Seconds < 1 || p.Rate <= 0 || p.Steps == nil:
-		return errors.New(`a plan needs "steps", and "users", "entries", "rate" and "seconds" above zero`)
+	switch lacking := slices.Index([]bool{p.Users > 0, p.Entries > 0, p.Rate > 0, p.Seconds > 0}, false); {
+	case lacking >= 0:
+		return fmt.Errorf("a plan needs %q above zero", []string{"users", "entries", "rate", "seconds"}[lacking])
+	case p.Steps == nil:
+		return errors.New(`a plan needs "steps", which may be []`)
 	case min(p.Gateways, p.ProbeHosts, p.SkewMillis, p.CheckSeconds) < 0:
 		return errors.New("a count or a time cannot be negative")
 	case min(p.Aims.OutageMillis, p.Aims.ReadP99Millis, p.Aims.WriteP99Millis, p.Aims.ServerCores, p.Aims.AnsweredPercent) < 0 || p.Aims.AnsweredPercent > 100:

@@ -123,7 +123,9 @@ func TestAWrongTrialIsRefusedAndWritesNothing(t *testing.T) {
 	_, list := listHosts()
 	for _, c := range []struct{ old, new, want string }{
 		{`"storm"`, `"strom"`, `unknown field "strom"`},
-		{`"users": 1000`, `"users": "1000"`, "users"},
+		{`"users": 1000`, `"users": "1000"`, `"users" must be a whole number`},
+		{`"users": 1000`, `"users": null`, `needs "users" above zero`},
+		{list, "# nothing", "no line of HOST SITE ROLE"},
 		{`"freeze"`, `"melt"`, "must be one of"},
 		{`"until": 16`, `"until": 17`, "within the run"},
 		{`"c-store-1"`, `"c-store"`, "whole name"},
