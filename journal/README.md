@@ -16,6 +16,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Histories: no member trusts its disk](histories.md) | How the controller survives old and empty disks. |
 | [A copy that can tell that it is wrong](integrity.md) | Checksums, digests and audits, in place of votes between copies. |
 | [A small hot state, and sealed segments](segments.md) | Why a long ledger costs little to keep, copy and back up. |
+| [A history ten times the memory](memory-limit.md) | What a real limit, a slow disk and large cells showed. |
 | [Shedding by bands](shedding.md) | How a storm of retries is made to end. |
 | [Stores that get little of a core](starved-stores.md) | What a full store does first, and with how many loops. |
 | [One planner, and a planned move that starts warm](planner.md) | Where cells belong, and how they move without failing requests. |

@@ -77,7 +77,31 @@ The refill had no limit either. With the cores half busy, an emptied store refil
 
 The larger lab then ran for ten minutes at 3,000 requests/s, with a backup, three stores killed in turn and four runs of `verify`, on cores that were often full. No request of 2.3 million failed, and the check passed.
 The first cut took 145 s. `verify` read 128 million keys at first, 1.6 million just after, and 4.6 million six minutes later. With `--all` it read 133 million. The two routine runs still took 36 and 30 s, against 65 and 128.
-The stores that kept their limit had live heaps near it, and took three times the CPU of the others: 154 databases cost about 35 MB that no budget counts. An hour's run has not been made.
+The stores that kept their limit had live heaps near it, and took three times the CPU of the others: 154 databases cost about 35 MB that no budget counts. [Later runs](memory-limit.md) had a real limit.
+
+## What a page costs
+
+A page opened one of Pebble's iterators for each segment. That caches a table's index only together with its rows, which are seldom read twice, and every read first asked the kernel whether it had the bytes.
+
+A cursor now reads the table's blocks itself, with Pebble's decoders. It always caches the index and never the rows, and asks the kernel only while reads have lately missed. A page that misses goes on to its other segments, so that the disk gets all their reads at once.
+
+| One run each, on a busy machine | Pebble's iterator (d6b103ec) | Its blocks |
+|---|---|---|
+| In a store at 4,000 requests/s for each cell of the brief's size: µs for a page's segments | 37 | 22 |
+| `BenchmarkHistory/peak`, with 19 entries an account: newest page, any page, µs | 57, 45 | 50, 28 |
+| Its reads for the newest page | 8.4 | 8.4 |
+| Rounds of waiting for the disk if none is in memory, by the code | one for each read | three or four |
+
+Half of what is left is the kernel's copying, at 2 µs a read. **A page takes one read for each segment that has some of its entries,** and one more if the filters do not fit. That is 8 to 10 on a long history, and 20 at the 99th percentile.
+Fewer would need the ledger rewritten more often, and the bytes to disk are already over their aim.
+
+| Tried or weighed | Result |
+|---|---|
+| Compacting the hot state half as often | 4% fewer bytes and 4% less CPU at the brief's size, and 9% and 11% at ten times that. Not taken: rows that are not resident would be looked for in twice as many tables |
+| A table format of our own | By the profile it would save a third of the CPU of flushes and merges, about 1.5 µs a request. Not built: Pebble's tools read these tables |
+
+**Bytes for a transfer,** over its three copies, at 8,000 a second in four cells: 843 to the log, and 1.0 kB between sites. The benchmark gives 1.5 kB for the states, and 1.8 with 1.6 million accounts.
+So 2 kB is still missed, at 2.4 to 2.7. The kernel counted 3.6 kB in that lab, since each sync writes its last page again.
 
 ## Copying, the backup and `verify`
 
