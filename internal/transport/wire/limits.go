@@ -22,6 +22,10 @@ const (
 	peerBudgetBytes  = 256 << 20
 )
 
+// failoverBurstBytes is room for what one store sends another as they take over cells together: the log that the
+// spare lacks, and the writes that gateways have held. That is half a second of those cells' writes, all at once.
+const failoverBurstBytes = 2 << 20
+
 // maxMessageBytes bounds a message from a node in this role.
 func maxMessageBytes(sender cell.Role) int {
 	if sender == cell.RoleGateway {

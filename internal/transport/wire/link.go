@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -163,6 +164,9 @@ func pause(ctx context.Context, limit time.Duration) {
 
 // attach adds a connection to the link, and starts the goroutine that reads it.
 func (l *link) attach(c *conn) {
+	if l.lane == msg.LaneMain && l.peer.id.Role() == cell.RoleStore && l.net.node.Self.Role == cell.RoleStore {
+		c.socket.reserveWindow(failoverBurstBytes)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c.link = l
