@@ -25,6 +25,10 @@ func Isolate(m *facts.Moment, r cell.Record) cell.Record { return isolated(r, ba
 // while no member hears it. A copy trims only committed entries, and no tail could be fetched from beneath them.
 func base(m *facts.Moment, r cell.Record) cell.Mark {
 	base := m.News(r.Cell).Base
+	// The spare has gone on since the home last spoke, and a plan sends it all above the base.
+	if applied := m.Store(r.Spare).Report(r.Cell).Applied; applied.Epoch >= r.Marker.Epoch && base.Epoch >= r.Marker.Epoch {
+		base.Position = max(base.Position, applied.Position)
+	}
 	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store, r.Plan.Home.Store} {
 		report, ok := m.Fresh(r, id)
 		if ok && m.Store(id).Up() && report.Beneath.Epoch >= r.Marker.Epoch && (base.Epoch < r.Marker.Epoch || base.Position < report.Beneath.Position) {
