@@ -70,7 +70,7 @@ func (g *Gen) acknowledge(s *State) {
 		}
 		followers := r.followers()
 		for k, p := range followers.all() {
-			if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, r.bootRule(k)) && (sb.epoch == e || sb.epoch > e && r.active() && !g.on(fence)) {
+			if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, r.bootRule(k)) && (sb.epoch == e || sb.epoch > e && (g.overtaken(s, int(p.id), e) || r.active() && !g.on(fence))) {
 				matched, _ := sb.log.match(&r.pub)
 				r.acks[k] = max(r.acks[k], matched)
 			}

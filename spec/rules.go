@@ -58,6 +58,7 @@ const (
 	spareLast
 	heldDropped
 	heldPromoted
+	planTerm
 	holdersKeep
 	chain
 	chainCovers
@@ -112,7 +113,7 @@ var ruleNames = []string{
 	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
-	"holders-keep", "chain", "chain-covers", "chain-lease",
+	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease",
 
 	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",
 	"incoming-ack", "incoming-lease", "incoming-boot", "incoming-keeps",

@@ -145,6 +145,7 @@ var removals = []removal{
 	{"spare-last", "unchecked", "-held" + walks, false},
 	{"held-dropped", "unchecked", "-held", false},
 	{"held-promoted", "unchecked", "-held" + walks, false},
+	{"plan-term", "lost-ack", walks, false},
 	{"holders-keep", "stuck", skipWalks, false},
 	{"chain", "stuck", skipWalks, false},
 	{"chain-covers", "applied-dropped", skipWalks, false},

@@ -71,6 +71,11 @@ func (g *Gen) store(i int) {
 		g.fork().st[i].dur = p
 		g.emit("s%d syncs through %d", i, int(p))
 	}
+	for e := uint8(1); e < me.epoch; e++ {
+		if o := &s.slot[e]; g.overtaken(s, i, e) && o.marker != 0 {
+			g.follow(i, &o.pub)
+		}
+	}
 	if !g.on(fence) {
 		for e := uint8(1); e < me.epoch; e++ {
 			if o := &s.slot[e]; o.active() && o.pubSent && g.follows(s, i, o) {
@@ -91,6 +96,13 @@ func (g *Gen) store(i int) {
 		g.emit("s%d says its promise has run out, epoch %d", i, int(me.epoch))
 	}
 	g.act(i, r, member)
+}
+
+// overtaken says whether store i, a standby that has heard of the opening, still takes what was sent in the plan of epoch e.
+func (g *Gen) overtaken(s *State, i int, e uint8) bool {
+	now := s.st[i].epoch
+	r, plan := &s.slot[now], &s.slot[e]
+	return plan.state == catchingUp && !plan.switched && r.active() && g.follows(s, i, r) && (r.term(now) == e || !g.on(planTerm))
 }
 
 // act lists the steps that store i's record gives it.

@@ -65,13 +65,18 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 }
 
 // fence is the one epoch check. Nothing reaches a role except through here, in
-// the epoch of a durable record or, for an early write, in the one that it leads to.
+// the epoch of a durable record or, for an early write, in another of the same term.
 func (c *Copy) fence(l envelope) {
 	epoch, forHome := c.stamp(l.m)
 	if r, ok := l.m.(*msg.Request); ok && r.Opened && c.home != nil && epoch == c.home.term+planToOpen {
 		c.home.hearOpening()
 	}
 	switch {
+	case c.overtaken(l.m) && c.saving != 0:
+		c.park(l)
+	case c.overtaken(l.m):
+		c.notify(l.from)
+		c.deliver(l)
 	case epoch < c.record.Epoch:
 		if ack, ok := l.m.(*msg.Ack); ok && c.home != nil {
 			c.home.ackedEarlier(l.from.Node, ack)
@@ -94,6 +99,13 @@ func (c *Copy) fence(l envelope) {
 	default:
 		c.deliver(l)
 	}
+}
+
+// overtaken reports whether a message has early writes of the very plan that made this copy the standby [plan-term].
+// News of the opening often comes first. To refuse them would cost their callers the round trip that they were run early to save.
+func (c *Copy) overtaken(m msg.Message) bool {
+	a, ok := m.(*msg.Append)
+	return ok && a.Epoch == c.record.Marker.Epoch && !a.Joint && c.record.State.Active() && c.record.Standby == c.self
 }
 
 func (c *Copy) deliver(l envelope) {
