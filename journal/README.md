@@ -38,6 +38,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Slow stores](slow-stores.md)
 - [Where cells belong, and how they get there](placement.md)
 - [A log source that no complete copy reaches](log-relay.md)
+- [The slowest cell's outage, on real TCP](outage-on-real-tcp.md)
 - [A second new standby skips the log](skipping-log.md)
 - [What a force keeps, and what it admits to](force.md)
 - [Three to nine sites](any-number-of-sites.md)

@@ -31,3 +31,7 @@ No request failed at a surviving site, and each check passed. The sparse probes 
 - Two leaps may share only one site. A lost disk there once let an epoch be [reserved twice](bugs/emptied-store-as-witness.md). The second leap now waits instead.
 - A member that has just come back from a long cut gives others 3 s to connect. Five sites have three accusers without it, and three may not. In the drill `three-sites`, a cut 0.8 s after a heal took 3.6 s to mend, against 0.5 s. Such members [now second the others](bugs/loss-just-after-a-return.md).
 - With a site away, a store's death sends all its cells to its neighbour at once, tail first. Writes resumed in 2.1 to 2.5 s, and once in 8.4 s beside another drill on the same cores, though the controller had opened every cell within a second.
+
+## Five sites stay as they were
+
+Labs of 37f6551 and of this code, with one and three stores a site, gave every node the same id and every cell the same three stores. `place/released_test.go` pins both the placement and the cells of ids to sums that 37f6551 made.

@@ -204,3 +204,14 @@ The gateway has since made the table once for each change of routes, and the tes
 
 `TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel` failed once. Its loop was late only while the test's own goroutine kept it busy, and its crowd had to dial within 0.4 s.
 The worker now always has work, and the loop is held while the crowd dials, so a slow machine only makes the turns later. The counts and both assertions are as before.
+
+## Failover's tests, and a second full run of the mutants
+
+All 184 mutants of d6b103ec ran, each until its first catch. Two of the wallet's seemed to survive: `mutate` stopped after three failing markets, which had broken other rules. It now looks at twenty, and catches both.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestMarkets` | Its inspection has 512 reads under way, each lot with 30 s, where all had 30 s together | [That timed a cell's throughput](bugs/callers-starve-transfers.md), and no promise |
+| Replica's traces `trimmed` and `forced-trimmed` | An empty next standby now skips, where it took a full copy first. The second names a holder, and still takes one | [Skipping the log](skipping-log.md) |
+| The controller's traces `pile_up`, `partial_cuts` and `floor` | Homes are spread sooner, and a base is one higher | The behaviour changed |
+| `TestACellOutlastsTheQuorumThoughOnlyGatewaysHeardOfItsMove` | It asks a write of every gateway, and also tries a change of spare | It is no longer expected to fail |
