@@ -44,7 +44,7 @@ Linux sizes a receive window by the traffic that it has seen. Between e's stores
 
 **The window's gain is within the noise of the whole outage.** That was 0.54, 0.60 and 0.53 s before, and 0.65, 0.52 and 0.57 after. In the run of 0.65 the verdict came at 0.33 s and not 0.2, probably because we had paused members to choose the leader.
 From the verdict to the last write took 0.35, 0.39 and 0.32 s before, and 0.32, 0.32 and 0.36 after. With the window open the slowest cells were mostly those that went to e and b, which led to the third change: b heard of the opening first, and refused what e had sent.
-The last two changes were not in these runs.
+The last two changes were not in these runs. All three together, on three cores of a busy machine at 500 requests/s, took 0.35, 0.30, 0.35 and 0.41 s from the verdict, against 0.41, 0.33, 0.38 and 0.33. That load fills no window.
 
 The window is opened by raising `SO_RCVLOWAT` and lowering it again. `SO_RCVBUF` would stop the kernel's own tuning, and is often capped at 208 KiB. Memory is taken only by bytes that are unread.
 None of the three touches placement, or the path of an ordinary write.
