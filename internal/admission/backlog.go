@@ -45,8 +45,9 @@ func (b *backlog) arrived(r *msg.Request) {
 	b.came, b.haste = b.came+cost, b.haste+cost/patience.Seconds()
 }
 
-// step ends a step, after which so much cost is queued. It reports whether that is an overload.
-func (b *backlog) step(length time.Duration, queued int, stood bool) (overload bool) {
+// step ends a step, after which so much cost is queued. What leaves the queue is answered so much later.
+// It reports whether that is an overload.
+func (b *backlog) step(length time.Duration, queued int, later time.Duration, stood bool) (overload bool) {
 	b.steps++
 	if !stood {
 		b.steps, b.stood, b.worked, b.growth = 0, 0, 0, 0
@@ -62,7 +63,8 @@ func (b *backlog) step(length time.Duration, queued int, stood bool) (overload b
 	}
 	if b.growth > 0 && b.came > 0 {
 		patience := b.came / b.haste
-		burst := capacity * min(burstShare*patience, patience-travelTime.Seconds())
+		rest := max(travelTime, travelTime/2+later).Seconds()
+		burst := capacity * min(burstShare*patience, max(patience-rest, patience/5))
 		if b.surged >= surgeTime {
 			burst /= 2
 		}

@@ -25,10 +25,17 @@ type gate struct {
 	// open requests were taken from so many queues.
 	open, queues int
 	// repeats lower the bound, until commits are quick enough to keep leases alive.
-	repeats  int
-	least    int
-	within   time.Duration
-	answered meter
+	repeats    int
+	least      int
+	overloaded bool
+	// sustained looks further back than answered. A surge's first writes are answered fast, since their transfers are yet to come.
+	answered, sustained meter
+}
+
+func (g *gate) step(length time.Duration) {
+	g.sustained.count = g.answered.count
+	g.answered.step(intervalOf(length, servedTime))
+	g.sustained.step(intervalOf(length, budgetTime))
 }
 
 // update takes one queue's figures: what it had open, has taken since, and has now. It returns how many
@@ -36,6 +43,15 @@ type gate struct {
 func (g *gate) update(had, took, has int) (room int) {
 	g.answered.count += float64(max(had+took-has, 0))
 	g.open, g.queues = g.open+has-had, g.queues+min(has, 1)-min(had, 1)
-	limit := max(int(g.answered.rate*g.within.Seconds())-g.repeats, g.least)
+	worth := g.answered.rate * answerWithin.Seconds()
+	if g.overloaded {
+		worth = min(g.answered.rate, g.sustained.rate) * overloadedWithin.Seconds()
+	}
+	limit := max(int(worth)-g.repeats, g.least)
 	return max(limit-g.open, limit/(g.queues+1-min(has, 1))-has)
+}
+
+// latency is about how long a request takes from the gate to its answer, up to answerWithin.
+func (g *gate) latency() time.Duration {
+	return time.Duration(min(float64(g.open)/max(g.answered.rate, 1), answerWithin.Seconds()) * float64(time.Second))
 }

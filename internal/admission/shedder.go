@@ -111,10 +111,7 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	if now < s.busyUntil {
 		s.writes.least, s.reads.least = least, least
 	}
-	s.writes.within, s.reads.within = answerWithin, answerWithin
-	if now < s.overloadedUntil {
-		s.writes.within = overloadedWithin
-	}
+	s.writes.overloaded = now < s.overloadedUntil
 	s.writes.repeats += open.Repeats - known.open.Repeats
 	q.room = s.writes.update(known.open.Writes, q.writes, open.Writes)
 	q.readRoom = s.reads.update(known.open.Reads, q.reads, open.Reads)
@@ -170,8 +167,8 @@ func (s *Shedder) step(now time.Duration) {
 func (s *Shedder) measure(length time.Duration) (overload, anyStood bool) {
 	queued, writesQueued, writesStood := 0, 0, false
 	s.demand.step(length, s.plan != nil && s.plan.heard)
-	s.writes.answered.step(intervalOf(length, servedTime))
-	s.reads.answered.step(intervalOf(length, servedTime))
+	s.writes.step(length)
+	s.reads.step(length)
 	for i := range s.valves {
 		left, stood, waiting := 0, false, time.Duration(0)
 		for _, q := range s.queues {
@@ -185,8 +182,8 @@ func (s *Shedder) measure(length time.Duration) (overload, anyStood bool) {
 			writesQueued, writesStood = writesQueued+left, writesStood || stood
 		}
 	}
-	overload = s.backlog.step(length, queued, anyStood)
-	return s.writeBacklog.step(length, writesQueued, writesStood) || overload, anyStood
+	overload = s.backlog.step(length, queued, 0, anyStood)
+	return s.writeBacklog.step(length, writesQueued, s.writes.latency(), writesStood) || overload, anyStood
 }
 
 // setBand cuts the demand of each lane to its budget.
