@@ -1,3 +1,55 @@
 # Stores that get little of a core
 
-**The problem.** [Shedding](shedding.md) ended the collapse, but callers of 1 s still timed out at 80% of the capacity, with empty queues. In that rig each store has an eighth of a core.
+**The problem.** [Shedding](shedding.md) ended the collapse, but callers of 1 s still timed out at 80% of the capacity, with empty queues. In that rig each store has an eighth of a core, and believes that it has four or five.
+
+**Where the time went.** At its capacity a store made 11 rounds a second, and a write waited for five. Only half of its CPU was work for requests. Flushes took 8%, Go's monitor thread 7%, packets 12%, and beats and syncs 5% each.
+A store that is full makes as many rounds as the rest of its time pays for. So no order of work can shorten them: only cheaper rounds, fewer rounds to a commit, or less other work can.
+
+**Method.** The machine's speed swung by half within seconds. So two labs, of the builds to be compared, shared one core with no busy loops, and had the same load at the same moment. Each store then has a tenth of the core. A figure is the answers a second to 3,000 patient callers.
+
+## What each change gained
+
+| Change | Before | After | Why |
+|---|---|---|---|
+| Chores follow a round's packets even when there is no gap, and a sync's end does not wait for them (83919aa3) | 3,258; 3,671 | 3,450; 3,834 | Each long turn used to write every connection. A commit now waits for about three rounds |
+| **One loop, where more would find no core** (3936b796) | 3,082 | **3,972** | Four loops took turns on the store's share. A turn of 5 ms lasted up to 300, and its cells missed three rounds |
+| A ballast of up to 128 MiB | 4,394; 5,251 | 4,800; 5,902 | A heap of 35 MB was collected every 2.5 s, and each collection stopped the store for up to 300 ms. The p99 fell from 1.37 to 1.0 s |
+| At most three workers for each useful loop | 4,442; 5,423; 5,266 | 4,654; 5,738; 5,362 | Larger turns find a warmer cache |
+| Chores wait for up to 60 ms, and not 8 (tried as 100) | 5,435; 4,504 | 5,598; 4,891 | Fewer pulses, and more transfers to an entry |
+| Flushes that are only old wait for a lull | | | See below |
+
+Loops are limited only while the store's cores are 90% busy, and then to one for each quarter of a core that it has had. On a host that gives each thread half a core their number therefore still grows to all.
+
+**Flushes.** A flush took 8 ms of CPU but 300 to 800 ms, and the log's syncs waited for its own. On a quiet 32-core EPYC, with five rigs at once, the p99 at 80% load was 383 and 415 ms without any, and 524 to 683 ms with them.
+A busy store now puts them off for up to 150 s. That carries it through a peak or a failover, **and it flatters a benchmark of under a minute:** under a lasting load they go on at the old pace, only later. Half of their cost here is the creation of a young lab's databases.
+
+## What did not help
+
+| Tried | Outcome |
+|---|---|
+| Fewer threads for Go along with fewer loops | 5,239 to 5,097, and 5,612 to 5,677 |
+| One worker | 3,225 against 3,596 with three. A sync's end waits for all the chores |
+| Transfers wait while a cell moves | No change in the failures at a cut |
+| Commits within 0.35 s always, and not only in an overload | A burst of 1 s was then refused in 8 runs of 12, against none of 3 |
+| The store's mode for one core | No better than four loops were |
+
+Go's monitor thread still takes 4 to 5%. It wakes about 57 times after each sync that lasts over 10 ms. Only a call into the runtime's private functions would stop that, and it was not tried.
+
+## A surge's first seconds
+
+With the new capacity, the worst 5 s of a surge fell to 49 to 85%. A trace showed why. For its first second a store answered 3,200 writes a second, and could sustain about 1,500: their credits, settlements and the followers' applying all come later.
+The gate followed that rate, commits took 0.8 s, and the queue was allowed 0.6 s on top. The first band came 3 s after the surge began, and by then most callers had hung up.
+
+- **A burst's allowance now counts the commit.** What is queued and what is open must together fit in the callers' patience. The first band comes within a second.
+- **In an overload, the gate goes by the rate of the last 1.5 s** if that is lower. Doing so always gave the smoothest surge of all, but a burst of 1 s then had 9,283 failures.
+- Giving a deep backlog no room for jerks also helped, and raised the model's storm at 2,000 gateways from 61 to 72%. But two other cases of the model then failed, so it was not kept.
+
+At three times the new capacity, callers and gateways make 60,000 attempts a second over HTTP/1.1. That fills five cores, so a rig now needs eight.
+
+## A full router
+
+**A paused router was flooded.** A sender took a path that had been silent for 1 s for broken, and sent it all that it had kept back. A router with 2% of a core is silent that long while it collects garbage.
+It then had 37,000 to 160,000 requests in its socket, and served nothing for 5 s. A silent path now has no more room than before. One long delay of a router's also no longer counts as distance, which had let in half a second's requests more.
+
+**Its queue was too short to batch.** With 20 ms it used 17 ms of its 21 a second, and served 63%. With 80 ms it served 120 to 140% once the surge had settled, but the model's 35 senders to a router then left callers of 0.5 s only 21%.
+Small senders already get more than their time's worth, so the queue is now 60 ms for large ones only. That costs the model's first 2 s about three points at ten times the load, where it was already within two of its bound on some seeds.

@@ -29,3 +29,34 @@ func TestABurstThatMeetsALostPacketIsNotRefused(t *testing.T) {
 		}
 	}
 }
+
+// A router that collects its garbage on a crowded core may be silent for seconds. It would never catch up with a storm sent meanwhile.
+func TestAPausedRouterIsNotFlooded(t *testing.T) {
+	const step, perStep = 5 * time.Millisecond, 50
+	p, now := Path{ToRouter: true}, time.Second
+	offer := func(n int) (sent int) {
+		for range n {
+			if p.Offer(now, &msg.Request{Opened: true, Timeout: 5 * time.Second}) {
+				sent++
+			}
+		}
+		for p.Next(now) != nil {
+			sent++
+		}
+		return sent
+	}
+	for end := now + 2*time.Second; now < end; now += step {
+		offer(perStep)
+		p.Hear(now+time.Millisecond, p.Ping(now).Pong())
+	}
+	sent := 0
+	for end := now + 2*time.Second; now < end; now += step {
+		sent += offer(3 * perStep)
+		if p.PingDue(now) {
+			p.Ping(now)
+		}
+	}
+	if usual := perStep * int(time.Second/step); sent > usual/4 {
+		t.Errorf("a router that usually reads %d requests a second was sent %d in a silence", usual, sent)
+	}
+}

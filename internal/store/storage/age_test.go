@@ -195,3 +195,18 @@ func TestCopiesThatTakeWritesTogetherDoNotFlushTogether(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyStoreFlushesHalfAsOften(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, err := Open(dataDir, Options{FS: vfs.NewMem(), LogAge: time.Minute, Slowdown: func() time.Duration { return 4 }})
+		must(t, err)
+		defer e.Close()
+		write(t, e, 1, 1)
+		time.Sleep(29 * time.Second)
+		early := e.Stats().Flushes
+		time.Sleep(33 * time.Second)
+		if late := e.Stats().Flushes; early != 0 || late != 1 {
+			t.Errorf("there were %d flushes in the first period, and %d after two", early, late)
+		}
+	})
+}

@@ -16,7 +16,7 @@ const (
 	// A copy may hold back a due segment for this share of LogAge before its
 	// entries are moved. Most let go long before, with their next flush.
 	moveAfterShare = 10
-	// A state is flushed at least once in this share of LogAge, unless callers need the machine.
+	// A state is flushed at least once in this share of LogAge, or in twice that while callers need the machine.
 	flushAfterShare = 2
 )
 
@@ -41,12 +41,13 @@ func (e *Engine) collectOnce() error {
 	e.checkRoom()
 	// Copies that are overdue catch up at twice the usual pace, and not all at once.
 	flushes := 1 + 2*cell.Count*flushAfterShare*collectInterval/e.opts.LogAge
+	dueBy := time.Now()
 	if e.opts.Slowdown != nil && e.opts.Slowdown() > 1 {
-		flushes = 0 // They wait for a lull, or until the log is due to be trimmed.
+		dueBy = dueBy.Add(-e.opts.LogAge / flushAfterShare) // They wait for a lull, for up to one more period.
 	}
 	for id := range e.copies {
 		e.copies[id].recheckLog()
-		if e.copies[id].flushIfOld(flushes > 0) {
+		if e.copies[id].flushIfOld(dueBy, flushes > 0) {
 			flushes--
 		}
 	}
@@ -59,7 +60,7 @@ func (e *Engine) collectOnce() error {
 //
 // The entries that a start found are flushed as soon as they have been applied. So a
 // failover just after the next start has only this process's to wait for.
-func (c *Copy) flushIfOld(hasTime bool) (asked bool) {
+func (c *Copy) flushIfOld(dueBy time.Time, hasTime bool) (asked bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.state()
@@ -68,7 +69,7 @@ func (c *Copy) flushIfOld(hasTime bool) (asked bool) {
 		c.flushed, c.flushAt = flushed, c.nextTurn(time.Now())
 	case flushed < c.found && c.found <= applied:
 		s.FlushSoon()
-	case hasTime && !time.Now().Before(c.flushAt):
+	case hasTime && !dueBy.Before(c.flushAt):
 		s.FlushSoon()
 		return s.Sound()
 	}
