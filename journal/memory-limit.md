@@ -30,10 +30,11 @@ its two loops were waiting for the outbox's rows in 36, and for a table's end or
 |---|---|---|---|
 | Without that flood | 54, 100 | 114, 213 | |
 | Before, three runs | 343 to 472; 1,468 to 2,232 | 1,121 to 1,303; 2,446 to 2,958 | 1,117 to 1,299; 4,041 to 4,674 |
-| After, one run | 58, 167 | 229, 447 | 270, 494 |
+| After, two runs | 58, 60; 167, 178 | 229, 253; 447, 447 | 270, 284; 494, 516 |
+| After, with no writes, two runs | 56, 55; 114, 108 | | 245, 243; 402, 398 |
 
 Half as many pages again were served.
-Writes still pay, since each reads the index at its home and its standby, and this throttle lets reads out only once in 100 ms.
+With no writes, balances hardly notice the flood. With them they do a little, which was not traced. Writes still pay, since each reads the index at its home and its standby, and this throttle lets reads out only once in 100 ms.
 
 **Weighed and not built.** The index of checksums knows whether a hot row exists, and could answer for an absent one. But one flipped bit in it would then hide a row, where today a wrong answer takes two faults.
 

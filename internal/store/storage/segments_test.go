@@ -338,20 +338,22 @@ func TestAKeyThatACachedBlockHasLostIsNotTakenForAbsent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, key := newSealer(t, Options{}), paymentKey(7, 0)
 		s.pay(1000, 1000, 0)
-		var read [][]byte
+		var first atomic.Pointer[[]byte]
 		s.opts.FS = meteredFS{s.fs, func(path string, buf []byte) {
 			if strings.Contains(path, "segment-") {
-				read = append(read, buf)
+				first.CompareAndSwap(nil, &buf)
 			}
 		}}
 		s.restart()
 		time.Sleep(2 * time.Second)
-		read = nil
+		synctest.Wait()
+		first.Store(nil)
 		_, err := s.copy().Get(key)
 		must(t, err)
 		// The first read is of the index of the blocks, which is cached. Its keys now all lead to the first block.
-		for _, at := range regexp.MustCompile(`k\d`).FindAllIndex(read[0], -1) {
-			read[0][at[0]] = 'z'
+		index := *first.Load()
+		for _, at := range regexp.MustCompile(`k\d`).FindAllIndex(index, -1) {
+			index[at[0]] = 'z'
 		}
 		if value, err := s.copy().Get(key); value != nil || err != nil {
 			t.Fatalf("the fault hides nothing: %q, %v", value, err)
