@@ -14,6 +14,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
+// fullBatch is so many letters that they fill their packets, and a loop would gain nothing by sleeping while more gather.
+const fullBatch = 2048
+
 // Letter is a message that waits for its loop.
 type Letter struct {
 	From    msg.Addr
@@ -83,11 +86,16 @@ func (box *inbox) put(from msg.Addr, messages []msg.Message, chosen uint64) {
 	}
 	box.mu.Lock()
 	box.backlog.Add(int32(bits.OnesCount64(chosen)))
+	before := len(box.letters)
 	for ; chosen != 0; chosen &= chosen - 1 {
 		box.letters = append(box.letters, Letter{from, messages[bits.TrailingZeros64(chosen)]})
 	}
+	filled := before < fullBatch && len(box.letters) >= fullBatch
 	box.mu.Unlock()
 	box.loop.Wake()
+	if filled {
+		box.loop.Rouse()
+	}
 }
 
 func (in *inboxes) waiting(loop int) bool {
