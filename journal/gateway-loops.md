@@ -10,7 +10,7 @@ Figures marked *shared* are from four cores of a machine with a load average of 
 | Choice | Kept | Not built, and why |
 |---|---|---|
 | Links | One set for the process. Any loop reads them and sorts the replies into inboxes, by the loop's number in each attempt's id | A set for each loop shares nothing. But a loop starts when the load jumps, which is when stores ration handshakes, and each store would hear from four times the senders |
-| How many loops | As many as the threads that the load needs: a second at 60% of a core | One for each core always: each pays a wake-up and a packet to each store at every turn |
+| How many loops | As many as the threads that the load needs: a second at 60% of a core, and [since](gateway-costs.md#when-to-start-a-second-loop) at 85% | One for each core always: each pays a wake-up and a packet to each store at every turn |
 | Connections | Dealt in order, and dealt again as each comes to rest after the number has changed | `SO_REUSEPORT` cannot move one, and may hash a few HTTP/2 connections onto one loop |
 | Routing state | A whole core for each loop, which copies the first one's routes and paths when it wakes | One shared uplink would need a lock for each request, or messages for each sign of life |
 
@@ -75,7 +75,7 @@ it for 8 s. They hang up after 1 s, try three times, and dial whenever they have
 Twenty gateways on a whole core of another machine, with up to 14,000 connections, served 53, 64 and 35% in their worst 5 s on 37f6551, of 13,200 to 17,000 a second. On 79b35ebe
 they served 49, 59 and 71%, of 20,900 to 27,100, and in two runs failures had not ended after 4 s. That machine's cores were often taken away, and most in the worse runs.
 
-**The aim of 85% in the worst 5 s is missed.** Over HTTP/1.1 a host serves its connections divided by their latency. Going from 60% to all of its capacity took about 1,000 more
+**The aim of 85% in the worst 5 s was missed,** until [the door was mended](bugs/full-host-lets-too-many-in.md). Over HTTP/1.1 a host serves its connections divided by their latency. Going from 60% to all of its capacity took about 1,000 more
 handshakes, which is over a second of its time. So a storm's first seconds are spent on those, whatever the rule.
 
 - **The router must come first.** It has a part in every request, and an equal share with 80 gateways is too little. It now raises its priority, or its unit does. Timing it from the gateways stays, for where that is not allowed. This was not timed alone.
@@ -98,3 +98,6 @@ can stand in, an overdue attempt also starts the pings, and the first retry is a
 | `concentrator` | | 0.44 s |
 
 Those include the write itself, which takes up to 0.2 s.
+
+A gateway with no further request was slower. If its router froze just after answering a ping, the next came only when the write was overdue, at up to 0.6 s. Through routers that is now 0.2 s, and a test freezes the router at each moment of a write.
+The three drills each took 0.49 s just before that change.

@@ -3,6 +3,7 @@ package route
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -45,5 +46,24 @@ func TestAGatewayKeepsToAHostRouterThatTheSitesRoutersAnswer(t *testing.T) {
 	s.gateway.way.pulse()
 	if slices.ContainsFunc(s.inTransit, func(l envelope) bool { return l.from == theGateway && l.to != hostRouter }) {
 		t.Errorf("the gateway sent %v", s.inTransit)
+	}
+}
+
+// With no further request, only the write that is on its way can show that the router has gone.
+func TestAQuietGatewaySendsAgainWithinHalfASecondOfItsRoutersFreezing(t *testing.T) {
+	const farWrite = 190 * time.Millisecond
+	for frozen := time.Duration(0); frozen < farWrite; frozen += 10 * time.Millisecond {
+		s := newSite()
+		for i := range 20 {
+			s.write(Request{})
+			s.pass(farWrite)
+			s.answer(i, msg.Done)
+		}
+		s.write(Request{})
+		s.pass(frozen)
+		s.dead[hostRouter], s.arrived = true, nil
+		if s.pass(500 * time.Millisecond); len(s.arrived) == 0 {
+			t.Errorf("frozen %v after the write, it was not sent again", frozen)
+		}
 	}
 }

@@ -59,8 +59,11 @@ func (u *uplink) noteLatency(l *link, latency time.Duration) {
 }
 
 // patience is how long a store may be silent before it is probed. It grows while all stores answer slowly,
-// since one store's silence then means less.
+// since one store's silence then means less. Through routers it is the router that is asked, which answers at once.
 func (u *uplink) patience(l *link) time.Duration {
+	if len(u.layout.SiteRouters) > 0 {
+		return minPatience
+	}
 	return max(min(3*l.latency, maxPatience), minPatience, 2*u.latency)
 }
 
