@@ -22,7 +22,7 @@ Three runs of a5c23e2e, one after the other on the same 100 server cores and dat
 | Check | passed, 27 million attempts | not run | not run |
 
 - **A store has ample room, if it gets its cores.** In run 2 one served 53,000 requests/s in the loss on 1.2 of its eight.
-- **One crowded host spoilt run 1.** Every one of the slowest cells had its home on that store. It had about four cores left, used under two, and its standbys' lag reached 2.3 s.
+- **One crowded host spoilt run 1.** Every one of the slowest cells had its home on that store. Its threads ran at about 40% of their speed, so the host was 79 to 92% full with under two cores in the process, and the lag of its standbys reached 2.3 s.
 - **We guessed that the lost time was our own doing.** That store's profile was full of first touches of memory, its heap grew by 2 GB in the loss, and a virtual machine can count the host's page faults as stolen time.
   So run 3 recorded both for each second, on fresh processes. One store grew by 2.5 GB with no time stolen, and another lost two cores while it did not grow. The guess was wrong.
 - A store allocated 90 MB/s, or 2 kB a request.
