@@ -28,3 +28,6 @@ Three runs of a5c23e2e, one after the other on the same 100 server cores and dat
 - A store allocated 90 MB/s, or 2 kB a request.
 
 A fourth run was to have a backup. Its first cut took 217 s on the idle cluster. The run was then called off, as it should be, since one load host's clock had drifted by 25 ms, and we gave the machines back before we saw that.
+
+**With a backup,** on other machines, f591dbfe met every aim, and passed the check on 26 million attempts. The outage was 0.57 s, nothing failed at a surviving site, and the backup was at most 3.6 s old.
+Other tenants took up to 21% of a surviving store's host, and 40% of the frozen site's. Stores used 1.5 to 1.7 cores. The first cut took 244 s, which [was then shortened](every-call.md).
