@@ -22,6 +22,7 @@
 
 **Cost.** On three sites, for about a second after a heal, one member's false suspicion is enough for a failover. When all five members have been without a quorum, the 3 s stand.
 
-**Not mended.** Of 28 cases on seven sites one took 625 ms. Its slowest callers were at the site that had been back for 0.3 s, whose gateway got the routes late. We take it that a subscription had lapsed in the cut.
+**One case was slow at first.** Of 28 on seven sites one took 625 ms. Its slowest callers were at the site that had been back for 0.3 s, whose gateway got the routes late. We take it that a subscription had lapsed in the cut.
+Since [the later work on the outage](../outage-on-real-tcp.md), all cases on seven and nine sites are within the bound, and the test has them. Which change did that is not known.
 
 **Test.** `TestASitesLossJustAfterAnothersReturnCostsLittleMore`.

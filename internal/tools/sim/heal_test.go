@@ -25,7 +25,7 @@ func healedWorld(sites int, back, late cell.Site, lateBy time.Duration) *world {
 func TestASitesLossJustAfterAnothersReturnCostsLittleMore(t *testing.T) {
 	long.Test(t)
 	usual := worstOutage(geography.UsualSites)
-	for _, sites := range []int{3, 4, 5} {
+	for _, sites := range []int{3, 4, 5, 7, 9} {
 		for i := range cell.Site(sites) {
 			for _, when := range []struct{ lateBy, after time.Duration }{
 				{0, 300 * time.Millisecond}, {0, 800 * time.Millisecond}, {500 * time.Millisecond, 300 * time.Millisecond}, {500 * time.Millisecond, 2 * time.Second},
