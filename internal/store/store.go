@@ -200,7 +200,6 @@ func (s *store) openCopies() {
 	for _, w := range s.everyWorker {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
 		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
-		w.group.PulseTogether()
 	}
 }
 

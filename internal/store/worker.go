@@ -155,6 +155,7 @@ func (w *worker) doChores() (more bool) {
 	if w.group.TickDue(now) {
 		w.effort.addWork(&w.work)
 	}
+	w.group.PulseTogether(fewCores() || w.pacer.light.Load()) // A busy store would keep a round waiting for them all.
 	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
 	return w.flush(now) || more

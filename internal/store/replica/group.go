@@ -75,9 +75,9 @@ func (g *Group) HashKeysWith(hash func(key []byte) uint64) {
 	}
 }
 
-// PulseTogether has all copies do their periodic work at the same tick, so that they
+// PulseTogether says whether all copies do their periodic work at the same tick, so that they
 // share a wake-up and packets. On a store that carries much, that makes a long turn.
-func (g *Group) PulseTogether() { g.together = true }
+func (g *Group) PulseTogether(together bool) { g.together = together }
 
 // CellOf returns the cell that a message for a Group is about. Records, which
 // are about many, and messages that are not for a Group give false.

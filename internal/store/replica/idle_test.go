@@ -39,7 +39,7 @@ func TestAnIdleCellKeepsItsLease(t *testing.T) {
 		for _, together := range []bool{false, true} {
 			s := idleCell(t)
 			if together {
-				s.named("a").group.PulseTogether()
+				s.named("a").group.PulseTogether(true)
 			}
 			s.run(phase)
 			for i := range 300 {
