@@ -230,17 +230,20 @@ func (w *worker) standAside(ctx context.Context) {
 	}
 }
 
-// turnAside leaves requests and transfers in the inbox, to go back with their cell. It reports whether it still has any cell.
+// turnAside leaves requests and transfers in the inbox, to go back with their cell. It reports whether it still has any cell, or a task.
 func (w *worker) turnAside() (more bool) {
 	w.busySince.Store(int64(clock.Now()))
 	defer w.busySince.Store(0)
-	tasks := len(w.tasks) // The cells of later ones may not be adopted yet.
+	hasTask := len(w.tasks) > 0 // The cell of a later one may not be adopted yet.
 	now, _ := w.stepFrom(&w.inbox.replication, maxMessages)
 	w.hearReads(now)
 	w.unwanted = w.unwanted[:0]
-	for range tasks {
+	if hasTask { // Only one, since a standby here may have a caller's write to acknowledge.
+		w.flush(now)
+		w.out.Commit()
 		w.runTask(w.noteProgress(), <-w.tasks)
 	}
+	w.group.Tick(w.noteProgress())
 	w.flush(w.noteProgress())
 	for i := range cell.Count {
 		if id := cell.ID(i); w.group.Holds(id) {
@@ -249,5 +252,5 @@ func (w *worker) turnAside() (more bool) {
 		}
 	}
 	w.out.Commit()
-	return more
+	return more || len(w.tasks) > 0
 }
