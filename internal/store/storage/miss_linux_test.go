@@ -46,6 +46,14 @@ func TestATriedReadMissesWhatIsNotInMemoryAndSpoilsNothing(t *testing.T) {
 	scanned := make(chan error)
 	go func() { scanned <- view.Scan([]byte("k"), []byte("l"), func(_, _ []byte) bool { return true }) }()
 
+	must(t, files.DropCache(table))
+	from, _ := row(rows / 2)
+	c.BeginTry()
+	_ = c.Scan(from, []byte("l"), func(_, _ []byte) bool { return false }) // The other goroutine may have read this already.
+	if miss := c.EndTry(); c.MayMiss() {
+		t.Errorf("a scan, which missed %v, has every write read its rows twice", miss)
+	}
+
 	misses := 0
 	for i := rows - 1; i > 0; i -= 499 {
 		must(t, files.DropCache(table))
