@@ -9,4 +9,5 @@ The product would do the same for as long as callers kept one cell at its limit.
 
 **Fix.** A batch gets in until the home holds a quarter more, as acknowledgements already did. Queueing refused batches would need a bound of its own, and sending them more often would only improve their odds.
 
-**Tests.** `TestACellThatCallersKeepFullStillTakesTransfers`. The inspection now has at most 512 reads under way, each lot with the usual 30 s. `cellgate check` bounds its reads too.
+**Tests.** `TestACellThatCallersKeepFullStillTakesTransfers`. The inspection was first cut into lots of 512 reads, with 30 s for each. A second reader found that weaker on every seed, and without the burst that had shown this bug.
+It again sends all its reads at once, and has 30 s. Only `small-limits`, which causes the slowness, gives it ten times that.

@@ -16,8 +16,8 @@ const WithMarkets = 41 * LargeSites
 // calmTrade is long enough for a hold of a second to expire late.
 const calmTrade = 5 * time.Second
 
-// readsAtOnce bounds an inspection's, as `cellgate check` does. A busy account has thousands of keys to look up.
-const readsAtOnce = 512
+// inspectionLimit is for all the reads that an inspection sends together, which may be thousands for one cell.
+const inspectionLimit = reopenLimit
 
 // trade is a run's market.
 type trade struct {
@@ -102,7 +102,7 @@ func (t *trade) judge() judge.Verdict {
 }
 
 func (w *world) askMarket(reads []commerce.Request) ([]commerce.Answer, error) {
-	answers, left := make([]commerce.Answer, len(reads)), 0
+	answers, left := make([]commerce.Answer, len(reads)), len(reads)
 	var read func(i int)
 	read = func(i int) {
 		w.trade.send(pick(w, w.gateways...), reads[i], func(c commerce.Call) {
@@ -114,12 +114,9 @@ func (w *world) askMarket(reads []commerce.Request) ([]commerce.Answer, error) {
 		})
 	}
 	for i := range reads {
-		left++
 		read(i)
-		if left == readsAtOnce || i == len(reads)-1 {
-			w.await("the market's inspection", func() bool { return left == 0 })
-		}
 	}
+	w.awaitWithin(inspectionLimit, "the market's inspection", func() bool { return left == 0 })
 	return answers, nil
 }
 

@@ -296,10 +296,12 @@ func (w *world) allServing() bool {
 	})
 }
 
-func (w *world) await(what string, done func() bool) {
-	for limit := w.now + reopenLimit; !done(); w.runFor(50 * time.Millisecond) {
-		if w.now >= limit {
-			w.fail("stuck", "%v was not enough for %s:%s", reopenLimit, what, w.describeCells())
+func (w *world) await(what string, done func() bool) { w.awaitWithin(reopenLimit, what, done) }
+
+func (w *world) awaitWithin(limit time.Duration, what string, done func() bool) {
+	for end := w.now + limit; !done(); w.runFor(50 * time.Millisecond) {
+		if w.now >= end {
+			w.fail("stuck", "%v was not enough for %s:%s", limit, what, w.describeCells())
 		}
 	}
 	w.logf("done waiting for %s", what)
