@@ -47,8 +47,20 @@ After these no function of ours has 2% to itself. What is left would take a pars
 
 ## When to start a second loop
 
-A second loop pays for every turn again. At 30,000/s one run took 18.0 µs on one loop and 24.4 on two; at 20,000/s two pairs showed no difference beyond the noise.
-The second used to start at 60% of a core. It raised the use, and so was never given up. It now starts at 85%, and ends by the mean of 2 s and not by the peak.
+A second loop pays for every turn again, and one run at 30,000/s took 18.0 µs on one loop and 24.4 on two. So 588500a1 started it at 85% of a core, and not at 60%. **That was taken back.**
+These ran in turn on 32 quiet cores, by `cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 150000 --warmup 3s --duration 5s --cut none`. All passed the check, with no failure.
+
+| | Gateways, µs | p99 above the floor, ms: reads | Writes |
+|---|---|---|---|
+| HTTP/1.1, from 85% | 29.2, 26.6, 24.6 | 25.6, 22.3, 18.0 | 50.5, 37.1, 33.2 |
+| **HTTP/1.1, from 60% (kept)** | 29.8, 27.6, 26.3 | 17.9, 16.8, 16.0 | 37.4, 35.6, 34.2 |
+| With TLS, from 85% | 33.1 | 25.3 | 50.5 |
+| HTTP/2; with TLS | 11.1; 10.6 | 15.4; 14.3 | 31.9; 29.4 |
+
+The responder took 14.3, 10.9 and 9.6 µs there. A lone loop saved only 1 µs, and added 2 to 8 ms to the tail.
+
+That is also some evidence on why HTTP/1.1 has the longer tail. The protocols' medians are within 1 ms, and the tail follows how full a loop is: a turn that reads 30 sockets and writes 30 leaves little of its 2 ms for a burst or a collection.
+The generator's loops have the same shape. We did not separate their part, nor try three loops. Ten of the milliseconds are in the median of both protocols, where a gateway's two waits account for about three.
 
 ## Four cores
 
@@ -59,12 +71,15 @@ Thousands of requests a second from a process pinned to one core and to four, on
 | Gateway, HTTP/1.1 | 36, 34, 32 | 109, 135, 114 | 3.0, 4.0, 3.6 |
 | Gateway, HTTP/2 | 113, 129, 123 | 352, 360, 361 | 3.1, 2.8, 2.9 |
 | Router | 593, 663 | 1,395, 2,050 | 2.4, 3.1 |
+| Router, with the last change below, on a quiet host | 918 | 2,924 | 3.2 |
+
+The router's benchmark failed at once in the other rounds, each soon after a `bench` of 75,000 connections. We guess that no port was free, but had not kept its message.
 
 We had guessed that the router lost its time in passing messages between cores. It was other things:
 
 - **Its benchmark was the limit.** With 48,000 requests in flight, even one core slept for a fifth of the time. It now has 160,000, and reports the cores in use.
 - **The ring of attempts shrank between batches and grew again in each.** Its new pages faulted, and each fault interrupted the other cores: 5% of one core and 11% of two. It now shrinks by a fading peak.
-- **A loop slept out its round on a full inbox.** Two cores were 73, 90 and 74% busy, and with an end to that sleep 91, 92 and 94%. That came after the table.
+- **A loop slept out its round on a full inbox.** Two cores were 73, 90 and 74% busy, and with an end to that sleep 91, 92 and 94%.
 
 ## Eighty gateways on a host
 

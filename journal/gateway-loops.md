@@ -10,7 +10,7 @@ Figures marked *shared* are from four cores of a machine with a load average of 
 | Choice | Kept | Not built, and why |
 |---|---|---|
 | Links | One set for the process. Any loop reads them and sorts the replies into inboxes, by the loop's number in each attempt's id | A set for each loop shares nothing. But a loop starts when the load jumps, which is when stores ration handshakes, and each store would hear from four times the senders |
-| How many loops | As many as the threads that the load needs: a second at 60% of a core, and [since](gateway-costs.md#when-to-start-a-second-loop) at 85% | One for each core always: each pays a wake-up and a packet to each store at every turn |
+| How many loops | As many as the threads that the load needs: a second at 60% of a core. [Later is worse](gateway-costs.md#when-to-start-a-second-loop) | One for each core always: each pays a wake-up and a packet to each store at every turn |
 | Connections | Dealt in order, and dealt again as each comes to rest after the number has changed | `SO_REUSEPORT` cannot move one, and may hash a few HTTP/2 connections onto one loop |
 | Routing state | A whole core for each loop, which copies the first one's routes and paths when it wakes | One shared uplink would need a lock for each request, or messages for each sign of life |
 
@@ -26,7 +26,7 @@ Thousands of requests a second from a process pinned to one core and to four, in
 | Gateway, 79b35ebe, `h2load`, reads only | 127, 107, 159 | 448, 443, 351 | 3.5, 4.1, 2.2 |
 | Router, 843e3322, `BenchmarkCapacity` | 838, 890, 839 | 1,958, 2,041, 1,843 | 2.3, 2.3, 2.2 |
 
-Only statuses were checked in these. **The router misses the aim of 3.2,** and was not profiled on four cores. One guess is that a message is mostly decoded on one core and forwarded on another.
+Only statuses were checked in these. **The router missed the aim of 3.2,** and was [profiled only later](gateway-costs.md#four-cores). One guess is that a message is mostly decoded on one core and forwarded on another.
 
 The whole cluster at 130,000/s, by `cellgate bench --users 200000 --entries 1000000 --rate 130000 --cut none --warmup 3s --duration 4s` on 32 cores, in turn. Each run passed the check. Stores changed too.
 

@@ -32,7 +32,7 @@ func Fit(least int) {
 	if least >= Most {
 		return
 	}
-	f := newFitter(Most, (&governor{least: least, most: Most, threads: Most}).step)
+	f := newFitter(least, Most)
 	for range time.Tick(interval) {
 		f.adjust()
 	}
@@ -41,11 +41,10 @@ func Fit(least int) {
 // onCall is nil unless FitOnCall has been called.
 var onCall *fitter
 
-// FitOnCall is like Fit(1), for a process with a loop for each thread, the first of which calls Needed
-// several times a second. It needs no wake-up of its own.
+// FitOnCall is like Fit(1), for a process with a loop that calls Needed several times a second. It needs no wake-up of its own.
 func FitOnCall() {
 	runtime.GOMAXPROCS(1)
-	onCall = newFitter(1, (&loopGovernor{most: Most, loops: 1}).step)
+	onCall = newFitter(1, 1)
 }
 
 // Needed returns how many threads the load needs, or 1 without FitOnCall. It is for one goroutine.
@@ -61,21 +60,19 @@ func Needed() int {
 
 // fitter gives a governor its measurements, and carries out its word.
 type fitter struct {
-	step    func(cores float64) (threads int)
-	threads int
-	then    time.Time
-	used    time.Duration
+	governor
+	then time.Time
+	used time.Duration
 }
 
-func newFitter(present int, step func(float64) int) *fitter {
-	return &fitter{step, present, time.Now(), CPUTime()}
+func newFitter(least, present int) *fitter {
+	return &fitter{governor{least: least, most: Most, threads: present}, time.Now(), CPUTime()}
 }
 
 func (f *fitter) adjust() {
 	now, total := time.Now(), CPUTime()
-	if want := f.step(float64(total-f.used) / float64(now.Sub(f.then))); want != f.threads {
-		f.threads = want
-		runtime.GOMAXPROCS(want)
+	if before := f.threads; f.step(float64(total-f.used)/float64(now.Sub(f.then))) != before {
+		runtime.GOMAXPROCS(f.threads)
 	}
 	f.then, f.used = now, total
 }
