@@ -42,8 +42,19 @@ func (l *Lab) act(nodeOrSite string, f func(group) error) error {
 func (l *Lab) Kill(nodeOrSite string) error { return l.act(nodeOrSite, group.kill) }
 
 // Pause sends SIGSTOP, and returns when the nodes have stopped.
-func (l *Lab) Pause(nodeOrSite string) error {
-	return l.act(nodeOrSite, func(g group) error { return g.compel(unix.SIGSTOP, frozen) })
+func (l *Lab) Pause(nodeOrSite string) error { return l.PauseTogether(nodeOrSite) }
+
+// PauseTogether signals all before it waits for any, so that a busy machine leaves no time for a failover in between.
+func (l *Lab) PauseTogether(nodesOrSites ...string) error {
+	var all []Node
+	for _, name := range nodesOrSites {
+		nodes, err := l.find(name)
+		if err != nil {
+			return err
+		}
+		all = append(all, nodes...)
+	}
+	return l.group(all).compel(unix.SIGSTOP, frozen)
 }
 
 // Resume sends SIGCONT.
