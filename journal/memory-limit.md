@@ -61,6 +61,7 @@ which were full during the cut, and a store has 154 small copies, so only the ra
 
 Memory is equal because Go's collector fills its limit in both. An earlier pair on four cores, at 3,000 requests/s and before the fixes for the slow disk, had no failed attempt and worse ratios:
 1.22 for CPU, 1.28 for writes' p99, and 1.36 for the outage, 0.98 s against 0.72. What a long history adds is a read of the disk for each write at its home and its standby.
+d6b103ec ran once on the long history: 723 µs, an outage of 2.7 s with 98 failed attempts, and p99s of 220 and 425 ms. So the threefold CPU that was once seen near the limit did not come back, and counting the databases has no gain that these runs can show.
 
 | | Short | Long |
 |---|---|---|
@@ -90,3 +91,4 @@ A build that puts all users in four cells ran with 4,000 requests/s for each, th
 - The image had been suspected, but a flush already changes it in place. A copy's image, index and filters take 66 bytes for an account.
 - A copy loads in 1.2 s. Standbys were loaded with an eighth of a core, so ten would have been cold for over a minute after a start. They now have an eighth of the machine.
 - The longest `Apply` took 6 ms, as a buffer's table doubled. The index of checksums is rebuilt on the worker each time that a cell gains half as many accounts again, which by arithmetic is 40 ms at this size. That was left.
+- A store that held three such copies was emptied under 6,000 requests/s, on two cores that were full. No request failed. Two snapshots of 253 MB were in after 45 s, and the third not yet at 52 s, since copying gives way.
