@@ -76,6 +76,24 @@ Those snapshots were made due after 100 s, not six hours. So a day's backup is 2
 That was three runs each on a quiet machine, at 36,000 requests/s, with the lab's eight cores 42% busy where 60% was intended. The first 4 s bring only 80 MB, as the pace rises, and then it is 250 MB/s.
 On the busy machine, with 154 cells of 10 MB, it was 6 to 25 MB/s. By the code, four go at a time, each waits for some thirty syncs, and pressure halves the pace.
 
+## An hour of load
+
+95be466a, which is before the fixes for the slow disk, ran for an hour at 1,500 requests/s and 640 probes, with a backup. Five sites shared two cores, and each store had 256 MiB.
+Every three minutes a site was cut off, or a store was killed, paused or emptied, for 15 s. **The check passed:** 7.8 million attempts and 3.4 million acknowledged writes, and `verify` then found all sound. No store ran out of memory.
+
+| Minutes | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 | 40 to 50 | 50 to 60 |
+|---|---|---|---|---|---|---|
+| Largest live heap, sampled each two minutes, MiB | 96 | 102 | 103 | 110 | 124 | 111 |
+| The median second's p99 of reads, ms | 115 | 127 | 220 | 243 | 297 | 514 |
+| Of writes | 243 | 243 | 381 | 381 | 442 | 660 |
+| Failed attempts at surviving sites | 0 | 1 | 28 | 31 | 83 | 56,000 |
+
+- **Memory was nearly level.** The heap grew by the filters, which have a bound. The largest store had 190 MiB of its own after six minutes, which is Go's limit, and 205 at the end.
+- **p99 was not level, so that aim is missed.** In the last 30 s, during a refill, the cluster was overloaded: stores were taken for dead, and the backup's newest cut was 47 s old. It had recovered a minute later.
+- The cause is not settled. Afterwards the two cores were full, and a store waited 15 times as long as it ran. Other work had been filling the machine, and its whole test suite ran from minute 48.
+  But the collector also took 15% of a store by then, and the kernel's own 30 MB had left 10 to 40 MB for its cache. Raising the limit to 1 GiB, with Go's as it was, did not bring p99 down.
+  The hour should be run again on a quiet machine, with cores to spare.
+
 ## Cells of 1.6 million accounts
 
 A build that puts all users in four cells ran with 4,000 requests/s for each, through three cuts, on four cores. One run of each size, before this entry's changes. No request failed at a surviving site, and both passed the check.
