@@ -19,6 +19,8 @@ type driver struct {
 	gathered []*exchange
 	// lastWait is the time.Duration for which the last request to be timed had lain unread.
 	lastWait atomic.Int64
+	// readNow and readBefore count the requests of the present turn and of the last.
+	readNow, readBefore atomic.Int32
 	// core is only for use within a step, but for its counts.
 	core *dispatcher
 }
@@ -49,6 +51,7 @@ func driverOf(c *eventloop.Conn) *driver { return c.Worker().(*driver) }
 
 // EndTurn sends the requests that the turn has read, in one write to each store.
 func (d *driver) EndTurn() {
+	d.readBefore.Store(d.readNow.Swap(0))
 	if len(d.gathered) > 0 {
 		d.submit(d.gathered...)
 		clear(d.gathered)

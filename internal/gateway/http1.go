@@ -121,6 +121,7 @@ func (c *conn) keepsInput() bool {
 // serve takes a request of which something has come. Nearly always all of it has.
 func (c *conn) serve(inTurn bool) {
 	c.begin(time.Now())
+	c.driver.readNow.Add(1)
 	c.parsed, c.hasHeader, c.oldHTTP, c.asks, c.sentAhead = fasthttp.AcquireRequest(), false, false, false, 0
 	c.BeginRequest(c.reader.Buffered())
 	if p := c.safely(c.take); p != errIncomplete {

@@ -35,11 +35,18 @@ func (d *driver) timesRead() bool {
 	return time.Duration(d.lastWait.Load()) >= short || rand.N(oneIn) == 0
 }
 
+// sought reports whether its loop has enough requests for the refusal of one to help the others. A
+// loop with fewer is behind only because its machine keeps it waiting, and serves them all.
+func (d *driver) sought() bool {
+	const few = 4
+	return d.readNow.Load()+d.readBefore.Load() > few
+}
+
 // shed judges a request that a loop which is behind has left unread for some time.
 func (c *conn) shed(waited time.Duration) (refused bool) {
 	patience := max(c.patience(), admission.DefaultPatience) // The dispatcher deals with a shorter time-out.
 	excess := waited - patience/thinFrom
-	if excess <= 0 {
+	if excess <= 0 || !c.driver.sought() {
 		return false
 	}
 	g := c.gateway

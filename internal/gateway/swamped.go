@@ -47,7 +47,8 @@ type refusedStream struct {
 func (c *multiplex) judgeInputLocked(bytes int) {
 	tooLong := c.awaitsLocked(c.sounding) && c.now.Sub(c.sounding.at) >= c.longestQueue()
 	c.queued = c.opened >= crowd && bytes >= crowdBytes && (c.queued || tooLong)
-	late := driverOf(c.socket).Loop.Behind() && (c.waited >= staleAfter || c.hasty() && c.socket.TurnTime() >= hastyTurn)
+	d := driverOf(c.socket)
+	late := d.Loop.Behind() && (d.sought() || bytes >= crowdBytes) && (c.waited >= staleAfter || c.hasty() && c.socket.TurnTime() >= hastyTurn)
 	c.swamped, c.opened = c.queued || late, 0
 	if c.swamped && c.hasty() {
 		c.hungUp = c.now // They would, but for the refusals.
@@ -65,6 +66,7 @@ func (c *multiplex) longestQueue() time.Duration {
 
 // soundLocked follows the parsing.
 func (c *multiplex) soundLocked() {
+	driverOf(c.socket).readNow.Add(int32(c.opened))
 	if c.opened >= crowd && !c.awaitsLocked(c.sounding) {
 		c.queued = c.queued && c.now.Sub(c.sounding.at) >= c.longestQueue()/4
 		c.sounding = c.pingLocked()

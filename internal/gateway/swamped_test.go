@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // A ping that does not come back, while requests keep coming in crowds, is queued behind them.
@@ -34,4 +36,28 @@ func TestRequestsThatHaveQueuedAtTheCallerAreRefusedUntilTheQueueIsShort(t *test
 	send("429")
 	c.sync()
 	send("404")
+}
+
+// A refusal helps only those behind it. Here each turn takes long, as on a machine that seldom gives the gateway a core.
+func TestAGatewayThatIsBehindRefusesNoLoneCaller(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	r := newRig(t, Options{})
+	c := r.dialHTTP2(t)
+	c.sync()
+	behind := 0
+	for range 12 {
+		r.shards.First.Step(func(*dispatcher, time.Duration) {
+			c.open("GET /healthz", true)
+			c.flush()
+			time.Sleep(staleAfter + staleAfter/4)
+		})
+		c.wants(c.last, "200")
+		if r.clients.Behind() {
+			behind++
+		}
+	}
+	if behind == 0 {
+		t.Skip("the loop never fell behind")
+	}
 }
