@@ -8,6 +8,7 @@
 
 Five stores, each in a memory cgroup of 160 MiB with 1.6 GB of history: 200,000 accounts of 130 entries, in all cells. Their files were taken out of the kernel's cache first.
 For a slow disk, each store was also held to 300 reads a second. The machine's load average was about 100, so times are coarse.
+A mistake made them worse: a stray process spun on one of the four cores that all these labs shared, and was found only at the end. Only the refill on the quiet machine was free of it.
 
 ## What a real limit showed
 
@@ -90,7 +91,7 @@ Every three minutes a site was cut off, or a store was killed, paused or emptied
 
 - **Memory was nearly level.** The heap grew by the filters, which have a bound. The largest store had 190 MiB of its own after six minutes, which is Go's limit, and 205 at the end.
 - **p99 was not level, so that aim is missed.** In the last 30 s, during a refill, the cluster was overloaded: stores were taken for dead, and the backup's newest cut was 47 s old. It had recovered a minute later.
-- The cause is not settled. Afterwards the two cores were full, and a store waited 15 times as long as it ran. Other work had been filling the machine, and its whole test suite ran from minute 48.
+- The cause is not settled. Afterwards the two cores were full, and a store waited 15 times as long as it ran. Other labs ran on the other two from minute 20, which would have pushed the stray process onto these, and the whole test suite ran from minute 48.
   But the collector also took 15% of a store by then, and the kernel's own 30 MB had left 10 to 40 MB for its cache. Raising the limit to 1 GiB, with Go's as it was, did not bring p99 down.
   The hour should be run again on a quiet machine, with cores to spare.
 

@@ -85,7 +85,7 @@ A page opened one of Pebble's iterators for each segment. That caches a table's 
 
 A cursor now reads the table's blocks itself, with Pebble's decoders. It always caches the index and never the rows, and asks the kernel only while reads have lately missed. A page that misses goes on to its other segments, so that the disk gets all their reads at once.
 
-| One run each, on a busy machine | Pebble's iterator (d6b103ec) | Its blocks |
+| One run each, on a busy machine with [a core lost](memory-limit.md#the-rig) | Pebble's iterator (d6b103ec) | Its blocks |
 |---|---|---|
 | In a store at 4,000 requests/s for each cell of the brief's size: µs for a page's segments | 37 | 22 |
 | `BenchmarkHistory/peak`, with 19 entries an account: newest page, any page, µs | 57, 45 | 50, 28 |
