@@ -18,12 +18,12 @@ The changes were made together, in 6d80d81a, and not timed alone. An earlier try
 
 ## Results
 
-The share of capacity served in the worst 5 s, on a machine with a load average of 40 to 160. Capacity was measured just before, and drifted by a quarter within a minute, which is how a share passes 100%. Only statuses were checked.
+The share of capacity served in the worst 5 s, on a machine with a load average of 40 to 160. Capacity was measured just before, and drifted by a quarter within a minute. It was taken on 2,200 connections, and a storm has more, with larger turns. So a share can pass 100%, and all are flattered. The last three runs after the change are of 097c7a39, and others' tests shared the cores in the one of 68%. Only statuses were checked.
 
 | Callers hang up after | Before | After | Failures ended within: before, after |
 |---|---|---|---|
-| 1 s | 96, 82, 83% | 111, **45**, 102, 113, 118, 97% | 2 to 4 s; 1 to 4 s, and not in the run of 45% |
-| 0.5 s | 16, 53, 38, 122% | 76, 138, 113, 100% | not in three of four; 1 s |
+| 1 s | 96, 82, 83% | 111, **45**, 102, 113, 118, 97, **68**, 146, 94% | 2 to 4 s; 1 to 4 s, and not in the run of 45% |
+| 0.5 s | 16, 53, 38, 122% | 76, 138, 113, 100, 89% | not in three of four; 1 s |
 | 1 s, from 12% load and a quarter of the connections | 63% | **72%** | at once |
 
 `/readyz?room` failed from the storm's first second to two seconds after it. A route took a median of 32 ms from the host's router to a gateway, 82 ms at the 90th percentile, and **160 and 218 ms** at worst in two runs.
