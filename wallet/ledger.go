@@ -84,7 +84,7 @@ func (m *Machine) entries(state kv.Reader, c *Command, a *account) Result {
 }
 
 // readPage reads the entries from version next down to, but not including, end. Versions have no gaps and entries never
-// change, so those among the state's newer changes are at the top and can be
+// change, so those among the state's newer changes are usually at the top and can be
 // asked for by key. A state that lacks an entry of the page is damaged, and gives
 // an error: the caller would take the others for the whole ledger.
 func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) [][]byte {
@@ -100,20 +100,23 @@ func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) [][]byt
 		next--
 		return next > end && t.Err() == nil
 	}
-	scan := state.Scan
+	addFrom := func(scan func(from, to []byte, visit func(key, value []byte) bool) error) {
+		for began := uint64(0); next > end && next != began && t.Err() == nil; { // ScanOlder may stop after any 256th.
+			began = next
+			t.Key, m.scratch = ledgerKey(t.Key, id, next), ledgerKey(m.scratch, id, end)
+			t.Fail(t.Key, scan(t.Key, m.scratch, add))
+		}
+	}
 	if layers, ok := state.(kv.Layered); ok {
-		for scan = layers.ScanOlder; next > end; {
+		for next > end {
 			t.Key = ledgerKey(t.Key, id, next)
 			if value := layers.GetNewer(t.Key); value == nil || !add(t.Key, value) {
 				break
 			}
 		}
+		addFrom(layers.ScanOlder)
 	}
-	for began := uint64(0); next > end && next != began && t.Err() == nil; { // ScanOlder may stop after any 256th.
-		began = next
-		t.Key, m.scratch = ledgerKey(t.Key, id, next), ledgerKey(m.scratch, id, end)
-		t.Fail(t.Key, scan(t.Key, m.scratch, add))
-	}
+	addFrom(state.Scan) // A restore loads a ledger from its top, and so may leave old entries among the newer changes.
 	if next > end {
 		t.Fail(ledgerKey(t.Key, id, next), record.ErrMissing)
 	}

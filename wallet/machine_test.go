@@ -223,12 +223,19 @@ func TestPagesAreTheSameWhereverTheLayersMeet(t *testing.T) {
 		h.do(Command{Op: OpDeposit, Account: "ann", Key: strconv.Itoa(i), Amount: 1}, OK)
 		states = append(states, h.applied)
 	}
+	for oldest := range uint64(entries) { // A restore loads the newest entries first, so those may be the older layer.
+		older := maps.Clone(h.applied)
+		for version := range oldest + 1 {
+			older.Delete(ledgerKey(nil, "ann", version+1))
+		}
+		states = append(states, older)
+	}
 	for split, older := range states {
 		for before := range uint64(entries + 3) {
 			for limit := 1; limit <= entries+1; limit++ {
 				c := Command{Op: OpEntries, Account: "ann", Limit: limit, Before: before}
 				if got, want := h.result(h.Query(layers{h.applied, older}, c.Encode(nil))), h.start(c); !reflect.DeepEqual(got, want) {
-					t.Fatalf("with %d older entries, %+v gave %+v, want %+v", split, c, got, want)
+					t.Fatalf("with older layer %d, %+v gave %+v, want %+v", split, c, got, want)
 				}
 			}
 		}
