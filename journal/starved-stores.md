@@ -30,7 +30,7 @@ A busy store now puts them off for up to 150 s. That carries it through a peak o
 | Fewer threads for Go along with fewer loops | 5,239 to 5,097, and 5,612 to 5,677 |
 | One worker | 3,225 against 3,596 with three. A sync's end waits for all the chores |
 | Transfers wait while a cell moves | No change in the failures at a cut |
-| Commits within 0.35 s always, and not only in an overload | A burst of 1 s was then refused in 8 runs of 12, against none of 3 |
+| Commits within 0.35 s always, and not only in an overload | A burst of 1 s then had failures in 7 runs of 12, against none of 3 |
 | The store's mode for one core | No better than four loops were |
 
 Go's monitor thread still takes 4 to 5%. It wakes about 57 times after each sync that lasts over 10 ms. Only a call into the runtime's private functions would stop that, and it was not tried.
@@ -40,7 +40,7 @@ Go's monitor thread still takes 4 to 5%. It wakes about 57 times after each sync
 With the new capacity, the worst 5 s of a surge fell to 49 to 85%. A trace showed why. For its first second a store answered 3,200 writes a second, and could sustain about 1,500: their credits, settlements and the followers' applying all come later.
 The gate followed that rate, commits took 0.8 s, and the queue was allowed 0.6 s on top. The first band came 3 s after the surge began, and by then most callers had hung up.
 
-- **A burst's allowance now counts the commit.** What is queued and what is open must together fit in the callers' patience. The first band comes within a second.
+- **A burst's allowance now counts the commit.** What is queued and what is open must together fit in the callers' patience. The first band comes after about a second.
 - **In an overload, the gate goes by the rate of the last 1.5 s** if that is lower. Doing so always gave the smoothest surge of all, but a burst of 1 s then had 9,283 failures.
 - Giving a deep backlog no room for jerks also helped, and raised the model's storm at 2,000 gateways from 61 to 72%. But two other cases of the model then failed, so it was not kept.
 
@@ -53,3 +53,13 @@ It then had 37,000 to 160,000 requests in its socket, and served nothing for 5 s
 
 **Its queue was too short to batch.** With 20 ms it used 17 ms of its 21 a second, and served 63%. With 80 ms it served 120 to 140% once the surge had settled, but the model's 35 senders to a router then left callers of 0.5 s only 21%.
 Small senders already get more than their time's worth, so the queue is now 60 ms for large ones only. That costs the model's first 2 s about three points at ten times the load, where it was already within two of its bound on some seeds.
+
+## Refusals beside idle cores
+
+On real machines, [stores refused probes](lean-cluster.md) while their hosts were 66 and 77% busy. Of the suspected causes, two hot cells no longer [share a worker](store-costs.md), and an old commit [is no longer an overload](bugs/stall-taken-for-overload.md). Neither is known to have been the one.
+
+- One store of five was given a twelfth of a core. No other refused anything, and the controller failed it over.
+- One store had two cores, of which busy loops of real-time priority took half or 70%, in slices of 10 to 50 ms. At 2,200 transfers a second for each store, nothing was refused in four runs. The first had 6,014 time-outs, which were not traced.
+  Linux can move a thread off such a core, which it cannot do for a stolen one, so this is a weak stand-in for steal.
+
+**Not reproduced, and still possible by our reading:** the gate on commits is one for the whole store. If a third of its writes wait 1.5 s for one slow standby, they fill it, and other cells' writes queue. A home also still refuses writes while its standby is far behind in applying them.
