@@ -1,6 +1,7 @@
 package storm_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/tools/lab"
@@ -18,6 +20,9 @@ import (
 )
 
 const users, leastCores = 50_000, 4
+
+// clients share each load, since one has a single loop, which makes at most 35,000 attempts a second.
+const clients = 3
 
 // rig is a lab, some of whose nodes are on a slow core.
 type rig struct {
@@ -66,7 +71,7 @@ func newRig(b *testing.B, s shape) *rig {
 	r.Run, err = scenario.Up(b.Context(), scenario.Setup{Dir: labtest.Dir(b), Shape: options, Users: users})
 	r.must(err)
 	b.Cleanup(func() { r.must(r.Close()) })
-	r.traffic = load.Options{Target: r.Info.Target(), Workload: s.workload, HTTP2: *http2}
+	r.traffic = load.Options{Target: r.Info.Target(), Workload: s.workload, HTTP2: *http2, Connections: connections(b)}
 	for _, n := range r.Info.Nodes {
 		if s.slow(n) {
 			r.pin(n.PID, r.slow)
@@ -76,6 +81,16 @@ func newRig(b *testing.B, s shape) *rig {
 		r.startBusyLoop()
 	}
 	return r
+}
+
+// connections is enough for every caller of a surge to wait out its patience, if the process may open as many.
+func connections(b *testing.B) int {
+	const enough, others = 60_000, 1000
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		b.Fatal(err)
+	}
+	return int(min(limit.Cur, enough)) - others
 }
 
 // pin moves a process's threads. On the slow core they take short turns, so that it acts like several
@@ -120,11 +135,35 @@ func (r *rig) cut(site string) {
 
 // run sends a load, and calls during before each of its samples.
 func (r *rig) run(o load.Options, during func(at time.Duration)) (samples timeline) {
-	r.must(r.StartLoad(r.b.Context(), o))
+	var err error
+	o.Users, o.Clients, o.Start, o.Connections = r.Users, clients, time.Now().Add(time.Second), o.Connections/clients
+	o.Dir, err = os.MkdirTemp(r.Lab.Dir(), "record-")
+	r.must(err)
+	runs := make([]*load.Run, clients)
+	var started errgroup.Group
+	for i := 1; i < clients; i++ {
+		own := o
+		own.Client = i
+		started.Go(func() (err error) {
+			runs[i], err = load.Start(r.b.Context(), own)
+			return err
+		})
+	}
+	r.must(errors.Join(r.StartLoad(r.b.Context(), o), started.Wait()))
+	runs[0] = r.Load
 	for at := time.Duration(0); at <= o.Duration; at += sampleGap {
 		r.must(r.SleepUntil(r.b.Context(), at))
-		samples = append(samples, r.Load.Stats())
+		var sum load.Stats
+		for _, run := range runs {
+			s := run.Stats()
+			sum.Answered, sum.Failed, sum.Dropped, sum.Late = sum.Answered+s.Answered, sum.Failed+s.Failed, sum.Dropped+s.Dropped, sum.Late+s.Late
+		}
+		samples = append(samples, sum)
 		during(at)
+	}
+	for _, run := range runs[1:] {
+		_, err := run.Wait()
+		r.must(err)
 	}
 	r.must(r.StopLoad())
 	return samples

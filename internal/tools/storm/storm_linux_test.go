@@ -71,7 +71,7 @@ func on(s shape) func(*testing.B) *rig { return func(b *testing.B) *rig { return
 func newFullRouter(b *testing.B) *rig {
 	r := newRig(b, shape{workload: load.Reference, routers: true, slow: isFirstSitesRouter, busyLoops: 45})
 	r.callFrom("a")
-	r.traffic.HTTP2 = true // Over HTTP/1.1 the one gateway would fill first.
+	r.traffic.HTTP2, r.traffic.Connections = true, 0 // Over HTTP/1.1 the one gateway would fill first.
 	return r
 }
 
