@@ -112,6 +112,9 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 		s.writes.least, s.reads.least = least, least
 	}
 	s.writes.overloaded = now < s.overloadedUntil
+	if s.writes.overloaded && now < s.busyUntil { // A starved store leaves most of its queues unused.
+		s.writes.least = leastUnanswered * (max(s.writes.queues, 1) + 1)
+	}
 	s.writes.repeats += open.Repeats - known.open.Repeats
 	q.room = s.writes.update(known.open.Writes, q.writes, open.Writes)
 	q.readRoom = s.reads.update(known.open.Reads, q.reads, open.Reads)
