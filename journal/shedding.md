@@ -76,7 +76,7 @@ The run cannot tell the host's part from that of the store's new rounds (cfbb3ff
 
 ## What is missed
 
-- **`rough-ready-routed` still fails,** in 6 runs of 9 with 1 to 19 refusals, where 37f6551 failed 2 of 7. Most ran three at once on six cores. Those that were read were writes, refused within a round trip. In the one run that was traced, their cells' commits had stalled for over 2 s, which is the home's limit in both commits.
+- **`rough-ready-routed` failed** in 6 runs of 9, until [a stalled commit](bugs/stall-taken-for-overload.md) stopped counting as an overload. [Later work](starved-stores.md) has the present state of the rest.
 - **A cut at 75%** leaves the survivors 94% busy before any copying. Their commits then take 0.6 s, and the slowest pass a second, so time-outs go on. Shedding cannot mend that: a store's fixed costs must fall.
 - **Callers of 0.5 s** time out now and then even at half of the capacity, so their failures never quite end.
 - **A full router** that shares a core with 45 busy loops serves about 73%, since its senders allow it less of a queue than it needs to batch. With 80 its capacity ranged from 40 to 3,600 a second, and one run collapsed. With 24 the callers filled their own cores, and 1% was served. On a busy machine 681abd36 served 54 and 60% over HTTP/2, and a commit just before it 28% over HTTP/1.1, with the callers full too.

@@ -44,7 +44,7 @@ The gate followed that rate, commits took 0.8 s, and the queue was allowed 0.6 s
 - **In an overload, the gate goes by the rate of the last 1.5 s** if that is lower. Doing so always gave the smoothest surge of all, but a burst of 1 s then had 9,283 failures.
 - Giving a deep backlog no room for jerks also helped, and raised the model's storm at 2,000 gateways from 61 to 72%. But two other cases of the model then failed, so it was not kept.
 
-At three times the new capacity, callers and gateways make 60,000 attempts a second over HTTP/1.1. That fills five cores, so a rig now needs eight.
+At three times the new capacity, callers and gateways make 60,000 attempts a second over HTTP/1.1. That fills five cores, so a rig now needs ten or more.
 
 ## A full router
 
@@ -53,6 +53,29 @@ It then had 37,000 to 160,000 requests in its socket, and served nothing for 5 s
 
 **Its queue was too short to batch.** With 20 ms it used 17 ms of its 21 a second, and served 63%. With 80 ms it served 120 to 140% once the surge had settled, but the model's 35 senders to a router then left callers of 0.5 s only 21%.
 Small senders already get more than their time's worth, so the queue is now 60 ms for large ones only. That costs the model's first 2 s about three points at ten times the load, where it was already within two of its bound on some seeds.
+
+## Where it stands
+
+These are from a 32-core EPYC, with four rigs at once. Three runs are of the last code, and three of the commit before it, whose least gate in an overload counted unused workers too.
+**The host was crowded in all but one,** and the stores' core ran up to 30% slower in a surge than when its capacity was taken. The runs marked * waited 460 s for the host. All but one row are from a harness on six cores that checks no answers.
+
+| Case | The commit before | The last code | Aim |
+|---|---|---|---|
+| Capacity, transfers/s | 4,763 to 7,178 | 5,672 to 8,449 | |
+| A surge, 1 s (two rigs), % | 98, 75; 66*, 38*; 70, 90 | **75**, 85; **72***, **70***; **76**, **80** | 85 |
+| The same in `internal/tools/storm`, on 14 cores, checked | 80, 22*, 88 | 89, **38***, **74** | 85 |
+| A surge, 0.5 s, % | 91, 36*, 94 | 75, 76*, **53** (callers full) | 70 |
+| Failures at 80% load | 5,730; 573*; 0 | 0; **144***; 0 | 0 |
+| In a burst | 9; 11,455*; 4 | **958; 3,891*; 1,176** | 0 |
+| In a cut at 60% | 0; 18,806*; 0 | **6,861; 888*; 302** | 0 |
+| In a cut at 75%, from 3 s on | 69; 29,789*; 0 | **12,651; 16,841***; 0 | 0 |
+
+The last code ended every surge's failures within 2.4 s. Its loads were mostly higher, since each follows its run's capacity. Before a burst's allowance counted the commit, three bursts on a quiet host had no failure, so that rule may be what fails them now.
+
+An earlier sitting, on a quiet host, had seven cores for each rig and one loop in the generator, which left 63,000 to 303,000 requests unsent. It served 49 to 71% of a surge, 50 to 76% through routers, 57 to 133% of the reference mix, and **54 to 67% at a full router,** where nothing was unsent.
+Every answer was right. 37f6551 served 78% of a surge and 80 to 97% of the reference mix, at a lower capacity. Seven of its rows were cut short by the check, which found debits without their credits; we took those for transfers still under way, and did not confirm it.
+
+A gate of 425 or 450 ms in an overload may serve callers of 1 s better. Two runs disagreed, and in one the callers were full.
 
 ## Refusals beside idle cores
 
