@@ -67,3 +67,28 @@ Two pauses were not explained:
 - One cell committed nothing for 11 s after it failed over to a standby that ran under the race detector, at idle priority.
 
 Not tried: TLS, power loss, a backup's expiry or S3, segments over about 10 MB, the removal of a site, and the vouching for emptied stores.
+
+## Dealt cells, skipped logs, direct reads and stamped upgrades
+
+One tester ran builds from c9a8a8b2 to 36c8bd20 on a busy machine, with an earlier tester's checker, to which it added HTTP/2, TLS, regions, seeded ledgers and a comparison after a restore.
+In 26 runs, 3.3 million recorded attempts showed no lost or repeated write, stale read or second writer, and no node exited unasked. Three of those runs, with 840,000 attempts, were on 36c8bd20.
+
+Nine runs had a patched store. It dealt 40 cells at random every 50 ms, and in most it also skipped any log of over two entries, and could have its fills held up.
+
+| Aim | How | Result |
+|---|---|---|
+| The core, on three, five and six sites, with routers and without | 421 moves, 120 sets of cuts, 131 pauses, and over 100 kills, stops and losses of power. Two runs dropped unsynced data. 21 empty or old disks of stores, 13 of them as every store died | All 63 timed reopenings took 4.5 s or less, but one of 12.6 s on starved cores |
+| A second new standby | 13 cascades, of 74 failures of stores, while no fill could end | Every cell reopened |
+| Backup and restore | Seven restores, each with every ledger compared and about 1,000 keys repeated | [A page was refused](bugs/page-after-a-restore.md) |
+| The upgrade from 37f6551 | Three, under load, with kills in the migration and the stamping, and a store that came late. Five old folders turned up afterwards | Nothing was lost, and all five were shut out |
+| A short listing of 37f6551's archive, on S3 | A proxy left out the newest 10, 27, 33, 40 or 50 cuts | The last three were refused. The first two gave an older cut, which is the known issue |
+| Removing a site under faults | Twice | Both ended, with nothing lost |
+| Forces in confined regions | 32 cells after two sites' stores died, with the leader killed halfway | All opened, and no copy was outside its region |
+
+Leads that nobody followed:
+
+- With 256 copies, seeded ledgers, a backup and 1 or 6 MiB of memory, a store does little but flush. Half of the attempts timed out, and the backup fell minutes behind. With 1 MiB, d6b103ec had no first cut after a minute. With 2 MiB and no backup, or 32 MiB and one, all was well.
+- After 37 faults in 85 s, `site drain` waited five minutes more, on a link that was "only just back" and stores that had to stay up. It is the wait after flapping, but the remedy that `status` gives is to mend the link.
+- One cell took no write for 42 s while faults overlapped and the cores were starved. Two repeats of that mix had no gap over 9 s.
+
+Not tried: the removal of a site that is lost, clocks, damaged files, segments of many MB, and the wallet's holds, fees and currencies.

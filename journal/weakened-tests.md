@@ -215,3 +215,19 @@ All 184 mutants of d6b103ec ran, each until its first catch. Two of the wallet's
 | Replica's traces `trimmed` and `forced-trimmed` | An empty next standby now skips, where it took a full copy first. The second names a holder, and still takes one | [Skipping the log](skipping-log.md) |
 | The controller's traces `pile_up`, `partial_cuts` and `floor` | Homes are spread sooner, and a base is one higher | The behaviour changed |
 | `TestACellOutlastsTheQuorumThoughOnlyGatewaysHeardOfItsMove` | It asks a write of every gateway, and also tries a change of spare | It is no longer expected to fail |
+
+## A seventh reading
+
+A model that had written none of them read every changed or deleted test from d6b103ec to 36c8bd20. One had lost a demand: a market's inspection in the simulator had 30 s for each 512 reads, on every seed.
+It [again has 30 s in all](bugs/callers-starve-transfers.md). That change has had no second reader. These are sound:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestTheAdviceForTwoLostSitesWorksAndThePageOutlivesItsServer` | Both sites are paused at once | That is its premise, and no assertion changed |
+| `TestALoopThatIsBehindLetsFewInAndLeavesTheRestToTheKernel` | The loop is held while the crowd dials | The same counts and bounds |
+| `TestEveryDrillIsDocumented` | Summaries, and not the manual's list | Each drill is still described, and the guarantees' names must exist |
+| `TestAKeyThatACachedBlockHasLostIsNotTakenForAbsent` | It spoils the index, as rows are no longer cached | It now also shows that the fault hides the key |
+| `TestChoresThatFindNoGapAreDoneInATurn`, and the loops' governor's test | Replaced, and deleted | Each went with its design. The delay of chores is still bounded |
+| The traces `trimmed`, `floor`, `pile_up` and `partial_cuts` | New outcomes | They follow the skipped log, the higher base and the spreading of homes |
+| `TestTrialOnManyHosts` | The run starts in 10 s, not 8 | That is no limit on the product, and it demands more of the report |
+| The wrong rows that the simulator excuses | Fewer | Stricter |
