@@ -73,7 +73,7 @@ Not tried: TLS, power loss, a backup's expiry or S3, segments over about 10 MB, 
 One tester ran builds from c9a8a8b2 to 36c8bd20 on a busy machine, with an earlier tester's checker, to which it added HTTP/2, TLS, regions, seeded ledgers and a comparison after a restore.
 In 26 runs, 3.3 million recorded attempts showed no lost or repeated write, stale read or second writer, and no node exited unasked. Three of those runs, with 840,000 attempts, were on 36c8bd20.
 
-Nine runs had a patched store. It dealt 40 cells at random every 50 ms, and in most it also skipped any log of over two entries, and could have its fills held up.
+Ten runs had a patched store. It dealt 40 cells at random every 50 ms, and in most it also skipped any log of over two entries, and could have its fills held up.
 
 | Aim | How | Result |
 |---|---|---|
@@ -84,6 +84,10 @@ Nine runs had a patched store. It dealt 40 cells at random every 50 ms, and in m
 | A short listing of 37f6551's archive, on S3 | A proxy left out the newest 10, 27, 33, 40 or 50 cuts | The last three were refused. The first two gave an older cut, which is the known issue |
 | Removing a site under faults | Twice | Both ended, with nothing lost |
 | Forces in confined regions | 32 cells after two sites' stores died, with the leader killed halfway | All opened, and no copy was outside its region |
+
+The storms' check had found [debits without credits](starved-stores.md) on 37f6551. It reads the ledgers 2 s after the probes answer, whether or not transfers are in flight.
+So one further run each, on 37f6551 and 36c8bd20, put every store on one core and sent 90% transfers from 2,000 and 4,000 callers. In 597,000 and 827,000 entries, read over 30 s after the load, each debit had exactly one credit or return, and each credit its debit.
+That fits a check which reads too soon. The failed rows themselves were not examined.
 
 Leads that nobody followed:
 
