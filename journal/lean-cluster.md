@@ -49,3 +49,7 @@ Since those runs, transfers leave at once, a store answers between its rounds, a
 
 On aa95ce46 it again failed nothing at a surviving site, and passed the check. **The outage was 0.76 s, which misses the aim of 0.7.** The median cell's was as before, 0.49 s. The five slowest all went to sites e and a, which are 90 ms apart.
 The median write fell from 136 to 127 ms, and stores sent as many packets as before. [Results](../docs/results.md#the-full-size-run) has the rest.
+
+## A third question
+
+Links between stores now [keep their receive windows open](outage-on-real-tcp.md), and stores and gateways cost less. One machine showed no change in the outage. Is it now under 0.7 s on the plan's machines?
