@@ -31,3 +31,22 @@ A fourth run was to have a backup. Its first cut took 217 s on the idle cluster.
 
 **With a backup,** on other machines, f591dbfe met every aim, and passed the check on 26 million attempts. The outage was 0.57 s, nothing failed at a surviving site, and the backup was at most 3.6 s old.
 Other tenants took up to 21% of a surviving store's host, and 40% of the frozen site's. Stores used 1.5 to 1.7 cores. The first cut took 244 s, which [was then shortened](every-call.md).
+
+## The whole
+
+36c8bd20 ran `large.json` once, on 55 servers with 420 cores and 22 load hosts of four. It met every aim, and [Results](../docs/results.md#the-full-size-runs) has the figures.
+Seeding took 27 to 40 s a store. The check of 122 million attempts and 95 million ledgers took 130 s. There was no backup, since its first snapshot would not fit one of these machines' disks.
+
+| At about 42,000 requests/s a store, steady | The fifth, run 2 | The whole |
+|---|---|---|
+| Partners of a store | 4 | 20 |
+| The median store's process, cores | 0.86 | 0.88 |
+| Its host, % busy | 19 | 32 |
+| TCP segments that it receives and sends, a second | 36,000 | 85,000 |
+| The median gateway's process, cores | 0.42 | 0.46 |
+
+The code differs between the columns, and became cheaper. So more partners and larger cells cost the process little, but packets more than doubled, and the kernel's share of the host went from 8 to 19%.
+The stores' and gateways' processes used about 34 cores of the 420. The rest is kernel, tunnel and room. We have not looked for the smallest cluster that passes.
+
+- **One event is unexplained.** 48 s into the return, a standby lagged by 1.15 s and one write took 1.37 s. Nothing failed and no cell moved for it. It is probably why three copies count only from 49 s, when every cell was home at 34.
+- Three stores' hosts lost 26 to 43% of their time to other tenants, with no harm. That is near the 47% that spoilt run 1 of the fifth, which we could not reproduce on one machine, so the risk stands.

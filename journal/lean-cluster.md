@@ -48,8 +48,11 @@ Not run: 400 million users, and a backup.
 Since those runs, transfers leave at once, a store answers between its rounds, and shedding begins sooner. The first two change the count of packets, which only real machines charge for. Does the plan still pass, on other machines?
 
 On aa95ce46 it again failed nothing at a surviving site, and passed the check. **The outage was 0.76 s, which misses the aim of 0.7.** The median cell's was as before, 0.49 s. The five slowest all went to sites e and a, which are 90 ms apart.
-The median write fell from 136 to 127 ms, and stores sent as many packets as before. [Results](../docs/results.md#the-full-size-run) has the rest.
+The median write fell from 136 to 127 ms, and stores sent as many packets as before. Steady p99 was 128 and 220 ms.
 
 ## A third question
 
 Links between stores now [keep their receive windows open](outage-on-real-tcp.md), and stores and gateways cost less. One machine showed no change in the outage. Is it now under 0.7 s on the plan's machines?
+
+On 36c8bd20 it was 0.63 s, in one run that met every aim and passed the check. That was the harder case, since the frozen site had the leader: cells were isolated after 0.27 s, where other runs take 0.20.
+The slowest cells still went to sites a and e, but only 0.09 s behind the 51st. One run cannot show that the windows were the cause. [Results](../docs/results.md#the-full-size-runs) has the rest.

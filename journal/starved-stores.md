@@ -86,3 +86,15 @@ On real machines, [stores refused probes](lean-cluster.md) while their hosts wer
   Linux can move a thread off such a core, which it cannot do for a stolen one, so this is a weak stand-in for steal.
 
 **Not reproduced, and still possible by our reading:** the gate on commits is one for the whole store. If a third of its writes wait 1.5 s for one slow standby, they fill it, and other cells' writes queue. A home also still refuses writes while its standby is far behind in applying them.
+
+## Did the last gate make bursts fail?
+
+Bursts had passed before f76ba68c, and failed after it on a crowded host. So 36c8bd20 ran in turn with itself less f76ba68c and 3f838084, five times each, in two rigs of six cores on a quiet machine. Answers were not checked.
+
+| | With them | Without |
+|---|---|---|
+| Failures in a burst | none | none |
+| A surge with callers of 1 s, % of capacity | 70, 130, 104, 115, 101 | 114, 87, 82, 107, 107 |
+| Failures in a cut at 60% | 100; 4,306; 108; 4,223; 220 | 2,234; 144; 11; 4,076; 8,659 |
+
+They did not, and no gain of theirs shows here either. The cut's failures fall into two groups, of about a hundred and of thousands. What parts those is the next thing to find.
