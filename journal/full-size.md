@@ -64,7 +64,7 @@ The second had 29 stores over 90% busy at some time in its steady peak, and the 
 
 ## On 300 machines, with three levels (ccaed39)
 
-[The results](results-to-37f6551.md#the-full-size-runs) have this run. All three of the causes above had been misread. The "slow" stores were [stopped by their own packets](pauses.md), the long fills came from
+[The results](results-to-37f6551.md#the-full-size-run) have this run. All three of the causes above had been misread. The "slow" stores were [stopped by their own packets](pauses.md), the long fills came from
 [choosing an empty standby](copying.md) over a slow one, and the refusals from [a limit that shrinking could not help](patience.md). No cell was moved for slowness this time, and the planner made 8 moves in five minutes.
 A rehearsal at a fifth (2bd082b) passed untouched: outages of 0.72, 1.03 and 0.72 s, no failure at surviving sites, and no write over 0.49 s in a return.
 

@@ -4,7 +4,7 @@ A model that had written none of the code tried each again, on six cores that ot
 
 | What was seen | What was tried | What is known |
 |---|---|---|
-| [93 of 45 million requests could not be sent](results-to-37f6551.md#the-full-size-runs), at full size | Nothing: it took 300 machines | `unsent` means that the load generator had no connection after 3 s, so none was applied. The generator dropped 2,001 more in that run, and [may itself be at fault](../docs/testing.md#load) |
+| [93 of 45 million requests could not be sent](results-to-37f6551.md#the-full-size-run), at full size | Nothing: it took 300 machines | `unsent` means that the load generator had no connection after 3 s, so none was applied. The generator dropped 2,001 more in that run, and [may itself be at fault](../docs/testing.md#load) |
 | [Six `overloaded` in 30 lossy minutes](detection.md#thirty-lossy-minutes-on-running-processes) | Three minutes at 1,000 requests/s, through routers, with the same loss and jitter. No request failed, and the check passed on 184,862 attempts | Six in 5.9 million is too rare for so short a run to rule out. An `overloaded` request is not applied |
 | [A run on three cores stayed overloaded](difference.md#the-limits-that-age-brought) | Not repeated: it took 20 minutes, and its load was not recorded | [A cut on one full core](bugs/storm-outlasts-surge.md#a-cut-on-one-full-core) has since been measured. Callers can still wait over 30 s there, which is a known issue |
 | [A lab of 160 stores never settles](aggregated-beats.md#results) | Nothing: 120 stores took 19 cores, and a site's proxy ran out of its 20,000 files, which is still the machine's hard limit | One way in which overload caused failovers [is fixed](bugs/full-host-failed-over.md). Nothing shows that it was this one |
