@@ -130,6 +130,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Overload, routing and size, in labs](results-overload.md)
 - [Drills, simulations and small benchmarks](results-faults.md)
 - [Results up to 37f6551](results-to-37f6551.md)
+- [Results of aa95ce46](results-of-aa95ce46.md)
 
 ## Testing
 

@@ -115,5 +115,5 @@ The two columns are from different machines. A [benchmark](../docs/testing.md#be
 
 ## On a quiet host
 
-The crowded run left open whether capacity had fallen by a third. So 37f6551 and 83422421 ran in turn, three times each, where the vCPUs waited for the host for under 0.4 s a run. [Results](../docs/results.md#storms) has the figures.
+The crowded run left open whether capacity had fallen by a third. So 37f6551 and 83422421 ran in turn, three times each, where the vCPUs waited for the host for under 0.4 s a run. [Results of aa95ce46](results-of-aa95ce46.md#storms) has the figures.
 The medians of capacity differ by 11%, and the ranges overlap. Most of the crowded run's gap was therefore the host's, or else the new code suffers more from such a host: that is not settled.
