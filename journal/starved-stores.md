@@ -98,3 +98,18 @@ Bursts had passed before f76ba68c, and failed after it on a crowded host. So 36c
 | Failures in a cut at 60% | 100; 4,306; 108; 4,223; 220 | 2,234; 144; 11; 4,076; 8,659 |
 
 They did not, and no gain of theirs shows here either. The cut's failures fall into two groups, of about a hundred and of thousands. What parts those is the next thing to find.
+
+## One rig, with room for its callers
+
+With five rigs at once, 36c8bd20 served 30 to 42% of its capacity in a surge, where such rigs had given 90 to 104% before this work. Had it made storms worse?
+It ran in turn with d6b103ec, from before the work, in one rig with twelve cores of an otherwise idle machine. Callers hung up after 1 s, and answers were not checked.
+
+| | d6b103ec | 36c8bd20 |
+|---|---|---|
+| Capacity, transfers/s | 4,891; 5,386; 5,111 | 9,040; 8,691; 7,942 |
+| Served in the worst 5 s, a second | 4,961; 5,165; 5,918 | 6,697; 7,602; 8,258 |
+| As a share of capacity | 101, 96, 116% | **74**, 87, 104% |
+| Failures then ended within, s | 0.8, 0.7, 1.3 | 1.1, 0.9, 0.8 |
+
+It serves about 45% more in a storm. Its capacity grew by 70%, so the share fell, and one run misses the aim. Most of the five rigs' loss is therefore from full callers and gateways, which were offered 70% more.
+That is a weakness too: a storm that fills gateways and stores together is served badly, and we have not found out which of them gives way.
