@@ -79,6 +79,7 @@ type home struct {
 	highestRestored *[256][]byte
 
 	outbox   [cell.Count]outboxSender
+	ackTime  ackTime
 	fresh    freshMessages
 	exchange exchange
 	backlog  backlogPace

@@ -39,6 +39,21 @@ type outboxSender struct {
 	stuckUntil time.Duration
 }
 
+// ackTime is how long a home's batches have lately taken to be acknowledged. Between full stores that can pass
+// any fixed time-out, and to send them all again would then keep those stores full.
+type ackTime time.Duration
+
+func (t *ackTime) note(took time.Duration) {
+	const samples = 4
+	*t += (ackTime(took) - *t) / samples
+}
+
+// overdueAfter is the least time after which a batch may be taken for lost.
+func (t *ackTime) overdueAfter() time.Duration {
+	const margin = 4
+	return min(margin*time.Duration(*t), maxStuckPause)
+}
+
 // maxBacklogReads is how many messages a group's homes read from disk in a pulse.
 // When stuck cells reopen, every backlog is due at once, and reading them all in
 // one turn would stall the store.
@@ -173,6 +188,9 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	if !reachable || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
 		return 0, 0, nil
 	}
+	if retry && h.now-c.sentAt < h.ackTime.overdueAfter() {
+		return 0, 0, nil
+	}
 	if retry || stuck {
 		maxRead = min(maxRead, 1) // A cell that takes nothing must not use up the others' share.
 	}
@@ -269,6 +287,7 @@ func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
 		if c.tries > 0 {
 			c.viaUntil = h.now + detourTime
 		}
+		h.ackTime.note(h.now - c.sentAt)
 		c.seq, c.askAt, c.stuckUntil = 0, 0, 0
 		// Any but a run's first may be idle only because another was lost.
 		if r.Idle && c.waiting && r.Seq == c.first {

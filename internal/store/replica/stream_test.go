@@ -26,6 +26,8 @@ type courier struct {
 	rows   record.State
 	// lose is how many of the next batches are lost.
 	lose int
+	// slower is added to farWay.
+	slower time.Duration
 	// deadRelay, if it is set, is the host's choice, and passes nothing on.
 	deadRelay cell.NodeID
 	carried   []flight
@@ -94,10 +96,10 @@ func (c *courier) Send(to msg.Addr, m msg.Message) {
 	case *msg.OutboxBatch:
 		c.batchBytes += len(m.Body)
 		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) {
-			c.carried = append(c.carried, flight{at: c.now + farWay, m: m})
+			c.carried = append(c.carried, flight{at: c.now + farWay + c.slower, m: m})
 		}
 	case *msg.OutboxAck:
-		c.carried = append(c.carried, flight{at: c.now + farWay, m: m})
+		c.carried = append(c.carried, flight{at: c.now + farWay + c.slower, m: m})
 	default:
 		c.store.Send(to, m)
 	}
@@ -149,6 +151,22 @@ func TestABusyPairSendsEachMessageOnce(t *testing.T) {
 	if each := c.batchBytes / len(c.written); each > 12 || len(c.entries) > len(c.written)/6 {
 		t.Errorf("a message of 9 bytes took %d, and all of them %d entries", each, len(c.entries))
 	}
+}
+
+func TestBatchesThatHaveGrownSlowAreNotSentAgain(t *testing.T) {
+	c := newCourier(t)
+	c.write(1, time.Second)
+	each := c.batchBytes
+	for range 6 {
+		c.slower += farWay / 4
+		c.write(1, 2*time.Second)
+	}
+	if sent := c.batchBytes / each; sent != len(c.written) {
+		t.Errorf("%d messages took %d batches", len(c.written), sent)
+	}
+	c.lose = 1
+	c.write(1, 0)
+	c.expectAllWithin(t, 10*(farWay+c.slower))
 }
 
 func TestALostBatchIsSentAgainAsSoonAsItsRunIsAnswered(t *testing.T) {
