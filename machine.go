@@ -66,11 +66,16 @@ type Machine interface {
 
 // Preloader is a Machine whose writes do not hold up other cells when the state has outgrown the memory.
 // Before a write the home may call one of these methods, which is to read the rows that the write probably will.
-// It must change nothing, and can ignore errors. If a row is not in memory, the write is put off until it is.
+// If one is not in memory, the write is put off until it is.
+//
+// They can ignore errors, and must leave the Machine as it was. Changes to their Tx are dropped, and only
+// read the rows that they would replace. So the surest way to preload a write is a dry run of it.
 type Preloader interface {
-	// Preload comes before Execute, and PreloadBatch before Receive.
-	Preload(state kv.Reader, command []byte)
-	PreloadBatch(state kv.Reader, from Cell, batch []byte)
+	// These come before Execute, Receive, Settle and a TimedMachine's Fire.
+	Preload(tx kv.Tx, at Stamp, command []byte)
+	PreloadBatch(tx kv.Tx, at Stamp, from Cell, batch []byte)
+	PreloadAck(tx kv.Tx, at Stamp, from Cell, ack []byte)
+	PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte)
 }
 
 // Outbox is how a Machine exchanges messages with other cells. A write stores a

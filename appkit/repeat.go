@@ -6,9 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // A key has two digests of its request, and a later request that matches either is a repeat.
@@ -96,14 +94,3 @@ func (m *machine) lookUp(c *command) (o outcome, _ match) {
 	}
 	return o, sameRequest
 }
-
-// Preload implements cellgate.Preloader. Keys grow with history, and so are what leaves the memory.
-func (m *machine) Preload(state kv.Reader, body []byte) {
-	if c, ok := m.admit(body); ok {
-		m.rows.Reading(state)
-		m.lookUp(&c)
-	}
-}
-
-// PreloadBatch implements cellgate.Preloader. A message reads no key.
-func (*machine) PreloadBatch(kv.Reader, cellgate.Cell, []byte) {}

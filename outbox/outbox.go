@@ -62,6 +62,18 @@ type Outbox struct {
 	rows
 	cell   cellgate.Cell
 	queues [cellgate.Cells]queue
+	summary
+	// owed adds up the messages in memory by sender, and holds no zeros.
+	owed map[string]int64
+	// cursors caches Tables.Cursors. Zero means not read yet, or nothing there.
+	cursors [cellgate.Cells]ID
+	// batch is reused from call to call.
+	batch []message
+	undo  undoLog
+}
+
+// summary is what an Outbox knows of all its queues together.
+type summary struct {
 	// busy has a bit for each queue that is not empty.
 	busy [cellgate.Cells / 64]uint64
 	// size counts the unsettled messages, and backlogged those in backlogs.
@@ -71,14 +83,8 @@ type Outbox struct {
 	last ID
 	// sentWeight adds up sent.
 	sentWeight int
-	// owed adds up the messages in memory by sender, and holds no zeros.
-	owed map[string]int64
 	// sinceLowWater counts the messages that left memory since the low-water mark was written.
 	sinceLowWater int
-	// cursors caches Tables.Cursors. Zero means not read yet, or nothing there.
-	cursors [cellgate.Cells]ID
-	// batch is reused from call to call.
-	batch []message
 }
 
 // queue is the unsettled messages for one cell, in order of id: those in the
@@ -182,23 +188,23 @@ func (o *Outbox) resize(to cellgate.Cell, n int) {
 }
 
 func (o *Outbox) remember(m message) {
-	q := &o.queues[m.To]
+	q := o.changeQueue(m.To)
 	q.recent = append(q.recent, m)
 	o.sent = append(o.sent, sent{m.To, m.id, weightOf(m.payload)})
 	o.sentWeight += weightOf(m.payload)
 	if m.Exempt {
 		q.exempt++
 	}
-	if m.Amount != 0 {
-		o.owed[m.Sender] += m.Amount
-	}
+	o.addOwed(m.Sender, m.Amount)
 	o.resize(m.To, 1)
 }
 
 // forget takes a queue's first recent message out of memory.
 func (o *Outbox) forget(q *queue) message {
 	m := q.recent[0]
-	q.recent[0] = message{}
+	if !o.undo.on {
+		q.recent[0] = message{}
+	}
 	q.recent = q.recent[1:]
 	if len(q.recent) == 0 {
 		q.recent = nil
@@ -206,17 +212,26 @@ func (o *Outbox) forget(q *queue) message {
 	if m.Exempt {
 		q.exempt--
 	}
-	if owed := o.owed[m.Sender] - m.Amount; owed == 0 {
-		delete(o.owed, m.Sender)
-	} else {
-		o.owed[m.Sender] = owed
-	}
+	o.addOwed(m.Sender, -m.Amount)
 	o.sinceLowWater += weightOf(m.payload)
 	return m
 }
 
+func (o *Outbox) addOwed(sender string, amount int64) {
+	if o.undo.on {
+		o.undo.owed = append(o.undo.owed, Envelope{Sender: sender, Amount: amount})
+	}
+	if amount > 0 {
+		o.owed[sender] += amount
+	} else if owed := o.owed[sender] + amount; owed != 0 {
+		o.owed[sender] = owed
+	} else {
+		delete(o.owed, sender)
+	}
+}
+
 func (o *Outbox) spill(to cellgate.Cell) {
-	q := &o.queues[to]
+	q := o.changeQueue(to)
 	q.backlog.push(o.rows, o.forget(q))
 	q.backlog.save(o.rows, to)
 	o.backlogged++

@@ -22,6 +22,9 @@ type Verdict struct {
 // which is not yet handled, gets an acknowledgement that covers nothing. deliver may call Send.
 func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
 	b := batch{route: route{from, o.cell}}
+	if o.undo.on {
+		defer func(was ID) { o.cursors[from] = was }(o.cursors[from])
+	}
 	if o.cursors[from] == (ID{}) {
 		o.cursors[from] = o.id(o.cellKey(o.Tables.Cursors, from))
 	}
@@ -94,29 +97,6 @@ func (o *Outbox) passedOver(from cellgate.Cell, id ID) bool {
 		last = earlier
 	}
 	return last.Less(id)
-}
-
-// Peek visits the new messages of a batch, reads the outbox's rows that Receive will, and changes nothing.
-// visit reports whether a message is likely to be rejected. It is for [cellgate.Preloader].
-func (o *Outbox) Peek(from cellgate.Cell, body []byte, visit func(payload []byte) (rejected bool)) {
-	b, last := batch{route: route{from, o.cell}}, o.cursors[from]
-	if !o.state.Parse(body, b.code) {
-		return
-	}
-	if last == (ID{}) {
-		last = o.id(o.cellKey(o.Tables.Cursors, from))
-	}
-	for _, m := range b.messages {
-		if !last.Less(m.id) || visit(m.payload) {
-			o.state.Has(o.rejectionKey(from, m.id))
-		}
-		if last.Epoch != m.id.Epoch {
-			o.state.Has(o.earlierKey(from, max(last.Epoch, m.id.Epoch)))
-		}
-		if last.Less(m.id) {
-			last = m.id
-		}
-	}
 }
 
 // GuessKeys does the work of a [kv.KeyGuesser]'s OfBatch. ofMessage appends the keys that one message will read.

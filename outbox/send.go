@@ -163,7 +163,7 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 	if !o.state.Parse(body, a.code) {
 		return
 	}
-	q := &o.queues[from]
+	q := o.changeQueue(from)
 	before := q.backlog.count
 	for _, v := range a.verdicts {
 		if q.len() == 0 || q.oldest() != v.id {

@@ -1,7 +1,7 @@
 package wallet
 
 import (
-	"bytes"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
@@ -10,34 +10,31 @@ import (
 
 var _ cellgate.Preloader = (*Machine)(nil)
 
-// Preload implements cellgate.Preloader. It leaves out holds, which are read soon after they are written.
-func (m *Machine) Preload(state kv.Reader, command []byte) {
-	t, c := &m.tables, &m.command
-	t.Reading(state)
-	if !m.admit(bytes.TrimPrefix(command, []byte(inquiryPrefix)), true) || c.Account == "" {
-		return
-	}
-	if o, _ := t.outcome(c.Account, c.Key); o.version != 0 {
-		t.Has(ledgerKey(t.Key, c.Account, o.version))
-	}
-	t.Has(accountKey(t.Key, c.Account))
-	if c.To != "" && cellgate.CellOf(c.To) == m.id {
-		t.Has(accountKey(t.Key, c.To))
-	}
-	if c.RefundOf != 0 {
-		t.Has(ledgerKey(t.Key, c.Account, c.RefundOf))
-	}
+// Preload implements cellgate.Preloader.
+func (m *Machine) Preload(tx kv.Tx, at cellgate.Stamp, command []byte) {
+	m.dryRun(func() { _, _ = m.Execute(tx, at, command) })
 }
 
 // PreloadBatch implements cellgate.Preloader.
-func (m *Machine) PreloadBatch(state kv.Reader, from cellgate.Cell, batch []byte) {
-	t := &m.tables
-	t.Reading(state)
-	batch, _ = cutCurrency(batch)
-	m.outbox.Peek(from, batch, func(payload []byte) bool {
-		var msg message
-		return !t.Parse(payload, msg.code) || !t.Has(accountKey(t.Key, msg.to))
-	})
+func (m *Machine) PreloadBatch(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch []byte) {
+	m.dryRun(func() { _, _ = m.Receive(tx, at, from, batch) })
+}
+
+// PreloadAck implements cellgate.Preloader.
+func (m *Machine) PreloadAck(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) {
+	m.dryRun(func() { _ = m.Settle(tx, at, from, ack) })
+}
+
+// PreloadTimer implements cellgate.Preloader.
+func (m *Machine) PreloadTimer(tx kv.Tx, at cellgate.Stamp, due time.Duration, name []byte) {
+	m.dryRun(func() { _ = m.Fire(tx, at, due, name) })
+}
+
+// dryRun runs a write, which may fail half-way, and leaves the Machine as it was.
+func (m *Machine) dryRun(write func()) {
+	currency, namedAt := m.currency, m.namedAt
+	m.outbox.DryRun(write)
+	m.currency, m.namedAt = currency, namedAt
 }
 
 // keyGuesser implements kv.KeyGuesser.

@@ -2,11 +2,15 @@ package wallet
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
+	"math"
 	"slices"
-	"strconv"
 	"testing"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 func TestTheKeysOfATransferAreGuessedAtBothEnds(t *testing.T) {
@@ -54,38 +58,82 @@ func FuzzALineThatIsCopiedReadsAsIfDecoded(f *testing.F) {
 	})
 }
 
-// readsOf notes the append-only rows that are looked up, which may be only on disk. A store looks up what is put too.
-type readsOf struct {
-	kv.Memory
-	keys map[string]bool
+// dryTx keeps its changes to itself, and notes the rows that are looked up. A store looks up what is put too.
+type dryTx struct {
+	state kv.Memory
+	rows  map[string][]byte
+	// left counts the reads until all fail.
+	left int
 }
 
-func (r readsOf) note(key []byte) {
-	if Schema.IsAppendOnly(key[0]) && !Schema.IsNumbered(key[0]) {
-		r.keys[string(key)] = true
+func (d *dryTx) Get(key []byte) ([]byte, error) {
+	if d.left--; d.left < 0 {
+		return nil, errors.New("not in memory")
+	}
+	if _, seen := d.rows[string(key)]; !seen {
+		d.rows[string(key)] = d.state[string(key)]
+	}
+	return d.rows[string(key)], nil
+}
+
+func (d *dryTx) Put(key, value []byte) { d.rows[string(key)] = bytes.Clone(value) }
+func (d *dryTx) Delete(key []byte)     { d.rows[string(key)] = nil }
+
+// preloadedTx fails a test whose write reaches a row that was not preloaded.
+type preloadedTx struct {
+	strictTx
+	rows map[string][]byte
+}
+
+func (p preloadedTx) reach(key []byte) {
+	if _, ok := p.rows[string(key)]; !ok {
+		p.home.Fatalf("a write reaches %q, which was not preloaded", key)
 	}
 }
 
-func (r readsOf) Get(key []byte) ([]byte, error) { r.note(key); return r.Memory.Get(key) }
-func (r readsOf) Put(key, value []byte)          { r.note(key); r.Memory.Put(key, value) }
+func (p preloadedTx) Get(key []byte) ([]byte, error) { p.reach(key); return p.strictTx.Get(key) }
+func (p preloadedTx) Put(key, value []byte)          { p.reach(key); p.strictTx.Put(key, value) }
+func (p preloadedTx) Delete(key []byte)              { p.reach(key); p.strictTx.Delete(key) }
 
-func TestABatchPreloadsTheHistoryThatItReads(t *testing.T) {
-	a, b := newHome(t, 1), newHome(t, 2)
-	payer, payee := a.fund(0, 100), b.fund(0, 100)
-	for i, to := range []string{payee, b.name(1), payee} { // The second is rejected, and each is sent again.
-		a.failOver()
-		a.do(transfer(payer, strconv.Itoa(i), to, 1), OK)
-		preloaded, read := readsOf{b.end, map[string]bool{}}, readsOf{b.end, map[string]bool{}}
-		b.PreloadBatch(preloaded, a.id, a.batch(b))
-		_, err := b.Receive(read, b.stamp(), a.id, a.batch(b))
-		must(t, err)
-		if len(read.keys) == 0 {
-			t.Fatal("a batch of a new epoch reads no history")
-		}
-		for key := range read.keys {
-			if !preloaded.keys[key] {
-				t.Errorf("batch %d reads %q, which was not preloaded", i, key)
+// preloaded comes before the writes of all the tests, and returns their Tx. It has a write preloaded
+// twice, the first time with a miss on the way. So a test also fails if that leaves a trace in the Machine.
+func (h *home) preloaded(preload func(kv.Tx)) kv.Tx {
+	preload(&dryTx{h.end, map[string][]byte{}, int(h.at.Mark.Position % 5)})
+	whole := &dryTx{h.end, map[string][]byte{}, math.MaxInt}
+	preload(whole)
+	return preloadedTx{strictTx{h.end, h}, whole.rows}
+}
+
+func TestAPreloadThatMissesAtAnyReadLeavesTheMachineAsItWas(t *testing.T) {
+	a, b := newHome(t, namingCell), newHome(t, 2)
+	payer, payee := a.fund(0, 1e6), b.fund(0, 100)
+	try := func(h *home, preload func(tx kv.Tx, at cellgate.Stamp)) {
+		memory := func() string { return fmt.Sprint(h.currency, h.namedAt, *h.outbox) }
+		for before, reads, at := memory(), 0, h.stamp(); ; reads += 1 + reads/4 {
+			tx := &dryTx{h.end, map[string][]byte{}, reads}
+			if preload(tx, at); memory() != before {
+				t.Fatalf("a preload of %d reads has changed the machine", reads)
+			} else if tx.left >= 0 {
+				return
 			}
 		}
 	}
+	withFee := with(transfer(payer, "fee", payee, 9), Terms{Fee: Fee{payer, 1}})
+	for i, c := range []Command{withFee, transfer(payer, "returned", b.name(1), 1), nameCurrency("KES"), transfer(payer, "spills", payee, 1)} {
+		a.failOver()
+		b.failOver()
+		if i == 3 {
+			a.flood(payer, outbox.RecentMessages+2, b.name(1), payee)
+		}
+		try(a, func(tx kv.Tx, at cellgate.Stamp) { a.Preload(tx, at, c.Encode(nil)) })
+		a.do(c, OK)
+		batch := a.batch(b)
+		try(b, func(tx kv.Tx, at cellgate.Stamp) { b.PreloadBatch(tx, at, a.id, batch) })
+		ack := b.receive(a, batch)
+		try(a, func(tx kv.Tx, at cellgate.Stamp) { a.PreloadAck(tx, at, b.id, ack) })
+		a.settle(b, b.receive(a, batch)) // It has been sent again.
+		a.commit()
+	}
+	equal(t, b.balance(payee) > 100, true)
+	balanced(a, b)
 }

@@ -46,6 +46,7 @@ func (h *home) failOver() {
 }
 
 func (h *home) commit() {
+	h.tables.Writing(h.tx()) // For the tests that go on to plant faults.
 	h.applied, h.committed, h.appliedAt = maps.Clone(h.end), h.at.Mark.Position, h.at.Mark
 }
 
@@ -77,7 +78,8 @@ func (s strictTx) check(key []byte) {
 func (h *home) start(c Command) Result {
 	h.Helper()
 	if c.Op.Writes() {
-		return h.result(h.Execute(h.tx(), h.stamp(), c.Encode(nil)))
+		at, body := h.stamp(), c.Encode(nil)
+		return h.result(h.Execute(h.preloaded(func(tx kv.Tx) { h.Preload(tx, at, body) }), at, body))
 	}
 	return h.result(h.QueryAt(h.applied, h.at.Age, c.Encode(nil)))
 }
@@ -137,14 +139,16 @@ func (h *home) batch(to *home) []byte {
 
 // receive commits, because an acknowledgement leaves only from applied state.
 func (h *home) receive(from *home, batch []byte) []byte {
-	ack, err := h.Receive(h.tx(), h.stamp(), from.id, batch)
+	at := h.stamp()
+	ack, err := h.Receive(h.preloaded(func(tx kv.Tx) { h.PreloadBatch(tx, at, from.id, batch) }), at, from.id, batch)
 	must(h, err)
 	h.commit()
 	return ack
 }
 
 func (h *home) settle(from *home, ack []byte) {
-	must(h, h.Settle(h.tx(), h.stamp(), from.id, ack))
+	at := h.stamp()
+	must(h, h.Settle(h.preloaded(func(tx kv.Tx) { h.PreloadAck(tx, at, from.id, ack) }), at, from.id, ack))
 }
 
 func (h *home) deliver(to *home) {
@@ -235,7 +239,7 @@ func (h *home) fire() {
 		}
 		at := h.stamp()
 		must(h, cellgate.CancelTimer(h.end, at, due, name))
-		must(h, h.Fire(h.tx(), at, due, name))
+		must(h, h.Fire(h.preloaded(func(tx kv.Tx) { h.PreloadTimer(tx, at, due, name) }), at, due, name))
 	}
 }
 

@@ -31,11 +31,19 @@ func (c copies) Marks(ctx context.Context) ([cell.Count]cell.Mark, error) {
 	return marks, nil
 }
 
+// Entries reads the log on the caller's goroutine. Only if that fails does the cell's worker, which so meets any fault as usual.
 func (c copies) Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error) {
-	var entries []cell.Entry
 	var readErr error
-	read := func(g *replica.Group) { entries, readErr = g.AppliedEntries(id, after, last) }
-	if err := c.onCell(ctx, id, read); err != nil {
+	if err := c.onCell(ctx, id, func(g *replica.Group) { readErr = g.CheckApplied(id, after, last) }); err != nil {
+		return nil, err
+	} else if readErr != nil {
+		return nil, readErr
+	}
+	entries := c.engine.ReadBetween(id, after, last)
+	if len(entries) > 0 {
+		return entries, nil
+	}
+	if err := c.onCell(ctx, id, func(g *replica.Group) { entries, readErr = g.AppliedEntries(id, after, last) }); err != nil {
 		return nil, err
 	}
 	return entries, readErr

@@ -39,7 +39,7 @@ func openMachine(app cellgate.App, id cell.ID, state kv.Reader, log *slog.Logger
 	return checked, nil
 }
 
-// Unwrap gives the replica those of the application's methods that touch no state.
+// Unwrap gives the replica those of the application's methods that change no state.
 func (m *machine) Unwrap() cellgate.Machine { return m.Machine }
 
 // timedMachine is a machine whose application has timers.
@@ -74,18 +74,6 @@ func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, ack []byte) 
 	m.tx.begin(tx)
 	err := m.Machine.Settle(&m.tx, at, from, ack)
 	return cmp.Or(err, m.tx.err)
-}
-
-func (m *machine) Preload(state kv.Reader, command []byte) {
-	if p, ok := m.Machine.(cellgate.Preloader); ok {
-		p.Preload(state, command)
-	}
-}
-
-func (m *machine) PreloadBatch(state kv.Reader, from cell.ID, batch []byte) {
-	if p, ok := m.Machine.(cellgate.Preloader); ok {
-		p.PreloadBatch(state, from, batch)
-	}
 }
 
 // checkedTx keeps an application from changing the keys that are not its own.

@@ -77,7 +77,9 @@ type Copy struct {
 	parked   parking
 	arrivals arrivals
 	cold     coldMessages
-	reported signal
+	// unapplied is the wait for entries that are to be applied, and are only on disk.
+	unapplied coldWork
+	reported  signal
 	// lastReported is the Applied of the latest report.
 	lastReported cell.Mark
 }
@@ -260,7 +262,10 @@ func (c *Copy) done() cell.Position {
 func (c *Copy) apply() (more bool) {
 	to := min(c.commit, c.log.durable)
 	if to > c.applied.Position && c.complete() {
-		entries, err := c.log.read(c.applied.Position+1, to, maxApplyBytes)
+		entries, err := c.readLog(&c.unapplied, c.applied.Position+1, to, maxApplyBytes)
+		if len(entries) == 0 && err == nil {
+			return false
+		}
 		last := c.applied
 		if err == nil {
 			last = c.log.mark(c.applied.Position + cell.Position(len(entries)))

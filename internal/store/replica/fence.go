@@ -121,7 +121,9 @@ func (c *Copy) deliver(l envelope) {
 			c.home.receive(l.from, m)
 		}
 	case *msg.OutboxAck:
-		c.home.settle(m)
+		if c.home.preloaded(l) {
+			c.home.settle(m)
+		}
 	case *msg.Restore:
 		c.home.restore(l.from, m)
 	case *msg.Append:
@@ -172,6 +174,8 @@ func (l *envelope) size() int {
 	case *msg.Request:
 		size += len(m.Body)
 	case *msg.OutboxBatch:
+		size += len(m.Body)
+	case *msg.OutboxAck:
 		size += len(m.Body)
 	case *msg.Restore:
 		size += len(m.Changes)

@@ -28,6 +28,8 @@ type home struct {
 	// preloader and stream are the same, if it is one of those.
 	preloader cellgate.Preloader
 	stream    cellgate.StreamingOutbox
+	// dry is the preloader's Tx, once one has been needed.
+	dry *overlay
 	// meta is as of the end of the log, once there is a machine.
 	meta Meta
 	// open says that the cell is, and that the marker is applied. Until then

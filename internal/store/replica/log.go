@@ -162,9 +162,11 @@ func (l *log) preload(above cell.Position) {
 	l.cache, l.cacheBytes = entries, bytes
 }
 
-// fits reports whether the entries above one position, through another, can be read and have at most maxBytes.
-// It reads little more than that.
+// fits reports whether the entries above one position, through another, can be read at once and have at most maxBytes.
+// It reads little more than that. A failover asks, and is not to wait while the disk seeks them one by one.
 func (l *log) fits(above, through cell.Position, maxBytes int) bool {
+	l.disk.BeginTry()
+	defer l.disk.EndTry()
 	for above < through && maxBytes >= 0 {
 		entries, err := l.read(above+1, through, maxBytes+1)
 		if err != nil {

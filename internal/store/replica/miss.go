@@ -13,6 +13,8 @@ import (
 //
 // A query is simply tried. A write cannot be given up half-way, since its Machine may have changed. So the Machine
 // is first asked to read what the write will, and if that is not all, the write waits for the disk.
+//
+// Work that no message brings, such as firing timers and sending old log, is just put off: see coldWork.
 
 // maxTries is far more than any request needs, unless its rows leave memory as fast as they come.
 const maxTries = 256
@@ -54,9 +56,9 @@ func (l *envelope) isAppend() bool {
 	return ok
 }
 
-// try runs something that only reads the state, and returns what that missed, or nil.
-func (c *Copy) try(l envelope, read func()) Miss {
-	if l.tries >= maxTries {
+// try runs something that only reads the state or the log, and returns what that missed, or nil.
+func (c *Copy) try(tries int, read func()) Miss {
+	if tries >= maxTries {
 		read()
 		return nil
 	}
@@ -67,24 +69,41 @@ func (c *Copy) try(l envelope, read func()) Miss {
 
 // warm is like try, and reports whether nothing was missed. Otherwise the message waits.
 func (c *Copy) warm(l envelope, urgent bool, read func()) bool {
-	miss := c.try(l, read)
+	miss := c.try(l.tries, read)
 	if miss != nil {
 		c.awaitReads(l, urgent, miss)
 	}
 	return miss == nil
 }
 
-// preloaded reports whether a write or an outbox batch can run now. Otherwise it waits.
+// preloaded reports whether a write, an outbox batch or its acknowledgement can run now. Otherwise it waits.
 func (h *home) preloaded(l envelope) bool {
 	machine := h.preloader
 	return machine == nil || !h.disk.MayMiss() || h.warm(l, true, func() {
 		switch m := l.m.(type) {
 		case *msg.Request:
-			machine.Preload(h.disk, m.Body)
+			machine.Preload(h.dryTx(), h.nextStamp(), m.Body)
 		case *msg.OutboxBatch:
-			machine.PreloadBatch(h.disk, m.From, m.Body)
+			machine.PreloadBatch(h.dryTx(), h.nextStamp(), m.From, m.Body)
+		case *msg.OutboxAck:
+			machine.PreloadAck(h.dryTx(), h.nextStamp(), m.From, m.Body)
 		}
 	})
+}
+
+// dryTx returns a Tx over the state at the end of the log. It reads what h.tx would, and makes no entry.
+func (h *home) dryTx() *overlay {
+	if h.dry == nil {
+		h.dry = &overlay{state: (*loader)(&h.tx), schema: h.schema, pending: pending{hash: h.hashKey}}
+	}
+	o := h.dry
+	changes, reads := o.changes[:0], o.reads[:0]
+	o.pending.dropThrough(1)
+	o.begin(1)
+	if cap(changes)+cap(reads) <= maxSharedBytes {
+		o.changes, o.reads = changes, reads
+	}
+	return o
 }
 
 // preloaded reports whether an Append can be checked now. Otherwise it waits, while all its rows are read at once.
@@ -93,10 +112,8 @@ func (f *follower) preloaded(l envelope, m *msg.Append) bool {
 	if len(m.Entries) > 0 && f.checks() && f.canCheck() && f.disk.MayMiss() {
 		for _, e := range m.Entries {
 			_ = kv.Changes(e.Reads).Each(func(key, _ []byte) { // The check will meet any error again.
-				if row := rowOf(key); row != nil {
-					if miss := f.try(l, func() { _, _ = f.disk.Get(row) }); miss != nil {
-						misses = append(misses, miss)
-					}
+				if miss := f.try(l.tries, func() { preloadRead(f.disk, key) }); miss != nil {
+					misses = append(misses, miss)
 				}
 			})
 		}
@@ -106,6 +123,15 @@ func (f *follower) preloaded(l envelope, m *msg.Append) bool {
 	}
 	f.awaitReads(l, true, misses...)
 	return false
+}
+
+// preloadRead reads the rows that one of an entry's reads rests on.
+func preloadRead(state kv.Reader, key []byte) {
+	if row := rowOf(key); row != nil {
+		_, _ = state.Get(row)
+	} else if s, ok := parseScanKey(key); ok {
+		_ = state.Scan(s.from, s.to, func(_, _ []byte) bool { return true })
+	}
 }
 
 // awaitReads has a message wait, or refuses it if too much does.
@@ -148,4 +174,34 @@ func (c *Copy) retryCold() {
 			c.fence(w.envelope)
 		}
 	}
+}
+
+// coldWork is the wait for the disk of work that each flush or pulse takes up again.
+type coldWork struct{ coldMessage }
+
+func (w *coldWork) waits() bool { return w.reads > 0 }
+
+// warmWork tries a read, and reports whether nothing was missed. Otherwise that is fetched.
+func (c *Copy) warmWork(w *coldWork, read func()) bool {
+	miss := c.try(w.tries, read)
+	if miss == nil {
+		return true
+	} else if !w.waits() {
+		w.tries++
+	}
+	if c.host.StartRead(DiskRead{Miss: miss, Cell: c.id, Urgent: true, message: &w.coldMessage}) {
+		w.reads++
+	}
+	return false
+}
+
+// readLog is like log.read, but returns no entries while it has those fetched from the disk.
+func (c *Copy) readLog(w *coldWork, from, to cell.Position, maxBytes int) (entries []cell.Entry, err error) {
+	if from > c.log.cached() {
+		return c.log.read(from, to, maxBytes)
+	} else if w.waits() || !c.warmWork(w, func() { entries, err = c.log.read(from, to, maxBytes) }) {
+		return nil, nil
+	}
+	w.tries = 0
+	return entries, err
 }

@@ -2,10 +2,12 @@ package replica_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -27,9 +29,20 @@ func (s *store) endReads(err error) {
 	s.reads = nil
 }
 
-func (appender) Preload(state kv.Reader, _ []byte) { _, _ = state.Get([]byte("k")) }
+func (appender) Preload(tx kv.Tx, _ replica.Stamp, _ []byte) { tx.Put([]byte("k"), []byte("dry")) }
 
-func (appender) PreloadBatch(kv.Reader, cell.ID, []byte) {}
+func (appender) PreloadBatch(kv.Tx, replica.Stamp, cell.ID, []byte) {}
+
+func (a appender) PreloadAck(tx kv.Tx, at replica.Stamp, _ cell.ID, _ []byte) { a.Preload(tx, at, nil) }
+
+func (appender) PreloadTimer(kv.Tx, replica.Stamp, time.Duration, []byte) {}
+
+func (s alarmStore) PreloadTimer(tx kv.Tx, _ replica.Stamp, _ time.Duration, name []byte) {
+	if slices.Contains(s.cell.cold, string(name)) {
+		s.missNext(1)
+	}
+	tx.Delete(name)
+}
 
 func TestAMessageThatMissesRunsAfresh(t *testing.T) {
 	for name, tc := range map[string]struct {
@@ -87,5 +100,66 @@ func TestAMachineWithTimersHasItsWritesPreloaded(t *testing.T) {
 	a.missNext(1)
 	if got := s.play(t, "write a y\nrun 60ms"); got != "" || len(a.reads) != 1 {
 		t.Errorf("%d reads were started, and the write gave %q", len(a.reads), got)
+	}
+}
+
+func TestTimersWaitForTheirRowsTogetherAndKeepTheirOrder(t *testing.T) {
+	a := newAlarms(t)
+	for _, name := range []string{"t1", "t2", "t3", "t4"} {
+		a.write(name + " 1s")
+	}
+	a.play("run 990ms")
+	home := a.home()
+	home.missNext(0)
+	a.cold = []string{"t2", "t4"}
+	if a.play("run 1s"); a.fires != 1 || len(home.reads) != 2 {
+		t.Fatalf("%d timers have fired, and %d reads begun", a.fires, len(home.reads))
+	}
+	a.cold = nil
+	home.endReads(nil)
+	if a.expectFires("t4", 0, a.script.now+calmDelay); a.fires != 4 {
+		t.Errorf("%d timers have fired", a.fires)
+	}
+}
+
+// settler counts its settlements.
+type settler struct {
+	*store
+	appender
+	settled *int
+}
+
+func (s settler) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return s, nil }
+
+func (s settler) Settle(kv.Tx, replica.Stamp, cell.ID, []byte) error { *s.settled++; return nil }
+
+func TestAnAcknowledgementWaitsForItsRows(t *testing.T) {
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	a, settled := s.named("a"), 0
+	a.group = replica.NewGroup(s.now, a.self, settler{store: a, settled: &settled}, []replica.Stored{a.disk.Stored(theCell)})
+	s.play(t, "run 500ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve\ntell a b\nrun 100ms")
+	a.missNext(1)
+	a.group.Step(s.now, msg.To(s.named("c").self.Store), &msg.OutboxAck{Cell: theCell, From: theCell + 1})
+	if got := s.play(t, "write a y\nrun 200ms"); got != "write a y: done y\n" || settled != 0 {
+		t.Errorf("during the read, %d were settled, and a write gave %q", settled, got)
+	}
+	a.endReads(nil)
+	if s.play(t, "run 200ms"); settled != 1 {
+		t.Errorf("after the read, %d were settled", settled)
+	}
+}
+
+func TestOldLogIsFetchedWhileWritesGoOn(t *testing.T) {
+	s := idleCell(t)
+	a, spare := s.named("a"), s.named("c")
+	s.play(t, "cut c\nwrite a y\nrun 3s")
+	a.missNext(1)
+	s.play(t, "heal c\nrun 2s")
+	if got := s.play(t, "write a z\nrun 1s"); got != "write a z: done xyz\n" || len(a.reads) != 1 || spare.report.Last == a.report.Last {
+		t.Fatalf("with %d reads under way, a write gave %q, and the spare is at %v", len(a.reads), got, spare.report.Last)
+	}
+	a.endReads(nil)
+	if s.play(t, "run 2s"); spare.report.Last != a.report.Last {
+		t.Errorf("the spare is at %v, and the home at %v", spare.report.Last, a.report.Last)
 	}
 }

@@ -49,8 +49,8 @@ func (h *home) startMachine() error {
 		return err
 	}
 	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
-	h.preloader, _ = machine.(cellgate.Preloader)
-	h.stream = streamOf(machine)
+	h.preloader, _ = unwrap(machine).(cellgate.Preloader)
+	h.stream, _ = unwrap(machine).(cellgate.StreamingOutbox)
 	h.fresh.through, h.fresh.note = h.machineMark(h.applied).Position, h.noteFresh
 	if err := h.startTimers(); err != nil {
 		return err
@@ -68,4 +68,12 @@ func (h *home) noteLoaded(reads kv.Changes) {
 		h.appendReads(reads)
 		h.loadChecked = h.log.last()
 	}
+}
+
+// unwrap returns the application's own machine, if the host has wrapped it.
+func unwrap(m Machine) Machine {
+	if wrapper, ok := m.(interface{ Unwrap() cellgate.Machine }); ok {
+		return wrapper.Unwrap()
+	}
+	return m
 }

@@ -61,7 +61,7 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) (err error) 
 	return err
 }
 
-// loader implements integrity.Rows.
+// loader reads an overlay without adding to the entry being made. It implements integrity.Rows.
 type loader overlay
 
 func (l *loader) Get(key []byte) ([]byte, error) {
@@ -69,6 +69,10 @@ func (l *loader) Get(key []byte) ([]byte, error) {
 		return value, nil
 	}
 	return l.state.Get(key)
+}
+
+func (l *loader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return (*overlay)(l).scan(from, to, visit)
 }
 
 func (l *loader) Change(key, value []byte, _ uint64) { l.pending.put(key, value, l.position) }

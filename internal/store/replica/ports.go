@@ -80,7 +80,7 @@ type Disk interface {
 	Erase(aside bool) Ticket
 }
 
-// Cached is how a copy reads its state without waiting for the disk.
+// Cached is how a copy reads its state and its log without waiting for the disk.
 type Cached interface {
 	// BeginTry has a read fail if it would have to wait. That error says nothing about the copy.
 	BeginTry()

@@ -31,6 +31,7 @@ type sender struct {
 	window      []batch
 	windowBytes int
 	parcel      catchUp
+	coldLog     coldWork
 
 	// answered says that the follower has this epoch's record.
 	answered bool
@@ -103,9 +104,9 @@ func (s *sender) send(budget int) {
 	}
 }
 
-// readFrom returns the entries of one Append. If they have just been trimmed, the next pulse learns how far.
+// readFrom returns the entries of one Append, or none while the disk reads them. If they have just been trimmed, the next pulse learns how far.
 func (s *sender) readFrom(from cell.Position, budget int) (_ []cell.Entry, ok bool) {
-	entries, err := s.log.read(from, s.end(), min(budget, maxAppendBytes))
+	entries, err := s.readLog(&s.coldLog, from, s.end(), min(budget, maxAppendBytes))
 	if err != nil && !errors.Is(err, ErrTrimmed) {
 		s.discard(err)
 	}

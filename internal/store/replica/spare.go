@@ -93,6 +93,8 @@ func (s *sender) sendParcel(earnedBytes int) {
 		entries, ok := s.readFrom(from, left)
 		if !ok {
 			return
+		} else if len(entries) == 0 {
+			break
 		}
 		p.Appends = append(p.Appends, s.newAppend(from, entries))
 		from, left = from+cell.Position(len(entries)), left-sizeOf(entries)

@@ -3,21 +3,11 @@ package replica
 import (
 	"slices"
 
-	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // The messages of a cellgate.StreamingOutbox leave in the flush that applies them. The pulse is then left
 // with retries and backlogs, and with any message that could not go at once.
-
-// streamOf returns a machine as a StreamingOutbox, or nil. One that wraps an application's gives that with Unwrap.
-func streamOf(m Machine) cellgate.StreamingOutbox {
-	if wrapper, ok := m.(interface{ Unwrap() cellgate.Machine }); ok {
-		m = wrapper.Unwrap()
-	}
-	stream, _ := m.(cellgate.StreamingOutbox)
-	return stream
-}
 
 // freshMessages are those that have been applied, and not yet offered.
 type freshMessages struct {

@@ -31,6 +31,7 @@ type timers struct {
 	tookUp time.Duration
 	// lookAt is when to look next for timers that are due.
 	lookAt time.Duration
+	cold   coldWork
 }
 
 // age returns the cell's age now.
@@ -80,8 +81,13 @@ func (h *home) fireTimers() {
 	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.disputed() || h.admit() != msg.Done {
 		return
 	}
-	due, err := h.findDueTimers()
-	if len(due) < maxFires {
+	most := h.preloadTimers()
+	if most == 0 {
+		return
+	}
+	h.timers.cold.tries = 0
+	due, err := h.findDueTimers(most)
+	if len(due) < most {
 		h.timers.lookAt = h.now + timerInterval
 	}
 	for ; err == nil && len(due) > 0 && h.home == h && h.admit() == msg.Done; due = due[1:] {
@@ -92,9 +98,49 @@ func (h *home) fireTimers() {
 	}
 }
 
+// preloadTimers returns how many timers can fire without waiting for the disk. It has the rows of the next few fetched together.
+func (h *home) preloadTimers() (most int) {
+	w := &h.timers.cold
+	var due []dueTimer
+	list := func() {
+		if clock, _ := timer.ReadClock(h.dryTx()); clock.Count > 0 && clock.Next <= h.age() {
+			due, _, _ = scanDueTimers((*loader)(&h.tx), clock, h.age(), maxFires)
+		}
+	}
+	if h.disk.MayMiss() && (w.waits() || !h.warmWork(w, list)) {
+		return 0
+	}
+	most = maxFires
+	for i, t := range due {
+		dryRun := func() {
+			tx := h.dryTx()
+			if set, _ := timer.Cancel(tx, h.age(), t.due, t.name); set && h.preloader != nil {
+				h.preloader.PreloadTimer(tx, h.nextStamp(), t.due, t.name)
+			}
+		}
+		if !h.warmWork(w, dryRun) {
+			most = min(most, i)
+		}
+	}
+	return most
+}
+
+// scanDueTimers also returns the age at which the next search is to start.
+func scanDueTimers(state kv.Reader, clock timer.Clock, age time.Duration, most int) (due []dueTimer, next time.Duration, err error) {
+	next = age + timer.RecordEvery
+	err = timer.Scan(state, clock.Next, next, func(at time.Duration, name []byte) bool {
+		next = min(next, at)
+		if at <= age {
+			due = append(due, dueTimer{at, bytes.Clone(name)})
+		}
+		return at <= age && len(due) < most
+	})
+	return due, next, err
+}
+
 // findDueTimers lists the first timers that are due. If it had to search, it appends an entry with the age, and with
 // where the next search is to start. That is at the first timer found, since the entry that fires it may yet be lost.
-func (h *home) findDueTimers() (due []dueTimer, _ error) {
+func (h *home) findDueTimers(most int) (due []dueTimer, _ error) {
 	age := h.age()
 	clock, err := timer.ReadClock(&h.tx)
 	if err != nil || clock.Count == 0 {
@@ -102,15 +148,8 @@ func (h *home) findDueTimers() (due []dueTimer, _ error) {
 	} else if age < clock.Next {
 		return nil, h.maybeRecordAge(clock)
 	}
-	next := age + timer.RecordEvery
 	h.begin() // The standby checks the scan, or a timer that this copy has lost would be passed over for good.
-	err = timer.Scan(&h.tx, clock.Next, next, func(at time.Duration, name []byte) bool {
-		next = min(next, at)
-		if at <= age {
-			due = append(due, dueTimer{at, bytes.Clone(name)})
-		}
-		return at <= age && len(due) < maxFires
-	})
+	due, next, err := scanDueTimers(&h.tx, clock, age, most)
 	if err != nil {
 		return nil, err
 	}

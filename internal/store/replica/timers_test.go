@@ -23,6 +23,8 @@ type alarms struct {
 	replies []*msg.Reply
 	// These count the machine's calls.
 	queries, fires int
+	// cold has the timers whose rows are not in memory.
+	cold []string
 }
 
 // alarmStore is one of its stores, and that store's machine.

@@ -77,8 +77,12 @@ func (h *home) admitWithin(bytes, answers int) msg.Status {
 
 // begin starts the next entry.
 func (h *home) begin() Stamp {
+	h.tx.begin(h.log.last() + 1)
+	return h.nextStamp()
+}
+
+func (h *home) nextStamp() Stamp {
 	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
-	h.tx.begin(at.Position)
 	return Stamp{Mark: h.machineMark(at), UnixMicro: h.host.UnixMicro(), Age: h.age()}
 }
 

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"fmt"
 	"sync"
 	"time"
 
@@ -15,18 +14,16 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-const (
-	// maxScratchBytes bounds an encoding buffer that is kept.
-	maxScratchBytes = 64 << 10
-	// entryBytes is what an entry counts for beyond its changes, so that a size
-	// limit also bounds a run of empty entries.
-	entryBytes = 8
-)
+// maxScratchBytes bounds an encoding buffer that is kept.
+const maxScratchBytes = 64 << 10
 
 // Copy is one cell's share of the disk. One goroutine uses it at a time.
 type Copy struct {
 	engine *Engine
 	id     cell.ID
+	// trying says that reads are not to wait for the disk, and missed is what they lacked of the log.
+	trying bool
+	missed replica.Miss
 
 	// mu guards the rest against the engine's log collector. It is held from queueing
 	// an op until it is indexed, so memory and log agree on the order.
@@ -136,50 +133,6 @@ func (c *Copy) Reset(beneath cell.Mark) replica.Ticket {
 	return c.writeLocked(op{kind: opReset, prev: beneath})
 }
 
-// Entries implements replica.Disk.
-func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.entriesLocked(from, to, maxBytes)
-}
-
-func (c *Copy) entriesLocked(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
-	if from <= c.index.span.Beneath.Position {
-		return nil, replica.ErrTrimmed
-	}
-	to = min(to, c.index.span.Last().Position)
-	invariant.Check(from <= to, "the entries asked for are in the log")
-	var entries []cell.Entry
-	for i := c.index.find(from); ; i++ {
-		held, err := c.readChunkLocked(i)
-		if err != nil {
-			return nil, fmt.Errorf("read entry %d of cell %d: %w", from, c.id, c.noteBadLocked(i, err))
-		}
-		for _, e := range held[from-c.index.chunks[i].first:] {
-			entries = append(entries, e)
-			from++
-			maxBytes -= len(e.Changes) + len(e.Digest) + entryBytes
-			if maxBytes <= 0 || from > to {
-				return entries, nil
-			}
-		}
-	}
-}
-
-func (c *Copy) readChunkLocked(i int) ([]cell.Entry, error) {
-	k := c.index.chunks[i]
-	data, err := c.engine.log.Read(k.at)
-	if err != nil {
-		return nil, err
-	}
-	o, err := decodeOp(data)
-	n := int(c.index.last(i) - k.first + 1)
-	if err != nil || o.cell != c.id || o.prev.Position+1 != k.first || len(o.entries) < n {
-		return nil, fmt.Errorf("%w: another record lies in its place", wal.ErrDamaged)
-	}
-	return o.entries[:n], nil
-}
-
 // Trim implements replica.Disk. The engine's log collector does the trimming.
 func (c *Copy) Trim(limit cell.Position) cell.Position {
 	c.mu.Lock()
@@ -205,14 +158,18 @@ func (c *Copy) ScanOlder(from, to []byte, visit func(key, value []byte) bool) er
 }
 
 // BeginTry implements replica.Cached.
-func (c *Copy) BeginTry() { c.state().BeginTry() }
+func (c *Copy) BeginTry() {
+	c.trying, c.missed = true, nil
+	c.state().BeginTry()
+}
 
 // EndTry implements replica.Cached.
 func (c *Copy) EndTry() replica.Miss {
+	c.trying = false
 	if miss := c.state().EndTry(); miss != nil {
 		return miss
 	}
-	return nil
+	return c.missed
 }
 
 // MayMiss implements replica.Cached.

@@ -71,7 +71,7 @@ func (c *Copy) recheckLog() {
 	if !held {
 		return
 	}
-	switch _, err := c.readChunkLocked(i); {
+	switch _, err := c.readChunk(&c.index, c.engine.log.Read, i); {
 	case err == nil:
 		c.bad = nil
 	case errors.Is(err, wal.ErrDamaged):

@@ -5,11 +5,13 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path/filepath"
+	"reflect"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
@@ -77,5 +79,46 @@ func TestATriedReadMissesWhatIsNotInMemoryAndSpoilsNothing(t *testing.T) {
 	key, want := row(250)
 	if got, err := c.Get(key); err != nil || !bytes.Equal(got, want) {
 		t.Errorf("a read that may wait gave %q, %v", got, err)
+	}
+}
+
+func TestATriedReadOfTheLogGivesWhatIsInMemory(t *testing.T) {
+	dir := t.TempDir()
+	e, err := Open(dir, Options{})
+	must(t, err)
+	defer e.Close()
+	var last cell.Mark
+	for i := range 20 {
+		last = write(t, e, 1, 1+i%2*300)
+	}
+	c, _ := e.Copy(1)
+	want, err := c.Entries(1, last.Position, 1<<30)
+	must(t, err)
+	log, err := vfs.Default.Open(find(t, vfs.Default, filepath.Join(dir, logDir), ".log")[0])
+	must(t, err)
+	defer log.Close()
+	must(t, files.DropCache(log))
+	if _, err := files.TryReadAt(log, []byte{0}, 0); err == nil {
+		t.Skip("this file system has everything in memory, or cannot tell")
+	}
+
+	var got []cell.Entry
+	misses := 0
+	for evict := true; len(got) < len(want); {
+		if evict {
+			must(t, files.DropCache(log))
+		}
+		c.BeginTry()
+		entries, err := c.Entries(cell.Position(len(got)+1), last.Position, 10_000)
+		miss := c.EndTry()
+		if (miss == nil) != (err == nil) || (err == nil) != (len(entries) > 0) {
+			t.Fatalf("%d entries, with error %v and miss %v", len(entries), err, miss)
+		} else if got, evict = append(got, entries...), miss == nil; !evict {
+			misses++
+			must(t, miss.Fetch())
+		}
+	}
+	if !reflect.DeepEqual(got, want) || misses == 0 || !c.Sound() || c.MayMiss() {
+		t.Errorf("after %d misses, %d entries were read, Sound is %v and MayMiss %v", misses, len(got), c.Sound(), c.MayMiss())
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	moveChunkBytes = 256 << 10
+	moveChunkBytes = maxBetweenBytes
 	// After a round of moves the log takes movePause times as many new bytes
 	// before the next, so that moving is never most of what it writes.
 	movePause = 2
@@ -58,6 +58,7 @@ func (m *mover) run() (err error) {
 	for near := false; !near && err == nil; {
 		err = m.engine.log.Sync()
 		if err == nil {
+			m.preload()
 			near, err = m.step()
 		}
 	}
@@ -75,6 +76,14 @@ func (m *mover) start() {
 	defer m.mu.Unlock()
 	m.began, m.seen, m.pinnedSince = m.rewrites, m.index.span.Last().Position, time.Time{}
 	m.writeLocked(op{kind: opMove, prev: m.index.span.Beneath})
+}
+
+// preload brings the next step's entries into memory, since the copy's worker may have to wait for that step.
+func (m *mover) preload() {
+	m.mu.Lock()
+	after, last := m.moving.span.Last(), m.index.span.Last()
+	m.mu.Unlock()
+	m.engine.ReadBetween(m.id, after, last)
 }
 
 // step moves one chunk, and reports whether only the newest appends are left.
@@ -119,7 +128,7 @@ func (m *mover) moved() cell.Position { return m.moving.span.Last().Position }
 
 func (m *mover) chunkLocked(through cell.Position) error {
 	prev := m.moving.span.Last()
-	entries, err := m.entriesLocked(prev.Position+1, through, moveChunkBytes)
+	entries, err := m.entriesLocked(m.engine.log.Read, prev.Position+1, through, moveChunkBytes)
 	if err != nil {
 		return err
 	}

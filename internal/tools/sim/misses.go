@@ -42,7 +42,7 @@ func (s *storeHost) StartRead(r replica.DiskRead) bool {
 	return true
 }
 
-func (m watchedMachine) Preload(state kv.Reader, tagged []byte) {
+func (m watchedMachine) Preload(tx kv.Tx, at replica.Stamp, tagged []byte) {
 	_, body := m.at.history.untag(tagged)
-	m.Machine.Preload(state, body)
+	m.Machine.Preload(tx, at, body)
 }

@@ -1,9 +1,11 @@
 package files
 
 import (
+	"errors"
 	"os"
 	"unsafe"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -17,17 +19,34 @@ func (f *probedFile) readFromMemory(buf []byte, offset int64) error {
 	if f.prober.hits < trustAfter && f.lacks(offset, len(buf)) {
 		return ErrMiss
 	}
+	_, err := readNoWait(f.fd, buf, offset)
+	return err
+}
+
+// TryReadAt is like a file's ReadAt, but ends with ErrMiss at the first byte that is not in the page cache, or at the file's end.
+func TryReadAt(file vfs.File, buf []byte, offset int64) (int, error) {
+	if fd := file.Fd(); fd != vfs.InvalidFd {
+		if n, err := readNoWait(fd, buf, offset); err == nil || errors.Is(err, ErrMiss) {
+			return n, err
+		}
+	}
+	return file.ReadAt(buf, offset)
+}
+
+func readNoWait(fd uintptr, buf []byte, offset int64) (int, error) {
 	into := unix.Iovec{Base: unsafe.SliceData(buf)}
 	into.SetLen(len(buf))
 	// It cannot wait, so the scheduler need not be told.
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	switch {
-	case errno == unix.EAGAIN || errno == 0 && int(n) < len(buf):
-		return ErrMiss
+	case errno == unix.EAGAIN:
+		return 0, ErrMiss
 	case errno != 0:
-		return errno
+		return 0, errno
+	case int(n) < len(buf):
+		return int(n), ErrMiss
 	}
-	return nil
+	return len(buf), nil
 }
 
 // lacks reports whether Linux can say that some bytes are not in the page cache.

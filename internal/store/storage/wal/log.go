@@ -10,8 +10,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"io"
 	"sync"
 	"time"
 
@@ -21,12 +19,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
-const (
-	// maxQueuedBytes bounds the records that wait for the disk. Append waits beyond it.
-	maxQueuedBytes = 64 << 20
-	// readAheadBytes is enough to read most records with one system call.
-	readAheadBytes = 512
-)
+// maxQueuedBytes bounds the records that wait for the disk. Append waits beyond it.
+const maxQueuedBytes = 64 << 20
 
 // ErrStopped means that the log has failed or been closed.
 var ErrStopped = errors.New("log has stopped")
@@ -60,6 +54,8 @@ type segment struct {
 	id files.ID
 	// filled is how much of the file has been written, if only with zeros. It is the writer's.
 	filled int
+	// readers counts the reads of file that began before the segment was dropped.
+	readers sync.WaitGroup
 }
 
 // batch is one write and one sync.
@@ -210,31 +206,6 @@ func (l *Log) Sync() error {
 		}
 	}
 	return nil
-}
-
-// Read returns a durable record, for the caller to keep. The caller sees to it
-// that the segment is not dropped meanwhile.
-func (l *Log) Read(at Addr) ([]byte, error) {
-	l.mu.Lock()
-	s := l.mu.segments[at.Segment-l.mu.segments[0].number]
-	file := s.file
-	l.mu.Unlock()
-	invariant.Check(file != nil, "only durable records are read")
-
-	buf := make([]byte, readAheadBytes)
-	n, err := file.ReadAt(buf, int64(at.Offset))
-	if size, ok := frameBytes(buf[:n]); ok && size > n {
-		buf = make([]byte, size)
-		n, err = file.ReadAt(buf, int64(at.Offset))
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("read log: %w", files.Unreadable(err))
-	}
-	k, record, ok := s.salt.parseFrame(buf[:n])
-	if !ok || k != kindRecord {
-		return nil, fmt.Errorf("%w: bad frame in %s at offset %d", ErrDamaged, l.path(at.Segment), at.Offset)
-	}
-	return record, nil
 }
 
 // Stall is the age of the oldest record that is not yet durable.

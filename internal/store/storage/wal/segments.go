@@ -99,6 +99,7 @@ func (l *Log) Drop(number uint32) error {
 
 // recycle takes one segment out of the log durably, so a crash leaves no gap.
 func (l *Log) recycle(s *segment) error {
+	s.readers.Wait()
 	spare := s.path + spareSuffix
 	if err := errors.Join(s.file.Close(), l.rename(s.path, spare)); err != nil {
 		return err

@@ -166,6 +166,9 @@ func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, erro
 		return nil, replica.ErrTrimmed
 	}
 	invariant.Check(from <= to && to <= c.Span.Last().Position, "only durable entries are read")
+	if err := c.maybeMiss(); err != nil {
+		return nil, err
+	}
 	var entries []cell.Entry
 	for p := from; p <= to && (maxBytes > 0 && !c.Trickle || p == from); p++ {
 		entries = append(entries, c.Log[p-beneath-1])

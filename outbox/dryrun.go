@@ -1,0 +1,44 @@
+package outbox
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate"
+)
+
+// undoLog has what a DryRun has changed in memory, beyond the summary and a cursor.
+type undoLog struct {
+	on     bool
+	queues []savedQueue
+	owed   []Envelope
+}
+
+type savedQueue struct {
+	to  cellgate.Cell
+	was queue
+}
+
+// DryRun calls write, and then undoes all that its calls of Send, Receive and Settle have done to the Outbox, however
+// they ended. It is for a [cellgate.Preloader], whose changes to the state are dropped.
+func (o *Outbox) DryRun(write func()) {
+	u, was := &o.undo, o.summary
+	u.on = true
+	write()
+	u.on, o.summary = false, was
+	for _, q := range slices.Backward(u.queues) {
+		o.queues[q.to] = q.was
+	}
+	for _, e := range slices.Backward(u.owed) {
+		o.addOwed(e.Sender, -e.Amount)
+	}
+	clear(u.queues)
+	u.queues, u.owed = u.queues[:0], u.owed[:0]
+}
+
+// changeQueue returns a queue that is about to change.
+func (o *Outbox) changeQueue(to cellgate.Cell) *queue {
+	if o.undo.on {
+		o.undo.queues = append(o.undo.queues, savedQueue{to, o.queues[to]})
+	}
+	return &o.queues[to]
+}
