@@ -232,5 +232,8 @@ func (s *Shedder) Answer(now time.Duration, m *msg.Ping) *msg.Pong {
 	return pong
 }
 
+// AnswerTime is about how long a write takes from its queue to its answer.
+func (s *Shedder) AnswerTime() time.Duration { return s.writes.latency() }
+
 // Admitted is the part of the work that callers ask for which is let in.
 func (s *Shedder) Admitted() float64 { return 1 - s.excess/max(s.demand.total, 1) }

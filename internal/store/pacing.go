@@ -92,6 +92,16 @@ func (p *pacer) hurry(now time.Duration, r cell.Record) {
 
 func (p *pacer) hurries(now time.Duration) bool { return int64(now) < p.hurried.Load() }
 
+// moves counts the cells that are moving.
+func (p *pacer) moves(now time.Duration) (n int) {
+	for id := range p.moving {
+		if int64(now) < p.moving[id].Load() {
+			n++
+		}
+	}
+	return n
+}
+
 func (p *pacer) noteWork(work uint64) {
 	p.byWork.Store(int64(maxRound) * int64(min(work, busyWork)) / busyWork)
 	p.light.Store(work < lightWork)

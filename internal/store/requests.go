@@ -32,6 +32,12 @@ func (s *shedder) answer(now time.Duration, m *msg.Ping) *msg.Pong {
 	return s.core.Answer(now, m)
 }
 
+func (s *shedder) answerTime() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.core.AnswerTime()
+}
+
 func (s *shedder) admitted() float64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()

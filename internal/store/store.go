@@ -65,6 +65,7 @@ type store struct {
 	readers      diskReaders
 	meter        loadMeter
 	shedder      shedder
+	postponer    postponer
 	controlPlane controlPlane
 	metrics      metrics
 	faults       diskFaults

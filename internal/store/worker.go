@@ -111,6 +111,7 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	defer w.timeTurn(time.Now())
 
 	now, _ := w.stepFrom(&w.inbox.replication, maxMessages)
+	w.group.Postpone(w.postponer.get())
 	w.hearReads(now)
 	w.hearSync(now)
 	w.group.Flush(now)
@@ -123,7 +124,7 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 
 // putsOffChores reports whether there are chores, and they can wait for the gap between two rounds.
 func (w *worker) putsOffChores(now time.Duration) bool {
-	if !w.pacer.hasGaps() && w.usual < lightTurns || len(w.tasks) > 0 || !w.group.TickDue(now) && w.inbox.empty(&w.inbox.transfers) {
+	if !w.pacer.hasGaps() && w.usual < lightTurns || len(w.tasks) > 0 || !w.group.TickDue(now) && (w.postponer.all.Load() || w.inbox.empty(&w.inbox.transfers)) {
 		return false
 	}
 	w.choresSince = cmp.Or(w.choresSince, now)
@@ -147,7 +148,10 @@ func (w *worker) endWork(began time.Time) {
 // doChores ends a turn with what no caller waits for: messages between cells, a task, and the copies' periodic work.
 func (w *worker) doChores() (more bool) {
 	w.choresSince = 0
-	now, more := w.stepFrom(&w.inbox.transfers, batchTransfers)
+	now := clock.Now()
+	if !w.postponer.all.Load() {
+		now, more = w.stepFrom(&w.inbox.transfers, batchTransfers)
+	}
 	if w.runsTask { // Only one, since it may wait for the disk.
 		w.runsTask = false
 		w.runTask(now, <-w.tasks)

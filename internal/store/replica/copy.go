@@ -22,6 +22,8 @@ type Copy struct {
 	hashKey func(key []byte) uint64
 	// now is the time of the event being handled.
 	now time.Duration
+	// postponement is its group's.
+	postponement Postponement
 
 	record cell.Record
 	// saving is the ticket of the record until that is durable. Meanwhile the

@@ -160,7 +160,7 @@ func (f *follower) flush() {
 }
 
 func (f *follower) pulse() {
-	f.applyDue = true
+	f.applyDue = f.applyDue || !f.postponement.All
 	if f.owed {
 		f.answer()
 	}

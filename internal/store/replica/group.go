@@ -36,6 +36,8 @@ type Group struct {
 	// together says that the copies do not take turns to pulse.
 	together bool
 	awake    []*Copy
+
+	postponement Postponement
 }
 
 // NewGroup opens copies for a store whose process has just started.
@@ -107,7 +109,7 @@ func CellOf(m msg.Message) (cell.ID, bool) {
 func (g *Group) touch(now time.Duration, id cell.ID) *Copy {
 	c := g.copies[id]
 	if c != nil {
-		c.now, g.dormant[id] = now, false
+		c.now, c.postponement, g.dormant[id] = now, g.postponement, false
 		g.dirty.add(c)
 	}
 	return c

@@ -83,6 +83,7 @@ type home struct {
 	outbox   [cell.Count]outboxSender
 	ackTime  ackTime
 	fresh    freshMessages
+	ripening ripening
 	exchange exchange
 	backlog  backlogPace
 	timers   timers
@@ -221,11 +222,14 @@ func (h *home) pulse() {
 	h.standby.pulse()
 	h.expireReads()
 	h.recent.expire(h.now)
+	h.ripen()
 	if err := h.sendOutbox(); err != nil {
 		h.discard(err)
 		return
 	}
-	h.feedSpare()
+	if !h.postponement.All {
+		h.feedSpare()
+	}
 }
 
 func (h *home) describe() *msg.HomeReport {

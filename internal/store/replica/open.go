@@ -9,6 +9,8 @@ import (
 // reports whether it did either.
 func (h *home) maybeStart() bool {
 	switch {
+	case h.log.durable < h.led.Position: // The marker leaves first, and the machine is opened while that travels.
+		return false
 	case h.machine == nil && h.applied.Position >= max(h.commit, h.log.cached()):
 		if err := h.openMachine(); err != nil {
 			h.discard(err)

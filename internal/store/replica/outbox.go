@@ -140,7 +140,7 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 
 // sendOutbox sends each cell the applied messages that it has not confirmed.
 func (h *home) sendOutbox() (err error) {
-	if !h.open || h.disputed() {
+	if !h.open || h.disputed() || h.postponement.All {
 		return nil
 	}
 	h.endDrains()
@@ -150,7 +150,7 @@ func (h *home) sendOutbox() (err error) {
 	} else {
 		left, h.backlog.until = 0, h.now+batchTimeout
 	}
-	h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
+	h.machine.Destinations(h.sendable(), func(to cell.ID) {
 		maxRead := left
 		if int(to) < first {
 			maxRead = 0
@@ -185,7 +185,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	}
 	retry := c.seq != 0 && route.Epoch == c.epoch
 	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
-	if !reachable || retry && h.now < c.retryAt || stuck && h.now < c.stuckUntil {
+	if !reachable || retry && h.now < max(c.retryAt, h.ripening.resendFrom) || stuck && h.now < c.stuckUntil {
 		return 0, 0, nil
 	}
 	if retry && h.now-c.sentAt < h.ackTime.overdueAfter() {
@@ -196,7 +196,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	}
 	h.tx.begin(h.log.last() + 1)
 	h.tx.state, h.witness.unproven = &h.witness, false
-	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.machineMark(h.applied).Position, maxRead)
+	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.sendable(), maxRead)
 	h.tx.state = h.disk
 	if body != nil && err == nil {
 		h.beginRun(c, route, retry)
@@ -242,7 +242,7 @@ func (c *outboxSender) patience() time.Duration {
 func (h *home) nextBatch(to cell.ID, store cell.NodeID, body []byte) (msg.Addr, *msg.OutboxBatch) {
 	c := &h.outbox[to]
 	h.seq++
-	c.seq, c.sentAt, c.through = h.seq, h.now, h.machineMark(h.applied).Position
+	c.seq, c.sentAt, c.through = h.seq, h.now, h.sendable()
 	return msg.Addr{Node: store, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: c.epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()}
 }
 

@@ -26,10 +26,10 @@ func (h *home) noteFresh(to cell.ID) {
 
 // sendFresh sends the fresh messages, except to a cell that has had a batch within minBatchGap.
 func (h *home) sendFresh() {
-	if h.stream == nil || !h.open || h.disputed() {
+	if h.stream == nil || !h.open || h.disputed() || h.postponement.All {
 		return
 	}
-	f, applied := &h.fresh, h.machineMark(h.applied).Position
+	f, applied := &h.fresh, h.sendable()
 	if applied > f.through {
 		h.stream.NewDestinations(f.through, applied, f.note)
 		f.through = applied
@@ -59,7 +59,7 @@ func (h *home) extendRun(to cell.ID) {
 	if c.broken || c.tries > 0 || c.stuckUntil != 0 || route.Epoch != c.epoch || !route.State.Active() {
 		return
 	}
-	if body := h.stream.NextBatch(to, c.through, h.machineMark(h.applied).Position); body != nil {
+	if body := h.stream.NextBatch(to, c.through, h.sendable()); body != nil {
 		h.witness.unproven = false
 		h.sendBatch(h.nextBatch(to, route.Home, body))
 	}

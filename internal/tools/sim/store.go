@@ -112,6 +112,14 @@ func (s *storeHost) load() msg.Load {
 	return msg.Load{At: s.w.now, Work: 1000, CPU: 200 * time.Millisecond}
 }
 
+// postponement is made up too. It jumps about, since none may be unsafe.
+func (s *storeHost) postponement() replica.Postponement {
+	if s.starved == 0 {
+		return replica.Postponement{}
+	}
+	return replica.Postponement{Age: s.w.now % (700 * time.Millisecond), All: s.w.now%time.Second < 400*time.Millisecond}
+}
+
 func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	switch v := m.(type) {
 	case *msg.Request:
@@ -156,6 +164,7 @@ func (s *storeHost) reserve(m *msg.Reserve) {
 
 func (s *storeHost) flush() {
 	now := s.clock()
+	s.group.Postpone(s.postponement())
 	s.group.Tick(now)
 	for s.group.Flush(now) {
 		continue

@@ -1,0 +1,60 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/store/replica"
+)
+
+// About half of a transfer's cost comes after its payer has the answer: the credit, and its settlement. A store that
+// is short of time borrows that half to get callers through a failover or a slow moment. See journal/postponing.md.
+
+const (
+	// A store is short of time for shortFor after a round has overrun by lateRound.
+	lateRound, shortFor = 2 * maxRound, 300 * time.Millisecond
+	// Transfers then fall behind while it takes over lateAnswer to answer a write, and otherwise catch up.
+	lateAnswer = 300 * time.Millisecond
+	// They fall behind by maxPostponement at most, and by failoverPostponement more for a failover.
+	maxPostponement, failoverPostponement = 1500 * time.Millisecond, time.Second
+	// Planned moves never have failoverCells of a store's cells moving at once.
+	failoverCells = 8
+)
+
+// postponer decides the store's replica.Postponement. The zero value postpones nothing.
+type postponer struct {
+	age, shortUntil atomic.Int64
+	all             atomic.Bool
+	// steppedAt belongs to the caller of step.
+	steppedAt time.Duration
+}
+
+// noteRound is told of each round that starts, and when it was due.
+func (p *postponer) noteRound(now, due time.Duration) {
+	if now-due > lateRound {
+		p.shortUntil.Store(int64(now + shortFor))
+	}
+}
+
+// step is given how many of the store's cells are moving, and how long it takes to answer a write.
+func (p *postponer) step(now time.Duration, moving int, answerTime time.Duration) {
+	age, passed, all := time.Duration(p.age.Load()), now-p.steppedAt, false
+	switch {
+	case int64(now) >= p.shortUntil.Load() || answerTime == 0 && moving < failoverCells:
+		age -= 2 * passed
+	case moving >= failoverCells:
+		age = min(age+passed, maxPostponement+failoverPostponement)
+		all = age < maxPostponement+failoverPostponement
+	case answerTime > lateAnswer && age <= maxPostponement:
+		age = min(age+passed, maxPostponement)
+	default:
+		age -= passed / 4
+	}
+	p.steppedAt = now
+	p.age.Store(int64(max(age, 0)))
+	p.all.Store(all)
+}
+
+func (p *postponer) get() replica.Postponement {
+	return replica.Postponement{Age: time.Duration(p.age.Load()), All: p.all.Load()}
+}
