@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -76,48 +77,53 @@ func (a *Archive) NewestAbove(ctx context.Context, cut uint64) (m *Manifest, err
 }
 
 // Newest returns the newest cut with no write from after a time, or of all if that is zero.
+// It fails at any sign of a later one that it cannot find, unless the time is that cut's own.
 func (a *Archive) Newest(ctx context.Context, notAfter time.Time) (m *Manifest, err error) {
-	err = a.insist(ctx, func() error {
-		found, next, err := a.search(ctx, func(_ uint64, at time.Time) bool { return notAfter.IsZero() || !at.After(notAfter) })
-		switch {
-		case err != nil:
-			return err
-		case found == "" && next == "":
-			return a.fault(a.manifests(), ErrNoCut)
-		case found == "":
-			return fmt.Errorf("%w is that early: the oldest is of %s", ErrNoCut, a.timeInName(next))
-		}
-		m, err = a.getManifest(ctx, found)
-		if err != nil {
-			return fmt.Errorf("the cut of %s: %w", a.timeInName(found), err)
-		}
-		if _, latest := m.Times(); next == "" && !latest.Equal(notAfter) {
-			return a.confirmLast(ctx, m)
-		}
-		return nil
+	var doubt string
+	err = a.insist(ctx, func() (err error) {
+		m, doubt, err = a.latest(ctx, func(_ uint64, at time.Time) bool { return notAfter.IsZero() || !at.After(notAfter) })
+		return err
 	})
-	return m, err
+	if err != nil {
+		return nil, err
+	}
+	if _, at := m.Times(); doubt != "" && !at.Equal(notAfter) {
+		return nil, fmt.Errorf("the newest cut to be found is of %s, but %s; to take that cut all the same, give --at %[1]s", at.Format(time.RFC3339Nano), doubt)
+	}
+	return m, nil
 }
 
-// maxUnannounced is how many cuts the log of a working backup can be ahead of its manifests. Past that the backup is stale.
-const maxUnannounced = 30
-
-// confirmLast fails if only a listing says that no cut follows one, while the log goes on long after it.
-// No reader can tell whether later cuts were held back or are left out, so the operator has to name the cut.
-func (a *Archive) confirmLast(ctx context.Context, m *Manifest) error {
-	if announced, err := a.Announced(ctx); err != nil || announced > 0 {
-		return err
+// latest returns the newest cut that is early enough, and any reason to doubt that it is.
+func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Time) bool) (m *Manifest, doubt string, err error) {
+	announced, err := a.getPointer(ctx, a.announced())
+	if err != nil {
+		return nil, "", err
 	}
-	goesOn := false
-	err := a.retry(ctx, func() error {
-		return a.scan(ctx, a.bundles(), a.bundlesFrom((m.Cut+maxUnannounced+1)*SeqsPerCut), func(string) bool { goesOn = true; return false })
-	})
-	if err == nil && goesOn {
-		at := a.timeInName(a.manifestName(m))
-		return fmt.Errorf("the newest cut that the storage lists is of %s, but the archive's log goes on for over %d more: "+
-			"either the backup had stalled, or the listing is short; to take that cut all the same, give --at %[1]s", at, maxUnannounced)
+	found, next, err := a.search(ctx, announced, early)
+	switch {
+	case err != nil:
+		return nil, "", err
+	case found == "" && next == "":
+		return nil, "", a.fault(a.manifests(), ErrNoCut)
+	case found == "":
+		return nil, "", fmt.Errorf("%w is that early: the oldest is of %s", ErrNoCut, a.timeInName(next))
 	}
-	return err
+	m, err = a.getManifest(ctx, found)
+	if err != nil {
+		return nil, "", fmt.Errorf("the cut of %s: %w", a.timeInName(found), err)
+	}
+	// A manifest with no Place is of a release that did not link them.
+	if nextCut, _, _ := a.parseManifestName(next); next == "" && announced != "" || next != "" && (m.Place != "" || nextCut == m.Cut+1) {
+		return m, "", nil
+	}
+	s, err := a.lastInLog(ctx, m, early)
+	if err != nil {
+		return nil, "", err
+	}
+	if next == "" {
+		doubt = s.doubt()
+	}
+	return s.after, doubt, nil
 }
 
 func (a *Archive) timeInName(manifest string) string {
@@ -128,14 +134,10 @@ func (a *Archive) timeInName(manifest string) string {
 // Numbered returns the cut with a number.
 func (a *Archive) Numbered(ctx context.Context, cut uint64) (m *Manifest, err error) {
 	err = a.insist(ctx, func() error {
-		found, _, err := a.search(ctx, func(n uint64, _ time.Time) bool { return n <= cut })
-		if err != nil {
-			return err
+		m, _, err = a.latest(ctx, func(n uint64, _ time.Time) bool { return n <= cut })
+		if errors.Is(err, ErrNoCut) || err == nil && m.Cut != cut {
+			m, err = nil, a.fault(a.manifestsOf(cut)+"-*", ErrMissing)
 		}
-		if n, _, ok := a.parseManifestName(found); !ok || n != cut {
-			return a.fault(a.manifestsOf(cut)+"-*", ErrMissing)
-		}
-		m, err = a.getManifest(ctx, found)
 		return err
 	})
 	return m, err
@@ -143,7 +145,7 @@ func (a *Archive) Numbered(ctx context.Context, cut uint64) (m *Manifest, err er
 
 // search names the newest manifest that is early enough, and the next after it. Either may be empty.
 // A listing leads it near. Each manifest names the one before, which shows any that the listing has left out.
-func (a *Archive) search(ctx context.Context, early func(cut uint64, at time.Time) bool) (found, next string, err error) {
+func (a *Archive) search(ctx context.Context, announced string, early func(cut uint64, at time.Time) bool) (found, next string, err error) {
 	narrow := func(name string) {
 		switch cut, at, ok := a.parseManifestName(name); {
 		case !ok || found != "" && name >= found:
@@ -153,10 +155,7 @@ func (a *Archive) search(ctx context.Context, early func(cut uint64, at time.Tim
 			next = max(next, name)
 		}
 	}
-	announced, err := a.getPointer(ctx, a.announced())
-	if err == nil {
-		err = a.walk(ctx, a.manifests(), "", func(name string) bool { narrow(name); return found == "" })
-	}
+	err = a.walk(ctx, a.manifests(), "", func(name string) bool { narrow(name); return found == "" })
 	narrow(announced)
 	for followed := ""; err == nil && next != followed; {
 		var before string

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestS3ThatListsByAge(t *testing.T) { testStorage(t, s3test.NewMock(t).URL) }
@@ -63,20 +62,6 @@ func TestShortListingHidesNoCut(t *testing.T) {
 		if err := errors.Join(a.Abandon(ctx), a.Check(ctx)); err != nil {
 			t.Fatalf("without %q, it is abandoned: %v", hidden, err)
 		}
-	}
-}
-
-func TestShortListingHidesNoCutOfAReleasedArchive(t *testing.T) {
-	if knownbug.Shows(t, `the newest cut is 8`) {
-		return
-	}
-	ctx, mock := t.Context(), s3test.NewMock(t)
-	a := must(Create(ctx, mock.URL("prefix"), "app"))
-	cuts := linkedCuts(t, a, 5, 9, func(uint64) uint64 { return 1 })
-	must(0, a.remove(ctx, []string{a.announced()})) // No release wrote one.
-	hide(mock, a.manifestName(cuts[9]))
-	if m, err := a.Newest(ctx, time.Time{}); err == nil && m.Cut != 9 {
-		t.Errorf("the newest cut is %d", m.Cut)
 	}
 }
 

@@ -153,7 +153,11 @@ func (a *Archive) manifestsOf(cut uint64) string { return a.manifests() + number
 
 func (a *Archive) manifestName(m *Manifest) string {
 	_, latest := m.Times()
-	return fmt.Sprint(a.manifestsOf(m.Cut), "-", latest.UnixMicro())
+	return a.manifestAt(m.Cut, latest.UnixMicro())
+}
+
+func (a *Archive) manifestAt(cut uint64, unixMicro int64) string {
+	return fmt.Sprint(a.manifestsOf(cut), "-", unixMicro)
 }
 
 // parseManifestName returns a manifest's cut, and the latest of its Times. It fails for a stray file.
