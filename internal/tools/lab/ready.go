@@ -1,12 +1,16 @@
 package lab
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
@@ -131,17 +135,50 @@ func (l *Lab) waitAtRest(ctx context.Context, options Options) error {
 
 // waitReady returns when the whole lab takes requests. The controller's word is
 // not enough: after a restart its records say `serving` until it has heard the
-// stores' new boot ids. So every cell must answer a read as well.
+// stores' new boot ids. So every cell must answer a read as well. The status is
+// watched meanwhile, since it may only then show that one never will.
 func (l *Lab) waitReady(ctx context.Context, options Options) error {
+	var callers service
+	serves := func(s *admin.Status) error { return callers.check(time.Now(), s) }
+	watch := func(ctx context.Context, test func(*admin.Status) error) error {
+		return l.awaitStatus(ctx, options, test)
+	}
+	return probeWhileWatching(ctx, watch, serves, l.probe)
+}
+
+var errUnanswered = errors.New("not every gateway and cell has answered a request")
+
+// statusWatch is like Lab.awaitStatus.
+type statusWatch func(ctx context.Context, test func(*admin.Status) error) error
+
+// probeWhileWatching begins a probe once the status passes a test, and returns when both have passed, or either gives up.
+func probeWhileWatching(ctx context.Context, watch statusWatch, test func(*admin.Status) error, probe func(context.Context) error) error {
+	if err := watch(ctx, test); err != nil {
+		return err
+	}
+	both, probing := errgroup.WithContext(ctx)
+	watching, probed := context.WithCancel(probing)
+	both.Go(func() error {
+		defer probed()
+		return probe(probing)
+	})
+	both.Go(func() error {
+		err := watch(watching, func(s *admin.Status) error { return cmp.Or(test(s), errUnanswered) })
+		if watching.Err() != nil {
+			return nil // The probe has the result.
+		}
+		return err
+	})
+	return both.Wait()
+}
+
+// probe returns when every gateway is ready, and every cell has answered.
+func (l *Lab) probe(ctx context.Context) error {
 	info, err := l.Info()
 	if err != nil {
 		return err
 	}
 	gateways := info.Gateways()
-	var callers service
-	if err := l.awaitStatus(ctx, options, func(s *admin.Status) error { return callers.check(time.Now(), s) }); err != nil {
-		return err
-	}
 	err = each(ctx, gateways, func(ctx context.Context, n Node) error {
 		return l.process(n.Name).poll(ctx, func() error { return call(ctx, info.trust, http.MethodGet, n.URL+"/readyz", "") })
 	})

@@ -1,10 +1,15 @@
 package lab
 
 import (
+	"context"
+	"errors"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -37,4 +42,36 @@ func TestCellsAreAtRestOnlyWhenNoneIsAboutToMove(t *testing.T) {
 			}
 		}
 	}
+}
+
+// After a restart, the controller may at first say that a disputed cell serves.
+func TestADisputeThatShowsDuringTheProbesEndsThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), upPatience)
+		defer cancel()
+		began, probed := time.Now(), false
+		watch := func(ctx context.Context, test func(*admin.Status) error) error {
+			return retry(ctx, statusInterval, func() error {
+				c := admin.Cell{Cell: 17, State: cell.Serving}
+				if time.Since(began) > time.Second {
+					c.Closed, c.Wait, c.Remedy = true, wait.Disputed, "discard a copy"
+				}
+				return test(&admin.Status{Leader: "a", Member: "a", Cells: []admin.Cell{c}})
+			})
+		}
+		var callers service
+		serves := func(s *admin.Status) error {
+			if s.CheckCells() == nil { // It has no gateways.
+				return nil
+			}
+			return callers.check(time.Now(), s)
+		}
+		err := probeWhileWatching(ctx, watch, serves, func(ctx context.Context) error {
+			probed = true
+			return retry(ctx, probeInterval, func() error { return errors.New("cell_unavailable") })
+		})
+		if !probed || err == nil || !strings.Contains(err.Error(), "cell 17 is disputed") || time.Since(began) > 2*disputePatience {
+			t.Errorf("probed: %t; after %v the wait ends with %v", probed, time.Since(began), err)
+		}
+	})
 }
