@@ -15,5 +15,17 @@ Scrubbing kept states was rejected: a round takes days, and they last one.
 
 **Test.** `TestNoTableThatASnapshotReusesIsInstalledUnchecked`, for a kept state, a live one and an earlier attempt.
 
-**Since [segments](../segments.md)** this holds for the hot state only. A segment that has passed an audit on this disk is reused unread, or a return would take as long as the history is.
-So the tester's case shows again if the damage is in a segment: the copy becomes the home, and stands down once a read, an audit or `verify --all` meets the block. No answer is wrong.
+## Segments brought it back
+
+History then moved into [segments](../segments.md), and a snapshot took a kept state's unread, as having "passed an audit here". But the background audit covers only current states. The script that had found the bug failed again, now on a segment.
+
+| Option | Verdict |
+|---|---|
+| Read them all before the install | A return would take time in proportion to history, which segments exist to prevent (`TestAReturnNeitherFetchesNorReadsWhatItHas`) |
+| Have the background audit cover kept states | Its round takes days on a full store, and a state is kept for one |
+| **Read up to a 64th of the store's memory before the install, newest first, and the rest straight after it** | Built. It checks blocks, past the kernel's cache, which takes a tenth of an audit's time |
+
+These were weighed by argument. A damaged segment is fetched again, and the others are not.
+So a long history's copy can count as complete for as long as that reading takes, at a tenth of one core for all of a store's copies. Every read checks its own rows meanwhile, and the copy that it replaced is itself kept for a day.
+
+The test is `TestDamageToAKeptStatesSegmentIsFoundAsItIsReused`.

@@ -116,6 +116,37 @@ func TestAReturnNeitherFetchesNorReadsWhatItHas(t *testing.T) {
 	}
 }
 
+// A short history is read before the snapshot is installed, and a long one straight afterwards.
+func TestDamageToAKeptStatesSegmentIsFoundAsItIsReused(t *testing.T) {
+	long.Test(t)
+	for name, memory := range map[string]int64{"before": 64 << 20, "after": 1 << 20} {
+		bubble(t, name, func(t *testing.T) {
+			source, away := newSealer(t, Options{MemoryBytes: memory}), newSealer(t, Options{MemoryBytes: memory})
+			source.pay(3500, 500, 0)
+			away.pay(3000, 500, 0)
+			away.copy().Erase(false)
+			away.restart()
+			oldest := slices.Min(find(t, away.fs, dataDir+"/state", "segment-"))
+			info, err := away.fs.Stat(oldest)
+			must(t, err)
+			flip(t, away.fs.MemFS, oldest, int(info.Size()/3))
+			s, _, err := away.pull(source.holder, diskBytes)
+			if name == "after" {
+				must(t, err)
+				must(t, away.copy().Install(s))
+				if synctest.Wait(); away.copy().Sound() {
+					t.Fatal("the copy passes for sound")
+				}
+			} else if !errors.Is(err, state.ErrDamaged) {
+				t.Fatalf("the snapshot ended with %v", err)
+			}
+			if received := away.catchUp(source.holder, false); received > source.size()*3/4 {
+				t.Errorf("of %d bytes it received %d, for a segment of %d", source.size(), received, info.Size())
+			}
+		})
+	}
+}
+
 func TestARefillGoesOnFromAnotherSource(t *testing.T) {
 	long.Test(t)
 	synctest.Test(t, func(t *testing.T) {

@@ -109,13 +109,31 @@ func (s *Set) Scrub(n Name, rest func() error) error {
 
 // Scrub is like Set.Scrub. visit is as for an Audit.
 func (g *Segment) Scrub(visit func(key, value []byte), rest func() error) error {
-	a := &Audit{Visit: visit, segment: g, table: g.table}
-	switch file, err := files.OpenDirect(g.fs, g.path); {
-	case err == nil:
-		defer func() { _ = file.Close() }() // It was only read.
-		a.table = &table{file: file, size: g.table.size, root: g.table.root}
-	case !errors.Is(err, fs.ErrNotExist): // If it has been merged away, its disk no longer matters.
+	return g.fromDisk(func(t *table) error { return (&Audit{Visit: visit, segment: g, table: t}).Run(rest) })
+}
+
+// ScrubBlocks is like Scrub, but verifies only the checksums of blocks and pages.
+func (s *Set) ScrubBlocks(n Name) error {
+	g := s.byName()[n]
+	if g == nil {
+		return nil
+	}
+	return g.fromDisk(g.checkBlocks)
+}
+
+func (g *Segment) checkBlocks(t *table) error {
+	_, err := g.locator.sum(t.file)
+	return g.failed(errors.Join(err, t.check(true)))
+}
+
+// fromDisk lets a function read the segment past the kernel's cache.
+func (g *Segment) fromDisk(read func(*table) error) error {
+	file, err := files.OpenDirect(g.fs, g.path)
+	if errors.Is(err, fs.ErrNotExist) { // If it has been merged away, its disk no longer matters.
+		return read(g.table)
+	} else if err != nil {
 		return g.failed(err)
 	}
-	return a.Run(rest)
+	defer func() { _ = file.Close() }() // It was only read.
+	return read(&table{file: file, size: g.table.size, root: g.table.root})
 }

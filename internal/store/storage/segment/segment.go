@@ -13,7 +13,6 @@ package segment
 
 import (
 	"bytes"
-	"errors"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,6 +140,5 @@ func (d Dir) CheckBlocks(n Name) error {
 	}
 	defer g.release()
 	vfs.SequentialReadsOption.Apply(g.file)
-	_, err = g.locator.sum(g.file)
-	return g.failed(errors.Join(err, g.table.check(true)))
+	return g.checkBlocks(g.table)
 }

@@ -67,6 +67,8 @@ type Folder struct {
 	// kept has each cell's erased state, if any. keeping is held to flush one.
 	kept    [cell.Count]atomic.Pointer[State]
 	keeping sync.Mutex
+	// scrubbingUnread is held to check what a snapshot has taken from one.
+	scrubbingUnread sync.Mutex
 	// partials has when each cell's partial folder was last added to, if it has one.
 	partials [cell.Count]atomic.Pointer[time.Time]
 	// expected is what the snapshots on their way have still to write. reclaim says

@@ -2,6 +2,8 @@ package state
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
@@ -14,7 +16,7 @@ import (
 type reuse struct {
 	// from is nil for what an earlier attempt brought.
 	from *State
-	// trusted says that it is not read: it has passed an audit here, and nothing has cast doubt on its state since.
+	// trusted says that it needs no audit: it has passed one here, and nothing has cast doubt on its state since.
 	trusted bool
 }
 
@@ -96,4 +98,47 @@ func (s *Snapshot) segmentFailed(bad *segment.FileError) error {
 		return fmt.Errorf("%w: %v", ErrDamaged, bad) //nolint:errorlint // It must not pass for a wrong source.
 	}
 	return bad
+}
+
+// keptShare of the memory, 24 MiB by default, bounds what a snapshot reads of a kept state's segments before it is
+// installed. The rest is read just afterwards, so that the time of a return does not grow with history.
+const keptShare = 64
+
+// planSegmentChecks audits the segments that are not trusted. Of the others, a current state's are
+// audited in the background, but nothing has looked at a kept one's since it was erased.
+func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
+	f := s.state.folder
+	room := f.MemoryBytes / keptShare
+	for _, g := range slices.Backward(segments.Segments()) {
+		switch r := s.reused[g.Name]; {
+		case !r.trusted:
+			s.audits = append(s.audits, g.NewAudit().Step)
+		case r.from == f.Current(s.state.name.cell):
+		case g.Size() <= room:
+			room -= g.Size()
+			s.audits = append(s.audits, func() (bool, error) { return false, segments.ScrubBlocks(g.Name) })
+		default:
+			s.unread = append(s.unread, g.Name)
+		}
+	}
+}
+
+// scrubUnread checks some segments of a state that has just been installed. The folder's states take turns, within a tenth of the time.
+func (s *State) scrubUnread(names []segment.Name) {
+	const restFactor = 9
+	f := s.folder
+	f.scrubbingUnread.Lock()
+	defer f.scrubbingUnread.Unlock()
+	for _, n := range names {
+		if s.checkCurrent() != nil || !s.use() {
+			return
+		}
+		began, segments := time.Now(), s.holdSegments()
+		if err := segments.ScrubBlocks(n); isFault(err) {
+			s.report(err)
+		}
+		segments.Release()
+		s.users.Done()
+		f.rest(f.giveWay(restFactor*time.Since(began)), nil)
+	}
 }

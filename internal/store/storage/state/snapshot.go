@@ -41,8 +41,9 @@ type Snapshot struct {
 	synced   bool
 	syncErr  error
 	applied  cell.Mark
-	// reused has the segments that were taken from this disk.
+	// reused has the segments that were taken from this disk, and unread those that are checked once it is installed.
 	reused map[segment.Name]reuse
+	unread []segment.Name
 	// These are for share.go.
 	claims             *claims
 	mayShare, isHelper bool
@@ -339,11 +340,7 @@ func (s *Snapshot) Open() error {
 		more, err := hot.step()
 		return more, files.AsDamage(err)
 	})
-	for _, g := range rows.segments.Segments() {
-		if !s.reused[g.Name].trusted {
-			s.audits = append(s.audits, g.NewAudit().Step)
-		}
-	}
+	s.planSegmentChecks(rows.segments)
 	return nil
 }
 
@@ -393,6 +390,9 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	}
 	f.dropKept(f.kept[id].Load())
 	f.workers.Go(func() { f.dropPartial(id) })
+	if s.unread != nil {
+		f.workers.Go(func() { s.state.scrubUnread(s.unread) })
+	}
 	signal(f.replan)
 	signal(f.reindex)
 	return nil
