@@ -13,8 +13,10 @@ const (
 	// A loop is behind once it has spent behindAfter longer in late turns than in others, and
 	// until it has made that up. One turn counts for a quarter at most, so a pause is not enough.
 	behindAfter = 200 * time.Millisecond
-	// A handshake costs as much as handshakeEvents requests, so one in fullRation is 3% of the processor.
-	handshakeEvents, fullRation = 16, 512
+	// A handshake costs as much as 16 requests, so one for each fullRation of them is 3% of the processor.
+	fullRation = 512
+	// A turn's fixed costs are those of three or four requests, which is little in one of ampleTurn events.
+	ampleTurn = 24
 	// longTurn is a gap between turns that more clients must not lengthen.
 	longTurn = 100 * time.Millisecond
 )
@@ -32,6 +34,8 @@ type lag struct {
 	hostFull bool
 	// wait is the gap that input has lately met, so each counts by its length. A lull shows that there is none.
 	wait time.Duration
+	// longest is the time.Duration of the longest such gap. It fades, but outlasts a round trip that began in it.
+	longest atomic.Int64
 }
 
 // slow reports whether input waits long for its turn. It says so well before the loop is behind: on a
@@ -42,12 +46,15 @@ func (g *lag) slow() bool { return g.wait > lateAfter || g.late && g.behind.Load
 func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	gap := now - g.began
 	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited || hostFull
-	g.events, g.gap, g.hostFull = g.events+(float64(events)-g.events)/4, g.gap+(gap-g.gap)/4, hostFull
+	g.events, g.gap, g.hostFull = g.events+(float64(events)-g.events)/8, g.gap+(gap-g.gap)/4, hostFull
+	longest := max(time.Duration(g.longest.Load())-gap/8, 0)
 	if waited {
 		g.wait = 0
 	} else {
+		longest = max(longest, min(gap, absentAfter))
 		g.wait += time.Duration(float64(min(gap, longTurn)-g.wait) * min(float64(gap)/float64(longTurn), 0.5))
 	}
+	g.longest.Store(int64(longest))
 	if g.late {
 		g.debt = min(g.debt+min(gap, behindAfter/4), behindAfter)
 	} else {
@@ -58,15 +65,9 @@ func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	}
 }
 
-// ration is how many events a loop that is behind serves for each new client. While its turns are small, as
-// among many processes on a host, much of their cost is fixed. More clients then make each cheaper, and are
-// worth up to half of its time.
-func (g *lag) ration() int {
-	if g.hostFull || g.gap >= longTurn {
-		return fullRation
-	}
-	return min(max(int(g.events*g.events)/handshakeEvents, handshakeEvents), fullRation)
-}
+// lacksClients reports whether a slow loop's turns are small, as among many processes on a host. Much of their cost is
+// then fixed, and more clients would make each cheaper. The sooner those come, the more they bring.
+func (g *lag) lacksClients() bool { return !g.hostFull && g.gap < longTurn && g.events < ampleTurn }
 
 // hostFull asks the owner, if new clients have come lately or are waiting.
 func (s *Server) hostFull(now time.Duration) bool {
@@ -75,6 +76,9 @@ func (s *Server) hostFull(now time.Duration) bool {
 
 // Behind reports whether its connections ask for more than the loop can do.
 func (l *Loop) Behind() bool { return l.lag.behind.Load() }
+
+// Delay is the longest that input has lately waited for a turn, or output for the end of one.
+func (l *Loop) Delay() time.Duration { return time.Duration(l.lag.longest.Load()) }
 
 // Behind reports whether every loop is.
 func (s *Server) Behind() bool { return s.deal.Load().behind() }

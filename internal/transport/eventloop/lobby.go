@@ -28,8 +28,9 @@ const (
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
 	greetingsPerThread = 4
-	// crowdedAfter is the wait in the lobby that shows a crowd.
-	crowdedAfter = 400 * time.Millisecond
+	// A crowd is more clients than have been let in during about the last second. It shows
+	// by a wait of crowdedAfter, or at once if there are rushOf and the server is slow.
+	crowdedAfter, rushOf = 400 * time.Millisecond, 128
 	// A server that is behind lets in a client in each rationGap at least. With none at all, those who
 	// keep it busy could keep all others out.
 	rationGap = 250 * time.Millisecond
@@ -55,6 +56,8 @@ type door struct {
 	// served counts the events since admittedAt, when a client was last let in.
 	served                 int
 	admittedAt, acceptedAt time.Duration
+	// admitted counts the clients let in, as of admittedAt. It fades.
+	admitted float64
 	// filledAt is when the queue was last found full.
 	filledAt time.Duration
 }
@@ -110,10 +113,12 @@ func (s *Server) allowance() int {
 		return greetingsPerTurn()
 	case !s.rationed():
 		return fullTurn
-	case s.served < s.first.lag.ration() && s.now()-s.admittedAt < rationGap:
+	case s.first.lag.lacksClients():
+		return s.Loops()
+	case s.served < fullRation && s.now()-s.admittedAt < rationGap:
 		return 0
 	}
-	return min(max(s.served/s.first.lag.ration(), 1), s.Loops())
+	return min(max(s.served/fullRation, 1), s.Loops())
 }
 
 func (s *Server) narrow() bool { return s.queue < longestQueue }
@@ -121,15 +126,30 @@ func (s *Server) narrow() bool { return s.queue < longestQueue }
 // Crowded reports whether most new clients are being ignored.
 func (s *Server) Crowded() bool { return s.crowded.Load() }
 
+// hasCrowd is false for a line that moves, since each client that the kernel ignores loses a second.
+func (s *Server) hasCrowd() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	waiting := s.lobby.Len()
+	if float64(waiting) <= s.latelyAdmitted() {
+		return false
+	}
+	return s.narrow() || s.now()-s.lobby.Front().Value.(*Conn).entered > crowdedAfter || waiting >= rushOf && s.rationed()
+}
+
+func (s *Server) latelyAdmitted() float64 {
+	return s.admitted * max(1-(s.now()-s.admittedAt).Seconds(), 0)
+}
+
+func (s *Server) noteAdmitted() {
+	s.admitted, s.admittedAt, s.served = s.latelyAdmitted()+1, s.now(), 0
+}
+
 // fitDoor has the kernel ignore most of a crowd, until it has gone. Merely
 // to accept and close them all can take the whole processor, and the listener's
 // queue, which is served in order, would then hold only clients that have left.
 func (s *Server) fitDoor() {
-	s.mu.Lock()
-	oldest := s.lobby.Front()
-	crowded := oldest != nil && (s.narrow() || s.now()-oldest.Value.(*Conn).entered > crowdedAfter)
-	s.mu.Unlock()
-	crowded = crowded || s.narrow() && s.now()-s.filledAt < calmAfter
+	crowded := s.hasCrowd() || s.narrow() && s.now()-s.filledAt < calmAfter
 	s.crowded.Store(crowded)
 	queue := longestQueue
 	if crowded {
@@ -193,12 +213,14 @@ func (s *Server) greetSome() (backlog bool) {
 		case poll.HungUp(c.fd):
 			c.free()
 		case s.cfg.TLS == nil:
-			room, s.served, s.admittedAt = room-1, 0, s.now()
+			room--
+			s.noteAdmitted()
 			c.established = true
 			c.empty -= s.now() - c.entered // To this client the loop was absent.
 			c.rest(poll.Readable)
 		default:
-			room, s.served, s.admittedAt = room-1, 0, s.now()
+			room--
+			s.noteAdmitted()
 			s.greeting.Add(1)
 			c.greeting = true
 			c.Go(c.handshake)
