@@ -30,6 +30,10 @@ const routingHugeBytes = 64 << 20
 // A small heap would otherwise be collected every second or two, and each time callers wait.
 const ballastShare, maxBallastBytes = 64, 128 << 20
 
+// A router makes no garbage, but its buffers grow as a surge begins. Its ballast spares it a collection just then.
+// They grow in small pages, since a virtual machine can take 5 ms over the first touch of a huge one.
+const routerBallastBytes = 16 << 20
+
 var ballast []byte //nolint:unused // Only the collector looks at it.
 
 // tuneRuntime suits Go's runtime to a node's role, for the life of the process.
@@ -51,7 +55,11 @@ func tuneRuntime(role cell.Role) {
 	}
 	if !role.KeepsData() {
 		gatherHeap()
-		adviseHugePages(min(node.MemoryBytes(), hugePageShare*routingHugeBytes))
+		if role == cell.RoleRouter {
+			ballast = make([]byte, min(node.MemoryBytes()/ballastShare, routerBallastBytes))
+		} else {
+			adviseHugePages(min(node.MemoryBytes(), hugePageShare*routingHugeBytes))
+		}
 		collectLess()
 		threads.FitOnCall()
 		return

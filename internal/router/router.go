@@ -66,6 +66,7 @@ func (r *router) awaitLastSender(ctx context.Context) {
 
 func newRouter(n *node.Node) *router {
 	r := &router{node: n, net: wire.New(n), window: pace.New(pace.SiteRouter)}
+	r.net.Recycling()
 	if n.Self.HostRouter {
 		r.window = pace.New(pace.HostRouter)
 	}
@@ -140,6 +141,7 @@ func (c *core) Take(now time.Duration, letters []shard.Letter) {
 			c.reports.Hear(time.Now(), l.From.Node, report)
 		} else {
 			c.Receive(now, l.From, l.Message)
+			wire.Recycle(l.Message)
 		}
 	}
 }

@@ -87,7 +87,7 @@ type frame struct {
 // appendTo appends the frame to buf, unless its body is longer than maxBody.
 func (f frame) appendTo(buf []byte, maxBody int) (_ []byte, ok bool) {
 	if f.framed {
-		return append(buf, f.encoded...), true
+		return extend(buf, f.encoded), true
 	}
 	start := len(buf)
 	buf = append(buf, make([]byte, headerBytes)...)
@@ -160,15 +160,21 @@ const (
 type frameReader struct {
 	source  io.Reader
 	maxBody int
-	// buf holds the start of a frame that is still arriving.
-	buf []byte
+	// lends says that the caller needs frames only until its next read.
+	lends bool
+	// buf holds so many bytes that are lent, and then the start of a frame that is still arriving.
+	buf  []byte
+	lent int
 }
 
-// read reads once, and returns the frames that are now whole, if any. They are
+// read reads once, and returns the frames that are now whole, if any. Unless lent, they are
 // the caller's to keep, and share one allocation.
 func (r *frameReader) read() ([]byte, error) {
 	if r.buf == nil {
 		r.buf = make([]byte, 0, minReadBytes)
+	}
+	if r.lent > 0 {
+		r.buf, r.lent = append(r.buf[:0], r.buf[r.lent:]...), 0
 	}
 	n, err := r.source.Read(r.buf[len(r.buf):cap(r.buf)])
 	if n == 0 {
@@ -199,6 +205,9 @@ func (r *frameReader) take(buf []byte, whole int) (frames []byte) {
 	case whole == 0:
 		r.buf = buf
 		return nil
+	case r.lends && (!full || cap(buf) == maxReadBytes):
+		r.buf, r.lent = buf, whole
+		return buf[:whole]
 	case full:
 		r.buf = append(make([]byte, 0, min(2*cap(buf), maxReadBytes)), rest...)
 		return buf[:whole]

@@ -22,6 +22,15 @@ func (b *buffer) release() {
 	}
 }
 
+// extend is append for a buffer that will be used again. It doubles, where append would grow by a quarter
+// at a time, and leave four times the final size as garbage.
+func extend(buf, more []byte) []byte {
+	if len(buf)+len(more) > cap(buf) && len(buf) < maxPooledBytes/2 {
+		buf = append(make([]byte, 0, 2*len(buf)+len(more)), buf...)
+	}
+	return append(buf, more...)
+}
+
 // budget is memory that many queues share.
 type budget struct{ free atomic.Int64 }
 

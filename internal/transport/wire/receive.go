@@ -22,7 +22,7 @@ type receiver struct {
 }
 
 func newReceiver(c *conn) *receiver {
-	return &receiver{conn: c, frames: frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role())}}
+	return &receiver{conn: c, frames: frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role()), lends: c.net.recycling}}
 }
 
 // run hands messages to the handler until a read fails.
@@ -67,7 +67,7 @@ func (r *receiver) gather(frames []byte) error {
 		if err != nil {
 			return err
 		}
-		m, err := msg.Decode(f.encoded)
+		m, err := r.conn.net.decode(f.encoded)
 		if errors.Is(err, msg.ErrUnknownKind) {
 			// Nor is it relayed: this node cannot tell who may send it, or on which lane.
 			r.conn.net.stats.skipped.Inc()

@@ -84,7 +84,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if s.records == nil {
 		s.records = getBuffer()
 	}
-	s.records.bytes = append(s.records.bytes, p...)
+	s.records.bytes = extend(s.records.bytes, p)
 	return len(p), nil
 }
 
