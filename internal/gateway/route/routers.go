@@ -16,7 +16,7 @@ const (
 	firstPing, pingGap = 80 * time.Millisecond, 60 * time.Millisecond
 	maxPings           = 2
 	// With none to stand in for it, a router is given lastPings. A mistake would then cost more than the wait.
-	lastPings = 5
+	lastPings = 12
 	// firstHopGrace is how long a starting node waits for its first hop before it turns to the site's routers.
 	firstHopGrace = time.Second
 )
