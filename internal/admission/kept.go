@@ -68,7 +68,11 @@ func (p *Path) Next(now time.Duration) *msg.Request {
 	for p.lanes[class].size == 0 {
 		class = (class + msg.Classes - 1) % msg.Classes
 	}
-	a, _ := p.lanes[class].Pop(func(cell.ID, time.Duration) Order { return OldestFirst })
+	order := OldestFirst
+	if p.Full(now) && class != msg.ClassPatientWrite {
+		order = NewestFirst // The oldest are about to be refused, and have the least time left.
+	}
+	a, _ := p.lanes[class].Pop(func(cell.ID, time.Duration) Order { return order })
 	p.size, p.sent = p.size-1, p.sent+1
 	a.Request.Timeout -= now - a.At
 	return a.Request
@@ -118,7 +122,7 @@ func (p *Path) Review(now time.Duration) (replies []*msg.Reply) {
 // Only the time between late pongs counts, since a path that waits for a lost packet is not full.
 func (p *Path) filling(now time.Duration) bool {
 	switch {
-	case now >= p.queuedUntil || p.delay < leastDelay || p.size <= p.burst(now):
+	case now >= p.queuedUntil || p.delay < leastDelay && !p.flooded() || p.size <= p.burst(now):
 		p.overAt = 0
 		return false
 	case p.overAt == 0 || p.size < p.overSize:
@@ -133,5 +137,9 @@ func (p *Path) worth(d time.Duration) int { return int(p.rate * d.Seconds()) }
 
 func (p *Path) burst(now time.Duration) int {
 	wait := longestKept + 2*p.allowance(now)
-	return int(max(p.rate, p.usual)*wait.Seconds()) + pingRequests
+	burst := int(max(p.rate, p.usual)*wait.Seconds()) + pingRequests
+	if p.sent-p.read >= p.ceiling() { // The rate may show only that the burst has just begun.
+		return max(burst, overdueFactor*leastFlood)
+	}
+	return burst
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -17,9 +18,13 @@ const (
 	// routerWait. That is less, or a full router would take its own delay for that of its paths.
 	storeWait, routerWait = 80 * time.Millisecond, 20 * time.Millisecond
 	// A few large senders may still fill a router for batchWait, which it needs to gather whole batches.
-	batchWait = 60 * time.Millisecond
+	// One whose batches are well over smallBatch has two: one that is being read, and the next.
+	batchWait, smallBatch = 60 * time.Millisecond, 64
 	// One whose pong is only overdue may hold overdueFactor times as much.
 	overdueFactor = 4
+	// A router has no queue from which to refuse. So even one that seems well is sent only floodWait's worth
+	// unread, and leastFlood more. Pings are then so close that one which keeps up never holds its sender back.
+	floodWait, leastFlood = 40 * time.Millisecond, 1024
 	// spareRate is added to a sender's, so that one with few requests is not held down by a delay that is no queue.
 	spareRate = 50
 	// leastBacklog is how many requests it may hold beyond its time's worth.
@@ -31,6 +36,9 @@ const (
 type Path struct {
 	// ToRouter says that the next hop is a router.
 	ToRouter bool
+	// OwnDelay, if set, returns how much of a round trip may have been spent in the sender. That is no queue in the path,
+	// and a sender that is short of time would only lose more by keeping requests back.
+	OwnDelay func() time.Duration
 
 	// sent counts the requests, pinged those before the last ping, and read those that the next hop is known to have read.
 	sent, pinged, read uint64
@@ -57,7 +65,7 @@ type Path struct {
 // PingDue reports whether a ping should follow the last request.
 func (p *Path) PingDue(now time.Duration) bool {
 	since, requests := now-p.pingedAt, p.sent-p.pinged
-	return since >= pingGap && (requests >= pingRequests || requests > 0 && now < p.queuedUntil) ||
+	return requests >= p.ceiling()/4 || since >= pingGap && (requests >= pingRequests || requests > 0 && now < p.queuedUntil) ||
 		since >= slowPingGap && (requests > 1 || p.Kept() > 0)
 }
 
@@ -83,19 +91,20 @@ func (p *Path) Hear(now time.Duration, m *msg.Pong) {
 	if p.heardAt == 0 || trip < p.base {
 		p.base = trip
 	}
-	if delay := trip - p.base; delay < p.distance || p.delay < leastDelay && now >= p.queuedUntil {
+	delay := max(trip-p.base-p.ownDelay(), 0)
+	if delay < p.distance || p.delay < leastDelay && now >= p.queuedUntil {
 		p.distance = delay
 	}
 	p.rate = intervalOf(now-p.heardAt, rateTime).smooth(p.rate, read)
 	p.usual = intervalOf(now-p.heardAt, usualTime).smooth(p.usual, read)
-	p.read, p.heardAt, p.delay, p.owedSince = m.Count, now, trip-p.base, 0
+	p.read, p.heardAt, p.delay, p.owedSince = m.Count, now, delay, 0
 	if m.Sent < p.pingedAt {
 		p.owedSince = min(m.Sent+pingGap, p.pingedAt)
 	}
 	switch {
 	case m.Full && p.delay >= leastDelay:
 		p.tighten(now)
-	case p.delay >= p.distance+Lateness:
+	case p.delay >= p.distance+Lateness || p.flooded():
 		p.queuedUntil = now + calmTime
 	case p.delay < leastDelay && now >= p.tightUntil:
 		p.queuedUntil = 0 // A queue would have lasted.
@@ -136,10 +145,16 @@ func (p *Path) checkDistance(now time.Duration) {
 // hasRoom reports whether a request would wait only briefly in the path. One that has fallen silent has no
 // more room than before, since its next hop may only be paused, and would be buried as it woke.
 func (p *Path) hasRoom(now time.Duration) bool {
-	if p.heardAt == 0 || now < p.busyUntil || now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
+	if p.heardAt == 0 || now < p.busyUntil {
 		return true
 	}
-	distance := p.distance
+	if p.sent-p.read >= p.ceiling() {
+		return false
+	}
+	if now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
+		return true
+	}
+	distance := p.distance + p.ownDelay()
 	if p.ToRouter { // It is near, so a long delay was its own pause.
 		distance = min(distance, storeWait)
 	}
@@ -148,13 +163,24 @@ func (p *Path) hasRoom(now time.Duration) bool {
 		fair := cmp.Or(p.fair, p.rate)
 		places := (fair+spareRate)*wait + leastBacklog
 		if now >= p.hurriedUntil {
-			places = max(places, fair*batchWait.Seconds())
+			places = max(places, fair*batchWait.Seconds(), 2*max(fair, p.usual)*batchWait.Seconds()-smallBatch)
 		}
 		return float64(p.sent-p.read) < p.rate*travel+places
 	}
 	rate := (p.rate + p.usual) / 2
 	return float64(p.sent-p.read) < rate*travel+max(rate, p.fair)*overdueFactor*wait+pingRequests/2
 }
+
+// ceiling is the most that the path may hold. It goes by the usual rate, since a full router reads in bursts.
+func (p *Path) ceiling() uint64 {
+	if !p.ToRouter {
+		return math.MaxUint64
+	}
+	return uint64(p.usual*(p.base+floodWait).Seconds()) + leastFlood
+}
+
+// flooded reports whether more is kept back than the path could take even if it were empty. That shows a queue, however prompt a pong is.
+func (p *Path) flooded() bool { return uint64(p.Kept()) > p.ceiling() }
 
 // allowance is the queue that the path may have for long.
 func (p *Path) allowance(now time.Duration) time.Duration {
@@ -182,5 +208,12 @@ func (p *Path) Lag(now time.Duration) time.Duration {
 	if p.owedSince == 0 {
 		return 0
 	}
-	return now - p.owedSince - p.base
+	return now - p.owedSince - p.base - p.ownDelay()
+}
+
+func (p *Path) ownDelay() time.Duration {
+	if p.OwnDelay == nil {
+		return 0
+	}
+	return p.OwnDelay()
 }

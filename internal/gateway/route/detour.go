@@ -45,7 +45,7 @@ func (l *link) detoured() bool { return l.addr != l.usual }
 func (u *uplink) path(hop msg.Addr) *admission.Path {
 	p := u.paths[hop]
 	if p == nil {
-		p = &admission.Path{ToRouter: hop.Node.Role() == cell.RoleRouter}
+		p = &admission.Path{ToRouter: hop.Node.Role() == cell.RoleRouter, OwnDelay: u.net.ownDelay}
 		u.paths[hop] = p
 	}
 	return p

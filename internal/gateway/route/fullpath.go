@@ -2,9 +2,18 @@ package route
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
+
+// ownDelay is how much of a round trip may have been spent in this node.
+func (n *Network) ownDelay() time.Duration {
+	if n.Delay == nil {
+		return 0
+	}
+	return 2 * n.Delay()
+}
 
 // transmit sends an attempt, unless its path is to keep it back.
 func (u *uplink) transmit(l *link, m *msg.Request) {

@@ -22,7 +22,7 @@ func (t *timing) answered(now time.Duration) {
 }
 
 // HostDelay is the round trip to the router on the gateway's own host, or zero if there is none.
-// No network is in it, so it shows how short of processor time the host is. It is measured
+// No network is in it, nor the gateway's own wait, so it shows how short of processor time the router is. It is measured
 // only while somebody asks.
 func (d *Dispatcher) HostDelay(now time.Duration) time.Duration {
 	r, ok := d.way.(*routers)
@@ -31,7 +31,7 @@ func (d *Dispatcher) HostDelay(now time.Duration) time.Duration {
 	}
 	t := &r.first.timing
 	if t.open {
-		return max(t.took, now-t.asked)
+		return max(max(t.took, now-t.asked)-d.net.ownDelay(), 0)
 	}
 	if now-t.asked > t.took+timingLife {
 		t.took = 0
@@ -40,5 +40,5 @@ func (d *Dispatcher) HostDelay(now time.Duration) time.Duration {
 		d.now, t.open, t.asked = now, true, now
 		r.subscribe(r.first)
 	}
-	return t.took
+	return max(t.took-d.net.ownDelay(), 0)
 }

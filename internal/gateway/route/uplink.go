@@ -58,6 +58,8 @@ type Network struct {
 	// Learned, if set, is given the sum of the cells' epochs after each message
 	// that changes it. It must not call the core.
 	Learned func(epochSum uint64)
+	// Delay, if set, returns the longest that a message has lately waited for the driver, on its way in or out.
+	Delay func() time.Duration
 }
 
 // Stats counts what a gateway or a router has done.

@@ -149,7 +149,7 @@ func (s *Shard[C]) guard(now time.Duration, f func(core C, now time.Duration)) (
 
 func (s *Shard[C]) renew(now time.Duration) {
 	cfg := &s.set.cfg
-	net := route.Network{Seed: rand.Uint64(), Loop: s.Loop.Index(), Agree: s.set.agree, Send: s.port.Send, Encodes: true, Connected: cfg.Connected}
+	net := route.Network{Seed: rand.Uint64(), Loop: s.Loop.Index(), Agree: s.set.agree, Send: s.port.Send, Encodes: true, Connected: cfg.Connected, Delay: s.Loop.Delay}
 	if net.Loop == 0 {
 		net.Learned = func(sum uint64) { cfg.Log.Debug("routes changed", "epoch_sum", sum) }
 	}
