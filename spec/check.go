@@ -81,13 +81,20 @@ func (g *Gen) acknowledge(s *State) {
 
 // forget drops what can no longer matter, so that states which differ only in that are one.
 func (g *Gen) forget(s *State, leases uint32) {
+	kept := s.cur
+	if g.mayLeap(s) {
+		kept = g.oldestToLeapFrom(s)
+	}
+	if s.rival.from < kept {
+		s.rival = Rival{}
+	}
 	for e := uint8(1); e <= s.cur; e++ {
 		r := &s.slot[e]
 		if r.state == 0 {
 			continue
 		}
 		can := func(p Proc, rule Rule) bool { return s.st[p.id].epoch <= e && g.is(s, int(p.id), p, rule) }
-		live := e == s.cur
+		live := e >= kept
 		if followers := r.followers(); r.active() || r.state == catchingUp {
 			for k, p := range followers.all() {
 				live = live || can(p, r.bootRule(k))
@@ -97,7 +104,8 @@ func (g *Gen) forget(s *State, leases uint32) {
 		case r.active() || r.state == promoted:
 			live = live || can(r.home, bootHome)
 		case r.state == catchingUp:
-			live = live || can(r.next, bootPlan) || g.joint && r.marker != 0 && (can(r.home, jointVerified) || can(r.standbys.p[0], jointVerified))
+			members := r.members()
+			live = live || can(r.next, bootPlan) || g.joint && r.marker != 0 && slices.ContainsFunc(members.all(), func(p Proc) bool { return can(p, jointVerified) })
 		}
 		if !live {
 			*r = Slot{}
@@ -115,6 +123,21 @@ func (g *Gen) forget(s *State, leases uint32) {
 	}
 }
 
+// reads says whether store i could answer a read now.
+func (g *Gen) reads(s *State, i int) bool {
+	return (g.serves(s, i) || g.readsSwitched(s, i)) && (g.leased(s, i) || !g.on(readLease)) || g.readsJointly(s, i)
+}
+
+// checkVerified asks each verified member for all that is committed. Any may be the log source, so this shows a loss a whole failover sooner.
+func (s *State) checkVerified(r *Slot) {
+	members := r.members()
+	for _, p := range members.all() {
+		if me := &s.st[p.id]; me.boot == p.boot && !me.log.covers(s.truth.last()) {
+			s.fail(memberLacks)
+		}
+	}
+}
+
 // check tests the invariants that are not tied to one step.
 func (g *Gen) check(s *State) {
 	r := &s.slot[s.cur]
@@ -123,7 +146,7 @@ func (g *Gen) check(s *State) {
 	for i := range g.stores {
 		me := &s.st[i]
 		held |= me.log.writes(me.dur)
-		if (g.serves(s, i) || g.readsSwitched(s, i)) && (g.leased(s, i) || !g.on(readLease)) || g.readsJointly(s, i) { // it could answer a read now
+		if g.reads(s, i) {
 			got := me.log.writes(me.log.applied)
 			if s.seen&^got != 0 {
 				s.fail(staleRead)
@@ -138,8 +161,14 @@ func (g *Gen) check(s *State) {
 			s.fail(appliedDropped)
 		}
 	}
-	if g.losesBoth() {
-		return // data is gone; the cell need only refuse to open
+	if s.leaps > 0 || s.forces > 0 {
+		s.checkVerified(r)
+	}
+	if g.tearsCut(s) {
+		s.fail(tornCut)
+	}
+	if g.losesBoth() || s.forces > 0 {
+		return // data may be gone; the cell need only refuse to open
 	}
 	if s.acked&^held != 0 {
 		s.bad = lostAck

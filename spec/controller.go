@@ -3,10 +3,11 @@ package main
 import "slices"
 
 // move is the compare-and-set: the next epoch, in the given state.
-func (g *Gen) move(t *State, state uint8) *Slot {
-	r := t.slot[t.cur]
+func (g *Gen) move(t *State, state uint8) *Slot { return g.moveFrom(t, &t.slot[t.cur], state) }
+
+func (g *Gen) moveFrom(t *State, r *Slot, state uint8) *Slot {
 	t.cur++
-	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base, holders: r.holders}
+	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base, holders: r.holders, switchedIn: r.switchedIn, forced: r.forced}
 	t.heard = Heard{widened: t.heard.widened && !g.on(widenedFresh)}
 	if g.on(freshReports) {
 		t.rep = [maxStores]Report{}
@@ -15,9 +16,11 @@ func (g *Gen) move(t *State, state uint8) *Slot {
 }
 
 // isolate seals the cell. The controller has heard either the latest commit position, or none.
-func (g *Gen) isolate(t *State, heard bool) {
-	r := g.move(t, isolated)
-	if was := &t.slot[t.cur-1]; was.state == serving {
+func (g *Gen) isolate(t *State, heard bool) { g.isolateFrom(t, &t.slot[t.cur], heard) }
+
+func (g *Gen) isolateFrom(t *State, was *Slot, heard bool) {
+	r := g.moveFrom(t, was, isolated)
+	if was.state == serving {
 		if all := was.followers(); !g.on(incomingNoSource) && all.n < maxProcs {
 			r.standbys = all
 		}
@@ -39,7 +42,7 @@ func (g *Gen) logSources(r *Slot, rep *[maxStores]Report, committed uint8) (ws [
 	for _, p := range members.all() {
 		a := rep[p.id]
 		verified := a.boot == p.boot || !g.on(bootVerified)
-		best := a.sent && !verified && g.outlasts(p, members, rep)
+		best := a.sent && !verified && r.forced == 0 && g.outlasts(p, members, rep)
 		floor := uint8(a.last) >= committed || !g.on(reachFloor)
 		if a.sent && (verified || best && floor && (a.last >= r.pairMarker || !g.on(reachMarker))) {
 			ws[n] = Proc{p.id, a.boot}
@@ -79,7 +82,7 @@ func (x Report) vouches(member Proc) bool { return x.boot == member.boot && !x.s
 // The controller may not hear of those, except under old-both, where the latest must be taken.
 func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]Proc, int) {
 	r := &s.slot[s.cur]
-	if n == 0 || !g.on(laterCopy) {
+	if n == 0 || r.forced != 0 || !g.on(laterCopy) {
 		return ws, n
 	}
 	members, last := r.members(), uint16(0)
@@ -155,12 +158,21 @@ func (g *Gen) controller() {
 		g.move(t, r.state)
 		g.emit("ctl: change of spare, epoch %d, home s%d", int(t.cur), int(r.home.id))
 	}
+	if g.mayLeap(s) {
+		g.listLeaps()
+	}
 	switch h := s.heard; r.state {
 	case serving:
 		g.plannedMoves(r)
 	case isolated:
 		g.plans(r)
+		if !g.calm && int(s.forces) < g.forces {
+			g.listForces(r)
+		}
 	case catchingUp:
+		if r.forced == s.cur {
+			return
+		}
 		if next := &s.st[r.next.id].log; g.calm && !next.complete() && r.srcSent && next.last() == r.src.last() {
 			g.isolate(g.fork(), true)
 			g.emit("ctl: isolated, epoch %d, as s%d has relayed the log", int(s.cur+1), int(r.next.id))
@@ -169,11 +181,13 @@ func (g *Gen) controller() {
 			t := g.fork()
 			o := g.move(t, promoted)
 			g.notePair(o, r)
+			o.switchedIn, o.forced = 0, 0
 			o.home, o.standbys, o.pairMarker = r.next, r.nsbs, uint16(s.cur)<<8|uint16(r.marker)
 			if !g.on(marker) {
 				o.pairMarker = r.pub.last()
 			}
 			g.emit("ctl: promoted, epoch %d, home s%d", int(t.cur), int(o.home.id))
+			g.backUp()
 		}
 	case promoted:
 		g.move(g.fork(), open)

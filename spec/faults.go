@@ -10,6 +10,7 @@ func (g *Gen) restart(t *State, i int, disk *Log) {
 	t.truncate(i, me.dur)
 	me.boot, me.promise, me.stoodDown = me.boot+1, 0, 0
 	me.disputed, me.disputedEntry = 0, 0
+	me.haltedUntil, me.backed, me.heardCut = 0, 0, false
 	if !g.on(durableRecord) {
 		me.epoch = 0
 	}

@@ -85,10 +85,13 @@ func (g *Gen) startTail(i int, src *Log, from uint8) {
 	g.emit("s%d starts a tail above %d", i, int(from))
 }
 
+// settled says whether every member is complete and has all that is committed. Logs may then be trimmed, and tails begin, above the base.
+func (g *Gen) settled(r *Slot) bool { return r.state == serving || r.switched || g.settledJointly(r) }
+
 // spare lists the steps of a store outside an active pair. Any such store may be the spare.
 func (g *Gen) spare(i int, r *Slot) {
 	g.follow(i, g.spareLog(r))
-	if r.state != serving && !r.switched {
+	if !g.settled(r) {
 		g.startTail(i, &r.pub, r.base)
 		return
 	}
@@ -138,7 +141,7 @@ func (g *Gen) nextStandby(i int, r *Slot) {
 		g.fork().truncate(i, r.pub.n)
 		g.emit("s%d drops from %d", i, int(r.pub.n+1))
 	}
-	if g.on(tailFromBase) {
+	if g.on(tailFromBase) && r.forced != g.s.st[i].epoch {
 		g.startTail(i, &r.pub, r.base)
 		g.skipAhead(i, r)
 	} else {
@@ -150,7 +153,7 @@ func (g *Gen) nextStandby(i int, r *Slot) {
 func (g *Gen) trim(i int, r *Slot) {
 	l := &g.s.st[i].log
 	limit := l.applied
-	if r.state != serving && !r.switched {
+	if !g.settled(r) {
 		limit = min(limit, r.base)
 	}
 	if !g.calm && int(g.s.trims) < g.trims && limit > l.beneath {

@@ -17,8 +17,9 @@ import (
 // Config holds the bounds.
 type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
-	standbys, moves                                                                     int
+	standbys, moves, leaps, forces                                                      int
 	old, first, filling, refill, joint, held, narrow, skip                              bool
+	rivals, cuts, jointTrims                                                            bool
 	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
 	walks                                                                               int64
@@ -81,6 +82,11 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.joint, "joint", false, "let plans serve before they are promoted")
 	f.BoolVar(&c.held, "held", false, "have a home sync a write only once its standby has it")
 	f.BoolVar(&c.skip, "skip", false, "let a next standby start its tail above the base")
+	f.IntVar(&c.leaps, "leaps", 0, "times that the controller loses its latest records")
+	f.BoolVar(&c.rivals, "rivals", false, "it may then have a proposal that was never committed")
+	f.IntVar(&c.forces, "forces", 0, "forced plans, which are never promoted")
+	f.BoolVar(&c.cuts, "cuts", false, "let a home give a standstill for a cut of the backup")
+	f.BoolVar(&c.jointTrims, "joint-trims", false, "let a plan that serves jointly trim, and feed a spare (not built)")
 	f.IntVar(&c.standbys, "standbys", 1, "the most standbys that a cell may have, 1 or 2 (2 is not built)")
 	f.BoolVar(&c.narrow, "narrow", false, "start on one standby, however many are allowed")
 	f.IntVar(&c.moves, "moves", 0, "planned moves that widen and then switch (not built)")
@@ -107,8 +113,8 @@ func parse(args []string) (Config, error) {
 	if c.stores < 3 || c.stores > maxStores || c.writes > maxWrites || c.bits < 22 || c.bits > 33 || c.standbys < 1 || c.standbys > 2 || f.NArg() > 0 {
 		return c, errors.New("an argument is out of range; see -help")
 	}
-	if (c.standbys > 1 || c.moves > 0) && (c.joint || c.skip || c.losesBoth()) {
-		return c, errors.New("-joint, -skip, wipe-both and old-both go with neither -standbys 2 nor -moves")
+	if (c.standbys > 1 || c.moves > 0) && c.losesBoth() || c.moves > 0 && c.joint {
+		return c, errors.New("wipe-both and old-both go with neither -standbys 2 nor -moves, and -joint does not go with -moves")
 	}
 	var err error
 	if *from != "" {

@@ -8,10 +8,9 @@ import (
 // An opening is a list of steps, as a trace prints them. With -from, a search starts where they end, which is
 // deeper than it could reach by itself, and where walks seldom go. The steps count against the bounds.
 var openings = map[string][]string{
-	"two-stale": {
-		"s0 appends write 1", "s0 syncs through 2", "s1 copies entry 2", "s2 copies entry 2", "s0 commits and answers entry 2",
+	"two-stale": slices.Concat(writtenOnThree, []string{
 		"s1 restarts without its log, on its state at 1", "s2 restarts without its log, on its state at 1",
-	},
+	}),
 	"widened-again": slices.Concat(widenedToS2, []string{
 		"s0 appends write 1", "s2 copies entry 2", "s2 restarts on an empty disk (had 2)", "ctl: widens, epoch 3, to home and standby 21",
 	}),
@@ -20,6 +19,29 @@ var openings = map[string][]string{
 		"ctl: isolated, epoch 10, base 1", "ctl: catching up, source s3, next home and standby 21", "s3 learns epoch 11", "s2 learns epoch 11",
 		"s2 copies entry 4", "ctl: isolated, epoch 12, base 1", "s2 learns epoch 12", "s3 learns epoch 12", "s3 reports sealed in epoch 12",
 		"s3 says that its sealed log ends at 4", "ctl: catching up, source s2, next home and standby 12", "s1 learns epoch 13", "s2 learns epoch 13",
+	}),
+	"promoted": slices.Concat(caughtUp, []string{"ctl: promoted, epoch 4, home s0"}),
+	"promotion-rival": slices.Concat(caughtUp, []string{
+		"s1 learns epoch 3", "ctl: a backup takes a proposal to follow epoch 3, with home s0",
+		"ctl: isolated, epoch 4, base 1", "ctl: catching up, source s0, next home and standby 01",
+	}),
+	"leapt": slices.Concat(caughtUp, []string{
+		"ctl: promoted, epoch 4, home s0", "ctl: leaps from epoch 4, without s1", "ctl: catching up, source s0, next home and standby 02",
+	}),
+	"narrowing": {"ctl: widens, epoch 2, to home and standby 01", "s0 learns epoch 2"},
+	"widened":   widenedAtAll,
+	"widened-rival": slices.Concat(widenedAtAll, []string{
+		"s0 appends write 1", "s1 copies entry 2", "s0 syncs through 2",
+		"ctl: a backup takes a proposal to follow epoch 2, with home s2", "ctl: change of spare, epoch 3, home s0",
+	}),
+	"three-sealed": slices.Concat([]string{"s3 learns epoch 1", "s3 copies entry 1"}, writtenOnThree, []string{
+		"ctl: isolated, epoch 2, base 1", "s0 learns epoch 2", "s1 learns epoch 2", "s2 learns epoch 2", "s3 learns epoch 2",
+	}),
+	"three-skipped": slices.Concat(writtenOnThree, []string{
+		"ctl: isolated, epoch 2, base 1", "ctl: catching up, source s0, next home and standby 03", "s0 learns epoch 3", "s3 learns epoch 3",
+		"s0 appends the marker at 3", "s0 syncs through 3", "s3 starts a tail above 2", "s3 copies entry 3", "s0 says its promise has run out, epoch 3",
+		"ctl: promoted, epoch 4, home s0", "s0 learns epoch 4", "s0 applies the marker at 3",
+		"ctl: isolated, epoch 5, base 1", "ctl: catching up, source s0, next home and standby 02", "s0 learns epoch 6", "s2 learns epoch 6",
 	}),
 	"switched": switchedToS2,
 	"switched-restarted": slices.Concat(switchedToS2, []string{
@@ -46,9 +68,15 @@ var (
 		"s0 appends the marker at 4", "s0 syncs through 4", "s3 starts a tail above 3", "s3 copies entry 4", "s0 says its promise has run out, epoch 7",
 		"ctl: promoted, epoch 8, home s0", "ctl: open, epoch 9, home s0", "s0 learns epoch 9", "s3 learns epoch 9", "s0 applies the marker at 4",
 	}
-	widenedToS2 = []string{
+	caughtUp = []string{
+		"ctl: isolated, epoch 2, base 1", "ctl: catching up, source s0, next home and standby 02", "s0 learns epoch 3", "s2 learns epoch 3",
+		"s0 says its promise has run out, epoch 3", "s0 appends the marker at 2", "s0 syncs through 2", "s2 copies entry 1", "s2 copies entry 2",
+	}
+	writtenOnThree = []string{"s0 appends write 1", "s0 syncs through 2", "s1 copies entry 2", "s2 copies entry 2", "s0 commits and answers entry 2"}
+	widenedToS2    = []string{
 		"ctl: widens, epoch 2, to home and standby 21", "s0 learns epoch 2", "s2 learns epoch 2", "s2 copies entry 1",
 	}
+	widenedAtAll = slices.Concat(widenedToS2, []string{"s1 learns epoch 2"})
 	switchedToS2 = slices.Concat(widenedToS2, []string{"ctl: switches, epoch 4, home s2"})
 )
 

@@ -63,6 +63,14 @@ const (
 	chain
 	chainCovers
 	chainLease
+	leapWaits
+	leapHalts
+	leapHaltsOld
+	haltLasts
+	forceLease
+	forceUnverifies
+	cutBacked
+	cutPassed
 
 	// The rules from here on are not built. These are for two standbys,
 	eachAck
@@ -73,6 +81,11 @@ const (
 	openOnTwo
 	widenAgain
 	settingByMove
+	eachHolder
+	eachUnverified
+	jointEach
+	// this for joint service that trims,
+	jointServed
 	// and these for widening.
 	incomingAck
 	incomingLease
@@ -92,6 +105,13 @@ const (
 	switchServes
 	restartWaits
 	outsiderWaits
+	widenedEach
+	widenedWaits
+	widenedHalts
+	widenedHaltsOld
+	switchWhole
+	switchTerm
+	switchRemembered
 
 	// wipeBoth is not a rule: it makes the bad disk both of the pair, empty at once.
 	wipeBoth
@@ -114,12 +134,15 @@ var ruleNames = []string{
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease",
+	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "force-lease", "force-unverifies", "cut-backed", "cut-passed",
 
 	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",
+	"each-holder", "each-unverified", "joint-each", "joint-served",
 	"incoming-ack", "incoming-lease", "incoming-boot", "incoming-keeps",
 	"incoming-ack-afresh", "incoming-lease-afresh", "incoming-no-source",
 	"widened-home", "widened-level", "widened-complete", "widened-fresh",
 	"switch-set", "switch-unpromoted", "switch-waits", "switch-read", "switch-serves", "restart-waits", "outsider-waits",
+	"widened-each", "widened-waits", "widened-halts", "widened-halts-old", "switch-whole", "switch-term", "switch-remembered",
 
 	"wipe-both", "old-both",
 }

@@ -9,8 +9,8 @@ import "slices"
 // notePair adds the pair that a promotion replaces to the holders.
 func (g *Gen) notePair(next, old *Slot) {
 	members := old.members()
-	for _, p := range members.all() {
-		if g.skip && g.on(holdersKeep) {
+	for k, p := range members.all() {
+		if g.skip && g.on(holdersKeep) && (k < 2 || g.on(eachHolder)) {
 			next.holders |= 1 << p.id
 		}
 	}

@@ -19,6 +19,11 @@ const (
 	jointWalks = "-joint -walks 1000000 -failovers 8 -writes 6"
 	skipWalks  = "-skip -filling -stores 4" + walks
 	relayed    = "-skip -filling -stores 4 -failovers 3 -writes 2 -from skipped-relayed"
+
+	leapPromoted = "-leaps 1 -writes 0 -from promoted"
+	leapRival    = "-leaps 1 -writes 0 -joint -rivals -failovers 2 -from promotion-rival"
+	leapAgain    = "-leaps 2 -writes 0 -joint -from leapt"
+	leapDeep     = " -stores 4 -trims 4 -held -skip -disputes 3 -cuts -leaps 3 -rivals"
 )
 
 func expect(t *testing.T, args, verdict string, isSlow bool) {
@@ -59,6 +64,13 @@ func TestProtocolHolds(t *testing.T) {
 		{"-skip -held -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4" + deep, false},
 		{"-skip -held -joint -walks 3000 -stores 5 -trims 4 -disputes 3" + deep, false},
 		{"-skip -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4 -from skipped" + deep, false},
+		{leapPromoted, false},
+		{"-joint -walks 2000" + leapDeep + deep, false},
+		{"-joint -walks 1000 -stores 4 -forces 2" + deep, false},
+		{leapRival, true},
+		{"-joint -cuts", true},
+		{"-joint -walks 50000" + leapDeep + deep, true},
+		{"-joint -walks 20000 -from leapt" + leapDeep + deep, true},
 		{relayed, true},
 		{"-skip -held -joint -walks 100000 -stores 4 -trims 4 -filling -damages 4" + deep, true},
 		{"-skip -held -joint -walks 100000 -stores 5 -trims 4 -filling -disputes 3" + deep, true},
@@ -150,6 +162,14 @@ var removals = []removal{
 	{"chain", "stuck", skipWalks, false},
 	{"chain-covers", "applied-dropped", skipWalks, false},
 	{"chain-lease", "stale-read", relayed, false},
+	{"leap-waits", "member-lacks", leapPromoted, false},
+	{"leap-halts", "member-lacks", leapPromoted, false},
+	{"leap-halts-old", "member-lacks", leapRival, false},
+	{"halt-lasts", "member-lacks", leapAgain, false},
+	{"force-lease", "stale-read", "-forces 1", false},
+	{"force-unverifies", "member-lacks", "-forces 1", false},
+	{"cut-backed", "torn-cut", "-joint -cuts", false},
+	{"cut-passed", "torn-cut", "-joint -cuts", false},
 	{"later-copy", "lost-ack", "-x old-both -disks 1", false},
 }
 

@@ -27,9 +27,11 @@ const (
 	appliedDropped
 	stuck
 	unchecked
+	tornCut
+	memberLacks
 )
 
-var invariants = [...]string{"", "lost-ack", "not-durable", "two-writers", "stale-applied", "stale-read", "applied-dropped", "stuck", "unchecked"}
+var invariants = [...]string{"", "lost-ack", "not-durable", "two-writers", "stale-applied", "stale-read", "applied-dropped", "stuck", "unchecked", "torn-cut", "member-lacks"}
 
 // Proc is a store and a boot id.
 type Proc struct{ id, boot uint8 }
@@ -43,7 +45,7 @@ type Slot struct {
 	holders            uint8           // with -skip, the set of stores in the pairs that have been replaced since the cell served
 	acks               [maxProcs]uint8 // how far each of its followers has answered
 	marker             uint8           // its position, once the next home has appended it
-	backed             [2]uint8        // how far the home and the standby have answered the next home
+	backed             [maxProcs]uint8 // how far the home and the standbys have answered the next home
 	pubHeld            uint8           // the entries at the end of pub that its sender holds back
 	srcSent, pubSent   bool
 	home, source, next Proc
@@ -51,6 +53,8 @@ type Slot struct {
 	// switched marks a plan that follows a widening. Its set is the cell's already, and oldHome has yet to hear of that.
 	switched, leaseOver bool
 	oldHome             uint8
+	// These are the epochs of a switch, with -cuts, and of a forced plan. Later records keep them until a promotion.
+	switchedIn, forced uint8
 }
 
 // Store is a process and its disk. dur is how far the log is synced.
@@ -64,6 +68,11 @@ type Store struct {
 	held uint8
 	// stoodDown is the last epoch in which this process lost its state, or zero.
 	stoodDown uint8
+	// haltedUntil is the epoch of a leap, short of which this process takes no record.
+	haltedUntil uint8
+	// With -cuts, backed is the last epoch in which this process backed a next home.
+	backed   uint8
+	heardCut bool
 }
 
 // Report is what a sealed member of the pair has told the controller.
@@ -97,7 +106,10 @@ type State struct {
 	crashes, disks, trims uint8
 	bumps, disputes       uint8
 	damages, spoilt       uint8 // spoilt is the damaged store + 1
-	moves                 uint8
+	moves, leaps, forces  uint8
+	rival                 Rival
+	still                 Standstill
+	unnumbered            uint8 // ghost: with -cuts, the last position committed by a home that had not heard of the cut
 	badDisks, lastServed  uint8 // ghost: sets of stores, kept only if two disks may be bad
 	cur, bad              uint8
 	slot                  [maxEpoch + 1]Slot // must stay last

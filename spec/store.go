@@ -22,7 +22,7 @@ func (g *Gen) learn(i int, e uint8) {
 	if keepsPair && !g.on(promiseSurvives) {
 		me.promise = 0
 	}
-	me.epoch = e
+	me.epoch, me.haltedUntil = e, 0
 	g.dropHeld(t, i)
 	g.enter(t, i)
 	g.emit("s%d learns epoch %d", i, int(e))
@@ -62,7 +62,7 @@ func (g *Gen) store(i int) {
 	r := &s.slot[me.epoch]
 	member := r.members().has(i)
 
-	for e := me.epoch + 1; e <= s.cur; e++ {
+	for e := max(me.epoch+1, me.haltedUntil); e <= s.cur; e++ {
 		if s.slot[e].state != 0 {
 			g.learn(i, e)
 		}
@@ -95,6 +95,9 @@ func (g *Gen) store(i int) {
 		t.heard.leaseOver = true
 		g.emit("s%d says its promise has run out, epoch %d", i, int(me.epoch))
 	}
+	if g.cuts {
+		g.standStill(i, r)
+	}
 	g.act(i, r, member)
 }
 
@@ -126,10 +129,10 @@ func (g *Gen) act(i int, r *Slot, member bool) {
 		g.home(i, r)
 	case r.active() && r.pubSent && g.follows(s, i, r):
 		g.follow(i, &r.pub)
-	case (r.active() || r.switched) && r.pubSent && !member:
+	case (r.active() || g.settled(r)) && r.pubSent && !member:
 		g.spare(i, r)
 	}
-	if g.joint && r.state == catchingUp && r.marker != 0 {
+	if g.mayServeJointly(r) {
 		g.serveJointly(i, r)
 	}
 	if r.switched && g.is(s, i, r.next, bootPlan) {
@@ -194,6 +197,7 @@ func (g *Gen) home(i int, r *Slot) {
 func (g *Gen) commit(i int, r *Slot, p uint8) {
 	t := g.fork()
 	t.apply(i, p)
+	g.noteSent(t, i, p)
 	unsynced := t.st[i].dur < p
 	for _, x := range r.standbys.all() {
 		sb := &t.st[x.id]

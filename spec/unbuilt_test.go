@@ -22,6 +22,12 @@ const (
 	switchedRestarted = "-from switched-restarted -moves 1 -crashes 2"
 	switchedOutsider  = "-from switched-outsider -moves 1 -stores 4 -crashes 2"
 	switchedFailed    = "-from switched-failed -moves 1 -stores 4 -disks 1"
+	threeSkipped      = "-from three-skipped -skip -standbys 2 -stores 4 -disks 2 -failovers 2"
+	threeForced       = "-from three-sealed -forces 1 -standbys 2 -stores 4"
+	leapWidened       = "-from widened -leaps 1 -writes 0 " + oneMove
+	leapNarrowing     = "-from narrowing -leaps 1 -writes 0 -standbys 2 " + oneMove
+	leapRivalSwitch   = "-from widened-rival -leaps 1 -rivals -bumps 1 " + oneMove
+	trimsJointly      = " -joint -joint-trims"
 )
 
 func TestUnbuiltDesignHolds(t *testing.T) {
@@ -45,6 +51,20 @@ func TestUnbuiltDesignHolds(t *testing.T) {
 		{"-walks 5000 -stores 3 -trims 4 -damages 4" + moveDeep, false},
 		{"-walks 5000 -stores 5 -trims 4 -held -disputes 3" + bothDeep, false},
 		{"-walks 5000 -stores 4 -trims 4 -narrow -damages 4" + bothDeep, false},
+		{leapRivalSwitch, false},
+		{"-walks 2000" + leapDeep + bothDeep, false},
+		{"-walks 2000" + trimsJointly + leapDeep + twoDeep, false},
+		{"-walks 1000 -stores 4 -forces 2" + bothDeep, false},
+		{threeForced, true},
+		{leapWidened, true},
+		{leapNarrowing, true},
+		{oneMove + " -cuts", true},
+		{"-walks 50000" + leapDeep + bothDeep, true},
+		{"-walks 50000" + leapDeep + moveDeep, true},
+		{"-walks 50000" + trimsJointly + leapDeep + twoDeep, true},
+		{"-walks 50000 -stores 4 -trims 4 -skip -filling -damages 4" + trimsJointly + deep, true},
+		{"-walks 20000 -trims 4 -damages 4 " + threeSkipped + twoDeep, true},
+		{"-walks 20000 -stores 4 -forces 2" + bothDeep, true},
 		{"-from switched -moves 1 -held -bits 27", true},
 		{"-standbys 2 -held -crashes 1 -disks 2 -bits 27", true},
 		{"-walks 100000 -stores 5 -trims 4 -held -disputes 3" + twoDeep, true},
@@ -85,4 +105,15 @@ var unbuiltRemovals = []removal{
 	{"switch-serves", "stuck", moveWalks, false},
 	{"restart-waits", "stale-read", switchedRestarted, false},
 	{"outsider-waits", "stale-read", switchedOutsider, false},
+	{"each-holder", "lost-ack", threeSkipped, false},
+	{"each-unverified", "member-lacks", threeForced, false},
+	{"joint-each", "applied-dropped", jointWalks + " -standbys 2 -stores 4", false},
+	{"joint-served", "stuck", "-filling -trims 4 -stores 4" + trimsJointly + walks, false},
+	{"widened-each", "member-lacks", leapNarrowing, false},
+	{"widened-halts", "member-lacks", leapWidened, false},
+	{"widened-halts-old", "member-lacks", leapRivalSwitch, false},
+	{"widened-waits", "member-lacks", leapRivalSwitch, false},
+	{"switch-whole", "member-lacks", leapWidened, false},
+	{"switch-term", "torn-cut", oneMove + " -cuts", false},
+	{"switch-remembered", "torn-cut", "-from switched -moves 1 -writes 0 -cuts", false},
 }

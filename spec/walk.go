@@ -33,7 +33,7 @@ func (w *walker) weightOf(what string) float64 {
 	if strings.Contains(what, "snapshot") && w.rng.IntN(2) == 0 {
 		x = 0.0005 // gaps that stay open
 	}
-	for _, rare := range []string{"crashes", "restart", "stands down", "isolated", "spare", "deletes", "is copied", "trims", "widens"} {
+	for _, rare := range []string{"crashes", "restart", "stands down", "isolated", "spare", "deletes", "is copied", "trims", "widens", "leaps", "forces", "standstill"} {
 		if strings.Contains(what, rare) {
 			x /= float64(int(4) << w.rng.IntN(5))
 		}
@@ -201,7 +201,7 @@ func (w *walker) run() uint8 {
 		}
 		ok = w.advance(s)
 	}
-	if s.bad == 0 && !w.losesBoth() && (w.only == 0 || w.only == stuck) && (!w.servesWithoutQuorum(s) || !w.reopens(s) || !w.widensAgain(s)) {
+	if s.bad == 0 && !w.losesBoth() && s.forces == 0 && (w.only == 0 || w.only == stuck) && (!w.servesWithoutQuorum(s) || !w.reopens(s) || !w.widensAgain(s)) {
 		s.fail(stuck)
 	}
 	return s.bad

@@ -69,6 +69,9 @@ func (g *Gen) maySwitch(s *State) bool {
 	}
 	home, followers := &s.st[r.home.id], r.followers()
 	ok := home.epoch == s.cur && g.serves(s, int(r.home.id)) || !g.on(widenedHome)
+	for _, p := range r.standbys.all() { // Only a leap needs this.
+		ok = ok && (s.st[p.id].epoch == s.cur || g.leaps == 0 || !g.on(widenedEach))
+	}
 	for k := r.standbys.n; k < followers.n; k++ {
 		i := int(followers.p[k].id)
 		in, through := &s.st[i], r.acks[k]
@@ -86,13 +89,20 @@ func (g *Gen) switchSets(r *Slot) {
 	t := g.fork()
 	g.isolate(t, false)
 	o := g.move(t, catchingUp)
+	if g.on(switchWhole) {
+		t.slot[t.cur-1] = Slot{} // No store is given the first.
+	}
 	o.source, o.next, o.nsbs = r.next, r.next, r.nsbs
 	o.switched, o.oldHome = true, r.home.id
+	if g.cuts {
+		o.switchedIn = t.cur
+	}
 	if g.on(switchSet) {
 		o.home, o.standbys = r.next, r.nsbs
 	}
 	g.noteServed(t)
 	g.emit("ctl: switches, epoch %d, home s%d", int(t.cur), int(r.next.id))
+	g.backUp()
 }
 
 // serveSwitched lists the steps that store i, a switched plan's home, has besides those of any next home.
