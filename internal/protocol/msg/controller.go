@@ -113,6 +113,8 @@ type Report struct {
 	Origin cell.Epoch
 	// Seeking says that the copy is still reading its log, which may hold a higher Origin.
 	Seeking bool
+	// HaltedUntil is the least epoch that a Halted copy takes, if it says.
+	HaltedUntil cell.Epoch
 }
 
 // MaxReportedEnds is far more epochs than a copy leaves unapplied.
@@ -234,6 +236,7 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Bool(c, &r.Unconfirmed)
 	codec.Uint(c, &r.Origin)
 	codec.Bool(c, &r.Seeking)
+	codec.Uint(c, &r.HaltedUntil)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

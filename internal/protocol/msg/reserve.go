@@ -41,7 +41,7 @@ func (s SavedReservation) After(m *Reserve, boot cell.BootID) SavedReservation {
 	return s
 }
 
-// Halt has a copy that is catching up in Epoch take no further record until the leap.
+// Halt has a copy that is catching up in Epoch take no further record short of the reserved epoch.
 type Halt struct {
 	Cell  cell.ID
 	Epoch cell.Epoch

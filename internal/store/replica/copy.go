@@ -70,9 +70,9 @@ type Copy struct {
 	digestsDiffered cell.Epoch
 	// backed is the last epoch in which this process let a next home commit jointly, or zero.
 	backed cell.Epoch
-	// halted says that the copy takes no record short of a leap. A lost promotion could
+	// haltedUntil is the epoch of a leap, short of which the copy takes no record. A lost promotion could
 	// otherwise reach it after the controller has decided to go on without that.
-	halted bool
+	haltedUntil cell.Epoch
 	// askAroundAt is zero until a message has waited in vain for a later record.
 	askAroundAt time.Duration
 
@@ -132,10 +132,10 @@ func (c *Copy) resetLog(beneath cell.Mark) {
 
 // learn takes a record, from whichever node brought it.
 func (c *Copy) learn(r cell.Record) {
-	if r.Epoch <= c.record.Epoch || c.halted && r.Epoch < c.record.Epoch+msg.LeapSpan {
+	if r.Epoch <= c.record.Epoch || r.Epoch < c.haltedUntil {
 		return
 	}
-	c.halted, c.askAroundAt = false, 0
+	c.haltedUntil, c.askAroundAt = 0, 0
 	c.maybeDropHeld(r)
 	c.maybeUnmark(r)
 	c.maybeSetAside(r)

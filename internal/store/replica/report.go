@@ -30,7 +30,8 @@ func (c *Copy) report() {
 	r := msg.Report{
 		Cell: c.id, Epoch: c.record.Epoch, Boot: c.self.Boot,
 		Beneath: beneath, Last: c.log.mark(max(c.log.durable, beneath.Position)), Applied: c.applied, Complete: c.complete(),
-		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound, Halted: c.halted,
+		Marked: c.reported.marked, LeaseOver: c.reported.leaseOver, Unreached: c.unreached, Unsound: c.unsound,
+		Halted: c.haltedUntil != 0, HaltedUntil: c.haltedUntil,
 		StoodDown: c.stoodDown, Origin: c.origin, Seeking: c.reported.seeking, Unconfirmed: c.unconfirmed(),
 	}
 	if marker, ok := c.marker(); ok {

@@ -67,14 +67,33 @@ func (l *Leap) leapsOnceHalted(r cell.Record) bool {
 }
 
 // Unhalted reports whether the stores hold a plan that may have been promoted, and one of its
-// pair would still take the outcome. A member that was left behind may yet send them that.
+// pair would still take the outcome. A member that was left behind may yet send them that [leap-halts].
+//
+// If the state has that promotion, the outcome may yet have been another plan, which would serve jointly
+// with the old pair. So one of the old pair must be out of it too [leap-halts-old].
 func (l *Leap) Unhalted(id cell.ID) bool {
 	held := l.Held(id)
 	takesRecords := func(p cell.Proc) bool {
-		report, ok := l.FreshFrom(held, p)
-		return ok && !report.Halted && l.Store(p.Store).Reserved() == l.Reservation()
+		_, ok := l.FreshFrom(held, p)
+		return ok && !l.halted(id, p.Store) && l.Store(p.Store).Reserved() == l.Reservation()
+	}
+	if held.State == cell.CatchingUp && held.Epoch == l.State.Record(id).Marker.Epoch && l.mayBack(id, held.Home) && l.mayBack(id, held.Standby) {
+		return true
 	}
 	return l.mayBePromoted(held, l.Unreported()) && (takesRecords(held.Plan.Home) || takesRecords(held.Plan.Standby))
+}
+
+// halted reports whether a store's copy takes no record short of this leap. An earlier one may be lost too [halt-lasts].
+func (l *Leap) halted(id cell.ID, store cell.NodeID) bool {
+	report := l.Store(store).Report(id)
+	return report.Halted && (report.HaltedUntil == 0 || report.HaltedUntil >= l.Reservation().Epoch)
+}
+
+// mayBack reports whether a member of a pair could still take a lost plan, and let that serve jointly.
+func (l *Leap) mayBack(id cell.ID, p cell.Proc) bool {
+	s := l.Store(p.Store)
+	unreported := s.Reserved() != l.Reservation()
+	return p.Boot != 0 && (unreported && !l.State.Excused(s.ID) || !unreported && s.Proc(id) == p && !l.halted(id, s.ID))
 }
 
 // MissingFor lists the stores that may hold a record of the cell which this member has not seen.
