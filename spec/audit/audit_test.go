@@ -52,3 +52,27 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func verdictsHold(m model) bool {
+	for i := range (nobody + 1) * (nobody + 1) {
+		if _, ok := explore.All(verdict{wrongAt: [3]int{1: i / (nobody + 1), 2: i % (nobody + 1)}}, m.verdictSteps, m.just); !ok {
+			return false
+		}
+	}
+	return true
+}
+
+func TestUnbuiltSecondStandby(t *testing.T) {
+	long.Test(t)
+	for name, r := range map[string]rule{
+		"none": 0, "peer-first": peerFirst, "same-size": sameSize, "either-refuses": eitherRefuses, "upheld-refuser": upheldRefuser,
+	} {
+		t.Run("without "+name, func(t *testing.T) {
+			t.Parallel()
+			m := model{without: r, twoStandbys: true}
+			if sound := verdictsHold(m) && holds(t, m); sound != (r == 0) {
+				t.Errorf("sound is %t", sound)
+			}
+		})
+	}
+}

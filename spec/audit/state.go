@@ -24,6 +24,12 @@ const (
 	suspectDurable
 	confirmFirst
 	samePair
+
+	// These are for two standbys, which are not built.
+	peerFirst
+	sameSize
+	eitherRefuses
+	upheldRefuser
 )
 
 // row is what a copy has in place of the committed row. A surplus row is a stale absence, so it needs no value of its own.
@@ -55,22 +61,29 @@ type entry struct {
 	balance, key row
 	// confirms says that it rests on the digests instead, and checked that the home has checked it itself.
 	confirms, checked bool
+	// taken is the set of standbys that have it.
+	taken uint8
 }
 
 type cell struct {
 	copies        [3]state
 	home, standby int
 	entry         entry
+	// three says that the third copy is a standby too.
+	three bool
 	// A wrong answer was given, or a copy that had nothing wrong stood down.
 	wrongAnswer, wronged bool
 }
+
+func (c cell) isStandby(i int) bool { return i == c.standby || c.three && i != c.home }
 
 func (c cell) sound() bool { return !c.wrongAnswer && !c.wronged }
 
 // model has the rules that are taken out. If strict, it also counts what the protocol does not claim to prevent.
 type model struct {
-	without rule
-	strict  bool
+	without     rule
+	strict      bool
+	twoStandbys bool
 }
 
 func (m model) has(r rule) bool { return m.without&r == 0 }

@@ -16,9 +16,10 @@ func (m model) steps(c cell, visit func(cell)) {
 	try(idle && !closed, m.queryKey)
 	try(idle && home.provisional, func(c *cell) { c.entry = entry{present: true, confirms: true} })
 	try(c.entry.present && !c.entry.confirms, m.checkAlone)
-	try(c.entry.present, m.take)
+	try(m.twoStandbys && (!c.provisional() || !m.has(sameSize)), func(c *cell) { c.three, c.entry = !c.three, entry{} })
 	for i, s := range c.copies {
 		m.faults(c, i, try)
+		try(c.entry.present && c.isStandby(i) && c.entry.taken>>i&1 == 0, func(c *cell) { m.take(c, i) })
 		try(s.whole && !s.loaded, func(c *cell) { m.load(c, i) })
 		try(s.whole && !s.passesAudit(), func(c *cell) { c.standDown(i) }) // in the background
 		try(s.suspect, func(c *cell) { m.clear(c, i) })
@@ -92,39 +93,50 @@ func (c *cell) answer() {
 	c.entry = entry{}
 }
 
+// taken answers the entry, and keeps it for any standby that has yet to take it.
+func (c *cell) taken(i int) {
+	e := c.entry
+	c.answer()
+	if c.three && e.taken == 0 {
+		e.taken = 1 << i
+		c.entry = e
+	}
+}
+
 // checkAlone is the home's check in place of a standby that cannot check.
 func (m model) checkAlone(c *cell) {
 	s := &c.copies[c.home]
+	otherCanCheck := c.three && (c.copies[(c.home+1)%3].whole || c.copies[(c.home+2)%3].whole)
 	switch {
-	case s.suspect && m.has(suspectCloses):
+	case s.suspect && m.has(suspectCloses), otherCanCheck && m.has(peerFirst):
 	case s.key != c.entry.key && m.has(pastFilters), !s.loaded && s.balance != right && m.has(auditUnproven):
 		c.standDown(c.home)
-	case s.key == stale && !s.disputed && !m.strict:
+	case s.key == stale && !s.disputed && !otherCanCheck && !m.strict:
 		// A key that has left the disk under good checksums, unnoticed, while no other copy can be asked. The search goes no further.
 	default:
 		c.entry.checked = true
 	}
 }
 
-// take offers the entry to the standby.
-func (m model) take(c *cell) {
-	home, standby := &c.copies[c.home], &c.copies[c.standby]
+// take offers the entry to a standby.
+func (m model) take(c *cell, i int) {
+	home, standby := &c.copies[c.home], &c.copies[i]
 	ours, failed := m.read(standby)
 	switch e := c.entry; {
 	case !standby.whole:
-		if e.checked || !m.has(checkedFirst) {
-			c.answer()
+		if e.checked || e.taken != 0 || !m.has(checkedFirst) {
+			c.taken(i)
 		}
 	case e.confirms:
 		if home.misled == standby.misled {
 			c.confirm()
 		}
 	case failed:
-		c.standDown(c.standby)
+		c.standDown(i)
 	case ours.balance == e.balance && ours.key == e.key, !m.has(standbyCheck):
-		c.answer()
+		c.taken(i)
 	default:
-		m.dispute(c, c.standby, ours)
+		m.dispute(c, i, ours)
 		m.dispute(c, c.home, e)
 	}
 }
@@ -166,7 +178,10 @@ func (m model) install(c *cell, i int) {
 	}
 }
 
+func (c cell) provisional() bool {
+	return c.copies[c.home].provisional || c.copies[c.standby].provisional
+}
+
 func (m model) mayPair(c cell, home, standby int) bool {
-	provisional := c.copies[c.home].provisional || c.copies[c.standby].provisional
-	return !provisional || !m.has(samePair) || home+standby == c.home+c.standby
+	return !c.provisional() || !m.has(samePair) || home+standby == c.home+c.standby
 }
