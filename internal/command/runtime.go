@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/hugepage"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -19,11 +20,7 @@ import (
 // whose stacks each collection must walk.
 const roomyGCPercent = 200
 
-// Huge pages save a busy store 12% of its CPU (journal/cost-of-waiting.md). They are for hugePageShare of the
-// node's memory, and only with threads to spare: a fault may wait while the kernel gathers one.
-const hugePageShare = 4
-
-// They save a gateway 2 to 8%, and cost it about 3 MiB (journal/gateway-costs.md). Its heap seldom passes routingHugeBytes.
+// Huge pages save a gateway 2 to 8%, and cost it about 3 MiB (journal/gateway-costs.md). Its heap seldom passes routingHugeBytes.
 const routingHugeBytes = 64 << 20
 
 // A store's ballast is never touched, and so takes no memory, but the heap grows by as much more between two collections.
@@ -47,18 +44,19 @@ func tuneRuntime(role cell.Role) {
 			threads.Batch()
 		}
 		if threads.Most > 1 {
-			adviseHugePages(node.MemoryBytes())
+			// Huge pages save a busy store 12% of its CPU (journal/cost-of-waiting.md), but a fault may wait while the kernel gathers one.
+			hugepage.Advise(node.MemoryBytes())
 			// Busy loops hold a thread each. Go would keep a sync or a beat waiting 10 ms for one, where the kernel does not.
 			runtime.GOMAXPROCS(threads.Most*3/2 + 1)
 		}
 		return // Its loops wake each other only when there is work for them.
 	}
 	if !role.KeepsData() {
-		gatherHeap()
+		hugepage.Gather()
 		if role == cell.RoleRouter {
 			ballast = make([]byte, min(node.MemoryBytes()/ballastShare, routerBallastBytes))
 		} else {
-			adviseHugePages(min(node.MemoryBytes(), hugePageShare*routingHugeBytes))
+			hugepage.Advise(min(node.MemoryBytes(), hugepage.Share*routingHugeBytes))
 		}
 		collectLess()
 		threads.FitOnCall()

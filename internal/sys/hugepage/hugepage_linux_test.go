@@ -1,6 +1,7 @@
-package command
+package hugepage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -20,7 +21,7 @@ func TestLaterAllocationsKeepTheAdviceForHugePages(t *testing.T) {
 		t.Skip("the kernel has no huge pages")
 	}
 	runtime.GC() // Other tests' garbage would leave room that has no advice.
-	adviseHugePages(hugePageShare * 4 * adviseBytes)
+	Advise(Share * 4 * adviseBytes)
 	laterData = make([]byte, adviseBytes)
 	end := uintptr(unsafe.Pointer(&laterData[len(laterData)-1]))
 	maps, err := os.ReadFile("/proc/self/smaps")
@@ -38,6 +39,27 @@ func TestLaterAllocationsKeepTheAdviceForHugePages(t *testing.T) {
 		}
 	}
 	t.Error("the mapping has no advice")
+}
+
+func TestTheHeapGrowsIntoPagesThatAreInMemory(t *testing.T) {
+	Advise(Share * 8 * adviseBytes)
+	laterData = bytes.Repeat([]byte{7}, adviseBytes/2)
+	if err := unix.Madvise(laterData, unix.MADV_POPULATE_WRITE); err != nil {
+		t.Skip("the kernel cannot populate pages:", err)
+	}
+	for region := Advised(); region.PopulateNext(); {
+		continue
+	}
+	next, resident := make([]byte, adviseBytes/2), make([]byte, adviseBytes/2/os.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&next[0])), uintptr(len(next)), uintptr(unsafe.Pointer(&resident[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if n := bytes.Count(resident, []byte{0}); n > 0 {
+		t.Errorf("%d of the next allocation's %d pages are not in memory", n, len(resident))
+	}
+	if bytes.Count(laterData, []byte{7}) != len(laterData) {
+		t.Error("an earlier allocation has changed")
+	}
 }
 
 // Go ends the process when a mapping for its heap is refused.
@@ -60,7 +82,7 @@ func TestAdviceForHugePagesKeepsWithinADataLimit(t *testing.T) {
 	defer unix.Setrlimit(unix.RLIMIT_DATA, &old) //nolint:errcheck // It was allowed before.
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	adviseHugePages(4 << 30)
+	Advise(4 << 30)
 	if runtime.ReadMemStats(&after); after.HeapSys > before.HeapSys+adviseBytes {
 		t.Errorf("the heap has taken %d MiB of what the limit leaves", (after.HeapSys-before.HeapSys)>>20)
 	}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package command
-
-func adviseHugePages(int64) {}
-
-func gatherHeap() {}
