@@ -9,6 +9,7 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"iter"
 	"math"
 )
 
@@ -151,6 +152,17 @@ func Rest(c *Coder, v *[]byte) {
 
 // Slice codes a list of at most limit items, each of at least one byte.
 func Slice[T any](c *Coder, v *[]T, limit int, item func(*Coder, *T)) {
+	for each := range Items(c, v, limit) {
+		item(c, each)
+	}
+}
+
+// Items is Slice as a loop, whose body codes each item. The Coder can then stay on the stack.
+func Items[T any](c *Coder, v *[]T, limit int) iter.Seq[*T] {
+	return func(yield func(*T) bool) { eachItem(c, v, limit, yield) }
+}
+
+func eachItem[T any](c *Coder, v *[]T, limit int, yield func(*T) bool) {
 	n := c.length(len(*v))
 	if c.reading {
 		switch {
@@ -166,8 +178,15 @@ func Slice[T any](c *Coder, v *[]T, limit int, item func(*Coder, *T)) {
 			*v = nil
 		}
 	}
-	for i := range *v {
-		announced(c, &(*v)[i], item)
+	for i, more := 0, true; more && i < len(*v); i++ {
+		if !c.wire {
+			more = yield(&(*v)[i])
+			continue
+		}
+		c.expectInput()
+		start, rest := c.enter()
+		more = yield(&(*v)[i])
+		c.leave(start, rest)
 	}
 }
 
@@ -181,7 +200,10 @@ func Optional[T any](c *Coder, v **T, item func(*Coder, *T)) {
 	if c.reading {
 		*v = new(T)
 	}
-	announced(c, *v, item)
+	c.expectInput()
+	onHeap := *c // So c can stay on the stack while the value is absent.
+	Struct(&onHeap, *v, item)
+	*c = onHeap
 }
 
 // length codes a count, which on reading cannot exceed the bytes left.

@@ -27,12 +27,11 @@ func Struct[T any](c *Coder, v *T, layout func(*Coder, *T)) {
 	c.leave(start, rest)
 }
 
-// announced codes a value that a count or a flag has promised, and so cannot be missing.
-func announced[T any](c *Coder, v *T, layout func(*Coder, *T)) {
+// expectInput precedes a value that a count or a flag has promised, and so cannot be missing.
+func (c *Coder) expectInput() {
 	if c.wire && c.reading && len(c.buf) == 0 {
 		c.Fail()
 	}
-	Struct(c, v, layout)
 }
 
 // enter begins a nested value. It returns where that is written, or the input that follows it.

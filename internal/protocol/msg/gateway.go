@@ -182,24 +182,13 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Uint(c, &m.ID)
 	codec.Uint(c, &m.Cell)
 	codec.Uint(c, &m.Status)
-	codeRoute(c, &m.Route)
+	codec.Optional(c, &m.Route, cell.CodeRoute)
 	codec.Bytes(c, &m.Body)
 	codec.Bool(c, &m.Predates)
 	codec.Bool(c, &m.TooLarge)
 	codec.Bool(c, &m.Shared)
 	codec.Bool(c, &m.Banded)
 	codeBand(c, &m.Band)
-}
-
-// codeRoute is codec.Optional, which would have the coder allocated even if there is no route.
-func codeRoute(c *codec.Coder, route **cell.Route) {
-	before, present := *c, *route != nil
-	codec.Bool(c, &present)
-	if present {
-		onHeap := before
-		codec.Optional(&onHeap, route, cell.CodeRoute)
-		*c = onHeap
-	}
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -108,7 +108,19 @@ const (
 	byRouter
 )
 
-var roleBits = map[cell.Role]senders{cell.RoleGateway: byGateway, cell.RoleStore: byStore, cell.RoleController: byController, cell.RoleRouter: byRouter}
+func sendersOf(role cell.Role) senders {
+	switch role {
+	case cell.RoleGateway:
+		return byGateway
+	case cell.RoleStore:
+		return byStore
+	case cell.RoleController:
+		return byController
+	case cell.RoleRouter:
+		return byRouter
+	}
+	return 0
+}
 
 var kinds = [...]struct {
 	make    func() Message
@@ -150,7 +162,7 @@ var kinds = [...]struct {
 }
 
 // Allowed reports whether a peer in this role may send m.
-func Allowed(role cell.Role, m Message) bool { return kinds[m.kind()].senders&roleBits[role] != 0 }
+func Allowed(role cell.Role, m Message) bool { return kinds[m.kind()].senders&sendersOf(role) != 0 }
 
 // LaneOf returns the lane that carries m.
 func LaneOf(m Message) Lane {
@@ -172,6 +184,10 @@ func run(m Message, c codec.Coder) codec.Coder {
 	case *Request:
 		m.code(&c)
 	case *Reply:
+		m.code(&c)
+	case *Append:
+		m.code(&c)
+	case *Ack:
 		m.code(&c)
 	case *OutboxBatch:
 		m.code(&c)

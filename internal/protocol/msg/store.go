@@ -139,7 +139,9 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Optional(c, &m.Record, cell.CodeRecord)
 	codec.Uint(c, &m.Seq)
 	cell.CodeMark(c, &m.Prev)
-	codec.Slice(c, &m.Entries, MaxAppendEntries, cell.CodeEntry)
+	for e := range codec.Items(c, &m.Entries, MaxAppendEntries) {
+		cell.CodeEntry(c, e)
+	}
 	codec.Uint(c, &m.Commit)
 	codec.Uint(c, &m.Start)
 	codec.Bool(c, &m.ToSpare)
