@@ -183,7 +183,9 @@ func (c *Command) code(k *codec.Coder) {
 	case OpOpen, OpNameCurrency:
 		codec.String(k, &c.Currency)
 	case OpImport:
-		codec.Slice(k, &c.Accounts, MaxImportBatch, codeOpening)
+		for item := range codec.Items(k, &c.Accounts, MaxImportBatch) {
+			codeOpening(k, item)
+		}
 	case OpTransferStatus, OpCurrency:
 		codec.Bool(k, &c.Wait)
 	case OpEntries:

@@ -103,8 +103,8 @@ func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) [][]byt
 	addFrom := func(scan func(from, to []byte, visit func(key, value []byte) bool) error) {
 		for began := uint64(0); next > end && next != began && t.Err() == nil; { // ScanOlder may stop after any 256th.
 			began = next
-			t.Key, m.scratch = ledgerKey(t.Key, id, next), ledgerKey(m.scratch, id, end)
-			t.Fail(t.Key, scan(t.Key, m.scratch, add))
+			t.Key, m.endKey = ledgerKey(t.Key, id, next), ledgerKey(m.endKey, id, end)
+			t.Fail(t.Key, scan(t.Key, m.endKey, add))
 		}
 	}
 	if layers, ok := state.(kv.Layered); ok {

@@ -25,11 +25,8 @@ type Machine struct {
 	// namedAt, in the naming cell, is an entry that makes the name final once it is applied.
 	namedAt cellgate.Position
 	// These are reused from call to call.
-	command Command
-	result  Result
-	coder   codec.Coder
-	scratch []byte
-	page    page
+	endKey []byte
+	page   page
 }
 
 // tables reads and writes the wallet's records for one call of a Machine.
@@ -58,11 +55,11 @@ func OpenIn(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) (*Machi
 
 // Execute runs an encoded Command that writes, or an Inquiry, and returns an encoded Result.
 func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, error) {
-	t, c, r := &m.tables, &m.command, &m.result
+	t, c, r := &m.tables, new(Command), new(Result)
 	t.Writing(tx)
 	command, inquiry := bytes.CutPrefix(command, []byte(inquiryPrefix))
 	switch {
-	case !m.admit(command, true):
+	case !m.admit(c, r, command, true):
 	case inquiry:
 		*r = t.inquire(c)
 	case c.Op.Keyed():
@@ -78,7 +75,7 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 	case c.Op == OpNameCurrency:
 		*r = m.nameCurrency(c, at)
 	}
-	return m.answer()
+	return m.answer(c, r)
 }
 
 // Query is QueryAt at the age of zero.
@@ -88,11 +85,11 @@ func (m *Machine) Query(state kv.Reader, query []byte) ([]byte, error) {
 
 // QueryAt runs an encoded Command that reads, and returns an encoded Result.
 func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]byte, error) {
-	t, c, r := &m.tables, &m.command, &m.result
+	t, c, r := &m.tables, new(Command), new(Result)
 	t.Reading(state)
 	pending := false
 	switch {
-	case !m.admit(query, false):
+	case !m.admit(c, r, query, false):
 	case c.Op == OpTransferStatus:
 		*r = m.transferStatus(c)
 		pending = r.Code == OK && r.Transfer.Status == Pending
@@ -107,7 +104,7 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	if pending && c.Wait {
 		return nil, t.Err()
 	}
-	return m.answer()
+	return m.answer(c, r)
 }
 
 // readAccount runs the queries that begin with the account's own row.
@@ -129,11 +126,10 @@ func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command) Re
 	}
 }
 
-// admit decodes a command, and repeats the gateway's checks: a wrong gateway must not be able
-// to damage the state. If it fails, it has set the result.
-func (m *Machine) admit(command []byte, write bool) bool {
-	c, err := &m.command, codec.ErrMalformed
-	*c = Command{}
+// admit decodes a command into c, and repeats the gateway's checks: a wrong gateway must not be able
+// to damage the state. If it fails, it has set r.
+func (m *Machine) admit(c *Command, r *Result, command []byte, write bool) bool {
+	err := codec.ErrMalformed
 	if m.tables.Parse(command, c.code) {
 		err = c.ValidateIn(m.regions)
 	} else {
@@ -150,15 +146,17 @@ func (m *Machine) admit(command []byte, write bool) bool {
 	default:
 		return true
 	}
-	m.result = Result{Code: Invalid, Detail: detail}
+	*r = Result{Code: Invalid, Detail: detail}
 	return false
 }
 
 // answer returns the result as bytes for the caller to keep, in one allocation.
-func (m *Machine) answer() ([]byte, error) {
-	m.result.Op = m.command.Op
-	m.coder = codec.WireWriter(m.scratch[:0])
-	m.result.code(&m.coder)
-	m.scratch = m.coder.Buffer()
-	return bytes.Clone(m.scratch), m.tables.Err()
+func (m *Machine) answer(c *Command, r *Result) ([]byte, error) {
+	const numbersBytes = 32 // Usually enough.
+	size := numbersBytes + len(c.Key) + len(c.To)
+	if r.page != nil {
+		size += len(m.page.buf) + len(r.page)
+	}
+	r.Op = c.Op
+	return r.Encode(make([]byte, 0, size)), m.tables.Err()
 }

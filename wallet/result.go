@@ -174,9 +174,13 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 		}
 	case OpEntries:
 		if r.page != nil {
-			codec.Slice(k, &r.page, MaxPage, codec.Rest)
+			for item := range codec.Items(k, &r.page, MaxPage) {
+				codec.Rest(k, item)
+			}
 		} else {
-			codec.Slice(k, &r.Entries, MaxPage, codeEntry)
+			for item := range codec.Items(k, &r.Entries, MaxPage) {
+				codeEntry(k, item)
+			}
 		}
 	case OpTransferStatus:
 		codec.String(k, &r.Transfer.To)
@@ -187,7 +191,9 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 	case OpHold, OpRelease, OpHoldStatus:
 		codeHold(k, &r.Hold)
 	case OpHolds:
-		codec.Slice(k, &r.Holds, MaxHolds, codeHold)
+		for item := range codec.Items(k, &r.Holds, MaxHolds) {
+			codeHold(k, item)
+		}
 	case OpStatement:
 		codeBoundary(k, &r.Statement.Opening)
 		codeBoundary(k, &r.Statement.Closing)
@@ -197,7 +203,9 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 	case OpImport:
 		codec.Int(k, &r.Imported.Opened)
 		codec.Int(k, &r.Imported.Existing)
-		codec.Slice(k, &r.Imported.Conflicts, MaxImportBatch, codeOpening)
+		for item := range codec.Items(k, &r.Imported.Conflicts, MaxImportBatch) {
+			codeOpening(k, item)
+		}
 	default:
 		codeEntry(k, &r.Entry)
 	}
