@@ -263,6 +263,14 @@ func (w *worker) Send(to msg.Addr, m msg.Message) {
 	}
 }
 
+// SendDraft implements replica.Encoder.
+func (w *worker) SendDraft(to msg.Addr, m msg.Message) {
+	if to.Node == w.self.Store {
+		m = replica.Keep(m)
+	}
+	w.Send(to, m)
+}
+
 // Learned implements replica.Host.
 func (w *worker) Learned(r cell.Record) {
 	w.hurryFor(r)

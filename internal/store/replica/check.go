@@ -119,10 +119,11 @@ func isGarbled(e cell.Entry) bool { return integrity.CheckEntry(e) != nil }
 
 // withoutReads returns entries for a spare. It checks none: its accounts are not
 // in memory, and no answer waits for it.
-func withoutReads(entries []cell.Entry) []cell.Entry {
-	entries = slices.Clone(entries)
-	for i := range entries {
-		entries[i].Reads = nil
+func (d *drafts) withoutReads(entries []cell.Entry) []cell.Entry {
+	clear(d.entries)
+	d.entries = append(d.entries[:0], entries...)
+	for i := range d.entries {
+		d.entries[i].Reads = nil
 	}
-	return entries
+	return d.entries
 }

@@ -16,6 +16,7 @@ type Copy struct {
 	id     cell.ID
 	self   cell.Proc
 	host   Host
+	drafts *drafts
 	disk   Disk
 	schema kv.Schema
 	// hashKey is for the copy's overlays.
@@ -86,9 +87,9 @@ type Copy struct {
 	lastReported cell.Mark
 }
 
-func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
+func (g *Group) open(now time.Duration, self cell.Proc, s Stored) *Copy {
 	c := &Copy{
-		id: s.Cell, self: self, host: host, disk: s.Disk, schema: s.Schema, now: now,
+		id: s.Cell, self: self, host: g.host, drafts: g.drafts, disk: s.Disk, schema: s.Schema, now: now,
 		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.
@@ -101,7 +102,7 @@ func open(now time.Duration, self cell.Proc, host Host, s Stored) *Copy {
 		// It may be the only log source, and the disk, which has just read these, may not do so again.
 		c.log.preload(c.applied.Position)
 	}
-	host.Learned(c.record)
+	c.host.Learned(c.record)
 	c.takeRoles()
 	c.report()
 	return c

@@ -182,7 +182,8 @@ func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
 	ack.Refusal, ack.CannotCheck = f.refusal(), f.checks() && !f.canCheck()
 	ack.Garbled, ack.BadSnapshot, f.garbled, f.badSnapshot = f.garbled, f.badSnapshot, 0, false
-	f.host.Send(msg.To(f.source), &ack)
+	f.drafts.ack = ack
+	f.drafts.send(msg.To(f.source), &f.drafts.ack)
 }
 
 // install fills the gap beneath a tail, or stands in for a trimmed log or an unsound state.

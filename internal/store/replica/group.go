@@ -20,6 +20,7 @@ type Stored struct {
 // Group is the copies that one loop drives. It ignores messages for other cells.
 type Group struct {
 	host   Host
+	drafts *drafts
 	copies [cell.Count]*Copy
 	all    []*Copy
 	// dirty has the copies that need a flush, and waiting those with disk
@@ -42,9 +43,9 @@ type Group struct {
 
 // NewGroup opens copies for a store whose process has just started.
 func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Group {
-	g := &Group{host: host, ticks: int64(now / TickInterval)}
+	g := &Group{host: host, drafts: newDrafts(host), ticks: int64(now / TickInterval)}
 	for _, s := range stored {
-		c := open(now, self, host, s)
+		c := g.open(now, self, s)
 		g.copies[s.Cell], g.all = c, append(g.all, c)
 		g.dirty.add(c)
 	}
@@ -66,7 +67,8 @@ func (g *Group) Remove(id cell.ID) *Copy {
 
 // Add takes a copy from another group. A Flush must follow.
 func (g *Group) Add(c *Copy) {
-	c.host, g.copies[c.id], g.all, g.awake = g.host, c, append(g.all, c), append(g.awake, c)
+	c.host, c.drafts = g.host, g.drafts
+	g.copies[c.id], g.all, g.awake = c, append(g.all, c), append(g.awake, c)
 	g.touch(c.now, c.id)
 }
 

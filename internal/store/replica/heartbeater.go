@@ -43,6 +43,8 @@ type Heartbeater struct {
 	// record returns the newest record that the store has of a cell. It is never nil.
 	record  func(cell.ID) *cell.Record
 	reports [cell.Count]msg.Report
+	// wholeReports counts those of the last whole beat.
+	wholeReports int
 	// news says that an urgent report has not been sent yet.
 	news bool
 	// handshakes is Vitals.Handshakes when crowded was last judged.
@@ -131,6 +133,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	beat.Unreadable = v.Unreadable
 	beat.Whole = now >= h.wholeAt
 	if beat.Whole {
+		beat.Reports = make([]msg.Report, 0, h.wholeReports)
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
 	}
@@ -142,6 +145,9 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 			r.Fetched = v.Fetched(r.Cell)
 			beat.Reports = append(beat.Reports, *r)
 		}
+	}
+	if beat.Whole {
+		h.wholeReports = len(beat.Reports)
 	}
 	if direct {
 		h.sendDirect(now, beat)

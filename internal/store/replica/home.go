@@ -45,6 +45,7 @@ type home struct {
 
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
+	waitingRoom    room[waiter]
 	unappliedBytes int
 	uncommitted    backlog
 	recent         recentWrites

@@ -17,6 +17,7 @@ type log struct {
 	// cache ends at the last entry, and holds at least all that is not durable.
 	cache      []cell.Entry
 	cacheBytes int
+	room       room[cell.Entry]
 	// pinned, unless it is zero, is the first of a home's entries that are not applied. Those stay in the cache, as the
 	// disk does not hold their reads, which are needed for the standby's check, a dispute and unappliedBytes.
 	pinned cell.Position
@@ -37,7 +38,8 @@ type write struct {
 }
 
 func sizeOf(entries []cell.Entry) (bytes int) {
-	for _, e := range entries {
+	for i := range entries {
+		e := &entries[i]
 		bytes += len(e.Changes) + len(e.Digest) + len(e.Reads) + itemOverheadBytes
 	}
 	return bytes
@@ -59,7 +61,7 @@ func (l *log) append(entries ...cell.Entry) {
 	for _, e := range entries {
 		l.span.Append(e.Epoch)
 	}
-	l.cache = append(l.cache, entries...)
+	l.cache = l.room.append(l.cache, entries...)
 	l.cacheBytes += sizeOf(entries)
 	l.unwritten += len(entries)
 }
@@ -85,8 +87,7 @@ func (l *log) replace(p cell.Position, entries []cell.Entry) {
 	if drop := int(l.last() - p); drop > 0 {
 		keep := max(0, len(l.cache)-drop)
 		l.cacheBytes -= sizeOf(l.cache[keep:])
-		// The capacity is cut too: messages may still point at what is dropped.
-		l.cache = l.cache[:keep:keep]
+		l.cache = slices.Delete(l.cache, keep, len(l.cache))
 		l.unwritten, l.held = max(0, l.unwritten-drop), max(0, l.held-drop)
 		l.span.Truncate(p)
 		l.durable = min(l.durable, p)
@@ -131,7 +132,7 @@ func (l *log) synced(ticket Ticket) {
 // settled reports whether the disk has all of the log.
 func (l *log) settled() bool { return l.unwritten == 0 && len(l.writes) == 0 }
 
-// read returns at least one entry from position from, and none above to.
+// read returns at least one entry from position from, and none above to. They are valid until the log next changes.
 func (l *log) read(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	to = min(to, from+msg.MaxAppendEntries-1)
 	cached := l.cached()
@@ -191,10 +192,7 @@ func leading(entries []cell.Entry, maxBytes int) []cell.Entry {
 func (l *log) release(done cell.Position) {
 	for p := l.cached() + 1; len(l.cache) > 0 && p <= l.durable && p != l.pinned && (p <= done || l.cacheBytes > maxCacheBytes); p++ {
 		l.cacheBytes -= sizeOf(l.cache[:1])
-		l.cache = l.cache[1:]
-	}
-	if len(l.cache) == 0 {
-		l.cache = nil
+		l.cache = l.room.drop(l.cache, 1)
 	}
 }
 
@@ -223,8 +221,6 @@ func (l *log) mend(p cell.Position) error {
 	} else if err := integrity.CheckEntry(stored[0]); err != nil {
 		return fmt.Errorf("%w: %w", ErrLogLost, err)
 	}
-	// Messages may still point at the cache.
-	l.cache = slices.Clone(l.cache)
 	if p > l.cached() {
 		e := &l.cache[p-l.cached()-1]
 		e.Changes, e.Digest = stored[0].Changes, stored[0].Digest

@@ -54,7 +54,8 @@ func (h *home) query(l envelope, r *msg.Request) {
 	if h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
 		h.queryInLog(from, r)
 	} else if h.succeeded(from, r, result, err) {
-		h.release(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result})
+		h.drafts.reply = msg.Reply{ID: r.ID, Cell: h.id, Body: result}
+		h.release(from, &h.drafts.reply)
 	}
 }
 

@@ -30,6 +30,7 @@ type sender struct {
 	// window has the Appends not yet acknowledged, oldest first.
 	window      []batch
 	windowBytes int
+	room        room[batch]
 	parcel      catchUp
 	coldLog     coldWork
 
@@ -111,7 +112,7 @@ func (s *sender) readFrom(from cell.Position, budget int) (_ []cell.Entry, ok bo
 		s.discard(err)
 	}
 	if s.part == asSpare {
-		entries = withoutReads(entries)
+		entries = s.drafts.withoutReads(entries)
 	}
 	return entries, err == nil
 }
@@ -131,9 +132,10 @@ func (s *sender) flowing() bool {
 	return s.windowBytes < maxWindowBytes && s.now-s.heard <= maxQuiet
 }
 
-func (s *sender) newAppend(from cell.Position, entries []cell.Entry) *msg.Append {
+func (s *sender) draftAppend(from cell.Position, entries []cell.Entry) *msg.Append {
 	s.seq++
-	m := &msg.Append{
+	m := &s.drafts.append
+	*m = msg.Append{
 		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(from - 1), Entries: entries,
 		Commit: max(s.commit, s.applied.Position), Start: s.start, ToSpare: s.part == asSpare, Sent: s.now,
 	}
@@ -148,7 +150,7 @@ func (s *sender) newAppend(from cell.Position, entries []cell.Entry) *msg.Append
 }
 
 func (s *sender) emit(entries []cell.Entry) (bytes int) {
-	m := s.newAppend(s.next, entries)
+	m := s.draftAppend(s.next, entries)
 	if s.part == asStandby {
 		m.Lease, s.restUntil = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack), 0
 	}
@@ -159,11 +161,11 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	m.Final = s.part == asNextHome && s.next > s.log.last()
 	bytes = sizeOf(entries)
 	if bytes > 0 {
-		s.window = append(s.window, batch{s.next - 1, bytes})
+		s.window = s.room.append(s.window, batch{s.next - 1, bytes})
 		s.windowBytes += bytes
 	}
 	s.start, s.probeDue, s.sentAt = msg.StartNone, false, s.now
-	s.host.Send(msg.To(s.to), m)
+	s.drafts.send(msg.To(s.to), m)
 	return bytes
 }
 
@@ -190,7 +192,7 @@ func (s *sender) acked(m *msg.Ack) {
 	s.note(s.now, m)
 	for len(s.window) > 0 && s.window[0].through <= m.Durable {
 		s.windowBytes -= s.window[0].bytes
-		s.window = s.window[1:]
+		s.window = s.room.drop(s.window, 1)
 	}
 	if m.Rejected == nil {
 		s.next = max(s.next, min(m.Durable, s.parcel.through)+1)

@@ -96,7 +96,7 @@ func (s *sender) sendParcel(earnedBytes int) {
 		} else if len(entries) == 0 {
 			break
 		}
-		p.Appends = append(p.Appends, s.newAppend(from, entries))
+		p.Appends = append(p.Appends, Keep(s.draftAppend(from, entries)).(*msg.Append))
 		from, left = from+cell.Position(len(entries)), left-sizeOf(entries)
 	}
 	if p.Appends != nil {

@@ -119,7 +119,7 @@ func (h *home) appendReads(reads kv.Changes) {
 
 // hold keeps an answer until the last entry is applied.
 func (h *home) hold(to msg.Addr, answer msg.Message) {
-	h.waiters = append(h.waiters, waiter{position: h.log.last(), to: to, answer: answer})
+	h.waiters = h.waitingRoom.append(h.waiters, waiter{position: h.log.last(), to: to, answer: answer})
 }
 
 // answer sends the answers that the entries just applied were holding back.
@@ -137,12 +137,12 @@ func (h *home) answer(entries []cell.Entry) {
 			h.writes.answered(h.now)
 		}
 		h.release(h.waiters[0].to, h.waiters[0].answer)
-		h.waiters[0], h.waiters = waiter{}, h.waiters[1:]
+		h.waiters = h.waitingRoom.drop(h.waiters, 1)
 	}
 }
 
-// release sends an answer.
+// release sends an answer, which may be a draft.
 func (h *home) release(to msg.Addr, answer msg.Message) {
 	h.nameEpoch(answer)
-	h.host.Send(to, answer)
+	h.drafts.send(to, answer)
 }

@@ -251,7 +251,7 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	for keys := firstScanKeys; more && bytes.Compare(from, to) < 0; keys *= 4 {
 		end := frozen.narrow(from, active.narrow(from, to, keys), keys)
 		// If these are flushed meanwhile, the database only repeats them.
-		err := s.scanBeneath(overlay(active.between(from, end), frozen.between(from, end)), from, end, (*segment.Set).Scan, func(key, value []byte) bool {
+		err := s.scanBeneath(overlay(active.between(from, end), frozen.between(from, end)), from, end, false, func(key, value []byte) bool {
 			more = visit(key, value)
 			return more
 		})
@@ -265,16 +265,13 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 
 // ScanOlder implements kv.Layered.
 func (s *State) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
-	if s.folder.Schema.IsNumbered(byte(lead(from))) {
-		return s.scanBeneath(nil, from, to, (*segment.Set).ScanRun, visit)
-	}
-	return s.scanBeneath(nil, from, to, (*segment.Set).Scan, visit)
+	return s.scanBeneath(nil, from, to, s.folder.Schema.IsNumbered(byte(lead(from))), visit)
 }
 
 // visitor takes a row, and reports whether it wants more.
 type visitor = func(key, value []byte) bool
 
-func (s *State) scanBeneath(newer []pair, from, to []byte, scanSealed func(_ *segment.Set, from, to []byte, _ visitor) error, visit visitor) error {
+func (s *State) scanBeneath(newer []pair, from, to []byte, oneRun bool, visit visitor) error {
 	from, ok := clip(from, to)
 	if !ok {
 		return nil
@@ -305,7 +302,12 @@ func (s *State) scanBeneath(newer []pair, from, to []byte, scanSealed func(_ *se
 	for from, to := range s.layout().Split(from, to) {
 		var err error
 		if s.layout().Seals(from) {
-			err = s.withSegments(func(segments *segment.Set) error { return scanSealed(segments, from, to, older) })
+			err = s.withSegments(func(segments *segment.Set) error {
+				if oneRun {
+					return segments.ScanRun(from, to, older)
+				}
+				return segments.Scan(from, to, older)
+			})
 		} else {
 			err = s.withSeeker(from, to, func(stored *pebble.Iterator) error { return scan(stored, older) })
 		}
