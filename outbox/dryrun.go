@@ -10,7 +10,6 @@ import (
 type undoLog struct {
 	on     bool
 	queues []savedQueue
-	owed   []Envelope
 }
 
 type savedQueue struct {
@@ -28,11 +27,8 @@ func (o *Outbox) DryRun(write func()) {
 	for _, q := range slices.Backward(u.queues) {
 		o.queues[q.to] = q.was
 	}
-	for _, e := range slices.Backward(u.owed) {
-		o.addOwed(e.Sender, -e.Amount)
-	}
 	clear(u.queues)
-	u.queues, u.owed = u.queues[:0], u.owed[:0]
+	u.queues = u.queues[:0]
 }
 
 // changeQueue returns a queue that is about to change.

@@ -42,6 +42,10 @@ type Envelope struct {
 	Amount int64
 }
 
+const lot = 1 << 24
+
+func (e Envelope) lots() int64 { return e.Amount/lot + 1 }
+
 type message struct {
 	id ID
 	Envelope
@@ -60,16 +64,14 @@ func weightOf(payload []byte) int { return 1 + len(payload)/weightBytes }
 // disk, and the low-water mark passes over it. So a stuck cell does not slow a failover.
 type Outbox struct {
 	rows
-	cell   cellgate.Cell
-	queues [cellgate.Cells]queue
+	cell cellgate.Cell
 	summary
-	// owed adds up the messages in memory by sender, and holds no zeros.
-	owed map[string]int64
+	// batch is reused from call to call.
+	batch  []message
+	undo   undoLog
+	queues [cellgate.Cells]queue
 	// cursors caches Tables.Cursors. Zero means not read yet, or nothing there.
 	cursors [cellgate.Cells]ID
-	// batch is reused from call to call.
-	batch []message
-	undo  undoLog
 }
 
 // summary is what an Outbox knows of all its queues together.
@@ -85,6 +87,8 @@ type summary struct {
 	sentWeight int
 	// sinceLowWater counts the messages that left memory since the low-water mark was written.
 	sinceLowWater int
+	// owedLots adds up the Amounts of the messages in memory, each rounded up to a lot, so that the sum cannot overflow.
+	owedLots int64
 }
 
 // queue is the unsettled messages for one cell, in order of id: those in the
@@ -115,7 +119,7 @@ func (q *queue) oldest() ID {
 // Open reads the messages above the low-water mark, and the ends of each backlog. A scan
 // costs as much as the state's unflushed changes, so one covers both tables.
 func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
-	o := &Outbox{rows: rows{config, state}, cell: id, owed: map[string]int64{}}
+	o := &Outbox{rows: rows{config, state}, cell: id}
 	var above []message
 	state.Scan(appendID([]byte{o.Tables.Messages}, o.lowWater()), []byte{o.Tables.backlogs() + 1}, func(key, value []byte) {
 		if key[0] == o.Tables.Messages {
@@ -150,12 +154,33 @@ func (o *Outbox) Full(to cellgate.Cell) bool {
 	return q.len()-q.exempt-q.backlog.exempt >= MaxQueueMessages
 }
 
-// Owed adds up the Amounts of a sender's unsettled messages.
+// Owed adds up the Amounts of a sender's unsettled messages. It goes over all those in memory.
 func (o *Outbox) Owed(sender string) int64 {
-	if o.backlogged == 0 {
-		return o.owed[sender]
+	return o.owedInMemory(sender) + o.owedInBacklogs(sender)
+}
+
+// OwedAbove reports whether Owed is above a limit. It is quick if the messages of all senders come to less.
+func (o *Outbox) OwedAbove(sender string, limit int64) bool {
+	limit -= o.owedInBacklogs(sender)
+	return o.owedLots >= limit/lot && o.owedInMemory(sender) > limit
+}
+
+func (o *Outbox) owedInMemory(sender string) (owed int64) {
+	for _, q := range o.busyQueues {
+		for i := range q.recent {
+			if m := &q.recent[i]; m.Sender == sender {
+				owed += m.Amount
+			}
+		}
 	}
-	return o.owed[sender] + o.debt(sender)
+	return owed
+}
+
+func (o *Outbox) owedInBacklogs(sender string) int64 {
+	if o.backlogged == 0 {
+		return 0
+	}
+	return o.debt(sender)
 }
 
 // Send stores a copy of a message, as part of the write with the stamp at. It also spills the one that is no longer recent.
@@ -195,7 +220,7 @@ func (o *Outbox) remember(m message) {
 	if m.Exempt {
 		q.exempt++
 	}
-	o.addOwed(m.Sender, m.Amount)
+	o.owedLots += m.lots()
 	o.resize(m.To, 1)
 }
 
@@ -212,22 +237,9 @@ func (o *Outbox) forget(q *queue) message {
 	if m.Exempt {
 		q.exempt--
 	}
-	o.addOwed(m.Sender, -m.Amount)
+	o.owedLots -= m.lots()
 	o.sinceLowWater += weightOf(m.payload)
 	return m
-}
-
-func (o *Outbox) addOwed(sender string, amount int64) {
-	if o.undo.on {
-		o.undo.owed = append(o.undo.owed, Envelope{Sender: sender, Amount: amount})
-	}
-	if amount > 0 {
-		o.owed[sender] += amount
-	} else if owed := o.owed[sender] + amount; owed != 0 {
-		o.owed[sender] = owed
-	} else {
-		delete(o.owed, sender)
-	}
 }
 
 func (o *Outbox) spill(to cellgate.Cell) {

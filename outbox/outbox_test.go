@@ -31,8 +31,8 @@ func TestUnsettledMessagesTakeBoundedMemory(t *testing.T) {
 			for _, q := range o.busyQueues {
 				held += len(q.recent)
 			}
-			if max(held, len(o.sent), len(o.owed)) > RecentMessages || o.Pending() != int(at.Mark.Position) || state.Err() != nil {
-				t.Fatalf("at %v, %d are pending, and memory has %d messages, %d ids and %d senders: %v", at.Mark, o.Pending(), held, len(o.sent), len(o.owed), state.Err())
+			if max(held, len(o.sent)) > RecentMessages || o.Pending() != int(at.Mark.Position) || state.Err() != nil {
+				t.Fatalf("at %v, %d are pending, and memory has %d messages and %d ids: %v", at.Mark, o.Pending(), held, len(o.sent), state.Err())
 			}
 		}
 	}

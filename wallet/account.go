@@ -83,7 +83,7 @@ func (m *Machine) afford(id string, a *account, amount int64) Code {
 	switch {
 	case a.balance-a.held+amount < 0:
 		return InsufficientFunds
-	case amount > 0 && a.balance+amount+m.outbox.Owed(id) > MaxBalance:
+	case amount > 0 && m.outbox.OwedAbove(id, MaxBalance-a.balance-amount):
 		return BalanceLimit
 	}
 	return OK
