@@ -20,8 +20,8 @@ type Digests struct {
 	// and so prove nothing about those. It lasts until they meet the same total in an entry.
 	Provisional bool
 
-	tables [LastTable + 1]uint64
 	total  uint64
+	tables [LastTable + 1]uint64
 }
 
 // Add counts a row of a table, by its hash.

@@ -20,6 +20,8 @@ type drafts struct {
 	append  msg.Append
 	ack     msg.Ack
 	entries []cell.Entry
+	// answered is the read that reply is for.
+	answered msg.Message
 }
 
 func newDrafts(host Host) *drafts {

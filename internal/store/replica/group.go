@@ -133,7 +133,17 @@ func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 			}
 		}
 	} else if id, ok := CellOf(m); ok && g.copies[id] != nil {
-		g.touch(now, id).step(from, m)
+		g.step(now, id, from, m)
+	}
+}
+
+// step leaves out the flush after a read that is answered at once. Most messages are such, and they make nothing due in a copy that is not resting.
+func (g *Group) step(now time.Duration, id cell.ID, from msg.Addr, m msg.Message) {
+	c := g.copies[id]
+	c.now, c.postponement, g.drafts.answered = now, g.postponement, nil
+	c.step(from, m)
+	if g.drafts.answered != m || g.rest[id] > 0 {
+		g.touch(now, id)
 	}
 }
 

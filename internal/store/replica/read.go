@@ -54,7 +54,7 @@ func (h *home) query(l envelope, r *msg.Request) {
 	if h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
 		h.queryInLog(from, r)
 	} else if h.succeeded(from, r, result, err) {
-		h.drafts.reply = msg.Reply{ID: r.ID, Cell: h.id, Body: result}
+		h.drafts.reply, h.drafts.answered = msg.Reply{ID: r.ID, Cell: h.id, Body: result}, r
 		h.release(from, &h.drafts.reply)
 	}
 }
