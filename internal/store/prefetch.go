@@ -1,34 +1,52 @@
 package store
 
 import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // runMessages is how many messages have their rows fetched from memory together, and share one reading of the clock.
 const runMessages = 32
 
-// prefetch has the processor fetch the rows that some messages are about to read.
-func (w *worker) prefetch(run []arrival) {
-	states, hints := w.engine.States(), &w.app.AccessHints
+// prefetch has the processor fetch the memory that some messages are about to need.
+func (w *worker) prefetch(now time.Duration, run []arrival) {
+	w.keys = w.keys[:0]
 	for _, a := range run {
-		switch m := a.m.(type) {
-		case *msg.Request:
-			if hints.Keys != nil {
-				w.keys = hints.Keys.OfCommand(w.keys[:0], m.Body)
-				w.prefetcher.Add(states.Current(m.Cell), w.keys)
-			}
-		case *msg.OutboxBatch:
-			if hints.Keys != nil {
-				w.keys = hints.Keys.OfBatch(w.keys[:0], m.Body)
-				w.prefetcher.Add(states.Current(m.Cell), w.keys)
-			}
-		case *msg.Append:
-			for i := range m.Entries {
-				if reads := m.Entries[i].Reads; len(reads) > 0 {
-					w.prefetcher.Add(states.Current(m.Cell), reads)
-				}
-			}
-		}
+		w.group.Expect(now, a.m)
+		w.expectRows(a.m)
 	}
 	w.prefetcher.Finish()
+	w.group.Prefetch()
+}
+
+func (w *worker) expectRows(m msg.Message) {
+	guesser, known := w.app.AccessHints.Keys, len(w.keys)
+	switch m := m.(type) {
+	case *msg.Request:
+		if guesser != nil {
+			w.keys = guesser.OfCommand(w.keys, m.Body)
+			w.expectReads(m.Cell, w.keys[known:])
+		}
+	case *msg.OutboxBatch:
+		if guesser != nil {
+			w.keys = guesser.OfBatch(w.keys, m.Body)
+			w.expectReads(m.Cell, w.keys[known:])
+		}
+	case *msg.Append:
+		for i := range m.Entries {
+			w.expectReads(m.Cell, m.Entries[i].Reads)
+		}
+	}
+}
+
+func (w *worker) expectReads(id cell.ID, reads kv.Changes) {
+	_ = reads.Each(func(key, _ []byte) { // Whoever makes the reads will meet any error.
+		if row := replica.RowOf(key); row != nil {
+			w.prefetcher.Add(w.engine.States().Current(id), row)
+		}
+	})
 }

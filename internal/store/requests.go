@@ -50,6 +50,13 @@ func (w *worker) serveRequests() time.Duration {
 	now := w.adopt() // A lease must cover a time after each request arrived.
 	w.queue.MaxBytes = w.queueBytes()
 	for _, a := range w.batch {
+		w.group.Expect(now, a.m)
+	}
+	w.group.Prefetch()
+	for _, a := range w.batch {
+		w.group.PrefetchRepeat(a.m.(*msg.Request))
+	}
+	for _, a := range w.batch {
 		if r := a.m.(*msg.Request); w.group.Repeats(r) {
 			w.step(now, a)
 		} else if !w.queue.Push(a.at, a.from, r) {

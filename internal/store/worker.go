@@ -219,7 +219,7 @@ func (w *worker) stall(now time.Duration) time.Duration {
 
 // stepRun acts on up to runMessages.
 func (w *worker) stepRun(now time.Duration, run []arrival) {
-	w.prefetch(run)
+	w.prefetch(now, run)
 	for _, a := range run {
 		w.step(now, a)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -125,3 +126,6 @@ func CodeDigests(c *codec.Coder, d *Digests) {
 		d.Add(items[i].table, items[i].digest)
 	}
 }
+
+// Prefetch has the processor fetch one table's digest.
+func (d *Digests) Prefetch(table byte) { prefetch.Value(&d.tables[table]) }

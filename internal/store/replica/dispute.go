@@ -62,7 +62,7 @@ func (c *Copy) joinDispute(key []byte) (err error) {
 	if bytes.Equal(key, digestsKey) {
 		c.digestsDiffered = c.record.Term()
 	}
-	if row := rowOf(key); row != nil {
+	if row := RowOf(key); row != nil {
 		_, err = c.disk.Reread(row) // It shows a wrong filter, which no audit would.
 	}
 	return err

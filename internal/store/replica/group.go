@@ -39,6 +39,7 @@ type Group struct {
 	awake    []*Copy
 
 	postponement Postponement
+	visits       visits
 }
 
 // NewGroup opens copies for a store whose process has just started.
@@ -142,7 +143,7 @@ func (g *Group) step(now time.Duration, id cell.ID, from msg.Addr, m msg.Message
 	c := g.copies[id]
 	c.now, c.postponement, g.drafts.answered = now, g.postponement, nil
 	c.step(from, m)
-	if g.drafts.answered != m || g.rest[id] > 0 {
+	if g.drafts.answered != m || g.rest[id] > 0 || c.record.State != cell.Serving {
 		g.touch(now, id)
 	}
 }
@@ -151,8 +152,14 @@ func (g *Group) step(now time.Duration, id cell.ID, from msg.Addr, m msg.Message
 func (g *Group) Synced(now time.Duration, ticket Ticket) {
 	g.synced = ticket
 	for _, c := range g.waiting.take() {
+		use := UseLog
+		if c.home != nil {
+			use |= UseApply
+		}
+		g.visits.add(now, c.id, use)
 		g.touch(now, c.id)
 	}
+	g.Prefetch()
 }
 
 // ReadDone says that a read which a copy started has ended.
@@ -194,8 +201,12 @@ func (g *Group) Tick(now time.Duration) {
 	for id, c := range &g.copies {
 		if c != nil && !g.dormant[id] && (g.rest[id] == 0 || g.pulseDue(cell.ID(id), ticks)) {
 			g.awake = append(g.awake, c)
+			if g.pulseDue(cell.ID(id), ticks) {
+				g.visits.add(now, cell.ID(id), UseLog|UseApply)
+			}
 		}
 	}
+	g.Prefetch()
 	g.shareBacklogReads(now)
 	for _, c := range g.awake {
 		if g.pulseDue(c.id, ticks) {

@@ -81,13 +81,14 @@ type home struct {
 	// highestRestored has the highest key of each table that a restore has loaded. It is nil unless its loading began in this term.
 	highestRestored *[256][]byte
 
-	outbox   [cell.Count]outboxSender
 	ackTime  ackTime
 	fresh    freshMessages
 	ripening ripening
 	exchange exchange
 	backlog  backlogPace
 	timers   timers
+	// outbox is large, and comes last so that all the rest can be prefetched.
+	outbox [cell.Count]outboxSender
 }
 
 func newHome(c *Copy, term cell.Epoch) *home {

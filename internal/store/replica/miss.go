@@ -127,7 +127,7 @@ func (f *follower) preloaded(l envelope, m *msg.Append) bool {
 
 // preloadRead reads the rows that one of an entry's reads rests on.
 func preloadRead(state kv.Reader, key []byte) {
-	if row := rowOf(key); row != nil {
+	if row := RowOf(key); row != nil {
 		_, _ = state.Get(row)
 	} else if s, ok := parseScanKey(key); ok {
 		_ = state.Scan(s.from, s.to, func(_, _ []byte) bool { return true })

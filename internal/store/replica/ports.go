@@ -88,6 +88,9 @@ type Cached interface {
 	EndTry() Miss
 	// MayMiss reports whether misses are likely enough to be worth reading a write's rows twice.
 	MayMiss() bool
+	// Prefetch may have the processor fetch the memory that a use will need. It is called for steps 0 to 3 in turn,
+	// with time in between, so that each can follow the pointers which the last has fetched.
+	Prefetch(step int, use Use)
 }
 
 // Miss is something that a read needs, and that is not in memory.

@@ -23,8 +23,8 @@ var (
 	digestsKey = []byte{1, 4}
 )
 
-// rowOf returns the key of the one row that a read rests on, or nil.
-func rowOf(key []byte) []byte {
+// RowOf returns the key of the one row that a read rests on, or nil.
+func RowOf(key []byte) []byte {
 	row := bytes.TrimPrefix(key, hashKeyPrefix)
 	if isScanKey(key) || bytes.Equal(key, digestsKey) || len(row) == 0 {
 		return nil
@@ -50,7 +50,7 @@ func tablesBetween(from, to []byte) (first, last byte) {
 
 // tablesOf returns the first and the last table that a read rests on.
 func tablesOf(key []byte) (first, last byte) {
-	if row := rowOf(key); row != nil {
+	if row := RowOf(key); row != nil {
 		return tableOf(row), tableOf(row)
 	} else if s, ok := parseScanKey(key); ok {
 		return tablesBetween(s.from, s.to)
@@ -59,7 +59,7 @@ func tablesOf(key []byte) (first, last byte) {
 }
 
 func describeKey(key []byte) string {
-	if row := rowOf(key); row != nil {
+	if row := RowOf(key); row != nil {
 		return fmt.Sprintf("row %q", row)
 	} else if s, ok := parseScanKey(key); ok {
 		return fmt.Sprintf("the rows from %q", s.from)

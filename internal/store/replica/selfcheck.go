@@ -85,7 +85,7 @@ func (h *home) auditsPassed(p cell.Position, reads kv.Changes) (bool, error) {
 	for len(reads) > 0 {
 		var key []byte
 		key, _, reads = reads.Cut()
-		if row := rowOf(key); row != nil && !h.schema.IsAppendOnly(row[0]) {
+		if row := RowOf(key); row != nil && !h.schema.IsAppendOnly(row[0]) {
 			if _, proven, err := h.disk.Prove(row); err != nil {
 				return false, err
 			} else if proven {

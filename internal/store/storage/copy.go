@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -174,6 +175,22 @@ func (c *Copy) EndTry() replica.Miss {
 
 // MayMiss implements replica.Cached.
 func (c *Copy) MayMiss() bool { return c.engine.states.MayMiss() }
+
+// Prefetch implements replica.Cached.
+func (c *Copy) Prefetch(step int, use replica.Use) {
+	if step == 0 {
+		prefetch.Value(c)
+		return
+	}
+	if step == 1 && use&replica.UseLog != 0 && c.mu.TryLock() {
+		prefetch.Ends(c.index.span.Ends)
+		prefetch.Ends(c.index.chunks[len(c.index.chunks):])
+		c.mu.Unlock()
+	}
+	if use&replica.UseApply != 0 {
+		c.state().PrefetchApply(step - 1)
+	}
+}
 
 // Digests implements replica.Audited.
 func (c *Copy) Digests() integrity.Digests { return c.state().Digests() }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -17,9 +18,12 @@ import (
 // checksumIndex is the index of the tables that are loaded. A nil one has none.
 type checksumIndex struct {
 	seed   maphash.Seed
-	loaded [integrity.LastTable + 1]bool
-	// tables is nil for one that has had no row, as most have not.
-	tables [integrity.LastTable + 1]*tableIndex
+	tables [integrity.LastTable + 1]indexedTable
+}
+
+type indexedTable struct {
+	tableIndex
+	loaded bool
 }
 
 func (x *checksumIndex) idOf(key []byte) keyID {
@@ -34,19 +38,25 @@ func checksumOf(stored []byte) uint32 {
 	return byteOrder.Uint32(stored[len(stored)-integrity.ChecksumBytes:])
 }
 
-func (x *checksumIndex) has(table byte) bool { return x != nil && x.loaded[table] }
+func (x *checksumIndex) has(table byte) bool { return x != nil && x.tables[table].loaded }
 
 // put takes a row in its stored form, or a delete.
 func (x *checksumIndex) put(key, stored []byte) {
-	t := x.tables[lead(key)]
-	if t == nil {
-		t = newTableIndex()
-		x.tables[lead(key)] = t
+	t := &x.tables[lead(key)]
+	if t.slots == nil {
+		t.tableIndex = newTableIndex()
 	}
 	if len(stored) == 0 {
 		t.remove(x.idOf(key))
 	} else {
 		t.put(x.idOf(key), checksumOf(stored))
+	}
+}
+
+func (x *checksumIndex) prefetchTable(table byte) {
+	if x != nil {
+		prefetch.Value(&x.seed)
+		prefetch.Value(&x.tables[table])
 	}
 }
 
@@ -63,7 +73,7 @@ func (x *checksumIndex) apply(rows kv.Changes, digests *integrity.Digests) error
 	for x != nil && len(rows) > 0 {
 		var key, stored []byte
 		key, stored, rows = rows.Cut()
-		if x.loaded[key[0]] {
+		if x.has(key[0]) {
 			x.put(key, stored)
 			if !slices.Contains(changed, key[0]) {
 				changed = append(changed, key[0])
@@ -76,11 +86,7 @@ func (x *checksumIndex) apply(rows kv.Changes, digests *integrity.Digests) error
 // compare takes tables that are loaded.
 func (x *checksumIndex) compare(tables []byte, digests *integrity.Digests) error {
 	for _, table := range tables {
-		var sum uint32
-		if t := x.tables[table]; t != nil {
-			sum = t.sum
-		}
-		if sum != uint32(digests.Table(table)) {
+		if x.tables[table].sum != uint32(digests.Table(table)) {
 			return fmt.Errorf("%w: the checksums of table %q do not add up to its digest", integrity.ErrWrong, table)
 		}
 	}

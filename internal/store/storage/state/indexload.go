@@ -45,12 +45,12 @@ func (s *State) fitIndexLocked(r allowance) (bytes int64, wanted bool) {
 		return 0, r.demand != Unread
 	}
 	for _, table := range s.folder.hot {
-		switch t := s.mu.index.tables[table]; {
-		case !s.mu.index.loaded[table]:
+		switch t := &s.mu.index.tables[table]; {
+		case !t.loaded:
 			wanted = true
-		case t == nil:
+		case t.slots == nil:
 		case t.bytes() > s.folder.tableRoom(table, r):
-			s.mu.index.loaded[table], s.mu.index.tables[table] = false, nil
+			*t = indexedTable{}
 			s.mu.indexedAt, s.mu.indexedFor = time.Now(), r.demand
 		default:
 			bytes, r.room = bytes+t.bytes(), r.room-t.bytes()
@@ -107,7 +107,7 @@ func (s *State) indexDatabaseLocked(r allowance) (_ *checksumIndex, err error) {
 			}
 		}
 		if bytes := fresh.tables[table].bytes(); bytes <= room {
-			fresh.loaded[table], r.room = true, r.room-bytes
+			fresh.tables[table].loaded, r.room = true, r.room-bytes
 		}
 	}
 	return fresh, nil
@@ -134,10 +134,10 @@ func (s *State) installIndex(fresh *checksumIndex, last lastKeys, demand Demand)
 	s.mu.active.each(fresh.has, fresh.put)
 	for _, table := range s.folder.hot {
 		if old := s.mu.index; old.has(table) {
-			fresh.loaded[table], fresh.tables[table] = true, old.tables[table]
+			fresh.tables[table] = old.tables[table]
 		}
-		if !fresh.loaded[table] {
-			fresh.tables[table] = nil
+		if !fresh.has(table) {
+			fresh.tables[table] = indexedTable{}
 		} else if err := fresh.compare([]byte{table}, &s.digests); err != nil {
 			return err
 		}

@@ -6,7 +6,7 @@ import "github.com/ferrowise/cellgate/internal/sys/prefetch"
 const indexRowBytes = 20
 
 // tableIndex has the checksum of each of a table's rows. It is open-addressed, and not a Go map, so that a
-// lookup is one fetch from memory, whose address is known beforehand. A nil one is empty.
+// lookup is one fetch from memory, whose address is known beforehand. The zero value can only be read.
 type tableIndex struct {
 	slots []indexSlot
 	rows  int
@@ -24,14 +24,9 @@ type indexSlot struct {
 // share one in one load of 30 million. That copy then stands down, and is refilled.
 type keyID struct{ low, high uint32 }
 
-func newTableIndex() *tableIndex { return &tableIndex{slots: make([]indexSlot, 8)} }
+func newTableIndex() tableIndex { return tableIndex{slots: make([]indexSlot, 8)} }
 
-func (t *tableIndex) bytes() int64 {
-	if t == nil {
-		return 0
-	}
-	return int64(t.rows) * indexRowBytes
-}
+func (t *tableIndex) bytes() int64 { return int64(t.rows) * indexRowBytes }
 
 // first is where the search for an id begins.
 func (t *tableIndex) first(id keyID) int { return int(uint64(id.high) * uint64(len(t.slots)) >> 32) }
@@ -53,13 +48,13 @@ func (t *tableIndex) find(id keyID) int {
 }
 
 func (t *tableIndex) prefetch(id keyID) {
-	if t != nil {
+	if t.slots != nil {
 		prefetch.Value(&t.slots[t.first(id)])
 	}
 }
 
 func (t *tableIndex) get(id keyID) (checksum uint32, exists bool) {
-	if t == nil {
+	if t.slots == nil {
 		return 0, false
 	}
 	slot := t.slots[t.find(id)]

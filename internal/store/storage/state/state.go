@@ -61,21 +61,27 @@ var ErrReplaced = errors.New("the state has been replaced")
 // State is one generation of a copy's state: erasing or replacing it starts
 // another. Apply, Get and Scan are for the one goroutine that uses the copy.
 type State struct {
+	// What every read needs comes first, here and in mu, so that it shares a line of the processor's cache.
 	folder *Folder
-	name   name
+	fault  atomic.Pointer[error]
+	// trying says that reads are not to wait for the disk, and missed is the first thing that they lacked.
+	trying bool
+	missed *files.Miss
+	// buffered is the size of active, for choosing what to flush.
+	buffered atomic.Int64
+
+	name name
 	// fs is the folder's, with its failed reads told to noteUnreadable.
 	fs vfs.FS
 	// place is the database's folder. It is set before db.
 	place files.ID
 	// users counts the work in the background that needs db to stay open.
 	users sync.WaitGroup
-	// buffered is the size of active, for choosing what to flush.
-	buffered atomic.Int64
 	// wanted asks for a flush whatever the size; claimed says that a flusher has it.
 	wanted, claimed atomic.Bool
 	// writable says that db is open for writing, and that nothing else has its files open.
-	writable              atomic.Bool
-	fault, lastUnreadable atomic.Pointer[error]
+	writable       atomic.Bool
+	lastUnreadable atomic.Pointer[error]
 	// suspects has, as its keys, the paths of files whose reads or checks have failed.
 	suspects sync.Map
 
@@ -100,11 +106,8 @@ type State struct {
 	}
 
 	// value holds what Get last returned from db.
-	value []byte
-	// trying says that reads are not to wait for the disk, and missed is the first thing that they lacked.
+	value  []byte
 	prober files.Prober
-	trying bool
-	missed *files.Miss
 	// scanning says that a scan is under way.
 	scanning bool
 
@@ -130,10 +133,6 @@ type State struct {
 		// active lies over frozen, which is being flushed, and that over db.
 		// frozen ends at frozenAt, and outlasts a flush that fails.
 		active, frozen *buffer
-		frozenAt       *header
-		db             *pebble.DB
-		// readers counts the reads of db while it is read-only, and so to be replaced.
-		readers *sync.WaitGroup
 		// segments lies beside db, and is replaced only by one who holds flushing.
 		segments *segment.Set
 		// image, if it is loaded, stands in for db's resident keys. imageBytes is the room that it took when last seen, or tried.
@@ -145,6 +144,10 @@ type State struct {
 		indexBytes int64
 		indexedAt  time.Time
 		indexedFor Demand
+		frozenAt   *header
+		db         *pebble.DB
+		// readers counts the reads of db while it is read-only, and so to be replaced.
+		readers *sync.WaitGroup
 		// seeker is an iterator that no read is using. Opening one costs more
 		// than a lookup, and db's contents change only with a flush. seekers
 		// counts the times that they have been dropped.

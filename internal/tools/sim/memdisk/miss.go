@@ -38,3 +38,6 @@ func (c *Copy) maybeMiss() error {
 	}
 	return nil
 }
+
+// Prefetch implements replica.Cached.
+func (*Copy) Prefetch(int, replica.Use) {}
