@@ -37,3 +37,26 @@ func TestUnsettledMessagesTakeBoundedMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestOwedAboveIsExactWhateverOthersAreOwed(t *testing.T) {
+	var state record.State
+	memory := kv.Memory{}
+	state.Reading(memory)
+	o := Open(&Config{Tables: Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd'}}, 1, &state)
+	state.Writing(memory)
+	var at cellgate.Stamp
+	var owed int64
+	for i := range 2 * RecentMessages {
+		e := Envelope{To: cellgate.Cell(i), Sender: "ann", Amount: [...]int64{1, lot - 1, lot, 5 * lot}[i%4]}
+		if i > 100 && i%3 == 0 {
+			e.Sender, e.Amount = strconv.Itoa(i), 1<<62
+		} else {
+			owed += e.Amount
+		}
+		at.Mark.Position++
+		o.Send(at, e, []byte{1})
+		if o.Owed("ann") != owed || o.OwedAbove("ann", owed) || !o.OwedAbove("ann", owed-1) || o.OwedAbove("bob", 0) || !o.OwedAbove("bob", -1) {
+			t.Fatalf("after %d messages ann is owed %d, want %d, or a limit is judged wrongly", i+1, o.Owed("ann"), owed)
+		}
+	}
+}
