@@ -44,7 +44,8 @@ func (v *visits) add(now time.Duration, id cell.ID, use Use) {
 	if now-v.since > cachedTime {
 		v.fetched, v.since = [cell.Count]Use{}, now
 	}
-	if use &^= v.fetched[id]; use != 0 && v.wanted[id] == 0 {
+	use &^= v.fetched[id]
+	if use != 0 && v.wanted[id] == 0 {
 		v.cells = append(v.cells, id)
 	}
 	v.wanted[id] |= use
