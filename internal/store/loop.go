@@ -271,7 +271,8 @@ func (l *loop) roundDue() bool {
 	case l.starting || l.reading > 0:
 		return false
 	case l.choresOverdue(now):
-		return l.syncEnded.Load() && l.pacer.manyCores
+		// Only one sync goes ahead of them. Each may bring the next, and no connection is read meanwhile.
+		return l.syncEnded.Load() && l.pacer.manyCores && !l.interim
 	}
 	return len(l.backlog) > 0 || l.syncEnded.Load() || now >= l.wakeAt()
 }
