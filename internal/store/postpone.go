@@ -19,14 +19,16 @@ const (
 	maxPostponement, failoverPostponement = 1500 * time.Millisecond, time.Second
 	// Planned moves never have failoverCells of a store's cells moving at once.
 	failoverCells = 8
+	// The requests that a change of epoch has sent back take failoverWake to come again.
+	failoverWake = 150 * time.Millisecond
 )
 
 // postponer decides the store's replica.Postponement. The zero value postpones nothing.
 type postponer struct {
 	age, shortUntil atomic.Int64
 	all             atomic.Bool
-	// steppedAt belongs to the caller of step.
-	steppedAt time.Duration
+	// These belong to the caller of step.
+	steppedAt, failoverUntil time.Duration
 }
 
 // noteRound is told of each round that starts, and when it was due.
@@ -39,12 +41,16 @@ func (p *postponer) noteRound(now, due time.Duration) {
 // step is given how many of the store's cells are moving, and how long it takes to answer a write.
 func (p *postponer) step(now time.Duration, moving int, answerTime time.Duration) {
 	age, passed, all := time.Duration(p.age.Load()), now-p.steppedAt, false
+	short := int64(now) < p.shortUntil.Load()
+	if moving >= failoverCells && short {
+		p.failoverUntil = now + failoverWake
+	}
 	switch {
-	case int64(now) >= p.shortUntil.Load() || answerTime == 0 && moving < failoverCells:
-		age -= 2 * passed
-	case moving >= failoverCells:
+	case now < p.failoverUntil:
 		age = min(age+passed, maxPostponement+failoverPostponement)
 		all = age < maxPostponement+failoverPostponement
+	case !short || answerTime == 0:
+		age -= 2 * passed
 	case answerTime > lateAnswer && age <= maxPostponement:
 		age = min(age+passed, maxPostponement)
 	default:
