@@ -46,8 +46,7 @@ func tuneRuntime(role cell.Role) {
 		if threads.Most > 1 {
 			// Huge pages save a busy store 12% of its CPU (journal/cost-of-waiting.md), but a fault may wait while the kernel gathers one.
 			hugepage.Advise(node.MemoryBytes())
-			// Busy loops hold a thread each. Go would keep a sync or a beat waiting 10 ms for one, where the kernel does not.
-			runtime.GOMAXPROCS(threads.Most*3/2 + 1)
+			threads.FitToLoops()
 		}
 		return // Its loops wake each other only when there is work for them.
 	}

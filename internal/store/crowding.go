@@ -40,6 +40,7 @@ func (s *store) followCrowding(ctx context.Context) {
 		now, total := clock.Now(), threads.CPUTime()
 		useful := usefulLoops(meter.Load(), float64(total-used)/float64(now-then))
 		s.needlessLoops.Store(int64(max(threads.Most-useful, 0)))
+		threads.NoteLoops(useful)
 		then, used = now, total
 	}
 }

@@ -58,6 +58,30 @@ func Needed() int {
 	return onCall.threads
 }
 
+// byLoops is nil unless FitToLoops has been called.
+var byLoops *governor
+
+// FitToLoops is for a process with a loop for each core, which calls NoteLoops several times a second.
+func FitToLoops() {
+	byLoops = &governor{threads: forLoops(Most)}
+	runtime.GOMAXPROCS(byLoops.threads)
+}
+
+// forLoops allows for busy loops holding a thread each. Go would keep a sync or a beat waiting 10 ms for one, where the kernel does not.
+func forLoops(loops int) int { return loops*3/2 + 1 }
+
+// NoteLoops says how many loops can find a core. The collector fills every other thread, and so
+// would leave them only a small part of what the process gets. It is for one goroutine.
+func NoteLoops(loops int) {
+	const calmCalls = 4
+	if byLoops == nil {
+		return
+	}
+	if before := byLoops.threads; byLoops.follow(forLoops(min(loops, Most)), calmCalls) != before {
+		runtime.GOMAXPROCS(byLoops.threads)
+	}
+}
+
 // fitter gives a governor its measurements, and carries out its word.
 type fitter struct {
 	governor
@@ -93,9 +117,13 @@ type governor struct {
 
 // step takes the cores used in an interval, and returns the threads for the next.
 func (g *governor) step(cores float64) int {
-	need := min(max(1+int(math.Ceil((cores-firstShare)/furtherShare)), g.least), g.most)
+	return g.follow(min(max(1+int(math.Ceil((cores-firstShare)/furtherShare)), g.least), g.most), calmIntervals)
+}
+
+// follow meets a greater need at once, and a lesser one once it has lasted for so many calls.
+func (g *governor) follow(need, calmCalls int) int {
 	g.calm, g.peak = g.calm+1, max(g.peak, need)
-	if need >= g.threads || g.calm == calmIntervals {
+	if need >= g.threads || g.calm == calmCalls {
 		g.threads, g.calm, g.peak = g.peak, 0, 0
 	}
 	return g.threads
