@@ -2,7 +2,6 @@ package storage
 
 import (
 	"encoding/binary"
-	"encoding/hex"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -28,8 +27,10 @@ import (
 // BenchmarkHistory grows one copy's history by transfers, with the memory that it would have in a full store, and
 // then reads it. Use -benchtime=10000000x. It reports, for each transfer:
 //
-//	background-ns   CPU of flushes, compactions, merges and indexing
-//	written-B       what those write; the log is not counted
+//	worker-ns       CPU of logging and applying its entries, and of making them up
+//	background-ns   CPU of writing the log, and of flushes, compactions, merges and indexing
+//	written-B       what those write, and each part of that by itself: see meter
+//	padding-B       what syncs add, since they write whole pages
 //	stored-B        what stays on the disk
 //
 // It also gives the time to load the state at a start, its memory, and the longest pause of a worker,
@@ -37,25 +38,29 @@ import (
 // Their times are with the kernel's cache full, and with it emptied.
 func BenchmarkHistory(b *testing.B) {
 	for _, shape := range []struct {
-		name                string
-		accounts, flushEach int
-		memory              int64
+		name                          string
+		accounts, flushEach, syncEach int
+		memory                        int64
+		keys                          keyForm
 	}{
-		{"peak", 156_000, 15_000, 32 << 20},
-		{"calm", 156_000, 1_000, 32 << 20},
-		{"tenfold", 1_600_000, 50_000, 256 << 20},
+		{"peak", 156_000, 15_000, 16, 32 << 20, hexKeys},
+		{"calm", 156_000, 1_000, 2, 32 << 20, hexKeys},
+		{"tenfold", 1_600_000, 50_000, 64, 256 << 20, hexKeys},
+		{"client", 156_000, 15_000, 16, 256 << 20, clientKeys},
+		{"load", 156_000, 15_000, 16, 256 << 20, loadKeys},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
-			dir, w := b.TempDir(), newTransfers(shape.accounts)
+			dir, w, disk := b.TempDir(), newTransfers(shape.accounts, shape.keys), &meter{FS: vfs.Default}
 			seedState(b, vfs.Default, dir, 1, w.seed)
 			began := time.Now()
-			e, err := Open(dir, Options{MemoryBytes: shape.memory, Schema: transferSchema, AccessHints: kv.AccessHints{Resident: "ac"}})
+			e, err := Open(dir, Options{FS: disk, LogBytes: 256 << 20, MemoryBytes: shape.memory, Schema: transferSchema, AccessHints: kv.AccessHints{Resident: "ac"}})
 			must(b, err)
 			defer e.Close()
 			e.States().Expect(1, state.ReadNow)
 			await(b, func() bool { return !e.States().Cold()[1] })
 			loading := time.Since(began)
-			w.grow(b, e, shape.flushEach)
+			w.grow(b, e, shape.flushEach, shape.syncEach)
+			disk.report(b, e.Stats().LogWrittenBytes)
 			b.ReportMetric(float64(loading.Milliseconds()), "load-ms")
 			b.ReportMetric(float64(e.Stats().ImageBytes)/float64(shape.accounts), "resident-B/account")
 			w.measureReads(b, &e.copies[1], func() { dropCaches(b, dir) })
@@ -68,6 +73,8 @@ var transferSchema = kv.Schema{AppendOnly: "k", Numbered: "l"}
 // transfers makes entries with the shapes and sizes of the wallet's. Two in ten go to busy accounts, by Zipf's law.
 type transfers struct {
 	rng      *rand.Rand
+	keys     keyForm
+	cursors  [cell.Count][]byte
 	ids      []string
 	versions []uint64
 	at       cell.Mark
@@ -76,8 +83,21 @@ type transfers struct {
 	entries  [3]cell.Entry
 }
 
-func newTransfers(accounts int) *transfers {
-	w := &transfers{rng: rand.New(rand.NewPCG(1, 2)), versions: make([]uint64, accounts), at: cell.Seeded}
+// keyForm is a kind of idempotency key: a prefix, and so many letters at random.
+type keyForm struct {
+	prefix, letters string
+	length          int
+}
+
+// The last two are like those of package client, and of `cellgate load`.
+var (
+	hexKeys    = keyForm{"", "0123456789abcdef", 32}
+	clientKeys = keyForm{"", "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", 26}
+	loadKeys   = keyForm{"hq0c2k9x1s-", "0123456789abcdefghijklmnopqrstuvwxyz", 6}
+)
+
+func newTransfers(accounts int, keys keyForm) *transfers {
+	w := &transfers{rng: rand.New(rand.NewPCG(1, 2)), keys: keys, versions: make([]uint64, accounts), at: cell.Seeded}
 	for i := range accounts {
 		w.ids = append(w.ids, "user-"+strconv.Itoa(i*256+w.rng.IntN(256)))
 	}
@@ -121,7 +141,11 @@ func (w *transfers) lineKey(i int, version uint64) []byte {
 }
 
 func (w *transfers) newKey() []byte {
-	return hex.AppendEncode(nil, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, w.rng.Uint64()), w.rng.Uint64()))
+	key := append(make([]byte, 0, len(w.keys.prefix)+w.keys.length), w.keys.prefix...)
+	for range w.keys.length {
+		key = append(key, w.keys.letters[w.rng.IntN(len(w.keys.letters))])
+	}
+	return key
 }
 
 func (w *transfers) put(e *cell.Entry, key, old, value []byte) {
@@ -129,31 +153,34 @@ func (w *transfers) put(e *cell.Entry, key, old, value []byte) {
 	w.tally.Change(key, old, value)
 }
 
-func (w *transfers) post(e *cell.Entry, i int, key, message []byte) {
+func (w *transfers) post(e *cell.Entry, i, other int, key, message []byte) {
 	_, old := w.account(i)
 	w.versions[i]++
 	id, value := w.account(i)
 	w.put(e, id, old, value)
-	line := appendNumbers(nil, 3, w.rng.Uint64N(1e4), 1e6+w.rng.Uint64N(1e5), 1.8e15+uint64(w.at.Position)*3001, 32)
-	w.put(e, w.lineKey(i, w.versions[i]), nil, slices.Concat(line, key, []byte{13}, []byte(w.ids[w.pick()]), message))
+	line := appendNumbers(nil, 3, w.rng.Uint64N(1e4), 1e6+w.rng.Uint64N(1e5), 1.8e15+uint64(w.at.Position)*3001, uint64(len(key)))
+	w.put(e, w.lineKey(i, w.versions[i]), nil, slices.Concat(line, key, []byte{13}, []byte(w.ids[other]), message))
 }
 
 // next returns the debit, credit and settlement that one transfer brings a cell, on average.
 func (w *transfers) next() []cell.Entry {
-	payer, key := w.pick(), w.newKey()
+	payer, payee, key := w.pick(), w.pick(), w.newKey()
 	id := record.Ascending.Append([]byte("o\x01\x02"), uint64(w.at.Position))
-	message := slices.Concat([]byte(w.ids[payer]), []byte(w.ids[payer]), key)
+	message := kv.Changes{}.Add([]byte(w.ids[payer]), []byte(w.ids[payee])).Add(key, id[len(id)-1:]) // The last stands for the amount.
 	for i := range w.entries {
 		e := &w.entries[i]
 		e.Epoch, e.Changes, w.at = 2, e.Changes[:0], cell.Mark{Epoch: 2, Position: w.at.Position + 1}
 		w.tally.Reset()
 		switch i {
 		case 0:
-			w.post(e, payer, key, id[2:])
+			w.post(e, payer, payee, key, id[2:])
 			w.put(e, append(w.rowsKey('k', payer), key...), nil, appendNumbers(nil, w.versions[payer], 0))
 			w.put(e, id, nil, message)
 		case 1:
-			w.post(e, w.pick(), w.newKey(), nil)
+			w.post(e, w.pick(), w.pick(), w.newKey(), nil)
+			from, cursor := w.rng.IntN(cell.Count), appendNumbers(nil, 2, w.rng.Uint64N(1<<24))
+			w.put(e, []byte{'c', byte(from)}, w.cursors[from], cursor)
+			w.cursors[from] = cursor
 		default:
 			w.put(e, id, message, nil)
 		}
@@ -162,18 +189,25 @@ func (w *transfers) next() []cell.Entry {
 	return w.entries[:]
 }
 
-func (w *transfers) grow(b *testing.B, e *Engine, flushEach int) {
+func (w *transfers) grow(b *testing.B, e *Engine, flushEach, syncEach int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	background := func() time.Duration { return processorTime(b) - timeOf(b, syscall.RUSAGE_THREAD) - collectorTime() }
-	began, written, stored := background(), writtenKiB(b), e.Stats().TableBytes
+	began, worked, stored := background(), timeOf(b, syscall.RUSAGE_THREAD), e.Stats().TableBytes
 	var longest time.Duration
-	for n := 1; b.Loop(); n++ {
+	for n, syncAt := 1, 0; b.Loop(); n++ {
 		entries, at := w.next(), time.Now()
+		e.copies[1].Append(w.at.Position-2, entries[:1])
+		e.copies[1].Append(w.at.Position-1, entries[1:]) // A settlement waits for company.
 		must(b, e.copies[1].Apply(entries, w.at))
 		longest = max(longest, time.Since(at))
+		if n >= syncAt {
+			must(b, e.log.Sync())
+			syncAt = n + syncEach/2 + w.rng.IntN(syncEach+1)
+		}
 		if n%flushEach == 0 {
 			e.Flush()
+			e.copies[1].Trim(w.at.Position)
 		}
 	}
 	e.Flush()
@@ -182,7 +216,7 @@ func (w *transfers) grow(b *testing.B, e *Engine, flushEach int) {
 	}
 	b.ReportMetric(longest.Seconds()*1000, "longest-apply-ms")
 	b.ReportMetric(float64(background()-began)/float64(b.N), "background-ns")
-	b.ReportMetric(float64(writtenKiB(b)-written)*1024/float64(b.N), "written-B")
+	b.ReportMetric(float64(timeOf(b, syscall.RUSAGE_THREAD)-worked)/float64(b.N), "worker-ns")
 	b.ReportMetric(float64(e.Stats().TableBytes-stored)/float64(b.N), "stored-B")
 }
 
