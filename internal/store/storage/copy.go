@@ -67,22 +67,15 @@ func (c *Copy) writeLocked(o op) replica.Ticket {
 	return ticket
 }
 
-type encoder struct {
-	codec.Coder
-	packed []byte
-}
-
 // encoders are shared by all copies, and so stay in the processor's cache.
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
+var encoders = sync.Pool{New: func() any { return new(codec.Coder) }}
 
 func (c *Copy) queueLocked(o *op) (wal.Addr, replica.Ticket) {
 	o.cell = c.id
-	w := encoders.Get().(*encoder)
-	w.Coder = codec.Writer(w.Buffer()[:0])
-	o.code(&w.Coder)
-	var record []byte
-	record, w.packed = pack(w.packed, w.Buffer())
-	at, ticket := c.engine.log.Append(record)
+	w := encoders.Get().(*codec.Coder)
+	*w = codec.Writer(w.Buffer()[:0])
+	o.code(w)
+	at, ticket := c.engine.log.Append(w.Buffer())
 	if cap(w.Buffer()) <= maxScratchBytes {
 		encoders.Put(w)
 	}

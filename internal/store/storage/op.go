@@ -1,11 +1,7 @@
 package storage
 
 import (
-	"bytes"
 	"math"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -29,13 +25,7 @@ const (
 	// opMove is like opAppend, on a second log that is being built from the
 	// first so that old segments can go. One with no entries starts it afresh.
 	opMove
-	// opPacked is followed by another op, as a block of S2.
-	opPacked
 )
-
-// Only ops between these sizes are packed. A payment's entry names its account and its key several times over.
-// Smaller ones repeat too little, and packing a larger one would hold up the worker.
-const minPackedBytes, maxPackedBytes = 160, 64 << 10
 
 // op is one record of the write-ahead log. It names the entry beneath its own,
 // so it makes sense when the segments before it are gone.
@@ -69,34 +59,9 @@ func codeEntry(c *codec.Coder, e *cell.Entry) {
 	codec.Bytes(c, &e.Digest)
 }
 
-// pack returns the record for an encoded op, and buf for another use. The record is that op, or lies in buf.
-func pack(buf, encoded []byte) (record, _ []byte) {
-	if len(encoded) < minPackedBytes || len(encoded) > maxPackedBytes {
-		return encoded, buf
-	}
-	buf = slices.Grow(append(buf[:0], byte(opPacked)), s2.MaxEncodedLen(len(encoded)))
-	if n := 1 + len(s2.Encode(buf[1:cap(buf)], encoded)); n < len(encoded) {
-		return buf[:n], buf
-	}
-	return encoded, buf
-}
-
-func unpack(record []byte) ([]byte, error) {
-	block, packed := bytes.CutPrefix(record, []byte{byte(opPacked)})
-	if !packed {
-		return record, nil
-	} else if n, err := s2.DecodedLen(block); err != nil || n > maxPackedBytes {
-		return nil, codec.ErrMalformed
-	}
-	return s2.Decode(nil, block)
-}
-
-// decodeOp reads an op whose entries may point into the record.
-func decodeOp(record []byte) (o op, _ error) {
-	data, err := unpack(record)
-	if err != nil {
-		return o, err
-	}
+// decodeOp reads an op whose entries point into data.
+func decodeOp(data []byte) (op, error) {
+	var o op
 	c := codec.Reader(data)
 	o.code(&c)
 	switch o.kind {
