@@ -70,6 +70,7 @@ type Machine interface {
 //
 // They can ignore errors, and must leave the Machine as it was. Changes to their Tx are dropped, and only
 // read the rows that they would replace. So the surest way to preload a write is a dry run of it.
+// OutboxBatch is tried in the same way, and so must change nothing either.
 type Preloader interface {
 	// These come before Execute, Receive, Settle and a TimedMachine's Fire.
 	Preload(tx kv.Tx, at Stamp, command []byte)

@@ -137,3 +137,54 @@ func TestBacklogsDrainNoFasterThanThePairCommits(t *testing.T) {
 		t.Errorf("afterwards %d were sent, and %d to the last cell", total, least)
 	}
 }
+
+// diskDebtor is a debtor with one backlog, which reads a row for each message. A batch has a byte for each.
+type diskDebtor struct {
+	*debtor
+	sent *int
+}
+
+func (d diskDebtor) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return d, nil }
+func (diskDebtor) Destinations(_ cell.Position, visit func(cell.ID))         { visit(otherCell) }
+
+func (diskDebtor) OutboxBatch(state kv.Reader, _ cell.ID, _ cell.Position, maxRead int) (batch []byte, read int, err error) {
+	for ; read < min(maxRead, batchSize) && err == nil; read++ {
+		_, err = state.Get([]byte("row"))
+		batch = append(batch, 1)
+	}
+	return batch, read, err
+}
+
+func (d diskDebtor) Send(to msg.Addr, m msg.Message) {
+	if p, ok := m.(*msg.OutboxBatch); ok {
+		*d.sent += len(p.Body)
+	}
+	d.debtor.Send(to, m)
+}
+
+func TestABacklogIsSentAsFarAsItIsInMemory(t *testing.T) {
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	d, disk, sent := &debtor{store: s.stores[0], state: cell.Serving}, &memdisk.Disk{}, 0
+	d.disk, d.group = disk, replica.NewGroup(s.now, d.self, diskDebtor{d, &sent}, []replica.Stored{disk.Stored(theCell)})
+	s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\ntell a b")
+	drain := func() int {
+		sent = 0
+		for range 40 {
+			for _, r := range d.acks {
+				d.group.Step(s.now, msg.To(d.self.Store), r)
+			}
+			d.acks = nil
+			s.run(50 * time.Millisecond)
+		}
+		return sent
+	}
+	drain()
+	reads := 0
+	disk.Copy(theCell).Misses = func() bool { reads++; return reads == 100 }
+	if n := drain(); n < 90 || n >= 100 || len(d.reads) != 1 {
+		t.Fatalf("%d messages were sent, with %d reads under way", n, len(d.reads))
+	}
+	if d.endReads(nil); drain() < batchSize {
+		t.Errorf("after the read, %d messages were sent", sent)
+	}
+}

@@ -205,3 +205,19 @@ func (c *Copy) readLog(w *coldWork, from, to cell.Position, maxBytes int) (entri
 	w.tries = 0
 	return entries, err
 }
+
+// preloadBacklog returns how many of the next messages for a cell, up to maxRead, can be read without waiting for the disk.
+func (h *home) preloadBacklog(to cell.ID, maxRead int) int {
+	w, read := &h.backlog.cold, 0
+	switch {
+	case maxRead == 0 || h.preloader == nil || !h.disk.MayMiss():
+	case w.waits():
+		return 0
+	case !h.warmWork(w, func() { _, read, _ = h.machine.OutboxBatch((*loader)(&h.tx), to, h.sendable(), maxRead) }):
+		maxRead = max(read-1, 0)
+	}
+	if maxRead > 0 && read > 0 {
+		w.tries = 0
+	}
+	return maxRead
+}

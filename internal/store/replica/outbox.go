@@ -81,6 +81,7 @@ type backlogPace struct {
 	// outBytes is the sum of out.
 	out      []drain
 	outBytes int
+	cold     coldWork
 }
 
 // endDrains forgets the batches that count no longer.
@@ -194,6 +195,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	if retry || stuck {
 		maxRead = min(maxRead, 1) // A cell that takes nothing must not use up the others' share.
 	}
+	maxRead = h.preloadBacklog(to, maxRead)
 	h.tx.begin(h.log.last() + 1)
 	h.tx.state, h.witness.unproven = &h.witness, false
 	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.sendable(), maxRead)
