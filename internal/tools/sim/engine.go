@@ -49,7 +49,7 @@ type engineHost struct {
 	// promises is by cell, and nil if the files owe nothing.
 	promises []promise
 	// planted has the rows that have been made wrong.
-	planted []state.WrongRow
+	planted []plantedRow
 	// life is nil while the process is down.
 	life *engineLife
 }

@@ -11,6 +11,12 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
+type plantedRow struct {
+	state.WrongRow
+	// buffered says that a write buffer had the row, or its deletion, just afterwards.
+	buffered bool
+}
+
 // plantRow makes a row go wrong in a real engine, and leaves its model right. As with a damaged file, only one store has these in a run.
 func plantRow(w *world, n *node) (string, func()) {
 	s, h := cmp.Or(w.rotten, w.storeNear(n)), pick(w, w.histories...)
@@ -27,25 +33,25 @@ func plantRow(w *world, n *node) (string, func()) {
 		return "", nil
 	}
 	kind += map[bool]string{true: " on disk", false: " in memory"}[row.OnDisk]
-	s.engine.planted = append(s.engine.planted, row)
+	s.engine.planted = append(s.engine.planted, plantedRow{row, s.engine.life.States().Current(h.id).HasBuffered(key)})
 	w.count("engine: rows " + kind)
 	return fmt.Sprintf("%q of cell %d on %s is %s", key, h.id, s.Name, kind), nil
 }
 
 // mayMisread reports whether the engine cannot know that an answer which it has not proven is wrong. The protocol must then catch it.
 func (c *engineCopy) mayMisread(key, got []byte) bool {
-	return c.store.falsified && (got == nil || slices.ContainsFunc(c.host.planted, func(r state.WrongRow) bool {
+	return c.store.falsified && (got == nil || slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
 		return !r.Altered && bytes.Equal(r.Key, key) && bytes.Equal(r.Value, got)
 	}))
 }
 
-// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged in a write buffer.
+// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged or deleted in a write buffer.
 func (c *engineCopy) onlyAnAuditShows(key []byte) bool {
-	return slices.ContainsFunc(c.host.planted, func(r state.WrongRow) bool {
+	return slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
 		if wallet.Schema.IsAppendOnly(key[0]) {
 			return !r.Altered && bytes.Equal(r.Key, key) && r.OnDisk
 		}
-		return !r.Altered && bytes.Equal(r.Key, key) && !r.OnDisk && r.Value != nil
+		return !r.Altered && bytes.Equal(r.Key, key) && !r.OnDisk && (r.Value != nil || r.buffered)
 	})
 }
 

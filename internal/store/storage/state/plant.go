@@ -78,3 +78,11 @@ func (s *State) plantInMemory(p pair) {
 		s.folder.buffered.Add(b.bytes - s.buffered.Swap(b.bytes))
 	}
 }
+
+// HasBuffered reports whether a write buffer has a row, or its deletion. One that Plant has put there passes for an entry's.
+func (s *State) HasBuffered(key []byte) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_, found := s.newerLocked(key, hashOf(key))
+	return found
+}
