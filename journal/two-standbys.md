@@ -1,7 +1,7 @@
 # Two standbys, and moves that widen and then switch
 
 **Modelled, and not built.** The product has one standby, and its planned moves seal first and fall back on joint service.
-The rules below are in [the model](../spec/README.md#not-built-two-standbys-and-widening), each with a mutant. No time or cost of the product here is measured.
+The rules below are in [the model](../spec/README.md#not-built-two-standbys-and-widening), each with a mutant. The conclusion is to build two standbys, with [a simpler move](#a-simpler-move) than widening.
 
 ## The problem
 
@@ -62,38 +62,85 @@ These were foreseen, and the mutants confirm them:
 | Option | Verdict |
 |---|---|
 | Commit on two of three | Loses a write if those two are wiped, and needs two reports for each failover. It also bends the first promise. |
-| Keep joint service, and extend it to sets | Not modelled. It would wait for up to six stores, and keep both known issues. |
+| Keep joint service, and extend it to sets | Passed over at first, and [later preferred](#a-simpler-move). |
 | Switch straight to `open` | The first idea. It breaks `stale-applied` in eight steps, and the record cannot name a marker that does not exist yet. |
-| **Switch to a plan that serves, and promote afterwards** | Chosen. The invariants and five states stand, the marker is known at `promoted`, and the old marker is a sound floor until then. |
+| **Switch to a plan that serves, and promote afterwards** | Chosen for widening. The invariants and five states stand, the marker is known at `promoted`, and the old marker is a sound floor until then. |
 | Change only standbys without a seal or a marker | Not modelled. It would leave no write in doubt, and a lost standby of two might need no failover. It is a second mechanism, so measure the first before adding it. |
 | Switch to an incoming store that has only a tail | `widened-complete`: the others trim, and one bad disk then loses a write. A failover may still take a tail, since it keeps the base. |
 | A separate small model | It would have lacked tails, snapshots, disputes and held writes. Instead the pair became a list. The old searches and walks give the same counts of states and steps as before. |
 
+## Leaps, forces, cuts and audits
+
+These were modelled second. Adding leaps showed [two lost writes in the product](bugs/leap-beside-a-joint-plan.md), and that the first rules for widening were not enough:
+
+| First belief | Counterexample | Rule |
+|---|---|---|
+| The home's report is enough for a switch | A set of three narrows, and only the home has either record. It is missing at a leap, which keeps all three. It later commits with one standby. | `widened-each` |
+| A switch does nothing at one store, so halting another of its set will do | A backup has a switch that was never committed. The old home alone has the record that took its place, and commits on its standby's earlier answer. The leap's set lacks that write. | `widened-waits`, `widened-halts-old` |
+| The old home passes the backup's cut on with its release | The next home may wait the lease out instead. And if the switch is then given up, the record's marker is still the old one. | `switch-term`, `switch-remembered` |
+
+Sets of three needed only loops for skipped logs, forces and joint service. Audits needed more:
+
+- A tail that takes the home's word can commit a wrong write which the other standby would have refused. So it waits for that standby (`peer-first`).
+- `hearRefusal` passes over a position that the standby has acknowledged. With two, that must mean the one that refuses (`either-refuses`).
+- `Append.Upheld` makes any standby that refuses stand down. The home has audited only one's table, and may be wrong about the other's (`upheld-refuser`).
+
+## What one standby does today
+
+These are from the simulator: five sites, the reference network, and a cell for each of the 60 placements. Snapshots never finish, as for large cells. Steps take no time, so load is not measured.
+
+**A second site.** `BenchmarkSecondSite` loses each of the 20 ordered pairs, once. The share of cells that close:
+
+| Time since the first loss | 0 | 0.25 s | 0.5 s | 1 s | 2 s |
+|---|---|---|---|---|---|
+| Partitioned, or unable to send | 10% | 6.5% | 0 | 0 | 0 |
+| Killed | 10% | 6.75% | 0 | 0 | 0 |
+| Unable to receive | 10% | 10% | 10% | 0 | 0 |
+
+The other cells' outage was 0.5 s at the median, and 0.87 s at most. With sites that cannot receive it was 1.2 s, and up to 2.9 s if they were lost 0.25 or 0.5 s apart. A second standby would not shorten that.
+A first reading of over 2 s for every kind came from the rig, whose probes were the simulator's unruly callers.
+
+**Links.** Nothing holds a site's partitions against it until it is joined to no quorum. With a's links to c and e lost, 4 of the 12 new pairs keep a.
+Nine one-way partitions 0.35 s apart, which leave a and d apart from the rest, close 4 to 7 cells in five seeds. One or two of those began with a member at a surviving site. Both cases have a test that is expected to fail.
+A cure would add a reason to `health.Verdict` and a cost to `fitness`, and leaves the commit path alone. It may not be enough for the nine: the first partition blames neither end, so a pair chosen then must move again.
+
+**A planned move.** Over 60 moves, with a write every 10 ms from each site, the longest write took 0.24 to 0.25 s at the median, by kind of move, and 0.33 s at most. That is 90 to 112 ms more than its gateway's longest before or after, and 168 at most.
+
+## A simpler move
+
+That added time is about one whole write. The writes in flight at the seal are bounced, and run again. Widening does not prevent that. A **drain** does: the old home turns new requests away, and answers the others before it seals. Any store may take a record late, so a drain needs no rule.
+
+Joint service already waits for both sets. If a planned move began it at once, it would wait for no promotion either. By arithmetic on the round trips, a move then adds, at the median and at most:
+
+| | As it is | With a drain |
+|---|---|---|
+| Today | 120, 170 ms | 105, 170 |
+| Widen, then switch | 90, 180 | 80, 160 |
+| Joint service at once | 110, 170 | 80, 130 |
+
+None keeps within the longest round trip, 90 ms, in every case. Widening takes 25 rules, and today's move must stay for a cell that is open, or whose home runs an earlier release.
+It also gives up joint service for an unplanned plan that loses the quorum.
+Joint service takes one more rule to trim and feed a spare: the old set must have served (`joint-served`), or no complete copy reaches what is left. **So build that, and not widening.** Two standbys need neither, since any plan can change a set's size.
+
 ## What the model does not show
 
-- **Time.** "One round trip more" and "within 1 s" need the simulator and a lab. A write that is in flight at the switch is in doubt, and its gateway sends it again, so that write may pay more.
-- **[A move that only gateways have heard of](bugs/only-gateways-hear-of-a-move.md)** is not cured by widening alone. Members now give gateways a route only once a store has reported the record. The old home serves until then, and afterwards answers with the new route.
-- **A controller that has lost records.** `Leap.mayBePromoted` takes a set to change only when its markers are on disk. A widened record may now have a successor that one store of the next set can act on. This is the riskiest part that is left.
-  `Dispatcher.checkStamp` likewise takes it that one of the pair knows of any later epoch that serves. So keep one old member in every next set.
-- **`force`, the backup's cuts, and audits among three.** `spec/audit` still has one standby and a spare.
-- **More bad disks than a set bears.** A set of two bears one, and so does a set of three until it has served. A cell also stays closed if its only surviving member is a tail.
-- **Every state of a move and a failover together.** That search did not finish in 10 GB. One from just after a switch did, and walks cover the rest. They are weak on a long chain of faults: three mutants escaped them, which is why searches now have openings.
+- **Time and load.** In particular, a lost site gives three cells in five a tail to fill, and they trim no log meanwhile.
+- **[A move that only gateways have heard of](bugs/only-gateways-hear-of-a-move.md).** What is left of that needs a false verdict, and neither design cures it.
+- **A force's promotion,** and a lost record that only a lost disk had acted on.
+- **More bad disks than a set bears.** A set of two bears one, and so does a set of three until it has served. A cell also stays closed if no complete copy reaches its only surviving member.
+- **Every state of a move and a failover together,** or of two leaps. Searches from openings and walks cover those. Walks are weak on a long chain of faults: 3,000 passed with a lost write in the rules of leaps, which a search from an opening then showed in ten steps.
 - More than three followers at once, so a set of three brings in one store at a time.
 
 ## A plan for building it
 
-Each step leaves main whole. Nothing of two standbys can be reached before step 7, and steps 1 to 4 are worth having alone. Packages are under `internal`, and those of the controller under `controller/failover`.
-Each rule gets its line in `tools/sim/mutate/mutants.txt` in the step that builds it.
+Step 1 comes first, and the others can go side by side. Nothing can be reached until the planner picks a second standby. Packages are under `internal`, and those of the controller under `controller/failover`.
 
-| Step | Changes | Shown by |
-|---|---|---|
-| 1. Lists of one | `protocol/cell`: `Record`, `Plan` and `Route` get `Standbys` and `Members`. `store/replica`: `home.standby` becomes a list of senders, each with its lease and boot id; `flush`, `acked`, `ackedEarlier`, `confirmed`, `pulse`, `ready` and `describe` take the least. `rules`: `LogSources`, `latestLogs`, `CaughtUp`, `base`, `Forced`, `ToVouchFor` and `Undecided` loop. So do `health.PairFault` and `PairBroken`. | No trace changes. The benchmark is level. |
-| 2. Formats | `CodeRecord` and `CodeRoute` carry the lists, a next set and the switch. `msg.HomeReport` has a view of each follower, and says when the cell may switch. `msg.Report` has the marker beside `Last`, and `Copy.marker` remembers it, since `markerInLog` is wrong after a trim. | Released folders, snapshots and archives open. |
-| 3. Stores can widen and switch | `Record.Names`, `Copy.takeRoles`, `home.enterEpoch` and `resume` for incoming stores; `signal` reports at once. `joinPlan`, `home.flush`, `fence`, `trimLimit` and `feedSpare` treat a switched plan as serving. At `seal` the old home sends its release, with the cut that `follower.back` passes on today. | A trace for each rule. No controller makes such records yet. |
-| 4. Moves use it | New `rules.Widen` and `rules.Switch`. `placement.startMove` widens; `MaybeTend` switches, or gives up when an incoming store is quiet. Widen only to a spare that is level, as writes wait for it. `Leap.promotable`, `mayBePromoted` and `Unhalted` count next sets. `CaughtUp` makes a source outside the set wait. `gateway/route` stamps a switched plan's own epoch, and its route is held back. Delete `replica/joint.go`, `sim/joint.go`, the `Joint` fields and `spec/joint.go`. | Both known issues' tests pass. The longest write of a move, old against new. |
-| 5. Stores bear two standbys | `log.pass` waits for both. `hearRefusal`, `maybeSettle` and `checkOwn` take either. `askPair` and `checkStamp` ask each member. Extend `spec/audit` first. | Traces with sets of three. |
-| 6. The planner | `place.Placement` keeps three stores, and the setting makes its spare a standby. `bestPlan`, `bestStandby` and `NextSpare` take three sites that reach each other, or else two. `chore` and `step` widen again. A set of three needs a spare for as long as a move fills one. | The simulator draws the setting, changes it, and loses any two sites. |
-| 7. Users | `standbys` in `node/config`, which needs five sites, or four in a region; `lab up --standbys`; `standbys` in the status, and a finding for a cell on two sites; the manual. | Drills of all ten pairs. Both settings timed on the same traffic. |
+| Step | Changes |
+|---|---|
+| 1. Types | Records are compared whole, so they take no slice. `Record`, `Plan`, `Route`, `HomeReport` and `Event` gain `Second`, and the first two a `Set`. `CodeRecord` has a new flag for it. Under the setting, a target's spare means its second standby. |
+| 2. Stores | `home.standby` becomes a list, each with its lease. `flush`, `confirmed` and `ready` take the least. A dispute names its sender. Joint service takes all of both sets. |
+| 3. Rules and failovers | `rules` and `health` loop over the set. `bestPlan` adds a second standby if a sound one exists, and `NextSpare` keeps the whole copy that drops out. |
+| 4. The planner and users | A short `step` for sets of three, which brings a store in as a fourth copy. The setting, the status, a finding for a cell on two sites, and `checkStamp`. |
+| 5. Moves and tests | Joint service at once, the drain, and trimming, with the marker kept in `Copy`. The simulator draws the setting and spoils two disks. Drills of all ten pairs. |
 
-Step 4 has a price. Joint service also carries an unplanned plan through the loss of the quorum, if the whole old pair can still be reached, as after a false alarm. Such a cell would wait for the controller.
-Count those in the simulator before deleting it.
+**A released node drops a field that it does not know, and passes the record on.** A home would then commit on two disks while the controller trusts a third. So no set of three may be planned until every member and store has the configuration that asks for it.
