@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -203,7 +204,21 @@ func (s *State) create() (db *pebble.DB, err error) {
 	if err != nil {
 		return nil, err
 	}
-	return openDatabase(s.path(), s.options())
+	o := s.options()
+	if err := markFormat(s.fs, s.path(), o.FormatMajorVersion); err != nil {
+		return nil, err
+	}
+	return openDatabase(s.path(), o)
+}
+
+// markFormat has Pebble create a folder's database in a format. Left to itself it would
+// begin with its oldest, and make a file and two syncs for each later one.
+func markFormat(fs vfs.FS, path string, format pebble.FormatMajorVersion) error {
+	marker, _, err := atomicfs.LocateMarkerInListing(fs, path, "format-version", nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Move(format.String()), marker.Close())
 }
 
 // reopenToWrite checks the manifest first, because opening for writing deletes the
