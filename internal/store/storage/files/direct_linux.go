@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"io"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +53,22 @@ type window struct {
 	bytes []byte
 }
 
+// windows are used again, since most files are smaller, and new memory costs more than reading those.
+var windows = sync.Pool{New: func() any { return (*[windowBytes]byte)(aligned(windowBytes)) }}
+
+func (w *window) free() {
+	if w.bytes != nil {
+		windows.Put((*[windowBytes]byte)(w.bytes[:windowBytes]))
+	}
+	*w = window{}
+}
+
+func (d *directFile) Close() error {
+	d.latest.free()
+	d.other.free()
+	return d.File.Close()
+}
+
 func (w *window) has(offset int64) bool { return w.at <= offset && offset < w.at+int64(len(w.bytes)) }
 
 func (d *directFile) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -73,7 +90,7 @@ func (d *directFile) ReadAt(p []byte, offset int64) (n int, err error) {
 // fill moves a window to an offset.
 func (d *directFile) fill(w *window, offset int64) error {
 	if w.bytes == nil {
-		w.bytes = aligned(windowBytes)
+		w.bytes = windows.Get().(*[windowBytes]byte)[:]
 	}
 	w.at = offset - offset%sectorBytes
 	n, err := d.File.ReadAt(w.bytes[:windowBytes], w.at)
