@@ -21,6 +21,9 @@ import (
 // usualTurns is about how many turns a worker's usual time is taken from.
 const usualTurns = 8
 
+// While no cell is moving, a report takes less time than reading the clock. So reportsTogether share one reading.
+const reportsTogether = 16
+
 // A store has workersPerCore, so that a loop which has run out of work finds some that another has not begun.
 const workersPerCore, maxWorkers = 3, 64
 
@@ -65,6 +68,7 @@ type worker struct {
 	batch       []arrival
 	queue       admission.Queue
 	heard       uint64
+	reports     int
 	prefetcher  state.Prefetcher
 	keys        kv.Changes
 	// work counts each cell's since the last tick.
@@ -294,7 +298,10 @@ func (w *worker) Learned(r cell.Record) {
 
 // Report implements replica.Host.
 func (w *worker) Report(r msg.Report) {
-	w.noteProgress()
+	if w.reports%reportsTogether == 0 || w.pacer.hurrying.Load() {
+		w.noteProgress()
+	}
+	w.reports++
 	w.controlPlane.report(r)
 	w.noteDispute(r.Cell, r.Home != nil && r.Home.Disputed)
 }
