@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -11,11 +12,12 @@ import (
 
 // waitingRead is a read that arrived while the home had no lease. after is the Seq of the last Append sent
 // before it. An answer to any later Append proves that this copy was still the home after the read
-// arrived.
+// arrived. So does a lease that covers the time at, even if it has run out on its way here.
 type waitingRead struct {
 	envelope
 	request *msg.Request
 	after   uint64
+	at      time.Duration
 }
 
 // read answers from the applied state. The state cannot change during the call,
@@ -29,7 +31,7 @@ func (h *home) read(l envelope, r *msg.Request) {
 	case len(h.reads) >= maxWaitingReads:
 		h.fail(l.from, r.ID, msg.Overloaded)
 	default:
-		h.reads = append(h.reads, waitingRead{l, r, h.seq})
+		h.reads = append(h.reads, waitingRead{l, r, h.seq, h.now})
 	}
 }
 
@@ -95,12 +97,14 @@ func (h *home) succeeded(from msg.Addr, r *msg.Request, result []byte, err error
 
 // confirmed takes the standby's answer to a probe.
 func (h *home) confirmed(m *msg.Ack) {
-	h.lease = max(h.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
+	if m.Lease > 0 { // A joint read is confirmed by no one store's answer.
+		h.lease = max(h.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
+	}
 	seen := m.Seq
 	if h.joint != nil {
 		seen = h.joint.seen()
 	}
-	for len(h.reads) > 0 && (h.reads[0].after < seen || h.now < h.lease) {
+	for len(h.reads) > 0 && (h.reads[0].after < seen || h.reads[0].at < h.lease) {
 		r := h.reads[0]
 		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
 		h.query(r.envelope, r.request)
