@@ -78,9 +78,8 @@ type Log struct {
 	dir vfs.File
 	// spares names files whose blocks are allocated and written, so that a
 	// sync there has no metadata to commit.
-	spares chan string
-	// prepared counts the spares that Prepare has made.
-	prepared int
+	spares      chan string
+	preparation preparation
 	// wake holds at most one signal for the writer.
 	wake   chan struct{}
 	writer sync.WaitGroup

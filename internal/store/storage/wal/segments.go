@@ -112,33 +112,62 @@ func (l *Log) recycle(s *segment) error {
 	}
 }
 
-// Prepare fills a file for the next segment, if the present one is half used and
-// no old one is free. So a store that writes little allocates nothing ahead.
-func (l *Log) Prepare() (err error) {
+// preparation is how far Prepare has come.
+type preparation struct {
+	// path is the file that it is filling, if any, and filled is how much of that has been synced.
+	path   string
+	filled int
+	// files counts those that it has begun, and used is the size of the log's last segment at its last call.
+	files, used int
+}
+
+// Prepare fills a file for the next segment, unless an old one is free. It keeps a few calls ahead of the present
+// segment's growth. So its cost is spread like the writes', and a store that writes little allocates nothing ahead.
+func (l *Log) Prepare() error {
+	const callsAhead, firstShare = 4, 8
 	l.mu.Lock()
 	tail := l.tailLocked()
-	halfUsed := tail.file != nil && tail.size >= l.SegmentBytes/2
+	used, begun := tail.size, tail.file != nil
 	l.mu.Unlock()
-	if len(l.spares) > 0 || !halfUsed {
+	p := &l.preparation
+	grown := used - p.used
+	if grown < 0 {
+		grown += l.SegmentBytes
+	}
+	p.used = used
+	if len(l.spares) > 0 || !begun || used < l.SegmentBytes/firstShare {
 		return nil
 	}
-	// No name is used twice: the writer may have taken the last spare, and be filling it.
-	l.prepared++
-	spare := fmt.Sprintf("%s.next%d%s", tail.path, l.prepared, spareSuffix)
-	file, err := l.FS.Create(spare, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	due := min(used+callsAhead*grown+l.SegmentBytes/firstShare, l.SegmentBytes)
+	if due < min(p.filled+fillBytes, l.SegmentBytes) {
+		return nil
+	}
+	if p.path == "" {
+		// No name is used twice: the writer may have taken the last spare, and be filling it.
+		p.files++
+		p.path = fmt.Sprintf("%s.next%d%s", tail.path, p.files, spareSuffix)
+	}
+	if err := l.fill(p.path, p.filled, due); err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)
 	}
-	for from := 0; from < l.SegmentBytes && err == nil; from += fillBytes {
-		err = writeZeros(file, from, min(from+fillBytes, l.SegmentBytes))
+	p.filled = due
+	if due == l.SegmentBytes {
+		l.spares <- p.path
+		p.path, p.filled = "", 0
+	}
+	return nil
+}
+
+func (l *Log) fill(path string, from, to int) error {
+	file, err := l.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for ; from < to && err == nil; from += fillBytes {
+		err = writeZeros(file, from, min(from+fillBytes, to))
 		if err == nil {
 			err = file.SyncData()
 		}
 	}
-	err = errors.Join(err, file.Close())
-	if err != nil {
-		return fmt.Errorf("prepare a log segment: %w", err)
-	}
-	l.spares <- spare
-	return nil
+	return errors.Join(err, file.Close())
 }
