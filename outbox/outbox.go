@@ -22,7 +22,7 @@ const (
 	maxSpills = 32
 	// LowWaterEvery is the number of messages that leave memory between writes of the
 	// low-water mark. Open steps over those that are still above it.
-	LowWaterEvery = 256
+	LowWaterEvery = 32
 )
 
 // Config fits an Outbox to an application.

@@ -243,7 +243,7 @@ func TestOpenSkipsSettledMessagesButNoOthers(t *testing.T) {
 	ann, bob := a.fund(0, 1000), b.fund(0, 0)
 	var oldest cellgate.Mark
 	for i := range 2 * outbox.LowWaterEvery {
-		if i == 100 {
+		if i == outbox.LowWaterEvery/2 {
 			a.start(transfer(ann, "stuck", stuck.name(0), 1))
 			oldest = a.at.Mark
 		}

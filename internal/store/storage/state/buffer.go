@@ -59,6 +59,8 @@ func (p pair) sum() uint32 {
 type buffer struct {
 	// pages hold changes as they came. One that has been replaced stays there.
 	pages []kv.Changes
+	// highest has, for each page but the last, the address of each table's highest key in it or before it.
+	highest [][]uint32
 	// table is open-addressed. A slot holds a hash above a change's address plus one.
 	table []uint64
 	keys  int
@@ -81,6 +83,9 @@ func (b *buffer) read(slot uint64) pair {
 func (b *buffer) write(p pair) (at uint32) {
 	last, size := len(b.pages)-1, len(p.key)+len(p.value)+2*binary.MaxVarintLen32
 	if last < 0 || len(b.pages[last])+size > pageBytes {
+		if last >= 0 {
+			b.closePage()
+		}
 		size = max(pageBytes, size)
 		b.pages = append(b.pages, make([]byte, 0, size))
 		b.bytes += int64(size)
@@ -252,28 +257,6 @@ func (b *buffer) grow() {
 		}
 		b.setSlot(i, s)
 	}
-}
-
-// between returns the changes to keys from from up to to, in order. It searches
-// the whole table.
-func (b *buffer) between(from, to []byte) []pair {
-	if b == nil {
-		return nil
-	}
-	var slots []uint64
-	for _, s := range b.table {
-		if first := uint32(s >> (32 + leadShift)); s == 0 || first < lead(from) || first > lead(to) {
-			continue
-		}
-		if key := b.read(s).key; bytes.Compare(key, from) >= 0 && bytes.Compare(key, to) < 0 {
-			slots = append(slots, s)
-		}
-	}
-	pairs := make([]pair, 0, len(slots))
-	for _, k := range b.sort(slots) {
-		pairs = append(pairs, b.read(k.slot))
-	}
-	return pairs
 }
 
 // sampleShare is how many of a buffer's keys each one in a sample stands for.
