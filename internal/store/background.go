@@ -1,12 +1,9 @@
 package store
 
 import (
-	"context"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
-	"github.com/ferrowise/cellgate/internal/sys/hugepage"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
@@ -39,19 +36,6 @@ func (s *store) idleCores() int {
 		return 0
 	}
 	return min(threads.Most-1, maxIdleCores)
-}
-
-// populateHeap keeps the loops from being the first to touch a huge page, until ctx ends. An idle store takes no memory for that.
-func (s *store) populateHeap(ctx context.Context) {
-	const period, restFactor = 250 * time.Millisecond, 2
-	region := hugepage.Advised()
-	for range clock.Every(ctx, period) {
-		for began := clock.Now(); s.meter.workRate() >= idleWork && !s.postponer.all.Load() && region.PopulateNext(); began = clock.Now() {
-			if !clock.Sleep(ctx, restFactor*(clock.Now()-began)) {
-				return
-			}
-		}
-	}
 }
 
 // holdBackground slows copying before any request is shed, and handshakes once some are.

@@ -31,6 +31,9 @@ type postponer struct {
 	steppedAt, failoverUntil time.Duration
 }
 
+// short reports whether the store is short of time.
+func (p *postponer) short(now time.Duration) bool { return int64(now) < p.shortUntil.Load() }
+
 // noteRound is told of each round that starts, and when it was due.
 func (p *postponer) noteRound(now, due time.Duration) {
 	if now-due > lateRound {
@@ -41,7 +44,7 @@ func (p *postponer) noteRound(now, due time.Duration) {
 // step is given how many of the store's cells are moving, and how long it takes to answer a write.
 func (p *postponer) step(now time.Duration, moving int, answerTime time.Duration) {
 	age, passed, all := time.Duration(p.age.Load()), now-p.steppedAt, false
-	short := int64(now) < p.shortUntil.Load()
+	short := p.short(now)
 	if moving >= failoverCells && short {
 		p.failoverUntil = now + failoverWake
 	}

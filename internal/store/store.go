@@ -174,7 +174,7 @@ func (s *store) serve(ctx context.Context) error {
 	wg.Go(func() { s.tick(running) })
 	wg.Go(func() { s.pacer.follow(running) })
 	wg.Go(func() { s.followCrowding(running) })
-	wg.Go(func() { s.populateHeap(running) })
+	wg.Go(func() { s.tendHeap(running) })
 	wg.Go(func() { s.reportUsage(running) })
 	wg.Go(func() { s.keepReservations(running) })
 	wg.Go(func() { s.uploader.Run(running) })

@@ -14,6 +14,8 @@ const (
 	adviseBytes = 16 << 20
 	// aheadBytes is for what the heap gains during a collection, and for its gaps.
 	aheadBytes = 32 << 20
+	// reserveBytes is what a small store allocates in a failover.
+	reserveBytes = 20 << 20
 )
 
 // Region is the part of the heap that has been advised. Go fills it from the start. The zero Region is empty.
@@ -30,6 +32,9 @@ var advised Region
 // Advised returns the region of the last Advise, which a process calls as it starts.
 func Advised() Region { return advised }
 
+// Empty reports whether no advice was given.
+func (r *Region) Empty() bool { return r.pieces == nil }
+
 // PopulateNext brings into memory one more of the pages that the heap will reach by its next collection, and reports
 // whether there was one. A virtual machine can take 10 ms over a page that its host has yet to supply, and
 // otherwise whichever allocation gets there first must wait for that.
@@ -43,6 +48,14 @@ func (r *Region) PopulateNext() bool {
 	populate(r.pieces[offset/adviseBytes] + uintptr(offset%adviseBytes))
 	r.populated++
 	return true
+}
+
+// NearlyFull reports whether the heap is about to outgrow the populated pages or to be collected, while a
+// third of it or more has been allocated since the last collection.
+func (r *Region) NearlyFull() bool {
+	used, live := heapMetric("/memory/classes/heap/objects:bytes")-r.below, heapMetric("/gc/heap/live:bytes")-r.below
+	limit := min(r.populated*pageBytes, heapMetric("/gc/heap/goal:bytes")-r.below)
+	return used+reserveBytes > limit && used-live > max(live/2, reserveBytes) && used < int64(len(r.pieces))*adviseBytes
 }
 
 func heapMetric(name string) int64 {

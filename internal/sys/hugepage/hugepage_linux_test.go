@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -59,6 +60,23 @@ func TestTheHeapGrowsIntoPagesThatAreInMemory(t *testing.T) {
 	}
 	if bytes.Count(laterData, []byte{7}) != len(laterData) {
 		t.Error("an earlier allocation has changed")
+	}
+}
+
+func TestOnlyGarbageMakesARegionNearlyFull(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	laterData = nil
+	Advise(Share * 8 * adviseBytes)
+	region := Advised()
+	if region.NearlyFull() {
+		t.Error("an empty heap is nearly full")
+	}
+	laterData = make([]byte, 2*reserveBytes)
+	if !region.NearlyFull() {
+		t.Error("the heap has outgrown the populated pages unnoticed")
+	}
+	if runtime.GC(); region.NearlyFull() {
+		t.Error("a heap of live data would be collected again and again")
 	}
 }
 
