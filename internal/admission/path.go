@@ -176,7 +176,7 @@ func (p *Path) ceiling() uint64 {
 	if !p.ToRouter {
 		return math.MaxUint64
 	}
-	return uint64(p.usual*(p.base+floodWait).Seconds()) + leastFlood
+	return uint64(p.usual*(p.base+p.ownDelay()/2+floodWait).Seconds()) + leastFlood
 }
 
 // flooded reports whether more is kept back than the path could take even if it were empty. That shows a queue, however prompt a pong is.
