@@ -15,8 +15,8 @@ const (
 	behindAfter = 200 * time.Millisecond
 	// A handshake costs as much as 16 requests, so one for each fullRation of them is 3% of the processor.
 	fullRation = 512
-	// A turn's fixed costs are those of three or four requests, which is little in one of ampleTurn events.
-	ampleTurn = 24
+	// A turn's fixed costs are those of three or four requests, or about a fifth of one that has ampleTurn events.
+	ampleTurn = 16
 	// longTurn is a gap between turns that more clients must not lengthen.
 	longTurn = 100 * time.Millisecond
 )
