@@ -171,12 +171,12 @@ func (p *Path) hasRoom(now time.Duration) bool {
 	return float64(p.sent-p.read) < rate*travel+max(rate, p.fair)*overdueFactor*wait+pingRequests/2
 }
 
-// ceiling is the most that the path may hold. It goes by the usual rate, since a full router reads in bursts.
+// ceiling is the most that the path may hold. It leans on the usual rate, since a full router reads in bursts.
 func (p *Path) ceiling() uint64 {
 	if !p.ToRouter {
 		return math.MaxUint64
 	}
-	return uint64(p.usual*(p.base+p.ownDelay()/2+floodWait).Seconds()) + leastFlood
+	return uint64(max(p.usual, (p.usual+p.rate)/2)*(p.base+p.ownDelay()/2+floodWait).Seconds()) + leastFlood
 }
 
 // flooded reports whether more is kept back than the path could take even if it were empty. That shows a queue, however prompt a pong is.

@@ -60,3 +60,44 @@ func TestAPausedRouterIsNotFlooded(t *testing.T) {
 		t.Errorf("a router that usually reads %d requests a second was sent %d in a silence", usual, sent)
 	}
 }
+
+// All that had been kept back in a surge's first moments once followed a single prompt pong.
+func TestAPromptPongDoesNotReleaseAFloodAtARouter(t *testing.T) {
+	const surge = 20 * leastFlood
+	p, now, sent := Path{ToRouter: true}, time.Second, 0
+	p.Hear(now, p.Ping(now).Pong())
+	for range surge {
+		if p.Offer(now, &msg.Request{Opened: true, Timeout: 5 * time.Second}) {
+			sent++
+		}
+	}
+	for began := now; p.Kept() > 0; {
+		if sent > 4*leastFlood || !p.PingDue(now) || now-began > pingGap {
+			t.Fatalf("after %v a router that keeps up has %d unread, and %d are kept back", now-began, sent, p.Kept())
+		}
+		pong := p.Ping(now).Pong()
+		now += time.Millisecond
+		p.Hear(now, pong)
+		for sent = 0; p.Next(now) != nil; {
+			sent++
+		}
+	}
+}
+
+func TestASendersOwnDelayIsNoQueueInItsPath(t *testing.T) {
+	const trip, own = 50 * time.Millisecond, 300 * time.Millisecond
+	for delay, wantRoom := range map[time.Duration]bool{own: true, own + 2*Lateness: false} {
+		p, now := Path{OwnDelay: func() time.Duration { return own }}, time.Second
+		for _, late := range []time.Duration{0, leastDelay, own + leastDelay, delay} {
+			pong := p.Ping(now).Pong()
+			now += trip + late
+			p.Hear(now, pong)
+		}
+		for range 1000 {
+			p.Offer(now, &msg.Request{Opened: true, Timeout: 5 * time.Second})
+		}
+		if (p.Kept() == 0) != wantRoom {
+			t.Errorf("a sender that accounts for %v of a delay of %v kept %d back", own, delay, p.Kept())
+		}
+	}
+}

@@ -27,3 +27,13 @@ func TestHostDelayIsTheWaitForTheHostsRouter(t *testing.T) {
 	s.pass(0)
 	expect(0)
 }
+
+func TestHostDelayLeavesOutTheGatewaysOwnWait(t *testing.T) {
+	const own = 40 * time.Millisecond
+	s := newSite()
+	s.gateway.net.Delay = func() time.Duration { return own }
+	s.gateway.HostDelay(s.now)
+	if got := s.gateway.HostDelay(s.now + 3*own); got != own {
+		t.Errorf("it is %v, want %v", got, own)
+	}
+}
