@@ -66,7 +66,7 @@ func (r *router) awaitLastSender(ctx context.Context) {
 
 func newRouter(n *node.Node) *router {
 	r := &router{node: n, net: wire.New(n), window: pace.New(pace.SiteRouter)}
-	r.net.Recycling()
+	r.net.Pack(shard.Label)
 	if n.Self.HostRouter {
 		r.window = pace.New(pace.HostRouter)
 	}
@@ -115,9 +115,14 @@ func (r *router) receive(from msg.Addr, batch []msg.Message) {
 		r.shards.Post(from, batch)
 		return
 	}
-	for i, m := range batch {
+	refuse := func(m msg.Message) {
 		if request, ok := m.(*msg.Request); ok {
 			r.net.Send(from, &msg.Reply{ID: request.ID, Cell: request.Cell, Status: msg.Unavailable})
+		}
+	}
+	for i, m := range batch {
+		if parcel, ok := m.(*wire.Parcel); ok {
+			parcel.Open(refuse)
 		} else {
 			r.shards.Post(from, batch[i:i+1])
 		}
@@ -137,11 +142,13 @@ func (c *core) Renew(now time.Duration, layout route.Layout, net route.Network) 
 
 func (c *core) Take(now time.Duration, letters []shard.Letter) {
 	for _, l := range letters {
-		if report, ok := l.Message.(*msg.Traffic); ok {
-			c.reports.Hear(time.Now(), l.From.Node, report)
-		} else {
-			c.Receive(now, l.From, l.Message)
-			wire.Recycle(l.Message)
+		switch m := l.Message.(type) {
+		case *wire.Parcel:
+			m.Open(func(m msg.Message) { c.Receive(now, l.From, m) })
+		case *msg.Traffic:
+			c.reports.Hear(time.Now(), l.From.Node, m)
+		default:
+			c.Receive(now, l.From, m)
 		}
 	}
 }

@@ -90,8 +90,15 @@ func FuzzDecode(f *testing.F) {
 	for _, m := range samples(0) {
 		f.Add(Encode(nil, m))
 	}
+	var scratch Scratch
 	f.Fuzz(func(t *testing.T, input []byte) {
 		m, err := Decode(input)
+		if peeked := scratch.Peek(input); err == nil && peeked != nil && peeked.kind() != m.kind() {
+			t.Fatalf("%+v was taken for a %T", m, peeked)
+		}
+		if reused, _ := scratch.Decode(input); (reused == nil) != (m == nil) || m != nil && !bytes.Equal(Encode(nil, reused), Encode(nil, m)) {
+			t.Fatalf("%+v was read into used memory as %+v", m, reused)
+		}
 		if err != nil {
 			return
 		}

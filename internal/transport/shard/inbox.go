@@ -12,9 +12,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
+	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
-// fullBatch is so many letters that they fill their packets, and a loop would gain nothing by sleeping while more gather.
+// fullBatch is so many messages that they fill their packets, and a loop would gain nothing by sleeping while more gather.
 const fullBatch = 2048
 
 // Letter is a message that waits for its loop.
@@ -35,11 +36,35 @@ type inboxes struct {
 type inbox struct {
 	_    cpu.CacheLinePad
 	loop *eventloop.Loop
-	// backlog counts the letters that wait, and those that the loop last took.
+	// backlog counts the messages that wait, and those that the loop last took.
 	backlog atomic.Int32
 
 	mu      sync.Mutex
 	letters []Letter
+	// waiting counts the messages in letters.
+	waiting int
+}
+
+// Label is for wire.Net.Pack. A parcel is opened once, so it is never for every loop.
+func Label(m msg.Message) int {
+	if loop := route.LoopOf(m); loop != route.EveryLoop {
+		return loop
+	}
+	return 0
+}
+
+func loopOf(m msg.Message) int {
+	if p, ok := m.(*wire.Parcel); ok {
+		return p.Label
+	}
+	return route.LoopOf(m)
+}
+
+func sizeOf(m msg.Message) int {
+	if p, ok := m.(*wire.Parcel); ok {
+		return p.Len
+	}
+	return 1
 }
 
 func (in *inboxes) dealTo(loops int) {
@@ -53,7 +78,7 @@ func (in *inboxes) post(from msg.Addr, batch []msg.Message) {
 	for part := range slices.Chunk(batch, 64) {
 		var chosen [route.AnyLoop + 1]uint64
 		for i, m := range part {
-			chosen[route.LoopOf(m)] |= 1 << i
+			chosen[loopOf(m)] |= 1 << i
 		}
 		in.boxes[0].put(from, part, chosen[0]|chosen[route.EveryLoop]) // First, for the sake of open.
 		for open := in.further.Load(); open != 0; open &= open - 1 {
@@ -85,12 +110,13 @@ func (box *inbox) put(from msg.Addr, messages []msg.Message, chosen uint64) {
 		return
 	}
 	box.mu.Lock()
-	box.backlog.Add(int32(bits.OnesCount64(chosen)))
-	before := len(box.letters)
+	before := box.waiting
 	for ; chosen != 0; chosen &= chosen - 1 {
-		box.letters = append(box.letters, Letter{from, messages[bits.TrailingZeros64(chosen)]})
+		m := messages[bits.TrailingZeros64(chosen)]
+		box.letters, box.waiting = append(box.letters, Letter{from, m}), box.waiting+sizeOf(m)
 	}
-	filled := before < fullBatch && len(box.letters) >= fullBatch
+	box.backlog.Add(int32(box.waiting - before))
+	filled := before < fullBatch && box.waiting >= fullBatch
 	box.mu.Unlock()
 	box.loop.Wake()
 	if filled {
@@ -112,8 +138,8 @@ func (in *inboxes) take(loop int, done []Letter) []Letter {
 	box.mu.Lock()
 	defer box.mu.Unlock()
 	letters := box.letters
-	box.letters = done[:0]
-	box.backlog.Store(int32(len(letters)))
+	box.backlog.Store(int32(box.waiting))
+	box.letters, box.waiting = done[:0], 0
 	return letters
 }
 

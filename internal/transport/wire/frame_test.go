@@ -30,12 +30,16 @@ func FuzzFrames(f *testing.F) {
 	f.Add([]byte{byte(frameRelayed), 0, 0, 1, 0}, uint16(1))
 	f.Fuzz(func(t *testing.T, stream []byte, chunk uint16) {
 		reader := frameReader{source: chunks{bytes.NewReader(stream), int(chunk) + 1}, maxBody: maxBody}
+		lender := frameReader{source: chunks{bytes.NewReader(stream), int(chunk) + 1}, maxBody: maxBody, lends: true}
 		var runs [][]byte
 		var err error
 		for err == nil {
 			var frames []byte
 			frames, err = reader.read()
 			runs = append(runs, frames)
+			if lent, _ := lender.read(); !bytes.Equal(lent, frames) {
+				t.Fatal("a reader that lends its frames read others")
+			}
 			if cap(reader.buf) > max(maxReadBytes, 4*len(stream)) {
 				t.Fatalf("%d bytes of input took a buffer of %d", len(stream), cap(reader.buf))
 			}

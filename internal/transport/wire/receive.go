@@ -17,12 +17,13 @@ type receiver struct {
 	// batch holds messages of one sender, not yet handled.
 	batch []msg.Message
 	from  msg.Addr
+	packer
 	// claimed says that a Pump has handed out its Job, which is not yet done.
 	claimed atomic.Bool
 }
 
 func newReceiver(c *conn) *receiver {
-	return &receiver{conn: c, frames: frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role()), lends: c.net.recycling}}
+	return &receiver{conn: c, frames: frameReader{source: c.tls, maxBody: maxMessageBytes(c.peer.Role()), lends: c.net.label != nil}}
 }
 
 // run hands messages to the handler until a read fails.
@@ -56,6 +57,7 @@ func (r *receiver) receive(frames []byte) error {
 func (r *receiver) gather(frames []byte) error {
 	for len(frames) > 0 {
 		var f frame
+		whole := frames[:frameSize(frames)]
 		f, frames = cutFrame(frames)
 		if f.kind != frameMessage && !f.kind.hasNode() {
 			if err := r.conn.hearControl(f); err != nil {
@@ -67,7 +69,7 @@ func (r *receiver) gather(frames []byte) error {
 		if err != nil {
 			return err
 		}
-		m, err := r.conn.net.decode(f.encoded)
+		m, toPack, err := r.decode(f.encoded)
 		if errors.Is(err, msg.ErrUnknownKind) {
 			// Nor is it relayed: this node cannot tell who may send it, or on which lane.
 			r.conn.net.stats.skipped.Inc()
@@ -86,7 +88,13 @@ func (r *receiver) gather(frames []byte) error {
 		if from != r.from {
 			r.deliver()
 		}
-		r.from, r.batch = from, append(r.batch, m)
+		r.from = from
+		if toPack {
+			r.pack(m, whole)
+		} else {
+			r.seal()
+			r.batch = append(r.batch, m)
+		}
 	}
 	return nil
 }
@@ -155,6 +163,7 @@ func (r *receiver) deliver() {
 	if r.conn.heeded() {
 		w.handle(r.from, r.batch)
 	}
+	r.seal()
 	clear(r.batch)
 	r.batch = r.batch[:0]
 }

@@ -40,8 +40,8 @@ type Handler func(from msg.Addr, batch []msg.Message)
 type Net struct {
 	node   *node.Node
 	handle Handler
-	// recycling says that Recycling was called.
-	recycling bool
+	// label is nil unless Pack was called.
+	label func(msg.Message) int
 	// disconnected is nil unless OnDisconnect was called.
 	disconnected func(cell.NodeID)
 	// reincarnated is nil unless OnReincarnation was called.
