@@ -122,7 +122,7 @@ func (p *Path) Review(now time.Duration) (replies []*msg.Reply) {
 // Only the time between late pongs counts, since a path that waits for a lost packet is not full.
 func (p *Path) filling(now time.Duration) bool {
 	switch {
-	case now >= p.queuedUntil || p.delay < leastDelay && !p.flooded() || p.size <= p.burst(now):
+	case now >= p.queuedUntil || p.delay < leastDelay && !p.flooded || p.size <= p.burst(now):
 		p.overAt = 0
 		return false
 	case p.overAt == 0 || p.size < p.overSize:

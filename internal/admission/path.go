@@ -58,6 +58,8 @@ type Path struct {
 	lateSince, queuedUntil, tightUntil time.Duration
 	// busyUntil is a while after a store last said that it was busy.
 	busyUntil time.Duration
+	// flooded says that at the last pong, more was kept back than the empty path could take. However prompt that was, it may be filling.
+	flooded bool
 
 	kept
 }
@@ -101,10 +103,11 @@ func (p *Path) Hear(now time.Duration, m *msg.Pong) {
 	if m.Sent < p.pingedAt {
 		p.owedSince = min(m.Sent+pingGap, p.pingedAt)
 	}
+	p.flooded = uint64(p.Kept()) > p.ceiling()
 	switch {
 	case m.Full && p.delay >= leastDelay:
 		p.tighten(now)
-	case p.delay >= p.distance+Lateness || p.flooded():
+	case p.delay >= p.distance+Lateness || p.flooded:
 		p.queuedUntil = now + calmTime
 	case p.delay < leastDelay && now >= p.tightUntil:
 		p.queuedUntil = 0 // A queue would have lasted.
@@ -151,7 +154,7 @@ func (p *Path) hasRoom(now time.Duration) bool {
 	if p.sent-p.read >= p.ceiling() {
 		return false
 	}
-	if now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
+	if p.flooded && now >= p.tightUntil || now >= p.queuedUntil && p.Lag(now) < p.distance+leastDelay {
 		return true
 	}
 	distance := p.distance + p.ownDelay()
@@ -178,9 +181,6 @@ func (p *Path) ceiling() uint64 {
 	}
 	return uint64(max(p.usual, (p.usual+p.rate)/2)*(p.base+p.ownDelay()/2+floodWait).Seconds()) + leastFlood
 }
-
-// flooded reports whether more is kept back than the path could take even if it were empty. That shows a queue, however prompt a pong is.
-func (p *Path) flooded() bool { return uint64(p.Kept()) > p.ceiling() }
 
 // allowance is the queue that the path may have for long.
 func (p *Path) allowance(now time.Duration) time.Duration {
