@@ -21,12 +21,17 @@ const burstShare = 0.6
 // A load that has been surgeFactor times the capacity for surgeTime is allowed half as much.
 const surgeFactor, surgeTime = 2.2, 300 * time.Millisecond
 
+// A growing queue has outlasted its callers, whatever their patience was taken to be, once returnedShare of what comes is their next tries.
+const returnedShare = 0.1
+
 // backlog tells an overload from a burst. In an overload the queue holds more than its callers will wait for, and is
 // growing. What a pause or a failover releases may be as much, but shrinks.
 type backlog struct {
 	served meter
 	// came is the cost that has arrived in this step, and haste the sum of each cost over its patience.
 	came, haste float64
+	// returned is the part of came whose callers had given up on an earlier try.
+	returned float64
 	// overflowed says that a queue has had no room in this step.
 	overflowed bool
 	// The queue has stood for so many steps. Since the first ended, so much time has passed, in which it
@@ -68,8 +73,8 @@ func (b *backlog) step(length time.Duration, queued int, later time.Duration, st
 		if b.surged >= surgeTime {
 			burst /= 2
 		}
-		overload = b.overflowed || float64(queued) > burst && b.growth > burst/3
+		overload = b.overflowed || b.returned > returnedShare*b.came || float64(queued) > burst && b.growth > burst/3
 	}
-	b.came, b.haste, b.overflowed = 0, 0, false
+	b.came, b.haste, b.returned, b.overflowed = 0, 0, 0, false
 	return overload
 }

@@ -8,12 +8,16 @@ import (
 )
 
 // bandLife is how long a band holds if no other reply comes.
-const bandLife = 2 * time.Second
+const bandLife = 4 * time.Second
+
+// Only a reply can end a band sooner. So a sender that has heard none for askAfter, and has
+// refused askRefusals, lets a request through to ask.
+const askAfter, askRefusals = 500 * time.Millisecond, 8
 
 // Bands is what a sender has heard of the stores' bands. The zero value refuses nothing.
 type Bands struct {
 	// stores has the latest band of each, and cells the one that came with each one's last reply.
-	stores map[cell.NodeID]HeardBand
+	stores map[cell.NodeID]*storeBand
 	cells  [cell.Count]HeardBand
 }
 
@@ -22,6 +26,23 @@ type HeardBand struct {
 	msg.Band
 	store cell.NodeID
 	until time.Duration
+}
+
+// storeBand is a store's latest band, by which so many requests have been refused since it was heard or asked about.
+type storeBand struct {
+	HeardBand
+	refusals int
+	askAt    time.Duration
+}
+
+// asks reports whether a request that lies in the band is to go all the same.
+func (b *storeBand) asks(now time.Duration) bool {
+	if b.refusals < askRefusals || now < b.askAt {
+		b.refusals++
+		return false
+	}
+	b.refusals, b.askAt = 0, now+askAfter
+	return true
 }
 
 // Hear takes the reply to a request for a store.
@@ -36,23 +57,29 @@ func (b *Bands) Hear(now time.Duration, store cell.NodeID, m *msg.Reply) {
 		return
 	}
 	if b.stores == nil {
-		b.stores = map[cell.NodeID]HeardBand{}
+		b.stores = map[cell.NodeID]*storeBand{}
 	}
-	b.stores[store] = heard
+	if b.stores[store] == nil {
+		b.stores[store] = new(storeBand)
+	}
+	*b.stores[store] = storeBand{HeardBand: heard, askAt: now + askAfter}
 }
 
 // MemoryOf returns what Hear and Judge need for a cell, so that it can be prefetched.
 func (b *Bands) MemoryOf(id cell.ID) *HeardBand { return &b.cells[id] }
 
 // Sheds reports whether a store has a band.
-func (b *Bands) Sheds(now time.Duration, store cell.NodeID) bool { return now < b.stores[store].until }
+func (b *Bands) Sheds(now time.Duration, store cell.NodeID) bool {
+	band := b.stores[store]
+	return band != nil && now < band.until
+}
 
 // Judge returns the width of the band that a new request meets, and whether its hash lies in it.
 // hash is called only if there is a band, and is told whether the cell has a wider one than the others.
 func (b *Bands) Judge(now time.Duration, store cell.NodeID, id cell.ID, class msg.Class, hash func(hot bool) uint8) (_ msg.Width, refused bool) {
 	band, own := b.stores[store], &b.cells[id]
 	var width msg.Width
-	if now < band.until {
+	if band != nil && now < band.until {
 		width = band.All[class]
 	}
 	switch {
@@ -62,5 +89,9 @@ func (b *Bands) Judge(now time.Duration, store cell.NodeID, id cell.ID, class ms
 	case now < own.until+bandLife:
 		own.until = now + LongWait + step // This request asks whether the cell is still hot.
 	}
-	return width, width > 0 && band.Covers(hash(false), width)
+	refused = width > 0 && band.Covers(hash(false), width)
+	if refused && band.asks(now) {
+		return 0, false // It stands for no others.
+	}
+	return width, refused
 }

@@ -6,7 +6,9 @@ const (
 	// A store may have as many writes unanswered as it answers in answerWithin. So it may reads.
 	answerWithin = 500 * time.Millisecond
 	// In an overload its writes get less, so that leases last and repeats are answered at once.
-	overloadedWithin = 350 * time.Millisecond
+	overloadedWithin = 400 * time.Millisecond
+	// rushTime is how far back a gate looks for its usual rate.
+	rushTime = 8 * time.Second
 	// It may have leastUnanswered in any case, and as many for each queue. One whose turns are short may have
 	// calmFactor times that, so that a sudden load which fits need not wait for the bound to grow.
 	leastUnanswered, calmFactor = 48, 8
@@ -28,14 +30,14 @@ type gate struct {
 	repeats    int
 	least      int
 	overloaded bool
-	// sustained looks further back than answered. A surge's first writes are answered fast, since their transfers are yet to come.
-	answered, sustained meter
+	// usual looks further back than answered.
+	answered, usual meter
 }
 
 func (g *gate) step(length time.Duration) {
-	g.sustained.count = g.answered.count
+	g.usual.count = g.answered.count
+	g.usual.step(intervalOf(length, rushTime))
 	g.answered.step(intervalOf(length, servedTime))
-	g.sustained.step(intervalOf(length, budgetTime))
 }
 
 // update takes one queue's figures: what it had open, has taken since, and has now. It returns how many
@@ -45,7 +47,7 @@ func (g *gate) update(had, took, has int) (room int) {
 	g.open, g.queues = g.open+has-had, g.queues+min(has, 1)-min(had, 1)
 	worth := g.answered.rate * answerWithin.Seconds()
 	if g.overloaded {
-		worth = min(g.answered.rate, g.sustained.rate) * overloadedWithin.Seconds()
+		worth = g.answered.rate * overloadedWithin.Seconds()
 	}
 	limit := max(int(worth)-g.repeats, g.least)
 	return max(limit-g.open, limit/(g.queues+1-min(has, 1))-has)

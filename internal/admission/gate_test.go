@@ -27,16 +27,26 @@ func TestAQueueIsAnOverloadSoonerWhereCommitsAreSlow(t *testing.T) {
 	}
 }
 
-func TestAnOverloadIsNotGatedByItsFirstRush(t *testing.T) {
-	const usual = 1000
-	var g gate
-	for i := range 57 {
-		g.answered.count = usual * step.Seconds() * float64(1+3*(i/50))
-		g.step(step)
-	}
-	burst := g.update(0, 0, 0)
-	g.overloaded = true
-	if surge := g.update(0, 0, 0); burst < usual*3/2 || surge > usual*3/4 {
-		t.Errorf("after 0.7 s at four times the rate, a burst may have %d open, and an overload %d", burst, surge)
+func TestAShortQueueIsAnOverloadOnceItsCallersComeBack(t *testing.T) {
+	for _, comeBack := range []bool{false, true} {
+		w := newTestWorker(100)
+		for range 3 * time.Second / testTurn {
+			w.offer(10, true, 10)
+			w.turn()
+		}
+		for range time.Second / testTurn {
+			w.offer(8, true, 10)
+			r := w.request(true, 10)
+			for range 3 {
+				if !comeBack {
+					r = w.request(true, 10)
+				}
+				w.Push(w.at, msg.Addr{}, r)
+			}
+			w.turn()
+		}
+		if got := w.shedder.Pace().Overloaded; got != comeBack {
+			t.Errorf("with 0.1 s of work queued, an overload is %v, want %v", got, comeBack)
+		}
 	}
 }

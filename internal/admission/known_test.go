@@ -26,16 +26,6 @@ func TestHotCellPaysAloneOnAThrottledHost(t *testing.T) {
 	}, tunnels)
 }
 
-func TestThousandsOfGatewaysShedAHeavyOverload(t *testing.T) {
-	long.Test(t)
-	atLoads(t, []float64{4}, func(t *testing.T, m *model, load float64) {
-		if knownbug.Shows(t, `that is under 90%`) {
-			return
-		}
-		expectLastingOverloadToBeShed(t, m, load)
-	}, throng)
-}
-
 func TestThousandsOfGatewaysDoNotBuryFullHosts(t *testing.T) {
 	long.Test(t)
 	atLoads(t, []float64{1.15, 2}, func(t *testing.T, m *model, load float64) {

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -59,6 +60,20 @@ func (q *Lines[T]) Push(at time.Duration, id cell.ID, cost uint32, item T) {
 	}
 	l.entries = append(l.entries, entry[T]{item, charge(cost), at})
 	q.size, q.cost = q.size+1, q.cost+charge(cost)
+}
+
+// join moves every item to one cell's line, in the order in which they came.
+func (q *Lines[T]) join(id cell.ID) {
+	if !slices.ContainsFunc(q.turns, func(l *line[T]) bool { return l.cell != id }) {
+		return
+	}
+	var all []entry[T]
+	for _, l := range q.turns {
+		all = append(all, l.entries...)
+	}
+	slices.SortStableFunc(all, func(a, b entry[T]) int { return cmp.Compare(a.at, b.at) })
+	*q = Lines[T]{turns: []*line[T]{{cell: id, entries: all}}, size: q.size, cost: q.cost}
+	q.lines[id] = q.turns[0]
 }
 
 // Order says which of a cell's items goes next.

@@ -91,6 +91,8 @@ type model struct {
 
 type outcome struct {
 	served, failed, failedCold, failedProbes int
+	// These count calls by whether their cell's home is the first store.
+	servedByFirst, failedByOthers int
 	// taken counts the requests that stores have worked on.
 	taken int
 	// share is what was served of the live capacity, and worstSite the least that a site had of their mean.
@@ -285,6 +287,11 @@ func (m *model) submit(req route.Request, hangUp time.Duration, end func(served 
 func (m *model) call(req route.Request, tries int) {
 	began := m.now
 	m.submit(req, m.hangUp, func(served bool) {
+		if first := m.routes[req.Cell].Home == m.stores[0].id; first && served {
+			m.servedByFirst++
+		} else if !first && !served {
+			m.failedByOthers++
+		}
 		switch {
 		case served && req.Cell != hotCell:
 			m.cold = append(m.cold, m.now-began)

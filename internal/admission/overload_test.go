@@ -165,7 +165,7 @@ func TestLastingOverloadIsShedAndEnds(t *testing.T) {
 
 func TestThousandsOfGatewaysShedALastingOverload(t *testing.T) {
 	long.Test(t)
-	atLoads(t, []float64{1.2, 2}, expectLastingOverloadToBeShed, throng)
+	atLoads(t, []float64{1.2, 2, 4}, expectLastingOverloadToBeShed, throng)
 }
 
 // Such a cluster need not be fast, but must recover.
@@ -330,8 +330,8 @@ func TestFeebleStoreGoesOnServing(t *testing.T) {
 		m.stores[0].slowdown = 10
 		m.run(4*second, 0.25, 0)
 		got := m.run(6*second, 0.25, 0)
-		// The other four stores serve all of theirs.
-		if served := got.share*5*m.capacity - m.capacity; served < 160 || got.longestWait > second {
+		// It is charged with any that the other four stores fail.
+		if served := float64(got.servedByFirst-got.failedByOthers) / 6; served < 160 || got.longestWait > second {
 			t.Errorf("a store that can serve 200 of its 500 a second served %.0f, after waits of up to %v", served, got.longestWait)
 		}
 	}, direct, routed)

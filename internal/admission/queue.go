@@ -19,7 +19,7 @@ const (
 	LongWait = 400 * time.Millisecond
 
 	// A sweep refuses only so much of a lane's surplus, so that refusing never stops the serving.
-	leastRefusals, refusalsPerAnswer = 24, 2
+	leastRefusals, refusalsPerCost = 24, 2
 
 	// A Queue holds maxCellRequests of one class for a cell, and maxBytes in all.
 	maxCellRequests, maxBytes = 1 << 14, 64 << 20
@@ -87,6 +87,8 @@ type Queue struct {
 	pushed        []Arrival
 	writes, reads int
 	overflowed    bool
+	// returned is the cost of the writes that have come back.
+	returned int
 
 	// These are set by Consult. room is how many writes may be taken, and readRoom how many reads.
 	// longTurns says that requests wait long for one to begin.
@@ -104,7 +106,7 @@ type lane struct {
 	clock float64
 	// fresh is the cost that has been pushed since the last Consult, and served what has been popped.
 	fresh, served int
-	// popped counts requests since the last Sweep.
+	// popped is the cost served since the last Sweep.
 	popped int
 }
 
@@ -119,9 +121,12 @@ func (q *Queue) Len() (n int) {
 // Push adds a request, and reports whether there was room.
 func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r.Class(), r.Cell)]
-	if r.MayShare && q.plan != nil && q.plan.standing && q.retries.cameBack(at, r) && q.sheds(r.Class(), r.Cell) {
-		q.turnedAway = append(q.turnedAway, a)
-		return true
+	if r.MayShare && q.plan != nil && q.plan.standing && q.retries.cameBack(at, r) {
+		if q.sheds(r.Class(), r.Cell) {
+			q.turnedAway = append(q.turnedAway, a)
+			return true
+		}
+		q.returned += charge(r.Cost)
 	}
 	q.pushed = append(q.pushed, a)
 	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > cmp.Or(q.MaxBytes, maxBytes) {
@@ -133,12 +138,28 @@ func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 	return true
 }
 
-// file puts a request in its line. Cells that are being shed alike share one, so that the newest of them all goes first.
+// Cells that are being shed alike all use sharedLine, so that the newest of their requests can go first.
+const sharedLine cell.ID = 0
+
+// follow takes up a plan.
+func (q *Queue) follow(p *plan) {
+	if p == q.plan {
+		return
+	}
+	q.plan = p
+	for class := range msg.Classes {
+		if lane := laneOf(class, false); p.full[lane] {
+			q.lanes[lane].join(sharedLine)
+		}
+	}
+}
+
+// file puts a request in its line.
 func (q *Queue) file(a Arrival) {
 	class, id := a.Request.Class(), a.Request.Cell
 	l := &q.lanes[q.laneFor(class, id)]
 	if q.sheds(class, id) && !q.plan.hot[id] {
-		id = 0
+		id = sharedLine
 	}
 	l.Push(a.At, id, a.Request.Cost, a)
 	l.clock = max(l.clock, q.clock)
@@ -201,7 +222,7 @@ func (q *Queue) Pop() (Arrival, bool) {
 		share *= q.plan.hotShare
 	}
 	q.clock, q.bytes = l.clock, q.bytes-a.bytes()
-	l.clock, l.served, l.popped = l.clock+float64(cost)/share, l.served+cost, l.popped+1
+	l.clock, l.served, l.popped = l.clock+float64(cost)/share, l.served+cost, l.popped+cost
 	if a.Request.Write {
 		q.writes++
 	} else {
@@ -234,7 +255,7 @@ func (q *Queue) refusalsAllowed(lane int) int {
 			ration -= q.lanes[laneOf(class, false)].size
 		}
 	}
-	return max(ration, 0) + refusalsPerAnswer*q.lanes[lane].popped
+	return max(ration, 0) + refusalsPerCost*q.lanes[lane].popped
 }
 
 func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {

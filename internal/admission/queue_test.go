@@ -108,6 +108,23 @@ func TestAWriteThatComesBackUnrunIsTurnedAwayOnlyForAWhile(t *testing.T) {
 	}
 }
 
+// The callers of a surge's first requests have gone by the time that it is known for one.
+func TestASurgesBacklogIsNotServedAheadOfNewRequests(t *testing.T) {
+	w := newTestWorker(100)
+	for !w.sheds(msg.ClassWrite, 1) {
+		w.offer(30, true, 10)
+		w.turn()
+	}
+	for range 100 {
+		w.Push(w.at, msg.Addr{}, w.request(true, 10))
+	}
+	for range 100 {
+		if a, _ := w.Pop(); a.At != w.at {
+			t.Fatalf("a request that had waited %v went first", w.at-a.At)
+		}
+	}
+}
+
 func TestRequestsWaitWhileTooManyOfTheirKindAreUnanswered(t *testing.T) {
 	for open, want := range map[Unanswered]byClass{{Writes: 1e6}: {0, 1, 0}, {Reads: 1e6}: {0, 0, 1}} {
 		w := newTestWorker(100)

@@ -25,7 +25,7 @@ func (t *retries) cameBack(now time.Duration, r *msg.Request) bool {
 	for len(t.inOrder) > 0 && now-t.seen[t.inOrder[0]] >= retryTime {
 		delete(t.seen, shift(&t.inOrder, OldestFirst))
 	}
-	hash := crc32.ChecksumIEEE(r.Body)
+	hash := crc32.ChecksumIEEE(r.Body) + uint32(r.Epoch) // After a move it is the gateway that sends it again.
 	if _, seen := t.seen[hash]; seen {
 		return true
 	}

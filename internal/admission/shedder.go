@@ -15,8 +15,8 @@ const (
 	step = 100 * time.Millisecond
 	// calmTime is how long an overload is remembered once nothing is shed.
 	calmTime = time.Second
-	// Gateways count as applying the band once they refuse heardShare of what lies in it.
-	heardShare = 0.75
+	// Gateways count as applying the band once they refuse heardShare of what lies in it, or else after spreadTime.
+	heardShare, spreadTime = 0.75, 2 * time.Second
 	// leastHotShare is the floor of all hot cells together, against one for the others.
 	leastHotShare = 0.05
 )
@@ -106,6 +106,8 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 		l.fresh, l.served = 0, 0
 	}
 	s.backlog.overflowed = s.backlog.overflowed || q.overflowed
+	s.writeBacklog.returned += float64(q.returned)
+	q.returned = 0
 	least := leastUnanswered * (len(s.queues) + 1)
 	s.writes.least, s.reads.least = least*calmFactor, least*calmFactor
 	if now < s.busyUntil {
@@ -127,7 +129,8 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 		s.step(now)
 	}
 	clear(q.pushed)
-	q.now, q.plan, q.longTurns = now, s.plan, now < known.busyUntil
+	q.follow(s.plan)
+	q.now, q.longTurns = now, now < known.busyUntil
 	q.pushed, q.writes, q.reads, q.overflowed = q.pushed[:0], 0, 0, false
 }
 
@@ -150,7 +153,7 @@ func (s *Shedder) step(now time.Duration) {
 		s.plan.hot[id] = true
 	}
 	if now >= s.overloadedUntil {
-		s.heardBy = now + bandLife
+		s.heardBy = now + spreadTime
 		for i := range s.valves {
 			s.valves[i].budget = 0
 		}
@@ -232,8 +235,21 @@ func (s *Shedder) Answer(now time.Duration, m *msg.Ping) *msg.Pong {
 	return pong
 }
 
-// AnswerTime is about how long a write takes from its queue to its answer.
-func (s *Shedder) AnswerTime() time.Duration { return s.writes.latency() }
+// Pace says how a store is getting on with its writes.
+type Pace struct {
+	// AnswerTime is about how long one takes from its queue to its answer.
+	AnswerTime time.Duration
+	// Rush is their present rate over that of the last several seconds.
+	Rush float64
+	// Overloaded says that requests are being shed, or just were.
+	Overloaded bool
+}
+
+// Pace returns the present one.
+func (s *Shedder) Pace() Pace {
+	g := &s.writes
+	return Pace{g.latency(), g.answered.rate / max(g.usual.rate, 1), g.overloaded}
+}
 
 // Admitted is the part of the work that callers ask for which is let in.
 func (s *Shedder) Admitted() float64 { return 1 - s.excess/max(s.demand.total, 1) }

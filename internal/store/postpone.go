@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
@@ -15,7 +16,9 @@ const (
 	lateRound, shortFor = 2 * maxRound, 300 * time.Millisecond
 	// Transfers then fall behind while it takes over lateAnswer to answer a write, and otherwise catch up.
 	lateAnswer = 300 * time.Millisecond
-	// They fall behind by maxPostponement at most, and by failoverPostponement more for a failover.
+	// They fall behind by as many as the store usually takes in maxPostponement, but for no longer than slumpPostponement.
+	// In a failover the bound is maxPostponement and failoverPostponement together.
+	slumpPostponement                     = 2 * time.Second
 	maxPostponement, failoverPostponement = 1500 * time.Millisecond, time.Second
 	// Planned moves never have failoverCells of a store's cells moving at once.
 	failoverCells = 8
@@ -41,8 +44,11 @@ func (p *postponer) noteRound(now, due time.Duration) {
 	}
 }
 
-// step is given how many of the store's cells are moving, and how long it takes to answer a write.
-func (p *postponer) step(now time.Duration, moving int, answerTime time.Duration) {
+// step is given how many of the store's cells are moving, and how its writes are getting on.
+func (p *postponer) step(now time.Duration, moving int, writes admission.Pace) {
+	// What is bounded is the number that wait. Under a bound on their age, a surge's first rush would come due
+	// as fast as it was taken, and leave callers next to nothing.
+	limit := time.Duration(min(float64(maxPostponement)/writes.Rush, float64(slumpPostponement)))
 	age, passed, all := time.Duration(p.age.Load()), now-p.steppedAt, false
 	short := p.short(now)
 	if moving >= failoverCells && short {
@@ -52,10 +58,12 @@ func (p *postponer) step(now time.Duration, moving int, answerTime time.Duration
 	case now < p.failoverUntil:
 		age = min(age+passed, maxPostponement+failoverPostponement)
 		all = age < maxPostponement+failoverPostponement
-	case !short || answerTime == 0:
+	case writes.Overloaded: // Catching up would fall on the other stores, which are as full.
+		age = max(age, min(age+passed, limit))
+	case !short || writes.AnswerTime == 0:
 		age -= 2 * passed
-	case answerTime > lateAnswer && age <= maxPostponement:
-		age = min(age+passed, maxPostponement)
+	case writes.AnswerTime > lateAnswer && age <= limit:
+		age = min(age+passed, limit)
 	default:
 		age -= passed / 4
 	}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
@@ -38,11 +39,27 @@ func TestPostponement(t *testing.T) {
 				if s.short {
 					p.noteRound(now, now-2*lateRound)
 				}
-				p.step(now, s.moving, s.answerTime)
+				p.step(now, s.moving, admission.Pace{AnswerTime: s.answerTime, Rush: 1})
 			}
 		}
 		if got := p.get(); got != c.want {
 			t.Errorf("%s: got %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestARushPostponesNoMoreTransfersThanAUsualLoad(t *testing.T) {
+	var p postponer
+	var now time.Duration
+	for _, c := range []struct {
+		rush float64
+		want time.Duration
+	}{{3, maxPostponement / 3}, {1, maxPostponement}, {3, maxPostponement}, {0, slumpPostponement}} {
+		for end := now + 5*time.Second; now < end; now += replica.TickInterval {
+			p.step(now, 0, admission.Pace{AnswerTime: lateAnswer, Rush: c.rush, Overloaded: true})
+		}
+		if got := p.get().Age; got != c.want {
+			t.Errorf("at %v times the usual rate, transfers wait %v, want %v", c.rush, got, c.want)
 		}
 	}
 }

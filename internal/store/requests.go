@@ -32,10 +32,10 @@ func (s *shedder) answer(now time.Duration, m *msg.Ping) *msg.Pong {
 	return s.core.Answer(now, m)
 }
 
-func (s *shedder) answerTime() time.Duration {
+func (s *shedder) pace() admission.Pace {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.core.AnswerTime()
+	return s.core.Pace()
 }
 
 func (s *shedder) admitted() float64 {
