@@ -27,8 +27,8 @@ const (
 	cellsAtOnce = 48
 	// callsPerMember is within a member's limit. Steps without rows wait only for that.
 	callsPerMember = 56
-	// A step has at most batchBytes of changes, or one larger change alone.
-	batchBytes = 512 << 10
+	// A step has at most batchBytes of changes, or one larger change alone. With its headers it fits a connection's buffer of 512 KiB.
+	batchBytes = 508 << 10
 	// A step is tried for stepPatience, which outlasts a failover that is followed by another.
 	stepPatience, stepPause = time.Minute, 200 * time.Millisecond
 )

@@ -55,6 +55,7 @@ func (c *Copy) newOverlay(state kv.Reader) overlay {
 func (o *overlay) load(entries []cell.Entry, applied cell.Position) (err error) {
 	for i := 0; i < len(entries) && err == nil; i++ {
 		o.position = applied + cell.Position(i) + 1
+		o.pending.reserveFor(entries[i].Changes)
 		err = o.digests.Apply(entries[i], (*loader)(o))
 	}
 	o.position, o.total = 0, o.digests.Total()

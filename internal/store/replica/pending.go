@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // A pending starts with room for leastPending changes. Room for more than keptPending is given up once it is empty.
@@ -56,22 +58,36 @@ func (p *pending) head(key []byte) (head *link, bit link) {
 
 // put keeps both slices. Positions must not fall from one call to the next.
 func (p *pending) put(key, value []byte, position cell.Position) {
-	if p.last-p.dropped == uint64(len(p.ring)) {
-		p.grow()
-	}
+	p.reserve(1)
 	if len(value) == 0 {
 		value = nil
 	}
-	head, bits := p.head(key)
+	head, seen := p.head(key)
 	if head.number() > p.dropped {
-		bits |= *head % (1 << linkBits)
+		seen |= *head % (1 << linkBits)
 	}
 	p.last++
-	*p.at(p.last), *head = change{key, value, position, *head}, link(p.last)<<linkBits|bits
+	*p.at(p.last), *head = change{key, value, position, *head}, link(p.last)<<linkBits|seen
 }
 
-func (p *pending) grow() {
-	old, size := *p, max(2*len(p.ring), leastPending)
+// reserve makes room for n more changes.
+func (p *pending) reserve(n int) {
+	if need := int(p.last-p.dropped) + n; need > len(p.ring) {
+		p.grow(need)
+	}
+}
+
+// reserveFor makes room for a long list at once, which halves the memory and the hashing.
+func (p *pending) reserveFor(changes kv.Changes) {
+	if len(changes) > maxSharedBytes {
+		n := 0
+		_ = changes.Each(func(_, _ []byte) { n++ }) // Whoever puts them meets any error.
+		p.reserve(n)
+	}
+}
+
+func (p *pending) grow(need int) {
+	old, size := *p, max(1<<bits.Len(uint(need-1)), leastPending)
 	*p = pending{hash: p.hash, ring: make([]change, size), heads: make([]link, size)}
 	for c := range old.all {
 		p.put(c.key, c.value, c.position)

@@ -88,6 +88,7 @@ func (h *home) restoreRows(changes kv.Changes, first bool) {
 	if first {
 		h.highestRestored = new([256][]byte)
 	}
+	h.tx.pending.reserveFor(changes)
 	h.tx.changes = slices.Grow(h.tx.changes, len(changes)+typicalChangesBytes)
 	_ = changes.Each(func(key, value []byte) { // restoreStep has read them.
 		if highest := h.highestRestored; highest != nil && bytes.Compare(key, highest[key[0]]) > 0 {

@@ -16,7 +16,7 @@ import (
 )
 
 // maxScratchBytes bounds an encoding buffer that is kept.
-const maxScratchBytes = 64 << 10
+const maxScratchBytes = 1 << 20
 
 // Copy is one cell's share of the disk. One goroutine uses it at a time.
 type Copy struct {
