@@ -246,8 +246,6 @@ func (l *loop) giveTurns() {
 	}
 	if last {
 		l.endRound()
-	} else if l.postponer.all.Load() && l.hasOneLoop() {
-		l.passOn(false) // A failover has many steps, and each would wait for all the other turns.
 	}
 }
 

@@ -232,8 +232,6 @@ func (g *Group) pulseDue(id cell.ID, ticks int64) bool {
 // pulseEvery is how often the copy needs a pulse. In a cell that has no requests, that is as often as it is probed.
 func (c *Copy) pulseEvery() time.Duration {
 	switch h := c.home; {
-	case c.postponement.All && c.record.State == cell.Serving && (h == nil || c.now-h.readAt > idleAfter): // No lease need be kept up.
-		return idleSpareInterval
 	case c.record.State != cell.Serving || c.waiting() || !c.complete() || len(c.parked.envelopes) > 0:
 	case c.follower != nil && (c.applied.Position < c.log.last() || c.lastReported != c.applied):
 		return spareInterval // It has only to apply and to report, which cost less in larger batches.

@@ -62,8 +62,8 @@ type home struct {
 	reads []waitingRead
 	// awaited has the reads that have no result yet.
 	awaited awaitedReads
-	// usedAt is about when the cell was last read or written, and readAt when it was last read.
-	usedAt, readAt time.Duration
+	// usedAt is about when the cell was last read or written.
+	usedAt time.Duration
 	// roomAt is when there was last room for a write.
 	roomAt time.Duration
 

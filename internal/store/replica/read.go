@@ -24,7 +24,7 @@ type waitingRead struct {
 // and now was read after the request arrived, so a lease that covers now covers
 // the read however long the process is paused in between.
 func (h *home) read(l envelope, r *msg.Request) {
-	h.usedAt, h.readAt = h.now, h.now
+	h.usedAt = h.now
 	switch {
 	case h.now < h.lease:
 		h.query(l, r)

@@ -37,16 +37,9 @@ func (f *Folder) isResident(table byte) bool {
 
 // Expect sets the demand for a cell's state, which starts as Unread.
 func (f *Folder) Expect(id cell.ID, d Demand) {
-	was := Demand(f.demands[id].Swap(uint32(d)))
-	if d == ReadNow && (was < ReadLater || was == ReadLater && f.current[id].Load().onDisk()) {
+	if Demand(f.demands[id].Swap(uint32(d))) != d && d == ReadNow {
 		signal(f.replan)
 	}
-}
-
-func (s *State) onDisk() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.mu.db != nil && s.mu.image == nil
 }
 
 // allowance is the memory that a state may take.
