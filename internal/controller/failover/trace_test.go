@@ -27,7 +27,7 @@ import (
 //	show CELL                    a cell's record, and what it waits for
 //	sites                        each site's homes and standbys
 //	cut SITE [SITE [one-way]], part STORE STORE, heal
-//	flap SITE N                  cuts a site off N times, for a second each, and shows no moves
+//	flap SITE [SITE] N           cuts a site or a link N times, for a second each, and shows no moves
 //	kill|start|wipe|leave|fill|starve|deafen|stall|unstall|strain|crowd|uncrowd STORE…; damage STORE CELL
 //	load STORE… [wait=D] [logwait=D] [late=D] [work=N] [cpu=D] [shedding]   the usual is work=1000 cpu=200ms
 //	lag DURATION STORE…          writes wait so long in these stores' pairs, while probes pass
@@ -126,7 +126,7 @@ func (s *script) do(words []string) {
 	case "cut":
 		s.cutLinks(args)
 	case "flap":
-		s.flap(args[0], must(strconv.Atoi(args[1])))
+		s.flap(args[:len(args)-1], must(strconv.Atoi(args[len(args)-1])))
 	case "part":
 		s.apart[[2]cell.NodeID{s.named(args[0]).ID, s.named(args[1]).ID}] = true
 	case "heal":
@@ -286,9 +286,9 @@ func (s *script) cutLinks(args []string) {
 	}
 }
 
-func (s *script) flap(site string, times int) {
+func (s *script) flap(sites []string, times int) {
 	for range times {
-		s.cutLinks([]string{site})
+		s.cutLinks(sites)
 		s.run(time.Second)
 		s.cut = [cell.MaxSites][cell.MaxSites]bool{}
 		s.run(time.Second)

@@ -200,6 +200,17 @@ func (j *Judge) Between(x, y *facts.Store) Link {
 	return Link{j.cut(x.Site, y.Site), j.penalties.inForce(cutBetween(x.Site, y.Site)), j.apart(j.store(x.ID), j.store(y.ID))}
 }
 
+// DescribeLink words what is held against the link between two stores, to follow its name.
+func (j *Judge) DescribeLink(x, y *facts.Store) string {
+	switch link := j.Between(x, y); {
+	case link.Cut:
+		return "is cut"
+	case link.Probation && !link.Failing:
+		return fmt.Sprint("is back, and must stay up for another ", j.penalties.left(cutBetween(x.Site, y.Site)).Round(time.Second))
+	}
+	return "has lately failed to carry a cell's log"
+}
+
 // Gauges is what a store has measured of its machine.
 type Gauges struct {
 	// Busy is the share of its Cores that the store used in the last second.

@@ -39,7 +39,7 @@ func (d *Round) ExplainServing(r cell.Record) wait.Wait {
 		w := d.explainObstacle("belongs on", o)
 		if planned && c.empty() && next == (obstacle{}) && (d.spareLost(r) || !d.WithinLimits(at)) {
 			w.Detail += "; no other store is up and has room to stand in"
-			if !d.WithinLimits(at) && o.kind == linkDown {
+			if !d.WithinLimits(at) && o.kind == linkDown && d.linkCost(o.store, o.other) > 0 {
 				w.Reason, w.Remedy = wait.Blocked, "mend the link, "+remedyBlocked
 			}
 		}
@@ -84,7 +84,7 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 	case outsideRegion:
 		return wait.For(wait.Store, lead+" "+s.Name+", which is outside the cell's region", "")
 	case linkDown:
-		return wait.For(wait.Store, "the link between the sites of "+d.Names(s.ID, o.other.ID)+" is cut, or only just back", "")
+		return wait.For(wait.Store, "the link between the sites of "+d.Names(s.ID, o.other.ID)+" "+d.health.DescribeLink(s, o.other), "")
 	case behind:
 		return wait.For(wait.SpareCopying, "waiting for "+d.Names(s.ID)+" to catch up", "")
 	case cold:
