@@ -38,9 +38,9 @@ type tenure struct {
 	damage archive.Damage
 
 	// auditedFor is the start of the backup after which an audit has found a cut sound.
-	auditedFor                  time.Time
-	auditFailure, expiryFailure string
-	kept                        kept
+	auditedFor                               time.Time
+	auditFailure, expiryFailure, packFailure string
+	kept                                     kept
 }
 
 // recent returns the sound cuts that no retention can have let expire, newest first.

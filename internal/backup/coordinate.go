@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -113,6 +114,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
 	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })
 	wg.Go(func() { c.whileLeading(upkeep, c.surveyKept) })
+	wg.Go(func() { c.whileLeading(upkeep, c.pack) })
 	wg.Go(func() {
 		c.whileLeading(upkeep, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
 	})
@@ -298,7 +300,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 		}
 	}
 	if t := p.tenure; t != nil {
-		s.Audited, s.ExpiryFailure, s.Kept = t.auditedFor.Equal(setting.Since), t.expiryFailure, t.kept.describe()
+		s.Audited, s.ExpiryFailure, s.Kept = t.auditedFor.Equal(setting.Since), cmp.Or(t.expiryFailure, t.packFailure), t.kept.describe()
 		s.Checking = !t.checking.IsZero() && time.Since(t.checking) > assignedFor
 		if t.auditFailure != "" && p.failures[0].text == "" {
 			s.Failures = append(s.Failures, name(0)+": "+t.auditFailure)

@@ -18,6 +18,8 @@ const (
 	listEvery, auditRest = 20 * time.Second, 100
 	// Old objects are removed ten times in the time for which they are kept, within these bounds.
 	minExpireEvery, maxExpireEvery = time.Second, 10 * time.Minute
+	// packEvery is about the time in which bundles fill a subfolder.
+	packEvery = time.Minute
 )
 
 // whileLeading runs work for each tenure that has a sound cut. The work's context ends with its tenure.
@@ -108,6 +110,23 @@ func (c *Coordinator) condemnUnlessReplaced(p *progress, t *tenure, m *archive.M
 	maps.DeleteFunc(faults, func(id cell.ID, _ error) bool { return now.sound.Snapshot(id).Name != m.Snapshot(id).Name })
 	if len(faults) > 0 {
 		c.condemn(p, t, m, faults)
+	}
+}
+
+// pack joins old objects, so that the archive has few enough to list. That loses nothing, and so needs no confirmed leader.
+func (c *Coordinator) pack(ctx context.Context, p *progress, t *tenure) {
+	for clock.Sleep(ctx, packEvery) {
+		now, _, ok := c.during(p, t)
+		if !ok {
+			return
+		}
+		a, err := p.open(ctx)
+		if err == nil {
+			err = a.Pack(ctx, now.sound.Cut)
+		}
+		c.mu.Lock()
+		t.packFailure = textOf(err)
+		c.mu.Unlock()
 	}
 }
 

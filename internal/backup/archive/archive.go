@@ -18,6 +18,8 @@
 //	ID/segments/N/CELL/…  a segment's keys, in parts of 16 MiB, kept while any kept snapshot lists it
 //	ID/log/…              a bundle
 //	ID/cuts/…             a manifest; newer ones sort first
+//	ID/packs/…            the old bundles or manifests of one subfolder, joined; see pack.go
+//	ID/packed/…           the names of a subfolder's packs, so that no short listing can hide one
 //	ID/retention/…        nothing; its name has a retention and when it was set
 //	ID/announced          the latest manifest's name, so that no short listing can hide it
 //	ID/retained           the same for the latest retention
@@ -49,6 +51,7 @@ type Archive struct {
 	bucket bucket
 	// patience is nil unless calls that fail are repeated.
 	patience *patience
+	packs    packCache
 }
 
 // label is the first object of an archive.

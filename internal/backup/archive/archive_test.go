@@ -44,6 +44,7 @@ func testStorage(t *testing.T, url func(prefix string) string) {
 	t.Run("a place has one archive", func(t *testing.T) { testOwnership(t, url("one"), url("one-more")) })
 	t.Run("rivals", func(t *testing.T) { testRivals(t, url) })
 	t.Run("faults are named", func(t *testing.T) { testFaults(t, must(Create(t.Context(), url("faults"), "app"))) })
+	t.Run("packs", func(t *testing.T) { testPacks(t, url("packed/é")) })
 	t.Run("times and expiry", func(t *testing.T) { testExpiry(t, must(Create(t.Context(), url("with space/é"), "app"))) })
 }
 

@@ -24,6 +24,8 @@ type bucket interface {
 	// put stores an object durably and as one step.
 	put(ctx context.Context, name string, data []byte) error
 	get(ctx context.Context, name string) ([]byte, error)
+	// getSpan returns as much of a span as the object has.
+	getSpan(ctx context.Context, name string, s span) ([]byte, error)
 	// confirm fails unless data, which get has returned, is what is stored, and was not spoilt on its way.
 	confirm(ctx context.Context, name string, data []byte) error
 	// find returns ErrMissing unless an object is there.

@@ -29,8 +29,10 @@ type Checker struct {
 	seed    maphash.Seed
 
 	mu sync.Mutex
-	// read has the number of each bundle that a check has read, by a hash of its name.
+	// read has the number of each bundle that a check has read, by a hash of its name, until it is in a pack.
 	read map[uint64]uint64
+	// packs has those of the log that the last listing showed, in order.
+	packs []string
 }
 
 // NewChecker returns a Checker that has read nothing.
@@ -60,7 +62,7 @@ func (c *Checker) Audit(ctx context.Context, m *Manifest, cells []cell.ID) (Faul
 }
 
 func (a *Archive) readPart(ctx context.Context, name string) error {
-	return a.usePacked(ctx, name, func([]byte) error { return nil })
+	return a.useCompressed(ctx, name, func([]byte) error { return nil })
 }
 
 func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {
@@ -294,10 +296,38 @@ func (c *Checker) Listed(ctx context.Context, m *Manifest) (bool, error) {
 	if err := errors.Join(a.scan(ctx, a.bundles(), a.bundlesFrom(oldest), found), a.scan(ctx, a.allSnapshots(), "", found)); err != nil {
 		return false, err
 	}
-	if len(wanted) > 0 {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		maps.DeleteFunc(c.read, func(hash, _ uint64) bool { _, lacking := wanted[hash]; return lacking })
+	packs, allPacks, err := c.listPacks(ctx, oldest)
+	if err != nil {
+		return false, err
 	}
-	return len(wanted) == 0, nil
+	moved, unlisted := map[string]bool{}, maps.Clone(wanted)
+	for _, seq := range wanted {
+		moved[subfolderOf(a.bundlesFrom(seq))] = true
+	}
+	members, err := a.withMembers(ctx, nil, slices.DeleteFunc(packs, func(name string) bool { return !moved[a.packedFrom(name)] }))
+	if err != nil && allPacks { // The next call would not miss a lost pack.
+		return false, err
+	}
+	for _, name := range members {
+		found(name)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.read, func(hash, _ uint64) bool { _, gone := unlisted[hash]; return gone })
+	return allPacks && len(wanted) == 0, nil
+}
+
+// listPacks names those of the log from a number on, and reports whether they include all that it named last.
+func (c *Checker) listPacks(ctx context.Context, seq uint64) (packs []string, all bool, err error) {
+	a := c.archive
+	from := a.packStem(subfolderOf(a.bundlesFrom(seq)))
+	packs, err = a.sorted(ctx, listing{folder: a.packsOf(a.bundles()), after: from})
+	if err != nil {
+		return nil, false, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	lost := slices.ContainsFunc(c.packs, func(name string) bool { _, listed := slices.BinarySearch(packs, name); return !listed && name > from })
+	c.packs = slices.Clone(packs)
+	return packs, !lost, nil
 }

@@ -100,6 +100,9 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 		return nil, "", err
 	}
 	found, next, err := a.search(ctx, announced, early)
+	if _, lost := errors.AsType[lostPack](err); lost && found != "" {
+		doubt, err = "those that follow are lost: "+err.Error(), nil
+	}
 	switch {
 	case err != nil:
 		return nil, "", err
@@ -114,7 +117,7 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	}
 	// A manifest with no Place is of a release that did not link them.
 	if nextCut, _, _ := a.parseManifestName(next); next == "" && announced != "" || next != "" && (m.Place != "" || nextCut == m.Cut+1) {
-		return m, "", nil
+		return m, doubt, nil
 	}
 	s, err := a.lastInLog(ctx, m, early)
 	if err != nil {
@@ -167,15 +170,16 @@ func (a *Archive) search(ctx context.Context, announced string, early func(cut u
 }
 
 // manifestBefore names the manifest that another follows, unless either has expired or is lost.
+// The loss of a pack is an error, since that has minutes of cuts.
 func (a *Archive) manifestBefore(ctx context.Context, name string) (string, error) {
 	m, err := a.getManifest(ctx, name)
 	if err == nil && m.Before != "" {
 		err = a.find(ctx, m.Before)
 	}
-	switch {
+	switch _, ofPack := errors.AsType[lostPack](err); {
 	case err == nil:
 		return m.Before, nil
-	case Unusable(err):
+	case Unusable(err) && !ofPack:
 		return "", nil
 	}
 	return "", err

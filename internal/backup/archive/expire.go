@@ -1,8 +1,8 @@
 package archive
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"maps"
@@ -143,8 +143,8 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 	if taken, _ := newest.Times(); taken.Before(now) {
 		now = taken
 	}
-	kept, expired, err := e.sortCuts(ctx, newest, now.Add(-period).Add(-min(period, maxGrace)))
-	if err != nil || expired == nil {
+	kept, expired, packs, err := e.sortCuts(ctx, newest, now.Add(-period).Add(-min(period, maxGrace)))
+	if err != nil || len(expired) == 0 {
 		return err
 	}
 	needed, err := e.needsOf(ctx, kept)
@@ -177,7 +177,7 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 		return a.remove(ctx, names)
 	}
 	// Manifests go first, so that none is left without its objects.
-	for names := range slices.Chunk(expired, removeAtOnce) {
+	for names := range slices.Chunk(append(a.withLists(packs), expired...), removeAtOnce) {
 		if err := remove(names); err != nil {
 			return err
 		}
@@ -190,14 +190,34 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now
 	if err := e.removeSegments(ctx, segmentFloors, listed, remove); err != nil {
 		return err
 	}
-	return e.removeBeneath(ctx, a.bundles(), a.bundlesFrom(slices.Min(needed.floors[:])), remove)
+	return e.removeBundles(ctx, a.bundlesFrom(slices.Min(needed.floors[:])), remove)
+}
+
+// withLists puts the lists that name some packs before those, so that no list is left behind.
+func (a *Archive) withLists(packs []string) (names []string) {
+	for _, name := range packs {
+		names = append(names, a.packList(a.packedFrom(name)))
+	}
+	return append(slices.Compact(names), packs...)
+}
+
+// removeBundles removes those that sort beneath end, unless they share a pack with later ones.
+func (e *Expirer) removeBundles(ctx context.Context, end string, remove func([]string) error) error {
+	a := e.archive
+	if err := e.removeBeneath(ctx, a.bundles(), end, remove); err != nil {
+		return err
+	}
+	return e.removeBeneath(ctx, a.packsOf(a.bundles()), a.packStem(subfolderOf(end)), func(packs []string) error { return remove(a.withLists(packs)) })
 }
 
 // sortCuts keeps newest, the cut that a restore at a time would take, and all that are later by number or by time.
 // A cut has expired only if both it and that one were listed, so a short listing expires less.
-func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, at time.Time) (kept, expired []string, err error) {
+func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, at time.Time) (kept, expired, packs []string, err error) {
 	own, ownListed, reached := e.archive.manifestName(newest), false, false
-	names, err := e.archive.sorted(ctx, listing{folder: e.archive.manifests()})
+	loose, errLoose := e.archive.sorted(ctx, listing{folder: e.archive.manifests()})
+	packs, errPacks := e.archive.sorted(ctx, listing{folder: e.archive.packsOf(e.archive.manifests())})
+	names, err := e.archive.withMembers(ctx, loose, packs)
+	err = errors.Join(errLoose, errPacks, err)
 	for _, name := range names {
 		switch _, taken, ok := e.archive.parseManifestName(name); {
 		case !ok:
@@ -211,7 +231,31 @@ func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, at time.Time) 
 	if err == nil && !ownListed {
 		err = e.archive.fault(own, errNotListed)
 	}
-	return kept, expired, err
+	kept, expired, packs = e.archive.byWholePacks(kept, expired, packs)
+	return kept, expired, packs, err
+}
+
+// byWholePacks keeps the expired manifests that may share a pack with a kept one, and picks the packs that can go.
+func (a *Archive) byWholePacks(kept, expired, packs []string) (_, _, expiredPacks []string) {
+	spared := map[string]bool{}
+	for _, name := range packs {
+		subfolder := a.packedFrom(name)
+		if i, _ := slices.BinarySearch(kept, subfolder); i < len(kept) && subfolderOf(kept[i]) == subfolder {
+			spared[subfolder] = true
+		} else if len(expired) > 0 && subfolder >= subfolderOf(expired[0]) {
+			expiredPacks = append(expiredPacks, name)
+		}
+	}
+	var rest []string
+	for _, name := range expired {
+		if spared[subfolderOf(name)] {
+			kept = append(kept, name)
+		} else {
+			rest = append(rest, name)
+		}
+	}
+	slices.Sort(kept)
+	return kept, rest, expiredPacks
 }
 
 // needsOf fails unless it can read every one of some manifests, which are in order.
@@ -312,21 +356,20 @@ func (e *Expirer) removeSegments(ctx context.Context, f *floors, listed map[uint
 	return err
 }
 
-// removeBeneath removes a folder's objects that sort beneath end.
+// removeBeneath removes the objects in a folder's subfolders that sort beneath end.
 func (e *Expirer) removeBeneath(ctx context.Context, folder, end string, remove func([]string) error) error {
+	subfolders, err := e.archive.subfolders(ctx, listing{folder: folder})
 	var names []string
-	var failure error
-	err := e.archive.walk(ctx, folder, "", func(name string) bool {
-		if name < end {
-			names = append(names, name)
+	for ; err == nil && len(subfolders) > 0 && subfolders[0] < end; subfolders = subfolders[1:] {
+		var listed []string
+		listed, err = e.archive.sorted(ctx, listing{folder: subfolders[0]})
+		names = append(names, slices.DeleteFunc(listed, func(name string) bool { return name >= end })...)
+		for ; err == nil && len(names) >= removeAtOnce; names = names[removeAtOnce:] {
+			err = remove(names[:removeAtOnce])
 		}
-		if len(names) == removeAtOnce {
-			names, failure = nil, remove(names)
-		}
-		return name < end && failure == nil
-	})
-	if err != nil || names == nil {
-		return cmp.Or(err, failure)
+	}
+	if err != nil || len(names) == 0 {
+		return err
 	}
 	return remove(names)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -109,6 +110,19 @@ func (f folder) get(ctx context.Context, name string) ([]byte, error) {
 		return nil, ErrMissing
 	}
 	return data, err
+}
+
+func (f folder) getSpan(ctx context.Context, name string, s span) ([]byte, error) {
+	return detached(ctx, f, func() ([]byte, error) {
+		file, err := os.Open(f.path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil, ErrMissing
+		} else if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		return io.ReadAll(io.NewSectionReader(file, int64(s.offset), int64(s.size)))
+	})
 }
 
 func (f folder) find(ctx context.Context, name string) error {

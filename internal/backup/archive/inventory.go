@@ -73,17 +73,7 @@ func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inve
 		shrunk, unlisted = a.manifests(), []string{inv.gone[0], inv.gone[len(inv.gone)-1]}
 	}
 	known, lacked := recount{last.folders, map[string]tally{}}, recount{last.lacking, map[string]tally{}}
-	count := func(name string) {
-		folder := path.Dir(name)
-		known.add(folder, name)
-		lacked.add(folder, name)
-		if inv.covers(name) {
-			inv.folders[folder] = inv.folders[folder].with(name)
-		}
-	}
-	countAll := func(name string) bool { count(name); return true }
-	// A place that is unmounted lists nothing, so its label is looked for too.
-	if err := errors.Join(a.scanAll(ctx, a.bundles(), count), a.scan(ctx, a.allSnapshots(), "", countAll), a.scanSegments(ctx, countAll), a.Check(ctx)); err != nil {
+	if err := inv.count(ctx, known, lacked); err != nil {
 		return nil, "", err
 	}
 	inv.lacking = lacked.shrunk()
@@ -104,6 +94,51 @@ func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inve
 	return inv, shrunk, nil
 }
 
+// count lists all but the manifests.
+func (inv *Inventory) count(ctx context.Context, known, lacked recount) error {
+	a, packed := inv.archive, map[string]bool{}
+	count := func(name string) {
+		folder := path.Dir(name)
+		known.add(folder, name)
+		lacked.add(folder, name)
+		if inv.covers(name) {
+			inv.folders[folder] = inv.folders[folder].with(name)
+		}
+	}
+	countPack := func(name string) {
+		count(name)
+		packed[a.packedFrom(name)] = true
+	}
+	countAll := func(name string) bool { count(name); return true }
+	// A place that is unmounted lists nothing, so its label is looked for too.
+	err := errors.Join(a.scanAll(ctx, a.bundles(), count), a.scanAll(ctx, a.packsOf(a.bundles()), countPack),
+		a.scan(ctx, a.allSnapshots(), "", countAll), a.scanSegments(ctx, countAll), a.Check(ctx))
+	if err != nil {
+		return err
+	}
+	return errors.Join(known.addPacked(ctx, a, packed), lacked.addPacked(ctx, a, packed))
+}
+
+// addPacked counts again each folder that shows less and has packs, with the objects that have moved into those.
+func (r recount) addPacked(ctx context.Context, a *Archive, packed map[string]bool) error {
+	for folder := range r.shrunk() {
+		if !packed[folder+"/"] {
+			continue
+		}
+		loose, err := a.sorted(ctx, listing{folder: folder + "/"})
+		latest, errPacks := a.listPacks(ctx, folder+"/")
+		names, errMembers := a.withMembers(ctx, loose, latest)
+		if err := errors.Join(err, errPacks, errMembers); err != nil {
+			return err
+		}
+		delete(r.still, folder)
+		for _, name := range names {
+			r.add(folder, name)
+		}
+	}
+	return nil
+}
+
 // maxSought is how many of the objects that a listing lacks are asked for by name.
 const maxSought = 16
 
@@ -114,11 +149,10 @@ func (inv *Inventory) Lacks(folder string) bool {
 
 func (inv *Inventory) listCuts(ctx context.Context, since time.Time, known []string) error {
 	a := inv.archive
-	var listed []string
-	if err := a.scanAll(ctx, a.manifests(), func(name string) { listed = append(listed, name) }); err != nil {
+	listed, err := a.allManifests(ctx)
+	if err != nil {
 		return err
 	}
-	slices.Sort(listed)
 	expired, err := a.expiredThrough(ctx)
 	if err != nil {
 		return err
@@ -161,11 +195,14 @@ func (inv *Inventory) readLists(ctx context.Context, known segmentLists) (err er
 	return err
 }
 
-// covers reports whether a kept cut may need a bundle, or an object of a snapshot or a segment.
+// covers reports whether a kept cut may need a bundle, a pack of them, or an object of a snapshot or a segment.
 func (inv *Inventory) covers(name string) bool {
 	a := inv.archive
 	if inv.oldest == nil || strings.HasPrefix(name, a.bundles()) {
 		return inv.oldest != nil && name >= inv.bundlesFrom
+	}
+	if strings.HasPrefix(name, a.packsOf(a.bundles())) {
+		return name >= a.packStem(subfolderOf(inv.bundlesFrom))
 	}
 	id, ok := cellInName(name)
 	if !ok {

@@ -89,31 +89,75 @@ func (a *Archive) sorted(ctx context.Context, l listing) (names []string, err er
 	return slices.Compact(names), err
 }
 
-// walk is scan in the order of the names. It lists one subfolder at a time, so that to stop early saves calls.
+// subfolders returns those of a listing's folder, in order.
+func (a *Archive) subfolders(ctx context.Context, l listing) ([]string, error) {
+	l.shallow = true
+	children, err := a.sorted(ctx, l)
+	for i, child := range children {
+		children[i] = subfolderOf(child) // Some servers list what a subfolder holds all the same.
+	}
+	return slices.DeleteFunc(slices.Compact(children), func(child string) bool { return child == l.folder }), err
+}
+
+// beforeFolder returns a name just beneath a folder's. Servers differ on whether a folder comes after its own name.
+func beforeFolder(folder string) string { return folder[:len(folder)-2] }
+
+// walk visits the bundles or the manifests that sort above after, loose or not, in order, until
+// visit returns false. It lists one subfolder at a time, so that to stop early saves calls.
 func (a *Archive) walk(ctx context.Context, folder, after string, visit func(name string) bool) error {
-	top := listing{folder: folder, shallow: true}
-	if first, _, ok := strings.Cut(strings.TrimPrefix(after, folder), "/"); ok {
-		top.after = folder + first[:len(first)-1] // Servers differ on whether a subfolder comes after its own name.
+	top, packTop := listing{folder: folder}, listing{folder: a.packsOf(folder)}
+	if after != "" {
+		top.after, packTop.after = beforeFolder(subfolderOf(after)), beforeFolder(subfolderOf(a.packStem(subfolderOf(after))))
 	}
-	children, err := a.sorted(ctx, top)
-	if err != nil {
-		return err
+	w := walker{Archive: a}
+	var err error
+	w.loose, err = a.subfolders(ctx, top)
+	if err == nil {
+		w.groups, err = a.subfolders(ctx, packTop)
 	}
-	for _, child := range children {
-		names := []string{child}
-		if strings.HasSuffix(child, "/") && (child > after || strings.HasPrefix(after, child)) {
-			names, err = a.sorted(ctx, listing{folder: child})
-			if err != nil {
-				return err
-			}
-		}
-		for _, name := range names {
-			if name > after && !visit(name) {
-				return nil
-			}
+	for err == nil && len(w.loose)+len(w.groups)+len(w.packs) > 0 {
+		var names []string
+		names, err = w.next(ctx, subfolderOf(after))
+		if err == nil && slices.ContainsFunc(names, func(name string) bool { return name > after && !visit(name) }) {
+			break
 		}
 	}
-	return nil
+	return err
+}
+
+// walker has what a walk has yet to list, each in order: subfolders with loose objects, packs, and further groups of packs.
+type walker struct {
+	*Archive
+	loose, packs, groups []string
+}
+
+// next takes one step. If that reaches a subfolder from the given one on, it returns its objects.
+func (w *walker) next(ctx context.Context, from string) (names []string, err error) {
+	comesFirst := func(packed []string) bool {
+		return len(packed) > 0 && (len(w.loose) == 0 || w.packedFrom(packed[0]) < w.loose[0])
+	}
+	var subfolder string
+	switch {
+	case len(w.packs) == 0 && comesFirst(w.groups):
+		w.packs, err = w.sorted(ctx, listing{folder: w.groups[0]})
+		w.groups = w.groups[1:]
+		return nil, err
+	case comesFirst(w.packs):
+		subfolder = w.packedFrom(w.packs[0])
+	default:
+		subfolder, w.loose = w.loose[0], w.loose[1:]
+		if subfolder >= from {
+			names, err = w.sorted(ctx, listing{folder: subfolder})
+		}
+	}
+	var packs []string
+	for ; len(w.packs) > 0 && w.packedFrom(w.packs[0]) == subfolder; w.packs = w.packs[1:] {
+		packs = append(packs, w.packs[0])
+	}
+	if err != nil || subfolder < from {
+		return nil, err
+	}
+	return w.withMembers(ctx, names, packs)
 }
 
 // confirmGone fails if an object that a listing lacked is there after all.

@@ -17,7 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// This file names, packs and checks single objects.
+// This file names, seals and checks single objects.
 
 const (
 	// magic starts every object, and holds the version of the format.
@@ -62,17 +62,28 @@ func checksum(name string, data []byte) []byte {
 	return h.Sum(nil)
 }
 
-func (a *Archive) put(ctx context.Context, name string, body []byte) error {
+// seal returns the bytes that are stored for an object.
+func seal(name string, body []byte) []byte {
 	data := make([]byte, len(magic), len(magic)+s2.MaxEncodedLen(len(body))+sha256.Size)
 	copy(data, magic)
 	data = append(data, s2.Encode(data[len(magic):cap(data)], body)...)
-	data = append(data, checksum(name, data)...)
+	return append(data, checksum(name, data)...)
+}
+
+func (a *Archive) put(ctx context.Context, name string, body []byte) error {
+	return a.putSealed(ctx, name, seal(name, body))
+}
+
+func (a *Archive) putSealed(ctx context.Context, name string, data []byte) error {
 	return a.call(ctx, name, func(ctx context.Context) error { return a.bucket.put(ctx, name, data) })
 }
 
 // find returns ErrMissing unless an object is there.
 func (a *Archive) find(ctx context.Context, name string) error {
-	return a.call(ctx, name, func(ctx context.Context) error { return a.bucket.find(ctx, name) })
+	loose := func() error {
+		return a.call(ctx, name, func(ctx context.Context) error { return a.bucket.find(ctx, name) })
+	}
+	return a.looseOrPacked(ctx, name, loose, func(sealed []byte) error { return checkSeal(name, sealed) })
 }
 
 func (a *Archive) remove(ctx context.Context, names []string) error {
@@ -80,8 +91,8 @@ func (a *Archive) remove(ctx context.Context, names []string) error {
 }
 
 func (a *Archive) get(ctx context.Context, name string) (body []byte, err error) {
-	err = a.usePacked(ctx, name, func(packed []byte) (err error) {
-		body, err = s2.Decode(nil, packed)
+	err = a.useCompressed(ctx, name, func(compressed []byte) (err error) {
+		body, err = s2.Decode(nil, compressed)
 		return err
 	})
 	return body, err
@@ -89,15 +100,20 @@ func (a *Archive) get(ctx context.Context, name string) (body []byte, err error)
 
 var errChecksum = fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
 
-// usePacked passes on an object's body, checked and still compressed.
-func (a *Archive) usePacked(ctx context.Context, name string, use func(packed []byte) error) error {
+// useCompressed passes on an object's body, checked and still compressed.
+func (a *Archive) useCompressed(ctx context.Context, name string, use func(compressed []byte) error) error {
+	return a.useStored(ctx, name, func(sealed []byte) error { return useChecked(name, sealed, use) })
+}
+
+// useLoose passes on the bytes that are stored under a name. If they fail their checksum, the storage must vouch for them.
+func (a *Archive) useLoose(ctx context.Context, name string, use func(data []byte) error) error {
 	var outcome error
 	err := a.call(ctx, name, func(calling context.Context) error {
 		data, err := a.bucket.get(calling, name)
 		if err != nil {
 			return err
 		}
-		outcome = inTurn(ctx, func() error { return useChecked(name, data, use) })
+		outcome = inTurn(ctx, func() error { return use(data) })
 		if errors.Is(outcome, errChecksum) {
 			return a.bucket.confirm(calling, name, data)
 		}
@@ -106,34 +122,46 @@ func (a *Archive) usePacked(ctx context.Context, name string, use func(packed []
 	return cmp.Or(err, a.fault(name, outcome))
 }
 
-func useChecked(name string, data []byte, use func(packed []byte) error) error {
+func checkSeal(name string, data []byte) error {
+	return useChecked(name, data, func([]byte) error { return nil })
+}
+
+func useChecked(name string, data []byte, use func(compressed []byte) error) error {
 	end := len(data) - sha256.Size
 	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
 		return errChecksum
 	}
-	packed, ok := bytes.CutPrefix(data[:end], []byte(magic))
-	if size, err := s2.DecodedLen(packed); !ok || err != nil || size > maxObjectBytes {
+	compressed, ok := bytes.CutPrefix(data[:end], []byte(magic))
+	if size, err := s2.DecodedLen(compressed); !ok || err != nil || size > maxObjectBytes {
 		return errors.New("it is in a format that this release does not read")
 	}
-	return use(packed)
+	return use(compressed)
 }
 
 // Objects are laid out as messages are, so that a later release can add fields.
 
 func (a *Archive) putCoded(ctx context.Context, name string, code func(*codec.Coder)) error {
-	c := codec.WireWriter(nil)
-	code(&c)
-	return a.put(ctx, name, c.Buffer())
+	return a.put(ctx, name, encode(code))
 }
 
 func (a *Archive) getCoded(ctx context.Context, name string, code func(*codec.Coder)) error {
-	return a.usePacked(ctx, name, func(packed []byte) error {
-		body, err := s2.Decode(nil, packed)
+	return a.useCompressed(ctx, name, decoder(code))
+}
+
+func encode(code func(*codec.Coder)) []byte {
+	c := codec.WireWriter(nil)
+	code(&c)
+	return c.Buffer()
+}
+
+func decoder(code func(*codec.Coder)) func(compressed []byte) error {
+	return func(compressed []byte) error {
+		body, err := s2.Decode(nil, compressed)
 		if err != nil {
 			return err
 		}
 		c := codec.WireReader(body)
 		code(&c)
 		return c.Done()
-	})
+	}
 }

@@ -37,10 +37,8 @@ func openS3(u *url.URL) (bucket, error) {
 
 // find reads an object's first bytes. The answer to a HEAD has no body, by which to tell that it is the storage's.
 func (s *s3) find(ctx context.Context, name string) error {
-	var first minio.GetObjectOptions
-	_ = first.SetRange(0, int64(len(magic))-1) // The range is valid.
-	data, _, err := s.read(ctx, name, first, int64(len(magic)))
-	if err == nil && string(data) != magic || minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+	data, err := s.getSpan(ctx, name, span{size: uint32(len(magic))})
+	if err == nil && string(data) != magic {
 		data, err = s.get(ctx, name)
 		if err == nil && !bytes.HasPrefix(data, []byte(magic)) {
 			err = s.confirm(ctx, name, data)
@@ -57,6 +55,17 @@ func (s *s3) put(ctx context.Context, name string, data []byte) error {
 
 func (s *s3) get(ctx context.Context, name string) ([]byte, error) {
 	data, _, err := s.read(ctx, name, minio.GetObjectOptions{}, maxObjectBytes)
+	return data, err
+}
+
+// getSpan returns the object's first bytes if the server ignores ranges. Those fail their checksum, and the whole is then read.
+func (s *s3) getSpan(ctx context.Context, name string, part span) ([]byte, error) {
+	var options minio.GetObjectOptions
+	_ = options.SetRange(int64(part.offset), int64(part.offset)+int64(part.size)-1) // No span is empty.
+	data, _, err := s.read(ctx, name, options, int64(part.size))
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil, nil
+	}
 	return data, err
 }
 
