@@ -26,6 +26,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [What a request costs a store](store-costs.md) | Where its time goes, what each change saved, and how cells are dealt to workers. |
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
+| [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 
 ## Failover and the controller
 

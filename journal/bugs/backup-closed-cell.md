@@ -52,6 +52,24 @@ So the last two would shorten some waits, and neither can end the wait for a cel
 
 Meanwhile the other cells' logs and snapshots go on being uploaded, so the first cut after X opens has all their writes. No cut expires, since ages count from the newest. `backup status` names the cell. `TestCutsGoOnWhileAClosedCellHasNoHome` shows the wait, and is expected to fail.
 
+### A second look, for a design that would end the wait
+
+The best design that we could find takes every cut that exists. Each message carries its sender's applied mark, and the entry that takes it notes that beside its changes, at about 6 bytes and no row.
+The leader reads every bundle anyway, and keeps for each cell X the highest mark d that others rest on. Since a message left from d, d is committed, so any copy that has it may upload up to there, verified or not. X at d is then a sound part.
+
+It was not built, for two reasons.
+
+**When both of a pair die under load, no cut exists.** In a lab of five stores on two cores, at 2,000 requests a second of the transfers workload, two stores were killed at once, and the 25 closed cells were forced onto all that the living stores had.
+In three runs of three, `verify` found credits whose debits no living copy held, or settled transfers that their recipient had lost. That leaves it a cell under a hold, which `release` ends,
+a home that restarts while its standby is down, and idle cells. For those it would add to every transfer's path, and change the log's format.
+
+**Such a cut could not be called fresh.** Take two runs in which both of X's pair are lost: in one X was idle, and in the other it had just acknowledged a deposit. A deposit sends no message, so nothing that survives differs.
+A cut's age says that it has every write acknowledged before then, so in both runs the age must count from X's last mark, and `backup status` and `backup stop` must go on failing.
+`TestCutsGoOnWhileAClosedCellHasNoHome` demands an age under 3 s with no copy to vouch for the cell, so no truthful design passes it. It could be met only where a verified standby still runs.
+
+What would help in every case is a force at the time of the restore: the leader keeps one more manifest, with the lost cells at the end of their archived logs, and an operator may choose that over the last sound cut.
+It would lose those cells' last second or two, where today a second disaster during the wait loses all later writes of every cell. It needs the listing of lost writes that `cell force` has, and origins above any epoch that the lost cells may have reached. Not built.
+
 ## The log during a restore
 
 A restore wrote faster than the stores flushed and trimmed, and took each log to 3.4 GiB against its limit of 1. A store now refuses a restore's load while its log is a quarter over the limit (16 MiB at least),

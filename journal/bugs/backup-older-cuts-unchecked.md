@@ -46,11 +46,10 @@ Both went one call after another, so on storage that answers in 400 ms a listing
 | A listing | 64 subfolders at once, taking turns so that no more than 50,000 names a second are parsed. Unpaced, 64 answers at once would keep a member's one thread from its heartbeats. A folder that has shrunk is listed again after 1 s, not 20. | A day of five stores, 432,000 bundles: the loss shows within the minute, where one listing alone took 173 s |
 | A survey | Up to 64 cuts at once, each against the one before, as far as 64 bundles go. At the first doubt it goes on one at a time, so verdicts are as before. | `TestDamageToAnOlderCutIsFoundWithinAMinute` passes. It took 5 min 55 s |
 
-## Still open
+## Past a million objects
 
-The minute holds to about a million objects, and not at any size. Each store adds one a second, so ten stores at the default retention have 2.6 million, and a loss there takes up to 144 s to show
-(`TestAMissingObjectAmongMillionsIsFoundWithinAMinute`, expected to fail). The limit is now the leader's CPU: 65 stores have 17 million, which by arithmetic is three cores of parsing for a minute's round.
-Damage that leaves a name, and a loss while no leader looked, wait for a survey, which reads every byte and so takes hours in a large archive.
+The minute then held to about a million objects, and ten stores at the default retention have 2.6 million. [Packs](../archive-packs.md) removed that cause.
 
-More width cannot mend that. Two designs could, and neither was built: each store lists its own bundles, which grows with the cluster but costs a call for each thousand objects each minute;
-or old bundles are joined into one for each minute, which removes the cause, but changes what restore, expiry and the feed follow.
+## Limits
+
+Damage that leaves an object's name shows only to a reading of every byte, and so takes hours in a large archive. A loss while no leader looked waits for the same survey, which each new leader begins at once.

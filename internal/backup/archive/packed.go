@@ -174,7 +174,8 @@ func (a *Archive) looseOrPacked(ctx context.Context, name string, loose func() e
 	if settled {
 		return err
 	}
-	if err = cmp.Or(unread, err); Unusable(err) {
+	err = cmp.Or(unread, err)
+	if Unusable(err) {
 		return lostPack{err}
 	}
 	return cmp.Or(err, asLoose)
