@@ -191,6 +191,22 @@ func (r *Run) Check(ctx context.Context) (*check.Report, error) {
 	return report, err
 }
 
+// AwaitTransfers waits until every store says that it has no transfer under way.
+func (r *Run) AwaitTransfers(ctx context.Context) error {
+	for _, n := range r.Info.Nodes {
+		for n.Role == cell.RoleStore {
+			metrics := scrape(ctx, labNode(n))
+			if metrics != nil && metrics["pending_transfers"] == 0 {
+				break
+			}
+			if !clock.Sleep(ctx, 100*time.Millisecond) {
+				return fmt.Errorf("wait for the transfers of %s: %w", n.Name, ctx.Err())
+			}
+		}
+	}
+	return nil
+}
+
 // Measure is OnLab for a run that is checked at its end, like Check.
 func Measure(ctx context.Context, s Setup, f func(*Run) error) (report *check.Report, err error) {
 	s.KeepFailed = true

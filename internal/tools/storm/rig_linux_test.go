@@ -1,6 +1,7 @@
 package storm_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"os/exec"
@@ -23,6 +24,9 @@ const users, leastCores = 50_000, 4
 
 // clients share each load, since one has a single loop, which makes at most 35,000 attempts a second.
 const clients = 3
+
+// settleTime is how long transfers may still be under way after a load.
+const settleTime = 30 * time.Second
 
 // rig is a lab, some of whose nodes are on a slow core.
 type rig struct {
@@ -182,8 +186,11 @@ func (r *rig) capacity() float64 {
 	return samples.served(from, until)
 }
 
-// check judges every answer of the last load.
+// check judges every answer of the last load, once its transfers have arrived.
 func (r *rig) check() {
+	ctx, cancel := context.WithTimeout(r.b.Context(), settleTime)
+	defer cancel()
+	r.must(r.AwaitTransfers(ctx))
 	report, err := r.Check(r.b.Context())
 	r.must(err)
 	if !report.Passed() {
