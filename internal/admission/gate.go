@@ -18,6 +18,7 @@ const (
 type Unanswered struct {
 	// Writes wait for their commits. Reads and Repeats wait for a lease.
 	Writes, Reads, Repeats int
+	Standbys               Standbys
 }
 
 // gate bounds the writes, or the reads, that have been taken and not answered. Most of their cost is yet to come,

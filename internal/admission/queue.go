@@ -95,6 +95,7 @@ type Queue struct {
 	now            time.Duration
 	room, readRoom int
 	longTurns      bool
+	blamesStandbys bool
 	plan           *plan
 	standing       *standing
 }

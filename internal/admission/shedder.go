@@ -28,6 +28,7 @@ type Shedder struct {
 	demand        demand
 	valves        [lanes]valve
 	writes, reads gate
+	standbys      Standbys
 	// Writes have a backlog of their own too, since cheap reads would hide how long they wait.
 	backlog, writeBacklog backlog
 	queues                []*standing
@@ -123,6 +124,7 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	if open.Reads == 0 {
 		q.readRoom = math.MaxInt // They are answered as they are taken.
 	}
+	q.blamesStandbys = s.standbys.update(known.open.Standbys, open.Standbys)
 	known.open = open
 	known.at = now
 	if s.stepDue(now) {

@@ -44,6 +44,10 @@ func (s *shedder) admitted() float64 {
 	return s.core.Admitted()
 }
 
+func (w *worker) consult(now time.Duration) {
+	w.shedder.consult(now, &w.queue, w.group.Unanswered(now, w.queue.BlamesStandbys()))
+}
+
 // serveRequests queues the requests that have come, and serves a batch. It returns the time at its end.
 func (w *worker) serveRequests() time.Duration {
 	w.batch, _ = w.inbox.take(&w.inbox.requests, w.batch[:0], maxMessages)
@@ -64,7 +68,7 @@ func (w *worker) serveRequests() time.Duration {
 		}
 	}
 	clear(w.batch)
-	w.shedder.consult(now, &w.queue, w.group.Unanswered(now))
+	w.consult(now)
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
 	w.serveBatch(func(run []arrival) time.Duration {

@@ -109,7 +109,7 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	defer w.endWork(time.Now())
 	if !w.due.Swap(false) && !w.more && w.queue.Len() == 0 { // Only a sync has ended.
 		more = w.flush(began)
-		w.shedder.consult(began, &w.queue, w.group.Unanswered(began)) // The answers make room in other workers too.
+		w.consult(began) // The answers make room in other workers too.
 		return more
 	}
 	defer w.timeTurn(time.Now())

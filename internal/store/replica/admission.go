@@ -26,11 +26,16 @@ func (w *openWrites) took(now time.Duration) {
 
 func (w *openWrites) answered(now time.Duration) { w.count, w.movedAt = w.count-1, now }
 
-// Unanswered counts the callers' requests that wait for a standby which still answers.
-func (g *Group) Unanswered(now time.Duration) (open admission.Unanswered) {
+// Unanswered counts the callers' requests that wait for a standby which still answers. If withoutLate
+// is set, it leaves out those whose standby is late.
+func (g *Group) Unanswered(now time.Duration, withoutLate bool) (open admission.Unanswered) {
 	for _, c := range g.awake {
 		h := c.home
 		if h == nil {
+			continue
+		}
+		late := open.Standbys.Note(max(h.standby.roundTrip, h.standby.lastTrip, h.uncommitted.age(now)))
+		if late && withoutLate {
 			continue
 		}
 		if now-h.writes.movedAt < stuckAfter {
