@@ -147,6 +147,7 @@ func (c *Copy) learn(r cell.Record) {
 	}
 	c.record = r
 	if !keepsPair && !opens {
+		c.keepOwedAck()
 		c.seal()
 	} else if c.home != nil {
 		c.home.turnAwayStaleReads()

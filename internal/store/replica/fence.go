@@ -108,6 +108,20 @@ func (c *Copy) overtaken(m msg.Message) bool {
 	return ok && a.Epoch == c.record.Marker.Epoch && !a.Joint && c.record.State.Active() && c.record.Standby == c.self
 }
 
+// keepOwedAck is for a next standby that hears of the opening before it has answered for its last early writes. It parks
+// an empty repeat of their Append, so that it answers as the standby, and the home need not ask again.
+func (c *Copy) keepOwedAck() {
+	f := c.follower
+	if f == nil || f.part != asNextStandby || f.matched <= f.told || c.backed == f.latest.Epoch {
+		return
+	}
+	prev, held := c.log.span.At(f.matched)
+	repeat := &msg.Append{Cell: c.id, Epoch: f.latest.Epoch, Seq: f.latest.Seq, Sent: f.latest.Sent, Prev: prev}
+	if held && c.overtaken(repeat) {
+		c.park(envelope{from: msg.To(f.source), m: repeat, until: c.now + maxWait})
+	}
+}
+
 func (c *Copy) deliver(l envelope) {
 	switch m := l.m.(type) {
 	case *msg.Request:
