@@ -15,7 +15,7 @@ type heldMiss chan struct{}
 func (m heldMiss) Fetch() error { <-m; return nil }
 
 func TestAStuckDiskShowsAsAStallAndCostsQueriesBeforeWrites(t *testing.T) {
-	w, disk := &worker{store: &store{pump: new(wire.Pump)}}, make(heldMiss)
+	w, disk := newWorker(&store{pump: new(wire.Pump)}), make(heldMiss)
 	for range maxReaders {
 		w.StartRead(replica.DiskRead{Miss: disk, Urgent: true})
 	}
@@ -39,7 +39,7 @@ func TestAStuckDiskShowsAsAStallAndCostsQueriesBeforeWrites(t *testing.T) {
 }
 
 func TestQueriesLeaveASlowDisksQueueShortForWrites(t *testing.T) {
-	w, disk, done := &worker{store: &store{pump: new(wire.Pump)}}, make(heldMiss), make(heldMiss)
+	w, disk, done := newWorker(&store{pump: new(wire.Pump)}), make(heldMiss), make(heldMiss)
 	for range 10 * maxReaders {
 		w.StartRead(replica.DiskRead{Miss: disk, Urgent: true, Query: true})
 	}

@@ -86,6 +86,9 @@ func (e *effort) addWork(cells *[cell.Count]int32) {
 func (e *effort) take(work *[cell.Count]int64) (busy time.Duration) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.busy == 0 {
+		return 0
+	}
 	for id, n := range &e.cells {
 		work[id] += int64(n)
 	}
@@ -137,6 +140,7 @@ func (w *worker) handOff(id cell.ID, to *worker, t *task) bool {
 func (w *worker) adopt() (now time.Duration) {
 	for _, c := range w.inbox.takeCopies() {
 		w.group.Add(c)
+		w.inUse.Store(true)
 		w.group.Cut(w.cut.Load()) // It may have been between workers when they heard.
 		w.outboxes.due = 0
 	}

@@ -200,18 +200,13 @@ func (s *store) noteSync() {
 }
 
 func (s *store) idle() bool {
-	for _, w := range s.workers {
-		if w.due.Load() {
-			return false
-		}
-	}
-	return !s.syncEnded.Load() && !s.pacer.syncOwed.Load() && !s.pacer.syncUrgent.Load()
+	return s.sets.due.Load() == 0 && !s.syncEnded.Load() && !s.pacer.syncOwed.Load() && !s.pacer.syncUrgent.Load()
 }
 
 // listTurns follows a round's reads.
 func (l *loop) listTurns() {
 	var work time.Duration
-	for _, w := range l.workers {
+	for w := range l.workersIn(l.sets.due.Load() | l.sets.waiting.Load()) {
 		switch due := w.due.Load(); {
 		case !due && (!l.followsSync || !w.waiting.Load()):
 		case w.listed:

@@ -77,19 +77,20 @@ func (s *store) forward(a arrival) {
 // post puts each of a sorter's messages in the inbox of its cell's worker, or if it has no cell, in all. It then frees the sorter.
 func (s *store) post(sorted *sorter) {
 	var refused []arrival
-	maxBytes := s.queueBytes()
+	maxBytes, workers := s.queueBytes(), 0
 	s.owners.mu.RLock()
 	for _, a := range sorted.all {
 		if id, ok := replica.CellOf(a.m); ok {
 			i := s.workerOf(id).index
-			sorted.byWorker[i] = append(sorted.byWorker[i], a)
+			sorted.byWorker[i], workers = append(sorted.byWorker[i], a), max(workers, i+1)
 			continue
 		}
+		workers = len(s.everyWorker)
 		for i := range s.everyWorker {
 			sorted.byWorker[i] = append(sorted.byWorker[i], a)
 		}
 	}
-	for i, w := range s.everyWorker {
+	for i, w := range s.everyWorker[:workers] {
 		if arrivals := sorted.byWorker[i]; len(arrivals) > 0 {
 			refused = append(refused, w.inbox.put(arrivals, maxBytes)...)
 			w.poke()

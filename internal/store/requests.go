@@ -69,6 +69,7 @@ func (w *worker) serveRequests() time.Duration {
 	}
 	clear(w.batch)
 	w.consult(now)
+	w.spent = w.group.Empty() && w.queue.Len() == 0
 	w.queue.Sweep(w.Send)
 	began := time.Now() // This clock needs no system call.
 	w.serveBatch(func(run []arrival) time.Duration {

@@ -56,6 +56,7 @@ type store struct {
 	agenda   agenda
 	// everyWorker has the workers, and then aside, which takes no part in rounds.
 	workers, everyWorker []*worker
+	sets                 workerSets
 	aside                *worker
 	dealer               dealer
 	owners               owners
@@ -108,6 +109,7 @@ func newStore(n *node.Node, app cellgate.App) *store {
 	}
 	s.aside = newWorker(s)
 	s.aside.poked, s.everyWorker = make(chan struct{}, 1), append(slices.Clone(s.workers), s.aside)
+	s.aside.join(new(workerSets), 1)
 	s.dealer.start(clock.Now(), len(s.workers))
 	for id := range cell.Count {
 		s.owners.of[id].Store(s.workers[s.dealer.deal[id].Load()])
@@ -201,6 +203,7 @@ func (s *store) openCopies() {
 	seed := maphash.MakeSeed()
 	for _, w := range s.everyWorker {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
+		w.inUse.Store(true)
 		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
 	}
 }
@@ -246,7 +249,7 @@ func (s *store) handOver() {
 
 func (s *store) onSynced(t replica.Ticket) {
 	s.synced.Store(uint64(t))
-	if slices.ContainsFunc(s.workers, func(w *worker) bool { return w.waiting.Load() }) {
+	if s.sets.waiting.Load() != 0 {
 		s.noteSync()
 	}
 }

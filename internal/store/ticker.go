@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
@@ -55,11 +54,9 @@ func (s *store) tickWorkers(now time.Duration) {
 	if s.tickedAt >= now.Truncate(replica.TickInterval) {
 		return
 	}
-	all := s.tickedAt < now.Truncate(replica.CalmTickInterval) || s.pacer.hurries(now)
-	for _, w := range s.workers {
-		if all || w.waiting.Load() {
-			w.due.Store(true)
-		}
+	s.sets.due.Or(s.sets.waiting.Load())
+	if s.tickedAt < now.Truncate(replica.CalmTickInterval) || s.pacer.hurries(now) {
+		s.sets.due.Or(s.sets.inUse.Load())
 	}
 	s.tickedAt = now
 }
@@ -67,7 +64,7 @@ func (s *store) tickWorkers(now time.Duration) {
 // untilTick is how long it is until tickWorkers has something to do.
 func (s *store) untilTick(now time.Duration) time.Duration {
 	interval := replica.CalmTickInterval
-	if s.pacer.hurries(now) || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.waiting.Load() }) {
+	if s.pacer.hurries(now) || s.sets.waiting.Load() != 0 {
 		interval = replica.TickInterval
 	}
 	return max(s.tickedAt.Truncate(interval)+interval-now, 0)

@@ -39,7 +39,8 @@ type worker struct {
 	tasks     chan task
 	doneReads doneReads
 	// due says that the worker needs a turn. waiting says that its last left writes to be synced, or requests queued.
-	due, waiting atomic.Bool
+	// inUse says that it may have cells, and so needs ticks.
+	due, waiting, inUse flag
 	// busySince is when the present batch was taken, or zero when idle, and
 	// movedAt when the turn was last seen to get somewhere.
 	busySince, movedAt atomic.Int64
@@ -60,6 +61,8 @@ type worker struct {
 	more  bool
 	// runsTask says that it has a task, and that the loop has claimed no other worker, which that could hold up.
 	runsTask bool
+	// spent says that it had neither cells nor requests when it last consulted the shedder.
+	spent bool
 	// choresSince is when it first put off the chores that it still has, or zero.
 	choresSince time.Duration
 	group       *replica.Group
@@ -85,7 +88,9 @@ func workerCount() int {
 }
 
 func newWorker(s *store) *worker {
-	return &worker{store: s, index: len(s.workers), tasks: make(chan task, 2*cell.Count)}
+	w := &worker{store: s, index: len(s.workers), tasks: make(chan task, 2*cell.Count)}
+	w.join(&s.sets, 1<<w.index)
+	return w
 }
 
 func (w *worker) poke() {
@@ -169,6 +174,9 @@ func (w *worker) doChores() (more bool) {
 	w.group.PulseTogether(fewCores() || w.pacer.light.Load()) // A busy store would keep a round waiting for them all.
 	w.group.Tick(now)
 	w.outboxes.maybeSample(now, w.group)
+	if w.spent && w.group.Empty() {
+		w.inUse.Store(false)
+	}
 	return w.flush(now) || more
 }
 

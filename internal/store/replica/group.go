@@ -56,6 +56,9 @@ func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Gr
 // Holds reports whether the group has a cell's copy.
 func (g *Group) Holds(id cell.ID) bool { return g.copies[id] != nil }
 
+// Empty reports whether it has none.
+func (g *Group) Empty() bool { return len(g.all) == 0 }
+
 // Remove takes a copy out of the group, for another of the same store to Add.
 func (g *Group) Remove(id cell.ID) *Copy {
 	c := g.copies[id]
