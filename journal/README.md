@@ -27,6 +27,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
+| [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
 
 ## Failover and the controller
 
