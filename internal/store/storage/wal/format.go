@@ -33,8 +33,7 @@ const (
 	// kindRecord carries a caller's record.
 	kindRecord kind = iota + 1
 	// kindBatch starts each write, and holds the salt so that a search can find
-	// it. It proves that all before it had been synced. If it has passed over the end of a page to start
-	// at the next, gap[2] follows, so that a lost write cannot be taken for such a gap.
+	// it. It proves that all before it had been synced.
 	kindBatch
 	// kindEnd closes a segment.
 	kindEnd
@@ -103,39 +102,10 @@ func (s salt) parseFrame(data []byte) (k kind, payload []byte, ok bool) {
 	return kind(data[frameHeaderBytes-1]), data[frameHeaderBytes:n:n], true
 }
 
-// appendBatch appends the frame that starts a batch after a gap, which may be zero.
-func (s salt) appendBatch(buf []byte, gap int) []byte {
-	var payload [len(s) + 2]byte
-	n := copy(payload[:], s[:])
-	if gap > 0 {
-		n = len(binary.LittleEndian.AppendUint16(payload[:n], uint16(gap)))
-	}
-	return s.appendFrame(buf, kindBatch, payload[:n])
-}
-
-// restOfPage returns how far it is from an offset to the next start of a page.
-func restOfPage(offset int) int { return -offset & (pageBytes - 1) }
-
-// skipsGap reports whether there are only zeros from offset to the end of its page, and then a batch that says so.
-func (s salt) skipsGap(data []byte, offset int) bool {
-	gap := restOfPage(offset)
-	rest, empty := bytes.CutPrefix(data[offset:], zeros[:gap])
-	return gap > 0 && empty && bytes.HasPrefix(rest, s.appendBatch(nil, gap))
-}
-
 // nextBatch finds the first batch that starts after offset.
 func (s salt) nextBatch(data []byte, offset int) (int, bool) {
-	for ; offset+frameHeaderBytes < len(data); offset++ {
-		i := bytes.Index(data[offset+frameHeaderBytes:], s[:])
-		if i < 0 {
-			break
-		}
-		offset += i
-		if k, _, ok := s.parseFrame(data[offset:]); ok && k == kindBatch {
-			return offset, true
-		}
-	}
-	return 0, false
+	i := bytes.Index(data[offset:], s.appendFrame(nil, kindBatch, s[:]))
+	return offset + i, i >= 0
 }
 
 // scan is what reading a segment found.
@@ -155,10 +125,7 @@ func (s salt) scanFrames(data []byte, visit func(offset int, record []byte) erro
 	found := scan{end: headerBytes}
 	for !found.closed {
 		k, payload, ok := s.parseFrame(data[found.end:])
-		if !ok && s.skipsGap(data, found.end) {
-			found.end += restOfPage(found.end)
-			continue
-		} else if !ok {
+		if !ok {
 			next, more := s.nextBatch(data, found.end)
 			if !more {
 				break

@@ -95,8 +95,6 @@ type Log struct {
 		queue       []*batch
 		queuedBytes int
 		free        [][]byte
-		// lastBatchBytes is the size of the last that the writer took.
-		lastBatchBytes int
 		// The writer takes batches until synced reaches submitted.
 		issued, submitted, synced uint64
 		// newest is the last durable record.
@@ -154,12 +152,6 @@ func (l *Log) openBatchLocked(s *segment) *batch {
 	if n := len(l.mu.queue); n > 0 && !l.mu.queue[n-1].taken && l.mu.queue[n-1].segment == s {
 		return l.mu.queue[n-1]
 	}
-	// A sync writes whole pages. So a batch starts a new one, unless it will probably fit in the last.
-	gap := restOfPage(s.size)
-	if gap >= l.mu.lastBatchBytes || s.size+gap >= l.SegmentBytes {
-		gap = 0
-	}
-	s.size += gap
 	b := &batch{segment: s, offset: s.size, since: time.Now()}
 	if n := len(l.mu.free); n > 0 {
 		b.buf, l.mu.free = l.mu.free[n-1][:0], l.mu.free[:n-1]
@@ -167,7 +159,7 @@ func (l *Log) openBatchLocked(s *segment) *batch {
 	if s.size == 0 {
 		b.buf = s.salt.appendHeader(b.buf)
 	}
-	b.buf = s.salt.appendBatch(b.buf, gap)
+	b.buf = s.salt.appendFrame(b.buf, kindBatch, s.salt[:])
 	if s.size == 0 {
 		b.buf = s.salt.appendFrame(b.buf, kindOldest, l.oldestLocked())
 	}

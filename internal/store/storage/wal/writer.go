@@ -41,7 +41,7 @@ func (l *Log) take() *batch {
 		stopped := l.mu.stopped
 		if l.mu.synced < l.mu.submitted && !stopped {
 			b = l.mu.queue[0]
-			b.taken, l.mu.lastBatchBytes = true, len(b.buf)
+			b.taken = true
 		}
 		l.mu.Unlock()
 		if b != nil || stopped {
@@ -88,7 +88,7 @@ func (l *Log) store(b *batch) error {
 // the file system's journal, so such a one lengthens it for many.
 func (l *Log) writeBatch(b *batch, file vfs.File) error {
 	// Linux reads a page that is not in memory before it writes a part of it, and that read may wait behind many others.
-	data := append(b.buf, zeros[:min(restOfPage(b.offset+len(b.buf)), max(0, l.SegmentBytes-b.offset-len(b.buf)))]...) //nolint:gocritic // The padding is no part of the batch.
+	data := append(b.buf, zeros[:min(-(b.offset+len(b.buf))&(pageBytes-1), max(0, l.SegmentBytes-b.offset-len(b.buf)))]...) //nolint:gocritic // The padding is no part of the batch.
 	if s, end := b.segment, b.offset+len(data); end > s.filled {
 		s.filled = max(end, min(end+aheadBytes, l.SegmentBytes))
 		if err := writeZeros(file, end, s.filled); err != nil {
