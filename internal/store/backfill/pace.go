@@ -25,8 +25,7 @@ const (
 	// Work that took longer than maxWorked was mostly a stall, which a rest would only lengthen.
 	maxWorked = 500 * time.Millisecond
 	// Each paceInterval the rate is halved if the store has been busy, and otherwise rises by
-	// one part in paceGrowth, or by paceStep if that is more. From easyBytesPerSecond it doubles instead, until it
-	// has first been halved, as in TCP's slow start.
+	// one part in paceGrowth, or by paceStep if that is more.
 	paceInterval         = 100 * time.Millisecond
 	paceGrowth, paceStep = 8, 512 << 10
 	// busyPeerBytesPerSecond is for old log to a store that is busy. Many others may be sending it some, and entries cost more than tables do.
@@ -44,8 +43,6 @@ type pace struct {
 
 	mu         sync.Mutex
 	adjustedAt time.Time
-	// starting says that the rate has not been halved since copying began.
-	starting bool
 }
 
 // lane limits one direction. Urgent copies use reserved while that is the faster.
@@ -92,14 +89,12 @@ func (p *pace) adjust() rate.Limit {
 	p.adjustedAt = time.Now()
 	switch busy := p.busy.Swap(false); {
 	case passed >= idleAfter:
-		limit, p.starting = minBytesPerSecond, true
+		limit = minBytesPerSecond
 	case busy:
-		limit, p.starting = max(limit/2, minBytesPerSecond), false
+		limit = max(limit/2, minBytesPerSecond)
 	case p.stall() > busyStall:
 		// Some disks are always this slow, so that alone does not mean a trickle.
-		limit, p.starting = max(limit/2, min(limit+paceStep, easyBytesPerSecond)), p.starting && limit <= easyBytesPerSecond
-	case p.starting && limit >= easyBytesPerSecond:
-		limit = min(2*limit, ceilingBytesPerSecond)
+		limit = max(limit/2, min(limit+paceStep, easyBytesPerSecond))
 	default:
 		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
 	}

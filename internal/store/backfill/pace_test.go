@@ -3,7 +3,6 @@ package backfill
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -131,34 +130,6 @@ func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
 		s.pace.rest(s.ctx, time.Minute)
 		if rested := time.Since(began); rested > 2*time.Second {
 			p.Errorf("no snapshot could be taken for %v", rested)
-		}
-	})
-}
-
-func TestThePaceDoublesOnlyUntilItFirstMeetsAQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var stall time.Duration
-		var busy bool
-		p := newPace(func() time.Duration { return stall })
-		after := func(span time.Duration) (limit float64) {
-			for range span / paceInterval {
-				time.Sleep(paceInterval)
-				p.busy.Store(busy)
-				limit = float64(p.adjust())
-			}
-			return limit
-		}
-		for name, queue := range map[string]func(){"requests": func() { busy = true }, "syncs": func() { stall = 2 * busyStall }} {
-			time.Sleep(idleAfter)
-			if early, late := after(500*time.Millisecond), after(time.Second); early > easyBytesPerSecond || late != ceilingBytesPerSecond {
-				t.Errorf("a calm store's pace is %.0f after 0.5 s, and %.0f after 1.5", early, late)
-			}
-			queue()
-			low := after(500 * time.Millisecond)
-			stall, busy = 0, false
-			if next := after(500 * time.Millisecond); low > ceilingBytesPerSecond/32 || next > 2*low {
-				t.Errorf("a queue of %s took the pace to %.0f, and 0.5 s later it was %.0f", name, low, next)
-			}
 		}
 	})
 }
