@@ -57,6 +57,9 @@ The folder [bugs](bugs) has an entry for each bug.
 - [The standby checks each write](follower-check.md)
 - [Copying without tipping a store over](copying.md)
 - [Returning by difference](difference.md)
+- [Where a transfer's bytes go](bytes-to-disk.md)
+- [Preloading by a dry run, and old log off the loop](dry-runs.md)
+- [An hour of faults, and what a long history costs](ageing.md)
 
 ## Gateways, routers and the wire
 

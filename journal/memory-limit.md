@@ -42,7 +42,7 @@ With no writes, balances hardly notice the flood. With them they do a little, wh
 **A wrong guess.** The new reader of blocks passed every test and the simulator, and crashed all five stores in its first minute here. Pebble asks its logger whether to trace a read that took over 5 ms, and it had none.
 `TestASlowReadOfASegmentGivesItsRow` now has one that slow.
 
-**Left.** A worker still waits for the disk for a credit that comes back, for a hold, for a credit to a closed account, and for old log that a backup or `verify` asks for.
+**Left.** A worker still waits for the disk for a credit that comes back, for a hold, for a credit to a closed account, and for old log that a backup or `verify` asks for. [Dry runs](dry-runs.md) later ended those.
 
 ## A history against one a hundred times as long
 
@@ -93,7 +93,7 @@ Every three minutes a site was cut off, or a store was killed, paused or emptied
 - **p99 was not level, so that aim is missed.** In the last 30 s, during a refill, the cluster was overloaded: stores were taken for dead, and the backup's newest cut was 47 s old. It had recovered a minute later.
 - The cause is not settled. Afterwards the two cores were full, and a store waited 15 times as long as it ran. Other labs ran on the other two from minute 20, which would have pushed the stray process onto these, and the whole test suite ran from minute 48.
   But the collector also took 15% of a store by then, and the kernel's own 30 MB had left 10 to 40 MB for its cache. Raising the limit to 1 GiB, with Go's as it was, did not bring p99 down.
-  The hour should be run again on a quiet machine, with cores to spare.
+  The hour should be run again on a quiet machine, with cores to spare. [A second hour](ageing.md) did better.
 
 ## Cells of 1.6 million accounts
 

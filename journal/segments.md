@@ -101,7 +101,7 @@ Fewer would need the ledger rewritten more often, and the bytes to disk are alre
 | A table format of our own | By the profile it would save a third of the CPU of flushes and merges, about 1.5 µs a request. Not built: Pebble's tools read these tables |
 
 **Bytes for a transfer,** over its three copies, at 8,000 a second in four cells: 843 to the log, and 1.0 kB between sites. The benchmark gives 1.5 kB for the states, and 1.8 with 1.6 million accounts.
-So 2 kB is still missed, at 2.4 to 2.7. The kernel counted 3.6 kB in that lab, since each sync writes its last page again.
+So 2 kB is still missed, at 2.4 to 2.7. The kernel counted 3.6 kB in that lab, since each sync writes its last page again. [A fuller count](bytes-to-disk.md) is higher.
 
 ## Copying, the backup and `verify`
 

@@ -1,0 +1,88 @@
+# An hour of faults, and what a long history costs
+
+[The first runs under a memory limit](memory-limit.md) left four figures unsound or unexplained. `scripts/ageing` repeats each, on a lab of five stores, and ends with the check.
+
+## An hour of load
+
+```sh
+taskset -c 0,1 scripts/ageing soak --dir run --seconds 3600 --rate 700 --probe-every 4s --limit-mib 384
+```
+
+49890310 ran once, with 320 probes a second and a backup. Every three minutes a site was partitioned, or a store was killed, paused or emptied, for 15 s.
+**No attempt failed at a surviving site, and the check passed,** on 3.7 million attempts and 1.6 million acknowledged writes. `verify --all` found all sound.
+
+| Minutes | 0 to 12 | 12 to 24 | 24 to 36 | 36 to 48 | 48 to 60 |
+|---|---|---|---|---|---|
+| The median second's p99 of reads; of writes, ms | 104; 199 | 104; 199 | 99; 199 | 104; 199 | 104; 209 |
+| The ninth decile's | 121; 231 | 127; 243 | 127; 255 | 140; 268 | 189; 345 |
+| Largest store at the end, MiB; Go's limit was 288 | 214 | 222 | 229 | 237 | 239 |
+| Its open files | 3,226 | 4,310 | 4,938 | 5,489 | 5,580 |
+| The two cores busy, % | 77 to 83 | 76 to 82 | 76 to 81 | 79 to 88 | 75 to 94 |
+| The machine's load average, on 32 cores | 51 to 76 | 34 to 73 | 20 to 103 | 39 to 68 | 53 to 85 |
+
+- The median p99 is level. **The ninth decile is not.** Seconds with a p99 over 400 ms after each emptying were 2, 6, 8, 10 and 27. The data doubled in the hour, so refills had more to copy, and the last one met nearly full cores. The machine's share in that is not known.
+- Memory rose by 12%, more slowly at the end, in step with the open segments. Merges begin at 16 flushes, or 40 minutes. Goroutines stayed at 527 to 529.
+- The cores were meant to be half idle, but on this crowded machine a lab at 500 requests/s already took two thirds of them. Steal was under 1%.
+- The report gave an outage of 10.1 s, which was the script's fault: it counted 6 s of deleting files as part of making the fault, and probes came each 4 s. No second's p99 was over 1.7 s.
+
+## The outage of 2.9 s
+
+```sh
+taskset -c 0-3 scripts/ageing cut --dir run --entries 26000000 --limit-mib 160 --seconds 112 --every 45 --probe-every 500ms
+```
+
+Six labs ran side by side on a quiet machine, each with three partitions. Probes add up to 0.5 s to each figure.
+
+| Outage, s | 260,000 entries | 26 million, ten times the memory |
+|---|---|---|
+| Four cores, 49890310 | 0.71, 0.73, 0.71 | 0.71, 0.71, 0.84 |
+| Four cores, with [dry runs](dry-runs.md) and the two trials 1c6c06b4 and eae4df9f | 0.70, 0.77, 0.77 | 0.76, 0.77, 0.77 |
+| Two cores, 49890310 | 1.65, 1.04, 1.08 | 1.65, 1.44, **9.88** |
+| Failed attempts at surviving sites: four cores; two | 0; 3 | 0; 33,170 |
+
+**So it takes full cores,** which the first rig had too. With cores to spare the ratio of medians is 1.0. But the long history fills them sooner: in a partition's first second, 49890310's four cores were 82 to 92% busy, against 61 to 65%.
+Its stores read 22 to 26 MB in that second, against 3. That fits one page of the index for each of 3,000 writes, at its home and its standby. These probes make three quarters of the load writes, so **on such a load CPU is not within 1.2 times.**
+The original run's logs are gone, so this is a reproduction and not a trace of it.
+
+## A routine `verify`
+
+`scripts/ageing verify --seconds 10 --rate 6000 --workload transfers` ran on four cores, with no limit on memory. Each routine run followed 60,000 transfers. Other cores of that machine lost 11 to 42% to steal, so the counts are sound and the times are coarse.
+
+| | 260,000 entries | 26 million |
+|---|---|---|
+| The first run: keys; stores' CPU, s | 2.2 million; 17 | 157 million; 75 |
+| Routine runs: million keys | 1.40, 1.39, 1.38 | 1.41, 1.38, 1.38 |
+| Stores' CPU, s | 25, 25, 16 | 17, 19, 21 |
+| Time, s | 28, 17, 7.5 | 9.2, 10, 11 |
+| With nothing new: keys; s | 782,301; 7.8 | 782,424; 6.5 |
+
+## A refill at 60% load
+
+```sh
+taskset -c 0-7 scripts/ageing refill --dir run --http2 --users 400000 --aged-cells 50 --aged-entries 600 --rate 63000 --every 52 --seconds 45
+```
+
+A store had 3.2 GB, nearly all in 30 of its 154 copies. Two labs ran on a quiet machine, 25 s apart. Each emptied three stores in turn, and counted for 45 s from each start. **No attempt of 10 million failed in either, but 100 MB/s is missed.**
+
+| MB/s, and how busy the cores were just before | First store | Second | Third |
+|---|---|---|---|
+| 9d543324 | **71**, 67% | 55, 65% | 72, 87% |
+| With a pace that doubles at first (eae4df9f) | **71**, 54% | 55, 71% | 37, 81% |
+
+Only the first column is clean, with 151 and 153 copies whole. The later stores were emptied before the last had its cells back. During a refill the cores were 83 to 87% busy, since all five sites, the proxies and the load share them.
+On three cores of a busy machine, where it made 23 MB/s, samples of the stacks showed three of the four large fetches waiting for the target's own pace. So copying gives way as designed, though whether to late syncs or to a queue was not found.
+An emptied store holds only spares, for which no caller waits. Letting it give way less is the next thing to try.
+
+An earlier attempt made 4 to 25 MB/s. It is void: its load used HTTP/1.1 at three times what one process can send, and steal was 11 to 42%.
+
+## Three copies of one large cell
+
+A cell of 5 million entries once took 1.37 times as long to regain its third copy as one of 100,000, counting anything under 10 s as 10. The difference is the copying and auditing of its segments, which must grow with history.
+The pace takes 4 s to reach its ceiling, and we guessed that this was most of it. In turn, on three cores of a busy machine:
+
+| Seconds | Small | Large |
+|---|---|---|
+| As it is | 4.1, 4.5, 5.4 | 10.2, 9.7, 9.9 |
+| The pace doubles until it first meets a queue (eae4df9f) | 4.4, 4.0, 5.0 | 8.5, 9.0, 10.1 |
+
+That gain is within the noise, and there was none under load, so it was reverted. The ratios here are 1.00 to 1.02, but [on two cores](reproductions.md) they reach 1.9.
