@@ -223,19 +223,25 @@ func TestPagesAreTheSameWhereverTheLayersMeet(t *testing.T) {
 		h.do(Command{Op: OpDeposit, Account: "ann", Key: strconv.Itoa(i), Amount: 1}, OK)
 		states = append(states, h.applied)
 	}
-	for oldest := range uint64(entries) { // A restore loads the newest entries first, so those may be the older layer.
+	// A restore loads the newest entries first, and writes follow it. So the older layer may lack those at both ends.
+	for lacking := range 1 << entries {
 		older := maps.Clone(h.applied)
-		for version := range oldest + 1 {
-			older.Delete(ledgerKey(nil, "ann", version+1))
+		for version := range uint64(entries) {
+			if lacking>>version&1 == 1 {
+				older.Delete(ledgerKey(nil, "ann", version+1))
+			}
 		}
 		states = append(states, older)
 	}
-	for split, older := range states {
-		for before := range uint64(entries + 3) {
-			for limit := 1; limit <= entries+1; limit++ {
-				c := Command{Op: OpEntries, Account: "ann", Limit: limit, Before: before}
-				if got, want := h.result(h.Query(layers{h.applied, older}, c.Encode(nil))), h.start(c); !reflect.DeepEqual(got, want) {
-					t.Fatalf("with older layer %d, %+v gave %+v, want %+v", split, c, got, want)
+	for before := range uint64(entries + 3) {
+		for limit := 1; limit <= entries+1; limit++ {
+			for _, after := range []*uint64{nil, new(uint64(0)), new(uint64(entries / 2))} {
+				c := Command{Op: OpEntries, Account: "ann", Limit: limit, Before: before, After: after}
+				want := h.start(c)
+				for split, older := range states {
+					if got := h.result(h.Query(layers{h.applied, older}, c.Encode(nil))); !reflect.DeepEqual(got, want) {
+						t.Fatalf("with older layer %d, %+v gave %+v, want %+v", split, c, got, want)
+					}
 				}
 			}
 		}
