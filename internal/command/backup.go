@@ -281,9 +281,12 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 }
 
 func printKept(w io.Writer, k *admin.KeptCuts) {
-	if k.CheckedAt.IsZero() {
+	switch {
+	case k.CheckedAt.IsZero():
 		fmt.Fprintln(w, "kept cuts\tnot all read yet")
-	} else {
+	case k.Cuts == 0:
+		fmt.Fprintf(w, "kept cuts\tnone was within the retention at %s\n", k.CheckedAt.Format(timeLayout))
+	default:
 		fmt.Fprintf(w, "kept cuts\t%d of the %d from %s to %s could be restored at %s\n", k.Cuts-k.Lost, k.Cuts, k.From.Format(timeLayout), k.To.Format(timeLayout), k.CheckedAt.Format(timeLayout))
 	}
 	if loss := k.Loss(); loss != "" {
