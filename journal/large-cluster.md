@@ -50,3 +50,8 @@ The stores' and gateways' processes used about 34 cores of the 420. The rest is 
 
 - **One event is unexplained.** 48 s into the return, a standby lagged by 1.15 s and one write took 1.37 s. Nothing failed and no cell moved for it. It is probably why three copies count only from 49 s, when every cell was home at 34.
 - Three stores' hosts lost 26 to 43% of their time to other tenants, with no harm. That is near the 47% that spoilt run 1 of the fifth, which we could not reproduce on one machine, so the risk stands.
+
+## Two more questions, written before their runs
+
+1. **Does one slow store still spoil the others' cells?** The gate on commits now keeps room from a slow standby (8c5f3295). On one machine, stores of eight cores cannot be slowed one by one. So the fifth runs again, with a surviving store let run for only 40% of the time.
+2. **Does the whole plan hold with a backup?** The archive can be spread over several machines' disks. The fifth shows first how long the first cut now takes, and so what the whole would cost.
