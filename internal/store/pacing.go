@@ -19,8 +19,8 @@ const (
 	// minRound, and grows to maxRound as the store's Load.Work rises to busyWork, which is about 2,000 requests a second.
 	minRound, maxRound = time.Millisecond, 4 * time.Millisecond
 	busyWork           = 5000
-	// Beneath lightWork, syncs are a quarter of a store's cost, and writes have the time to wait for every other round's.
-	lightWork = 4 * busyWork
+	// From there to lightWork, rounds are most of a store's cost, and their turns are so short that callers have the time for a lightRound.
+	lightWork, lightRound = 4 * busyWork, 7 * time.Millisecond
 	// While one of its cells is moving a store "hurries": no tick or chore waits. It does so for hurryTime
 	// after each record, which outlasts one step of a move at twice the reference delay.
 	hurryTime = 500 * time.Millisecond
@@ -127,8 +127,11 @@ func (p *pacer) announced() time.Duration {
 func (p *pacer) round(now time.Duration) time.Duration {
 	hurrying := p.hurries(now)
 	p.hurrying.Store(hurrying)
-	if hurrying && !p.manyCores {
+	switch {
+	case hurrying && !p.manyCores:
 		return minRound
+	case p.light.Load() && p.hasGaps():
+		return lightRound
 	}
 	return p.usualRound()
 }
@@ -139,18 +142,12 @@ func (p *pacer) round(now time.Duration) time.Duration {
 func everyOtherRound(window time.Duration) time.Duration { return window * 3 / 2 }
 
 // takeSync reports whether the log is to be synced now. With many cores it is synced whenever a caller
-// waits for that, and otherwise once a tick; but under a light load only in every other round. With few the window sets
+// waits for that, and otherwise once a tick. With few the window sets
 // the pace. A sync that is put off makes the loop owe another round.
 func (p *pacer) takeSync(now time.Duration) bool {
 	due, last := p.syncUrgent.Swap(false), time.Duration(p.syncedAt.Load())
 	if p.manyCores {
 		due = due || last < now.Truncate(replica.TickInterval)
-		early := due && p.light.Load() && p.hasGaps() && now-last < everyOtherRound(maxRound)
-		p.syncOwed.Store(early)
-		if early {
-			p.syncUrgent.Store(true)
-			return false
-		}
 	} else {
 		due = due || now-last >= everyOtherRound(p.window.Get())
 		p.syncOwed.Store(!due)

@@ -83,30 +83,28 @@ func TestAMoveShortensOnlyTheRoundsOfOneCore(t *testing.T) {
 	}
 }
 
-func TestOnlyALightStoreAtRestSyncsInEveryOtherRound(t *testing.T) {
-	const rounds = 10
+func TestOnlyALightStoreAtRestHasLongRounds(t *testing.T) {
 	for name, tc := range map[string]struct {
 		work   uint64
 		moving bool
-		want   int
+		want   time.Duration
 	}{
-		"light":  {busyWork, false, rounds / 2},
-		"moving": {busyWork, true, rounds},
-		"busy":   {lightWork, false, rounds},
+		"idle":   {0, false, minRound},
+		"light":  {busyWork, false, lightRound},
+		"moving": {busyWork, true, maxRound},
+		"busy":   {lightWork, false, maxRound},
 	} {
-		p, syncs := &pacer{manyCores: true}, 0
+		p := newPacer()
+		p.manyCores = true
 		p.noteWork(tc.work)
-		p.hurrying.Store(tc.moving)
-		for round := range time.Duration(rounds) {
-			p.syncUrgent.Store(true)
-			if p.takeSync(time.Hour + round*maxRound) {
-				syncs++
-			} else if !p.syncOwed.Load() || !p.syncUrgent.Load() {
-				t.Errorf("%s: a sync that was put off is forgotten", name)
-			}
+		if tc.moving {
+			p.hurry(time.Hour, cell.Record{State: cell.Isolated})
 		}
-		if syncs != tc.want {
-			t.Errorf("%s: %d rounds had %d syncs, want %d", name, rounds, syncs, tc.want)
+		for now := time.Hour; now < time.Hour+10*tc.want; now += tc.want {
+			p.syncUrgent.Store(true)
+			if got, synced := p.round(now), p.takeSync(now); got != tc.want || !synced {
+				t.Errorf("%s: a round lasts %v, want %v, and has a sync: %v", name, got, tc.want, synced)
+			}
 		}
 	}
 }
