@@ -8,7 +8,7 @@ import (
 )
 
 // bandLife is how long a band holds if no other reply comes.
-const bandLife = 4 * time.Second
+const bandLife = 3 * time.Second
 
 // Only a reply can end a band sooner. So a sender that has heard none for askAfter, and has
 // refused askRefusals, lets a request through to ask.

@@ -33,8 +33,6 @@ type demand struct {
 	rates, counts [cell.Count]byClass
 	// total is the sum of rates. count is that of counts, and variance is its variance.
 	total, count, variance float64
-	// spared is the rate that gateways refused in the last step, and unseen the part of count that they have.
-	spared, unseen float64
 	// The demand has been rising, or else falling, for changedFor.
 	rising     bool
 	changedFor time.Duration
@@ -42,7 +40,6 @@ type demand struct {
 
 func (d *demand) add(r *msg.Request) {
 	cost := float64(charge(r.Cost)) / r.Shed.Passed()
-	d.unseen += cost * (1 - r.Shed.Passed())
 	d.counts[r.Cell][r.Class()] += cost
 	d.count, d.variance = d.count+cost, d.variance+cost*cost
 }
@@ -62,7 +59,7 @@ func (d *demand) step(length time.Duration, banded bool) {
 		memory = quickTime
 	}
 	last := intervalOf(length, memory)
-	d.spared, d.total, d.count, d.variance, d.unseen = d.unseen/length.Seconds(), 0, 0, 0, 0
+	d.total, d.count, d.variance = 0, 0, 0
 	for id := range d.rates {
 		for class, count := range d.counts[id] {
 			d.rates[id][class] = last.smooth(d.rates[id][class], count)

@@ -265,7 +265,7 @@ func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {
 	l.popped = 0
 	l.Sweep(func(a Arrival, at time.Duration) bool {
 		r := a.Request
-		surplus := allowed > 0 && q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell) && q.plan.heard
+		surplus := allowed > 0 && q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell)
 		if surplus || q.now >= Deadline(at, r.Timeout) {
 			allowed, q.bytes = allowed-1, q.bytes-a.bytes()
 			send(a.From, a.reply(msg.Overloaded))

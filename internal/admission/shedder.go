@@ -15,8 +15,6 @@ const (
 	step = 100 * time.Millisecond
 	// calmTime is how long an overload is remembered once nothing is shed.
 	calmTime = time.Second
-	// Gateways count as applying the band once they refuse heardShare of what lies in it, or else after spreadTime.
-	heardShare, spreadTime = 0.75, 2 * time.Second
 	// leastHotShare is the floor of all hot cells together, against one for the others.
 	leastHotShare = 0.05
 )
@@ -38,8 +36,8 @@ type Shedder struct {
 	echo   Echo
 	// busyUntil is a while after a request last waited long for any turn to begin.
 	busyUntil time.Duration
-	// An overload is over at overloadedUntil if no more is shed. Gateways have heard of it by heardBy.
-	overloadedUntil, heardBy, steppedAt time.Duration
+	// An overload is over at overloadedUntil if no more is shed.
+	overloadedUntil, steppedAt time.Duration
 }
 
 // plan is what to shed in one step. Queues share it, so it is never changed.
@@ -54,8 +52,6 @@ type plan struct {
 	full [lanes]bool
 	// standing says that a queue stands, or that there is an overload.
 	standing bool
-	// heard says that gateways apply the band. Until then, what a queue refused would only come back.
-	heard bool
 }
 
 // standing is a Shedder's record of one Queue.
@@ -144,8 +140,8 @@ func (s *Shedder) stepDue(now time.Duration) bool {
 
 func (s *Shedder) step(now time.Duration) {
 	length := now - s.steppedAt
-	s.steppedAt, s.excess = now, 0
 	overload, stood := s.measure(length)
+	s.steppedAt, s.excess = now, 0
 	if overload {
 		s.overloadedUntil = now + calmTime
 	}
@@ -155,7 +151,6 @@ func (s *Shedder) step(now time.Duration) {
 		s.plan.hot[id] = true
 	}
 	if now >= s.overloadedUntil {
-		s.heardBy = now + spreadTime
 		for i := range s.valves {
 			s.valves[i].budget = 0
 		}
@@ -165,16 +160,12 @@ func (s *Shedder) step(now time.Duration) {
 	if slices.Contains(s.plan.full[:], true) {
 		s.overloadedUntil = now + calmTime
 	}
-	if s.demand.spared >= heardShare*s.excess {
-		s.heardBy = now
-	}
-	s.plan.heard = now >= s.heardBy
 }
 
 // measure ends a step's counting. It reports whether there is an overload, and whether some lane never ran dry.
 func (s *Shedder) measure(length time.Duration) (overload, anyStood bool) {
 	queued, writesQueued, writesStood := 0, 0, false
-	s.demand.step(length, s.plan != nil && s.plan.heard)
+	s.demand.step(length, s.excess > 0)
 	s.writes.step(length)
 	s.reads.step(length)
 	for i := range s.valves {
