@@ -43,8 +43,7 @@ These are of [the present design](shedding.md), and each has a test in `internal
 
 | Case | Outcome, and bound | In 37f6551 | Tried |
 |---|---|---|---|
-| 2,000 gateways, seconds 4 to 7 of a storm | about 62%, for 90% | passed | The first refusals each cost half an answer, and come back as retries before the band has spread. Waiting for it to spread gave 58% for 47%, and rationing refusals 71%. More room for jerks lowered it again. While the backlog is refused, the budget follows what is left for serving, down to half, and is slow to return. No room for jerks while a backlog is deep gave 72%, and broke two other cases. Bands that last 3 to 6 s gave 57% |
-| 2,000 gateways at four times the capacity | 84%, for 90% | 66% | A band expires at a gateway that is seldom answered. A life of 3 s gives 96%, but any above 2 s leaves one or two failures 3 s after a tenfold storm at 175 hosts. A longer life for narrow bands only passed neither |
+| 2,000 gateways, seconds 4 to 7 of a storm | about 73% [now](surges.md), for 90% | passed | The first refusals each cost half an answer, and come back as retries before the band has spread. Waiting for it to spread gave 58% for 47%, and rationing refusals 71%. More room for jerks lowered it again. While the backlog is refused, the budget follows what is left for serving, down to half, and is slow to return. No room for jerks while a backlog is deep gave 72%, and broke two other cases. Bands that last 3 to 6 s gave 57% |
 | A store with 6% of a core, in slices of 4 ms | about 75%, for 90% | 95% | Each time it runs dry it sleeps through two slices. A reserve of 200 ms, served in order, gives 90 to 93%, but [fails callers of 0.5 s](shedding.md#refusing-less) |
 | 2,000 gateways and full hosts (three tests) | buried | buried | A sender with one request in 4 s cannot measure a path. Nothing was tried: use routers |
 | Throttled hosts, callers of 1 s | 42 to 89%, for 90% | failed 6 seeds of 19 | A path may hold 320 ms and a sender 600 before either is full, which is all of these callers' time. Half as much in the path gave 62 to 89%, and refused loads that fit at starved stores |

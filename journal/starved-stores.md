@@ -85,7 +85,7 @@ On real machines, [stores refused probes](lean-cluster.md) while their hosts wer
 - One store had two cores, of which busy loops of real-time priority took half or 70%, in slices of 10 to 50 ms. At 2,200 transfers a second for each store, nothing was refused in four runs. The first had 6,014 time-outs, which were not traced.
   Linux can move a thread off such a core, which it cannot do for a stolen one, so this is a weak stand-in for steal.
 
-**Not reproduced, and still possible by our reading:** the gate on commits is one for the whole store. If a third of its writes wait 1.5 s for one slow standby, they fill it, and other cells' writes queue. A home also still refuses writes while its standby is far behind in applying them.
+**Not reproduced here, but [later](surges.md#one-slow-standby):** the gate on commits is one for the whole store. If a third of its writes wait 1.5 s for one slow standby, they fill it, and other cells' writes queue. A home also still refuses writes while its standby is far behind in applying them.
 
 ## Did the last gate make bursts fail?
 

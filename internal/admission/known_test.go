@@ -122,3 +122,30 @@ func TestStoreUnderAQuotaIsKeptBusy(t *testing.T) {
 		}
 	}, direct, crowd, routed)
 }
+
+// On real processes each of these hang-ups costs a gateway a connection, and enough of them fill it. See journal/surges.md.
+func TestASurgeIsRefusedBeforeHurriedCallersHangUp(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `hung up unanswered`) {
+			return
+		}
+		m.hangUp, m.tries = 500*ms, 3
+		m.starve(40 * ms)
+		expectShare(t, "before", m.run(2*second, 0.5, 0), 0.45)
+		if got := m.run(2*second, 3, 0); got.hungUp > got.served/10 {
+			t.Errorf("%d were served, and %d hung up unanswered", got.served, got.hungUp)
+		}
+	}, direct.committingInRounds())
+}
+
+func TestFullRoutersServeHalfAsATenfoldStormBegins(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	if knownbug.Shows(t, `that is under 50%`) {
+		return
+	}
+	for seed := uint64(2); seed <= 6 && !t.Failed(); seed++ {
+		surge(t, warmModel(routers, seed), 500*ms, 10)
+	}
+}

@@ -90,7 +90,7 @@ type model struct {
 }
 
 type outcome struct {
-	served, failed, failedCold, failedProbes int
+	served, failed, failedCold, failedProbes, hungUp int
 	// These count calls by whether their cell's home is the first store.
 	servedByFirst, failedByOthers int
 	// taken counts the requests that stores have worked on.
@@ -275,6 +275,9 @@ func (m *model) submit(req route.Request, hangUp time.Duration, end func(served 
 	} else if hangUp < patient {
 		// The gateway sees a close up to 30 ms after the caller has given up.
 		m.after(hangUp, func() {
+			if !c.gone {
+				m.hungUp++
+			}
 			c.leave(false)
 			c.closing = true
 			m.after(time.Duration(m.rand.Int64N(int64(30*ms))), func() { c.closing = false })
