@@ -31,7 +31,7 @@ const settleTime = 30 * time.Second
 // rig is a lab, some of whose nodes are on a slow core.
 type rig struct {
 	*scenario.Run
-	b *testing.B
+	b testing.TB
 	// slow is one core, and fast has the others.
 	slow, fast unix.CPUSet
 	// traffic has what all of its loads share.
@@ -45,7 +45,7 @@ func (r *rig) must(err error) {
 	}
 }
 
-func newRig(b *testing.B, s shape) *rig {
+func newRig(b testing.TB, s shape) *rig {
 	r := &rig{b: b}
 	r.must(unix.SchedGetaffinity(0, &r.fast))
 	all := r.fast
@@ -88,7 +88,7 @@ func newRig(b *testing.B, s shape) *rig {
 }
 
 // connections is enough for every caller of a surge to wait out its patience, if the process may open as many.
-func connections(b *testing.B) int {
+func connections(b testing.TB) int {
 	const enough, others = 60_000, 1000
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
