@@ -18,7 +18,9 @@ const (
 type Unanswered struct {
 	// Writes wait for their commits. Reads and Repeats wait for a lease.
 	Writes, Reads, Repeats int
-	Standbys               Standbys
+	// AllWrites also has those that Writes leaves out for a late standby.
+	AllWrites int
+	Standbys  Standbys
 }
 
 // gate bounds the writes, or the reads, that have been taken and not answered. Most of their cost is yet to come,
@@ -55,6 +57,8 @@ func (g *gate) update(had, took, has int) (room int) {
 }
 
 // latency is about how long a request takes from the gate to its answer, up to answerWithin.
-func (g *gate) latency() time.Duration {
-	return time.Duration(min(float64(g.open)/max(g.answered.rate, 1), answerWithin.Seconds()) * float64(time.Second))
+func (g *gate) latency() time.Duration { return g.timeFor(g.open) }
+
+func (g *gate) timeFor(requests int) time.Duration {
+	return time.Duration(min(float64(requests)/max(g.answered.rate, 1), answerWithin.Seconds()) * float64(time.Second))
 }

@@ -50,3 +50,12 @@ func TestAShortQueueIsAnOverloadOnceItsCallersComeBack(t *testing.T) {
 		}
 	}
 }
+
+// Transfers would otherwise catch up just when every standby is late.
+func TestWritesThatALateStandbyHoldsCountInThePace(t *testing.T) {
+	var s Shedder
+	s.Consult(time.Second, new(Queue), Unanswered{AllWrites: 1000})
+	if got := s.Pace().AnswerTime; got != answerWithin {
+		t.Errorf("a write seems to take %v, want %v", got, answerWithin)
+	}
+}

@@ -240,8 +240,11 @@ type Pace struct {
 
 // Pace returns the present one.
 func (s *Shedder) Pace() Pace {
-	g := &s.writes
-	return Pace{g.latency(), g.answered.rate / max(g.usual.rate, 1), g.overloaded}
+	g, open := &s.writes, 0
+	for _, q := range s.queues {
+		open += q.open.AllWrites
+	}
+	return Pace{g.timeFor(max(open, g.open)), g.answered.rate / max(g.usual.rate, 1), g.overloaded}
 }
 
 // Admitted is the part of the work that callers ask for which is let in.

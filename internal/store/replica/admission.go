@@ -35,6 +35,9 @@ func (g *Group) Unanswered(now time.Duration, withoutLate bool) (open admission.
 			continue
 		}
 		late := open.Standbys.Note(max(h.standby.roundTrip, h.standby.lastTrip, h.uncommitted.age(now)))
+		if now-h.standby.heard < stuckAfter {
+			open.AllWrites += h.writes.count
+		}
 		if late && withoutLate {
 			continue
 		}
