@@ -97,7 +97,7 @@ Bursts had passed before f76ba68c, and failed after it on a crowded host. So 36c
 | A surge with callers of 1 s, % of capacity | 70, 130, 104, 115, 101 | 114, 87, 82, 107, 107 |
 | Failures in a cut at 60% | 100; 4,306; 108; 4,223; 220 | 2,234; 144; 11; 4,076; 8,659 |
 
-They did not, and no gain of theirs shows here either. The cut's failures fall into two groups, of about a hundred and of thousands. What parts those is the next thing to find.
+They did not, and no gain of theirs shows here either. The cut's failures fall into two groups, of about a hundred and of thousands. [New huge pages part those](postponing.md).
 
 ## One rig, with room for its callers
 
