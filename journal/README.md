@@ -26,6 +26,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Routers](routers.md) | How thousands of gateways share packets. |
 | [A loop for each core](a-loop-for-each-core.md) | How a store uses a large machine. |
 | [What a request costs a store](store-costs.md) | Where its time goes, what each change saved, and how cells are dealt to workers. |
+| [A store's costs, again](store-costs-second-pass.md) | Why cold caches keep a store above 20 µs, and how low rates came in under PostgreSQL. |
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |

@@ -139,4 +139,4 @@ A missing profile, a missing key and capital letters in S3's credentials shared 
 
 - The first cut, `verify` and `restore` on machines with cores to spare, and a restore of a history with many segments.
 - The cost of a request in a saturated lab on two cores.
-- Creating a database at its final format.
+- A large restore, which [is still only level](store-costs-second-pass.md#restore).

@@ -1,6 +1,6 @@
 # What a request costs a store
 
-**Problem.** At 150,000 requests/s, stores took 25 to 33 µs for each, where the roofline is about 7. The aim was 15. **It was missed:** see [the results](#results).
+**Problem.** At 150,000 requests/s, stores took 25 to 33 µs for each, where the roofline is about 7. The aim was 15. **It was missed:** see [the results](#results), and [the second pass](store-costs-second-pass.md).
 
 **Method.** The machine was a shared AMD EPYC whose speed changed twofold from minute to minute. So old and new ran *at the same time*, on the same four cores,
 each under `internal/tools/capacity -all`. Two equal builds then differed by 1%, and single runs strayed by up to 5%. Those figures are shares of a store's CPU, not costs.

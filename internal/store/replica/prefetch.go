@@ -11,7 +11,7 @@ import (
 
 // A copy has an event every few milliseconds, by when the processor's caches have lost its memory. The event would then
 // wait for dozens of lines, one after another. So a group fetches the memory of all the copies that it is about to
-// visit, side by side (journal/store-costs.md). No result depends on anything in this file.
+// visit, side by side (journal/store-costs-second-pass.md). No result depends on anything in this file.
 
 // Use is a set of the things that a visit to a copy will do.
 type Use uint8
