@@ -46,7 +46,7 @@ These are of [the present design](shedding.md), and each has a test in `internal
 | 2,000 gateways, seconds 4 to 7 of a storm | about 73% [now](surges.md), for 90% | passed | The first refusals each cost half an answer, and come back as retries before the band has spread. Waiting for it to spread gave 58% for 47%, and rationing refusals 71%. More room for jerks lowered it again. While the backlog is refused, the budget follows what is left for serving, down to half, and is slow to return. No room for jerks while a backlog is deep gave 72%, and broke two other cases. Bands that last 3 to 6 s gave 57% |
 | A store with 6% of a core, in slices of 4 ms | about 75%, for 90% | 95% | Each time it runs dry it sleeps through two slices. A reserve of 200 ms, served in order, gives 90 to 93%, but [fails callers of 0.5 s](shedding.md#refusing-less) |
 | 2,000 gateways and full hosts (three tests) | buried | buried | A sender with one request in 4 s cannot measure a path. Nothing was tried: use routers |
-| Throttled hosts, callers of 1 s | 42 to 89%, for 90% | failed 6 seeds of 19 | A path may hold 320 ms and a sender 600 before either is full, which is all of these callers' time. Half as much in the path gave 62 to 89%, and refused loads that fit at starved stores |
+| Throttled hosts, callers of 1 s | 42 to 89%, for 90% | failed 6 seeds of 19 | A path may hold 320 ms and a sender 600 before either is full, which is all of these callers' time. Half as much in the path gave 62 to 89%, and refused loads that fit at starved stores. [Four more changes](full-routers-and-hosts.md#throttled-hosts-in-the-model) gave 50 to 54% with the default seed |
 | A hot cell on a throttled host | 500 to 1,200 of other cells' requests refused | 187 | Trimming the longest line first; 40 ms of room is less than one stop |
 | A cut and a pause at hosts 95% busy | about 1,000 refused, for none | failed 13 seeds of 19, by a few | The backlog is over the default patience. Suppressing resends, equal shares and a longer look at its growth each left over 500 |
 | A cut with callers who hang up after 250 ms | 70 to 78% from 2 s on, for 78%; it ends by 4 s | passed, but for 2,000 gateways on 4 seeds of 7 | Undeclared patience is taken for 1 s, so the queue must reach 0.6 s first |
