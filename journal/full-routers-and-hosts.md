@@ -56,12 +56,35 @@ The host needs about 150 connections at each gateway to be full. The rig's calle
 The storm's rate moves less than the capacity does, so much of a share here is the machine's speed at the moment when capacity was taken.
 A low threshold could also raise the share by lowering that capacity, which is itself measured on a ramp. So the old code and the new ran **at once, on one core**: the new had a capacity of 5,970 against 5,511, and served 6,090 against 4,850 in its worst 5 s.
 
-Lengthening the listener's short queue by what the lobby lacks showed no gain, and was not kept. Half of a handshake is the hybrid key exchange. Plain X25519 would save a fifth, and was not tried, since it is weaker.
+Three more changes showed no gain: a listener's queue as long as what the lobby lacks; up to five clients in an empty turn; and turns of 10 ms on a slow host. The last two ran twice each on one core with the kept code, which itself served 136, 95, 100 and **72%** in those runs.
+
+**No ration cures a host that starts with too few connections.** `servedInASurge` models one gateway with the real door and these costs. From 55, 100, 150 and 200 connections it serves 57, 63, 76 and 90% of what 250 would get, and thresholds from 4 to 24 move that by four points at most.
+It leaves out the wait for the core, and its capacity has no ramp, so it is harsher than the rig. Half of a handshake is the hybrid key exchange. Plain X25519 would save a fifth, and was not tried, since it is weaker.
+
+## Where it stands
 
 ## Gateways beside full stores
 
 We had [blamed full gateways](starved-stores.md#one-rig-with-room-for-its-callers) for storms on six cores. Here callers, gateways and routers together kept their five cores 25 to 64% busy, and no path kept more than 20 requests back.
-What was lost had timed out at the stores.
+What was lost had timed out at the stores. With [that mended](surges.md), three surges served 78, 131 and 155%, and through routers 149, 96 and 89%. Those answers were not checked.
+
+## A failover on a full machine
+
+One run in three of `bench` at 280,000 a second had an outage of 5.3 s. The same happens on six cores at 55,000 to 58,000, with one store and one gateway a site. No store or path refuses anything.
+After the partition the machine is 98% busy. Each of the four gateways needs about 0.47 of a core, and the scheduler's fair share gives it 0.42. Stores get cheaper when squeezed, and a gateway does not.
+Once requests lie unread for 200 ms, a gateway closes about 45% of its connections. Its door then ignores their callers' SYNs, and those waits are most of the outage.
+
+| At 58,000 a second | Outage, s | Failed requests |
+|---|---|---|
+| As it is | 5.3, 4.3, 4.4 | 20,800; 21,210; 30,075 |
+| No closing and no refusing | 0.7, 3.5 | 0; 1,110 |
+| No door either | 1.1, 0.6 | 1,099; 0 |
+| None of the three for a backlog's first 5 s, unless a caller hangs up | 9.8, 5.3, 5.0 | 35,341; 34,323; 38,919 |
+| A second loop from 0.35 of a core | 4.6, 4.2 | 6,136; 9,931 |
+
+The generator shared the cores, and dropped up to 118,000 more. **Nothing was kept.** Patient callers do better with no protection, but callers who hang up need it.
+The shortage lasts as long as the partition, so a grace only put the closing off. It also cut a storm's goodput at one plain gateway from about 13,000 a second to 9,000.
+Next we would have stores lengthen their rounds when their machine is full, and ration plain connections by their own cost, which is far less than a handshake's.
 
 ## Throttled hosts, in the model
 

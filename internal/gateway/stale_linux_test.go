@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -414,4 +415,42 @@ func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testin
 	}
 	done.Store(true)
 	all.Wait()
+}
+
+// A failover leaves such a backlog at a gateway that is nearly full.
+func TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `callers were turned away`) {
+		return
+	}
+	const callers, each, cost = 3000, 3, 200 * time.Microsecond // Each request would wait 0.6 s.
+	r := newRigFor(t, slowly(cost), Options{}, nil)
+	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
+	var all sync.WaitGroup
+	var lost atomic.Int64
+	begin := make(chan struct{})
+	for range callers {
+		c := r.dial(t, "")
+		all.Go(func() {
+			<-begin
+			in := bufio.NewReader(c)
+			for range each {
+				must(io.WriteString(c, request))
+				resp, err := http.ReadResponse(in, nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				if resp.Body.Close(); resp.StatusCode != http.StatusNotFound || resp.Close {
+					lost.Add(1)
+					return
+				}
+			}
+		})
+	}
+	eventually(t, "all are connected", func() bool { return r.clients.Conns() == callers && r.hasRoom() })
+	close(begin)
+	if all.Wait(); lost.Load() > 0 {
+		t.Errorf("%d of %d callers were turned away", lost.Load(), callers)
+	}
 }
