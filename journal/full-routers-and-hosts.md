@@ -63,6 +63,21 @@ It leaves out the wait for the core, and its capacity has no ramp, so it is hars
 
 ## Where it stands
 
+**Neither row passes every time.** Old and new ran in turn, three times each, with four rigs of seven cores at once on a 32-core EPYC. Every answer was right.
+In the second sitting the host was crowded: the vCPUs waited 70 to 342 s in each run of a minute. The last code has had no quiet sitting.
+
+| Sitting | Code | Full router: capacity/s | % served | Full host: capacity/s | % served |
+|---|---|---|---|---|---|
+| Quiet, less the old code's first run | 49890310 | 8,039 to 11,572 | 92, **69**, **72**, 98 | 11,778 to 12,833 | **78**, 86, 86, **80** |
+| | 26cfc782, with pools and turns of 24 | 10,486 to 12,111 | 90, 87, **84**, 87, 98, **82** | 9,366 to 13,799 | 96, **80**, **75**, **81**, 93, **81** |
+| Crowded | 49890310 | 2,084 to 8,229 | 193, **32**, **64**, 252, **31**, **0** | 8,682 to 10,066 | 101, 95, 87, **80**, **73**, **84** |
+| | The last | 10,842 to 12,928 | 99, 102, 90, 94, **46**, **37** | 10,203 to 11,150 | 94, 92, 104, 96, **71**, **72** |
+| One rig, shared machine | From 18b7c5a8 on | 11,991 to 15,086 | 107, 110, 115 | 15,643 to 17,761 | **77**, 93 |
+
+The last code's four low figures are all from one run. Three of its others missed on recovery, with 225 to 1,378 late failures. Callers of 0.5 s got 86% at the full host, in one run.
+
+In the crowded sitting a router on four cores had 1.6, 1.7 and 2.8 times its capacity on one, and the old code 2.2, 2.7 and 2.9. Both left cores idle, and **both miss 3.2.** Whether parcels, which are dealt whole, made that worse is not settled.
+
 ## Gateways beside full stores
 
 We had [blamed full gateways](starved-stores.md#one-rig-with-room-for-its-callers) for storms on six cores. Here callers, gateways and routers together kept their five cores 25 to 64% busy, and no path kept more than 20 requests back.
