@@ -96,3 +96,41 @@ Leads that nobody followed:
 - One cell took no write for 42 s while faults overlapped and the cores were starved. Two repeats of that mix had no gap over 9 s.
 
 Not tried: the removal of a site that is lost, clocks, damaged files, segments of many MB, and the wallet's holds, fees and currencies.
+
+## Late leases, reused memory, postponed transfers and packs
+
+One tester read each change to safety since 49890310, and ran builds from 885bf14a to e5856cc9 on three to six shared cores. It used an earlier tester's checker, with half of the requests on HTTP/2 and a rule for `Cellgate-Wait: settled`.
+In 13 runs, five of them with routers, 1.4 million recorded attempts showed no lost or repeated write, stale read or second writer, and no node exited unasked. The last four runs, with 618,000 attempts, had the code of e5856cc9.
+
+| Aim | How | Result |
+|---|---|---|
+| The core | Kills, pauses, starved nodes, partitions and moves. In two runs, four and six nodes were under the race detector | Nothing wrong, and no race |
+| Holds, fees, refunds and currencies | 121,000 further attempts of the `commerce` workload, in eight runs. The product's checker judged the answers. The tester's own judged only the ledgers: one capture to a hold, each fee after its credit, no refund over its credit, and each transfer ended once in its currency | Nothing wrong |
+| Damaged files | Twelve times, up to 200 of a store's logs, segments and tables were flipped, zeroed, truncated or removed. Old and empty disks came between | None was served. One spoilt segment lay unread until `verify` named it |
+| Backup and restore | Ten restores, each with the newest 1,000 entries of every ledger compared, three of them after a short retention. Earlier cuts had to be prefixes with no credit before its debit. A feed was killed and resumed. Four runs were patched to pack after 16 cuts | Nothing wrong. With no cut in its retention, `backup status` printed the year 1; fixed in 99e49f2d |
+| Replacing a lost site | A frozen site, by the manual, under load, with a partition in the middle | Done in 51 s, with nothing lost |
+| The limit on pending transfers | A payee's pair was down for 30 s | One payer had 24,869 pending and then got 429. Each ended once |
+
+**Two changes did not go through the model, and need no new rule.**
+
+- The late lease (ea65b006). In the model a home has a lease from when the standby grants it, so it is already taken to be reading when such a read arrives. The answer comes from a later state, which differs only by committed entries.
+  The mutant `late-lease-ends` fails the trace `lease-late` and seed 178. `joint-no-lease` fails the trace `joint-read`, but passed 400 seeds.
+- The answer for early writes (8f691f89). It acts as a repeat of an Append of the same plan, which the model lets a standby take after the opening under `plan-term`. It grants no lease, and backs no joint commit.
+
+**Tests that were changed** since 49890310 were read again. These differ in substance:
+
+| Test | Verdict |
+|---|---|
+| `TestFeebleStoreGoesOnServing` counts what it had estimated | The same limit. At 8ea11aff the old form passed too: 189 and 194 a second, beside 196 and 198, for 160 |
+| `TestAnOverloadIsNotGatedByItsFirstRush` is gone | So is the second rate that it tested |
+| `TestABatchPreloadsTheHistoryThatItReads` is gone | Stricter: each write of the wallet's rig now fails on any row that was not preloaded |
+| The simulator's `onlyAnAuditShows` allows a buffered deletion | Wider, but sound. The audit must still find the row, and the product audits a hot row that it has not proven |
+| `TestShortListingHidesNoCutOfAReleasedArchive` | Stricter: it had accepted any error |
+| `TestAMissingObjectAmongMillionsIsFoundWithinAMinute` | The same size, delay and limit, for four kinds of object |
+| The storms wait up to 30 s for transfers before their check | Looser in time only, which nothing promises. A lost credit still fails |
+| `TestPagesAreTheSameWhereverTheLayersMeet` | It lacked writes after a restore, and `after`. It now has every split |
+
+A lead that nobody followed: with 8 MiB of memory, a backup and full cores, an emptied store's return cost more than on 49890310 in both of two pairs of runs.
+The same callers made 35,600 attempts for 50,400, and 41,500 for 51,300. The backup's age reached 132 s for 75, and 59 s for 43. Other work shared the cores. With the default memory, one pair made 172,000 for 179,400, and neither backup was over 4 s old.
+
+Not tried: TLS, S3, power loss, clocks, upgrades, forces, and packs at their true age.
