@@ -50,6 +50,18 @@ In the third run before, and the second after, the load on the other stores rose
 A full store hears late from every standby, so they are left out only while a third of them are prompt. Judged by the last round trip alone, the slow store seemed to blame its own standbys, and shed late. It is now judged by the recent worst.
 The price is that nothing sheds for the slow cells until a commit takes 2 s. Their callers time out and are not refused, and they were served 53 to 87% where they had 65%.
 
+## Where it stands
+
+Answers were not checked in these. The first column is three runs of four rigs at once, with eight cores each. The second is one rig of six cores on a busy machine.
+
+| Case | 885bf14a | db257b06 | Aim |
+|---|---|---|---|
+| A surge, callers of 1 s | 101, 85, 95% | 133, 123, 139% | 85% |
+| Callers of 0.5 s | 75, **65, 55**% | 98, 79, **66**% | 70% |
+| The reference mix | 178, 115, 144% | 170% | 85% |
+| Its failures then went on for | 2.2, **4.8**, 0.8 s | **over 7 s**, with gateways and callers full | 3 s |
+| Failures at 80% load; in a burst | none | none; **6**, as the core slowed by a quarter | none |
+
 ## Still missed
 
 **Callers who hang up after 0.5 s.** A write takes 0.3 to 0.38 s at half the capacity when the core is slow, so many time out even then, and failures may not end.
