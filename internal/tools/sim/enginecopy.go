@@ -141,7 +141,7 @@ func (c *engineCopy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry
 	if err != nil {
 		return nil, err
 	}
-	want, err := c.Copy.Entries(from, min(to, from+cell.Position(len(got))-1), math.MaxInt)
+	want, err := c.Logged(from, min(to, from+cell.Position(len(got))-1), math.MaxInt)
 	same := slices.EqualFunc(got, want, func(a, b cell.Entry) bool {
 		return a.Epoch == b.Epoch && bytes.Equal(a.Changes, b.Changes) && bytes.Equal(a.Digest, b.Digest)
 	})

@@ -161,14 +161,23 @@ func (c *Copy) Reset(beneath cell.Mark) replica.Ticket {
 
 // Entries implements replica.Disk.
 func (c *Copy) Entries(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
+	entries, err := c.Logged(from, to, maxBytes)
+	if err == nil {
+		err = c.maybeMiss()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// Logged is Entries for a checker: it never misses.
+func (c *Copy) Logged(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	beneath := c.Span.Beneath.Position
 	if from <= beneath {
 		return nil, replica.ErrTrimmed
 	}
 	invariant.Check(from <= to && to <= c.Span.Last().Position, "only durable entries are read")
-	if err := c.maybeMiss(); err != nil {
-		return nil, err
-	}
 	var entries []cell.Entry
 	for p := from; p <= to && (maxBytes > 0 && !c.Trickle || p == from); p++ {
 		entries = append(entries, c.Log[p-beneath-1])
