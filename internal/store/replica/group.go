@@ -235,13 +235,10 @@ func (g *Group) pulseDue(id cell.ID, ticks int64) bool {
 // pulseEvery is how often the copy needs a pulse. In a cell that has no requests, that is as often as it is probed.
 func (c *Copy) pulseEvery() time.Duration {
 	switch h := c.home; {
-	case c.record.State != cell.Serving || c.waiting() || !c.complete() || len(c.parked.envelopes) > 0:
-	case c.follower != nil && (c.applied.Position < c.log.last() || c.lastReported != c.applied):
-		return spareInterval // It has only to apply and to report, which cost less in larger batches.
-	case c.applied.Position < c.log.last():
+	case c.record.State != cell.Serving || c.waiting() || !c.complete() || c.applied.Position < c.log.last() || len(c.parked.envelopes) > 0:
 	case h != nil && h.standby.restUntil != 0 && c.now-h.usedAt > idleAfter && c.now >= h.backlog.until && (h.spare == nil || h.spare.next > c.log.last()):
 		return idleProbeInterval
-	case c.follower != nil:
+	case c.follower != nil && c.lastReported == c.applied:
 		return idleSpareInterval
 	}
 	return pulseInterval
