@@ -220,3 +220,24 @@ Four runs each at 150,000 requests/s, after a warm-up of 40 s, by the method in 
 |---|---|---|---|---|
 | a1debfb | 0.51, 0.47, 0.44, 0.45 | 10.1, 10.4, 9.7, 9.9 | 22, 22, 22, 22 | 79, 74, 77, 73 |
 | ee73f9b | 0.44, 0.44, 0.42, 0.42 | 16, 9.4, 9.1, 8.4 | 29, 19, 18, 17 | 72, 69, 68, 65 |
+
+## Figures of 36c8bd20
+
+A lab and its generator shared 32 AMD EPYC vCPUs, without TLS for callers. Two commits ran in turn, three times each, and every run passed the check. Stores do not flush in 8 s.
+Other tenants slowed the first round badly, and two later runs less. 37f6551's opening sweep raises its reads' p99 and its CPU.
+
+```sh
+cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 150000 --warmup 3s --duration 8s --cut e --cut-for 3s --failback 2s
+```
+
+| Run | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs | Failed at surviving sites |
+|---|---|---|---|---|---|
+| As shown | 0.54, 0.41, 0.41 | **125**, 14, **19** | **163**, 29, **39** | **71, 47, 59** | **90,494**, 0, 0 |
+| With `--http2` | 0.46, 0.41, 0.41 | **27**, 13, 14 | **71**, 28, **30.3** | **49, 34, 39** | 0 |
+| 37f6551, as shown | 0.92, 0.43, 0.48 | 873, 105, 122 | 946, 38, 101 | 120, 78, 90 | 10,918, 0, 0 |
+| `--gateways 2 --rate 280000` | **5.8**, 0.44, 0.49 | 1,905, 30, 36 | 2,043, 62, 78 | 66, 55, 58 | **220,151**, 0, 0 |
+| 37f6551, the same | 19, 2.3, 2.2 | 3,577, 530, 1,035 | 3,798, 597, 1,110 | 143, 62, 81 | 103,035, 9,848, 23,730 |
+| `--http2 --rate 600000` | 0.61, **3.8**, 0.44 | 48, 160, 39 | 83, 285, 77 | 29, 31, 31 | 0, **449,574**, 0 |
+
+The aims are no failure and 0.7 s, or 0.5 at 280,000. At 150,000 they are 15 ms for reads, 30 for writes, and half of 37f6551's CPU, or a third over HTTP/2. The generator fell behind wherever requests failed.
+At low rates, [stores cost more than 37f6551's](fixed-costs.md).
