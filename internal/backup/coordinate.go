@@ -16,7 +16,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
-	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 const (
@@ -105,15 +104,12 @@ func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordin
 	return &Coordinator{log: log, send: send, manifestDue: make(chan struct{}, 1)}
 }
 
-// cutThreads may read the log for the next cut.
-const cutThreads = 4
-
 // Run works until ctx ends. look must fail only then.
 func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm Confirm) {
 	var wg sync.WaitGroup
 	// The next cut has a pace of its own, so that it does not queue behind the reading of a whole archive.
-	wg.Go(func() { c.writeManifests(archive.Paced(ctx, min(threads.Most, cutThreads)), confirm) })
-	upkeep := archive.Paced(ctx, 1)
+	wg.Go(func() { c.writeManifests(archive.Paced(ctx), confirm) })
+	upkeep := archive.Paced(ctx)
 	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
 	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })
