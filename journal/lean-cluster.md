@@ -56,3 +56,7 @@ Links between stores now [keep their receive windows open](outage-on-real-tcp.md
 
 On 36c8bd20 it was 0.63 s, in one run that met every aim and passed the check. That was the harder case, since the frozen site had the leader: cells were isolated after 0.27 s, where other runs take 0.20.
 The slowest cells still went to sites a and e, but only 0.09 s behind the 51st. One run cannot show that the windows were the cause. [Results](../docs/results.md#the-full-size-runs) has the rest.
+
+## With postponed transfers and windows to routers
+
+**The question, written before the run:** a path to a router now always has a window, a slow host rations handshakes differently, and stores postpone transfers. All three were tuned on one machine. Does the plan still pass with 2,000 gateways on real hosts?
