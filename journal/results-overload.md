@@ -143,3 +143,23 @@ Callers send no header of Cellgate's, hang up, and retry at once. Each row is on
 | | 250 ms | 276,000 | 73,000 | 1,286 |
 
 No cell failed over, and apply lag stayed under 500 ms. The aim for stores and routers is 90%, which four of their seven runs miss: answers come after their callers have left. [The journal](patience.md#one-full-node) has the lab's figures.
+
+## Storms: figures of 36c8bd20
+
+Five stores and three busy loops share one core. Callers send transfers, try three times, and hang up after 1 s. A surge is three times each run's capacity for 10 s; its figure is the share of capacity served in the worst 5 s.
+The commits alternated, under an outside harness that checks no answers. **In most surges callers or gateways were full too,** and other tenants slowed the last round.
+
+| Case | Now | 37f6551 | Aim |
+|---|---|---|---|
+| Capacity, transfers/s | 7,030 to 8,760 | 3,385 to 6,117 | |
+| A surge | **42, 42, 30%** | 4, 9, 34% | 85% |
+| Failures end within, s | 1.4, **3.4, over 7** | over 6.9 | 3 |
+| Callers of 0.5 s | **37, 27, 20%** | 10, 7, 21% | 70% |
+| Through routers | **41, 60, 30%** | 10, 8, 9% | 85% |
+| Reference mix, seven loops | **54, 53, 14%** | 39, 67, 43% | 85% |
+| Partition at 75%: load served | 98, 98, **42%** | 90, 92, 39% | 90% |
+| Failures at 80% load | **645, 9,867, 29,276** | 13,481, 3,927, 292 | none |
+| In a burst | **36, 13,730, 43,713** | 1,865, 1,831, 4,579 | none |
+| In a partition at 60% | **134, 609, 25,363** | 131, 2, 2,795 | none |
+
+Five rigs ran at once. [With one, on twelve quiet cores](starved-stores.md#one-rig-with-room-for-its-callers), a surge served **74**, 87 and 104%, and failures ended within 1.1 s. A full router and a [full gateways' host](gateway-loops.md) also **missed 85%**.
