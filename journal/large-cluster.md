@@ -34,8 +34,23 @@ Other tenants took up to 21% of a surviving store's host, and 40% of the frozen 
 
 ## The whole
 
-36c8bd20 ran `large.json` once, on 55 servers with 420 cores and 22 load hosts of four. It met every aim, and [Results](../docs/results.md#the-full-size-runs) has the figures.
+36c8bd20 ran `large.json` once, on 55 servers with 420 cores and 22 load hosts of four. It met every aim, as did its run of `lean.json`.
 Seeding took 27 to 40 s a store. The check of 122 million attempts and 95 million ledgers took 130 s. There was no backup, since its first snapshot would not fit one of these machines' disks.
+
+| | `lean.json` | `large.json` | Aim |
+|---|---|---|---|
+| Requests/s, with TLS | 150,000 over HTTP/1.1 | 1,000,000 over HTTP/2 | |
+| Users; entries | 40 million; 400 million | 400 million; 500 million | |
+| Gateways; server cores | 2,000; 185 | 25; 420 | 185, 500 cores |
+| [Write outage](../docs/testing.md#the-outage) | 0.63 s, with the leader lost | 0.56 s | 0.7 |
+| Attempts failed at surviving sites | none | none | 0.01% |
+| Their p99 in the worst phase, outside the outage: reads, writes | 147, 248 ms | 128, 243 ms | 300, 500 |
+| Their longest write: in the loss, in the return | 0.71, 0.48 s | 0.64, 1.37 s | |
+| After the return: three copies, every cell at home | 7, 30 s | 49, 34 s | |
+| Median host busy in the loss: gateways', stores' | 68, 33% | 28, 32% | |
+| Attempts checked, all right | 18 million | 122 million | |
+
+Callers who tried the frozen site's gateways lost 90,000 and 462,000 attempts, and p99 with them was about 1.1 s. In the lean run's loss, **the generator dropped or delayed 1.7% of its attempts**.
 
 | At about 42,000 requests/s a store, steady | The fifth, run 2 | The whole |
 |---|---|---|
@@ -55,3 +70,37 @@ The stores' and gateways' processes used about 34 cores of the 420. The rest is 
 
 1. **Does one slow store still spoil the others' cells?** The gate on commits now keeps room from a slow standby (8c5f3295). On one machine, stores of eight cores cannot be slowed one by one. So the fifth runs again, with a surviving store let run for only 40% of the time.
 2. **Does the whole plan hold with a backup?** The archive can be spread over several machines' disks. The fifth shows first how long the first cut now takes, and so what the whole would cost.
+
+### A slowed store
+
+5005cb86 met every aim of the fifth, with one store stopped for 3 ms of every 5. By chance another lost 49% of its host to other tenants. The outage was 0.57 s, nothing failed at a surviving site, and the check passed on 26 million attempts.
+That is one run, and the old code did not run beside it. The second run below shows that crowded hosts are not cured.
+
+The first cut, of 10 GB, then took 134 s, where it had taken 217 and 244. The stores needed about 35. The rest was the leader's reading, on half of one thread.
+
+### The whole, with a backup
+
+The archive was one SeaweedFS server of eight cores, with five machines' disks. A first try filled one disk, since its volume servers shared a port number. `backup start` failed, and named the storage's error.
+On the second, 48 GB of snapshots took 140 s. **We did not wait for the leader to read them,** which would take about eight minutes. So both runs had that reading beside them, and the archive was never read whole or restored.
+
+| | 810e24b3 | 6b9ab6f2, with 3495de80 |
+|---|---|---|
+| Before the load | Seeded, and idle for five minutes | The first run and its check. Then every node was killed and restarted, two minutes before |
+| The most that other tenants took of a store's host | 34% | 54% |
+| The median store's process, steady, cores | 1.0 | 1.4 |
+| Outage | 0.52 s | **22.5 s** |
+| Attempts failed at surviving sites: steady; loss; return | 0; 0; 0 | **128,135; 4,009,121; 1,006,540** |
+| Their p99 in the worst phase, ms: reads, writes | 132, 240 | **3,798, 4,780** |
+| The backup's median age in each phase, and its most, s | **21, 31, 44; 65** | **14, 31, 32; 45** |
+| Attempts checked, all right | 122 million | 127 million |
+
+**The second run missed every aim but the rate and the cores.** 99.2% of requests at surviving sites were answered at the first attempt, and 7,845 never.
+
+- Every moved cell was open within 0.43 s. The outage is so long because it lasts until no probe fails, and one store went on refusing. It was the home of the five slowest cells.
+- That store and one other lost 42 to 54% of their hosts' time. Both hosts were over 79% full with under 2.6 cores in the process. The first lost connections as silent even before the fault, and these machines carry their packets in a process of their own.
+- 28 cells were moved as `store_slow`, but only in the return. Before that, 16 were moved as `uneven`, at least two of them with a standby on the other crowded store.
+- We cannot part the crowding from the restart. Some cells were still short of three copies 40 s into the load, and all stores read and wrote nearly twice as much as in the first run.
+
+**The backup fell behind in both,** and caught up within two minutes of the load's end in the first. `status` said that the leader was reading the next cut.
+We guessed that its half of a thread was the limit, and gave it four (3495de80). Its CPU hardly rose and the backup was still stale, so that was taken back.
+The next guess is the link: the leader reads all of the log, and here it shared one storage server with its own reading of the snapshots. Run again once that has ended.

@@ -2,6 +2,7 @@
 
 **Modelled, and not built.** The product has one standby, and its planned moves seal first and fall back on joint service.
 The rules below are in [the model](../spec/README.md#not-built-two-standbys-and-widening), each with a mutant. The conclusion is to build two standbys, with [a simpler move](#a-simpler-move) than widening.
+It changes the commit path, so it waits until the [storms on one machine](../docs/results.md#storms) all meet their aims.
 
 ## The problem
 
