@@ -12,10 +12,11 @@ import (
 // starts at the oldest unsettled message, and each of the others goes on from the one before.
 type outboxSender struct {
 	// first and seq name the ends of the run under way, and seq is zero if there is none. It was sent
-	// in the destination's epoch, and begins again at retryAt or in a later epoch.
+	// in the destination's epoch, and begins again in a later epoch, or once it is overdue.
 	first, seq uint64
 	epoch      cell.Epoch
-	retryAt    time.Duration
+	// progressAt is when the run began, or last settled a message.
+	progressAt time.Duration
 	// The last batch left at sentAt, with messages that were made up to the position through.
 	sentAt  time.Duration
 	through cell.Position
@@ -186,10 +187,8 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	}
 	retry := c.seq != 0 && route.Epoch == c.epoch
 	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
-	if !reachable || retry && h.now < max(c.retryAt, h.ripening.resendFrom) || stuck && h.now < c.stuckUntil {
-		return 0, 0, nil
-	}
-	if retry && h.now-c.sentAt < h.ackTime.overdueAfter() {
+	overdueAt := c.progressAt + max(c.patience(), h.ackTime.overdueAfter())
+	if !reachable || retry && h.now < max(overdueAt, h.ripening.resendFrom) || stuck && h.now < c.stuckUntil {
 		return 0, 0, nil
 	}
 	if retry || stuck {
@@ -232,7 +231,7 @@ func (h *home) beginRun(c *outboxSender, route cell.Route, retry bool) {
 		c.tries = 0
 	}
 	c.first, c.broken, c.epoch, c.via = h.seq+1, false, route.Epoch, h.detour(c, route.Home)
-	c.retryAt = h.now + c.patience()
+	c.progressAt = h.now
 }
 
 // patience is how long a run may go without an acknowledgement.
@@ -298,7 +297,7 @@ func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
 		}
 	case r.Seq < c.first || r.Seq > c.seq:
 	case settled:
-		c.retryAt, c.askAt = h.now+c.patience(), 0
+		c.progressAt, c.askAt = h.now, 0
 	default:
 		c.broken = true
 	}

@@ -30,7 +30,9 @@ type courier struct {
 	slower time.Duration
 	// deadRelay, if it is set, is the host's choice, and passes nothing on.
 	deadRelay cell.NodeID
-	carried   []flight
+	// linkCut loses each batch that no store relays.
+	linkCut bool
+	carried []flight
 	// written and arrived have the time of each message, and entries the number of calls in each of the exchanges.
 	written, arrived []time.Duration
 	entries          map[cell.Mark]int
@@ -50,6 +52,8 @@ func (c *courier) Route(cell.ID) cell.Route {
 	route.Home = c.named("c").self.Store
 	return route
 }
+
+func (c *courier) Relay(cell.NodeID) cell.NodeID { return c.deadRelay }
 
 func (*courier) Query(kv.Reader, []byte) ([]byte, error) { return nil, nil }
 
@@ -95,7 +99,7 @@ func (c *courier) Send(to msg.Addr, m msg.Message) {
 	case *msg.Reply:
 	case *msg.OutboxBatch:
 		c.batchBytes += len(m.Body)
-		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) {
+		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) && (!c.linkCut || to.Via != 0) {
 			c.carried = append(c.carried, flight{at: c.now + farWay + c.slower, m: m})
 		}
 	case *msg.OutboxAck:
@@ -208,5 +212,15 @@ func TestBatchesGoRoundADeadRelayAndKeepToThatWay(t *testing.T) {
 	c.write(1, commitTime+farWay+2*time.Millisecond)
 	if len(c.arrived) != 2 {
 		t.Error("the next message was held up too")
+	}
+}
+
+func TestNewMessagesDoNotPutOffTheRetryOfARunThatIsLost(t *testing.T) {
+	c := newCourier(t)
+	c.write(1, time.Second)
+	c.linkCut = true
+	c.write(200, 50*time.Millisecond)
+	if len(c.arrived) < len(c.written)/2 {
+		t.Errorf("%d of %d messages have arrived while more kept coming", len(c.arrived), len(c.written))
 	}
 }
