@@ -55,8 +55,26 @@ The median write fell from 136 to 127 ms, and stores sent as many packets as bef
 Links between stores now [keep their receive windows open](outage-on-real-tcp.md), and stores and gateways cost less. One machine showed no change in the outage. Is it now under 0.7 s on the plan's machines?
 
 On 36c8bd20 it was 0.63 s, in one run that met every aim and passed the check. That was the harder case, since the frozen site had the leader: cells were isolated after 0.27 s, where other runs take 0.20.
-The slowest cells still went to sites a and e, but only 0.09 s behind the 51st. One run cannot show that the windows were the cause. [Results](../docs/results.md#the-full-size-runs) has the rest.
+The slowest cells still went to sites a and e, but only 0.09 s behind the 51st. One run cannot show that the windows were the cause. [The large plan's entry](large-cluster.md#the-whole) has the rest.
 
 ## With postponed transfers and windows to routers
 
 **The question, written before the run:** a path to a router now always has a window, a slow host rations handshakes differently, and stores postpone transfers. All three were tuned on one machine. Does the plan still pass with 2,000 gateways on real hosts?
+
+**It does not.** Three runs followed each other on the same machines and data. Stores and members were of 6b9ab6f2 throughout. Gateways and routers were started afresh for each.
+
+| Gateways and routers | 6b9ab6f2 | 49890310 | 6b9ab6f2 |
+|---|---|---|---|
+| Outage, s | 0.58 | 0.61 | 0.59 |
+| Attempts failed at surviving sites, all in the loss | **13,359** | 0 | **6,357** |
+| Of them: no answer; not sent; 429 | 7,983; 5,376; 0 | | 3,360; 2,988; 9 |
+| Their p99 in the loss, ms: reads, writes | **551, 603** | 132, 229 | **370**, 442 |
+| The fullest gateways' host in the loss, % busy | 85 | 79 | 94 |
+| The most that other tenants took of one: before, in the loss, % | 53, 25 | 27, 31 | 43, 42 |
+| The most segments that one resent in the loss, a second | 1,135 | 1 | 730 |
+
+Each passed the check on 18 million attempts. Some probes were late or dropped in each.
+
+Callers who cannot send or get no answer point at a gateways' host, and not at the stores. The new code's runs had the more crowded hosts, so three runs do not prove a regression. But 36c8bd20 had passed too, on other machines.
+The first suspects are the two changes to the rationing of handshakes (8525028e, 9c6b035a). They let in more clients where turns are small, which with 80 processes on a host they always are. The next is the window to a router (c481535b).
+Nothing was taken back, since we had not found which it was.
