@@ -78,3 +78,8 @@ Each passed the check on 18 million attempts. Some probes were late or dropped i
 Callers who cannot send or get no answer point at a gateways' host, and not at the stores. The new code's runs had the more crowded hosts, so three runs do not prove a regression. But 36c8bd20 had passed too, on other machines.
 The first suspects are the two changes to the rationing of handshakes (8525028e, 9c6b035a). They let in more clients where turns are small, which with 80 processes on a host they always are. The next is the window to a router (c481535b).
 Nothing was taken back, since we had not found which it was.
+
+## Gateways that watch their host
+
+**The question, written before the run:** on one core, with 30% of it stolen and the callers behind a tunnel, twenty gateways fail as these did, and fail almost nothing once they give way to a busy host.
+Is that the cause on the real machines too, and what does giving way add to the outage?
