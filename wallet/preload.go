@@ -32,9 +32,10 @@ func (m *Machine) PreloadTimer(tx kv.Tx, at cellgate.Stamp, due time.Duration, n
 
 // dryRun runs a write, which may fail half-way, and leaves the Machine as it was.
 func (m *Machine) dryRun(write func()) {
-	currency, namedAt := m.currency, m.namedAt
+	was := *m
 	m.outbox.DryRun(write)
-	m.currency, m.namedAt = currency, namedAt
+	was.tables = m.tables // Its buffers may have grown.
+	*m = was
 }
 
 // keyGuesser implements kv.KeyGuesser.

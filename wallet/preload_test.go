@@ -108,7 +108,11 @@ func TestAPreloadThatMissesAtAnyReadLeavesTheMachineAsItWas(t *testing.T) {
 	a, b := newHome(t, namingCell), newHome(t, 2)
 	payer, payee := a.fund(0, 1e6), b.fund(0, 100)
 	try := func(h *home, preload func(tx kv.Tx, at cellgate.Stamp)) {
-		memory := func() string { return fmt.Sprint(h.currency, h.namedAt, *h.outbox) }
+		memory := func() string {
+			m := *h.Machine
+			m.tables = tables{} // It keeps nothing from one call to the next.
+			return fmt.Sprint(m, *h.outbox)
+		}
 		for before, reads, at := memory(), 0, h.stamp(); ; reads += 1 + reads/4 {
 			tx := &dryTx{h.end, map[string][]byte{}, reads}
 			if preload(tx, at); memory() != before {
