@@ -80,7 +80,7 @@ func (m *Monitor) Hear(now time.Duration, from cell.NodeID, beat *msg.Beat, a fa
 	if a.Restarted {
 		// A restart is how an operator says that a slow machine or a program has been mended.
 		m.penalties.forget(func(c charge) bool {
-			return c.of[0] == s.ID && (c.offence == offenceSlow || c.offence == offenceUnfitHome)
+			return c.of[0] == s.ID && (c.offence == offenceSlow || c.offence == offenceOvertaxed || c.offence == offenceUnfitHome)
 		})
 		m.penalties.add(offenceDown.by(s))
 	}

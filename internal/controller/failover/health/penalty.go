@@ -18,8 +18,9 @@ const (
 	// offenceDown is a store's death, stall or restart, and offenceCut that of a link between two sites.
 	offenceDown offence = iota
 	offenceCut
-	// offenceSlow is a store's slowness.
+	// offenceSlow is a store's slowness, and offenceOvertaxed its want of room for its share.
 	offenceSlow
+	offenceOvertaxed
 	// offenceSetback is that of two stores whose pair, plan or copy was given up,
 	// or of one that failed alone. offenceLag adds that their path was late, which overload seldom causes.
 	offenceSetback
@@ -28,16 +29,20 @@ const (
 	offenceUnfitHome
 )
 
-// longProbation stretches a detect.Trust's times.
-const longProbation = 8
+// These stretch a detect.Trust's times. An overtaxed store keeps some of its cells, so there is no hurry to try it again.
+const longProbation, overtaxedProbation = 8, 100
 
 // stretch is short for a fault whose end can be seen. Any other shows only under
 // work, and each try that fails makes callers wait again.
 func (o offence) stretch() time.Duration {
-	if o == offenceDown || o == offenceCut {
+	switch o {
+	case offenceDown, offenceCut:
 		return 1
+	case offenceOvertaxed:
+		return overtaxedProbation
+	default:
+		return longProbation
 	}
-	return longProbation
 }
 
 // nodePair is two stores or two sites, the lower id first. One alone is named twice.

@@ -2,6 +2,8 @@ package health
 
 import (
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // This file keeps overload from passing for a fault. A home times its followers through the queues of both stores, so
@@ -34,6 +36,9 @@ func (q *queue) note(now, wait time.Duration) {
 
 // delay is how long the store's own queue may have held up an exchange with another.
 func (q *queue) delay() time.Duration { return waitsPerCommit * max(q.latest, q.earlier) }
+
+// QueueDelay is how much of the silence or lag that a home reports of its followers may be its own.
+func (j *Judge) QueueDelay(home cell.NodeID) time.Duration { return j.store(home).queue.delay() }
 
 // onPath returns the part of a delay between two stores that their queues do not account for.
 func onPath(delay time.Duration, a, b *store) time.Duration {

@@ -100,6 +100,7 @@ func (m *Monitor) weighStores(now time.Duration) {
 		m.penalties.set(offenceSlow.by(s), s.ailing)
 		s.slow = m.penalties.inForce(offenceSlow.by(s))
 	}
+	m.weighRoom(now, clock, passed, &f)
 }
 
 // field is the stores that are up, taken together.

@@ -27,6 +27,7 @@ type store struct {
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	slowness
+	taxation
 	contact
 	fullness
 

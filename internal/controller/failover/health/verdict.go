@@ -76,7 +76,8 @@ const (
 
 	Strained  // Its work waits long, or it sheds some while more waits.
 	Shedding  // It refuses some requests, be it for a hot cell or a slow standby.
-	Saturated // It has been strained within LoadWindow, or its machine nearly full.
+	Overtaxed // It has had no room for some seconds, while most stores have.
+	Saturated // It has been strained within LoadWindow, or its machine nearly full, or it has lately been Overtaxed.
 	Loaded    // It should take over only one cell at a time.
 )
 
@@ -154,7 +155,8 @@ func (j *Judge) sumUp(s *store) Verdict {
 	note(SetBack, j.atFault(s))
 	note(Strained, s.strained)
 	note(Shedding, s.Up() && s.beat.Load.Shedding)
-	note(Saturated, j.clock < s.saturatedUntil)
+	note(Overtaxed, s.overtaxed)
+	note(Saturated, j.clock < s.saturatedUntil || j.penalties.inForce(offenceOvertaxed.by(s)))
 	note(Loaded, s.loaded())
 	return v
 }
@@ -217,6 +219,8 @@ type Gauges struct {
 	Busy, Cores float64
 	// NearFull says that the whole machine has little time to spare.
 	NearFull bool
+	// AtEase says that it has time to spare, and that the store has kept up for a second.
+	AtEase bool
 	// Paired says that the store was in some cell's pair meanwhile.
 	Paired bool
 	// Room is what more copies may take of its disk.
@@ -228,7 +232,7 @@ type Gauges struct {
 // Gauges returns a store's.
 func (j *Judge) Gauges(heard *facts.Store) Gauges {
 	s := j.store(heard.ID)
-	return Gauges{s.busy(), float64(s.cores), s.busyPercent >= nearFullPercent, s.beat.Paired, s.room(), s.queue.usual}
+	return Gauges{s.busy(), float64(s.cores), s.busyPercent >= nearFullPercent, s.atEase, s.beat.Paired, s.room(), s.queue.usual}
 }
 
 // SiteDead reports whether a majority of members hear nothing from a site.

@@ -37,6 +37,8 @@ type watchedMove struct {
 	began time.Duration
 	// shed says that the store was refusing requests already.
 	shed bool
+	// lightens says that the cell is leaving an overtaxed store, which is slow to let it go.
+	lightens bool
 }
 
 // pause keeps work from a store until a time. length is that of the latest.
@@ -44,7 +46,7 @@ type pause struct{ until, length time.Duration }
 
 func (d *Round) watchMove(c chore) {
 	for _, s := range [...]*facts.Store{c.home, c.standby} {
-		d.watched = append(d.watched, watchedMove{c.record.Cell, s.ID, d.clock, d.health.Of(s).Has(health.Shedding)})
+		d.watched = append(d.watched, watchedMove{c.record.Cell, s.ID, d.clock, d.health.Of(s).Has(health.Shedding), c.lightens})
 	}
 }
 
@@ -55,7 +57,7 @@ func (d *Round) judgeMoves() {
 	}
 	d.watched = slices.DeleteFunc(d.watched, func(m watchedMove) bool {
 		age, p := d.clock-m.began, d.pauses[m.store]
-		hurt := !m.shed && d.health.Of(d.Store(m.store)).Has(health.Shedding) || age >= slowMove && d.closedSince(m)
+		hurt := !m.shed && d.health.Of(d.Store(m.store)).Has(health.Shedding) || age >= slowMove && !m.lightens && d.closedSince(m)
 		switch {
 		case !hurt && age < watchMoveFor:
 			return false
@@ -91,7 +93,7 @@ func (d *Round) loadObstacle(r cell.Record, home, standby *facts.Store) obstacle
 		case to == from || to.ID == r.Home.Store || r.State == cell.Open: // An open cell gains a second whole copy by it.
 		case d.clock < d.pauses[to.ID].until || d.health.Of(to).Has(health.Shedding):
 			return obstacle{kind: strained, store: home, other: standby, soft: true}
-		case d.hasLessRoom(to, from):
+		case d.overtaxed(to.ID) || d.hasLessRoom(to, from):
 			return obstacle{kind: noTime, store: to, soft: true}
 		case d.catchingUp(to):
 			return obstacle{kind: behind, store: to, soft: true}

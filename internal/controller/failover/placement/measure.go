@@ -31,7 +31,8 @@ const (
 
 // loads is what a leader has measured. Until it has, all cells and all stores count alike.
 type loads struct {
-	cells [cell.Count][3]place.Estimate
+	measured bool
+	cells    [cell.Count][3]place.Estimate
 	// capacities has each store's, over the median store's.
 	capacities map[cell.NodeID]place.Level
 
@@ -46,7 +47,7 @@ type loads struct {
 }
 
 func (l *loads) of(id cell.ID) [3]float64 {
-	if l.capacities == nil {
+	if !l.measured {
 		return place.UsualLoad
 	}
 	c := &l.cells[id]
@@ -54,6 +55,19 @@ func (l *loads) of(id cell.ID) [3]float64 {
 }
 
 func (l *loads) capacity(store cell.NodeID) float64 { return l.capacities[store].Value() }
+
+// lower bounds a store's capacity, until measurements say otherwise.
+func (l *loads) lower(store cell.NodeID, most float64) {
+	if l.capacity(store) <= most {
+		return
+	}
+	if l.capacities == nil {
+		l.capacities = make(map[cell.NodeID]place.Level)
+	}
+	var level place.Level
+	level.Set(max(most, leastCapacity))
+	l.capacities[store] = level
+}
 
 func (l *loads) restart(epochSum uint64) {
 	l.epochSum, l.samples, l.sums = epochSum, 0, [cell.Count][3]float64{}
@@ -128,6 +142,7 @@ func (d *Round) weighCells() bool {
 			l.cells[id][role].Add(sum/float64(windowSamples) + idle*usual[role])
 		}
 	}
+	l.measured = true
 	return true
 }
 

@@ -128,7 +128,7 @@ func (d *Round) isCold(r cell.Record, s *facts.Store, cause meta.Cause) bool {
 // One that is in the pair already may stay, or become the home, even on probation: a write
 // needs both, so the cell depends on it as it is.
 func (d *Round) switchObstacle(r cell.Record, home, standby *facts.Store, cause meta.Cause) obstacle {
-	h := d.HomeReport(r)
+	h := d.followers(r)
 	for _, s := range [...]*facts.Store{home, standby} {
 		current := s.ID == r.Home.Store || h != nil && (s.ID == r.Standby.Store && h.Standby.Current ||
 			s.ID == r.Spare && h.Spare.Current && h.Spare.Quiet < health.QuietWithCut && s.HasCopy(r.Cell))

@@ -84,9 +84,12 @@ func (d *Round) MaybeReplan() *meta.Replan {
 	d.nextSample = d.clock + sampleEvery
 	now := d.State.Settings()
 	var improve func(*place.Planner)
-	if measured := d.sample(); measured && !now.Paused && !d.inUnrest() && !d.anySiteEvacuated() {
+	switch measured, free := d.sample(), !now.Paused && !d.anySiteEvacuated(); {
+	case free && measured && !d.inUnrest():
 		improve = d.balance
-	} else if !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) && !slices.ContainsFunc(d.Records, d.misplaced) {
+	case free && d.lowerCapacities():
+		improve = d.unburden
+	case !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) && !slices.ContainsFunc(d.Records, d.misplaced):
 		return nil
 	}
 	next := *now
@@ -109,13 +112,16 @@ func (d *Round) broken(p place.Placement) bool {
 	return slices.ContainsFunc(stores[:], func(id cell.NodeID) bool { return d.State.Settings().Limit(d.Store(id).Node) == place.NoCopies })
 }
 
-// balance leaves alone the cells that are held, or that an operator has sent somewhere.
+// plannerMayMove leaves alone the cells that are held, or that an operator has sent somewhere.
+func (d *Round) plannerMayMove(id cell.ID) bool {
+	asked := d.State.Asked(id)
+	return (asked == "" || asked == meta.ByPlanner) && d.Hold(d.State.Record(id)) == nil
+}
+
 func (d *Round) balance(p *place.Planner) {
 	allowed := p.Allows
 	p.Allows = func(id cell.ID, to place.Placement) bool {
-		asked := d.State.Asked(id)
-		return allowed(id, to) && (asked == "" || asked == meta.ByPlanner) && d.Hold(d.State.Record(id)) == nil &&
-			!d.overloads(d.State.Settings().Wanted[id], to)
+		return allowed(id, to) && d.plannerMayMove(id) && !d.overloads(d.State.Settings().Wanted[id], to)
 	}
 	p.MostCopies = copiesPerStep
 	p.Balance(movesPerStep)

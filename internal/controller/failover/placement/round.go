@@ -40,6 +40,8 @@ type term struct {
 	loads                                       loads
 	detours                                     [cell.Count]detour
 	proposals                                   [cell.Count]proposal
+	// nextUnburden is the earliest next step for an overtaxed store.
+	nextUnburden time.Duration
 	// These make moves give way to callers; see giveway.go.
 	watched []watchedMove
 	pauses  map[cell.NodeID]pause

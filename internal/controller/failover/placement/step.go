@@ -18,6 +18,8 @@ type chore struct {
 	spare  *facts.Store
 	// home and standby are the next pair.
 	home, standby *facts.Store
+	// lightens says that it takes work from an overtaxed store.
+	lightens bool
 }
 
 func (c *chore) empty() bool { return c.spare == nil && c.home == nil }
@@ -31,7 +33,7 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 	if at == wanted && !leaving && d.detours[r.Cell].to == (place.Placement{}) && !d.spareLost(r) {
 		return chore{}, obstacle{}
 	}
-	if h := d.HomeReport(r); h == nil || h.Disputed || h.Standby.Quiet >= health.QuietWithCut {
+	if h := d.followers(r); h == nil || h.Disputed || h.Standby.Quiet >= health.QuietWithCut {
 		return chore{}, obstacle{kind: behind, store: standby}
 	}
 	for _, s := range [...]*facts.Store{home, standby} {
@@ -51,6 +53,8 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 		c.why.Cause = meta.CauseOperator
 	case to.SamePair(at) && !wanted.Has(to.Spare) && d.spareLost(r):
 		c.why = meta.CauseSpareLost.At(r.Spare)
+	case asked == meta.ByPlanner && d.lightens(at, to) && at.Has(to.Home) && at.Has(to.Standby):
+		c.why.Cause, c.lightens = meta.CauseUneven, true
 	case asked == meta.ByPlanner && d.inUnrest() && !d.State.Displaced(r.Cell) && !d.spareLost(r) && d.WithinLimits(at):
 		return chore{}, obstacle{kind: unrest}
 	case asked == meta.ByPlanner || !to.SamePair(at) && !to.SamePair(wanted):

@@ -25,20 +25,20 @@ const (
 	MaxSwitches = 4
 	// A planned move holds one cell's requests for a few hundred milliseconds.
 	// At one each failbackEvery that is about 0.5% of all requests, which stays
-	// out of the 99th percentile. An operator who is waiting gets a faster pace.
+	// out of the 99th percentile. An operator who is waiting, or an overtaxed store, gets a faster pace.
 	// Moves start MaxSwitches at a time, since each entry is pushed to every gateway.
 	failbackEvery = 250 * time.Millisecond
 	askedEvery    = 100 * time.Millisecond
 )
 
-// urgency puts leaving stores first, and then the least protected cells.
+// urgency puts leaving stores first, then the least protected cells, and overtaxed stores before failback.
 func (c *chore) urgency() int {
 	switch {
 	case c.why.Cause == meta.CauseLeaving:
 		return 3
 	case c.record.State == cell.Open, c.why.Cause == meta.CauseSpareLost && c.record.Spare == 0:
 		return 2
-	case c.why.Cause == meta.CauseSpareLost:
+	case c.why.Cause == meta.CauseSpareLost, c.lightens:
 		return 1
 	}
 	return 0
@@ -63,9 +63,11 @@ type underWay struct {
 }
 
 // admits reports whether a switch may start. On a loaded store it would take longer
-// beside another, and its callers would wait for both.
+// beside another, and its callers would wait for both. Those of an overtaxed store wait anyway.
 func (d *Round) admits(u *underWay, c chore) bool {
-	waits := func(s *facts.Store) bool { return d.health.Of(s).Has(health.Loaded) && u.joining[s.ID] }
+	waits := func(s *facts.Store) bool {
+		return d.health.Of(s).Has(health.Loaded) && u.joining[s.ID] && !(c.lightens && d.overtaxed(s.ID))
+	}
 	return u.switches < MaxSwitches && !waits(c.home) && !waits(c.standby)
 }
 
@@ -193,6 +195,9 @@ func (d *Round) startMove(c chore) {
 		d.nextMove = start + askedEvery
 	default:
 		d.nextMove = start + failbackEvery
+		if c.lightens {
+			d.nextMove = start + askedEvery
+		}
 		d.watchMove(c)
 	}
 }

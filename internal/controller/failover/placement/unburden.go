@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/health"
+	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// This file has an overtaxed store hand some of its roles to their cells' other copies. Unlike balance, that waits for
+// no measurement and for no lost site. It copies nothing, since the store would have to send the copy.
+
+const (
+	// A store whose machine is full counts for fullCapacity at most. Each step that finds it strained halves its capacity.
+	fullCapacity = 0.7
+	// A step's effect shows settleFor after its last move.
+	settleFor = 2 * time.Second
+	// A cell with hotFactor times the mean cell's requests could overtax its next store too.
+	hotFactor = 4
+)
+
+// lowerCapacities takes a step for each store that is still overtaxed, and reports whether there was one.
+func (d *Round) lowerCapacities() (lowered bool) {
+	if d.clock < d.nextUnburden || d.allAnswers() < leastLoad*float64(len(d.Stores)) {
+		return false
+	}
+	for _, s := range d.Stores {
+		if d.overtaxed(s.ID) && !d.health.Gauges(s).AtEase && !d.servesMostlyOneCell(s.ID) {
+			most := fullCapacity
+			if d.health.Of(s).Has(health.Strained) {
+				most = d.loads.capacity(s.ID) / 2
+			}
+			d.loads.lower(s.ID, most)
+			lowered = true
+		}
+	}
+	return lowered
+}
+
+// unburden is balance, by only those swaps of roles that take work from an overtaxed store to stores with room.
+func (d *Round) unburden(p *place.Planner) {
+	wanted, hot := &d.State.Settings().Wanted, d.hotAnswers()
+	p.Allows = func(id cell.ID, to place.Placement) bool {
+		return d.lightens(wanted[id], to) && d.readyFor(wanted[id], to) && d.plannerMayMove(id) && d.answers(&d.Records[id]) < hot
+	}
+	p.Balance(interimMoves)
+	d.nextUnburden = d.clock + settleFor
+	for _, r := range d.Records {
+		if p.Placement(r.Cell) != wanted[r.Cell] {
+			d.nextUnburden += failbackEvery
+		}
+	}
+}
+
+// lightens reports whether a move gives an overtaxed store a lesser role.
+func (d *Round) lightens(from, to place.Placement) bool {
+	return d.overtaxed(from.Home) && to.Home != from.Home && to.Has(from.Home) || d.overtaxed(from.Standby) && to.Spare == from.Standby
+}
+
+// readyFor reports whether a cell's own stores can make a pair now, and those that gain work by it have room.
+func (d *Round) readyFor(from, to place.Placement) bool {
+	before := from.Stores()
+	for role, id := range [...]cell.NodeID{to.Home, to.Standby} {
+		s, was := d.Store(id), slices.Index(before[:], id)
+		if was < 0 || !s.Up() || role < was && (!d.health.Gauges(s).AtEase || d.barred(s) != obstacle{}) {
+			return false
+		}
+	}
+	return d.trusted(d.Store(to.Home), d.Store(to.Standby))
+}
+
+// followers returns what a cell's home says of them. An overtaxed home reads their answers late, which must not keep it from leaving.
+func (d *Round) followers(r cell.Record) *msg.HomeReport {
+	h := d.HomeReport(r)
+	if h == nil || !d.overtaxed(r.Home.Store) {
+		return h
+	}
+	excused, own := *h, d.health.QueueDelay(r.Home.Store)
+	excuse := func(f *msg.Follower, s *facts.Store) {
+		if max(f.Quiet, f.LagTime) < own && s.HasCopy(r.Cell) && d.health.Gauges(s).AtEase {
+			f.Quiet, f.Current = 0, true
+		}
+	}
+	excuse(&excused.Standby, d.Store(r.Standby.Store))
+	excuse(&excused.Spare, d.Store(r.Spare))
+	return &excused
+}
+
+func (d *Round) overtaxed(store cell.NodeID) bool {
+	return d.health.Of(d.Store(store)).Has(health.Overtaxed)
+}
+
+// servesMostlyOneCell reports whether a hot cell has over half of a store's requests. Its others are then not worth moving in haste.
+func (d *Round) servesMostlyOneCell(store cell.NodeID) bool {
+	var most, sum float64
+	for id := range d.Records {
+		if r := &d.Records[id]; r.Home.Store == store {
+			most, sum = max(most, d.answers(r)), sum+d.answers(r)
+		}
+	}
+	return most >= d.hotAnswers() && 2*most > sum
+}
+
+func (d *Round) hotAnswers() float64 { return hotFactor * d.allAnswers() / float64(len(d.Records)) }
+
+// answers counts a cell's in the last second.
+func (d *Round) answers(r *cell.Record) float64 {
+	return float64(d.Store(r.Home.Store).Usage(r.Cell).Answers)
+}
+
+func (d *Round) allAnswers() (sum float64) {
+	for id := range d.Records {
+		sum += d.answers(&d.Records[id])
+	}
+	return sum
+}
