@@ -230,7 +230,7 @@ func (h *home) beginRun(c *outboxSender, route cell.Route, retry bool) {
 	} else {
 		c.tries = 0
 	}
-	c.first, c.broken, c.epoch, c.via = h.seq+1, false, route.Epoch, h.detour(c, route.Home)
+	c.first, c.broken, c.epoch, c.via = h.seq+1, false, route.Epoch, h.detour(c, route)
 	c.progressAt = h.now
 }
 
@@ -260,11 +260,12 @@ func (h *home) maybeAskRoute(c *outboxSender, to cell.ID) {
 }
 
 // detour picks the store, if any, that is to pass a run on. A relay may be down, or the link to the destination cut,
-// while both cells serve. So retries take turns: through this cell's other stores, which are at other sites, and directly.
-func (h *home) detour(c *outboxSender, destination cell.NodeID) cell.NodeID {
-	via := c.via
+// while both cells serve. So retries take turns: through this cell's other stores, which are at other sites,
+// through the destination's standby, which must reach it, and directly.
+func (h *home) detour(c *outboxSender, route cell.Route) cell.NodeID {
+	via, destination := c.via, route.Home
 	if c.tries > 0 {
-		via = [...]cell.NodeID{0, h.record.Standby.Store, h.record.Spare}[c.tries%3]
+		via = [...]cell.NodeID{0, h.record.Standby.Store, h.record.Spare, route.Standby}[c.tries%4]
 	} else if h.now >= c.viaUntil {
 		via = h.host.Relay(destination)
 	}

@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -32,6 +33,8 @@ type courier struct {
 	deadRelay cell.NodeID
 	// linkCut loses each batch that no store relays.
 	linkCut bool
+	// onlyWay, if it is set, is the destination's standby, and no other store reaches the destination.
+	onlyWay cell.NodeID
 	carried []flight
 	// written and arrived have the time of each message, and entries the number of calls in each of the exchanges.
 	written, arrived []time.Duration
@@ -49,7 +52,7 @@ func newCourier(t *testing.T) *courier {
 
 func (c *courier) Route(cell.ID) cell.Route {
 	route := c.script.record.Route()
-	route.Home = c.named("c").self.Store
+	route.Home, route.Standby = c.named("c").self.Store, cmp.Or(c.onlyWay, route.Standby)
 	return route
 }
 
@@ -99,7 +102,7 @@ func (c *courier) Send(to msg.Addr, m msg.Message) {
 	case *msg.Reply:
 	case *msg.OutboxBatch:
 		c.batchBytes += len(m.Body)
-		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) && (!c.linkCut || to.Via != 0) {
+		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) && (!c.linkCut || to.Via != 0) && (c.onlyWay == 0 || to.Via == c.onlyWay) {
 			c.carried = append(c.carried, flight{at: c.now + farWay + c.slower, m: m})
 		}
 	case *msg.OutboxAck:
@@ -213,6 +216,13 @@ func TestBatchesGoRoundADeadRelayAndKeepToThatWay(t *testing.T) {
 	if len(c.arrived) != 2 {
 		t.Error("the next message was held up too")
 	}
+}
+
+func TestBatchesReachAHomeThatOnlyItsOwnStandbyReaches(t *testing.T) {
+	c := newCourier(t)
+	c.onlyWay = c.named("d").self.Store
+	c.write(1, 0)
+	c.expectAllWithin(t, 5*time.Second)
 }
 
 func TestNewMessagesDoNotPutOffTheRetryOfARunThatIsLost(t *testing.T) {
