@@ -60,18 +60,24 @@ func (s *Set) Age(now time.Duration) time.Duration {
 	return now - s.firstPush
 }
 
+// Include has a node told of changes ahead of its next Subscribe.
+func (s *Set) Include(now time.Duration, node msg.Addr) {
+	if s.byAddr[node] != nil || len(s.list) >= maxSubscribers {
+		return
+	}
+	if s.byAddr == nil {
+		s.byAddr = map[msg.Addr]*subscriber{}
+	}
+	sub := &subscriber{addr: node, heard: now}
+	s.byAddr[node], s.list = sub, append(s.list, sub)
+}
+
 // Subscribe takes a subscription, a renewal or a confirmation.
 func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
+	s.Include(now, from)
 	sub := s.byAddr[from]
 	if sub == nil {
-		if len(s.list) >= maxSubscribers {
-			return
-		}
-		if s.byAddr == nil {
-			s.byAddr = map[msg.Addr]*subscriber{}
-		}
-		sub = &subscriber{addr: from}
-		s.byAddr[from], s.list = sub, append(s.list, sub)
+		return
 	}
 	// A gateway confirms each push, and needs no answer to that. If it has missed
 	// one, its next Subscribe has the same sum, and is answered.

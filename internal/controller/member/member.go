@@ -148,6 +148,7 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 	case *msg.Consensus:
 		m.raft.Step(now, from.Node, v)
 	case *msg.Beat:
+		m.stores.Include(now, from) // Its subscription may have run out in a partition.
 		m.due = m.coordinator.HearBeat(now, from.Node, v) || m.due
 	case *msg.Gossip:
 		m.due = m.hearGossip(now, from.Node, v) || m.due

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/fanout"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/geography"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -36,6 +37,29 @@ func TestASitesLossJustAfterAnothersReturnCostsLittleMore(t *testing.T) {
 					w := healedWorld(sites, back, lost, when.lateBy)
 					w.runFor(when.after)
 					if outage := w.cutOnce(lost)["4outage"]; outage > usual*12/10 {
+						t.Errorf("the outage is %v, against %v with five calm sites", outage, usual)
+					}
+				})
+			}
+		}
+	}
+}
+
+// A store renews its subscription once a second, so the partitions end at each part of that second.
+func TestASiteThatWasAwayForLongHearsOfTheNextFailoverAtOnce(t *testing.T) {
+	long.Test(t)
+	usual := worstOutage(geography.UsualSites)
+	for _, sites := range []int{5, 7} {
+		for back := range cell.Site(sites) {
+			for away := fanout.Life + time.Second; away < fanout.Life+2*time.Second; away += 250 * time.Millisecond {
+				t.Run(fmt.Sprintf("sites=%d,back=%d,away=%v", sites, back, away), func(t *testing.T) {
+					t.Parallel()
+					w := calmWorld(uint64(back), sites)
+					heal := w.cut(w.atSite(back), w.awayFrom(back), bothWays)
+					w.runFor(away)
+					heal()
+					w.runFor(300 * time.Millisecond)
+					if outage := w.cutOnce((back + 1) % cell.Site(sites))["4outage"]; outage > usual*12/10 {
 						t.Errorf("the outage is %v, against %v with five calm sites", outage, usual)
 					}
 				})
