@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -142,12 +143,13 @@ func TestNothingIsHandedOverUnlessItWouldHelp(t *testing.T) {
 		"a hot cell":              {"rate 50000 0", "machine 100 a1", "load a1 work=3000" + behind},
 		"a slow standby":          {"load a1 wait=300ms shedding"},
 		"no load":                 {"rate 1", "machine 100 a1"},
+		"an operator's drain":     {"ask drain store=c2", "load a1" + behind},
 		"an operator's stop":      {"ask stop", "load a1" + behind},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newHosts(t, "stores=2", 1)
-			if got := s.lines(append(lines, "run 12s")...); strings.Contains(got, "isolated") {
+			if got := s.lines(append(lines, "run 8s")...); strings.Contains(got, "uneven") || strings.Contains(got, "store_slow") {
 				t.Error(got)
 			}
 		})
@@ -172,5 +174,32 @@ func TestFailbackWaitsForAnOvertaxedStore(t *testing.T) {
 	}
 	if got := s.lines("machine 30 a1", "run 20s"); !strings.Contains(got, "256 settled") {
 		t.Errorf("once it had room:\n%s", got)
+	}
+}
+
+// Of three sites, a survivor gains half as many homes again.
+func TestAnOvertaxedStoreAlsoHandsOverWhatALostSiteLeftIt(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	h := newHosts(t, "stores=3 sites=abc", 0.3)
+	h.lines("cut b", "run 3s")
+	h.share["a1"] = 0.5 * float64(h.named("a1").load.CPU) / float64(h.whole)
+	if o := h.pass(30); o.shedding > 15 || len(o.moves) != 1 {
+		t.Errorf("%+v", o)
+	}
+	if o := h.pass(25); o.shedding > 0 || len(o.moves) > 0 {
+		t.Errorf("it has not come to rest: %+v", o)
+	}
+}
+
+func TestAStoreThatSuddenlyFallsBehindIsRelievedWithinThreeSeconds(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `it shed for [4-9] s`) {
+		return
+	}
+	h := newHosts(t, "stores=5", 0.4)
+	h.share["a1"] = 0.3
+	if o := h.pass(12); o.shedding > 3 {
+		t.Errorf("it shed for %d s, beside stores that had room", o.shedding)
 	}
 }

@@ -174,3 +174,24 @@ func TestACellWhoseStandbyFillsForLongGetsASpareToSucceedIt(t *testing.T) {
 		}
 	}
 }
+
+// A cell needs three sites, and none is put on a site by choice until that has stayed up for 192 s.
+func TestADrainWaitsForSitesThatHaveFlappedOnlyIfItNeedsThem(t *testing.T) {
+	long.Test(t)
+	for flapped, within := range map[string]time.Duration{"b": time.Minute, "bde": 260 * time.Second} {
+		t.Run(flapped, func(t *testing.T) {
+			t.Parallel()
+			s := &script{t: t}
+			s.lines("new stores=1", "watch", "run 3s")
+			for _, site := range flapped {
+				s.lines("flap " + string(site) + " 8")
+			}
+			got := s.lines("ask drain store=a1", "run "+within.String())
+			for _, r := range s.state.Records() {
+				if r.Names(s.named("a1").ID) {
+					t.Fatalf("cell %d has not left:\n%s", r.Cell, got)
+				}
+			}
+		})
+	}
+}

@@ -88,7 +88,7 @@ func (d *Round) MaybeReplan() *meta.Replan {
 	case free && measured && !d.inUnrest():
 		improve = d.balance
 	case free && d.lowerCapacities():
-		improve = d.unburden
+		improve = d.unburdenWanted
 	case !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) && !slices.ContainsFunc(d.Records, d.misplaced):
 		return nil
 	}
@@ -114,8 +114,13 @@ func (d *Round) broken(p place.Placement) bool {
 
 // plannerMayMove leaves alone the cells that are held, or that an operator has sent somewhere.
 func (d *Round) plannerMayMove(id cell.ID) bool {
-	asked := d.State.Asked(id)
-	return (asked == "" || asked == meta.ByPlanner) && d.Hold(d.State.Record(id)) == nil
+	r := d.State.Record(id)
+	return !d.operatorAsked(r) && d.Hold(r) == nil
+}
+
+func (d *Round) operatorAsked(r cell.Record) bool {
+	asked := d.State.Asked(r.Cell)
+	return asked != "" && asked != meta.ByPlanner
 }
 
 func (d *Round) balance(p *place.Planner) {
@@ -238,6 +243,8 @@ func (d *Round) planInterim() {
 	repairing = false
 	if !d.inUnrest() || d.pilesUp() {
 		p.Balance(interimMoves)
+	} else if slices.ContainsFunc(d.Stores, func(s *facts.Store) bool { return d.overtaxed(s.ID) }) {
+		d.unburden(p, &goals)
 	}
 	for id := range d.Topology.Cells() {
 		d.detours[id] = detour{goals[id], p.Placement(cell.ID(id))}

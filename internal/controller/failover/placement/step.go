@@ -46,6 +46,7 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 	}
 	to := d.destination(r)
 	c := chore{record: r, why: meta.Reason{Cause: meta.CauseFailback}}
+	c.lightens = d.lightens(at, to)
 	switch asked := d.State.Asked(r.Cell); {
 	case !to.SamePair(at) && (d.overfull(home) || d.overfull(standby)):
 		c.why.Cause = meta.CauseUneven
@@ -53,9 +54,7 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 		c.why.Cause = meta.CauseOperator
 	case to.SamePair(at) && !wanted.Has(to.Spare) && d.spareLost(r):
 		c.why = meta.CauseSpareLost.At(r.Spare)
-	case asked == meta.ByPlanner && d.lightens(at, to) && at.Has(to.Home) && at.Has(to.Standby):
-		c.why.Cause, c.lightens = meta.CauseUneven, true
-	case asked == meta.ByPlanner && d.inUnrest() && !d.State.Displaced(r.Cell) && !d.spareLost(r) && d.WithinLimits(at):
+	case asked == meta.ByPlanner && d.inUnrest() && !c.lightens && !d.State.Displaced(r.Cell) && !d.spareLost(r) && d.WithinLimits(at):
 		return chore{}, obstacle{kind: unrest}
 	case asked == meta.ByPlanner || !to.SamePair(at) && !to.SamePair(wanted):
 		c.why.Cause = meta.CauseUneven

@@ -66,7 +66,7 @@ type underWay struct {
 // beside another, and its callers would wait for both. Those of an overtaxed store wait anyway.
 func (d *Round) admits(u *underWay, c chore) bool {
 	waits := func(s *facts.Store) bool {
-		return d.health.Of(s).Has(health.Loaded) && u.joining[s.ID] && !(c.lightens && d.overtaxed(s.ID))
+		return d.health.Of(s).Has(health.Loaded) && u.joining[s.ID] && (!c.lightens || !d.overtaxed(s.ID))
 	}
 	return u.switches < MaxSwitches && !waits(c.home) && !waits(c.standby)
 }

@@ -24,8 +24,9 @@ const (
 )
 
 // lowerCapacities takes a step for each store that is still overtaxed, and reports whether there was one.
+// It waits for an operator's moves, since the command that follows them fails if one of its cells is sent elsewhere.
 func (d *Round) lowerCapacities() (lowered bool) {
-	if d.clock < d.nextUnburden || d.allAnswers() < leastLoad*float64(len(d.Stores)) {
+	if d.clock < d.nextUnburden || slices.ContainsFunc(d.Records, d.operatorAsked) || d.allAnswers() < leastLoad*float64(len(d.Stores)) {
 		return false
 	}
 	for _, s := range d.Stores {
@@ -42,12 +43,19 @@ func (d *Round) lowerCapacities() (lowered bool) {
 }
 
 // unburden is balance, by only those swaps of roles that take work from an overtaxed store to stores with room.
-func (d *Round) unburden(p *place.Planner) {
-	wanted, hot := &d.State.Settings().Wanted, d.hotAnswers()
+func (d *Round) unburden(p *place.Planner, from *place.Table) {
+	allowed, hot := p.Allows, d.hotAnswers()
 	p.Allows = func(id cell.ID, to place.Placement) bool {
-		return d.lightens(wanted[id], to) && d.readyFor(wanted[id], to) && d.plannerMayMove(id) && d.answers(&d.Records[id]) < hot
+		return d.lightens(from[id], to) && d.readyFor(from[id], to) && d.answers(&d.Records[id]) < hot && allowed(id, to)
 	}
 	p.Balance(interimMoves)
+}
+
+// unburdenWanted takes a step in the wanted placement.
+func (d *Round) unburdenWanted(p *place.Planner) {
+	wanted := &d.State.Settings().Wanted
+	p.Allows = func(id cell.ID, _ place.Placement) bool { return d.plannerMayMove(id) }
+	d.unburden(p, wanted)
 	d.nextUnburden = d.clock + settleFor
 	for _, r := range d.Records {
 		if p.Placement(r.Cell) != wanted[r.Cell] {
@@ -56,17 +64,20 @@ func (d *Round) unburden(p *place.Planner) {
 	}
 }
 
-// lightens reports whether a move gives an overtaxed store a lesser role.
+// lightens reports whether a swap of roles gives an overtaxed store a lesser one.
 func (d *Round) lightens(from, to place.Placement) bool {
+	if !from.Has(to.Home) || !from.Has(to.Standby) {
+		return false
+	}
 	return d.overtaxed(from.Home) && to.Home != from.Home && to.Has(from.Home) || d.overtaxed(from.Standby) && to.Spare == from.Standby
 }
 
-// readyFor reports whether a cell's own stores can make a pair now, and those that gain work by it have room.
+// readyFor reports whether a next pair is up, and those of it that gain work have room.
 func (d *Round) readyFor(from, to place.Placement) bool {
 	before := from.Stores()
 	for role, id := range [...]cell.NodeID{to.Home, to.Standby} {
 		s, was := d.Store(id), slices.Index(before[:], id)
-		if was < 0 || !s.Up() || role < was && (!d.health.Gauges(s).AtEase || d.barred(s) != obstacle{}) {
+		if !s.Up() || role < was && (!d.health.Gauges(s).AtEase || d.barred(s) != obstacle{}) {
 			return false
 		}
 	}

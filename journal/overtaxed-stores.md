@@ -1,0 +1,3 @@
+# Overtaxed stores
+
+## What is left
