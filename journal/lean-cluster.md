@@ -83,3 +83,20 @@ Nothing was taken back, since we had not found which it was.
 
 **The question, written before the run:** on one core, with 30% of it stolen and the callers behind a tunnel, twenty gateways fail as these did, and fail almost nothing once they give way to a busy host.
 Is that the cause on the real machines too, and what does giving way add to the outage?
+
+Four runs followed each other on the same machines and data. Only the gateways differed: 42abda16's, or those that lengthen their turns and pace handshakes on a busy host.
+
+| Gateways | Give way | 42abda16 | Give way | Give way, and callers use `balance` |
+|---|---|---|---|---|
+| The most that other tenants took of a gateways' host: steady, loss, return, % | 51, 42, 46 | 37, 45, 49 | **70**, 54, 59 | 23, 22, 18 |
+| Attempts failed at surviving sites: steady, loss, return | 1, 0, 0 | 0, **1,382, 2,966** | **14,914, 51,452, 17,232** | 0, 0, 0 |
+| Outage, s | 0.64 | 0.59 | **1.94** | 0.54 |
+| Their p99 in the worst phase, ms: reads, writes | 185, 266 | **609, 680** | **1,121, 1,179** | 144, 236 |
+| The median read, ms | 72 | 66 | 78 | 72 |
+
+Each passed the check on 18 million attempts. In the first, the frozen site had the leader.
+
+- **Giving way moves the edge, and does not remove it.** With half of a host stolen it failed one attempt where the old code failed 4,348, for 6 ms on the median. With 70% stolen, a host has 1.2 cores for work that needs 2.4.
+- That host took 62,000 connections over the first three runs, and dropped as many. The others took 12,000.
+- The last run says nothing about a balancer, since the other tenants had left by then.
+- So the suspects above were not shown to be at fault. The earlier three runs may only have ranked their hosts.
