@@ -81,6 +81,8 @@ type gateway struct {
 	large, multiplexed atomic.Int64
 	// fullUntil is the time.Duration until which it counts as full.
 	fullUntil atomic.Int64
+	// thinned counts the connections that it has closed for being full.
+	thinned atomic.Uint64
 	// draining is set once the gateway has been told to stop.
 	draining atomic.Bool
 }

@@ -52,7 +52,10 @@ func (c *conn) shed(waited time.Duration) (refused bool) {
 	g := c.gateway
 	g.fullUntil.Store(int64(g.shards.Now() + fullFor))
 	// The effect shows only after another such wait, so closing the whole excess would overshoot.
-	c.last = c.last || rand.N(2*waited) < excess
+	if !c.last && rand.N(2*waited) < excess {
+		c.last = true
+		g.thinned.Add(1)
+	}
 	return waited >= patience/refuseFrom
 }
 

@@ -50,6 +50,8 @@ type door struct {
 	shut  bool
 	// crowded says, to any goroutine, that the queue is short.
 	crowded atomic.Bool
+	// crowds counts the times that it was shortened.
+	crowds atomic.Uint64
 	// queued says that the last turn to accept may have left some in the queue, and leftOver that it may
 	// have left any number, from before the queue was shortened.
 	queued, leftOver bool
@@ -126,6 +128,9 @@ func (s *Server) narrow() bool { return s.queue < longestQueue }
 // Crowded reports whether most new clients are being ignored.
 func (s *Server) Crowded() bool { return s.crowded.Load() }
 
+// Crowds counts the times that the server has begun to ignore new clients.
+func (s *Server) Crowds() uint64 { return s.crowds.Load() }
+
 // hasCrowd is false for a line that moves, since each client that the kernel ignores loses a second.
 func (s *Server) hasCrowd() bool {
 	s.mu.Lock()
@@ -150,7 +155,9 @@ func (s *Server) noteAdmitted() {
 // queue, which is served in order, would then hold only clients that have left.
 func (s *Server) fitDoor() {
 	crowded := s.hasCrowd() || s.narrow() && s.now()-s.filledAt < calmAfter
-	s.crowded.Store(crowded)
+	if was := s.crowded.Swap(crowded); crowded && !was {
+		s.crowds.Add(1)
+	}
 	queue := longestQueue
 	if crowded {
 		queue = s.allowance()
