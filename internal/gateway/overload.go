@@ -44,7 +44,7 @@ func (d *driver) sought() bool {
 
 // shed judges a request that a loop which is behind has left unread for some time.
 func (c *conn) shed(waited time.Duration) (refused bool) {
-	patience := max(c.patience(), admission.DefaultPatience) // The dispatcher deals with a shorter time-out.
+	patience := max(c.request.Timeout, admission.DefaultPatience) // The dispatcher deals with a shorter time-out.
 	excess := waited - patience/thinFrom
 	if excess <= 0 || !c.driver.sought() {
 		return false

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"github.com/ferrowise/cellgate/internal/sys/pace"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
@@ -29,10 +30,12 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		secure = secure.Clone()
 		secure.NextProtos = []string{http2.NextProtoTLS, "http/1.1", "http/1.0"}
 	}
+	stretch := pace.Stretch{Processes: func() int { return g.config().GatewaysOnHost(g.self) }}
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
 		TurnInterval: round,
+		Stretch:      stretch.Get,
 		Loops:        g.shards.Needed,
 		Patience:     transferTimeout,
 		Idle:         g.options.Idle,

@@ -54,6 +54,16 @@ func (c *Cluster) Layout(self Node) route.Layout {
 	return layout
 }
 
+// GatewaysOnHost counts those of a gateway's own entry, and of those that share its router.
+func (c *Cluster) GatewaysOnHost(self Node) (gateways int) {
+	for _, n := range c.Nodes {
+		if n.Name == self.entryName() || n.Router != "" && n.Router == self.Router {
+			gateways += n.processes()
+		}
+	}
+	return gateways
+}
+
 // concentrators returns how many of a site's routers should gather the senders' requests for the rest.
 // A router pays for each busy link, whatever it carries. The extra hop is taken only if it halves the
 // links of the busiest router, and leaves two that can stand in for each other. See journal/routers.md.

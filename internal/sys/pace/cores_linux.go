@@ -2,11 +2,21 @@ package pace
 
 import (
 	"os"
+	"runtime"
 	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 )
+
+// cores counts those that the process may now run on.
+func cores() int {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return runtime.NumCPU()
+	}
+	return allowed.Count()
+}
 
 // coreTicks sums the time of the cores that the process may run on, or returns zeros.
 func coreTicks() (all, idle float64) {

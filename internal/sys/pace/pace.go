@@ -58,12 +58,15 @@ func (w *Window) Follow(ctx context.Context) {
 	}
 }
 
-// adjust opens the window at once and closes it slowly, since a longer window lowers the load.
 func (w *Window) adjust(load float64, cores int) {
-	ramp := func(from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
-	want := time.Duration(float64(w.usual) * (ramp(calm, busy) + ramp(throttled, full)) / float64(cores))
-	w.present.Store(int64(max(want, w.Get()*3/4)))
+	want := time.Duration(float64(w.usual) * (ramp(load, calm, busy) + ramp(load, throttled, full)) / float64(cores))
+	w.present.Store(int64(follow(w.Get(), want)))
 }
+
+// follow lengthens a wait at once and shortens it slowly, since a longer one lowers the load.
+func follow(present, want time.Duration) time.Duration { return max(want, present*3/4) }
+
+func ramp(load, from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
 
 // Meter measures how busy the process's cores are. It is for one goroutine.
 type Meter struct{ last reading }

@@ -32,6 +32,8 @@ type lag struct {
 	events   float64
 	gap      time.Duration
 	hostFull bool
+	// stretch is the part of a gap that the loop has chosen, and so is not late by.
+	stretch time.Duration
 	// wait is the gap that input has lately met, so each counts by its length. A lull shows that there is none.
 	wait time.Duration
 	// longest is the time.Duration of the longest such gap. It fades, but outlasts a round trip that began in it.
@@ -45,14 +47,14 @@ func (g *lag) slow() bool { return g.wait > lateAfter || g.late && g.behind.Load
 // beginTurn is told whether the loop had been waiting for input, and whether its host is full.
 func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	gap := now - g.began
-	g.began, g.late = now, events >= poll.MaxEvents || gap > lateAfter && !waited || hostFull
+	g.began, g.late = now, events >= poll.MaxEvents || gap-g.stretch > lateAfter && !waited || hostFull
 	g.events, g.gap, g.hostFull = g.events+(float64(events)-g.events)/8, g.gap+(gap-g.gap)/4, hostFull
 	longest := max(time.Duration(g.longest.Load())-gap/8, 0)
 	if waited {
 		g.wait = 0
 	} else {
 		longest = max(longest, min(gap, absentAfter))
-		g.wait += time.Duration(float64(min(gap, longTurn)-g.wait) * min(float64(gap)/float64(longTurn), 0.5))
+		g.wait += time.Duration(float64(min(max(gap-g.stretch, 0), longTurn)-g.wait) * min(float64(gap)/float64(longTurn), 0.5))
 	}
 	g.longest.Store(int64(longest))
 	if g.late {

@@ -28,6 +28,9 @@ const (
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
 	greetingsPerThread = 4
+	// A loop whose turns are stretched begins one handshake in so many stretches, or a second's worth at once.
+	// All the loops of a full machine then spend about a tenth of it on handshakes.
+	stretchesPerGreeting = 8
 	// A crowd is more clients than have been let in during about the last second. It shows
 	// by a wait of crowdedAfter, or at once if there are rushOf and the server is slow.
 	crowdedAfter, rushOf = 400 * time.Millisecond, 128
@@ -111,6 +114,8 @@ func (s *Server) rationed() bool { return s.first.lag.slow() && (s.Loops() == 1 
 // allowance is how many clients the present turn may let in.
 func (s *Server) allowance() int {
 	switch {
+	case s.cfg.TLS != nil && s.latelyAdmitted()*(stretchesPerGreeting*s.first.lag.stretch).Seconds() >= 1:
+		return 0
 	case !s.rationed() && s.cfg.TLS != nil:
 		return greetingsPerTurn()
 	case !s.rationed():

@@ -88,9 +88,12 @@ func (l *Loop) turnUntil(done func() bool) {
 		l.lag.beginTurn(began, len(events), waited, l == s.first && s.hostFull(began))
 		worked := l.turn(events)
 		backlog := l == s.first && s.tend(events)
+		if l == s.first && s.cfg.Stretch != nil && (worked || backlog) {
+			l.lag.stretch = s.cfg.Stretch()
+		}
 		due = began
 		if len(events) < poll.MaxEvents {
-			due += s.cfg.TurnInterval()
+			due += s.cfg.TurnInterval() + l.lag.stretch
 			l.absence.sweep, l.absence.swept = look, absent
 			l.absence.sweptAt.Store(int64(lookedAt))
 			if l == s.first && !s.shut && !s.queued {

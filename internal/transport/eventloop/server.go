@@ -57,6 +57,9 @@ type Config struct {
 	MaxConns int
 	// TurnInterval gives the time between the turns of a busy loop.
 	TurnInterval func() time.Duration
+	// Stretch, if set, gives time to add to that, and slows handshakes to match, so that others on a full
+	// machine get more of it. It is asked in each turn of the first loop that has work.
+	Stretch func() time.Duration
 	// Loops returns how many loops are to serve the connections. It is asked in each turn of the first.
 	Loops func() int
 	// Patience bounds a handshake, a call of Conn.Patiently, and the wait for a
