@@ -119,8 +119,3 @@ func (g *gateway) routes() (routes [cell.Count]cell.Route) {
 	})
 	return routes
 }
-
-func (g *gateway) hostDelay() (delay time.Duration) {
-	g.shards.First.Step(func(d *dispatcher, now time.Duration) { delay = d.HostDelay(now) })
-	return delay
-}

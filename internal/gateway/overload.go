@@ -12,8 +12,8 @@ import (
 // is therefore set by their number. It closes some after their answers, until the rest are served in good time.
 
 const (
-	// Connections are closed once a request has lain unread for one part in thinFrom of its caller's patience,
-	// and it is refused from one part in refuseFrom. The refusal then comes before the caller hangs up.
+	// Connections are closed once a request has lain unread for one part in thinFrom of its time-out, and it is refused from one
+	// part in refuseFrom. Callers who hang up sooner without saying so close their own, and the door keeps them out.
 	thinFrom, refuseFrom = 5, 2
 	// fullFor is how long after that the gateway says that it has no room.
 	fullFor = time.Second

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/net/http2"
 
-	"github.com/ferrowise/cellgate/internal/sys/pace"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
@@ -20,29 +19,25 @@ const turnInterval = 2 * time.Millisecond
 
 func round() time.Duration { return turnInterval }
 
-// fullHostDelay is the round trip to the host's router that shows a full host. A gateway
-// among many may get all the time that it asks for, while the router that they share starves.
-const fullHostDelay = 30 * time.Millisecond
-
 // listen takes over the listener. secure is nil for plain HTTP.
 func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 	if secure != nil {
 		secure = secure.Clone()
 		secure.NextProtos = []string{http2.NextProtoTLS, "http/1.1", "http/1.0"}
 	}
-	stretch := pace.Stretch{Processes: func() int { return g.config().GatewaysOnHost(g.self) }}
 	g.clients, err = eventloop.New(tcp, eventloop.Config{
 		TLS:          secure,
 		MaxConns:     g.options.MaxConns,
 		TurnInterval: round,
-		Stretch:      stretch.Get,
+		Stretch:      g.newStretch().Get,
+		InHand:       g.shards.Waiting,
 		Loops:        g.shards.Needed,
 		Patience:     transferTimeout,
 		Idle:         g.options.Idle,
 		Open:         func(c *eventloop.Conn) eventloop.Handler { return newConn(g, c) },
 		Prefetch:     func(h eventloop.Handler) { prefetch.Value(h.(*conn)) },
 		Start:        g.startDriver,
-		HostFull:     func() bool { return g.hostDelay() > fullHostDelay },
+		HostFull:     g.hostFull,
 	})
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)

@@ -18,7 +18,6 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -370,7 +369,7 @@ func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testin
 	long.Test(t)
 	const callers, cost = 4000, 200 * time.Microsecond // Each would wait 0.8 s.
 	r := newRigFor(t, slowly(cost), Options{}, nil)
-	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
+	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nCellgate-Timeout-Ms: 1000\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
 	var all sync.WaitGroup
 	var refused, served atomic.Int64
 	var done atomic.Bool
@@ -420,9 +419,6 @@ func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testin
 // A failover leaves such a backlog at a gateway that is nearly full.
 func TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `callers were turned away`) {
-		return
-	}
 	const callers, each, cost = 3000, 3, 200 * time.Microsecond // Each request would wait 0.6 s.
 	r := newRigFor(t, slowly(cost), Options{}, nil)
 	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"

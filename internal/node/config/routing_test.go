@@ -39,6 +39,11 @@ func TestInitAddsKeepsAndRemovesRouters(t *testing.T) {
 			t.Errorf("%s sends to %d and %v", name, layout.HostRouter, layout.SiteRouters)
 		}
 	}
+	for name, want := range map[string]int{"a-gateway-1.3": 4, "a-gateway-2": 1} {
+		if got := two.GatewaysOnHost(named(t, two, name)); got != want {
+			t.Errorf("%s is one of %d gateways on its host, want %d", name, got, want)
+		}
+	}
 	before := credentialsOf(t, two)
 
 	one := withRouters("10.0.1.7")

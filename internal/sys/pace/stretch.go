@@ -7,6 +7,8 @@ const (
 	turnGap = 1500 * time.Microsecond
 	// The stretch grows from nothing to that between these shares of busy time.
 	roomy, packed = 0.65, 0.9
+	// Each process measures for itself, so they do it less often than a Window.
+	stretchEvery = 2 * sampleEvery
 	// longestStretch bounds what a request waits on each of its ways.
 	longestStretch = 40 * time.Millisecond
 )
@@ -17,7 +19,7 @@ const (
 // process first, so it never feels that the machine is full, while one that needs much starves: a proxy,
 // or a tunnel that carries its packets. See journal/nearly-full-hosts.md.
 type Stretch struct {
-	// Processes counts those on the machine. One alone has no stretch.
+	// Processes counts those on the machine. With fewer than two, nothing is measured.
 	Processes func() int
 
 	meter     *Meter
@@ -27,7 +29,7 @@ type Stretch struct {
 
 // Get also keeps the stretch up to date, so that it needs no wake-up of its own.
 func (s *Stretch) Get() time.Duration {
-	if time.Since(s.sampledAt) < sampleEvery {
+	if time.Since(s.sampledAt) < stretchEvery {
 		return s.present
 	}
 	s.sampledAt = time.Now()

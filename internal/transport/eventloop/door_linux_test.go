@@ -1,10 +1,13 @@
 package eventloop
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/sys/poll"
 )
 
 func TestTheKernelKeepsOutACrowdWhileItLasts(t *testing.T) {
@@ -31,5 +34,28 @@ func TestALobbyThatMovesIsNoCrowd(t *testing.T) {
 	s.admitted, s.admittedAt = 40, s.now()+time.Minute // However slow this machine is.
 	if s.hasCrowd() {
 		t.Error("ten clients are a crowd, though forty have just been let in")
+	}
+}
+
+// A loop once spent all of its time accepting clients, and closing them when it found that they had left.
+func TestARushIsACrowdBeforeAnyOfItReachesTheLobby(t *testing.T) {
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false)
+	listener := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0")).(*net.TCPListener)
+	for range rushOf {
+		defer must(new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())).Close()
+	}
+	s := must(New(listener, usual(nil)))
+	defer s.Close()
+	eventually(t, "all are queued", func() bool {
+		return must(unix.GetsockoptTCPInfo(s.listener, unix.IPPROTO_TCP, unix.TCP_INFO)).Unacked == rushOf
+	})
+	s.first.lag.wait = longTurn
+	s.tend([]poll.Event{{FD: s.listener}})
+	if !s.Crowded() || s.Crowds() != 1 {
+		t.Errorf("crowded is %t, with %d crowds counted", s.Crowded(), s.Crowds())
+	}
+	for _, c := range s.first.all() {
+		c.free()
 	}
 }

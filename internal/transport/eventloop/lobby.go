@@ -61,6 +61,8 @@ type door struct {
 	// served counts the events since admittedAt, when a client was last let in.
 	served                 int
 	admittedAt, acceptedAt time.Duration
+	// accepted counts the present turn's new connections.
+	accepted int
 	// admitted counts the clients let in, as of admittedAt. It fades.
 	admitted float64
 	// filledAt is when the queue was last found full.
@@ -71,7 +73,7 @@ type door struct {
 // keeps turning, so that the gaps between its turns show how short of processor time it is.
 func (s *Server) tend(events []poll.Event) (backlog bool) {
 	s.fitLoops()
-	s.served += len(events) * s.Loops()
+	s.served, s.accepted = s.served+len(events)*s.Loops(), 0
 	if s.shut && (s.allowance() > 0 || s.now()-s.acceptedAt >= freshFor) || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener }) {
 		s.acceptedAt = s.now()
 		s.acceptSome()
@@ -93,6 +95,7 @@ func (s *Server) acceptSome() {
 		if err != nil {
 			return
 		}
+		s.accepted++
 		if taken == s.queue {
 			s.filledAt = s.now()
 		}
@@ -114,7 +117,7 @@ func (s *Server) rationed() bool { return s.first.lag.slow() && (s.Loops() == 1 
 // allowance is how many clients the present turn may let in.
 func (s *Server) allowance() int {
 	switch {
-	case s.cfg.TLS != nil && s.latelyAdmitted()*(stretchesPerGreeting*s.first.lag.stretch).Seconds() >= 1:
+	case s.cfg.TLS != nil && s.sparesHost():
 		return 0
 	case !s.rationed() && s.cfg.TLS != nil:
 		return greetingsPerTurn()
@@ -126,6 +129,19 @@ func (s *Server) allowance() int {
 		return 0
 	}
 	return min(max(s.served/fullRation, 1), s.Loops())
+}
+
+// sparesHost reports whether a loop whose turns are stretched has begun enough handshakes for now. That holds only while
+// a third of its connections are idle. Clients then dial for a moment's shortage in their own pools, or
+// for a delay on their way, and one more connection brings no more answers.
+func (s *Server) sparesHost() bool {
+	if s.latelyAdmitted()*(stretchesPerGreeting*s.first.lag.stretch).Seconds() < 1 {
+		return false
+	}
+	inUse := float64(s.cfg.InHand()) + s.first.lag.events
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return inUse < float64(s.Conns()-s.lobby.Len())*2/3
 }
 
 func (s *Server) narrow() bool { return s.queue < longestQueue }
@@ -140,11 +156,12 @@ func (s *Server) Crowds() uint64 { return s.crowds.Load() }
 func (s *Server) hasCrowd() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	waiting := s.lobby.Len()
-	if float64(waiting) <= s.latelyAdmitted() {
-		return false
+	waiting, admitted := s.lobby.Len(), int(s.latelyAdmitted())
+	// Those just accepted count too. A loop that is far behind hears from them only once they have left, and its lobby stays empty.
+	if waiting+s.accepted >= max(rushOf, admitted+1) && s.rationed() {
+		return true
 	}
-	return s.narrow() || s.now()-s.lobby.Front().Value.(*Conn).entered > crowdedAfter || waiting >= rushOf && s.rationed()
+	return waiting > admitted && (s.narrow() || s.now()-s.lobby.Front().Value.(*Conn).entered > crowdedAfter)
 }
 
 func (s *Server) latelyAdmitted() float64 {

@@ -60,6 +60,8 @@ type Config struct {
 	// Stretch, if set, gives time to add to that, and slows handshakes to match, so that others on a full
 	// machine get more of it. It is asked in each turn of the first loop that has work.
 	Stretch func() time.Duration
+	// InHand counts the requests that await their answers. Only Stretch needs it.
+	InHand func() int
 	// Loops returns how many loops are to serve the connections. It is asked in each turn of the first.
 	Loops func() int
 	// Patience bounds a handshake, a call of Conn.Patiently, and the wait for a
