@@ -124,9 +124,6 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	w.hearReads(now)
 	w.hearSync(now)
 	w.group.Flush(now)
-	if w.postponer.all.Load() && w.group.AwaitsDisk(w.pacer.isMoving) {
-		w.engine.Submit() // A failover's step must not wait for the end of a long round.
-	}
 	now = w.serveRequests()
 	if w.putsOffChores(now) {
 		return w.flush(now)
@@ -136,7 +133,7 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 
 // putsOffChores reports whether there are chores, and they can wait for the gap between two rounds.
 func (w *worker) putsOffChores(now time.Duration) bool {
-	if !w.pacer.hasGaps() && w.usual < lightTurns || len(w.tasks) > 0 || w.postponer.all.Load() || !w.group.TickDue(now) && w.inbox.empty(&w.inbox.transfers) {
+	if !w.pacer.hasGaps() && w.usual < lightTurns || len(w.tasks) > 0 || !w.group.TickDue(now) && (w.postponer.all.Load() || w.inbox.empty(&w.inbox.transfers)) {
 		return false
 	}
 	w.choresSince = cmp.Or(w.choresSince, now)
