@@ -176,7 +176,6 @@ func (a *agenda) wakeAt() time.Duration {
 // poll also sets the next round's time. After a lull, that has no sleep before it.
 func (l *loop) poll(ctx context.Context) (reads []wire.Job) {
 	var nextAt time.Duration
-	l.postponer.noteRound(clock.Now(), l.nextAt)
 	free := len(l.chores) == 0 && !l.followsSync
 	l.unlocked(func() {
 		asked := clock.Now()

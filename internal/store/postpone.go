@@ -8,13 +8,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
-// About half of a transfer's cost comes after its payer has the answer: the credit, and its settlement. A store that
-// is short of time borrows that half to get callers through a failover or a slow moment. See journal/postponing.md.
+// About half of a transfer's cost comes after its payer has the answer: the credit, and its settlement. A store
+// under pressure borrows that half to get callers through a failover or a slow moment. See journal/postponing.md.
 
 const (
-	// A store is short of time for shortFor after a round has overrun by lateRound.
-	lateRound, shortFor = 2 * maxRound, 300 * time.Millisecond
-	// Transfers then fall behind while it takes over lateAnswer to answer a write, and otherwise catch up.
+	// Under pressure, transfers fall behind while it takes over lateAnswer to answer a write, and otherwise catch up.
 	lateAnswer = 300 * time.Millisecond
 	// They fall behind by as many as the store usually takes in maxPostponement, but for no longer than slumpPostponement.
 	// In a failover the bound is maxPostponement and failoverPostponement together.
@@ -28,30 +26,20 @@ const (
 
 // postponer decides the store's replica.Postponement. The zero value postpones nothing.
 type postponer struct {
-	age, shortUntil atomic.Int64
-	all             atomic.Bool
+	age atomic.Int64
+	all atomic.Bool
 	// These belong to the caller of step.
 	steppedAt, failoverUntil time.Duration
 }
 
-// short reports whether the store is short of time.
-func (p *postponer) short(now time.Duration) bool { return int64(now) < p.shortUntil.Load() }
-
-// noteRound is told of each round that starts, and when it was due.
-func (p *postponer) noteRound(now, due time.Duration) {
-	if now-due > lateRound {
-		p.shortUntil.Store(int64(now + shortFor))
-	}
-}
-
 // step is given how many of the store's cells are moving, and how its writes are getting on.
-func (p *postponer) step(now time.Duration, moving int, writes admission.Pace) {
+func (p *postponer) step(now time.Duration, pressure admission.Pressure, moving int, writes admission.Pace) {
 	// What is bounded is the number that wait. Under a bound on their age, a surge's first rush would come due
 	// as fast as it was taken, and leave callers next to nothing.
 	limit := time.Duration(min(float64(maxPostponement)/writes.Rush, float64(slumpPostponement)))
 	age, passed, all := time.Duration(p.age.Load()), now-p.steppedAt, false
-	short := p.short(now)
-	if moving >= failoverCells && short {
+	calm := pressure == admission.Calm
+	if moving >= failoverCells && !calm {
 		p.failoverUntil = now + failoverWake
 	}
 	switch {
@@ -60,7 +48,7 @@ func (p *postponer) step(now time.Duration, moving int, writes admission.Pace) {
 		all = age < maxPostponement+failoverPostponement
 	case writes.Overloaded: // Catching up would fall on the other stores, which are as full.
 		age = max(age, min(age+passed, limit))
-	case !short || writes.AnswerTime == 0:
+	case calm || writes.AnswerTime == 0:
 		age -= 2 * passed
 	case writes.AnswerTime > lateAnswer && age <= limit:
 		age = min(age+passed, limit)

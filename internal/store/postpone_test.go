@@ -10,9 +10,10 @@ import (
 
 func TestPostponement(t *testing.T) {
 	const quick, late = lateAnswer / 2, 2 * lateAnswer
+	const calm, busy = admission.Calm, admission.Busy
 	type spell struct {
 		lasts      time.Duration
-		short      bool
+		pressure   admission.Pressure
 		moving     int
 		answerTime time.Duration
 	}
@@ -20,26 +21,23 @@ func TestPostponement(t *testing.T) {
 		spells []spell
 		want   replica.Postponement
 	}{
-		"a store with time to spare postpones nothing": {[]spell{{time.Second, false, 100, late}}, replica.Postponement{}},
-		"nor do planned moves":                         {[]spell{{time.Second, true, 4, quick}}, replica.Postponement{}},
-		"a lasting overload gets only so much":         {[]spell{{time.Minute, true, 0, late}}, replica.Postponement{Age: maxPostponement}},
+		"a store with time to spare postpones nothing": {[]spell{{time.Second, calm, 100, late}}, replica.Postponement{}},
+		"nor do planned moves":                         {[]spell{{time.Second, busy, 4, quick}}, replica.Postponement{}},
+		"a lasting overload gets only so much":         {[]spell{{time.Minute, busy, 0, late}}, replica.Postponement{Age: maxPostponement}},
 		"a failover then gets more": {
-			[]spell{{time.Minute, true, 0, late}, {hurryTime, true, 100, late}}, replica.Postponement{Age: maxPostponement + hurryTime, All: true},
+			[]spell{{time.Minute, busy, 0, late}, {hurryTime, busy, 100, late}}, replica.Postponement{Age: maxPostponement + hurryTime, All: true},
 		},
 		"endless failovers do not stop transfers": {
-			[]spell{{time.Minute, true, 100, late}}, replica.Postponement{Age: maxPostponement + failoverPostponement},
+			[]spell{{time.Minute, busy, 100, late}}, replica.Postponement{Age: maxPostponement + failoverPostponement},
 		},
-		"a busy store catches up": {[]spell{{time.Minute, true, 0, late}, {7 * time.Second, true, 0, quick}}, replica.Postponement{}},
+		"a busy store catches up": {[]spell{{time.Minute, busy, 0, late}, {7 * time.Second, busy, 0, quick}}, replica.Postponement{}},
 	} {
 		var p postponer
 		var now time.Duration
 		for _, s := range c.spells {
 			for end := now + s.lasts; now < end; {
 				now += replica.TickInterval
-				if s.short {
-					p.noteRound(now, now-2*lateRound)
-				}
-				p.step(now, s.moving, admission.Pace{AnswerTime: s.answerTime, Rush: 1})
+				p.step(now, s.pressure, s.moving, admission.Pace{AnswerTime: s.answerTime, Rush: 1})
 			}
 		}
 		if got := p.get(); got != c.want {
@@ -56,7 +54,7 @@ func TestARushPostponesNoMoreTransfersThanAUsualLoad(t *testing.T) {
 		want time.Duration
 	}{{3, maxPostponement / 3}, {1, maxPostponement}, {3, maxPostponement}, {0, slumpPostponement}} {
 		for end := now + 5*time.Second; now < end; now += replica.TickInterval {
-			p.step(now, 0, admission.Pace{AnswerTime: lateAnswer, Rush: c.rush, Overloaded: true})
+			p.step(now, admission.Full, 0, admission.Pace{AnswerTime: lateAnswer, Rush: c.rush, Overloaded: true})
 		}
 		if got := p.get().Age; got != c.want {
 			t.Errorf("at %v times the usual rate, transfers wait %v, want %v", c.rush, got, c.want)

@@ -33,7 +33,7 @@ func (s *store) tick(ctx context.Context) {
 		now := clock.Now()
 		s.agenda.relieve(now, s.loopsToRest(now))
 		s.maybeRedeal(now)
-		s.postponer.step(now, s.pacer.moves(now), s.shedder.pace())
+		s.postponer.step(now, s.pressure(), s.pacer.moves(now), s.shedder.pace())
 		s.pacer.noteWork(s.meter.workRate())
 		s.grid.follow(s.node.Config().Topology(), s.self.Store, s.meter.workRate())
 		interval := replica.TickInterval
