@@ -142,7 +142,7 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 
 // sendOutbox sends each cell the applied messages that it has not confirmed.
 func (h *home) sendOutbox() (err error) {
-	if !h.open || h.disputed() || h.postponement.All {
+	if !h.open || h.disputed() || h.putsOffSweep() {
 		return nil
 	}
 	h.endDrains()

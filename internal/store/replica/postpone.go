@@ -25,6 +25,8 @@ type ripening struct {
 	young backlog
 	// No batch is overdue before resendFrom, since its receiver has been postponing too.
 	resendFrom time.Duration
+	// sweptAt is when a pulse last went through the whole outbox.
+	sweptAt time.Duration
 }
 
 // ripen is called at each pulse.
@@ -42,6 +44,19 @@ func (h *home) ripen() {
 		}
 	}
 	r.young.reach(r.ripe)
+}
+
+// putsOffSweep reports whether this pulse leaves the outbox alone. Postponed messages fill the queues of most
+// destinations, so a sweep costs the most just when the store has the least time. A streaming outbox needs
+// one only for its retries and backlogs, and a retry may be later by a part of what every message waits.
+func (h *home) putsOffSweep() bool {
+	const sweepsPerAge = 4
+	r, p := &h.ripening, h.postponement
+	if p.All || h.stream != nil && h.now >= h.backlog.until && h.now < r.sweptAt+p.Age/sweepsPerAge {
+		return true
+	}
+	r.sweptAt = h.now
+	return false
 }
 
 // sendable is the position, as the machine sees it, through which messages may leave.

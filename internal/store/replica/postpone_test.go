@@ -33,3 +33,15 @@ func TestNoMessageLeavesWhileAllArePostponed(t *testing.T) {
 	c.group.Postpone(replica.Postponement{})
 	c.expectAllWithin(t, 3*time.Second)
 }
+
+func TestAPostponedOutboxIsSweptSeldomAndStillRetries(t *testing.T) {
+	const age = 1600 * time.Millisecond
+	c := newCourier(t)
+	c.group.Postpone(replica.Postponement{Age: age})
+	c.lose, c.sweeps = 1, 0
+	c.write(1, age)
+	if c.sweeps > 4 {
+		t.Errorf("the outbox was swept %d times before anything could leave", c.sweeps)
+	}
+	c.expectAllWithin(t, commitTime+age+time.Second+age/4+farWay+110*time.Millisecond)
+}

@@ -40,6 +40,8 @@ type courier struct {
 	written, arrived []time.Duration
 	entries          map[cell.Mark]int
 	batchBytes       int
+	// sweeps counts the calls of Destinations.
+	sweeps int
 }
 
 func newCourier(t *testing.T) *courier {
@@ -70,6 +72,11 @@ func (c *courier) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, e
 	c.rows.Writing(tx)
 	c.Outbox.Send(at, outbox.Envelope{To: theCell}, command)
 	return nil, c.rows.Err()
+}
+
+func (c *courier) Destinations(applied cell.Position, visit func(cell.ID)) {
+	c.sweeps++
+	c.Outbox.Destinations(applied, visit)
 }
 
 func (c *courier) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (body []byte, read int, _ error) {
