@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 const (
@@ -24,6 +25,8 @@ const (
 	cutEvery, lookEvery = time.Second, 250 * time.Millisecond
 	// failureLife outlasts an upload that runs into its time limit.
 	failureLife = 75 * time.Second
+	// maxPaceThreads can read about 2 GB/s.
+	maxPaceThreads = 4
 )
 
 // Cluster is what a member knows at one moment.
@@ -108,8 +111,9 @@ func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordin
 func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm Confirm) {
 	var wg sync.WaitGroup
 	// The next cut has a pace of its own, so that it does not queue behind the reading of a whole archive.
-	wg.Go(func() { c.writeManifests(archive.Paced(ctx), confirm) })
-	upkeep := archive.Paced(ctx)
+	share := min(max(threads.Most/2, 1), maxPaceThreads)
+	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
+	upkeep := archive.Paced(ctx, share)
 	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
 	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })

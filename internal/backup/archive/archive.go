@@ -52,6 +52,7 @@ type Archive struct {
 	// patience is nil unless calls that fail are repeated.
 	patience *patience
 	packs    packCache
+	readings readings
 }
 
 // label is the first object of an archive.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +17,14 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// checksAtOnce is low, since a controller member runs them, and may have one core. Bundles come
-// from every store each second, so to catch up a check reads up to two for each store at once.
-const checksAtOnce = 8
+const (
+	// checksAtOnce is low, since a controller member runs them, and may have one core.
+	checksAtOnce = 8
+	// findsAtOnce is higher, since a look for an object reads next to nothing.
+	findsAtOnce = 64
+	// Bundles come from every store each second, so to catch up a check reads bundlesPerStore of each at once.
+	bundlesPerStore = 2
+)
 
 // Faults has, for each cell that cannot be restored at a cut, the first reason found.
 type Faults map[cell.ID]error
@@ -45,7 +51,7 @@ func (a *Archive) NewChecker() *Checker {
 // have passed before, and come newest first; a cell whose head in one is zero owes nothing to it.
 // An error means that the archive could not be asked. Check notes in m when the cut was marked.
 func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID) (Faults, error) {
-	r, err := c.check(ctx, m, sound, cells, c.archive.find)
+	r, err := c.check(ctx, m, sound, cells, access{findsAtOnce, c.archive.find, c.archive.outlineBundle})
 	if err != nil {
 		return nil, err
 	}
@@ -55,21 +61,32 @@ func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 
 // Audit reads every object that some cells need at a cut.
 func (c *Checker) Audit(ctx context.Context, m *Manifest, cells []cell.ID) (Faults, error) {
-	r, err := c.check(ctx, m, nil, cells, func(ctx context.Context, name string) error {
-		return c.archive.noteIfDamaged(ctx, name, c.archive.readPart(ctx, name))
-	})
+	reading := c.archive.beginReading()
+	defer reading.end()
+	via := reading.access(ctx)
+	via.checkPart = func(ctx context.Context, name string) error {
+		return c.archive.noteIfDamaged(ctx, name, reading.checkPart(ctx, name))
+	}
+	r, err := c.check(ctx, m, nil, cells, via)
 	return r.faults, err
 }
 
-func (a *Archive) readPart(ctx context.Context, name string) error {
-	return a.useCompressed(ctx, name, func([]byte) error { return nil })
+// access is how a check gets at objects.
+type access struct {
+	partsAtOnce int
+	checkPart   func(ctx context.Context, name string) error
+	readBundle  func(ctx context.Context, name string) outlined
 }
 
-func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, checkPart func(context.Context, string) error) (*round, error) {
+func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, via access) (*round, error) {
 	r := &round{Checker: c, cut: m.Cut, faults: Faults{}, waiting: map[string][]trail{}, marks: map[cell.ID][]markTaken{}, joined: map[cell.ID]string{}}
-	r.bundles = c.archive.newOutliner()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // It ends the reading ahead.
+	r.bundles = c.archive.newOutliner(via.readBundle)
 	parts, running := errgroup.WithContext(ctx)
-	parts.SetLimit(checksAtOnce)
+	snapshots, listing := errgroup.WithContext(running)
+	parts.SetLimit(via.partsAtOnce)
+	snapshots.SetLimit(via.partsAtOnce)
 	for _, id := range cells {
 		h, s := &m.Heads[id], m.Snapshot(id)
 		t := trail{cell: id, bundle: h.Bundle, end: h.Last, snapshot: s.Applied, snapshotSeq: s.Seq, sound: soundLogFor(sound, id, s)}
@@ -79,12 +96,17 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 		if t.sound.snapshot.Name == s.Name {
 			continue
 		}
-		for _, name := range ownParts(s) {
-			parts.Go(func() error { return r.note(id, checkPart(running, name)) })
-		}
-		parts.Go(func() error { return r.note(id, c.archive.checkSegments(running, s, &t.sound.snapshot, checkPart)) })
+		snapshots.Go(func() error {
+			names, err := c.archive.newSegmentParts(listing, s, &t.sound.snapshot)
+			names = append(names, ownParts(s)...)
+			for i := 0; i < len(names) && listing.Err() == nil && !r.hasFault(id); i++ {
+				parts.Go(func() error { return r.note(id, via.checkPart(running, names[i])) })
+			}
+			return cmp.Or(r.note(id, err), listing.Err())
+		})
 	}
-	err := parts.Wait()
+	err := snapshots.Wait()
+	err = cmp.Or(parts.Wait(), err)
 	for first := true; err == nil && len(r.waiting) > 0; first = false {
 		err = r.readNewest(ctx, first)
 	}
@@ -95,27 +117,22 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 	return r, c.archive.Check(ctx)
 }
 
-// checkSegments checks the parts of a snapshot's segments, but for those of a sound snapshot.
-func (a *Archive) checkSegments(ctx context.Context, s, sound *msg.Snapshot, checkPart func(context.Context, string) error) error {
+// newSegmentParts names the parts of a snapshot's segments, but for those of a sound snapshot.
+func (a *Archive) newSegmentParts(ctx context.Context, s, sound *msg.Snapshot) (names []string, err error) {
 	l, err := a.getSegmentList(ctx, s)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	known, err := a.getSegmentList(ctx, sound)
 	if err != nil && !Unusable(err) {
-		return err
+		return nil, err
 	}
 	for _, g := range l.Segments {
-		if slices.Contains(known.Segments, g) {
-			continue
-		}
-		for _, name := range g.partNames() {
-			if err := checkPart(ctx, name); err != nil {
-				return err
-			}
+		if !slices.Contains(known.Segments, g) {
+			names = append(names, g.partNames()...)
 		}
 	}
-	return nil
+	return names, nil
 }
 
 // trail is a cell's log on its way back. The next piece is in bundle, and must end with end.
@@ -208,6 +225,12 @@ func (r *round) note(id cell.ID, err error) error {
 	return nil
 }
 
+func (r *round) hasFault(id cell.ID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.faults[id] != nil
+}
+
 // Unusable reports whether an error is about what the archive holds, so that trying again will not help.
 func Unusable(err error) bool {
 	return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrGap)
@@ -217,14 +240,16 @@ func Unusable(err error) bool {
 // to reach them, so that few are read twice. Most checks end with their first step, which so reads nothing ahead.
 func (r *round) readNewest(ctx context.Context, first bool) error {
 	a, names := r.archive, slices.Sorted(maps.Keys(r.waiting))
-	newest, width, floor := a.seqInName(names[len(names)-1]), max(checksAtOnce, 2*len(names)), uint64(math.MaxUint64)
+	newest, width, floor := a.seqInName(names[len(names)-1]), max(checksAtOnce, bundlesPerStore*len(names)), uint64(math.MaxUint64)
 	for i := 0; i < len(names) && !first; i++ {
 		for _, t := range r.waiting[names[i]] {
 			floor = min(floor, max(t.snapshotSeq, a.seqInName(t.sound.bundle))+1)
 		}
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return a.seqInName(name)+SeqsPerCut <= newest })
-	r.bundles.fetch(ctx, names, width, floor)
+	if err := r.bundles.fetch(ctx, names, width, floor); err != nil {
+		return err
+	}
 	for _, name := range slices.Backward(names) {
 		if err := r.passBundle(name, r.bundles.read[name]); err != nil {
 			return err

@@ -3,12 +3,15 @@ package archive
 import (
 	"context"
 	"errors"
+	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -61,23 +64,84 @@ func TestCheckOutrunsTheStoresOnSlowStorage(t *testing.T) {
 	long.Test(t)
 	const stores, cuts = 65, 8
 	synctest.Test(t, func(t *testing.T) {
-		a := must(Create(t.Context(), "file://"+t.TempDir(), "app"))
-		sound, m := cutAt(withSnapshot(a, msg.Head{})), cutAt(withSnapshot(a, msg.Head{}))
-		var cells []cell.ID
-		for id := range cell.ID(stores) {
-			h := grow(t, a, withSnapshot(a, msg.Head{Cell: id}), 1)
-			sound.Heads[id], cells = h, append(cells, id)
-			for range cuts {
-				h = grow(t, a, h, h.Cut+1)
-			}
-			m.Heads[id] = h
-		}
-		sound.Cut, m.Cut, a.bucket = 1, 1+cuts, &countingBucket{bucket: a.bucket, latency: time.Second}
-		began := time.Now()
-		if faults := must(a.NewChecker().Check(t.Context(), m, []*Manifest{sound}, cells)); len(faults) > 0 || time.Since(began) >= cuts*time.Second {
-			t.Errorf("%d s of log took %v, with the faults %v", cuts, time.Since(began), faults)
+		a, check := logOf(t, "file://"+t.TempDir(), stores, cuts)
+		a.bucket = &countingBucket{bucket: a.bucket, latency: time.Second}
+		if took := check(); took >= cuts*time.Second {
+			t.Errorf("%d s of log took %v", cuts, took)
 		}
 	})
+}
+
+// stallingBucket takes 2 s over every twentieth bundle, as after a lost packet.
+type stallingBucket struct{ countingBucket }
+
+func (b *stallingBucket) get(ctx context.Context, name string) ([]byte, error) {
+	if strings.Contains(name, "/log/") && b.bundlesRead.Add(1)%20 == 0 {
+		time.Sleep(2 * time.Second)
+	}
+	return b.bucket.get(ctx, name)
+}
+
+func TestASlowBundleHoldsUpNoOther(t *testing.T) {
+	long.Test(t)
+	const stores, cuts = 10, 16
+	synctest.Test(t, func(t *testing.T) {
+		a, check := logOf(t, "file://"+t.TempDir(), stores, cuts)
+		a.bucket = &stallingBucket{countingBucket{bucket: a.bucket}}
+		if took := check(); took > cuts*time.Second/4 {
+			t.Errorf("%d s of log took %v", cuts, took)
+		}
+	})
+}
+
+// logOf archives so many stores' bundles for so many cuts. check times a check of those.
+func logOf(t *testing.T, url string, stores cell.ID, cuts uint64) (a *Archive, check func() time.Duration) {
+	a = must(Create(t.Context(), url, "app"))
+	sound, m := cutAt(withSnapshot(a, msg.Head{})), cutAt(withSnapshot(a, msg.Head{}))
+	var cells []cell.ID
+	for id := range stores {
+		h := grow(t, a, withSnapshot(a, msg.Head{Cell: id}), 1)
+		sound.Heads[id], cells = h, append(cells, id)
+		for range cuts {
+			h = grow(t, a, h, h.Cut+1)
+		}
+		m.Heads[id] = h
+	}
+	sound.Cut, m.Cut = 1, 1+cuts
+	return a, func() time.Duration {
+		began := time.Now()
+		if faults := must(a.NewChecker().Check(t.Context(), m, []*Manifest{sound}, cells)); len(faults) > 0 {
+			t.Error(faults)
+		}
+		return time.Since(began)
+	}
+}
+
+func TestChecksKeepTheirConnections(t *testing.T) {
+	long.Test(t)
+	const stores = 40
+	mock := s3test.NewMock(t)
+	_, check := logOf(t, mock.URL("kept"), stores, 1)
+	var callers sync.Map
+	var opened atomic.Int32
+	for round := range 3 {
+		var together sync.WaitGroup
+		together.Add(stores)
+		mock.SetProxy(func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+			if _, known := callers.LoadOrStore(r.RemoteAddr, true); !known && round > 0 {
+				opened.Add(1)
+			}
+			if strings.Contains(r.URL.Path, "/log/") {
+				together.Done()
+				together.Wait()
+			}
+			storage.ServeHTTP(w, r)
+		})
+		check()
+	}
+	if opened.Load() > 1 { // The first check may leave one that it dialled and did not need.
+		t.Errorf("later checks opened %d connections", opened.Load())
+	}
 }
 
 func TestCheckReadsBothBranchesOfAForkAndNoMore(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -51,33 +50,66 @@ func (o *outline) markAt(position cell.Position) cell.Mark {
 
 // outlined is a bundle's pieces, or why it could not be read.
 type outlined struct {
+	name   string
 	pieces map[cell.ID]*outline
-	err    error
+	// bytes counts their changes.
+	bytes int
+	err   error
 }
 
 // outliner reads bundles for a check, which goes from the newest back. A bundle's name is only in the next, so
 // that alone would take a round trip for each cut. It therefore reads on ahead, by a listing. It is for one goroutine.
 type outliner struct {
-	archive *Archive
-	read    map[string]outlined
+	archive    *Archive
+	readBundle func(ctx context.Context, name string) outlined
+	read       map[string]outlined
+	// Each bundle that is underWay will come from arrivals.
+	underWay map[string]bool
+	arrivals chan outlined
 	// listed has the names from the number listedFrom on that have yet to be read, oldest first.
 	listed     []string
 	listedFrom uint64
 }
 
-func (a *Archive) newOutliner() *outliner {
-	return &outliner{archive: a, read: map[string]outlined{}, listedFrom: math.MaxUint64}
+func (a *Archive) newOutliner(readBundle func(context.Context, string) outlined) *outliner {
+	return &outliner{
+		archive: a, readBundle: readBundle, listedFrom: math.MaxUint64,
+		read: map[string]outlined{}, underWay: map[string]bool{}, arrivals: make(chan outlined),
+	}
 }
 
-// fetch has some bundles in read, which come in order, and forgets later ones. If it must ask for any, it asks
-// for as many as width at once, with those that come before them from the number floor on.
-func (o *outliner) fetch(ctx context.Context, names []string, width int, floor uint64) {
+// fetch has some bundles in read, which come in order, and forgets later ones. While it waits for any, it keeps as
+// many as width under way, with those that come before them from the number floor on. So a slow one holds up no other.
+func (o *outliner) fetch(ctx context.Context, names []string, width int, floor uint64) error {
 	newest := names[len(names)-1]
 	maps.DeleteFunc(o.read, func(name string, _ outlined) bool { return name > newest })
 	names = slices.DeleteFunc(slices.Clone(names), o.has)
 	if len(names) == 0 {
-		return
+		return nil
 	}
+	for _, name := range names {
+		o.begin(ctx, name)
+	}
+	o.list(ctx, newest, floor)
+	for ; len(names) > 0; names = slices.DeleteFunc(names, o.has) {
+		for ; len(o.listed) > 0 && len(o.underWay) < width; o.listed = o.listed[:len(o.listed)-1] {
+			if name := o.listed[len(o.listed)-1]; name < newest {
+				o.begin(ctx, name)
+			}
+		}
+		select {
+		case b := <-o.arrivals:
+			delete(o.underWay, b.name)
+			o.read[b.name] = b
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// list goes on beneath the last listing, once the newest bundle that is wanted has.
+func (o *outliner) list(ctx context.Context, newest string, floor uint64) {
 	if seq := o.archive.seqInName(newest); floor < seq && seq < o.listedFrom {
 		o.listed, o.listedFrom = nil, max(floor, seq-min(seq, listAhead*SeqsPerCut))
 		// It only saves time, so a listing that fails or is short does no harm.
@@ -86,20 +118,19 @@ func (o *outliner) fetch(ctx context.Context, names []string, width int, floor u
 			return name < newest
 		})
 	}
-	for ; len(o.listed) > 0 && len(names) < width; o.listed = o.listed[:len(o.listed)-1] {
-		if name := o.listed[len(o.listed)-1]; name < newest && !o.has(name) && !slices.Contains(names, name) {
-			names = append(names, name)
+}
+
+func (o *outliner) begin(ctx context.Context, name string) {
+	if o.has(name) || o.underWay[name] {
+		return
+	}
+	o.underWay[name] = true
+	go func() {
+		select {
+		case o.arrivals <- o.readBundle(ctx, name):
+		case <-ctx.Done():
 		}
-	}
-	var wg sync.WaitGroup
-	results := make([]outlined, len(names))
-	for i, name := range names {
-		wg.Go(func() { results[i] = o.archive.outlineBundle(ctx, name) })
-	}
-	wg.Wait()
-	for i, name := range names {
-		o.read[name] = results[i]
-	}
+	}()
 }
 
 func (o *outliner) has(name string) bool {
@@ -110,11 +141,14 @@ func (o *outliner) has(name string) bool {
 func (a *Archive) outlineBundle(ctx context.Context, name string) outlined {
 	var pieces []Piece
 	if err := a.getCoded(ctx, name, codeBundle(&pieces)); err != nil {
-		return outlined{err: err}
+		return outlined{name: name, err: err}
 	}
-	b := outlined{pieces: map[cell.ID]*outline{}}
+	b := outlined{name: name, pieces: map[cell.ID]*outline{}}
 	for i := range pieces {
 		b.pieces[pieces[i].Cell] = outlineOf(&pieces[i])
+		for _, e := range pieces[i].Entries {
+			b.bytes += len(e.Changes)
+		}
 	}
 	return b
 }

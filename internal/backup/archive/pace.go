@@ -13,25 +13,35 @@ import (
 // A rest is put off until minRest is owed, since timers are coarse. maxRest bounds it after a pause of the process.
 const minRest, maxRest = 2 * time.Millisecond, 250 * time.Millisecond
 
-// pace lets one object be worked on at a time, for half of the time at most.
+// pace lets each thread work on one object at a time, for half of the time at most.
 type pace struct {
-	// turn holds the rest that is owed, while nobody works.
+	// turn holds, for each thread that is not at work, the rest that it owes.
 	turn chan time.Duration
 }
 
 type paceKey struct{}
 
-// Paced returns a context under which all reads, together, leave the thread to others between objects.
-func Paced(ctx context.Context) context.Context {
-	p := pace{make(chan time.Duration, 1)}
-	p.turn <- 0
+// Paced returns a context under which all reads, together, use so many threads, and leave them to others between objects.
+func Paced(ctx context.Context, threads int) context.Context {
+	p := pace{make(chan time.Duration, threads)}
+	for range threads {
+		p.turn <- 0
+	}
 	return context.WithValue(ctx, paceKey{}, p)
 }
 
+// paceOf returns the zero pace if the context has none.
+func paceOf(ctx context.Context) pace {
+	p, _ := ctx.Value(paceKey{}).(pace)
+	return p
+}
+
+func (p pace) threads() int { return cap(p.turn) }
+
 // inTurn runs work, which must not wait for anything, at the context's pace if it has one.
 func inTurn(ctx context.Context, work func() error) error {
-	p, ok := ctx.Value(paceKey{}).(pace)
-	if !ok {
+	p := paceOf(ctx)
+	if p.threads() == 0 {
 		return work()
 	}
 	var owed time.Duration

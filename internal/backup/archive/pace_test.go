@@ -13,11 +13,17 @@ import (
 
 // Each object takes a second to come, and 10 ms to work on.
 func TestPacedReadsWaitTogetherAndWorkInTurnWithRests(t *testing.T) {
+	testPace(t, 1)
+	testPace(t, 4)
+}
+
+func testPace(t *testing.T, threads int) {
+	t.Helper()
 	const objects, work = 16, 10 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		a := must(Create(t.Context(), "file://"+t.TempDir(), "app"))
 		a.bucket = &countingBucket{bucket: a.bucket, latency: time.Second}
-		ctx, began, starts := Paced(t.Context()), time.Now(), make(chan time.Duration, objects)
+		ctx, began, starts := Paced(t.Context(), threads), time.Now(), make(chan time.Duration, objects)
 		var wg sync.WaitGroup
 		for range objects {
 			wg.Go(func() {
@@ -30,8 +36,8 @@ func TestPacedReadsWaitTogetherAndWorkInTurnWithRests(t *testing.T) {
 		}
 		wg.Wait()
 		for i := range time.Duration(objects) {
-			if at := <-starts; at != time.Second+2*i*work {
-				t.Errorf("object %d is worked on after %v", i, at)
+			if at := <-starts; at != time.Second+2*(i/time.Duration(threads))*work {
+				t.Errorf("with %d threads, object %d is worked on after %v", threads, i, at)
 			}
 		}
 	})
@@ -39,7 +45,7 @@ func TestPacedReadsWaitTogetherAndWorkInTurnWithRests(t *testing.T) {
 
 func TestAReadThatIsGivenUpLeavesItsTurnAndBlamesNoObject(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		a, paced := must(Create(t.Context(), "file://"+t.TempDir(), "app")), Paced(t.Context())
+		a, paced := must(Create(t.Context(), "file://"+t.TempDir(), "app")), Paced(t.Context(), 1)
 		go func() { _ = inTurn(paced, func() error { time.Sleep(time.Minute); return nil }) }()
 		synctest.Wait()
 		for _, patience := range []time.Duration{time.Second, time.Minute - time.Second + maxRest/2} { // In the queue, and in the rest.

@@ -31,6 +31,7 @@ func openS3(u *url.URL) (bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // A new connection needs several round trips to gain speed.
 	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictAnswers{transport}})
 	return &s3{client, u.Host, strings.TrimLeft(u.Path+"/", "/")}, err
 }
@@ -77,11 +78,12 @@ func (s *s3) read(ctx context.Context, name string, options minio.GetObjectOptio
 		return nil, "", err
 	}
 	defer body.Close()
-	data, err = io.ReadAll(io.LimitReader(body, maxBytes))
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(info.Size, 0), maxBytes)+bytes.MinRead))
+	_, err = buffer.ReadFrom(io.LimitReader(body, maxBytes))
 	if err != nil && ctx.Err() == nil {
 		err = fmt.Errorf("%w: %w", errGarbled, err)
 	}
-	return data, info.ETag, err
+	return buffer.Bytes(), info.ETag, err
 }
 
 func (s *s3) list(ctx context.Context, l listing, visit func(string) bool) error {

@@ -45,11 +45,12 @@ type Verdict struct {
 func (inv *Inventory) Survey(ctx context.Context, keptSince func() time.Time, visit func(Verdict)) error {
 	s := &survey{Inventory: inv, keptSince: keptSince}
 	var last surveyed
-	a, since := inv.archive, keptSince()
+	r, since := inv.archive.beginReading(), keptSince()
+	defer r.end()
 	var ahead []*Manifest
 	for i, name := range inv.cuts {
 		if len(ahead) == 0 && last.Manifest != nil && len(last.faults) == 0 {
-			ahead = a.soundRun(ctx, inv.cuts[i:], last.Manifest)
+			ahead = r.soundRun(ctx, inv.cuts[i:], last.Manifest)
 		}
 		next := last
 		if len(ahead) > 0 {
@@ -60,7 +61,7 @@ func (inv *Inventory) Survey(ctx context.Context, keptSince func() time.Time, vi
 			if passed {
 				return nil, nil
 			}
-			next, fault, err = a.surveyCut(ctx, name, last)
+			next, fault, err = r.surveyCut(ctx, name, last)
 			return fault, err
 		})
 		if err != nil {
@@ -141,7 +142,7 @@ type surveyed struct {
 
 // soundRun reads the next few cuts side by side, each against the one before, and returns those
 // up to the first that is in any doubt. They follow a sound cut.
-func (a *Archive) soundRun(ctx context.Context, names []string, sound *Manifest) []*Manifest {
+func (r reading) soundRun(ctx context.Context, names []string, sound *Manifest) []*Manifest {
 	bundles := map[string]bool{}
 	for _, h := range sound.Heads {
 		bundles[h.Bundle] = true
@@ -149,7 +150,7 @@ func (a *Archive) soundRun(ctx context.Context, names []string, sound *Manifest)
 	cuts := make([]*Manifest, min(len(names), bundlesAtOnce/len(bundles)))
 	var wg sync.WaitGroup
 	for i := range cuts {
-		wg.Go(func() { cuts[i], _ = a.getManifest(ctx, names[i]) }) // The caller will meet any error again.
+		wg.Go(func() { cuts[i], _ = r.getManifest(ctx, names[i]) }) // The caller will meet any error again.
 	}
 	wg.Wait()
 	passed := make([]bool, len(cuts))
@@ -159,7 +160,7 @@ func (a *Archive) soundRun(ctx context.Context, names []string, sound *Manifest)
 		}
 		before := surveyed{Manifest: sound}
 		wg.Go(func() {
-			faults, err := a.surveyManifest(ctx, m, before)
+			faults, err := r.surveyManifest(ctx, m, before)
 			passed[i] = err == nil && len(faults) == 0
 		})
 		sound = m
@@ -172,22 +173,22 @@ func (a *Archive) soundRun(ctx context.Context, names []string, sound *Manifest)
 }
 
 // surveyCut reads what a cut needs beyond the last one. It returns that one again if the manifest is unusable.
-func (a *Archive) surveyCut(ctx context.Context, name string, last surveyed) (next surveyed, fault, err error) {
-	m, err := a.getManifest(ctx, name)
+func (r reading) surveyCut(ctx context.Context, name string, last surveyed) (next surveyed, fault, err error) {
+	m, err := r.getManifest(ctx, name)
 	if Unusable(err) {
-		return last, err, a.Check(ctx)
+		return last, err, r.Check(ctx)
 	} else if err != nil {
 		return last, nil, err
 	}
-	faults, err := a.surveyManifest(ctx, m, last)
+	faults, err := r.surveyManifest(ctx, m, last)
 	if err != nil {
 		return last, nil, err
 	}
 	return surveyed{m, faults}, faults.First(), nil
 }
 
-func (a *Archive) surveyManifest(ctx context.Context, m *Manifest, last surveyed) (Faults, error) {
-	faults, err := a.faultsThatLast(ctx, m, last)
+func (r reading) surveyManifest(ctx context.Context, m *Manifest, last surveyed) (Faults, error) {
+	faults, err := r.faultsThatLast(ctx, m, last)
 	if err != nil {
 		return nil, err
 	}
@@ -201,27 +202,27 @@ func (a *Archive) surveyManifest(ctx context.Context, m *Manifest, last surveyed
 	if last.Manifest != nil {
 		sound = append(sound, last.Without(func(id cell.ID) bool { return last.faults[id] != nil }))
 	}
-	r, err := a.NewChecker().check(ctx, m, sound, cells, a.readPart)
+	checked, err := r.NewChecker().check(ctx, m, sound, cells, r.access(ctx))
 	if err != nil {
 		return nil, err
 	}
-	maps.Copy(faults, r.faults)
+	maps.Copy(faults, checked.faults)
 	return faults, nil
 }
 
 // faultsThatLast returns the faults of the cells whose logs only go on from those of
 // the last cut that were faulty, so that the way back to each fault is not read for every cut.
-func (a *Archive) faultsThatLast(ctx context.Context, m *Manifest, last surveyed) (Faults, error) {
+func (r reading) faultsThatLast(ctx context.Context, m *Manifest, last surveyed) (Faults, error) {
 	faults := Faults{}
 	cells := slices.DeleteFunc(slices.Collect(maps.Keys(last.faults)), func(id cell.ID) bool { return m.Snapshot(id).Name != last.Snapshot(id).Name })
 	if len(cells) == 0 {
 		return faults, nil
 	}
-	r, err := a.NewChecker().check(ctx, m, []*Manifest{last.Manifest}, cells, a.readPart)
+	checked, err := r.NewChecker().check(ctx, m, []*Manifest{last.Manifest}, cells, r.access(ctx))
 	for _, id := range cells {
-		if r.faults[id] != nil {
-			faults[id] = r.faults[id]
-		} else if r.joined[id] == last.Heads[id].Bundle {
+		if checked.faults[id] != nil {
+			faults[id] = checked.faults[id]
+		} else if checked.joined[id] == last.Heads[id].Bundle {
 			faults[id] = last.faults[id]
 		}
 	}

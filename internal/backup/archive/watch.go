@@ -88,7 +88,7 @@ func (w *SegmentWatch) Look(ctx context.Context, cut uint64, keptSince time.Time
 	// A listing may be short, so each is asked for by name.
 	err = Patiently(ctx, func() (missed bool, err error) {
 		var all errgroup.Group
-		all.SetLimit(4 * checksAtOnce) // Nothing is read.
+		all.SetLimit(findsAtOnce)
 		for _, s := range suspects {
 			all.Go(func() error {
 				s.fault = w.archive.find(ctx, s.part)
