@@ -38,10 +38,6 @@ const (
 	// A snapshot that fits in the least window is small, and does not queue behind
 	// large ones: it takes two round trips at most.
 	smallBytes = minWindow * chunkBytes
-	// maxLarge bounds the large fetches that run at once, and maxSmall the small ones from
-	// one source. Twice as many run in all, so a source that has died cannot hold every turn.
-	maxSmall = 32
-	maxLarge = 4
 	// maxUnpacking bounds the small snapshots being written, checked or opened.
 	// Many fetches hide the round trips, but if they all compute at once the
 	// store's beats and replication queue behind them, and it is taken for dead.

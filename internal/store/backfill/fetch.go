@@ -234,16 +234,18 @@ func (f *fetch) ask(lacking int64) {
 	s := f.service
 	query := msg.SnapshotQuery{Cell: f.cell, Fetch: f.id, Snapshot: f.name, Base: f.base.Position, BaseStamp: f.base.Stamp}
 	var queued bool
+	var sources int
 	f.update(func() {
+		sources = cmp.Or(f.leader, f).sourcesLocked()
 		f.resting = f.silent >= silentTicks
 		if f.leader == nil {
-			f.queued = !f.hasTurnLocked()
+			f.queued = !f.hasTurnLocked(sources)
 		} else {
 			f.queued, f.urgent = f.leader.queued, f.leader.urgent
 		}
 		queued, query.Least, query.Small, query.Urgent = f.queued, f.least, !f.large, f.urgent
 	})
-	end := min(f.next+s.pace.window(), f.next+uint64(lacking/chunkBytes)+1, max(f.chunks, 1))
+	end := min(f.next+s.pace.window(min(sources*maxLarge, 2*maxLarge)), f.next+uint64(lacking/chunkBytes)+1, max(f.chunks, 1))
 	if f.silent >= silentTicks {
 		end = f.next + 1
 	}
@@ -255,29 +257,6 @@ func (f *fetch) ask(lacking int64) {
 		q.Chunk, q.Has = f.asked, uint64(f.early[f.asked].has)
 		s.send(msg.To(f.from), &q)
 	}
-}
-
-// hasTurnLocked reports whether few enough fetches are ahead of this one. A small
-// one ignores the large. A large one counts them all, since any that seems small
-// may be about to learn otherwise. No turn is held, so an urgent fetch overtakes
-// at once.
-func (f *fetch) hasTurnLocked() bool {
-	room := 2 * maxSmall
-	if f.large {
-		room = maxLarge
-	}
-	aheadAt := make(map[cell.NodeID]int)
-	for _, other := range f.service.mu.fetches {
-		if f.large && !f.urgent && other.urgent && !other.resting {
-			return false
-		}
-		ahead := other.urgent && !f.urgent || other.urgent == f.urgent && other.order < f.order
-		if ahead && (f.large || !other.large) && !other.resting && aheadAt[other.from] < maxSmall {
-			aheadAt[other.from]++
-			room--
-		}
-	}
-	return room > 0 && aheadAt[f.from] < maxSmall
 }
 
 func (f *fetch) tick() error {

@@ -73,9 +73,11 @@ func (p *pace) rest(ctx context.Context, worked time.Duration) {
 	}
 }
 
-// window is the number of chunks that a fetch may have asked for.
-func (p *pace) window() uint64 {
-	return min(max(uint64(float64(p.pull.shared.Limit())*windowTime.Seconds())/chunkBytes, minWindow), maxWindow)
+// window is the number of chunks that a fetch may have asked for, if so many large ones may run.
+// Together they ask for no more than maxLarge would, since all of that may come to wait in memory.
+func (p *pace) window(turns int) uint64 {
+	chunks := min(int(float64(p.pull.shared.Limit())*windowTime.Seconds())/chunkBytes, maxWindow)
+	return uint64(max(chunks*maxLarge/turns, minWindow))
 }
 
 // adjust returns the rate. It is called only while something is being copied.
