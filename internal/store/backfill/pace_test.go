@@ -3,6 +3,7 @@ package backfill
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -130,6 +131,26 @@ func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
 		s.pace.rest(s.ctx, time.Minute)
 		if rested := time.Since(began); rested > 2*time.Second {
 			p.Errorf("no snapshot could be taken for %v", rested)
+		}
+	})
+}
+
+// A store with room to spare still has a wait now and then. One that is short of time has them every moment.
+func TestOnlyFrequentWaitsHoldThePaceDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The store is busy in two intervals of each period.
+		mean := func(period int) (sum float64) {
+			const intervals = 240
+			p := newPace(func() time.Duration { return 0 })
+			for n := range intervals {
+				time.Sleep(paceInterval)
+				p.busy.Store(n%period < 2)
+				sum += float64(p.adjust()) / intervals
+			}
+			return sum
+		}
+		if seldom, often := mean(12), mean(4); seldom < 3*easyBytesPerSecond || often > 2*minBytesPerSecond {
+			t.Errorf("the pace was %.0f bytes a second with rare waits, and %.0f with frequent ones", seldom, often)
 		}
 	})
 }
