@@ -20,6 +20,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 )
@@ -68,6 +70,29 @@ func BenchmarkHistory(b *testing.B) {
 	}
 }
 
+// This is the benchmark's "client" at a tenth of its size. The padding of syncs is not counted.
+func TestATransferWritesAtMost2kBOverItsCopies(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `three copies wrote 2\d{3} bytes`) {
+		return
+	}
+	const count, copies, aim = 150_000, 3, 2000
+	w, disk := newTransfers(15_600, clientKeys), &meter{FS: vfs.NewMem()}
+	seedState(t, disk.FS, "/data", 1, w.seed)
+	e, err := Open("/data", Options{FS: disk, LogBytes: 32 << 20, Schema: transferSchema})
+	must(t, err)
+	for range count {
+		w.write(t, e, 1500, 16)
+	}
+	await(t, func() bool { return e.Stats().Merges >= 4 })
+	logged := e.Stats().LogWrittenBytes
+	must(t, e.Close())
+	disk.add("log", int(logged))
+	if each := copies * disk.total() / count; each > aim {
+		t.Errorf("three copies wrote %d bytes for each transfer", each)
+	}
+}
+
 var transferSchema = kv.Schema{AppendOnly: "k", Numbered: "l"}
 
 // transfers makes entries with the shapes and sizes of the wallet's. Two in ten go to busy accounts, by Zipf's law.
@@ -81,6 +106,8 @@ type transfers struct {
 	total    uint64
 	tally    integrity.Tally
 	entries  [3]cell.Entry
+	// written counts transfers, and the next sync follows number syncAt.
+	written, syncAt int
 }
 
 // keyForm is a kind of idempotency key: a prefix, and so many letters at random.
@@ -189,26 +216,33 @@ func (w *transfers) next() []cell.Entry {
 	return w.entries[:]
 }
 
+// write gives the engine one more transfer, and returns how long that held up the worker.
+func (w *transfers) write(t testing.TB, e *Engine, flushEach, syncEach int) time.Duration {
+	entries, at := w.next(), time.Now()
+	e.copies[1].Append(w.at.Position-2, entries[:1])
+	e.copies[1].Append(w.at.Position-1, entries[1:]) // A settlement waits for company.
+	must(t, e.copies[1].Apply(entries, w.at))
+	took := time.Since(at)
+	w.written++
+	if w.written >= w.syncAt {
+		must(t, e.log.Sync())
+		w.syncAt = w.written + syncEach/2 + w.rng.IntN(syncEach+1)
+	}
+	if w.written%flushEach == 0 {
+		e.Flush()
+		e.copies[1].Trim(w.at.Position)
+	}
+	return took
+}
+
 func (w *transfers) grow(b *testing.B, e *Engine, flushEach, syncEach int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	background := func() time.Duration { return processorTime(b) - timeOf(b, syscall.RUSAGE_THREAD) - collectorTime() }
 	began, worked, stored := background(), timeOf(b, syscall.RUSAGE_THREAD), e.Stats().TableBytes
 	var longest time.Duration
-	for n, syncAt := 1, 0; b.Loop(); n++ {
-		entries, at := w.next(), time.Now()
-		e.copies[1].Append(w.at.Position-2, entries[:1])
-		e.copies[1].Append(w.at.Position-1, entries[1:]) // A settlement waits for company.
-		must(b, e.copies[1].Apply(entries, w.at))
-		longest = max(longest, time.Since(at))
-		if n >= syncAt {
-			must(b, e.log.Sync())
-			syncAt = n + syncEach/2 + w.rng.IntN(syncEach+1)
-		}
-		if n%flushEach == 0 {
-			e.Flush()
-			e.copies[1].Trim(w.at.Position)
-		}
+	for b.Loop() {
+		longest = max(longest, w.write(b, e, flushEach, syncEach))
 	}
 	e.Flush()
 	for last := uint64(0); last != writtenKiB(b); time.Sleep(3 * time.Second) {

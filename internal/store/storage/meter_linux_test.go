@@ -22,6 +22,8 @@ type meter struct {
 
 const logPages = "log's pages"
 
+var purposes = []string{"log", "hot", "compacted", "sealed", "merged", "indexed"}
+
 func (m *meter) add(purpose string, bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -31,14 +33,19 @@ func (m *meter) add(purpose string, bytes int) {
 	m.bytes[purpose] += bytes
 }
 
+func (m *meter) total() (bytes int) {
+	for _, purpose := range purposes {
+		bytes += m.bytes[purpose]
+	}
+	return bytes
+}
+
 func (m *meter) report(b *testing.B, logged uint64) {
 	m.add("log", int(logged))
-	total := 0
-	for _, purpose := range []string{"log", "hot", "compacted", "sealed", "merged", "indexed"} {
+	for _, purpose := range purposes {
 		b.ReportMetric(float64(m.bytes[purpose])/float64(b.N), purpose+"-B")
-		total += m.bytes[purpose]
 	}
-	b.ReportMetric(float64(total)/float64(b.N), "written-B")
+	b.ReportMetric(float64(m.total())/float64(b.N), "written-B")
 	b.ReportMetric(float64(m.bytes[logPages]-int(logged))/float64(b.N), "padding-B")
 }
 
