@@ -74,7 +74,8 @@ func (w *tableWriter) put(key, value []byte) error {
 	}
 	w.bytes += len(key) + len(value)
 	if len(value) == 0 {
-		return w.table.Delete(key)
+		// Pebble queues a table with many plain deletes for its statistics, and so, with those off, keeps its entry for ever.
+		return w.table.Raw().Add(pebble.MakeInternalKey(key, 0, pebble.InternalKeyKindDeleteSized), nil, false)
 	}
 	return w.table.Set(key, value)
 }
