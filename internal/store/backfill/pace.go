@@ -24,10 +24,10 @@ const (
 	idleAfter = 2 * time.Second
 	// Work that took longer than maxWorked was mostly a stall, which a rest would only lengthen.
 	maxWorked = 500 * time.Millisecond
-	// Each paceInterval the rate is halved if the store has been busy. Otherwise it rises by paceStep for each
-	// interval that the calm has lasted, as in H-TCP. So a low rate recovers as fast as a high one.
-	paceInterval = 100 * time.Millisecond
-	paceStep     = 512 << 10
+	// Each paceInterval the rate is halved if the store has been busy, and otherwise rises by
+	// one part in paceGrowth, or by paceStep if that is more.
+	paceInterval         = 100 * time.Millisecond
+	paceGrowth, paceStep = 8, 512 << 10
 	// busyPeerBytesPerSecond is for old log to a store that is busy. Many others may be sending it some, and entries cost more than tables do.
 	busyPeerBytesPerSecond = minBytesPerSecond / 4
 )
@@ -43,8 +43,6 @@ type pace struct {
 
 	mu         sync.Mutex
 	adjustedAt time.Time
-	// rise is what the last adjustment added, if it found the store calm.
-	rise rate.Limit
 }
 
 // lane limits one direction. Urgent copies use reserved while that is the faster.
@@ -91,7 +89,6 @@ func (p *pace) adjust() rate.Limit {
 		return limit
 	}
 	p.adjustedAt = time.Now()
-	var rise rate.Limit
 	switch busy := p.busy.Swap(false); {
 	case passed >= idleAfter:
 		limit = minBytesPerSecond
@@ -101,10 +98,8 @@ func (p *pace) adjust() rate.Limit {
 		// Some disks are always this slow, so that alone does not mean a trickle.
 		limit = max(limit/2, min(limit+paceStep, easyBytesPerSecond))
 	default:
-		rise = min(p.rise+paceStep, ceilingBytesPerSecond-limit)
-		limit += rise
+		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
 	}
-	p.rise = rise
 	p.pull.shared.SetLimit(limit)
 	p.push.shared.SetLimit(limit)
 	return limit

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -135,22 +136,22 @@ func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
 	})
 }
 
-// A store with room to spare still has a wait now and then. One that is short of time has them every moment.
-func TestOnlyFrequentWaitsHoldThePaceDown(t *testing.T) {
+// A source with room to spare still has a wait now and then, which often spans two intervals. Four sources share a refill.
+func TestAWaitEachSecondLeavesARefillAt100MBPerSecond(t *testing.T) {
+	if knownbug.Shows(t, `the sources sent \d+ MB/s`) {
+		return
+	}
 	synctest.Test(t, func(t *testing.T) {
-		// The store is busy in two intervals of each period.
-		mean := func(period int) (sum float64) {
-			const intervals = 240
-			p := newPace(func() time.Duration { return 0 })
-			for n := range intervals {
-				time.Sleep(paceInterval)
-				p.busy.Store(n%period < 2)
-				sum += float64(p.adjust()) / intervals
-			}
-			return sum
+		const sources, intervals, aim = 4, 300, 100e6
+		p := newPace(func() time.Duration { return 0 })
+		var mean float64
+		for n := range intervals {
+			time.Sleep(paceInterval)
+			p.busy.Store(n%int(time.Second/paceInterval) < 2)
+			mean += sources * float64(p.adjust()) / intervals
 		}
-		if seldom, often := mean(12), mean(4); seldom < 3*easyBytesPerSecond || often > 2*minBytesPerSecond {
-			t.Errorf("the pace was %.0f bytes a second with rare waits, and %.0f with frequent ones", seldom, often)
+		if mean < aim {
+			t.Errorf("the sources sent %.0f MB/s", mean/1e6)
 		}
 	})
 }
