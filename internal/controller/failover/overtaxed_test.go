@@ -73,7 +73,7 @@ func TestCrowdedHostsMakeRoomBeforeASiteIsLost(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	h := newHosts(t, "stores=5", 0.4)
-	h.share["a1"], h.share["e4"] = 0.46, 0.46
+	h.share["a1"], h.share["e4"] = 0.43, 0.43
 	before := h.pass(15)
 	h.lines("cut b")
 	during := h.pass(18)
