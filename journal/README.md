@@ -41,6 +41,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Failing over while a partial fault lasts](lasting-faults.md)
 - [A pair that limps](late-paths.md)
 - [Slow stores](slow-stores.md)
+- [Overtaxed stores](overtaxed-stores.md)
 - [Where cells belong, and how they get there](placement.md)
 - [A log source that no complete copy reaches](log-relay.md)
 - [The slowest cell's outage, on real TCP](outage-on-real-tcp.md)

@@ -98,7 +98,7 @@ On the second, 48 GB of snapshots took 140 s. **We did not wait for the leader t
 
 - Every moved cell was open within 0.43 s. The outage is so long because it lasts until no probe fails, and one store went on refusing. It was the home of the five slowest cells.
 - That store and one other lost 42 to 54% of their hosts' time. Both hosts were over 79% full with under 2.6 cores in the process. The first lost connections as silent even before the fault, and these machines carry their packets in a process of their own.
-- 28 cells were moved as `store_slow`, but only in the return. Before that, 16 were moved as `uneven`, at least two of them with a standby on the other crowded store.
+- 28 cells were moved as `store_slow`, but only in the return. Before that, 16 were moved as `uneven`, none of them off a crowded store. [Overtaxed stores](overtaxed-stores.md) says why.
 - We cannot part the crowding from the restart. Some cells were still short of three copies 40 s into the load, and all stores read and wrote nearly twice as much as in the first run.
 
 **The backup fell behind in both,** and caught up within two minutes of the load's end in the first. `status` said that the leader was reading the next cut.

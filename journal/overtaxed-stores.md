@@ -1,3 +1,69 @@
 # Overtaxed stores
 
+## The problem
+
+In [a run of the large plan](large-cluster.md#the-whole-with-a-backup), two of 25 stores lost half of their hosts to other tenants. Those hosts were 79 to 88% busy, beside a median of 42, for the 47 s before a site was lost.
+One store then refused for four seconds of the loss, and the other before and after it. Five million attempts failed, and the first cell to leave either for its sake left 77 s into the load.
+
+## Why relief waited
+
+This is from the run's events and the code. The leader's measurements were not recorded.
+
+| What could have helped | Why it did not |
+|---|---|
+| A failover as `store_slow` | It needs half of the median's CPU time, or a quarter of its work. Stolen time counts as a process's own, so these showed 1.6 times the median's |
+| Balance | It needs 20 s in which no cell moves. The members had restarted 45 s before the load, so there was one such window before the loss. It takes two to believe in half speed, unless the store is strained for most of one |
+| Balance in the loss, and the return | It is off while a site is lost and for 20 s after a storm, and each failback restarts the window |
+
+The failover took their homes from 14 to 17 and from 12 to 14, where the mean had been 10. And failback gave the slow one all its cells again after its probation, since it asked how busy the process was, and not the machine.
+
+**We had misread the report.** No `uneven` move put a standby on a crowded store. The two that it listed changed the home, and kept the standby that they had.
+
+## What was built
+
+A store is *overtaxed* after 2 s without room, while over half of the others have some. Its capacity in the planner is lowered at once, and the planner swaps roles away from it (056cdb98, 546a8e3b). [Failover](../docs/failover.md#slow-stores) has the rule.
+
+| Option | Verdict |
+|---|---|
+| Widen `store_slow` | Overload would cause failovers [again](slow-stores.md#full-is-not-slow) |
+| Move cells to its neighbours in the site | They have no copy, and the full store would have to send one of 300 MB. Balance does that later |
+| Have a failover pass over an overtaxed standby | It has the only sure log, so it would have to send that first |
+| Only the leader's interim placement | Failback would undo it. It is used for the homes that a lost site has left |
+| **The wanted placement** | It outlasts a change of leader, and measured balance gives the cells back |
+
+What went wrong first:
+
+- **Sparing a store that does twice the usual work,** as one with a hot cell. In a storm, retries gave the victim 2.7 times the median's. The rule now looks at its cells.
+- **Steps without end for a full machine.** In the trace `wander`, a store that kept up lost all its homes. It now takes one step, and more only while strained. The machine must also be 1.6 times as busy as the median, not 1.5, which leaves that trace to balance.
+- **The probation of a slow store, 24 s.** Under a quota, a relieved store looks as good as any. In ten minutes of the tests' model it shed for 22 s, with 131 moves. With five minutes it is 6 s and 31 moves. The old rules gave 198 s and 228.
+- **Taking an overtaxed home's word** that its followers lag, and moving its cells one at a time. Mending both took one run from 978 failed attempts to 242, which is within the spread below.
+
+## On processes
+
+Ten stores shared three cores, at 3,000 requests/s. One was built with the race detector, to be slow and yet show much CPU time. It used 0.7 of a core, and a cgroup then held it to 0.23. Site c was partitioned under a fivefold storm.
+Old and new alternated, but for the first old runs, which alternated with a draft. The figures are attempts that failed at surviving sites.
+
+| The quota begins | 42abda16 | 546a8e3b |
+|---|---|---|
+| 17 s before the loss | 116,535; 148,666; 122,067 | 648; 4,023; 235 |
+| 3 s into the loss | 174,756; 209,746; 228,979 | **69,646; 36,509; 178,917** |
+
+The old code moved nothing before the return. The check passed in all six new runs. In the four old ones that were checked, it missed credits while the quota was still on. Two of those were looked at again with the quota lifted, and passed.
+
 ## What is left
+
+- **The second row is not cured.** A store that is seconds behind gave up one or two cells a second, so relief took 20 s, or did not end before the return. In the worst new run one cell acknowledged no write for 34 s, as in an old one.
+  A planned move needs the old home to seal and send its log, and four go at a time. We did not trace which wait was the longest. The next thing to try is the standby as the log's source.
+- Even a mild case sheds for 4 s in the tests' model: the verdict takes two.
+- The wanted placement is left alone during an operator's moves, a stop or an evacuation.
+- None of this has run on many machines, and the rule for a full machine has run only in the tests' model.
+
+## What a restart of every node costs
+
+We suspected minutes of audits or refilling, and found neither. Five stores with four million users took 20,000 requests/s for a minute, and all nodes were killed and started.
+Every cell had three copies after 17 s on four cores, and no snapshot was fetched. Four seconds later a store was as idle as before. Under load it then used 0.31 to 0.36 of a core, against 0.30 to 0.37. It wrote 3.5 to 4.0 MB/s, against 2.4 to 3.8, and read as much.
+
+A start replays the log and loads the accounts. Loading gives way to callers, except for a home's own cells. The audit gives way too, and always runs.
+
+The large run's events show no new spare after the restart, and the two crowded stores' logs no snapshot. "Short of three copies" also counts a spare that is 0.7 s late, and was last seen just as a crowded store lost its connections.
+So crowding explains that. The doubled reads and writes are not explained. The first run began with empty buffers and the second did not, but that is a guess.

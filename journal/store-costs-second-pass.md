@@ -68,7 +68,7 @@ That spoilt our first comparisons. Either leave the cores partly idle, or set no
 |---|---|
 | Messages, commands and coders are not allocated, and queues reuse their arrays (06a7713e, dac8bedc, 4de62866). The outbox keeps no map of senders (300910bb). A read is followed by no flush (5c5c3436) | Saturated: 22.6 and 21.5 µs became 18.1 and 19.2. They were not timed apart, nor from a548a249, which postpones transfers |
 | A batch's copies are prefetched in steps, as its rows were (af3ac894) | Saturated: 7% and 3%. At 20,000/s: 5% and 2% |
-| A busy follower applies and reports every 100 ms, and reports share readings of the clock (64660a4a) | At 10,000/s: 2.3, 1.5, 1.5%. **The first half was taken back:** in the simulator, a site's loss 0.3 s after another's return then cost 0.67 to 0.69 s in two cases of 112, against a bound of 0.56. We did not trace why |
+| A busy follower applies and reports every 100 ms, and reports share readings of the clock (64660a4a) | At 10,000/s: 2.3, 1.5, 1.5%. **The first half was taken back:** in the simulator, a site's loss 0.3 s after another's return then cost 0.67 to 0.69 s in two cases of 112, against a bound of 0.56. [The fault lay elsewhere](bugs/returned-site-missed-a-failover.md) |
 | Workers without cells get no ticks, and a round finds the others by bits (ca829ea0). On 32 cores, up to 63 empty ones had taken a turn every 50 ms | At 12,000/s with `GOMAXPROCS=32`: 3, 11, 3% |
 | A database is created in its final format, with eight files fewer (d163a3ec). Direct reads reuse their windows (c4f70407) | The first had been 4 to 6% of the profile at 15,000/s, after an import. The second was not timed |
 | From about 2,000 to 8,000 requests/s for a store, rounds last 7 ms and all sync (cd517067). They had lasted 4, with a sync in every other | About 10% beside the gateways' cost, in the second table. Reads' p99 rises from 10 to 13 ms, and writes' stays |

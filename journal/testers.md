@@ -93,7 +93,9 @@ Leads that nobody followed:
 
 - With 256 copies, seeded ledgers, a backup and 1 or 6 MiB of memory, a store does little but flush. Half of the attempts timed out, and the backup fell minutes behind. With 1 MiB, d6b103ec had no first cut after a minute. With 2 MiB and no backup, or 32 MiB and one, all was well.
 - After 37 faults in 85 s, `site drain` waited five minutes more, on a link that was "only just back" and stores that had to stay up. It is the wait after flapping, but the remedy that `status` gave was to mend the link, which [was then put right](postponing.md#three-other-leads).
+  The wait stands, by design, if too few sites have been steady. `TestADrainWaitsForSitesThatHaveFlappedOnlyIfItNeedsThem` bounds a drain at a minute after one site has flapped, and at 260 s after three have.
 - One cell took no write for 42 s while faults overlapped and the cores were starved. Two repeats of that mix had no gap over 9 s.
+  A [starved store in a site's loss](overtaxed-stores.md#on-processes) later gave a gap of 34 s. That may be the same fault, and it stands as a known issue.
 
 Not tried: the removal of a site that is lost, clocks, damaged files, segments of many MB, and the wallet's holds, fees and currencies.
 

@@ -11,3 +11,10 @@ The tests had lost single batches, and then the next one's acknowledgement ends 
 **Test:** `TestNewMessagesDoNotPutOffTheRetryOfARunThatIsLost`. Without the fix, 1 message of 201 arrives.
 
 Our first version of that test passed without the fix. It used the rig's dead relay, which the rig never chose. So `TestBatchesGoRoundADeadRelayAndKeepToThatWay` had tested no detour either, and now does.
+
+## Two links
+
+A tester partitioned a from c, and e from c. Every cell served, but the 26 cells with copies at a, e and c credited nobody at home in c until the heal. A retry went only through the sender's own standby and spare.
+Every fourth try now goes through the payee's standby, which must reach its home (3d15cb8c). In a lab, all 254 transfers then completed. Finding that way takes 4.5 s, and it is kept for only 5, so such transfers stay slow.
+
+**Test:** `TestBatchesReachAHomeThatOnlyItsOwnStandbyReaches`.
