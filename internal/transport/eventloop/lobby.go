@@ -28,9 +28,6 @@ const (
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
 	greetingsPerThread = 4
-	// A loop whose turns are stretched begins one handshake in so many stretches, or a second's worth at once.
-	// All the loops of a full machine then spend about a tenth of it on handshakes.
-	stretchesPerGreeting = 8
 	// A crowd is more clients than have been let in during about the last second. It shows
 	// by a wait of crowdedAfter, or at once if there are rushOf and the server is slow.
 	crowdedAfter, rushOf = 400 * time.Millisecond, 128
@@ -129,19 +126,6 @@ func (s *Server) allowance() int {
 		return 0
 	}
 	return min(max(s.served/fullRation, 1), s.Loops())
-}
-
-// sparesHost reports whether a loop whose turns are stretched has begun enough handshakes for now. That holds only while
-// a third of its connections are idle. Clients then dial for a moment's shortage in their own pools, or
-// for a delay on their way, and one more connection brings no more answers.
-func (s *Server) sparesHost() bool {
-	if s.latelyAdmitted()*(stretchesPerGreeting*s.first.lag.stretch).Seconds() < 1 {
-		return false
-	}
-	inUse := float64(s.cfg.InHand()) + s.first.lag.events
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return inUse < float64(s.Conns()-s.lobby.Len())*2/3
 }
 
 func (s *Server) narrow() bool { return s.queue < longestQueue }

@@ -88,8 +88,8 @@ func (l *Loop) turnUntil(done func() bool) {
 		l.lag.beginTurn(began, len(events), waited, l == s.first && s.hostFull(began))
 		worked := l.turn(events)
 		backlog := l == s.first && s.tend(events)
-		if l == s.first && s.cfg.Stretch != nil && (worked || backlog) {
-			l.lag.stretch = s.cfg.Stretch()
+		if l == s.first && (worked || backlog) {
+			l.lag.stretch = s.stretch()
 		}
 		due = began
 		if len(events) < poll.MaxEvents {

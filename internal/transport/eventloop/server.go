@@ -58,7 +58,8 @@ type Config struct {
 	// TurnInterval gives the time between the turns of a busy loop.
 	TurnInterval func() time.Duration
 	// Stretch, if set, gives time to add to that, and slows handshakes to match, so that others on a full
-	// machine get more of it. It is asked in each turn of the first loop that has work.
+	// machine get more of it. It is ignored while connections are short.
+	// It is asked in each turn of the first loop that has work.
 	Stretch func() time.Duration
 	// InHand counts the requests that await their answers. Only Stretch needs it.
 	InHand func() int

@@ -48,10 +48,12 @@ func TestAStretchedLoopPacesHandshakesWhileItHasIdleConnections(t *testing.T) {
 		stretch time.Duration
 		inHand  int
 		paced   bool
-	}{{0, 20, false}, {30 * time.Millisecond, 20, true}, {30 * time.Millisecond, 35, false}} {
+	}{{0, 15, false}, {30 * time.Millisecond, 15, true}, {30 * time.Millisecond, 35, false}} {
 		s := &Server{origin: time.Now(), first: new(Loop), cfg: usual(secure(func(string) {}))}
-		s.first.lag.stretch, s.cfg.InHand = tc.stretch, func() int { return tc.inHand }
+		s.cfg.Stretch, s.cfg.InHand = func() time.Duration { return tc.stretch }, func() int { return tc.inHand }
 		s.open.Store(conns)
+		s.lobby.PushBack(new(Conn))
+		s.first.lag.stretch = s.stretch()
 		if s.allowance() == 0 {
 			t.Errorf("%+v: the first client must wait", tc)
 		}

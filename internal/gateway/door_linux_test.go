@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"bufio"
+	"io"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// joinFullGateway has 300 patient callers dial a gateway that 1,000 others keep full. With all let in, a request would wait 0.3 s.
+// It counts the newcomers who got no answer within the default time-out, and the answers that told a caller to go elsewhere.
+func joinFullGateway(t *testing.T) (unanswered, sentAway int64) {
+	const regulars, newcomers, cost = 1000, 300, 200 * time.Microsecond
+	r := newRigFor(t, slowly(cost), Options{}, nil)
+	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
+	var (
+		busy, joining  sync.WaitGroup
+		failed, warned atomic.Int64
+		done           atomic.Bool
+		address        string
+	)
+	begin := make(chan struct{})
+	for range regulars {
+		c := r.dial(t, "")
+		address = c.RemoteAddr().String()
+		busy.Go(func() {
+			<-begin
+			for in := bufio.NewReader(c); !done.Load(); {
+				must(io.WriteString(c, request))
+				resp, err := http.ReadResponse(in, nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				resp.Body.Close()
+				if resp.Header.Get(headerReady) == "false" {
+					warned.Add(1)
+				}
+				if resp.Close {
+					return
+				}
+			}
+		})
+	}
+	eventually(t, "all are connected", func() bool { return r.clients.Conns() == regulars && r.hasRoom() })
+	close(begin)
+	eventually(t, "it is behind", r.clients.Behind)
+	client := http.Client{Timeout: defaultTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	for range newcomers {
+		joining.Go(func() {
+			resp, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/healthz", nil)))
+			if err != nil {
+				failed.Add(1)
+				return
+			}
+			resp.Body.Close()
+		})
+	}
+	joining.Wait()
+	client.CloseIdleConnections()
+	done.Store(true)
+	busy.Wait()
+	return failed.Load(), warned.Load()
+}
+
+func TestAFullGatewayLetsInPatientCallersWhomItCouldServeInTime(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `new callers got no answer`) {
+		return
+	}
+	if unanswered, _ := joinFullGateway(t); unanswered > 0 {
+		t.Errorf("%d new callers got no answer", unanswered)
+	}
+}
+
+func TestAGatewayThatIgnoresNewCallersSendsSomeOfItsOwnElsewhere(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `no caller was told`) {
+		return
+	}
+	if unanswered, sentAway := joinFullGateway(t); unanswered > 0 && sentAway == 0 {
+		t.Errorf("it ignored %d, and no caller was told that it is full", unanswered)
+	}
+}
