@@ -71,6 +71,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [A loop for each core, and a full host that keeps serving](gateway-loops.md)
 - [HTTP/2](http2.md)
 - [Storms at a full router, and at a full gateways' host](full-routers-and-hosts.md)
+- [Gateways on a host that is nearly full](nearly-full-hosts.md)
 - [What a request costs a gateway, and how far that is from the floor](gateway-costs.md)
 - [What a ready gateway can reach](gateway-reach.md)
 - [Every part of a request is honoured or refused](strict-requests.md)

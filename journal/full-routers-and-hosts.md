@@ -99,7 +99,7 @@ Once requests lie unread for 200 ms, a gateway closes about 45% of its connectio
 
 The generator shared the cores, and dropped up to 118,000 more. **Nothing was kept.** Patient callers do better with no protection, but callers who hang up need it.
 The shortage lasts as long as the partition, so a grace only put the closing off. It also cut a storm's goodput at one plain gateway from about 13,000 a second to 9,000.
-Next we would have stores lengthen their rounds when their machine is full, and ration plain connections by their own cost, which is far less than a handshake's.
+Next we would have stores lengthen their rounds when their machine is full, and ration plain connections by their own cost, which is far less than a handshake's. [What came of it](nearly-full-hosts.md#closing-connections).
 
 ## Throttled hosts, in the model
 
