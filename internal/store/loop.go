@@ -22,7 +22,7 @@ import (
 
 const (
 	// A further loop is woken for each loopShare of work in a round. That costs about 50 µs.
-	loopShare = 1200 * time.Microsecond
+	loopShare = 2 * time.Millisecond
 	// Turns of up to lightTurns in all are one job, and share the taking of each connection's lock.
 	lightTurns = 500 * time.Microsecond
 	// After lullRounds with nothing to do, a round is unlikely to have a successor worth sleeping for.
@@ -335,8 +335,8 @@ func (l *loop) passOn(mayHold bool) {
 	}
 }
 
-// endRound may hold the writes. If the next round has gone to sleep, they wait for it or for the sync.
-func (l *loop) endRound() { l.passOn(!l.interim && len(l.backlog) == 0) }
+// endRound may hold the writes only if the next round has yet to go to sleep, and so can wake for them.
+func (l *loop) endRound() { l.passOn(!l.interim && !l.starting && len(l.backlog) == 0) }
 
 func (a *agenda) wakeLoops(n int) {
 	for ; n > 0 && len(a.resting) > a.leastResting; n-- {
