@@ -127,6 +127,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [What the fixes since ee73f9b cost on the request path](cost-of-fixes.md)
 - [Winning back the cost of the checks](cost-of-waiting.md)
 - [Fixed costs](fixed-costs.md)
+- [Threads, loops and what a request costs](threads-and-cost.md)
 - [What a one-core store spends beside its requests](store-packets.md)
 - [A write's latency, and the highest rate](latency-and-rate.md)
 - [Why a small machine stands still](pauses.md)

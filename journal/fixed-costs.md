@@ -55,3 +55,15 @@ The last column was not kept. It spends margin, and on real processes it gave 0.
 
 A member's packets [do not grow](aggregated-beats.md) with the stores, and reports are bounded by the cells. `BenchmarkLargeCluster` takes a leader of 200 puppet stores through a site's loss, the repair and the return.
 Deciding at every 10 ms took 2 to 4% of a core. The longest decision took 34 ms, and 5 ms in calm times. So the planner was left as it is. No lab of that size was run.
+
+## Against 37f6551, later
+
+42abda16 and 37f6551 ran in turn on three cores of a shared AMD EPYC, by `cellgate bench --users 100000 --stores 1 --gateways 1 --cut none --warmup 8s --duration 6s`. All passed the check. At 15,000/s those cores were nearly full.
+
+| µs a request | Stores: 37f6551 | 42abda16 | All servers: 37f6551 | 42abda16 |
+|---|---|---|---|---|
+| `--rate 2000` | 380, 378, 396 | 537, 452, 473 | 693, 694, 728 | 813, 677, 716 |
+| `--rate 15000` | 66, 63, 61 | 81, 81, 77 | 142, 133, 130 | 141, 137, 132 |
+| The same with `--workload peers` | 62, 62, 59 | 60, 68, 64 | 144, 143, 137 | 113, 124, 119 |
+
+So on the reference mix **stores still cost a fifth to a quarter more,** and gateways and controllers about make up for it. At 2,000/s they also answer sooner: a write's median is 9 to 13 ms above the floor, against 24 or 25.
