@@ -24,7 +24,8 @@ import (
 
 const (
 	// cellsAtOnce are read and loaded together, which covers the round trip of each one's commits.
-	cellsAtOnce = 48
+	// A larger cluster loads cellsPerStore, if the command has memoryPerCell for the parts of their snapshots.
+	cellsAtOnce, cellsPerStore, memoryPerCell = 48, 9, 64 << 20
 	// callsPerMember is within a member's limit. Steps without rows wait only for that.
 	callsPerMember = 56
 	// A step has at most batchBytes of changes, or one larger change alone. With its headers it fits a connection's buffer of 512 KiB.
@@ -40,6 +41,8 @@ type Restore struct {
 	Archive *archive.Archive
 	// At, unless zero, is the time after which no write is restored.
 	At time.Time
+	// MemoryBytes is what the process may use, or zero if that is unknown.
+	MemoryBytes int64
 	// Progress is told of the bytes done and expected, one call at a time.
 	Progress func(done, total int64)
 
@@ -97,7 +100,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err := r.refuseBackup(ctx); err != nil {
 		return nil, err
 	}
-	err = eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
+	err = eachCell(ctx, r.loadsAtOnce(), func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
 	if err == nil {
 		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
 	}
@@ -105,6 +108,11 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 		return nil, fmt.Errorf("%w\nthe restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on, or with an earlier --at", err)
 	}
 	return m, r.awaitStatus(ctx)
+}
+
+// loadsAtOnce needs a step to have been taken.
+func (r *Restore) loadsAtOnce() int {
+	return max(min(cellsPerStore*len(r.status.Stores), int(r.MemoryBytes/memoryPerCell)), cellsAtOnce)
 }
 
 // awaitStatus waits until the controller too has heard that every cell is open.

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/node"
 )
 
 // timeLayout is RFC 3339, as --at takes it.
@@ -106,7 +107,7 @@ archive is only read; afterwards, start a backup to a new place.`,
 		bar := progressbar.NewOptions64(1, progressbar.OptionSetDescription("restoring"), progressbar.OptionShowBytes(true),
 			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
-		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Progress: func(done, total int64) {
+		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
 			if bar.GetMax64() != total+1 {
 				bar.ChangeMax64(total + 1) // It is not full until the cells are open.
 			}

@@ -1,9 +1,9 @@
 package controller
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"io"
 	"net/http"
 	"time"
 
@@ -68,8 +68,9 @@ func (c *controller) describeBackup(v view) *admin.Backup {
 }
 
 func (c *controller) postRestore(w http.ResponseWriter, r *http.Request) error {
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, msg.MaxBytes))
-	m, _ := msg.Decode(body)
+	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), msg.MaxBytes)+bytes.MinRead))
+	_, err := body.ReadFrom(http.MaxBytesReader(w, r.Body, msg.MaxBytes))
+	m, _ := msg.Decode(body.Bytes())
 	step, ok := m.(*msg.Restore)
 	if err != nil || !ok {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body is not a step of a restore")
