@@ -49,6 +49,7 @@ What tells the two apart is how many connections are in use. A lean gateway has 
 | The same, from a third | 7,455; 10,906; 9,296 | 8,223; 4,288 |
 
 The four ran at once, on a machine that itself lost much time. In its two worst minutes the kept code failed 7,188 to 13,569 with only 20 and 25% stolen by the rig, and the old code 19,662 to 23,082.
+In two later pairs with 30% stolen it failed 9,986 and 7, and 42abda16 18,676 and 20,670.
 **The price is 4 to 12% of the full host's capacity.** It served 71, 76 and 58% of that in the surge, against 51, 81 and 60%.
 
 Also tried: one more handshake for each 24 requests served. It gave the full host 11,125, and failed 9,369 where the pace failed 3,029.
@@ -69,6 +70,7 @@ But a caller who hangs up closes its own connection, and the door keeps it out. 
 | 60,000 | 41,659; 12,935; 22,610 | 4,603; 7,338; 3,858 | 7.1, 3.5, 0.69 | **3.7**, 0.73, **3.4** |
 
 From 55,000 the generator also dropped 7,000 to 323,000 attempts, so the machine had too little for the load.
+Those runs closed connections from a fifth of the time-out. That still turned callers away from a backlog of 1.2 s, so it is now a third. They were not run again.
 Letting in a plain connection for each 16 or 2 events, and not 512, did not shorten the outage: 4.1 and 5.8 s. It was not kept.
 
 ## A door that never saw its crowd

@@ -14,7 +14,7 @@ import (
 const (
 	// Connections are closed once a request has lain unread for one part in thinFrom of its time-out, and it is refused from one
 	// part in refuseFrom. Callers who hang up sooner without saying so close their own, and the door keeps them out.
-	thinFrom, refuseFrom = 5, 2
+	thinFrom, refuseFrom = 3, 2
 	// fullFor is how long after that the gateway says that it has no room.
 	fullFor = time.Second
 )
