@@ -60,9 +60,25 @@ Each sitting alternated its variants. Latencies are p99 above the floor, in ms, 
 With two loops, one is usually asleep until the next round when the other ends this one. The packets then [do not wait for the sync](between-rounds.md), which gives reads a millisecond.
 "Holding" has them wait all the same. We expected it to win back the CPU. It did remove the further packets, but not the cost, which must lie in using a second core.
 
-Only the bold row meets both bounds, and it costs stores about a tenth. The row of 1.2 ms is nearly free, but meets them only on a fast host. The bounds are a condition and the aim for CPU is missed either way, so we took the first.
+Only the bold row met both bounds in every run, and it costs stores about a tenth. The row of 1.2 ms (b44de332, reverted) is nearly free, but meets them only on a fast host. The bounds are a condition and the aim for CPU is missed either way, so we took the first.
 HTTP/2 pays too, and had no need: one pair of runs with holding gave 23.6 µs against 20.8.
 
-Only the second loop comes sooner. By the dealer's rule a store has about two workers at this rate, so that is all that the row can have measured. A store with one worker, or with 2 ms of turns, works as before.
+Only the second loop comes sooner (16540edd). By the dealer's rule a store has about two workers at this rate, so that is probably all that the row measured. A store with one worker, or with 2 ms of turns, works as before.
 
 **On a full machine,** with `--gateways 2 --rate 280000 --cut e`, the last row ran twice in turn with the first. Outages were 0.46 and 0.45 s against 0.55 and 0.50, and writes' p99 70 and 82 ms against 99 and 55. The generator was late in all four.
+
+### The commit against its parent
+
+They ran in turn, three times. Other tenants took 10 to 34% of the first three runs, which are left out of the table. In the first pair, 150,000/s failed 5,024 requests before and 844 after, and the time ran out before 280,000/s had ended.
+The parent's second run had p99s of 30 and 57 ms, and at 280,000/s an outage of 4 s with 18,073 failures. Every check that ended passed.
+
+| | The parent, one run | 16540edd, two |
+|---|---|---|
+| 150,000/s: p99 of reads; writes | 14.2; 29.1 | 14.2, 14.3; 28.0, 28.3 |
+| Stores; gateways; all servers, µs | 21.9; 25.2; 48.3 | 26.7, 25.6; 28.2, 27.6; 56.1, 54.3 |
+| 280,000/s with a partition: outage, s | 0.43 | **0.51**, 0.44 |
+| p99 of reads; writes | 37; 72 | 40, 32; 70, 72 |
+| All servers, µs | 52.8 | 52.2, 53.1 |
+
+So over all sittings the earlier loop met both bounds in five quiet runs of five, and the old rule in one of seven. That one was also the old rule's cheapest, and we take it for a fast moment of the host.
+If it was not, the change costs 6 to 8 µs and not 2.5.
