@@ -104,3 +104,7 @@ On the second, 48 GB of snapshots took 140 s. **We did not wait for the leader t
 **The backup fell behind in both,** and caught up within two minutes of the load's end in the first. `status` said that the leader was reading the next cut.
 We guessed that its half of a thread was the limit, and gave it four (3495de80). Its CPU hardly rose and the backup was still stale, so that was taken back.
 The next guess is the link: the leader reads all of the log, and here it shared one storage server with its own reading of the snapshots. Run again once that has ended.
+
+## The confirmed code
+
+**The questions, written before the run:** does the backup now keep up at a million requests a second, on real links? And after a restart of every node, does the plan pass, or do [overtaxed stores](overtaxed-stores.md) hand over their cells? Only the whole plan has that rate, and several stores in a site.

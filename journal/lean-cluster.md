@@ -100,3 +100,7 @@ Each passed the check on 18 million attempts. In the first, the frozen site had 
 - That host took 62,000 connections over the first three runs, and dropped as many. The others took 12,000.
 - The last run says nothing about a balancer, since the other tenants had left by then.
 - So the suspects above were not shown to be at fault. The earlier three runs may only have ranked their hosts.
+
+## The confirmed code
+
+**The question, written before the run:** since those runs, gateways stop giving way while connections are short, overtaxed stores hand cells over, and a store wakes its second loop sooner. None of that has met real hosts. Does the plan pass, three times running?
