@@ -29,6 +29,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [A store's costs, again](store-costs-second-pass.md) | Why cold caches keep a store above 20 µs, and how low rates came in under PostgreSQL. |
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
+| [The leader's reading of the backup](backup-reading.md) | Keeping up with a million requests a second over a long link. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 | [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
 

@@ -135,8 +135,26 @@ A store now runs on both of the lab's cores where 37f6551 took one, so five of t
 Resaved and mistyped variants of each file that users write left these without a cause. A plan's wrong type was told in Go's words, and a missing number was one of five. An empty file of hosts had "0 sites".
 A missing profile, a missing key and capital letters in S3's credentials shared one message, and an import's row with no id was told its length. Each now names its cause, or is read, as are lines that end in a lone CR.
 
+## The third pass
+
+On four cores, in the order old, new, new, old, old, new, in seconds. Large is a million accounts and ran 42abda16. Small is 1,000 and ran ad5a30a3, and its last three runs had other work beside them.
+
+| | 37f6551 | New |
+|---|---|---|
+| `import`, large | 3.9, 3.8, 3.5 | 3.6, **4.2, 4.5** |
+| `export entries`, large | 0.77, 0.77, 0.71 | 0.35, 0.50, 0.66 |
+| `verify`, large | 12.7, 13.2, 14.9 | 6.5, 5.0, 9.0 |
+| `restore`, large | 3.3, 3.4, 3.5 | 3.1, 3.2, 2.4 |
+| `import`, small | 0.57, 0.77, 1.17 | 0.60, 0.55, 0.59 |
+| `export entries`, small | 0.33, 0.28, 0.37 | 0.15, 0.14, 0.13 |
+| `verify`, small | 11.7, 14.9, 13.5 | 4.8, 4.1, 5.8 |
+| `restore`, small | 3.5, 3.0, 3.1 | 1.7, 2.0, 2.3 |
+
+The gap that grows with a cluster is the restore's 48 cells at once. ad5a30a3 loads nine for each store, if the command has 64 MiB for each, and a member reads a step into a buffer of its size. The two were not timed apart.
+With 15 stores on 32 cores, an archive of 1.6 GB took 12.1, 12.3 and 10.2 s, against 18.8, 14.4 and 14.8 for the commit before. The first of each was verified, and sound. Five stores load as many cells as before.
+
 ## Still open
 
 - The first cut, `verify` and `restore` on machines with cores to spare, and a restore of a history with many segments.
 - The cost of a request in a saturated lab on two cores.
-- A large restore, which [is still only level](store-costs-second-pass.md#restore).
+- A large import, and a large restore into five stores, which [are about level](store-costs-second-pass.md#restore). Their stores use up to half as much CPU again as 37f6551's.

@@ -103,7 +103,7 @@ On the second, 48 GB of snapshots took 140 s. **We did not wait for the leader t
 
 **The backup fell behind in both,** and caught up within two minutes of the load's end in the first. `status` said that the leader was reading the next cut.
 We guessed that its half of a thread was the limit, and gave it four (3495de80). Its CPU hardly rose and the backup was still stale, so that was taken back.
-The next guess is the link: the leader reads all of the log, and here it shared one storage server with its own reading of the snapshots. Run again once that has ended.
+The next guess is the link: the leader reads all of the log, and here it shared one storage server with its own reading of the snapshots. [The causes](backup-reading.md) were then found on one machine.
 
 ## The confirmed code
 

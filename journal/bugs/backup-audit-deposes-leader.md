@@ -26,6 +26,6 @@ In the tester's script, with all nodes on three cores:
 
 When the killed member came back there was one more each time with no backup, and one or two with it. That difference was not explained.
 
-**Cost.** Each queue has half of one thread at most, whatever the member has. So `backup start` can take longer on a large member, and the rest between audits grows with their length.
+**Cost.** Each queue has half of one thread at most, whatever the member has. So `backup start` can take longer on a large member, and the rest between audits grows with their length. [A later change](../backup-reading.md) gave large members more.
 
 **Tests:** `TestPacedReadsWaitTogetherAndWorkInTurnWithRests`, `TestAReadThatIsGivenUpLeavesItsTurnAndBlamesNoObject` and `TestALeadersReadingEndsWithItsTenure`, on simulated time. None runs real members on an archive of that size.

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -90,6 +91,39 @@ func TestASlowBundleHoldsUpNoOther(t *testing.T) {
 		a.bucket = &stallingBucket{countingBucket{bucket: a.bucket}}
 		if took := check(); took > cuts*time.Second/4 {
 			t.Errorf("%d s of log took %v", cuts, took)
+		}
+	})
+}
+
+// narrowBucket sends one bundle at a time, each in 5 ms: 1.5 MB at 300 MB/s.
+type narrowBucket struct {
+	bucket
+	mu      sync.Mutex
+	freeAt  time.Time
+	longest time.Duration
+}
+
+func (b *narrowBucket) get(ctx context.Context, name string) ([]byte, error) {
+	b.mu.Lock()
+	queue := max(time.Until(b.freeAt), 0) + 5*time.Millisecond
+	b.freeAt, b.longest = time.Now().Add(queue), max(b.longest, queue)
+	b.mu.Unlock()
+	time.Sleep(queue)
+	return b.bucket.get(ctx, name)
+}
+
+// The member's heartbeats and votes share the link.
+func TestACheckLeavesNoLongQueueOnANarrowLink(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `the link's queue reached`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a, check := logOf(t, "file://"+t.TempDir(), 25, 4)
+		narrow := &narrowBucket{bucket: a.bucket}
+		a.bucket = narrow
+		if check(); narrow.longest > 50*time.Millisecond {
+			t.Errorf("the link's queue reached %v", narrow.longest)
 		}
 	})
 }
