@@ -20,6 +20,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Shedding by bands](shedding.md) | How a storm of retries is made to end. |
 | [Where a surge's goodput went](surges.md) | Needless resends, late leases, an echo of postponed transfers, and one slow standby. |
 | [Stores that get little of a core](starved-stores.md) | What a full store does first, and with how many loops. |
+| [Storms that outlast their surge](slow-recovery.md) | Slow commits that nothing sheds, full gateways, and reads that crowd out writes. |
 | [A partition on starved stores](postponing.md) | What made writes late, and why transfers wait for callers. |
 | [One planner, and a planned move that starts warm](planner.md) | Where cells belong, and how they move without failing requests. |
 | [A return that nobody notices](return.md) | Why a site's return hurt, and how failback gives way. |

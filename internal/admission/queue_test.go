@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -183,5 +184,38 @@ func TestAnotherCellsReplyLeavesAHotCellsBand(t *testing.T) {
 	b.Hear(0, 1, &msg.Reply{Cell: 7, Banded: true})
 	if !hot || other || refuses(7) {
 		t.Errorf("refused for the hot cell %v, for the other %v, and once it has cooled %v", hot, other, refuses(7))
+	}
+}
+
+// A starved store's turn lasts as long as its work takes, and a commit takes four. Reads that get more than their share
+// so slow the commits, and the gate then lets fewer writes in.
+func TestPaymentsComeFirstOnAStarvedStore(t *testing.T) {
+	if knownbug.Shows(t, `writes had [1-5]\d% of the store`) {
+		return
+	}
+	const fixedTime, readTime, writeTime = 40 * time.Millisecond, 50 * time.Microsecond, 500 * time.Microsecond
+	const readRate, writeRate, writeCost = 8000, 2000, 10
+	w := newTestWorker(1 << 20)
+	length, uncommitted := fixedTime, make([]int, 4)
+	var settled byClass
+	for w.at < 30*time.Second {
+		w.at -= length / 2
+		w.offer(int(writeRate*length.Seconds()), true, writeCost)
+		w.offer(int(readRate*length.Seconds()), false, 1)
+		w.at, w.served = w.at+length/2, byClass{}
+		w.turn()
+		reads, writes := int(w.served[msg.ClassRead]), int(w.served[msg.ClassWrite])/writeCost
+		uncommitted = append(uncommitted[1:], writes)
+		w.open.Writes += writes - uncommitted[0]
+		length = fixedTime + time.Duration(reads)*readTime + time.Duration(writes)*writeTime
+		w.at += length - testTurn
+		for class, cost := range w.served {
+			if w.at > 10*time.Second {
+				settled[class] += cost
+			}
+		}
+	}
+	if share := settled[msg.ClassWrite] / settled.sum(); share < 0.7 {
+		t.Errorf("writes had %.0f%% of the store: %v", 100*share, settled)
 	}
 }
