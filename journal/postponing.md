@@ -56,6 +56,21 @@ When the gate began to leave out the writes of late standbys, a store in a slow 
 | Postponing transfers from 200 ms before a collection | 808, 1,528 and 1,531 ms there, against 721, 892 and 947 |
 | No beat for a plan until its marker is durable | Not timed. In the simulator, a loss just after another site's return took up to 794 ms, not 467 |
 
+## Two rules less
+
+The postponer judged by late rounds whether its store was short of time. It now goes by the pressure, as all other work that gives way does (e83de353). And 26e6a5fb, which had shown no gain, was reverted (14dcc26c).
+
+| In [pairs of labs](surges.md) | Before | After |
+|---|---|---|
+| Time-outs in a partition at about 60%, both changes | 127, 646, 177, 3, 799, 287 | 201, 327, 497, 5, 609, 198 |
+| Capacity, the pressure alone | 2,456; 2,455 | 2,661; 2,448 |
+| Median write at about 70%, the pressure alone | 396, 367 ms | 388, 390 ms |
+| Time-outs in those | 0; 40 | 0; 1,057 |
+
+We feared that a nearly full machine is under pressure more often than its rounds are late. So `bench` ran at 35,000 requests/s with everything on six cores, and every answer was right.
+With these changes and [fewer sweeps](surges.md#a-second-pass) its outages were 4.9, 0.66, 3.1 and 0.70 s, against 4.3, 0.61, 3.5 and 0.71 for 42abda16, and the long ones failed over twice as many requests. One more took 5.2 s.
+That is the full host's cliff, below. With later gateways and half the users, the outages were 0.56, 0.86 and 0.64 s with the two changes, and 0.92, 0.63 and 0.62 without.
+
 ## Still open
 
 **Neither row passes with a margin.** These are four alternating runs on the crowded machine, by an outside harness that checks no answers, before the fix for late standbys:

@@ -76,5 +76,37 @@ A surge is known for one after 0.5 to 1 s. By then callers hang up 20,000 times 
 | Waiting repeats do not lower the gate | 51, 56% | 43, 79% |
 | The least gate counts unused queues, as before 3f838084 | 103%; at 1 s, 75 and 45% | 76%; 66 and 56% |
 
-Not tried: about a tenth of the writes done in such a surge reach no caller, probably because the band widens over their repeats. The queue could prefer hashes far from the band's edge.
-Beyond that, only cheaper rounds would help. The three rules that choose a store's parallelism were not examined.
+## A second pass
+
+One build had a switch for each idea. Four rigs of eight cores ran them in rotation, six times each, with no check of the answers. Every rig was offered the load of a capacity of 8,000 a second, and the figures are shares of that.
+In the last two rounds the vCPUs waited 93 and 167 s for their host, and callers of 0.5 s filled the gateways' cores.
+
+| Variant | Callers of 0.5 s, % | Of 1 s, % |
+|---|---|---|
+| As 42abda16 | | 85, 87, 78, 108, 91, 86 |
+| **Fewer sweeps of a postponed outbox** (21e27060, kept). The rest have it too | 79, 65, 63, 90, 32, 14 | 96, 94, 71, 108, 98, 75 |
+| Hashes far from the band's edge go first | 77, 66, 84, 118, 33, 11 | 90, 88, 82, 106, 77, 87 |
+| The gate, its least bound included, shrinks by the share of repeats, to half | 58, 64, 64, 74, 25, 18 | |
+| `jerkRoom` of 0.1, not 0.35 | 63, 96, 93, 105, 29, 16 | 76, 97, 95, 109, 93, 90 |
+
+**No variant meets either aim every time.** The stores' core ran fixed work at 0.50 to 0.84 of its reference speed, which moved the figures more than any switch.
+
+- **Sweeps.** Each pulse went through every destination that had a message, and postponing gives nearly all of them one. That was 5% of a store's CPU in a surge. The table cannot resolve so little, but pairs can: capacity went from 2,809 to 2,864, 2,627 to 2,856, 5,320 to 5,648 and 5,722 to 5,815. A third lab shared the core in the first two.
+- **The order by hash** was to keep an admitted write's repeat outside the band. Two of its runs stand out, but on a faster core. In pairs it gave 70 and 83% for 67 and 68 at 0.5 s, and 74 and 127% for 97 and 118 at 1 s. The mean over the surge was lower in all four, so it was dropped.
+- **The tighter gate** often halved the hang-ups, but lost more by its smaller batches.
+- **Less room for jerks** may gain: the store refuses less itself. But in the model a store under a quota then serves 58 to 67%, for 66 to 74%. With no such room, four more tests of the model fail. It was left.
+- **Chores put off for up to 210 ms** changed neither capacity nor latency in two pairs each. A profile of the rest is flat. Refusing is about 8% of it.
+
+## What earns its place
+
+| Rule | With | Without | Verdict |
+|---|---|---|---|
+| The least gate counts only queues in use (3f838084) | 61, 65% at 0.5 s | 52, 57% | Kept. With the three above, it won four pairs of five |
+| Waiting repeats lower the gate | 21, 29, 56, 57% | 25, 26, 49, 56% | Kept, since a quarter to a half more callers hang up without it |
+| A gate of 0.4 s in an overload | 84, 118, 67, 64% | 82, 98, 81, 60% | Kept, for the same reason |
+| The dealer uses no worker that would find no core | A capacity of 2,530; 2,020; 4,609; 4,697 | 2,353; 2,110; 4,484; 4,644 | Kept, narrowly. With [its first three pairs](starved-stores.md) it won six of seven |
+
+All are pairs. In the surges, which were of 2 to 2.5 times the capacity, the gateways' cores were nearly full. [Two other rules](postponing.md#two-rules-less) were removed.
+
+Three rules still choose how much of a store works at once. Crowding says how many cores there are to be had, the dealer how finely the work is divided, and a round how many loops its own work is worth waking.
+The other two take their bound from the first. Only the dealer's was measured again, and no merging was tried.
