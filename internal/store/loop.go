@@ -23,9 +23,6 @@ import (
 const (
 	// A further loop is woken for each loopShare of work in a round. That costs about 50 µs.
 	loopShare = 2 * time.Millisecond
-	// The second is woken from secondLoopWork, or too little of the round is left for its sync and chores.
-	// Beneath loopShare that costs a tenth more CPU, and takes 5 ms off writes' p99 (journal/threads-and-cost.md).
-	secondLoopWork = loopShare / 3
 	// Turns of up to lightTurns in all are one job, and share the taking of each connection's lock.
 	lightTurns = 500 * time.Microsecond
 	// After lullRounds with nothing to do, a round is unlikely to have a successor worth sleeping for.
@@ -221,18 +218,10 @@ func (l *loop) listTurns() {
 		}
 	}
 	l.chores = slices.DeleteFunc(l.chores, func(w *worker) bool { return w.listed })
-	l.wakeLoops(min(furtherLoops(work), len(l.turns)-1))
+	l.wakeLoops(min(int(work/loopShare), len(l.turns)-1))
 	if l.turning == 0 {
 		l.endRound()
 	}
-}
-
-// furtherLoops is how many loops should join the one that has found so much work in a round.
-func furtherLoops(work time.Duration) int {
-	if work < secondLoopWork {
-		return 0
-	}
-	return max(int(work/loopShare), 1)
 }
 
 // giveTurns gives one worker its turn, or several if they have little to do.

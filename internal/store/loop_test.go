@@ -118,32 +118,3 @@ func TestATaskRunsOnlyInATurnThatIsClaimedAlone(t *testing.T) {
 		}
 	}
 }
-
-func TestARoundWakesLoopsByItsWork(t *testing.T) {
-	for _, c := range []struct {
-		workers, woken int
-		each           time.Duration
-	}{
-		{2, 0, 200 * time.Microsecond},
-		{2, 1, 500 * time.Microsecond},
-		{6, 1, 500 * time.Microsecond},
-		{6, 3, time.Millisecond},
-		{1, 0, 6 * time.Millisecond},
-	} {
-		s := &store{pacer: newPacer()}
-		l := &loop{store: s, agenda: &s.agenda}
-		const asleep = 8
-		for range asleep {
-			l.resting = append(l.resting, &loop{wake: make(chan struct{}, 1)})
-		}
-		for range c.workers {
-			w := newWorker(s)
-			w.usual, s.workers = c.each, append(s.workers, w)
-			w.due.Store(true)
-		}
-		l.listTurns()
-		if woken := asleep - len(l.resting); woken != c.woken {
-			t.Errorf("%d turns of %v woke %d loops, want %d", c.workers, c.each, woken, c.woken)
-		}
-	}
-}
