@@ -108,3 +108,19 @@ The next guess is the link: the leader reads all of the log, and here it shared 
 ## The confirmed code
 
 **The questions, written before the run:** does the backup now keep up at a million requests a second, on real links? And after a restart of every node, does the plan pass, or do [overtaxed stores](overtaxed-stores.md) hand over their cells? Only the whole plan has that rate, and several stores in a site.
+
+**Both runs of f459698f met every aim of the plan,** and passed the check on 122 million attempts. [The results](../docs/results.md#the-full-size-runs) have the figures.
+
+| | First | Second |
+|---|---|---|
+| Before the load | The leader had read the archive | Every node was killed and started, about 50 s before |
+| The most that other tenants took of a store's host; its % busy | 49%; 82 | 39%; 75 |
+| Cells moved as `uneven` in the 30 steady seconds | 20 | 28 |
+| Replies a second of the two fullest stores then, where the mean is 40,000 | 26,000; 36,000 | 27,000; 19,000 |
+| The backup's median age in each phase, and its most, s | 3, 3, 3; 8 | 18, 7, 17; **41** |
+
+- The first run's stores were nearly as crowded as those that had failed five million attempts. This time the fullest gave up cells before the loss, and none refused a request. The old code did not run beside it.
+- **A new leader reads the whole archive again,** and the backup was stale twice meanwhile. Six minutes later that reading had not ended, and one download had timed out. The failover in its midst took 0.52 s.
+- The archive was one SeaweedFS gateway with five machines' disks, and **no delay was added on the way to it.** So the long link was tested only [on one machine](backup-reading.md).
+- Its first machine lost 45% of its time to other tenants. Uploads timed out, and `backup start` failed and said so. With another machine's address, the same archive went on.
+- **The first reading took 355 s,** about 135 MB/s, where one machine had suggested 74 to 250 s. We did not find whether the storage or the leader's window was the limit. The archive was read whole and found sound, but not restored.

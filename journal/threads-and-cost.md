@@ -82,3 +82,8 @@ The parent's second run had p99s of 30 and 57 ms, and at 280,000/s an outage of 
 
 So over all sittings the earlier loop met both bounds in five quiet runs of five, and the old rule in one of seven. That one was also the old rule's cheapest, and we take it for a fast moment of the host.
 If it was not, the change costs 6 to 8 µs and not 2.5.
+
+### Taken back
+
+In the confirming runs, stores at 150,000/s over HTTP/2 took 30 to 32 µs a request with 16540edd. On a quiet host they took 23 without it, and 810e24b3's took 23 too. So the price was the higher one, and 6e4cd2cc reverts it.
+Three milliseconds of p99 in a lab, on a write that takes 230 between real sites, are not worth a third more of the stores' CPU. We had chosen on the lower estimate, although the one run against the parent already said otherwise.
