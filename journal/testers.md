@@ -136,3 +136,49 @@ A lead that nobody followed: with 8 MiB of memory, a backup and full cores, an e
 The same callers made 35,600 attempts for 50,400, and 41,500 for 51,300. The backup's age reached 132 s for 75, and 59 s for 43. Other work shared the cores. With the default memory, one pair made 172,000 for 179,400, and neither backup was over 4 s old.
 
 Not tried: TLS, S3, power loss, clocks, upgrades, forces, and packs at their true age.
+
+## Overtaxed stores, stretched turns and the leader's reading
+
+One tester read each change to the product from 42abda16 to 6e4cd2cc. It made ten runs on f459698f and four on 6e4cd2cc, on seven cores.
+Their **4.7 million recorded attempts showed no lost or repeated write, stale read, second writer or applied refusal.** Thirteen smaller runs on earlier commits showed none either.
+
+It used an earlier tester's checker, and wrote a second for holds, captures, fees, refunds, currencies and statuses. That one searches for an order of each account's requests that the manual allows. Neither shares code with the product.
+They caught 29 doctored records, and a program with the mutants `read-lease`, `router-doubt` and `hold_on_time/early`. One doctored list of holds passed at first, and was made again with a hold that had to be in it.
+**Callers in a closed loop missed the first two mutants,** probably because they are all waiting when a fault strikes. An open loop at each gateway caught both.
+
+| Promises | How | Result |
+|---|---|---|
+| No lost write, one writer, fresh reads, keys, cancels, `If-Match`, epochs, pages, settled transfers | Three and five sites, routers of sites and hosts or none, HTTP/1.1, HTTP/2, TLS and regions. Kills, pauses, partitions, moves, evacuations, an old and an empty disk, and 14 steps of wall clocks in a patched build | Held |
+| The rules for payments | 431,000 of the attempts, by four callers on each three accounts | Held |
+| Writes within 30 s | 44 timed reopenings, after lost sites, lasting partitions and their ends | At most 5.8 s |
+| A 429 is never applied | 37,000 of them in one run, with all stores on one core beside a load of 50,000 requests/s | Held |
+| A handover loses nothing | Five CPU quotas on stores, among lost sites | Held. Few cells moved as overtaxed, and most as slow |
+| A force keeps what the running stores hold | 42 cells, after their pair was killed and one of it came back | Held |
+| A cut is consistent, and has the writes of its stated times. A feed has every row, and a restore every ledger, key and hold | Eleven archives, two of them on S3, each exported at four cuts, followed, restored and compared | Held |
+
+**Finds**
+
+- With two links of one site partitioned, [transfers from 26 cells waited for the heal](bugs/transfer-waits-for-a-link.md), though every cell served. Fixed in 3d15cb8c. Under such partitions the slowest credit went from 42 s to 5.5 s.
+- S3 refuses a store whose clock is 50 minutes off, which holds back every cut. The guarantees now name that refusal.
+
+**Tests that were changed**
+
+| Test | Verdict |
+|---|---|
+| `TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe` | Narrower: its callers now declare 1 s. The old form contradicted the test of a bug that was fixed. `TestAFullGatewayServesCallersWhoHangUpUnannouncedAndDialAgain` now has callers who declare nothing, and fails if every connection is let in |
+| The courier's tests in `stream_test.go` | Stricter. Five mutants of d77cecc3's retries and detours each fail one |
+| The simulator's `Logged` (6acdb610) | The same comparison, without the oracle's own random miss |
+| `TestCrowdedHostsMakeRoomBeforeASiteIsLost` | Stricter: its hosts have less CPU. The old form passes too |
+| `TestAPreloadThatMissesAtAnyReadLeavesTheMachineAsItWas`, `TestPacedReadsWaitTogetherAndWorkInTurnWithRests` | Stricter: more fields, and more threads |
+| `TestPostponement`, `TestCheckOutrunsTheStoresOnSlowStorage` | The same cases and limits |
+
+The gateway's change has a small cost. We sent 3,000 callers, who hang up after 1 s without saying so, to one that can answer 2,000 a second. In three alternate runs of 10 s, 42abda16 answered 1,805, 1,773 and 1,787 a second, and 6e4cd2cc 1,731, 1,622 and 1,775.
+The loss is in the surge's second second, which had 928, 226 and 1,423 answers for about 1,640. Callers who hang up after 0.5 s saw no difference.
+
+**Runs that went wrong**
+
+- On a627d4fa, with two cores shared with other clusters, a cell took no write for 63 s and the backup fell 215 s behind. `status` reported the backup, and the restore was whole. On free cores, f459698f gave that mix 5 s and 11 s.
+- Two runs lost power by shutting down ext4 on loop devices. Other mount namespaces had copied the mounts, so the disks never came back. One run was recovered from its images, passed, and is counted without its holds and refunds. The other was made again with kills.
+- The rig hung at the end of the run with regions. Its record passed, but was not restored.
+
+Only before 3d15cb8c landed: damaged files, and seven sites. Not tried: upgrades, clocks' rates, forces that lose acknowledged writes, changes of sites, named tokens, the limits on holds, streams and pending transfers, and large cells.
