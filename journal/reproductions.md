@@ -1,22 +1,49 @@
 # The testers' reproductions, run again
 
-The scripts that first showed the bugs of lost writes, wrong answers and storage were run at f66ff009 and 9d543324. Each ran once, on two cores, unless it says otherwise.
+A tester who wrote none of the code ran 95 of the scripts that first showed earlier releases' bugs, at f459698f. **None lost a write or got a wrong answer.** 88 passed as written, at their first run.
+Most ran five or six at a time on seven cores, which were 70 to 98% busy. Left out are the [storm's script](surges.md), the rig for recorded histories, and the patches for c6eda86. The upgrade's script ran only with a full stop, since the wire has changed.
 
-**Passed as written:** `old-disk-from-before-restore`, `unsorted-listing-restores-oldest`, `failed-start-shortens-retention`, `feed-folder-rotated`, `standstill-cut-misdated`, `balance-cached-at-edge` behind nginx, `import-formatted-ids`,
-`proxy-404-is-damage`, `kept-state-unchecked` ([after a fix](bugs/kept-state-unchecked.md)), `force-tail`, `standby-fault-at-failover`, `unreadable-spare`, `verify-hangs-on-stall`, `verify-skips-spare`, and `k14`, whose longest wait was 15 s against 30.
+The README's `demo` and its `curl` example also passed from a fresh clone. So did the [upgrades](upgrade.md#again-at-f459698f), and the release archive, installed under private mounts. There was no systemd, so each unit's own commands were run as its user.
 
-**Outdated by segments,** and so shown another way:
+## Missed
+
+`known-20` fails as expected: an [early SIGHUP](bugs/early-hangup.md) ended 4 of 21 nodes.
+
+### k15
+
+Five stores share a core with nine busy loops, behind routers. Callers offer 55% of each run's own capacity, hang up after 0.5 s, and retry at once. A fourfold surge lasts 8 s. The programs alternated on six quiet cores.
+
+| | f459698f | 37f6551 | Aim |
+|---|---|---|---|
+| Capacity, thousands a second | 16.0, 17.9, 16.0 | 13.8, 11.8, 11.4 | |
+| What callers got in the storm | 8.9, 10.0, 11.2 | 7.7, 6.7, 6.6 | |
+| As a share of what the stores served | **56, 61, 67%** | 74, 76, 74% | 75% |
+| Thousands of failures, from 3 to 15 s after the surge | **273, 302, 223** | 330, 208, 32 | 2 s of the load: 13 to 20 |
+
+**In all three runs the storm lasted to the end,** 15 s after the surge. That is the [known issue](slow-recovery.md). A first run, on cores shared with other work, missed narrowly, with 74.7% and 23,000.
+
+We had guessed that the generator was starved. That was wrong: in the two runs that were watched, its cores were at most 62% busy. The gateways believed that they had a caller for 95 to 100% of the answers, so probably those come just after the hang-up.
+
+### A failed write-back
+
+`failed-write-back` has no verdict of its own. Its store should restart once the disk works again. **In 4 of 9 runs it could not read its log,** said so, and waited while the others served its cells. After a remount it started, and found no damage. 37f6551 did that in none of 7.
+
+The error is ext4's. With no store at all, a failed write of 8 kB within a file left it readable. One of 240 kB that lengthened it gave EIO once its pages were dropped, which both programs [do at a start](storage-faults.md#the-page-cache).
+Where we looked, a waiting store's log had grown from about 139 kB to 295 or more, and 37f6551's never had. So the first write to fail is now often a larger one. Why was not traced.
+Nothing was changed but the runbook, which now says to remount.
+
+## Outdated, and shown another way
 
 | Script | As written | Changed to | Result |
 |---|---|---|---|
+| `standstill-cut-misdated` | Cannot tell: it takes a cut that vouches for a time within 0.5 s of the deposit for one from before the pause | Tell that by the cut's other time | Right in three runs: the deposit is dated 0.3 to 1.0 s after what the cut vouches for |
 | `stops-compacting` | Fails: it counts segments as tables, and expects a compaction at five | Count hot tables, and flush twice as many times | No copy ends with over 8 |
-| `short-table` | Cannot tell: the hot table is now tiny, and is compacted away with no error, probably from the cache | 30 times the accounts | The copy is set aside and refilled, the store runs on, and `verify --all` is sound |
-| `restarts` | Not run: it looks for history among the snapshots | Look among the segments, for one that is begun twice | The refill kept its 268 MiB, and the backup began no segment again |
+| `short-table` | Cannot tell: the table is compacted away with no error, probably from the cache | 30 times the accounts, which alone did not suffice, and `--memory-mib 8` | The copy is set aside and refilled, the store runs on, and `verify --all` is sound |
+| `restarts` | Cannot tell: it looks for history among the snapshots | Look among the segments, for one that is begun twice | The refill kept all that it had in three runs. **The backup failed in the first,** and passed in two |
 
-**Missed:**
+In that run of `restarts`, on full cores, two of five segments were begun again after the move, so 518 MiB went up for 363. Only whole segments are reused, and a store works on for 3 s after its last order. So our guess is that both homes uploaded those two. The other runs had cores to spare.
 
-- **`aged`.** With fifty times the history, `local_again` and `first_backup` take 1.00 times as long, given the script's floors. `three_copies` took 0.98 and 1.92 times, and at 49890310 1.67 and 1.88, against 1.3.
-  The fetch begins after 4 to 7 s at either size. The large cell's 360 MiB or more then took 10 to 13 s in the three slow runs, with both ends and the whole lab on two cores.
-  An empty disk must receive every byte, and copying starts at 1 MiB/s, so the ratio measures the machine's rate against the script's floor of 10 s.
-- **`k15`.** Callers got 70% of what the stores served, against 75%, and 57,826 attempts failed over 3 s after the surge. The waste that it first showed is gone: the gateways still had a caller for 99.7%.
-  Four of its six cores, the generator's among them, were shared with other work, so a starved generator is our guess. It needs a run on quiet cores.
+## A narrow pass
+
+With fifty times the history, `aged` took 1.00 times as long for `local_again` and `first_backup`, given its floors, and 1.26 for `three_copies`, against 1.3. On two cores, earlier commits took from 0.98 to 1.92 for the last.
+An empty disk must receive every byte, and copying starts at 1 MiB/s, so that ratio measures the machine's rate against the script's floor of 10 s.

@@ -18,6 +18,26 @@ Three steps were at fault, and no code:
 - "Take a backup" cannot be done on c6eda86.
 - Nothing said that the steps of skipped releases still apply, such as `init`.
 
+## Again at f459698f
+
+A tester who wrote none of the code took the steps once for each release, with the release archive's `install.sh`, TLS, and routers where the release had them. Several clusters shared the cores.
+Deposits, withdrawals, declines and transfers, some to a missing account, ran through a store's crash and on through step 5. After the upgrade came more of them, and another crash.
+
+| From | Answered before, and looked up after | Lost or changed | Step 8 took | Cells away after the start |
+|---|---|---|---|---|
+| 37f6551 | 7,208 | 0 | 6 s | 0 |
+| ee73f9b | 6,818 | 0 | 10 s | 0 |
+| c6eda86 | 2,713 | 0 | 33 s, on full cores | 98, probably for the reason above |
+
+| Archive of | Restored as it was left | Continued, and restored with `--at` step 5 | Continued, and restored whole |
+|---|---|---|---|
+| 37f6551 | 6,611 writes | 6,611 | 8,570 |
+| ee73f9b | 6,222 | 6,222 | 8,062 |
+| c6eda86, begun after the upgrade | | | 3,838 |
+
+The first two columns are all that were answered up to 5 s before step 5. None was missing or changed. In each cluster 200 repeats got their first answers, each transfer settled once, and `verify` was sound.
+The old and the new program exported the same rows from the old archive. The continued archive's export equalled the ledgers, and so did a feed that went on from the old program's cursor.
+
 ## The migration at full size
 
 A store of [the lean cluster](lean-cluster.md) has about 51 copies, each of 156,000 accounts and 1.56 million entries. 37f6551 seeded 11 such copies: 37.9 million rows in 1.6 GB, which grew to 2.0.
