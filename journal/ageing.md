@@ -71,9 +71,28 @@ A store had 3.2 GB, nearly all in 30 of its 154 copies. Two labs ran on a quiet 
 
 Only the first column is clean, with 151 and 153 copies whole. The later stores were emptied before the last had its cells back. During a refill the cores were 83 to 87% busy, since all five sites, the proxies and the load share them.
 On three cores of a busy machine, where it made 23 MB/s, samples of the stacks showed three of the four large fetches waiting for the target's own pace. So copying gives way as designed, though whether to late syncs or to a queue was not found.
-An emptied store holds only spares, for which no caller waits. Letting it give way less is the next thing to try.
 
 An earlier attempt made 4 to 25 MB/s. It is void: its load used HTTP/1.1 at three times what one process can send, and steal was 11 to 42%.
+
+### One source at a time
+
+We guessed that an emptied store, with only spares, need not give way. A trace of every store's pace said otherwise. The target's was at its ceiling for half of the time, and it is soon a home again, of the small cells.
+But cells are wanted in the order of their homes, so all four large fetches were mostly from one source. The others stood idle, and each began its turn at 1 MiB/s.
+
+The sources now share eight turns evenly, with windows of half the size (4c04cbb1). These runs had 1.65 GB (`--aged-cells 25`), one refill each, on five cores of a busy machine whose speed drifted. No attempt failed at a surviving site, and every check passed.
+
+| MB/s | 42abda16 | Shared turns | And a pace that rises with the length of the calm (d1db17ac) | And no two halvings in a row |
+|---|---|---|---|---|
+| 25,000 requests/s; cores 52 to 64% busy before | 39 | 53 | 54, 51, 53 | |
+| The same on a slower hour; 51 to 71% | 27 | 25 | 31 | 37, 36 |
+| 10,000 requests/s; 30 to 54% | 52, 39 | 65, 95 | 77, 65 | |
+
+- **100 MB/s at 60% is still missed.** The cores are then about 90% busy, and messages wait over 20 ms about once a second. Each such wait halves the pace once or twice. All five sites and their proxies share those cores; a store on a machine of its own has not been measured.
+- The time runs until the last cell has failed back, which is 3 to 5 s after its copy.
+- The last two columns were not kept. The first is within the noise, and the second gives way less to callers for a gain that two runs cannot show.
+- On two full cores, side by side, 36 and 51 copies came in 40 s with shared turns, against 32 and 28. No attempt failed. The worst second's p99 of writes was 3.6 and 1.5 s, against 2.7 and 2.1.
+- Four labs of 3.2 GB at once overloaded a quiet machine, and most timed out unchecked. The one full round made 16, 28, 38 and 42 MB/s, in the order of the columns.
+- A quarter of the target's CPU is the audit, and as much again is reading sockets and writing files.
 
 ## Three copies of one large cell
 
