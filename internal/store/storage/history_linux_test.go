@@ -93,6 +93,37 @@ func TestATransferWritesAtMost2kBOverItsCopies(t *testing.T) {
 	}
 }
 
+// Reads of files are what a long history adds to a request. The longer one here is over ten times the memory.
+func TestAHistoryAHundredTimesAsLongCostsAFifthMoreAtMost(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `payments and pages took \d+ reads, and then \d+`) {
+		return
+	}
+	const accounts, count = 1560, 1500
+	dir, w := t.TempDir(), newTransfers(accounts, clientKeys)
+	seedState(t, vfs.Default, dir, 1, w.seed)
+	e, err := Open(dir, Options{LogBytes: 32 << 20, MemoryBytes: 1 << 20, Schema: transferSchema})
+	must(t, err)
+	defer e.Close()
+	readsAfter := func(transfers int) uint64 {
+		for w.written < transfers {
+			w.write(t, e, count, count)
+		}
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		return readCalls(t, func() {
+			for i := range accounts {
+				_, err := e.copies[1].Get(append(w.rowsKey('k', i), w.newKey()...))
+				must(t, err)
+				w.readPage(t, &e.copies[1], i, w.versions[i])
+			}
+		})
+	}
+	if young, old := readsAfter(count), readsAfter(100*count); 5*old > 6*young {
+		t.Errorf("payments and pages took %d reads, and then %d", young, old)
+	}
+}
+
 var transferSchema = kv.Schema{AppendOnly: "k", Numbered: "l"}
 
 // transfers makes entries with the shapes and sizes of the wallet's. Two in ten go to busy accounts, by Zipf's law.
@@ -314,7 +345,7 @@ func (w *transfers) measureReads(b *testing.B, c *Copy, dropCaches func()) {
 	}
 }
 
-func (w *transfers) readPage(b *testing.B, c *Copy, i int, next uint64) {
+func (w *transfers) readPage(b testing.TB, c *Copy, i int, next uint64) {
 	for end, began := next-min(next, 20), uint64(0); next > end; {
 		if next == began {
 			b.Fatalf("%s lacks version %d", w.ids[i], next)
@@ -325,7 +356,7 @@ func (w *transfers) readPage(b *testing.B, c *Copy, i int, next uint64) {
 }
 
 // readCalls counts this thread's calls to read files, during some work and in counting them.
-func readCalls(b *testing.B, work func()) uint64 {
+func readCalls(b testing.TB, work func()) uint64 {
 	fs, err := procfs.NewDefaultFS()
 	must(b, err)
 	thread, err := fs.Thread(syscall.Getpid(), syscall.Gettid())
