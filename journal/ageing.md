@@ -105,3 +105,30 @@ The pace takes 4 s to reach its ceiling, and we guessed that this was most of it
 | The pace doubles until it first meets a queue (eae4df9f) | 4.4, 4.0, 5.0 | 8.5, 9.0, 10.1 |
 
 That gain is within the noise, and there was none under load, so it was reverted. The ratios here are 1.00 to 1.02, but [on two cores](reproductions.md) they reach 1.9.
+
+## A store with 8 MiB
+
+[A tester](testers.md) saw such a store return more slowly than on 49890310. Builds with that default each had two cores, a backup and 2,000 requests/s. The cores were full before the store was emptied, and half of a store's CPU went to flushes in both builds: 154 copies share 2 MiB of buffers.
+
+| Side by side; every check passed | 49890310 | f459698f |
+|---|---|---|
+| Copies whole after 70 s | 28, 91, 107 | 28, 70, 37 |
+| Failed attempts at surviving sites | 844, 3,939, 4,908 | 792, 2,309, 1,372 |
+
+So the slower return may be real, and **its cause was not found.** On a busy machine, one pair at 300 requests/s had 145 and 134 copies after 60 s, with no failure. One at 2,000 had 1 failed attempt against **105,914,** on a build with d1db17ac. That was not traced, and did not recur.
+
+## Sizes
+
+These are of f459698f, from `scripts/ageing sizes --seconds 25 --rate 3000 --http2` and from `BenchmarkHistory`, once each.
+
+| Bytes | |
+|---|---|
+| Kept by a copy for a seeded entry | 118 |
+| For a transfer, with keys of 17, 26 and 32 characters | 184, 212, 231 |
+| Written by its three copies; and their padding | 2,558, 2,795, 2,949; 770 |
+| Of that, to real logs, with keys of 17 | 1,049 |
+| Between sites, the request included | 1,132; 1,178 on a slightly earlier build |
+| To the backup's log; its segments added [96 earlier](memory-limit.md), and were not counted again | 160 |
+| A copy's memory for an account and its 9.6 transfers | 110, where the manual allows 124 |
+
+By the code, filters do not quite stop growing at their budget. An index is rewritten only to add a 32nd, so up to 0.2 bytes stay in memory for each transfer.
