@@ -25,6 +25,31 @@ taskset -c 0,1 scripts/ageing soak --dir run --seconds 3600 --rate 700 --probe-e
 - The cores were meant to be half idle, but on this crowded machine a lab at 500 requests/s already took two thirds of them. Steal was under 1%.
 - The report gave an outage of 10.1 s, which was the script's fault: it counted 6 s of deleting files as part of making the fault, and probes came each 4 s. No second's p99 was over 1.7 s.
 
+## A history a hundred times as long
+
+```sh
+taskset -c 0-2 scripts/ageing costs --dir run --entries 26000000 --limit-mib 160 --seconds 30 --probe-every 1s
+```
+
+Six labs of f459698f ran side by side, with under 1% of steal. They shared one disk with each other and with seven more. Every check passed.
+
+| | 260,000 entries | 26 million, ten times the memory | Ratio of medians; the aim is 1.2 |
+|---|---|---|---|
+| Outage, with up to 1 s from the probes | 1.23, 1.22, 1.40 | 1.41, 1.37, 1.51 | 1.15 |
+| Failback, s | 30.5, 29.9, 33.8 | 30.7, 30.2, 30.0 | 0.99 |
+| Largest store, MiB, which Go's limit sets | 119, 118, 113 | 120, 120, 120 | 1.02 |
+| Restart, s, nine each | 0.67 to 1.26 | 1.54 to 3.26 | **1.7** |
+| Stores' CPU for a request, with the probes', µs | 783, 761, 921 | 1,172, 1,188, 1,221 | **1.5** |
+| The median second's p99 of reads, ms | 99, 99, 109 | 199, 189, 199 | **2.0** |
+| Of writes | 199, 199, 297 | 381, 345, 381 | **1.9** |
+| Failed attempts at surviving sites | 0, 0, 0 | **4, 11,** 0 | |
+| Cores busy, % | 73, 71, 83 | 94, 94, 95 | |
+
+**So the aim is missed,** by more than in [the first runs](memory-limit.md#a-history-against-one-a-hundred-times-as-long). Those had another rig, and the old code was not run here, so whether the code got worse is not known. Full cores account for some of the p99.
+
+We suspected the first building of indexes, and ran the six again with five cores each and 70 s of warming. That machine lost 6 to 52% to steal, so its times are void. The long labs failed 6,933 to 23,596 attempts there, against 1 to 67, and all passed the check.
+But CPU was again 1.5 times, and a profile showed no indexing among the large costs. Of the long history's 3.75 s, against 2.23, reads that missed memory took 0.66, lookups in segments 0.32, and the collector 0.64, since the heap is near its limit.
+
 ## The outage of 2.9 s
 
 ```sh
