@@ -48,4 +48,4 @@ Each way to write less took CPU from a worker, time from a page or reach from th
 The next saving with no such cost is the wallet's. An outbox row could name its debit and not repeat it, which is about 40 bytes, but a failover would then read those debits.
 
 A second look found nothing safe either. The deletes of outbox rows that were never flushed could go, but a spare cannot tell which those are. Writing the log in sectors of 512 bytes would end most of the padding, but needs direct I/O on every file system.
-`TestATransferWritesAtMost2kBOverItsCopies` keeps the miss in view, at 2,786 bytes.
+`TestATransferWritesAtMost2kBOverItsCopies` keeps the miss in view, at 2.8 to 2.9 kB.
