@@ -25,6 +25,31 @@ taskset -c 0,1 scripts/ageing soak --dir run --seconds 3600 --rate 700 --probe-e
 - The cores were meant to be half idle, but on this crowded machine a lab at 500 requests/s already took two thirds of them. Steal was under 1%.
 - The report gave an outage of 10.1 s, which was the script's fault: it counted 6 s of deleting files as part of making the fault, and probes came each 4 s. No second's p99 was over 1.7 s.
 
+### Again, with cores to spare
+
+Two things had grown. Filters were still filling their budget, and [each flush leaked a little](bugs/flush-leaks-memory.md). So this hour began with a history that nearly fills that budget.
+
+```sh
+taskset -c 0-5 scripts/ageing soak --dir run --entries 14000000 --seconds 3600 --rate 3500 --limit-mib 320
+```
+
+f459698f ran once, with 640 probes a second, a backup and the same twenty faults. **Memory and p99 were level, and the check passed,** on 14.9 million attempts. `verify --all` found all sound.
+
+| Minutes | 0 to 12 | 12 to 24 | 24 to 36 | 36 to 48 | 48 to 60 |
+|---|---|---|---|---|---|
+| The median second's p99 of reads; of writes, ms | 99; 199 | 99; 199 | 99; 199 | 99; 199 | 99; 199 |
+| The ninth decile's | 104; 199 | 104; 209 | 104; 199 | 104; 199 | 104; 199 |
+| Largest live heap at the end, MiB | 157 | 159 | 160 | 162 | 162 |
+| Accounts and filters, whose budget is 45 | 45 | 45 | 45 | 45 | 45 |
+| Largest store, which Go's limit of 240 bounds | 221 | 217 | 221 | 221 | 221 |
+| Open files | 3,804 | 4,580 | 5,343 | 5,896 | 5,870 |
+| Failed attempts at surviving sites | **28** | 0 | **28** | **24** | 0 |
+
+- The live heap was 138 MiB after three minutes. From the twelfth it rose by 3%, in step with the open files, and stopped with them.
+- **80 pages of history were refused** as overloaded, in nine seconds, none of them near a fault. Several stores refused at once each time. Their disk was shared with other heavy work, so a stall of it is the likely cause. That was not shown.
+- After the first three minutes the cores were 37 to 52% busy, and lost up to 4% to steal. No second's p99 was over 0.9 s.
+- Gateways stayed at 16 MiB. Members had 23 to 33, but for one sample of 78.
+
 ## A history a hundred times as long
 
 ```sh
