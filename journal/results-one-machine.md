@@ -241,3 +241,105 @@ cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 
 
 The aims are no failure and 0.7 s, or 0.5 at 280,000. At 150,000 they are 15 ms for reads, 30 for writes, and half of 37f6551's CPU, or a third over HTTP/2. The generator fell behind wherever requests failed.
 At low rates, [stores cost more than 37f6551's](fixed-costs.md).
+
+## Figures of 810e24b3
+
+A lab and its generator shared 32 AMD EPYC vCPUs, without TLS for callers. 810e24b3 and 37f6551 ran in turn, three times each, and every run passed the check. Stores do not flush in 8 s.
+Other tenants took under 2% of any run. 37f6551's opening sweep raises its reads' p99 and its CPU.
+
+```sh
+cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 150000 --warmup 3s --duration 8s --cut e --cut-for 3s --failback 2s
+```
+
+| Run | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs | Failed at surviving sites |
+|---|---|---|---|---|---|
+| As shown | 0.41, 0.40, 0.43 | **15.5, 15.1**, 14.8 | **33, 32, 33** | **53, 51, 51** | 0 |
+| With `--http2` | 0.42, 0.40, 0.44 | 13, 13, 13 | 27, 29, 27 | **34, 35, 33** | 0 |
+| 37f6551, as shown | 0.52, 0.41, 0.42 | 124, 105, 106 | 90, 38, 41 | 89, 85, 86 | 0 |
+| `--gateways 2 --rate 280000` | 0.44, 0.49, 0.45 | 27, 23, 27 | 60, 50, 55 | 52, 52, 53 | 0 |
+| 37f6551, the same | 2.2, 1.1, 3.4 | 995, 362, 737 | 1,077, 408, 798 | 76, 64, 64 | 18,494, 9,338, 11,371 |
+| `--http2 --rate 600000` | 0.49, 0.49, 0.46 | 26, 29, 26 | 49, 53, 48 | 28, 29, 28 | 0 |
+
+The aims are no failure and 0.7 s, or 0.5 at 280,000. At 150,000 they are 15 ms for reads, 30 for writes, and half of 37f6551's CPU, or a third over HTTP/2. The generator fell behind wherever requests failed, and **delayed 1.2% of the first run at 600,000**.
+At low rates, [stores cost more than 37f6551's](fixed-costs.md).
+
+### Storms on 810e24b3
+
+Five stores and three busy loops share one core. Callers send transfers, try three times, and hang up after 1 s. A surge is three times each run's capacity for 10 s; its figure is the share of capacity served in the worst 5 s.
+The commits alternated, on four eight-core rigs at once, under an outside harness that checks no answers. Other tenants took 14% of 810e24b3's last run, and under 2% of the others. † marks full callers or gateways.
+
+| Case | 810e24b3 | 37f6551 | Aim |
+|---|---|---|---|
+| Capacity, transfers/s | 6,575 to 8,450 | 3,664 to 6,048 | |
+| A surge | **83, 82, 78%** | 13, 18, 37% | 85% |
+| Failures end within, s | 1.1, 0.8, 1.6 | over 6.8 | 3 |
+| Callers of 0.5 s | **66**, 86, **41%**† | 4, 15, 6% | 70% |
+| Through routers | 89, 87, 85% | 8, 12, 54% | 85% |
+| Reference mix, seven loops | 130, 157, 104%† | 67†, 50†, 71%† | 85% |
+| Partition at 75%: load served, worst 5 s | 97, 97, 96% | 97, 89, 23% | 90% |
+| Failures at 80% load | 0 | 0, 185, 49,537 | none |
+| In a burst | 0 | 0, 0, 43,317 | none |
+| In a partition at 60% | 0, **8**, 0 | 0, 99, 117,049 | none |
+
+After 810e24b3's † surges, **failures lasted 5.2 and over 7 s**. [A full router and a full gateways' host](full-routers-and-hosts.md#where-it-stands) **sometimes miss 85%**.
+
+## The runs of 6e4cd2cc
+
+[Results](../docs/results.md#one-large-machine) has the command and the main figures. Each sitting had a fresh machine of 32 AMD EPYC vCPUs, and no run was discarded. "Stolen" is the share of all its cores' time that other tenants took during a run, set-up and check included.
+Every run of `bench` passed its check. Each commit used its own generator and checker.
+
+### First sitting: f459698f, in turn with 37f6551 and d1c83e2
+
+| Requests/s | Commit | Stolen, % | Served in the steady phase, thousands/s | Outage, s | p99 above the floor, ms: reads | Writes | CPU, µs | Failed at surviving sites |
+|---|---|---|---|---|---|---|---|---|
+| 150,000 | f459698f | 23, 3.8, 0.1 | 141, 150, 150 | 0.88, 0.42, 0.40 | 798, 18, 16 | 909, 38, 32 | 75, 67, 61 | 834; 0; 0 |
+| | over HTTP/2 | 7.0, 0.1, 0 | 150 | 0.42, 0.40, 0.40 | 23, 14, 13 | 68, 28, 26 | 50, 44, 40 | 0 |
+| | 37f6551 | 0.9, 0.2, 1.5 | 150 | 0.43, 0.47, 0.51 | 112, 107, 109 | 70, 46, 47 | 91, 79, 86 | 0 |
+| | d1c83e2 | 30, 9.1, 7.6 | 81, 118, 109 | 1.6, 0.92, 0.98 | 10,324; 1,056; 1,905 | 10,428; 1,110; 1,924 | 148, 136, 158 | 958; 7; 10 |
+| 280,000 | f459698f | 18, 0.5, 2.6 | 212, 279, 273 | 8.0, 0.46, 2.3 | 1,239; 39; 381 | 1,440; 77; 514 | 66, 55, 62 | 45,781; 0; 835 |
+| | 37f6551 | 31, 0, 1.5 | 100, 280, 213 | 13, 0.68, 1.0 | 2,650; 213; 946 | 2,899; 224; 1,025 | 113, 58, 82 | 72,981; 40; 24,951 |
+| | d1c83e2 | 27, 13, 1.8 | 93, 160, 161 | 8.0, 6.2, 8.2 or more | 17,022; 15,097; 6,325 | 17,022; 15,097; 6,453 | 147, 92, 120 | 81,920; 99,354; 107,383 |
+| 600,000, HTTP/2 | f459698f | 4.6, 1.7, 2.5 | 593, 597, 594 | 4.8, 0.50, 2.5 | 150, 71, 116 | 250, 136, 207 | 28, 30, 32 | 308,216; 0; 4,264 |
+
+### Second: the code or the host?
+
+f459698f cost a fifth more than 810e24b3 had, while 37f6551 cost the same as before. So these ran in turn, by `cellgate bench --users 200000 --entries 400000 --stores 1 --gateways 1 --warmup 2s --duration 4s --cut none --http2`. The stolen percentage is in brackets.
+
+| | Stores' µs at 150,000/s | Failed at 600,000/s |
+|---|---|---|
+| 810e24b3 | 40.2 (14), 23.0 (0.3), 25.6 (5.3) | 1,312,898 (20); 55,458 (11); 13,333 (11) |
+| f459698f | 31.0 (2.4), 32.4 (6.4), 30.4 (1.6) | 358,864 (13); 11,395 (13); 0 (4.6) |
+| The same without 16540edd | 32.2 (8.2), 29.2 (8.9), 22.6 (2.6) | |
+
+By the quieter runs, 16540edd's earlier second loop cost about 7 µs. [Taking it back](threads-and-cost.md#taken-back) made 6e4cd2cc. Neither commit carries 600,000/s on a crowded host.
+
+### Third: storms
+
+The program was f459698f without 16540edd, which is 6e4cd2cc's code. The last two rows are `BenchmarkStorms`. Its full router is called over HTTP/2, which 37f6551 lacks.
+
+| Case | Stolen, % | From 37f6551 | Failures fell to 2% after, s | Failed later than 3 s |
+|---|---|---|---|---|
+| A surge | 25, 18, 16 | 12, 12, 18 | 0.9, 5.9, 0.6 | 0; 465; 0 |
+| Callers of 0.5 s | 24, 7.8, 13 | 16, 39, 26 | 6.5, 1.7, over 6.8 | 1,046; 14; 2,966 |
+| Through routers | 27, 0.7, 16 | 17, 15, 10 | 0.8, 0.8, 1.0 | 0 |
+| Reference mix | 25, 18, 16 | 12, 13, 18 | 1.1, 5.4, 1.2 | 0; 80,052; 0 |
+| Partition at 75% | 24, 8.8, 12 | 15, 39, 29 | 1.0, 0.9, over 11.9 | 69; 92; 20,122 |
+| Partition at 60%, after 80% load and the burst | 25, 18, 12 | 13, 23, 22 | 0.9, 6.3, 0.7 | 0; 1,405; 0 |
+| Full router | 23, 0.7, 16 | | 0.2, 0.1, 0.1 | 0 |
+| Full host | 29, 0.7, 21 | 18, 26, 15 | 2.0, 1.9, 2.0 | 0; 0; 10 |
+
+The full host's capacity was 8,293 to 11,360 a second, against 37f6551's 4,437 to 5,039. The full router's was 8,807 to 9,653.
+A load is set by a capacity taken seconds before. In the surge of 47% the stores' core had since slowed by 22%, and in the partition that failed 20,122 by 25%. The surges have had no quiet sitting on this code.
+
+### Fourth: the rows of `bench`, and storms beside 42abda16
+
+To tell those failures from a regression, both commits ran at the same moment, on four rigs of eight cores. Other tenants took 1.6% of the first round, and none of the others.
+
+| Failed attempts | 6e4cd2cc | 42abda16 |
+|---|---|---|
+| 80% load, two rigs a round | 123 and 0; 0; 0 | 0 |
+| Partition at 60% | 229, 0, 0 | 119, 0, 11 |
+| Partition at 75% | 139, 54, 13 | 459, 76, 125 |
+| Of those, later than 3 s | 0 | 97, 0, 0 |
+
+That shows no regression. `bench` ran between these rounds, on 6e4cd2cc alone. Its four first runs lost 1.1, 0.1, 2.9 and 1.8%, and the others at most 0.5%. The run at 600,000/s that failed had a normal steady phase, and its cause was not traced.
