@@ -132,6 +132,21 @@ func TestStoppedForceLeavesNoFloorFromAnotherBranch(t *testing.T) {
 	}
 }
 
+// The forced plan has cut the standby's log back to the spare's before it was stopped.
+func TestAMemberThatJoinedAStoppedForceIsNoLogSource(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Marker: mark(4, 10)}
+	kept := mark(6, 15)
+	r = Unforced(isolated(Forced(r, cell.Plan{Source: procC, Home: procC, Standby: procB}, kept), cell.Mark{}))
+	shortened := heard{procB, msg.Report{Epoch: r.Epoch, Complete: true, Last: kept}}
+	if got := LogSources(having(shortened), r); got != nil {
+		t.Errorf("without the home, the log sources are %v", got)
+	}
+	whole := heard{procA, msg.Report{Epoch: r.Epoch, Complete: true, Last: mark(6, 20)}}
+	if got := LogSources(having(shortened, whole), r); !slices.Equal(got, []cell.Proc{procA}) {
+		t.Errorf("the log sources are %v, want only the home, which took no part", got)
+	}
+}
+
 func TestTheStartOfASparesTailIsPartOfTheFloor(t *testing.T) {
 	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
 	old, tail := msg.Report{Epoch: 9, Complete: true, Last: mark(6, 20)}, msg.Report{Epoch: 9, Beneath: mark(6, 25), Last: mark(6, 30)}
