@@ -161,6 +161,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [The tests on two cores](two-cores.md)
 - [Tests that had been loosened](weakened-tests.md)
 - [Which promises have had an independent tester](testers.md)
+- [Seeds, mutants and drills on the confirmed code](confirmation.md)
 - [Failures that were never explained](unexplained.md)
 
 ## Reviews

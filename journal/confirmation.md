@@ -1,0 +1,35 @@
+# Seeds, mutants and drills on the confirmed code
+
+Seeds and mutants ran on f459698f, and drills on 6e4cd2cc. Those differ in one threshold of the store's loop. The [testers' records](testers.md), the [old reproductions](reproductions.md) and the [upgrades](upgrade.md) have their own entries.
+
+## Seeds
+
+`TestSeeds` passed 50,000 fresh seeds, from 91,000,000. The other families ran only their usual seeds.
+
+## Mutants
+
+**All 199 were caught,** the wallet's 29 each by its own rule. But `mutate -seeds 1000` finished only eight in eleven minutes, on a dozen spare cores. It runs every family and every long test for each mutant, to fill both columns of its table.
+So we used its `-overlay`, tried the cheapest tests first, and stopped at the first failure:
+
+| Caught first by | Of the 170 others |
+|---|---|
+| The short tests of the mutant's own package | 130 |
+| The simulator's short tests | 17 |
+| Other packages' tests, long tests, or up to 1,000 seeds | 22 |
+| Only seed 1,358 of `TestForces` | 1, `force-unverifies` |
+
+The first two rows took under five minutes. The last mutant loses a write and would have passed the documented command, so it now has `TestAMemberThatJoinedAStoppedForceIsNoLogSource`.
+
+**The variant `small-limits`, which must pass, does not,** so `mutate` ends with an error. With `-seeds 200`, three tests ran out of their 30 s. Two send a log of 16,000 entries through its window of 4 kB, and fail at 42abda16 too. The third is seed 48 of `TestWrongRows`.
+With twenty times the wait they pass, so they are slow and not stuck. We changed no limit.
+
+## Drills
+
+97 of 98 passed, six at a time on twelve cores. **`concentrator` had 148 requests refused** as overloaded, and passed its check. It runs 50 gateways, so we tried its seed on cores of its own:
+
+| Cores | 42abda16 | 6e4cd2cc |
+|---|---|---|
+| Six | Passed 3 of 3 | Passed 3 of 3 |
+| Two | 0 of 6, with up to 251 failed requests | 0 of 6, with up to 1,322 |
+
+So it needs more than the two cores that were its share, on the old code too.
