@@ -342,4 +342,32 @@ To tell those failures from a regression, both commits ran at the same moment, o
 | Partition at 75% | 139, 54, 13 | 459, 76, 125 |
 | Of those, later than 3 s | 0 | 97, 0, 0 |
 
-That shows no regression. `bench` ran between these rounds, on 6e4cd2cc alone. Its four first runs lost 1.1, 0.1, 2.9 and 1.8%, and the others at most 0.5%. The run at 600,000/s that failed had a normal steady phase, and its cause was not traced.
+At 75% the worst 5 s served 94, 98 and 97% of the load, against 94, 97 and 97%. That shows no regression. `bench` ran between these rounds, on 6e4cd2cc alone. Its four first runs lost 1.1, 0.1, 2.9 and 1.8%, and the others at most 0.5%. The run at 600,000/s that failed had a normal steady phase, and its cause was not traced.
+
+### Fifth: peers, TLS and cores
+
+These ran in turn on 6e4cd2cc, with no older commit. All checks passed; the router's benchmark checks only statuses and cells.
+
+| | Each run | Stolen, % |
+|---|---|---|
+| PostgreSQL 18.6, µs a request | 104, 130, 211 | 0, 0, 0.4 |
+| Its requests/s | 16,623; 13,311; 7,920 | |
+| Cellgate, `peers` at 15,000/s, µs | 122, 118, 183 | 0, 0, 4.1 |
+| 150,000/s with TLS, HTTP/1.1, µs | 64, 52, 101 | 0.3, 0, 22 |
+| The same over HTTP/2 | 35, 32, 57 | 0, 0, 9.8 |
+
+The third run over HTTP/1.1 served only 118,000/s, and **failed 156 requests**. PostgreSQL's cost doubled with next to nothing stolen, so that share does not show all that a host takes. Cellgate is about level with it, and not clearly cheaper.
+
+| Thousands of requests/s | One core | Four | Eight | Stolen, % |
+|---|---|---|---|---|
+| Gateway, HTTP/1.1 | 57.6, 56.3, 38.5 | 159, 178, 145 | | 0, 8.6, 0.4 |
+| Gateway, HTTP/2 | 181, 110, 186 | 487, 212, 445 | | the same |
+| Router | 1,039; 641; 1,095 | 2,309; 1,333; 2,616 | | 0, 3.9, 0 |
+| Store | 107, 76, 115 | 466, 345, 549 | 879, 620, 859 | 0.7, 6.3, 0 |
+
+The router kept only 2.4 to 3.1 of its four cores busy. The gateway kept 3.9, but for the run of 212, in which **47,755 attempts failed**.
+
+- **PostgreSQL** had a synchronous standby, two cores for both, no delay and 16 clients, for 6 s, under an outside harness. Cellgate ran `bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --cut none --workload peers --rate 15000 --warmup 4s --duration 6s`.
+- **TLS** used the second sitting's command, with `--https`.
+- **The gateway** was restarted on its own cores, in a lab with 100,000 users and `--delay-scale 0.1`. Two `cellgate load` processes for each core offered too much, each on 1,000 connections or 5,000 streams. Its successes were counted for 3 s.
+- **The router** ran `BenchmarkCapacity` for 3 s, and **the store** `internal/tools/capacity` for 4 s.
