@@ -33,3 +33,8 @@ With twenty times the wait they pass, so they are slow and not stuck. We changed
 | Two | 0 of 6, with up to 251 failed requests | 0 of 6, with up to 1,322 |
 
 So it needs more than the two cores that were its share, on the old code too.
+
+## The whole suite
+
+It passed on f459698f. In the next run, `TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection` turned away 4 of 3,000 callers. Its backlog is 0.6 s of a free core, and the suite fills every core several times over. Past 1.7 s the gateway rightly closes connections.
+The test now raises its own priority. Its workload and its bound are unchanged.

@@ -371,3 +371,7 @@ The router kept only 2.4 to 3.1 of its four cores busy. The gateway kept 3.9, bu
 - **TLS** used the second sitting's command, with `--https`.
 - **The gateway** was restarted on its own cores, in a lab with 100,000 users and `--delay-scale 0.1`. Two `cellgate load` processes for each core offered too much, each on 1,000 connections or 5,000 streams. Its successes were counted for 3 s.
 - **The router** ran `BenchmarkCapacity` for 3 s, and **the store** `internal/tools/capacity` for 4 s.
+
+### Sixth: in turn with 37f6551
+
+The fourth sitting had no old commit beside it, so the row of 150,000/s ran again, on a quiet host. The manual has these runs. In the fourth it had cost 56, 48 and 50 µs, with p99s of 16, 14 and 14 ms for reads, and 34, 28 and 30 for writes.

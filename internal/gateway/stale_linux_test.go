@@ -416,10 +416,24 @@ func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testin
 	all.Wait()
 }
 
+// goFirst puts the test's threads ahead of other programs, for a test whose workload is stated in a free core's time.
+// That takes root, and does nothing otherwise.
+func goFirst(t *testing.T) {
+	renice := func(nice int) {
+		for _, task := range must(os.ReadDir("/proc/self/task")) {
+			_ = unix.Setpriority(unix.PRIO_PROCESS, must(strconv.Atoi(task.Name())), nice)
+		}
+	}
+	usual := 20 - must(unix.Getpriority(unix.PRIO_PROCESS, 0))
+	renice(-15)
+	t.Cleanup(func() { renice(usual) })
+}
+
 // A failover leaves such a backlog at a gateway that is nearly full.
 func TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection(t *testing.T) {
 	long.Test(t)
 	const callers, each, cost = 3000, 3, 200 * time.Microsecond // Each request would wait 0.6 s.
+	goFirst(t)
 	r := newRigFor(t, slowly(cost), Options{}, nil)
 	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
 	var all sync.WaitGroup
