@@ -38,3 +38,6 @@ So it needs more than the two cores that were its share, on the old code too.
 
 It passed on f459698f. In the next run, `TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection` turned away 4 of 3,000 callers. Its backlog is 0.6 s of a free core, and the suite fills every core several times over. Past 1.7 s the gateway rightly closes connections.
 The test now raises its own priority. Its workload and its bound are unchanged.
+Without root it can still fail on a full machine.
+
+A second reader found that `TestAStormEndsThoughGatewaysAreFullToo` does not require calm before its surge, so it could go on failing after a fix. It needs a control with no surge.

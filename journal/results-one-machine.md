@@ -375,3 +375,5 @@ The router kept only 2.4 to 3.1 of its four cores busy. The gateway kept 3.9, bu
 ### Sixth: in turn with 37f6551
 
 The fourth sitting had no old commit beside it, so the row of 150,000/s ran again, on a quiet host. The manual has these runs. In the fourth it had cost 56, 48 and 50 µs, with p99s of 16, 14 and 14 ms for reads, and 34, 28 and 30 for writes.
+
+The same then ran in turn with d1c83e2, which on a quiet host does carry the rate. Our own runs there cost 55 to 59 µs and missed both bounds on p99, so sittings differ by a seventh with no stolen time.
