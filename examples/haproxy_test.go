@@ -22,21 +22,25 @@ import (
 
 // edge runs the example before one stand-in for all the gateways, until stop is called. Settings override its environment.
 func edge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...string) (base string, stop func()) {
+	address, proxy := startEdge(t, cellMap, gateway, settings...)
+	return "http://" + address, func() { _, _ = proxy.Process.Kill(), proxy.Wait() }
+}
+
+func startEdge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...string) (address string, proxy *exec.Cmd) {
 	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	socket := must(listener.(*net.TCPListener).File())
 	defer socket.Close()
-	proxy := exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
+	proxy = exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
 	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
 	for _, site := range "ABC" {
 		proxy.Env = append(proxy.Env, "GATEWAY_"+string(site)+"="+gateway.Listener.Addr().String())
 	}
 	proxy.Env = append(proxy.Env, settings...)
 	must(proxy, proxy.Start())
-	stop = func() { _, _ = proxy.Process.Kill(), proxy.Wait() }
-	t.Cleanup(stop)
-	return "http://" + listener.Addr().String(), stop
+	t.Cleanup(func() { _ = proxy.Wait() })
+	return listener.Addr().String(), proxy
 }
 
 // emptyMap avoids t.TempDir, which has the test's name in it: HAProxy's socket lies beside the map, and its path may have only 97 bytes.
