@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -91,7 +92,7 @@ func (c *Client) request(ctx context.Context, g *gateway, w call) (*http.Request
 		{"Idempotency-Key", w.key}, {"If-Match", w.ifMatch}, {"Cellgate-Account", w.account}, {"Cellgate-Key", w.pathKey},
 	} {
 		if h[1] != "" {
-			req.Header.Set(h[0], h[1])
+			req.Header.Set(h[0], strings.Trim(h[1], " \t")) // HTTP/2 forbids them there, and net/http trims only in HTTP/1.
 		}
 	}
 	// Have the gateway give up first: its refusal is definite, and our time-out is not.

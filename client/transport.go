@@ -28,6 +28,8 @@ type transport struct {
 	usual, plainHTTP2 *http.Transport
 	// plain has a *plainHost for each host that is reached without TLS.
 	plain sync.Map
+	// queues has a *connQueue for each host that may speak HTTP/2.
+	queues sync.Map
 }
 
 type plainHost struct {
@@ -70,12 +72,12 @@ func newDialer() func(ctx context.Context, network, address string) (net.Conn, e
 // RoundTrip may change the request, which only this package makes.
 func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if req.URL.Scheme != "http" {
-		return t.usual.RoundTrip(req)
+		return t.queueOf(req.URL.Host).roundTrip(t.usual, req)
 	}
 	known, _ := t.plain.LoadOrStore(req.URL.Host, new(plainHost))
 	host := known.(*plainHost)
 	if host.passed.Load() {
-		resp, err := t.plainHTTP2.RoundTrip(req)
+		resp, err := t.queueOf(req.URL.Host).roundTrip(t.plainHTTP2, req)
 		if err != nil && req.Context().Err() == nil {
 			t.plain.CompareAndDelete(req.URL.Host, host) // Another server may have taken the address.
 		}
