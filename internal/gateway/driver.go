@@ -83,7 +83,7 @@ func (d *dispatcher) EndStep(now time.Duration) (answers shard.Sequel) {
 func (d *dispatcher) Renew(now time.Duration, layout route.Layout, net route.Network) {
 	d.endAll(func(x *exchange) *problem { return x.failure })
 	g := d.gateway
-	d.Dispatcher = route.NewDispatcher(now, route.Config{Layout: layout, Network: net, Limits: route.DefaultLimits, Lasting: g.lasting, Inquiry: g.app.Inquiry})
+	d.Dispatcher = route.NewDispatcher(now, route.Config{Layout: layout, Network: net, Limits: route.DefaultLimits, Lasting: g.lasting, Inquiry: g.inquiry})
 }
 
 // endAll answers every request in hand with a problem.
@@ -108,6 +108,11 @@ func (g *gateway) lasting(result []byte) bool {
 	// False is always safe, and spares the dispatcher's other requests.
 	defer node.Survive(g.log, "the application's Final caused a panic", func() {})
 	return g.app.Final(result)
+}
+
+func (g *gateway) inquiry(write []byte) []byte {
+	defer node.Survive(g.log, "the application's Inquiry caused a panic", func() {})
+	return append([]byte{}, g.app.Inquiry(write)...) // Only a panic gives nil.
 }
 
 func (g *gateway) routes() (routes [cell.Count]cell.Route) {

@@ -99,7 +99,7 @@ type Config struct {
 	// not: another attempt may arrive after the account has been opened.
 	Lasting func(result []byte) bool
 	// Inquiry turns a keyed write into one that changes nothing, and whose result
-	// is lasting only if it is the one recorded under the key.
+	// is lasting only if it is the one recorded under the key. It returns nil if it cannot.
 	Inquiry func(write []byte) []byte
 }
 

@@ -37,6 +37,8 @@ type job struct {
 	open    []attempt
 	current attempt
 	verdict *Answer
+	// result is that of an attempt which was served, kept while a newer one may yet give a lasting result.
+	result *Answer
 
 	due time.Duration
 	// since is when the current attempt could first have been served.
@@ -246,6 +248,9 @@ func (d *Dispatcher) conclude(j *job, a Answer) {
 }
 
 func (d *Dispatcher) finish(j *job, a Answer) {
+	if j.result != nil && a.Outcome != Served && a.Outcome != Unknown {
+		a = *j.result // It has been run, so no refusal would be true.
+	}
 	d.cells[j.Cell].waiting--
 	d.stats.Waiting--
 	a.Trace = d.trace(j)
@@ -255,7 +260,7 @@ func (d *Dispatcher) finish(j *job, a Answer) {
 		d.attempts.remove(a.id)
 	}
 	if len(d.spare) < maxSpareJobs {
-		j.Body, j.caller, j.verdict, j.prev, j.next = nil, nil, nil, nil, nil
+		j.Body, j.caller, j.verdict, j.result, j.prev, j.next = nil, nil, nil, nil, nil, nil
 		d.spare = append(d.spare, j)
 	}
 }

@@ -51,3 +51,24 @@ func TestASharedResultThatDoesNotLastIsNotPassedOn(t *testing.T) {
 		t.Errorf("the caller got %+v", a)
 	}
 }
+
+// An application may change something and yet call the result not final, as for a write with no key.
+func TestAWriteThatWasRunIsNeverCalledRefused(t *testing.T) {
+	for _, refusal := range []msg.Status{msg.Overloaded, msg.Unavailable, msg.Behind} {
+		s := newSite()
+		var answers []Answer
+		s.gateway.Submit(s.now, Request{Cell: testCell, Write: true, Timeout: 3 * time.Second}, &testCaller{answer: func(a Answer) { answers = append(answers, a) }})
+		for len(s.arrived) < 2 {
+			s.pass(10 * time.Millisecond)
+		}
+		s.reply(0, msg.Reply{Status: msg.Done, Body: []byte(missing)})
+		for next := 1; len(answers) == 0; s.pass(time.Millisecond) {
+			for ; next < len(s.arrived); next++ {
+				s.reply(next, msg.Reply{Status: refusal})
+			}
+		}
+		if a := answers[0]; a.Outcome != Served || string(a.Body) != missing {
+			t.Errorf("after a result and then %v, the caller got %v %q", refusal, a.Outcome, a.Body)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -117,8 +118,11 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 		}
 		return false
 	})
-	if !j.inFlight() { // Otherwise the newer attempt decides.
+	if !j.inFlight() {
 		d.conclude(j, answer)
+	} else if answer.Outcome == Served { // The newer attempt decides, unless it is refused.
+		answer.Body = bytes.Clone(answer.Body)
+		j.result = new(answer)
 	}
 }
 
