@@ -16,8 +16,8 @@ import (
 
 // carrier is the protocol that a request came by, and that its answer returns by.
 type carrier interface {
-	// Gone reports whether the caller has hung up.
-	Gone() bool
+	// deserted reports whether the caller has hung up. Only whoever has the exchange may ask.
+	deserted() bool
 	// maybeSubmit passes the request on, unless it has lain unread for too long.
 	maybeSubmit(inTurn bool)
 	// fetch starts fetching the memory that send will need.
@@ -151,7 +151,6 @@ func (x *exchange) respond(p *problem) {
 	if p == errFull || a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
 		a.header(headerReady, "false")
 	}
-	x.last = x.last || g.draining.Load()
 	now := time.Now()
 	g.meters.count(x, p, x.took(now))
 	if p != nil || x.took(now) >= g.options.Slow {

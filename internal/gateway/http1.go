@@ -194,7 +194,8 @@ func (*conn) clogged() bool { return false }
 
 // send also lets go of the connection.
 func (c *conn) send(a *answer) {
-	last := c.last
+	// What lies behind a slow request has been held for as long, whether or not anybody has looked for its caller.
+	last := c.last || c.gateway.draining.Load() || time.Since(c.began) >= closeTime && c.deserted()
 	switch {
 	case last:
 		a.header("Connection", "close")

@@ -18,8 +18,6 @@ const (
 	// maxInProgress bounds a connection's requests, with those that have been reset
 	// and that the dispatcher has yet to drop. All streams may be reset and opened again.
 	maxInProgress = 4 * h2.MaxStreams
-	// maxUnreadBytes is how much a caller may leave unread and still be given long answers to reads.
-	maxUnreadBytes = 8 << 20
 	// tendEvery is how often a connection that waits for its caller looks at the time.
 	tendEvery = 100 * time.Millisecond
 	// trimEvery is how long a connection keeps the memory of a burst.
@@ -44,6 +42,7 @@ type multiplex struct {
 	left    bool
 	hearing
 	swamp
+	intake
 
 	// mu is not held while a request is started, since that may answer another.
 	mu      sync.Mutex
@@ -71,6 +70,7 @@ func (c *multiplex) awaitsLocked(p ping) bool { return c.session.Ponged < p.numb
 
 func newMultiplex(g *gateway, socket *eventloop.Conn) *multiplex {
 	c := &multiplex{gateway: g, socket: socket, idleSince: time.Now()}
+	c.greeted = c.idleSince
 	c.session = h2.NewServer(c.openLocked)
 	g.multiplexed.Add(1)
 	return c
@@ -97,6 +97,7 @@ func (c *multiplex) Ready(input io.Reader, inTurn bool) {
 	open = c.tendLocked() && open
 	var err error
 	c.unsent, err = c.socket.Push(c.session.Output())
+	c.trimLocked()
 	kept += c.session.Unsent() + c.session.Unparsed()
 	rest := c.restLocked(kept)
 	c.awake = false
@@ -120,6 +121,7 @@ func (c *multiplex) receiveLocked(input io.Reader) (open bool) {
 		return false
 	}
 	c.judgeInputLocked(n)
+	c.intake = intake{}
 	err = c.session.Receive(buf[:n])
 	c.soundLocked()
 	c.answerRefusedLocked()
@@ -153,9 +155,10 @@ func (c *multiplex) startFinished(inTurn bool) {
 // trip apart, so that no request that was on its way is turned down.
 func (c *multiplex) tendLocked() (open bool) {
 	c.session.ResetBlocked(c.now.Add(-transferTimeout))
-	if c.session.Swollen() && c.now.Sub(c.trimmed) >= trimEvery {
-		c.session.Trim()
-		c.trimmed, c.finished, c.unfinished = c.now, nil, slices.Clone(c.unfinished)
+	if since := c.session.ArrivingSince(); !since.IsZero() && c.now.Sub(since) >= transferTimeout {
+		// No reset could come either, so its open streams may have been given up.
+		c.session.GoAway()
+		return false
 	}
 	idle := c.inProgress == 0 && c.now.Sub(c.idleSince) >= c.gateway.options.Idle
 	switch {

@@ -256,6 +256,42 @@ func TestSlowStreamsAreEnded(t *testing.T) {
 	eventually(t, "the caller who does not read is closed", func() bool { return r.clients.Conns() == 1 })
 }
 
+func TestHeadersCountInARequestsTimeToArrive(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	r := newRig(t, Options{})
+	torn, continued, slow := r.dialHTTP2(t).sync(), r.dialHTTP2(t).sync(), r.dialHTTP2(t).sync()
+	torn.pay(time.Minute)
+	must(torn.Write(torn.out.Next(20)))
+	torn.out.Reset()
+	_ = continued.WriteHeaders(http2.HeadersFrameParam{StreamID: 1})
+	continued.flush()
+	id := slow.open(deposit, false, "idempotency-key: k")
+	must(slow.Write(slow.out.Next(20)))
+	time.Sleep(transferTimeout * 6 / 10)
+	slow.flush()
+	time.Sleep(transferTimeout * 6 / 10)
+	slow.wants(slow.body(id, true, five), "408")
+	torn.ends("NO_ERROR 0")
+	continued.ends("NO_ERROR 0")
+}
+
+// Java's client fails every stream that it has open when any GOAWAY comes.
+func TestADrainingGatewayLeavesCallersTimeToGoBeforeAnyGoAway(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	r := newRig(t, Options{Drain: 5 * time.Second})
+	c := r.dialHTTP2(t).sync()
+	r.stop()
+	eventually(t, "it drains", r.draining.Load)
+	c.wants(c.open("GET /readyz", true), "503")
+	c.wants(c.pay(time.Minute), "404")
+	if c.sync().goAways != nil {
+		t.Errorf("it sent %q as the drain began", c.goAways)
+	}
+	c.ends("NO_ERROR 2147483647, NO_ERROR 3")
+}
+
 func TestAnIdleConnectionIsToldBeforeItIsClosed(t *testing.T) {
 	long.Test(t)
 	const idle = 200 * time.Millisecond

@@ -159,7 +159,7 @@ func (d *dispatcher) sweepPages(now time.Duration, lane *pageLane, refusal route
 		switch {
 		case d.pages.laneOf(c.request.Cell) != lane:
 			d.pages.push(now, c)
-		case now >= admission.Deadline(at, patience) || now-at >= admission.LongWait && c.Gone():
+		case now >= admission.Deadline(at, patience) || now-at >= admission.LongWait && c.deserted():
 			d.queue(ending{exchange: c, answer: route.Answer{Outcome: refusal}})
 		default:
 			return false

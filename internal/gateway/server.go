@@ -50,8 +50,9 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 func (g *gateway) serve(ctx context.Context) {
 	open, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() {
-		// From here each answer says "Connection: close". A busy client thus leaves
-		// of its own accord, and cannot have a request cut off by the stop.
+		// From here each HTTP/1 answer says "Connection: close". A busy client thus leaves
+		// of its own accord, and cannot have a request cut off by the stop. HTTP/2's GOAWAY waits for
+		// the stop, since it loses no request then, and Java's client fails all that it has open at one.
 		g.draining.Store(true)
 		g.log.Info("draining", "for", g.options.Drain.String())
 		time.AfterFunc(g.options.Drain, stop)

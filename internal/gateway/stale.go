@@ -10,6 +10,14 @@ const (
 	closeTime = 500 * time.Millisecond
 )
 
+// deserted is asked once a request has waited. A caller who is then found to have closed has
+// also given up whatever it sent behind that request, so the connection takes no more.
+func (c *conn) deserted() bool {
+	gone := c.Conn.Gone()
+	c.last = c.last || gone
+	return gone
+}
+
 // freshness says whether a request that has just been read is still wanted.
 type freshness uint8
 
@@ -33,7 +41,7 @@ func (c *conn) freshness() freshness {
 	c.arrived = c.arrived.Add(-a.Waited)
 	c.driver.lastWait.Store(int64(a.Waited))
 	switch atMost := a.Waited + a.HeldBack; {
-	case (behind || atMost >= staleAfter) && c.Gone():
+	case (behind || atMost >= staleAfter) && c.deserted():
 		return stale
 	case behind && c.shed(a.Waited):
 		return overdue
@@ -53,7 +61,7 @@ func (c *conn) freshness() freshness {
 
 func (c *conn) awaitClose() {
 	time.Sleep(closeTime)
-	if c.Gone() {
+	if c.deserted() {
 		c.refuseStale()
 	} else {
 		c.submit(false)

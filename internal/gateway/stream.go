@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,9 +18,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/internal/transport/h2"
 )
-
-// streamBytes is about what a stream's structures take while its request arrives.
-const streamBytes = 2 << 10
 
 // stream carries one request of an HTTP/2 connection. The session calls it under multiplex.mu.
 type stream struct {
@@ -43,6 +42,8 @@ type incoming struct {
 	method, text, body []byte
 	// length is the Content-Length, or -1.
 	length int64
+	// counted is what it has added to intake.grown.
+	counted int
 }
 
 var (
@@ -52,7 +53,7 @@ var (
 
 func (c *multiplex) openLocked(id uint32) h2.Receiver {
 	c.opened++
-	if c.swamped || c.inProgress >= maxInProgress {
+	if c.swamped || c.inProgress >= maxInProgress || c.hasHadItsShare() {
 		return c.refuse(id)
 	}
 	s := streams.Get().(*stream)
@@ -60,13 +61,12 @@ func (c *multiplex) openLocked(id uint32) h2.Receiver {
 	s.gateway, s.socket, s.carrier = c.gateway, c.socket, s
 	s.gone.Store(false)
 	s.entry = c.session.EntryOf(id)
-	s.begin(c.now)
+	s.begin(cmp.Or(c.session.ArrivingSince(), c.now))
 	c.inProgress++
 	return s
 }
 
-// Gone implements route.Caller.
-func (s *stream) Gone() bool { return s.gone.Load() || s.request.Write && s.conn.deaf() }
+func (s *stream) deserted() bool { return s.gone.Load() || s.request.Write && s.conn.deaf() }
 
 // Reset implements h2.Receiver.
 func (s *stream) Reset(http2.ErrCode) {
@@ -89,6 +89,10 @@ func (s *stream) finish(refusal *problem) {
 	}
 	in := s.in
 	s.whole, s.in, s.reading = true, nil, s.conn.now.Sub(s.began)
+	s.conn.grown -= in.counted
+	if refusal == nil && s.reading >= transferTimeout {
+		refusal = errSlow
+	}
 	if refusal == nil && !s.gone.Load() {
 		in.request.text = in.body
 		refusal = s.safely(func() *problem { return s.accept(in.request, in.method) })
@@ -108,11 +112,14 @@ func (s *stream) Headers(fields []hpack.HeaderField, end bool) {
 	}
 	method, target, ordinary := requestLine(fields)
 	s.head = method == http.MethodHead
-	if lineBytes(fields) > maxHeaderBytes {
+	size := lineBytes(fields)
+	if size > maxHeaderBytes {
 		s.finish(errLongHeader)
 		return
 	}
+	s.conn.expanded += size
 	in := s.in
+	in.text = slices.Grow(in.text, size) // The request would keep each array that the text outgrew.
 	in.method, in.length = in.keep(method), -1
 	in.request = newRequest(s.gateway.api, in.keep(target), nil)
 	wellFormed, expects, p := s.sortHeaders(ordinary)
@@ -130,7 +137,8 @@ func (s *stream) Headers(fields []hpack.HeaderField, end bool) {
 	case end:
 		s.Data(nil, true)
 	default:
-		s.conn.unfinished = append(s.conn.unfinished, s)
+		in.counted = s.keptBytes()
+		s.conn.unfinished, s.conn.grown = append(s.conn.unfinished, s), s.conn.grown+in.counted
 		if expects {
 			s.conn.session.Recurring(":status", "100")
 			s.conn.session.SendInterim(s.id)
@@ -263,11 +271,6 @@ func (s *stream) Data(p []byte, end bool) {
 	}
 }
 
-// keptBytes leaves out what a large request has room of its own for.
-func (s *stream) keptBytes() int {
-	return streamBytes + cap(s.in.text) + min(cap(s.in.body), largeRequestBytes)
-}
-
 // start answers a request that has been checked, or has it run.
 func (s *stream) start(inTurn bool) {
 	if !s.gone.Load() {
@@ -289,13 +292,6 @@ func (in *incoming) release() {
 }
 
 func (s *stream) fetch() { prefetch.Value(s.entry) }
-
-func (s *stream) clogged() bool {
-	c := s.conn
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.unsent+c.session.Unsent() > maxUnreadBytes
-}
 
 // send leaves the answer for the connection's next write. A stream that has gone needs none.
 func (s *stream) send(a *answer) {

@@ -84,6 +84,9 @@ func (d *dispatcher) hand(now time.Duration, x *exchange, request route.Request)
 
 func (d *dispatcher) owing() int { return len(d.owed) - len(d.vacant) }
 
+// Gone implements route.Caller. After a panic, the dispatcher may ask about a request that has been answered.
+func (x *exchange) Gone() bool { return x.place == 0 || x.deserted() }
+
 // Answer implements route.Caller.
 func (x *exchange) Answer(a route.Answer) { x.driver.core.end(ending{exchange: x, answer: a}) }
 

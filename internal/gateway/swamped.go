@@ -34,6 +34,9 @@ type swamp struct {
 	// sounding comes back behind the queue, and queued says that the queue has been too long since it was last short.
 	sounding ping
 	queued   bool
+	// path is the part of a round trip that is no queue: the shortest seen, from that of the settings sent at greeted.
+	path    time.Duration
+	greeted time.Time
 	// hungUp is when a caller last did.
 	hungUp time.Time
 }
@@ -45,7 +48,7 @@ type refusedStream struct {
 
 // judgeInputLocked comes before a read of so many bytes is parsed.
 func (c *multiplex) judgeInputLocked(bytes int) {
-	tooLong := c.awaitsLocked(c.sounding) && c.now.Sub(c.sounding.at) >= c.longestQueue()
+	tooLong := c.awaitsLocked(c.sounding) && c.soundedQueue() >= c.longestQueue()
 	c.queued = c.opened >= crowd && bytes >= crowdBytes && (c.queued || tooLong)
 	d := driverOf(c.socket)
 	late := d.Loop.Behind() && (d.sought() || bytes >= crowdBytes) && (c.waited >= staleAfter || c.hasty() && c.socket.TurnTime() >= hastyTurn)
@@ -54,6 +57,8 @@ func (c *multiplex) judgeInputLocked(bytes int) {
 		c.hungUp = c.now // They would, but for the refusals.
 	}
 }
+
+func (c *multiplex) soundedQueue() time.Duration { return c.now.Sub(c.sounding.at) - c.path }
 
 func (c *multiplex) hasty() bool { return c.now.Sub(c.hungUp) < hastyFor }
 
@@ -67,8 +72,15 @@ func (c *multiplex) longestQueue() time.Duration {
 // soundLocked follows the parsing.
 func (c *multiplex) soundLocked() {
 	driverOf(c.socket).readNow.Add(int32(c.opened))
-	if c.opened >= crowd && !c.awaitsLocked(c.sounding) {
-		c.queued = c.queued && c.now.Sub(c.sounding.at) >= c.longestQueue()/4
+	if c.path == 0 && c.session.Acknowledged {
+		c.path = c.now.Sub(c.greeted)
+	}
+	if c.awaitsLocked(c.sounding) {
+		return
+	}
+	c.path = min(c.path, c.now.Sub(c.sounding.at))
+	if c.opened >= crowd {
+		c.queued = c.queued && c.soundedQueue() >= c.longestQueue()/4
 		c.sounding = c.pingLocked()
 	}
 }

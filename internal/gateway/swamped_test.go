@@ -61,3 +61,24 @@ func TestAGatewayThatIsBehindRefusesNoLoneCaller(t *testing.T) {
 		t.Skip("the loop never fell behind")
 	}
 }
+
+func TestTheWayToADistantCallerIsNoQueue(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 10 * hastyQueue
+	c := newRig(t, Options{}).dialHTTP2(t)
+	_ = c.WriteWindowUpdate(0, 1<<30)
+	c.sync().mute = true
+	time.Sleep(roundTrip)
+	_ = c.WriteSettingsAck()
+	c.reset(c.open(deposit, false))
+	for range 2 {
+		first := c.last + 2
+		for range crowd {
+			c.open(fmt.Sprint("GET /v1/accounts/", c.last), true)
+		}
+		for id := first; id <= c.last; id += 2 {
+			c.wants(id, "404")
+		}
+		time.Sleep(hastyQueue)
+	}
+}

@@ -21,7 +21,7 @@ const lingerTimeout = time.Second
 // error, and resumes where it was.
 var ErrWouldBlock error = unix.EAGAIN
 
-// Conn is one connection. Only Gone, Unheard and Nudge may be called without holding it.
+// Conn is one connection. Only Unheard, Nudge and ShortOfMemory may be called without holding it.
 type Conn struct {
 	server *Server
 	// loop changes only at rest, to follow a later deal than dealt. Guarded by mu, unless the connection is held.
@@ -42,6 +42,7 @@ type Conn struct {
 	transfers
 	history
 	duplex
+	share share
 
 	mu sync.Mutex
 	// resting says that nobody holds the connection.
@@ -63,7 +64,7 @@ type Conn struct {
 
 func (s *Server) openConn(fd int, surplus bool) {
 	c := &Conn{server: s, loop: s.first, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: s.now()}
-	c.empty = s.first.absence.doorEmpty
+	c.empty, c.share.fd = s.first.absence.doorEmpty, fd
 	c.established = s.cfg.TLS == nil && !s.Behind() && !s.narrow()
 	c.timer = time.AfterFunc(never, c.review)
 	c.handler = s.cfg.Open(c)
@@ -79,13 +80,6 @@ func (c *Conn) Worker() Worker { return c.loop.worker }
 // only to be told that and closed.
 func (c *Conn) Surplus() bool { return c.surplus }
 
-// Gone reports whether the peer has hung up. It asks the kernel, since the loop may be far behind.
-func (c *Conn) Gone() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.closed || poll.HungUp(c.fd)
-}
-
 // Go runs f in a goroutine, for which Loop.Run waits.
 func (c *Conn) Go(f func()) { c.server.borrowed.Go(f) }
 
@@ -98,7 +92,7 @@ func (c *Conn) Read(p []byte) (n int, err error) {
 		return n, err
 	}
 	// TLS gives one record at a time, and keeps the rest where no poller sees it.
-	for more := true; more; more = err == nil && n < len(p) && !c.Patient() {
+	for n = c.takeAhead(p); err == nil && n < len(p) && (n == 0 || !c.Patient()); {
 		var got int
 		got, err = c.tls.Read(p[n:])
 		n += got

@@ -24,9 +24,8 @@ type duplex struct {
 	wakeAt                    time.Duration
 	// heard is the absence clock's reading at the last call of Neglect.
 	heard atomic.Int64
-	// kept is what it counts for among the stalled connections, until unstall is called.
-	kept    int
-	unstall func()
+	// handlerKeeps is the bytes that it gave to Listen.
+	handlerKeeps int
 }
 
 // Protocol is the one that the TLS handshake chose. secure is false without TLS.
@@ -91,7 +90,8 @@ func (c *Conn) Push(p []byte) (unsent int, err error) {
 // loop stops, or at the latest after a time. kept is the bytes that the handler holds because
 // the peer is slow. They count like unsent ones.
 func (c *Conn) Listen(kept int, atLatest time.Duration) {
-	c.keep(kept + cap(c.unsent))
+	c.handlerKeeps = kept
+	c.account()
 	want := poll.Readable
 	if len(c.unsent) > 0 {
 		want |= poll.Writable
@@ -111,19 +111,6 @@ func (c *Conn) Listen(kept int, atLatest time.Duration) {
 	}
 	c.listening, c.resting, c.restedIn = true, true, c.loop.absence.looks.Load()
 	c.followDealLocked()
-}
-
-func (c *Conn) keep(bytes int) {
-	if bytes == c.kept {
-		return
-	}
-	if c.kept > 0 {
-		c.unstall()
-	}
-	c.kept = bytes
-	if bytes > 0 {
-		c.unstall = c.server.beginStall(c.fd, bytes)
-	}
 }
 
 // Nudge has the handler called by the end of the loop's next turn. It may be called without holding the connection.

@@ -80,7 +80,7 @@ func (c *Conn) endDoubt() {
 
 // BeginRequest says that a request begins at the first of the bytes that the handler has read and not used.
 func (c *Conn) BeginRequest(unused int) {
-	for len(c.marks) > 0 && c.marks[0].text <= c.textRead-int64(unused) {
+	for len(c.marks) > 0 && c.marks[0].text <= c.textRead-int64(unused+len(c.ahead)) {
 		c.heldBack += c.marks[0].heldBack
 		c.since, c.marks = max(c.since, c.marks[0].absent), c.marks[1:]
 		c.empty = max(c.empty, c.since)

@@ -108,8 +108,8 @@ type Server struct {
 
 	mu sync.Mutex
 	// lobby has the connections that wait to be let in, oldest first.
-	lobby   list.List
-	stalled stalled
+	lobby  list.List
+	budget budget
 }
 
 // New takes over a listener, which is nil if the loops are only for the owner's sockets.

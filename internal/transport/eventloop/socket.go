@@ -23,8 +23,11 @@ type transfers struct {
 	// abandon ends it sooner.
 	deadline time.Duration
 	abandon  <-chan struct{}
-	// unsent is what the socket had no room for.
-	unsent []byte
+	// unsent is what the socket had no room for. It is the end of an array of unsentArray bytes.
+	unsent      []byte
+	unsentArray int
+	// ahead is the input that Gone has read, and Read has not.
+	ahead []byte
 	// broken is why a write failed.
 	broken error
 }
@@ -65,9 +68,8 @@ func (c *Conn) await(want poll.Interest) error {
 
 // flush waits until nothing is unsent, or the connection is broken.
 func (c *Conn) flush() {
-	if len(c.unsent) > 0 {
-		defer c.server.beginStall(c.fd, cap(c.unsent))()
-	}
+	c.account()
+	defer c.account()
 	for len(c.unsent) > 0 && c.broken == nil {
 		c.broken = c.await(poll.Writable)
 		if c.broken == nil {
@@ -99,7 +101,10 @@ func (s socket) Write(p []byte) (int, error) {
 	if c.broken != nil {
 		return 0, c.broken
 	}
-	c.unsent = append(c.unsent, rest...)
+	before := cap(c.unsent)
+	if c.unsent = append(c.unsent, rest...); cap(c.unsent) != before {
+		c.unsentArray = cap(c.unsent)
+	}
 	return len(p), nil
 }
 
@@ -131,6 +136,9 @@ func (s socket) Read(p []byte) (int, error) {
 func (c *Conn) prepareRead() error {
 	if c.Patient() {
 		c.flush() // The peer may be waiting for it.
+	}
+	if c.share.evicted.Load() {
+		c.broken = errEvicted
 	}
 	switch {
 	case c.broken != nil:

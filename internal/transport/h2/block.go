@@ -15,7 +15,7 @@ const (
 	formTableSize = 0x20
 	formLiteral   = 0x00
 	// Numbers from these on take further bytes.
-	longName, longText = 0x0f, 0x7f
+	longName, longSize, longText = 0x0f, 0x1f, 0x7f
 
 	// staticEntries come before a connection's own, and maxEntries of those keep each index to one byte.
 	staticEntries, maxEntries = 61, 64

@@ -106,6 +106,76 @@ func TestGoAwayRefusesOnlyTheStreamsThatWereNotTaken(t *testing.T) {
 	}
 }
 
+// bare is a client that sends a server only the frames that a test writes.
+type bare struct {
+	*http2.Framer
+	t      *testing.T
+	server *Session
+	out    bytes.Buffer
+}
+
+func newBare(t *testing.T) *bare {
+	c := &bare{t: t, server: NewServer(func(uint32) Receiver { return new(message) })}
+	c.Framer = http2.NewFramer(&c.out, nil)
+	c.out.WriteString(http2.ClientPreface)
+	_ = c.WriteSettings()
+	return c
+}
+
+func (c *bare) flush() {
+	c.t.Helper()
+	if err := c.server.Receive(c.out.Next(c.out.Len())); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// ask opens a stream, and has the server answer it with so many bytes.
+func (c *bare) ask(id uint32, block []byte, answerBytes int) {
+	c.t.Helper()
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: block, EndHeaders: true, EndStream: true})
+	c.flush()
+	c.server.Send(id, make([]byte, answerBytes))
+}
+
+func TestABlockMayBeginWithTwoUpdatesOfTheTablesSize(t *testing.T) {
+	var block bytes.Buffer
+	c, encoder := newBare(t), hpack.NewEncoder(&block)
+	for i, smallest := range []uint32{tableBytes, 1024, 31, 30, 0} {
+		encoder.SetMaxDynamicTableSize(smallest)
+		encoder.SetMaxDynamicTableSize(tableBytes)
+		field := hpack.HeaderField{Name: "a", Value: "b"}
+		_ = encoder.WriteField(field)
+		c.ask(uint32(2*i+1), block.Next(block.Len()), 0)
+		if got := c.server.fields; len(got) != 1 || got[0] != field {
+			t.Errorf("after a size of %d it read %v", smallest, got)
+		}
+	}
+}
+
+func TestAnswersThatAwaitTheirTurnAreKeptAndShortOnesGoFirst(t *testing.T) {
+	const unread, page, nextPage, payment = 1, 3, 5, 7
+	c := newBare(t)
+	c.ask(unread, nil, 2*firstWindow)
+	c.ask(page, nil, firstWindow)
+	c.ask(nextPage, nil, firstWindow)
+	c.ask(payment, nil, 100)
+	time.Sleep(time.Millisecond)
+	asked := time.Now()
+	_ = c.WriteWindowUpdate(0, 1000)
+	c.flush()
+	if c.server.IsOpen(payment) {
+		t.Error("a short answer waits behind long ones")
+	}
+	c.server.ResetBlocked(asked)
+	if got := c.server.streams.above(0); !slices.Equal(got, []uint32{page, nextPage}) {
+		t.Errorf("streams %v are open, want only the two whose own windows have room", got)
+	}
+	c.server.ResetBlocked(time.Now().Add(time.Nanosecond))
+	if c.server.Output(); c.server.Streams()+c.server.Unsent() != 0 {
+		t.Error("answers are kept though none makes progress")
+	}
+}
+
 // FuzzBlock checks that hpack reads back what a Block encodes, as the table fills and is dropped.
 func FuzzBlock(f *testing.F) {
 	f.Add("A=1 A=1 b=2 A=3 b=2 A=1", 5)

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -28,6 +29,8 @@ type input struct {
 	blockBytes int
 	decoder    *hpack.Decoder
 	fields     []hpack.HeaderField
+	// stalled is when the frame, or the headers, that an earlier Receive left unfinished began to arrive.
+	stalled time.Time
 	// taken is how much of the connection's window the peer has used.
 	taken uint32
 }
@@ -49,9 +52,16 @@ func (s *Session) Receive(p []byte) error {
 		s.goAway(err.Code, err.Why)
 		return err
 	}
+	if s.stalled.IsZero() && s.Unparsed() > 0 {
+		s.stalled = time.Now()
+	}
 	s.unblock()
 	return nil
 }
+
+// ArrivingSince returns when the frame or the headers that are being read began to arrive, or zero if no
+// earlier Receive had any of them. Until they end, nothing else can come on the connection.
+func (s *Session) ArrivingSince() time.Time { return s.stalled }
 
 func (s *Session) readFrames(p []byte) *Error {
 	n := min(len(p), len(s.preface))
@@ -75,6 +85,9 @@ func (s *Session) readFrames(p []byte) *Error {
 			s.partial = nil
 			if err := s.readFrame(frame); err != nil {
 				return err
+			}
+			if s.blockBytes == 0 {
+				s.stalled = time.Time{}
 			}
 		}
 	}
@@ -101,7 +114,7 @@ func (s *Session) readFrame(whole []byte) *Error {
 	}
 	switch f := frame.(type) {
 	case *http2.HeadersFrame:
-		s.opening, s.blockBytes = *f, 0
+		s.opening = *f
 		return s.readFragment(f.HeaderBlockFragment(), f.HeadersEnded())
 	case *http2.ContinuationFrame:
 		return s.readFragment(f.HeaderBlockFragment(), f.HeadersEnded())
@@ -158,8 +171,9 @@ func (s *Session) readFragment(block []byte, last bool) *Error {
 	if !last {
 		return nil
 	}
-	s.fragments, s.fields = nil, s.fields[:0]
-	if _, err := s.decoder.Write(block); err != nil || s.decoder.Close() != nil {
+	s.fragments, s.blockBytes, s.fields = nil, 0, s.fields[:0]
+	// A block may begin with two updates of the table's size (RFC 7541, section 4.2), and hpack takes one in each.
+	if n := sizeUpdateBytes(block); n > 0 && !s.decode(block[:n]) || !s.decode(block[n:]) {
 		return &Error{http2.ErrCodeCompression, "the headers are not valid HPACK"}
 	}
 	err := s.readHeaders(s.opening.StreamID, s.opening.StreamEnded())
@@ -167,6 +181,23 @@ func (s *Session) readFragment(block []byte, last bool) *Error {
 		s.fields = nil
 	}
 	return err
+}
+
+func (s *Session) decode(block []byte) (valid bool) {
+	_, err := s.decoder.Write(block)
+	return err == nil && s.decoder.Close() == nil
+}
+
+// sizeUpdateBytes is the length of the update of the table's size that a block begins with, if it does.
+func sizeUpdateBytes(block []byte) int {
+	switch {
+	case len(block) == 0 || block[0]&^longSize != formTableSize:
+		return 0
+	case block[0]&longSize != longSize:
+		return 1
+	}
+	_, n := binary.Uvarint(block[1:])
+	return 1 + max(n, 0)
 }
 
 func (s *Session) readHeaders(id uint32, end bool) *Error {
@@ -254,6 +285,7 @@ func (s *Session) readControl(frame http2.Frame) *Error {
 
 func (s *Session) readSettings(f *http2.SettingsFrame) *Error {
 	if f.IsAck() {
+		s.Acknowledged = true
 		return nil
 	}
 	for i := range f.NumSettings() {

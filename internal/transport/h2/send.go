@@ -9,6 +9,9 @@ import (
 	"golang.org/x/net/http2/hpack"
 )
 
+// shortBytes is the most that may be left of a body that goes ahead of older ones.
+const shortBytes = 4 << 10
+
 // flow is the peer's windows, and what waits for them.
 type flow struct {
 	// connWindow is what may be sent now, and streamWindow what each stream begins with.
@@ -18,7 +21,7 @@ type flow struct {
 	blockedBytes int
 }
 
-// blocked is the end of a body, which began to wait at since. Or there is no rest, and an answer waits
+// blocked is the end of a body, which has seen no progress since a time. Or there is no rest, and an answer waits
 // for the end of its request. A reset would be allowed then, but curl would drop the answer.
 type blocked struct {
 	id   uint32
@@ -104,28 +107,64 @@ func (s *Session) widen(id uint32, by int64) *Error {
 }
 
 // unblock sends what the windows now have room for, and forgets what was for streams that have ended.
+// Short bodies have the first half of the room, so that a payment's answer does not wait for megabytes of pages.
 func (s *Session) unblock() {
+	if len(s.blocked) == 0 {
+		return
+	}
+	now, room := time.Now(), s.connWindow
+	for i := range s.blocked {
+		if b := &s.blocked[i]; len(b.rest) <= shortBytes && s.connWindow > room/2 {
+			s.resume(b, now)
+		}
+	}
+	s.keepBlocked(func(b *blocked) bool { return s.resume(b, now) })
+	if s.connWindow == room {
+		return
+	}
+	// The connection's progress is that of each stream which only awaits its turn.
+	for i := range s.blocked {
+		if b := &s.blocked[i]; len(b.rest) > 0 && s.streamWindow+s.streams.find(b.id).credit > 0 {
+			b.since = now
+		}
+	}
+}
+
+func (s *Session) resume(b *blocked, now time.Time) (waits bool) {
+	before := len(b.rest)
+	if b.rest, waits = s.writeBody(b.id, b.rest); len(b.rest) < before {
+		b.since = now
+	}
+	return waits
+}
+
+func (s *Session) keepBlocked(keep func(*blocked) bool) {
 	still := s.blocked[:0]
 	s.blockedBytes = 0
-	for _, b := range s.blocked {
-		if rest, waits := s.writeBody(b.id, b.rest); waits {
-			b.rest = rest
-			still, s.blockedBytes = append(still, b), s.blockedBytes+b.size
+	for i := range s.blocked {
+		if b := &s.blocked[i]; keep(b) {
+			still, s.blockedBytes = append(still, *b), s.blockedBytes+b.size
 		}
 	}
 	clear(s.blocked[len(still):])
 	s.blocked = still
 }
 
-// ResetBlocked ends the streams that have been blocked since before a time.
+// ResetBlocked ends the streams that have seen no progress since before a time.
 func (s *Session) ResetBlocked(before time.Time) {
-	for len(s.blocked) > 0 && s.blocked[0].since.Before(before) {
-		b := s.blocked[0]
-		s.blocked[0], s.blocked, s.blockedBytes = blocked{}, s.blocked[1:], s.blockedBytes-b.size
-		if st := s.streams.find(b.id); st != nil && st.sent {
-			s.Reset(b.id, http2.ErrCodeNo)
+	var overdue []uint32
+	s.keepBlocked(func(b *blocked) bool {
+		if b.since.Before(before) {
+			overdue = append(overdue, b.id)
+			return false
+		}
+		return true
+	})
+	for _, id := range overdue {
+		if st := s.streams.find(id); st != nil && st.sent {
+			s.Reset(id, http2.ErrCodeNo)
 		} else if st != nil {
-			_ = s.fail(b.id, http2.ErrCodeCancel) // It has been opened.
+			_ = s.fail(id, http2.ErrCodeCancel) // It has been opened.
 		}
 	}
 }

@@ -55,6 +55,8 @@ type Session struct {
 	maxStreams int
 	// pinged numbers the pings, and Ponged is the highest that has come back.
 	pinged, Ponged uint64
+	// Acknowledged says that the peer has answered the settings, which are the first Output.
+	Acknowledged bool
 
 	framer *http2.Framer
 	out    bytes.Buffer
@@ -120,7 +122,7 @@ func (s *Session) IsOpen(id uint32) bool { return s.streams.find(id) != nil }
 func (s *Session) Unsent() int { return s.out.Len() + s.blockedBytes }
 
 // Unparsed is how many bytes are kept for input that is not yet whole.
-func (s *Session) Unparsed() int { return cap(s.partial) + cap(s.fragments) }
+func (s *Session) Unparsed() int { return cap(s.partial) + max(cap(s.fragments), s.blockBytes) }
 
 // Spent reports whether a client can never open another stream.
 func (s *Session) Spent() bool { return s.leaving || s.newest == lastID }

@@ -1,0 +1,37 @@
+package eventloop
+
+import "testing"
+
+func TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed(t *testing.T) {
+	const noSocket, each = -1, maxKeptBytes / 10
+	var b budget
+	payer, readers := &share{fd: noSocket}, make([]share, 10)
+	b.resize(payer, 2000)
+	for i := range readers {
+		readers[i].fd = noSocket
+		b.resize(&readers[i], each-1000)
+	}
+	b.resize(&readers[3], each+5000)
+	if b.short.Load() {
+		t.Fatal("it is short within the limit")
+	}
+	b.resize(payer, 20_000)
+	for i := range readers {
+		if evicted := readers[i].evicted.Load(); evicted != (i == 3) {
+			t.Errorf("reader %d: evicted is %v", i, evicted)
+		}
+	}
+	if payer.evicted.Load() || !b.short.Load() {
+		t.Errorf("the payer's evicted is %v, and short is %v", payer.evicted.Load(), b.short.Load())
+	}
+	if b.resize(&readers[3], 0); b.short.Load() {
+		t.Error("it is still short once the memory is free")
+	}
+	b.resize(payer, 0)
+	for i := range readers {
+		b.resize(&readers[i], 0)
+	}
+	if b.live != 0 || b.dying != 0 || len(b.holders) != 0 {
+		t.Errorf("%d and %d bytes are left, of %d holders", b.live, b.dying, len(b.holders))
+	}
+}
