@@ -3,6 +3,7 @@
 package kv
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -10,6 +11,15 @@ import (
 
 // FirstKeyByte is the least byte with which an application's key may begin. Lower keys are Cellgate's.
 const FirstKeyByte = 2
+
+// TableEnd returns a key above all those with one first byte, for a Scan. That of the last table is
+// 1,024 bytes of 0xff. A write fails if it puts a key that begins so.
+func TableEnd(table byte) []byte {
+	if table == 0xff {
+		return bytes.Repeat([]byte{table}, 1024)
+	}
+	return []byte{table + 1}
+}
 
 // Reader reads a cell's state. Values are never empty.
 type Reader interface {
@@ -53,7 +63,7 @@ type KeyGuesser interface {
 type Tx interface {
 	// Get is like Reader.Get.
 	Get(key []byte) ([]byte, error)
-	// Put sets a key. It copies its arguments.
+	// Put sets a key, or deletes it if the value is empty. It copies its arguments.
 	Put(key, value []byte)
 	// Delete removes a key.
 	Delete(key []byte)

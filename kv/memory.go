@@ -13,21 +13,19 @@ type Memory map[string][]byte
 func (m Memory) Get(key []byte) ([]byte, error) { return m[string(key)], nil }
 
 // Put implements Tx.
-func (m Memory) Put(key, value []byte) { m[string(key)] = bytes.Clone(value) }
+func (m Memory) Put(key, value []byte) {
+	if len(value) == 0 {
+		m.Delete(key)
+	} else {
+		m[string(key)] = bytes.Clone(value)
+	}
+}
 
 // Delete implements Tx.
 func (m Memory) Delete(key []byte) { delete(m, string(key)) }
 
 // Apply makes the changes.
-func (m Memory) Apply(c Changes) error {
-	return c.Each(func(key, value []byte) {
-		if len(value) == 0 {
-			m.Delete(key)
-		} else {
-			m.Put(key, value)
-		}
-	})
-}
+func (m Memory) Apply(c Changes) error { return c.Each(m.Put) }
 
 // Scan implements Reader.
 func (m Memory) Scan(from, to []byte, visit func(key, value []byte) bool) error {

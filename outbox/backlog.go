@@ -49,12 +49,7 @@ func (b *backlog) push(r rows, m message) {
 
 // next reads the first message, and shortens b in memory alone.
 func (b *backlog) next(r rows) message {
-	key := r.idKey(r.Tables.Messages, b.first)
-	value := r.state.Value(key)
-	if len(value) == 0 {
-		r.state.Fail(key, record.ErrMissing)
-	}
-	m := r.storedMessage(key, value)
+	m := r.listedMessage(b.first)
 	if b.count == 1 {
 		*b = backlog{}
 		return m
@@ -62,11 +57,26 @@ func (b *backlog) next(r rows) message {
 	if m.Exempt {
 		b.exempt--
 	}
-	b.first, b.count = r.id(r.idKey(r.Tables.Links, m.id)), b.count-1
-	if !m.id.Less(b.first) {
+	b.first, b.count = r.listedAfter(m.id), b.count-1
+	return m
+}
+
+// listedMessage reads a message that a backlog lists.
+func (r rows) listedMessage(id ID) message {
+	key := r.idKey(r.Tables.Messages, id)
+	if value := r.state.Value(key); len(value) > 0 {
+		return r.storedMessage(key, value)
+	}
+	return r.rowlessMessage(key, id)
+}
+
+// listedAfter returns the id that follows one which is not the last of its backlog.
+func (r rows) listedAfter(id ID) ID {
+	next := r.id(r.idKey(r.Tables.Links, id))
+	if !id.Less(next) {
 		r.state.Fail(r.state.Key, record.ErrMissing)
 	}
-	return m
+	return next
 }
 
 func (b *backlog) pop(r rows) message {

@@ -1,15 +1,18 @@
 package outbox
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 )
 
 // Tables gives the first byte of the keys of each table that an Outbox keeps in its cell's state.
+// They must differ from each other, or Open fails.
 type Tables struct {
 	// Messages maps an id to its payload. The byte after it is taken too, and maps a destination to its backlog.
 	Messages byte
@@ -31,6 +34,20 @@ type Tables struct {
 }
 
 func (t Tables) backlogs() byte { return t.Messages + 1 }
+
+// check refuses tables that would overwrite each other. One that an application never uses may be zero.
+func (t Tables) check() error {
+	if t.Messages == 0xff {
+		return fmt.Errorf("%w: the outbox's Messages table is 0xff, and needs the byte after it", cellgate.ErrMachine)
+	}
+	all := []byte{t.Messages, t.backlogs(), t.Links, t.LowWater, t.OldLowWater, t.Debts, t.Cursors, t.Earlier, t.Rejections}
+	for i, table := range all {
+		if table != 0 && (table < kv.FirstKeyByte || bytes.IndexByte(all, table) < i) {
+			return fmt.Errorf("%w: the outbox's table %#x is reserved, or is given twice", cellgate.ErrMachine, table)
+		}
+	}
+	return nil
+}
 
 // ID names a message among those of its cell: the log entry that sent it, and how many that entry sent before.
 type ID struct {
@@ -120,9 +137,21 @@ func (r rows) lowWater() ID {
 	return lowWater
 }
 
+// escape precedes a stored payload that is empty, since an empty value is no row, or that itself begins so. Other
+// payloads are stored bare. Its bytes are random, so that no row from before it existed begins with them.
+const escape = "\x00\x9d\x41\xe7\x0b\xc2\x76\xf8\x53\xaa\x1e\x64\xd9\x37\x8c\xb5"
+
+// storedPayload returns the value of a message's row.
+func storedPayload(payload []byte) []byte {
+	if len(payload) == 0 || bytes.HasPrefix(payload, []byte(escape)) {
+		return append([]byte(escape), payload...)
+	}
+	return payload
+}
+
 // storedMessage makes a message of a row of Tables.Messages.
 func (r rows) storedMessage(key, value []byte) message {
-	m := message{id: parseID(key[1:]), payload: append([]byte(nil), value...)}
+	m := message{id: parseID(key[1:]), payload: bytes.Clone(bytes.TrimPrefix(value, []byte(escape)))}
 	var ok bool
 	m.Envelope, ok = r.Describe(m.payload)
 	if !ok {

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 )
 
@@ -89,6 +90,8 @@ type summary struct {
 	sinceLowWater int
 	// owedLots adds up the Amounts of the messages in memory, each rounded up to a lot, so that the sum cannot overflow.
 	owedLots int64
+	// repaired lists the cells whose backlogs Open has repaired in memory, until a write saves them.
+	repaired []cellgate.Cell
 }
 
 // queue is the unsettled messages for one cell, in order of id: those in the
@@ -120,8 +123,12 @@ func (q *queue) oldest() ID {
 // costs as much as the state's unflushed changes, so one covers both tables.
 func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 	o := &Outbox{rows: rows{config, state}, cell: id}
+	if err := o.Tables.check(); err != nil {
+		state.Fail([]byte{o.Tables.Messages}, err)
+		return o
+	}
 	var above []message
-	state.Scan(appendID([]byte{o.Tables.Messages}, o.lowWater()), []byte{o.Tables.backlogs() + 1}, func(key, value []byte) {
+	state.Scan(appendID([]byte{o.Tables.Messages}, o.lowWater()), kv.TableEnd(o.Tables.backlogs()), func(key, value []byte) {
 		if key[0] == o.Tables.Messages {
 			above = append(above, o.storedMessage(key, value))
 			return
@@ -131,6 +138,7 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 		o.backlogged += b.count
 		o.resize(to, b.count)
 	})
+	o.repairBacklogs()
 	for _, m := range above {
 		if o.queues[m.To].backlog.last.Less(m.id) {
 			o.remember(m)
@@ -183,15 +191,18 @@ func (o *Outbox) owedInBacklogs(sender string) int64 {
 	return o.debt(sender)
 }
 
-// Send stores a copy of a message, as part of the write with the stamp at. It also spills the one that is no longer recent.
+// Send stores a copy of a message, which may be empty, as part of the write with the stamp at.
+// It also spills the one that is no longer recent.
 func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
 	id := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position}
 	if o.last.Mark() == at.Mark {
 		id.Index = o.last.Index + 1
 	}
 	o.last = id
-	o.remember(message{id, e, bytes.Clone(payload)})
-	o.state.PutValue(o.idKey(o.Tables.Messages, id), payload)
+	payload = bytes.Clone(payload)
+	o.saveRepairs()
+	o.remember(message{id, e, payload})
+	o.state.PutValue(o.idKey(o.Tables.Messages, id), storedPayload(payload))
 	for spills := maxSpills * weightOf(payload); spills > 0 && o.sentWeight > RecentMessages; spills-- {
 		old := o.sent[0]
 		o.sent, o.sentWeight = o.sent[1:], o.sentWeight-old.weight

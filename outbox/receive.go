@@ -42,11 +42,12 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 		if v.Later {
 			break
 		}
+		v.Reason = bytes.Clone(v.Reason) // It may be in one of the state's buffers.
 		o.advance(from, m.id)
 		if len(v.Reason) > 0 {
 			o.state.PutValue(o.rejectionKey(from, m.id), v.Reason)
 		}
-		a.verdicts = append(a.verdicts, verdict{m.id, len(v.Reason) > 0, bytes.Clone(v.Reason)})
+		a.verdicts = append(a.verdicts, verdict{m.id, len(v.Reason) > 0, v.Reason})
 	}
 	if o.cursors[from] != handled {
 		o.state.Put(o.cellKey(o.Tables.Cursors, from), o.cursors[from].codeRecord)

@@ -154,7 +154,7 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 }
 
 // Settle removes the messages that an acknowledgement covers, and hands each that was rejected to giveBack.
-// The reason is its Verdict's, or empty if the receiver passed the message over.
+// The reason is its Verdict's, or empty if the receiver passed the message over. giveBack may call Send.
 //
 // It goes strictly from the oldest: a message that is covered out of turn is sent again, and
 // gets the same verdict. It ignores an acknowledgement that it cannot read.
@@ -164,14 +164,15 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 		return
 	}
 	q := o.changeQueue(from)
-	before := q.backlog.count
+	o.saveRepairs()
+	popped := false // The count cannot tell, since a Send in giveBack may push.
 	for _, v := range a.verdicts {
 		if q.len() == 0 || q.oldest() != v.id {
 			continue
 		}
 		var m message
 		if q.backlog.count > 0 {
-			m = q.backlog.pop(o.rows)
+			m, popped = q.backlog.pop(o.rows), true
 			o.backlogged--
 		} else {
 			m = o.forget(q)
@@ -182,7 +183,7 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 			giveBack(m.payload, v.reason)
 		}
 	}
-	if q.backlog.count != before {
+	if popped {
 		q.backlog.save(o.rows, from)
 	}
 	o.maybeRaiseLowWater(at)

@@ -76,6 +76,9 @@ func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cell.ID, ack []byte) 
 	return cmp.Or(err, m.tx.err)
 }
 
+// endOfKeys is where scans end, those of backups and audits too.
+var endOfKeys = kv.TableEnd(0xff)
+
 // checkedTx keeps an application from changing the keys that are not its own.
 type checkedTx struct {
 	kv.Tx
@@ -99,7 +102,7 @@ func (t *checkedTx) Delete(key []byte) {
 }
 
 func (t *checkedTx) allows(key []byte) bool {
-	if len(key) == 0 || key[0] < kv.FirstKeyByte && (!t.timed || !bytes.HasPrefix(key, []byte(timer.Prefix))) {
+	if len(key) == 0 || bytes.HasPrefix(key, endOfKeys) || key[0] < kv.FirstKeyByte && (!t.timed || !bytes.HasPrefix(key, []byte(timer.Prefix))) {
 		t.err = fmt.Errorf("%w: it wrote the key %q, which is reserved", cellgate.ErrMachine, key)
 	}
 	return t.err == nil

@@ -123,5 +123,5 @@ func (s *State) Scan(from, to []byte, visit func(key, value []byte)) {
 
 // ScanTable is Scan for all the keys with one first byte.
 func (s *State) ScanTable(table byte, visit func(key, value []byte)) {
-	s.Scan([]byte{table}, []byte{table + 1}, visit)
+	s.Scan([]byte{table}, kv.TableEnd(table), visit)
 }

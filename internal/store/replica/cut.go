@@ -24,7 +24,7 @@ import (
 var metaKey, firstAppKey = []byte{1}, []byte(timer.Prefix)
 
 // endOfKeys is above every key.
-var endOfKeys = bytes.Repeat([]byte{0xff}, 1024)
+var endOfKeys = kv.TableEnd(0xff)
 
 // Meta is what the layer keeps in a cell's state. A cell that was never backed up
 // or restored has none. An entry that changes it does so first.
