@@ -13,6 +13,7 @@ func (g *Gen) settle(s *State) {
 		case r.active() && g.is(s, i, r.home, bootHome):
 			r.pub, r.pubSent = me.log, true
 			me.lease |= 1 << me.epoch
+			s.heard.homeOpen = s.heard.homeOpen || now && r.state == open
 		case r.active() && g.follows(s, i, r):
 			s.grant(i)
 			if now && r.state == open && me.log.complete() {
@@ -51,7 +52,7 @@ func (s *State) grant(i int) {
 // acknowledge has each standby and next standby say how much of its sender's log it
 // has. That counts in the same pair's later epochs too.
 func (g *Gen) acknowledge(s *State) {
-	var term uint8
+	var term, opened uint8
 	var acks [maxProcs]uint8
 	for e := uint8(1); e <= s.cur; e++ {
 		r := &s.slot[e]
@@ -68,6 +69,14 @@ func (g *Gen) acknowledge(s *State) {
 				r.acks[k] = max(r.acks[k], acks[k])
 			}
 		}
+		if r.term(e) == term {
+			r.opened |= opened
+		}
+		for k, p := range r.standbys.all() {
+			if r.active() && s.st[p.id].epoch == e && g.is(s, int(p.id), p, bootStandby) {
+				r.opened |= 1 << k
+			}
+		}
 		followers := r.followers()
 		for k, p := range followers.all() {
 			if sb := &s.st[p.id]; sending && g.is(s, int(p.id), p, r.bootRule(k)) && (sb.epoch == e || sb.epoch > e && (g.overtaken(s, int(p.id), e) || r.active() && !g.on(fence))) {
@@ -75,7 +84,7 @@ func (g *Gen) acknowledge(s *State) {
 				r.acks[k] = max(r.acks[k], matched)
 			}
 		}
-		term, acks = r.term(e), r.acks
+		term, acks, opened = r.term(e), r.acks, r.opened
 	}
 }
 
@@ -84,6 +93,8 @@ func (g *Gen) forget(s *State, leases uint32) {
 	kept := s.cur
 	if g.mayLeap(s) {
 		kept = g.oldestToLeapFrom(s)
+	} else {
+		s.blank, s.aged = 0, 0
 	}
 	if s.rival.from < kept {
 		s.rival = Rival{}

@@ -193,12 +193,13 @@ func (g *Gen) controller() {
 		g.move(g.fork(), open)
 		g.emit("ctl: open, epoch %d, home s%d", int(s.cur+1), int(r.home.id))
 	case open:
-		if g.heardAll(h.complete, r.standbys, eachComplete) || !g.on(servingComplete) {
+		// It is the home that tells of its standbys.
+		if (h.homeOpen || !g.on(promotionOnBoth)) && g.heardAll(h.complete, r.standbys, eachComplete) || !g.on(servingComplete) {
 			t := g.fork()
 			o := g.move(t, serving)
 			o.base, o.holders = 0, 0
 			if g.refill && t.paired(r) {
-				t.disks, t.spoilt, t.badDisks = 0, 0, 0
+				t.disks, t.spoilt, t.badDisks, t.blank, t.aged = 0, 0, 0, 0, 0
 			}
 			g.noteServed(t)
 			g.emit("ctl: serving, epoch %d, home s%d", int(t.cur), int(r.home.id))

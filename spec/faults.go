@@ -52,6 +52,7 @@ func (g *Gen) faults() {
 				t.image, t.imageOf = Log{}, 0
 			}
 			g.restart(t, i, &Log{})
+			t.blank |= 1 << i
 			g.emit("s%d restarts on an empty disk (had %d)", i, int(me.log.n))
 		}
 		if diskFault && g.old && s.imageOf == 0 && me.log.n > 0 && me.dur == me.log.n {
@@ -64,6 +65,7 @@ func (g *Gen) faults() {
 			g.spoil(t, i)
 			t.image, t.imageOf = Log{}, 0
 			g.restart(t, i, &s.image)
+			t.aged |= 1 << i
 			g.emit("s%d restarts on its old disk of %d entries", i, int(s.image.n))
 		}
 	}

@@ -24,38 +24,53 @@ func (g *Gen) backUp() {
 	}
 }
 
-// oldestToLeapFrom is the latest epoch that two stores have, so that no missing one can hide it.
+// oldestToLeapFrom is the latest epoch that neither a missing store nor a bad disk can hide. Only an old disk hides one beside a missing store.
 func (g *Gen) oldestToLeapFrom(s *State) uint8 {
-	var first, second uint8
+	var first, second, third uint8
 	for i := range g.stores {
 		e := s.st[i].epoch
-		first, second = max(first, e), max(second, min(first, e))
+		first, second, third = max(first, e), max(second, min(first, e)), max(third, min(second, e))
+	}
+	if g.old {
+		return third
 	}
 	return second
 }
 
-// listLeaps lists them for each store that may be missing, and for none. One with a bad disk counts as the missing one.
+// listLeaps lists them for each store that may be missing, and for none.
 func (g *Gen) listLeaps() {
 	s := g.s
-	for missing := -1; missing < g.stores && (missing < 0 || s.disks == 0); missing++ {
+	for missing := -1; missing < g.stores; missing++ {
+		if missing >= 0 && s.blank&^(1<<missing) != 0 && g.on(blankIsMissing) {
+			continue
+		}
 		var held uint8
 		for i := range g.stores {
 			if i != missing {
 				held = max(held, s.st[i].epoch)
 			}
 		}
-		if s.disks > 0 && held < s.cur {
-			return // It may have been alone in acting on a later record, which is beyond the assumptions.
-		}
-		for e := held; e <= s.cur; e++ {
-			if r := &s.slot[e]; r.state != 0 && g.leap(r, held, missing) {
+		oldest := max(held, s.assumedKnown(missing))
+		for e := oldest; e <= s.cur; e++ {
+			r := &s.slot[e]
+			waits := missing >= 0 && g.promotable(r, e, missing)>>missing&1 != 0 && g.on(leapWaits)
+			if r.state != 0 && !waits && g.leap(r, held, missing) {
 				g.emit("ctl: leaps from epoch %d, without s%d", int(e), missing)
 			}
 		}
-		if v := &s.rival; v.from != 0 && v.from >= held && g.leap(&v.record, held, missing) {
+		if v := &s.rival; v.from != 0 && v.from >= oldest && g.leap(&v.record, held, missing) {
 			g.emit("ctl: leaps from the proposal to follow epoch %d, without s%d", int(v.from), missing)
 		}
 	}
+}
+
+// assumedKnown is the epoch of a plan that the controller is taken to know of, or zero. If one of a pair is missing
+// and the other is on an old disk, nothing else in reach could show that they were ever paired.
+func (s *State) assumedKnown(missing int) uint8 {
+	if missing < 0 || s.aged&^(1<<missing) == 0 {
+		return 0
+	}
+	return uint8(s.st[missing].log.last() >> 8)
 }
 
 // leap forks, and isolates a record, unless the cell must wait. The latest that the stores have shown is of epoch e.
@@ -115,7 +130,7 @@ func (g *Gen) haltOneOf(t *State, r *Slot, e uint8, missing int) bool {
 func (g *Gen) promotable(r *Slot, e uint8, missing int) uint8 {
 	lacks := func(p Proc) bool {
 		me := &g.s.st[p.id]
-		return int(p.id) != missing && me.log.e[me.dur]>>3 != e
+		return int(p.id) != missing && me.log.e[me.dur]>>3 != e && (me.boot == p.boot || !g.on(leapBoot))
 	}
 	if r.state != catchingUp || lacks(r.next) || slices.ContainsFunc(r.nsbs.all(), lacks) {
 		return 0

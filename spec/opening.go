@@ -40,8 +40,8 @@ var openings = map[string][]string{
 	"three-skipped": slices.Concat(writtenOnThree, []string{
 		"ctl: isolated, epoch 2, base 1", "ctl: catching up, source s0, next home and standby 03", "s0 learns epoch 3", "s3 learns epoch 3",
 		"s0 appends the marker at 3", "s0 syncs through 3", "s3 starts a tail above 2", "s3 copies entry 3", "s0 says its promise has run out, epoch 3",
-		"ctl: promoted, epoch 4, home s0", "s0 learns epoch 4", "s0 applies the marker at 3",
-		"ctl: isolated, epoch 5, base 1", "ctl: catching up, source s0, next home and standby 02", "s0 learns epoch 6", "s2 learns epoch 6",
+		"ctl: promoted, epoch 4, home s0", "ctl: open, epoch 5, home s0", "s0 learns epoch 5", "s3 learns epoch 5", "s0 applies the marker at 3",
+		"ctl: isolated, epoch 6, base 1", "ctl: catching up, source s0, next home and standby 02", "s0 learns epoch 7", "s2 learns epoch 7",
 	}),
 	"switched": switchedToS2,
 	"switched-restarted": slices.Concat(switchedToS2, []string{

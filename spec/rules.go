@@ -67,6 +67,9 @@ const (
 	leapHalts
 	leapHaltsOld
 	haltLasts
+	leapBoot
+	blankIsMissing
+	promotionOnBoth
 	forceLease
 	forceUnverifies
 	cutBacked
@@ -134,7 +137,8 @@ var ruleNames = []string{
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease",
-	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "force-lease", "force-unverifies", "cut-backed", "cut-passed",
+	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "leap-boot", "blank-is-missing", "promotion-on-both",
+	"force-lease", "force-unverifies", "cut-backed", "cut-passed",
 
 	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",
 	"each-holder", "each-unverified", "joint-each", "joint-served",

@@ -21,6 +21,7 @@ const (
 	relayed    = "-skip -filling -stores 4 -failovers 3 -writes 2 -from skipped-relayed"
 
 	leapPromoted = "-leaps 1 -writes 0 -from promoted"
+	leapBadDisk  = leapPromoted + " -disks 1 -old"
 	leapRival    = "-leaps 1 -writes 0 -joint -rivals -failovers 2 -from promotion-rival"
 	leapAgain    = "-leaps 2 -writes 0 -joint -from leapt"
 	leapDeep     = " -stores 4 -trims 4 -held -skip -disputes 3 -cuts -leaps 3 -rivals"
@@ -65,6 +66,7 @@ func TestProtocolHolds(t *testing.T) {
 		{"-skip -held -joint -walks 3000 -stores 5 -trims 4 -disputes 3" + deep, false},
 		{"-skip -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4 -from skipped" + deep, false},
 		{leapPromoted, false},
+		{leapBadDisk, false},
 		{"-joint -walks 2000" + leapDeep + deep, false},
 		{"-joint -walks 1000 -stores 4 -forces 2" + deep, false},
 		{leapRival, true},
@@ -162,10 +164,13 @@ var removals = []removal{
 	{"chain", "stuck", skipWalks, false},
 	{"chain-covers", "applied-dropped", skipWalks, false},
 	{"chain-lease", "stale-read", relayed, false},
-	{"leap-waits", "member-lacks", leapPromoted, false},
+	{"leap-waits", "member-lacks", leapBadDisk, false},
 	{"leap-halts", "member-lacks", leapPromoted, false},
 	{"leap-halts-old", "member-lacks", leapRival, false},
 	{"halt-lasts", "member-lacks", leapAgain, false},
+	{"leap-boot", "member-lacks", leapBadDisk, false},
+	{"blank-is-missing", "member-lacks", leapBadDisk, false},
+	{"promotion-on-both", "member-lacks", leapBadDisk, false},
 	{"force-lease", "stale-read", "-forces 1", false},
 	{"force-unverifies", "member-lacks", "-forces 1", false},
 	{"cut-backed", "torn-cut", "-joint -cuts", false},

@@ -44,6 +44,7 @@ type Slot struct {
 	state, base        uint8
 	holders            uint8           // with -skip, the set of stores in the pairs that have been replaced since the cell served
 	acks               [maxProcs]uint8 // how far each of its followers has answered
+	opened             uint8           // the set of standbys, by their place, that have said that they hold this pair's promotion
 	marker             uint8           // its position, once the next home has appended it
 	backed             [maxProcs]uint8 // how far the home and the standbys have answered the next home
 	pubHeld            uint8           // the entries at the end of pub that its sender holds back
@@ -84,7 +85,7 @@ type Report struct {
 
 // Heard is what has been sent to the controller in the current epoch, besides sealed reports.
 type Heard struct {
-	homeMarker, leaseOver, widened bool
+	homeMarker, homeOpen, leaseOver, widened bool
 	// These are sets of standbys, by their place in the record.
 	standbyMarker, complete uint8
 	// ends has the last entry of each sealed member whose promise has run out; see reportEnd.
@@ -108,6 +109,7 @@ type State struct {
 	damages, spoilt       uint8 // spoilt is the damaged store + 1
 	moves, leaps, forces  uint8
 	rival                 Rival
+	blank, aged           uint8 // while a leap may come, the sets of stores whose bad disks are empty, and old
 	still                 Standstill
 	unnumbered            uint8 // ghost: with -cuts, the last position committed by a home that had not heard of the cut
 	badDisks, lastServed  uint8 // ghost: sets of stores, kept only if two disks may be bad

@@ -83,7 +83,7 @@ func (g *Gen) store(i int) {
 			}
 		}
 	}
-	if (r.state == promoted || r.active()) && g.is(s, i, r.home, bootHome) && l.applied < uint8(r.pairMarker) && l.has(l.applied+1) {
+	if g.mayCommit(r) && g.is(s, i, r.home, bootHome) && l.applied < uint8(r.pairMarker) && l.has(l.applied+1) {
 		g.fork().apply(i, uint8(r.pairMarker))
 		g.emit("s%d applies the marker at %d", i, int(uint8(r.pairMarker)))
 	}
@@ -99,6 +99,15 @@ func (g *Gen) store(i int) {
 		g.standStill(i, r)
 	}
 	g.act(i, r, member)
+}
+
+// mayCommit says whether a record's set may commit by itself. All of them must hold its promotion, so that
+// neither one bad disk nor one missing store can hide from a leap a set that has had an effect.
+func (g *Gen) mayCommit(r *Slot) bool {
+	if !g.on(promotionOnBoth) {
+		return r.state == promoted || r.active()
+	}
+	return r.active() && r.opened == 1<<r.standbys.n-1
 }
 
 // overtaken says whether store i, a standby that has heard of the opening, still takes what was sent in the plan of epoch e.
@@ -188,7 +197,7 @@ func (g *Gen) home(i int, r *Slot) {
 	l := &me.log
 	g.write(i, r)
 	g.dispute(i, r)
-	if p := l.applied + 1; l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= g.acked(r) || !g.on(standbyAck)) {
+	if p := l.applied + 1; g.mayCommit(r) && l.has(p) && (p <= me.dur || !g.on(homeSync)) && (p <= g.acked(r) || !g.on(standbyAck)) {
 		g.commit(i, r, p)
 	}
 }

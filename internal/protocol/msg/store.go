@@ -88,6 +88,8 @@ type Ack struct {
 	// Joint agrees to the Append's. Cut is then the latest of which the follower has heard.
 	Joint bool
 	Cut   uint64
+	// Opened says that the follower is the standby by now, though Epoch is that of its plan.
+	Opened bool
 }
 
 // OutboxHopDelay is how long an OutboxBatch or an OutboxAck may wait for others to share its packet, on each of two hops.
@@ -180,6 +182,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Bool(c, &m.BadSnapshot)
 	codec.Bool(c, &m.Joint)
 	codec.Uint(c, &m.Cut)
+	codec.Bool(c, &m.Opened)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

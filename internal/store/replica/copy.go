@@ -176,8 +176,6 @@ func (c *Copy) takeRoles() {
 		c.readOrigin()
 	case r.State == cell.CatchingUp:
 		c.joinPlan()
-	case r.State == cell.Promoted && r.Home == c.self:
-		c.commit = max(c.commit, r.Marker.Position)
 	case !r.State.Active():
 	case r.Home == c.self:
 		c.lead()
@@ -345,9 +343,7 @@ func (c *Copy) trimLimit() cell.Position {
 
 // lead makes this copy the home, or carries its term into a new epoch.
 func (c *Copy) lead() {
-	pairMarker := c.record.Marker.Position
-	invariant.Check(c.complete() && c.log.durable >= pairMarker, "a home is complete and holds its marker")
-	c.commit = max(c.commit, pairMarker)
+	invariant.Check(c.complete() && c.log.durable >= c.record.Marker.Position, "a home is complete and holds its marker")
 	if c.home == nil {
 		c.home = newHome(c, c.record.Marker.Epoch)
 	}

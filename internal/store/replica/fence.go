@@ -108,11 +108,11 @@ func (c *Copy) overtaken(m msg.Message) bool {
 	return ok && a.Epoch == c.record.Marker.Epoch && !a.Joint && c.record.State.Active() && c.record.Standby == c.self
 }
 
-// keepOwedAck is for a next standby that hears of the opening before it has answered for its last early writes. It parks
-// an empty repeat of their Append, so that it answers as the standby, and the home need not ask again.
+// keepOwedAck is for a next standby that hears of the opening. Its home waits for word of that, and perhaps of its last early
+// writes. It parks an empty repeat of the last Append, so that it answers as the standby, and the home need not ask.
 func (c *Copy) keepOwedAck() {
 	f := c.follower
-	if f == nil || f.part != asNextStandby || f.matched <= f.told || c.backed == f.latest.Epoch {
+	if f == nil || f.part != asNextStandby || c.backed == f.latest.Epoch {
 		return
 	}
 	prev, held := c.log.span.At(f.matched)

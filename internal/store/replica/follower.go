@@ -47,6 +47,7 @@ type follower struct {
 func (f *follower) take(m *msg.Append) {
 	ack := msg.Ack{Cell: f.id, Epoch: m.Epoch, Seq: m.Seq, Sent: m.Sent}
 	if f.part == asStandby {
+		ack.Opened = m.Epoch < f.record.Epoch
 		ack.Lease = min(max(m.Lease, 0), MaxLease)
 		f.promise = max(f.promise, f.now+ack.Lease)
 	}

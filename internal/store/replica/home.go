@@ -42,6 +42,9 @@ type home struct {
 	joint *joint
 	// heardOpening says that the plan has been opened, though the record may not have come.
 	heardOpening bool
+	// standbyOpened says that the standby has had that record on disk too. Until then the pair commits nothing, not even
+	// its marker: members that have lost the promotion learn of it from the stores, and one of those may lose its disk.
+	standbyOpened bool
 
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
@@ -103,12 +106,13 @@ func newHome(c *Copy, term cell.Epoch) *home {
 // epoch may be refused. The entries themselves are sent again unchanged.
 func (h *home) enterEpoch() {
 	h.joint = nil
-	h.standby = h.resume(h.standby, h.commit, h.record.Standby.Store, asStandby)
+	from := max(h.commit, h.record.Marker.Position)
+	h.standby = h.resume(h.standby, from, h.record.Standby.Store, asStandby)
 	if h.record.Spare == 0 {
 		h.spare = nil
 		return
 	}
-	h.spare = h.resume(h.spare, h.commit, h.record.Spare, asSpare)
+	h.spare = h.resume(h.spare, from, h.record.Spare, asSpare)
 }
 
 func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part) *sender {
@@ -149,6 +153,7 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	switch {
 	case from == h.standby.to:
 		h.standby.acked(m)
+		h.noteOpened(m)
 		if m.BadSnapshot {
 			h.hearBadSnapshot(h.standby)
 		}
@@ -170,14 +175,20 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
 	if from == h.standby.to && m.Epoch >= h.term {
 		h.standby.theirDurable = max(h.standby.theirDurable, m.Durable)
+		h.noteOpened(m)
 	}
+}
+
+// noteOpened takes an Ack of the standby's. Every epoch of a term but its first follows the promotion.
+func (h *home) noteOpened(m *msg.Ack) {
+	h.standbyOpened = h.standbyOpened || m.Opened || m.Epoch > h.term
 }
 
 func (h *home) flush() {
 	h.freshBytes += sizeOf(h.log.pass(h.standby.theirDurable))
-	if h.record.State.Active() {
+	if h.record.State.Active() && h.standbyOpened { // [promotion-on-both]
 		// The one place where a write commits: on this disk and on the standby's, or on those of both pairs.
-		h.commit = min(max(h.commit, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
+		h.commit = min(max(h.commit, h.record.Marker.Position, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
 	} else if h.joint != nil {
 		h.commit = min(max(h.commit, h.joint.durable(h.log.durable, h.led.Position)), h.undisputed())
 	}

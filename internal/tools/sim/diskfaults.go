@@ -27,7 +27,7 @@ func (w *world) expose(s *storeHost, histories ...*history) {
 
 // mayLose reports whether cells are bound to survive the loss of a store's data.
 func (w *world) mayLose(s *storeHost, histories ...*history) bool {
-	return w.mode == modeSafe && (w.rotten == nil || w.rotten == s) && !slices.ContainsFunc(histories, func(h *history) bool {
+	return (w.mode == modeSafe || w.emptiesStores) && (w.rotten == nil || w.rotten == s) && !slices.ContainsFunc(histories, func(h *history) bool {
 		x, r := h.exposure, h.latest
 		if x.store == nil || x.store == s {
 			return false
@@ -53,7 +53,7 @@ func (w *world) takeBackups() {
 	w.repeat(time.Second, func() bool {
 		s, m := w.storeNear(w.anyVictim()), pick(w, w.members...)
 		image := s.disk.Image()
-		if !slices.ContainsFunc(w.histories, func(h *history) bool { return s.isBad(image.Copy(h.id)) }) {
+		if !w.emptiesStores && !slices.ContainsFunc(w.histories, func(h *history) bool { return s.isBad(image.Copy(h.id)) }) {
 			s.backups = append(s.backups, image)
 		}
 		m.backups = append(m.backups, slices.Clone(m.disk))

@@ -135,3 +135,7 @@ func (w *world) awayFrom(s cell.Site) []*node {
 func (w *world) inRole(r cell.Role) []*node {
 	return w.nodesWhere(func(n *node) bool { return n.ID.Role() == r })
 }
+
+func except(nodes []*node, some ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(some, n) })
+}

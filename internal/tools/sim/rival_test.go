@@ -15,18 +15,6 @@ import (
 // In these tests the members go back to a backup, and leap while one site is missing. That site alone knows of a later plan,
 // which needs no controller to serve jointly. See journal/bugs/leap-beside-a-joint-plan.md.
 
-func except(nodes []*node, some ...*node) []*node {
-	return slices.DeleteFunc(slices.Clone(nodes), func(n *node) bool { return slices.Contains(some, n) })
-}
-
-func (w *world) restartMembersOn(images backup) {
-	for i, m := range w.members {
-		m.stop()
-		m.disk = slices.Clone(images[i].disk)
-		w.after(w.upTo(300*time.Millisecond), m.start)
-	}
-}
-
 // awaitHalts returns as soon as the leader has heard that some stores have halted a cell for its next leap.
 func (w *world) awaitHalts(h *history, stores ...*node) {
 	unhalted := func(n *node) bool {

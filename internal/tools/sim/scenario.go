@@ -52,6 +52,8 @@ type scenario struct {
 	lateStores int
 	// restoreGap is the longest time between two restores of members.
 	restoreGap time.Duration
+	// emptiesStores lets stores' disks be emptied or damaged beside those restores.
+	emptiesStores bool
 	// logsSurvive says that damage spoils only a copy's state, and not its log too.
 	logsSurvive bool
 	// loadTime is the longest that a hot state takes to load, and auditPolls how long an audit takes.
@@ -122,6 +124,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 		s.faultTime, s.faultGap = 2*time.Minute, 20*time.Second // long enough for a lost spare to be replaced
 	}
 	w.maybeRestore(&s, seed)
+	w.maybeLosePromotions(&s, seed)
 	w.maybeDamageFills(&s, seed)
 	w.maybeSpoilRows(&s, seed)
 	w.maybeLosePair(&s, seed)

@@ -19,6 +19,7 @@
 // no longer held against the ledgers. Adding 10^15 to a seed draws from three to nine sites.
 //
 //   - TestRestoredMembers starts members on earlier folders and configurations.
+//   - TestLostPromotions does so just after a promotion, and empties the disk of a store that knew of it.
 //   - TestIncarnations founds a cluster anew, and then brings the old one's folders and processes back.
 //   - TestUpgrades does so for two clusters that an earlier release founded.
 //   - TestRegions and TestChangingSites draw regions, and add and remove sites.

@@ -139,10 +139,12 @@ func (l *Leap) promotable(r cell.Record, missing []cell.NodeID) (plans []cell.Pl
 	return plans
 }
 
-// mayBePromoted reports whether r is a plan whose marker may be on both disks.
+// mayBePromoted reports whether r is a plan whose marker may have been on both disks.
+// A store that has restarted cannot show that it never had it [leap-boot].
 func (l *Leap) mayBePromoted(r cell.Record, missing []cell.NodeID) bool {
 	mayHaveMarker := func(p cell.Proc) bool {
-		return slices.Contains(missing, p.Store) || l.Store(p.Store).Report(r.Cell).Last.Epoch == r.Epoch
+		s := l.Store(p.Store)
+		return slices.Contains(missing, s.ID) || s.Proc(r.Cell) != p || s.Report(r.Cell).Last.Epoch == r.Epoch
 	}
 	return r.State == cell.CatchingUp && mayHaveMarker(r.Plan.Home) && mayHaveMarker(r.Plan.Standby)
 }

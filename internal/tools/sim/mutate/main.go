@@ -32,7 +32,7 @@ var directed = []string{
 }
 
 // families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
-const families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|Incarnations|Upgrades|Markets|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*)$"
+const families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*)$"
 
 var (
 	seedFailed = regexp.MustCompile(`replay with .*-seed=(\d+): (\S+) at`)
