@@ -104,7 +104,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 	}
 	c.mu.Lock()
 	t, m := p.tenure, p.candidate()
-	if t == nil || t.checker == nil || m == nil || m.Cut <= t.end {
+	if t == nil || t.checker == nil || m == nil || m.Cut <= max(t.end, p.inherited) {
 		c.mu.Unlock()
 		return nil
 	}
@@ -212,10 +212,13 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if damage.UnixMicro > p.news.DamagedUnixMicro {
 		p.news.Damage, p.news.DamagedUnixMicro = damage.What, damage.UnixMicro
 	}
-	p.loaded, c.cut = true, max(c.cut, end)
 	if m != nil {
 		c.takeLocked(p, m.Heads)
+		for i := 0; i < len(m.Heads) && !p.loaded; i++ {
+			p.inherited = max(p.inherited, m.Heads[i].Cut)
+		}
 	}
+	p.loaded, c.cut = true, max(c.cut, end)
 	if t == nil {
 		return nil
 	}

@@ -70,8 +70,11 @@ type progress struct {
 	began time.Time
 	// loaded says that the archive's end has been read.
 	loaded bool
-	cells  [cell.Count]reported
-	news   msg.BackupNews
+	// inherited is the highest cut that a head had marked there. Those heads may be of another history than the cells
+	// now have, so no cut up to this one is made from them: it could mix the two.
+	inherited uint64
+	cells     [cell.Count]reported
+	news      msg.BackupNews
 	// newsAt is when the cut in that last changed, and newest is the highest that it has been.
 	newsAt time.Time
 	newest uint64

@@ -61,11 +61,11 @@ func (e *Export) advance(ctx context.Context, reader *archive.Reader, c *cursor)
 		}
 		all.Go(func() error {
 			w := &rowWriter{Export: e}
-			end, err := w.writeCell(running, reader, cell.ID(id), at.Mark)
+			end, err := w.writeCell(running, reader, cell.ID(id), at)
 			if err != nil {
 				return err
 			}
-			c.Cells[id] = position{end.Mark, end.Meta.Cut}
+			c.Cells[id] = position{end.Mark, end.Meta.Cut, logOf(&reader.Heads[id])}
 			return e.write(w.chunk)
 		})
 	}
@@ -120,15 +120,15 @@ func (w *rowWriter) addRow(row []any, err error) error {
 }
 
 // writeCell writes a cell's rows above an entry, or all of them, and returns its mark of the cut.
-func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID, after cell.Mark) (archive.Point, error) {
+func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID, after position) (archive.Point, error) {
 	if err := ctx.Err(); err != nil {
 		return archive.Point{}, err
 	}
-	if after == (cell.Mark{}) {
+	if after.Mark == (cell.Mark{}) {
 		return w.writeWhole(ctx, r, id)
 	}
-	end, err := r.Log(ctx, id, after, w.addChange)
-	replaced := archive.Unusable(err) && after.Less(r.Snapshot(id).Applied)
+	end, err := after.readOn(ctx, r, id, w.addChange)
+	replaced := archive.Unusable(err) && after.Mark.Less(r.Snapshot(id).Applied)
 	if !replaced && !errors.Is(err, archive.ErrGap) {
 		return end, err
 	}
@@ -137,6 +137,14 @@ func (w *rowWriter) writeCell(ctx context.Context, r *archive.Reader, id cell.ID
 	w.Note(fmt.Sprintf("all rows of cell %d follow again: %v", id, err))
 	w.mu.Unlock()
 	return w.writeWhole(ctx, r, id)
+}
+
+// readOn is archive.Reader.Log from a position.
+func (p position) readOn(ctx context.Context, r *archive.Reader, id cell.ID, visit func(key, value []byte) error) (archive.Point, error) {
+	if !p.isIn(&r.Heads[id]) {
+		return archive.Point{}, fmt.Errorf("cell %d above entry %v: %w", id, p.Mark, archive.ErrGap)
+	}
+	return r.Log(ctx, id, p.Mark, visit)
 }
 
 func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (archive.Point, error) {

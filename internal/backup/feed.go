@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
@@ -42,6 +43,13 @@ type cursor struct {
 type position struct {
 	Mark cell.Mark `json:"mark"`
 	Cut  uint64    `json:"cut"`
+	// Log is the one that has the mark. It is zero in a cursor of a release that kept none.
+	Log logID `json:"log"`
+}
+
+// isIn reports whether the mark is one of a head's log. Another log may have the same mark for another entry.
+func (p position) isIn(h *msg.Head) bool {
+	return p.Log == logID{} && h.Generation == 0 || p.Log == logOf(h)
 }
 
 // feed is one run of Follow.
@@ -164,10 +172,7 @@ func (f *feed) recall(ctx context.Context, cut uint64) (err error) {
 	}
 	f.given, err = f.Archive.Numbered(ctx, cut)
 	if archive.Unusable(err) {
-		if f.Table.Deleted == nil { // Any other feed stops if it comes to need the cut.
-			f.Note(fmt.Sprintf("rows that have vanished since the last run, as by a force, cannot be told: %v", err))
-		}
-		return nil
+		return nil // The feed stops if it comes to need the cut.
 	}
 	return err
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
@@ -21,30 +20,30 @@ const standstillAfter = 2 * cutEvery
 
 // noteStandstills asks after the cells that have stopped marking cuts.
 func (u *Uploader) noteStandstills(ctx context.Context, j *job) {
-	for _, id := range u.unmarked(j) {
-		if s, markedAt, ok := u.standstill(ctx, id); ok {
+	for _, h := range u.unmarked(j) {
+		if s, markedAt, ok := u.standstill(ctx, &h); ok {
 			u.mu.Lock()
-			c := &j.cells[id]
+			c := &j.cells[h.Cell]
 			c.standstill, c.head.UnixMicro = s, cmp.Or(c.head.UnixMicro, markedAt) // A new archive has none of its marks.
 			u.mu.Unlock()
 		}
 	}
 }
 
-func (u *Uploader) unmarked(j *job) (ids []cell.ID) {
+func (u *Uploader) unmarked(j *job) (heads []msg.Head) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for id := range j.cells {
 		if c := &j.cells[id]; c.assigned() && c.head.Seq != 0 && time.Since(time.UnixMicro(c.head.UnixMicro)) > standstillAfter {
-			ids = append(ids, cell.ID(id))
+			heads = append(heads, c.head)
 		}
 	}
-	return ids
+	return heads
 }
 
-// standstill gives none for a copy that cannot be read, or is in the middle of a restore. markedAt is the time of its last mark.
-func (u *Uploader) standstill(ctx context.Context, id cell.ID) (_ msg.Standstill, markedAt int64, ok bool) {
-	at := time.Now()
+// standstill gives none for a copy that cannot be read, is not of the head's history, or is in the middle of a restore. markedAt is the time of its last mark.
+func (u *Uploader) standstill(ctx context.Context, h *msg.Head) (_ msg.Standstill, markedAt int64, ok bool) {
+	id, at := h.Cell, time.Now()
 	applied, cut, err := u.store.Standstill(ctx, id)
 	if err != nil || cut == 0 {
 		return msg.Standstill{}, 0, false
@@ -56,7 +55,7 @@ func (u *Uploader) standstill(ctx context.Context, id cell.ID) (_ msg.Standstill
 	defer view.Close()
 	meta, err := replica.ReadMeta(view)
 	s := msg.Standstill{Cell: id, Last: applied, Origin: meta.Origin, Cut: cut, UnixMicro: at.UnixMicro()}
-	return s, meta.At.UnixMicro, err == nil && view.Applied() == applied && meta.Cut < cut && !meta.Closed
+	return s, meta.At.UnixMicro, err == nil && view.Applied() == applied && meta.Cut < cut && !meta.Closed && !disowns(view, h)
 }
 
 // standstillsHold reports whether each of a cut's standstills is by a home that had still not been replaced when this call began.

@@ -50,6 +50,7 @@ type View interface {
 	// Provisional reports whether the view's digests come from its own rows, and not from the log.
 	Provisional() bool
 	// These are as for a state.View.
+	Digest() uint64
 	Segments() []*segment.Segment
 	AuditSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error
 	AuditHot(visit func(key, value []byte), rest func() error) error
@@ -123,7 +124,7 @@ func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedF
 // newer orders heads. A home that has been replaced may still upload what it had
 // committed, and must not displace its successor.
 func newer(h, than *msg.Head) bool {
-	return h.Last.Epoch > than.Last.Epoch || h.Last.Epoch == than.Last.Epoch && h.Seq > than.Seq
+	return cmp.Or(cmp.Compare(h.Generation, than.Generation), cmp.Compare(h.Last.Epoch, than.Last.Epoch), cmp.Compare(h.Seq, than.Seq)) > 0
 }
 
 // without returns a head that lacks some snapshots.
@@ -272,6 +273,8 @@ func (u *Uploader) report(j *job, failure *error, err error) {
 type extension struct {
 	uploaded
 	piece archive.Piece
+	// restarted says that the head is that of a new log, which has no piece yet.
+	restarted bool
 }
 
 // uploadBundle stores what the store's cells have applied, and reports whether more is left.
@@ -336,7 +339,7 @@ func (j *job) extendHeads(all []extension, seq uint64, name string) {
 			e.head.Snapshots, e.head.LogBytes = c.head.Snapshots, c.head.LogBytes+e.head.LogBytes
 			e.head.Seq, e.head.Bundle = seq, name
 			c.head = e.head
-		case e.head.Bundle == "" && e.head.Start != c.head.Start:
+		case e.restarted:
 			e.head.Seq = seq
 			c.head = e.head
 			c.breaks++
@@ -344,14 +347,14 @@ func (j *job) extendHeads(all []extension, seq uint64, name string) {
 	}
 }
 
-// plan returns the cells that have something to upload, those first that have waited longest,
+// plan returns the cells whose heads are not where their copies are, those first that have waited longest,
 // and a number for their bundle that is above those of the bundles before it.
 func (u *Uploader) plan(j *job, applied *[cell.Count]cell.Mark) (all []extension, seq uint64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	seq = max(j.seq, j.cut*archive.SeqsPerCut)
 	for id, c := range &j.cells {
-		if c.assigned() && c.head.Last.Less(applied[id]) {
+		if c.assigned() && c.head.Last != applied[id] {
 			c.head.Cell, c.head.LogBytes = cell.ID(id), 0
 			all, seq = append(all, extension{uploaded: c}), max(seq, c.head.Seq)
 		}
@@ -367,6 +370,14 @@ func (u *Uploader) plan(j *job, applied *[cell.Count]cell.Mark) (all []extension
 func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, maxBytes int) error {
 	h := &e.head
 	e.piece = archive.Piece{Cell: h.Cell, Beneath: h.Last, Prev: h.Bundle}
+	if applied.Less(h.Last) {
+		u.withView(h.Cell, func(view View) {
+			if disowns(view, h) {
+				e.restart(view, h.Generation+1)
+			}
+		})
+		return nil
+	}
 	for broken := h.Seq == 0; h.Last != applied && h.LogBytes < uint64(maxBytes); {
 		var entries []cell.Entry
 		var err error
@@ -375,14 +386,18 @@ func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, 
 			broken = errors.Is(err, replica.ErrTrimmed) || errors.Is(err, replica.ErrNotInLog) ||
 				slices.ContainsFunc(entries, func(e cell.Entry) bool { return replica.MetaIn(e.Changes).Closed })
 		}
-		if broken {
-			// The time of the last mark stays, since it dates a standstill.
-			*h, e.piece = msg.Head{Cell: h.Cell, Start: applied, Last: applied, UnixMicro: h.UnixMicro}, archive.Piece{}
+		digest, follows := digestAfter(h.Digest, entries)
+		switch {
+		case broken:
+			u.withView(h.Cell, func(view View) { e.restart(view, h.Generation) })
+			return nil
+		case err != nil:
+			return ctx.Err() // The copy has been replaced or is damaged, and another will be home.
+		case !follows:
+			u.withView(h.Cell, func(view View) { e.restart(view, h.Generation+1) })
 			return nil
 		}
-		if err != nil {
-			return ctx.Err() // The copy has been replaced or is damaged, and another will be home.
-		}
+		h.Digest = digest
 		for _, entry := range entries {
 			h.Last = cell.Mark{Epoch: entry.Epoch, Position: h.Last.Position + 1}
 			h.LogBytes += uint64(len(entry.Changes)) + entryBytes
@@ -393,4 +408,12 @@ func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, 
 		e.piece.Entries = append(e.piece.Entries, entries...)
 	}
 	return nil
+}
+
+// withView does nothing if the copy cannot be read, since another will then be home.
+func (u *Uploader) withView(id cell.ID, use func(View)) {
+	if view, err := u.store.View(id); err == nil {
+		defer view.Close()
+		use(view)
+	}
 }

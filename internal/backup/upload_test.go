@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
@@ -38,11 +39,20 @@ type history struct {
 	told    *msg.BackupReport
 	// ahead is the error of its home's wall clock.
 	ahead time.Duration
+	// digested gives its entries and views digests, which is slow.
+	digested bool
 	digests
 }
 
 func (h *history) add(changes kv.Changes) {
-	h.entries = append(h.entries, cell.Entry{Epoch: h.epoch, Changes: changes})
+	e := cell.Entry{Epoch: h.epoch, Changes: changes}
+	if h.digested && len(changes) > 0 {
+		var tally integrity.Tally
+		before := memoryView{h.state(), h}
+		must(0, changes.Each(func(key, value []byte) { tally.Change(key, must(before.Get(key)), value) }))
+		e.Digest = tally.AppendDigest(nil, before.Digest())
+	}
+	h.entries = append(h.entries, e)
 }
 
 func (h *history) put(key, value string) { h.add(kv.Changes{}.Add([]byte(key), []byte(value))) }
@@ -64,6 +74,15 @@ func (h *history) state() kv.Memory {
 type memoryView struct {
 	kv.Memory
 	*history
+}
+
+func (v memoryView) Digest() (total uint64) {
+	for key, value := range v.Memory {
+		if v.digested {
+			total += integrity.Hash([]byte(key), value)
+		}
+	}
+	return total
 }
 
 func (memoryView) Close() error { return nil }
@@ -161,7 +180,7 @@ func (b *bench) check(snapshots, notes int) {
 	read := func(after cell.Mark, into map[string]string) cell.Mark {
 		var out bytes.Buffer
 		w := &rowWriter{Export: &Export{Table: textTable, Format: CSV, Out: &out, Note: func(string) { b.notes++ }}}
-		end := must(w.writeCell(b.Context(), reader, 0, after))
+		end := must(w.writeCell(b.Context(), reader, 0, position{Mark: after}))
 		for line := range strings.Lines(out.String() + string(w.chunk)) {
 			key, value, _ := strings.Cut(strings.Trim(line, "\"\n"), `","`)
 			into[key] = value

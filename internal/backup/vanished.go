@@ -16,7 +16,7 @@ import (
 )
 
 // Across a gap in a cell's log, a feed gives all of the cell's rows again. That says nothing of
-// rows that have vanished: those deleted in the gap, and those that a force has lost.
+// rows that have vanished: those deleted in the gap, and those that the cluster has lost, by a force or with its folders.
 
 // withdrawnSuffix makes the name of the file of withdrawn rows from that of the cursor.
 const withdrawnSuffix = ".withdrawn"
@@ -24,7 +24,7 @@ const withdrawnSuffix = ".withdrawn"
 // tellVanished gives a delete for each vanished row. If the table has no such row,
 // it leaves them in a file for the reader to take out, and ends the feed.
 func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
-	gaps, err := f.rehearse(ctx, r)
+	gaps, err := f.gaps(ctx, r)
 	switch {
 	case err != nil:
 		return err
@@ -50,12 +50,28 @@ func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
 	return errors.Join(f.begin(r.Manifest), f.withdrawnError())
 }
 
-// rehearse reads a cut through without giving a row, if the table has deletes, and returns the cells that have
-// a gap. A cut that failed half-way would leave rows at the reader that no sound cut has, so none could tell of their delete.
-func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
-	if f.Table.Deleted == nil {
-		return gaps, nil
+// gaps returns the cells from which rows may have vanished on the way to a cut.
+func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
+	if f.Table.Deleted != nil {
+		return f.rehearse(ctx, r)
 	}
+	for id, at := range &f.Cells {
+		// Within one epoch of one history, a cell loses nothing.
+		if h := &r.Heads[id]; at.Cut == 0 || at.Cut >= r.Cut || at.Mark.Epoch == h.Last.Epoch && at.Log.Generation == h.Generation {
+			continue
+		}
+		_, err := at.readOn(ctx, r, cell.ID(id), func(_, _ []byte) error { return nil })
+		if err != nil && !archive.Unusable(err) {
+			return gaps, err
+		}
+		gaps[id] = errors.Is(err, archive.ErrGap)
+	}
+	return gaps, nil
+}
+
+// rehearse reads a cut through without giving a row, and returns the cells that have a gap. A cut that
+// failed half-way would leave rows at the reader that no sound cut has, so none could tell of their delete.
+func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
 	e := &Export{Table: f.Table, Format: f.Format, Out: io.Discard, Note: func(string) {}}
 	err = e.advance(ctx, r, new(f.cursor))
 	return e.gaps, err
@@ -63,9 +79,9 @@ func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Coun
 
 var errCutGone = errors.New("its manifest has expired, or is missing or damaged")
 
-// untoldError ends a feed that could go on only by leaving deleted rows at its reader.
+// untoldError ends a feed that could go on only by leaving vanished rows at its reader.
 func (f *feed) untoldError(why error) error {
-	return fmt.Errorf("rows that this feed gave may have been deleted since, and only cut %d can tell which: %w\n"+
+	return fmt.Errorf("rows that this feed gave may have been deleted or lost since, and only cut %d can tell which: %w\n"+
 		"put back what the archive has lost, or else empty what the feed has filled, remove %s, and run the feed again", max(f.Begun, f.Cut), why, f.path)
 }
 
@@ -85,9 +101,13 @@ func (f *feed) vanished(ctx context.Context, after *archive.Reader, gaps *[cell.
 	w := &rowWriter{Export: &Export{Table: f.Table, Format: f.Format, Out: &rows}}
 	for id := range cell.Count {
 		was, now := &before.Heads[id], &after.Heads[id]
-		// A force starts an epoch, and the archived log is begun again if it had what was lost.
-		if gaps[id] || now.Start != was.Start && (f.Table.Deleted != nil || now.Last.Epoch != was.Last.Epoch) {
-			if err := f.compare(ctx, w, before, after, cell.ID(id)); err != nil {
+		// The cursor is behind the given cut if the last run was interrupted, so its gaps are not all.
+		mayHaveLost := now.Last.Epoch != was.Last.Epoch || now.Generation != was.Generation
+		if gaps[id] || logOf(now) != logOf(was) && (mayHaveLost || f.Table.Deleted != nil || f.Table.AppendOnly) {
+			err := f.compare(ctx, w, before, after, cell.ID(id))
+			if untold, ok := errors.AsType[unreadCut](err); ok && (gaps[id] || mayHaveLost || f.Table.Deleted != nil) {
+				return nil, f.untoldError(untold.error)
+			} else if err != nil && !ok {
 				return nil, err
 			}
 		}
@@ -110,15 +130,14 @@ func (f *feed) compare(ctx context.Context, w *rowWriter, before, after *archive
 		}
 		return w.add(key, value)
 	})
-	switch {
-	case !archive.Unusable(err):
-		return err
-	case f.Table.Deleted != nil:
-		return f.untoldError(err)
+	if archive.Unusable(err) {
+		return unreadCut{err}
 	}
-	f.Note(fmt.Sprintf("rows that have vanished from cell %d, as by a force, cannot be told: %v", id, err))
-	return nil
+	return err
 }
+
+// unreadCut is why the cut that a feed gave last can no longer be read.
+type unreadCut struct{ error }
 
 // identify hashes a key, and its value too if that never changes.
 func (f *feed) identify(key, value []byte) [16]byte {

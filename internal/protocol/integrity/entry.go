@@ -66,12 +66,26 @@ func CheckEntry(e cell.Entry) error {
 	if len(e.Digest) == 0 {
 		return nil
 	}
+	_, _, err := totals(e)
+	return err
+}
+
+// Totals returns the total of the state on which an entry was made, and of that which it leads to. It reports false unless the entry has a sound Digest.
+func Totals(e cell.Entry) (before, after uint64, ok bool) {
+	before, after, err := totals(e)
+	return before, after, err == nil
+}
+
+func totals(e cell.Entry) (before, after uint64, err error) {
 	var added uint64
 	if kv.Changes(e.Changes).Each(func(key, value []byte) { added += Hash(key, value) }) != nil {
-		return errEntry
+		return 0, 0, errEntry
 	}
-	_, _, err := parseDigest(e.Digest, added)
-	return err
+	after, removals, err := parseDigest(e.Digest, added)
+	for before = after - added; len(removals) > 0; removals = removals[removalBytes:] {
+		before += byteOrder.Uint64(removals[1:])
+	}
+	return before, after, err
 }
 
 // parseDigest takes apart the Digest of an entry whose new rows' hashes have the sum added.

@@ -92,6 +92,10 @@ type Head struct {
 	Snapshots []Snapshot
 	// LogBytes has been archived since the latest snapshot.
 	LogBytes uint64
+	// Digest is the total of the state's digests at Last, or zero if that is not known.
+	Digest uint64
+	// Generation rises when a home finds that the log is of another history than its own.
+	Generation uint64
 }
 
 // Snapshot describes a cell's whole state in the archive.
@@ -197,6 +201,8 @@ func CodeHead(c *codec.Coder, h *Head) {
 	codec.Int(c, &h.UnixMicro)
 	codec.Slice(c, &h.Snapshots, 2, codeSnapshot)
 	codec.Uint(c, &h.LogBytes)
+	codec.Uint(c, &h.Digest)
+	codec.Uint(c, &h.Generation)
 }
 
 func codeSnapshot(c *codec.Coder, s *Snapshot) {

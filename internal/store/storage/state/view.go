@@ -67,6 +67,9 @@ func (v *View) Applied() cell.Mark { return v.header.applied }
 // Provisional reports whether the view's digests come from its own rows, so that an audit proves little.
 func (v *View) Provisional() bool { return v.header.digests.Provisional }
 
+// Digest returns the total of the view's digests.
+func (v *View) Digest() uint64 { return v.header.digests.Total() }
+
 // Get implements kv.Reader.
 func (v *View) Get(key []byte) ([]byte, error) {
 	value, err := v.getStored(key)
