@@ -19,6 +19,8 @@ import (
 const (
 	// reopenInterval is the wait between starts on a disk that cannot be read.
 	reopenInterval = time.Second
+	// badSectorsAfter is how long a start waits for a read to work, on a disk that reads back what it writes.
+	badSectorsAfter = 3 * time.Second
 	// faultShownFor is how long status shows a fault of the disk. The alert uses the same.
 	faultShownFor = time.Hour
 )
@@ -38,7 +40,7 @@ func (s *store) openEngine(ctx context.Context, opts storage.Options) (*storage.
 	if fewCores() {
 		opts.FS = files.Resting(vfs.Default, s.pacer.backgroundRest)
 	}
-	for {
+	for began := time.Now(); ; opts.BadSectors = time.Since(began) >= badSectorsAfter {
 		engine, err := storage.Open(s.node.Self.DataDir, opts)
 		if !errors.Is(err, storage.ErrUnreadable) {
 			return engine, err
@@ -57,6 +59,21 @@ func (s *store) noteDamage(copies int) {
 		s.metrics.discarded.Add(float64(copies))
 		s.faults.damaged.Store(time.Now().Unix())
 	}
+}
+
+// onMended tells of a fault of the disk that has cost no copy.
+func (s *store) onMended(fault error) {
+	s.node.Log.Error("a file is damaged on the disk, and is being replaced", "error", fault)
+	if errors.Is(fault, storage.ErrUnreadable) {
+		s.faults.unreadable.Store(time.Now().Unix())
+	} else {
+		s.faults.damaged.Store(time.Now().Unix())
+	}
+}
+
+// checkFolder reads from the disk what a start needs besides the states, and has any fault mended.
+func (s *store) checkFolder(rest func() error) error {
+	return s.engine.Check(rest)
 }
 
 // Damaged implements replica.Host.

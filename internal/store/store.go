@@ -128,7 +128,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.pump = s.net.Pump(poller, s.pacer.announced)
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
-		Synced: s.onSynced, Damaged: s.onDamaged, Failed: s.onFailed,
+		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {
@@ -137,7 +137,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.backfill = backfill.New(s.engine, s.net.Send, s.onSnapshot, n.Log)
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
 	s.auditor.MemoDir, s.auditor.Slowdown = filepath.Join(n.Self.DataDir, "verified"), s.slowdown
-	s.auditor.IdleCores = s.idleCores
+	s.auditor.IdleCores, s.auditor.CheckFolder = s.idleCores, s.checkFolder
 	err = s.serve(ctx)
 	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
 	s.auditor.Close()

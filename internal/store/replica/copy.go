@@ -90,7 +90,7 @@ type Copy struct {
 func (g *Group) open(now time.Duration, self cell.Proc, s Stored) *Copy {
 	c := &Copy{
 		id: s.Cell, self: self, host: g.host, drafts: g.drafts, disk: s.Disk, schema: s.Schema, now: now,
-		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts,
+		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts, unsound: s.Saved.Unsound,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.
 		promise: now + MaxLease,

@@ -32,6 +32,8 @@ type Saved struct {
 	// Applied is the last entry whose changes are in the state.
 	Applied cell.Mark
 	Doubts  Doubts
+	// Unsound says that the state could not be opened. It is not to be used until the Disk is Sound.
+	Unsound bool
 }
 
 // Snapshot is another copy's applied state, fetched whole and ready to install.

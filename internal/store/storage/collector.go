@@ -97,10 +97,11 @@ func (e *Engine) shorten() error {
 		e.statesSynced = true
 	}
 	free := due
+	damaged := e.log.Fault() != nil
 	var stuck []*Copy
 	for id := range e.copies {
 		c := &e.copies[id]
-		pinned, overdue := c.trim(due)
+		pinned, overdue := c.trim(due, damaged)
 		if overdue {
 			stuck = append(stuck, c)
 		}
@@ -122,7 +123,7 @@ func (e *Engine) shorten() error {
 
 // trim drops what it may of the entries in segments through due. If some remain
 // it returns the oldest one's segment, and whether they should now be moved.
-func (c *Copy) trim(due uint32) (pinned uint32, overdue bool) {
+func (c *Copy) trim(due uint32, damaged bool) (pinned uint32, overdue bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.state(); s.Sound() { // Otherwise its flushes may not be on the disk.
@@ -140,7 +141,7 @@ func (c *Copy) trim(due uint32) (pinned uint32, overdue bool) {
 		c.pinnedSince = time.Time{}
 	case c.pinnedSince.IsZero():
 		c.pinnedSince = time.Now()
-	case time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
+	case damaged || time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
 		overdue = true
 	}
 	return c.index.chunks[0].at.Segment, overdue

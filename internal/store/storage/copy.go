@@ -25,6 +25,8 @@ type Copy struct {
 	// trying says that reads are not to wait for the disk, and missed is what they lacked of the log.
 	trying bool
 	missed replica.Miss
+	// savingDoubts is held to write the doubts' file, and with mu to change them.
+	savingDoubts sync.Mutex
 
 	// mu guards the rest against the engine's log collector. It is held from queueing
 	// an op until it is indexed, so memory and log agree on the order.
@@ -42,8 +44,8 @@ type Copy struct {
 	rewrites uint64
 	// bad is the chunk that a read has failed on, until it is read or dropped.
 	bad *chunk
-	// hadData says that a log that was set aside had entries of this copy.
-	hadData bool
+	// damagedAtStart says that Open could not use all of the copy.
+	damagedAtStart bool
 	// found is where the log ended at the start. flushed is how far the log collector has seen
 	// the state flushed, and flushAt its next turn after that was last new, or all there was.
 	found, flushed cell.Position

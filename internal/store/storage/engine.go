@@ -71,6 +71,11 @@ type Options struct {
 	Failed func(error)
 	// Damaged tells of damage to a copy, or of ErrUnreadable, met in the background.
 	Damaged func(cell.ID, error)
+	// Mended tells of a fault of the disk that has cost no copy.
+	Mended func(error)
+	// BadSectors says that Open has failed to read for some time. If the disk reads back what it writes,
+	// Open then goes on without what it cannot read.
+	BadSectors bool
 	// MemoryBytes is shared by the block cache, the write buffers and the
 	// resident keys. The default is 1.5 GiB, taken only as it is needed.
 	MemoryBytes int64
@@ -100,6 +105,9 @@ func (o Options) withDefaults() Options {
 	if o.Failed == nil {
 		o.Failed = func(err error) { panic(err) }
 	}
+	if o.Mended == nil {
+		o.Mended = func(error) {}
+	}
 	if o.Damaged == nil {
 		o.Damaged = func(cell.ID, error) {}
 	}
@@ -124,31 +132,38 @@ type Engine struct {
 	moveAt uint64
 	// statesSynced says that the log collector has made durable the states that Open found.
 	statesSynced bool
-	// logReplaced says that Open set the log aside.
-	logReplaced bool
+	// logWasDamaged says that Open found it so.
+	logWasDamaged bool
 }
 
 // Open opens or creates the data in dir, which the caller has locked. Damage is
-// no error: what is damaged is set aside and logged, and the store starts as if
-// from an older disk. After ErrUnreadable nothing has been set aside for it.
+// no error: what is damaged is logged and kept out of use, and the store starts with
+// the rest. After ErrUnreadable nothing has been given up for it.
 func Open(dir string, opts Options) (*Engine, error) {
 	e := &Engine{opts: opts.withDefaults(), dir: dir, opened: time.Now()}
+	e.opts.BadSectors = opts.BadSectors && state.Probe(e.opts.FS, dir) == nil
 	for id := range e.copies {
 		e.copies[id].engine, e.copies[id].id = e, cell.ID(id)
 		if err := e.copies[id].loadDoubts(); err != nil {
 			return nil, fmt.Errorf("read %s: %w", e.copies[id].doubtsPath(), err)
 		}
 	}
-	if err := e.openLog(); err != nil {
+	r := &recovery{Engine: e}
+	if err := r.openLog(); err != nil {
 		return nil, fmt.Errorf("open the log in %s: %w", dir, err)
 	}
 	if err := e.openStates(); err != nil {
 		return nil, fmt.Errorf("open the states in %s: %w", dir, errors.Join(err, e.log.Close()))
 	}
+	if err := r.joinStates(); err != nil {
+		e.states.Close()
+		return nil, fmt.Errorf("recover from damage in %s: %w", dir, errors.Join(err, e.log.Close()))
+	}
 	e.checkRoom()
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.collector.Go(func() { e.collectLog(ctx) })
+	e.collector.Go(func() { e.scrub(ctx) })
 	return e, nil
 }
 
@@ -158,7 +173,7 @@ func (e *Engine) Copy(id cell.ID) (*Copy, replica.Saved) {
 	c := &e.copies[id]
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c, replica.Saved{Record: c.record, Log: c.index.span.Clone(), Applied: c.state().Flushed(), Doubts: c.doubts}
+	return c, replica.Saved{Record: c.record, Log: c.index.span.Clone(), Applied: c.state().Flushed(), Doubts: c.doubts, Unsound: c.state().IsUnopened()}
 }
 
 // States gives access to the copies' states from any goroutine, for views and

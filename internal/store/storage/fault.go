@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
@@ -40,12 +39,11 @@ func (c *Copy) logIsBad() bool {
 // DamagedAtStart returns how many copies Open found damaged, in their states or in the log.
 func (e *Engine) DamagedAtStart() (copies int) {
 	for id := range e.copies {
-		c := &e.copies[id]
-		if e.logReplaced && (c.hadData || c.state().Flushed() != cell.Mark{}) || e.states.SetAsideAtStart(c.id) {
+		if e.copies[id].damagedAtStart {
 			copies++
 		}
 	}
-	if e.logReplaced {
+	if e.logWasDamaged {
 		return max(copies, 1) // The log may have been all that told of them.
 	}
 	return copies

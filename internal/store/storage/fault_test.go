@@ -308,7 +308,7 @@ func TestACopyThatDroppedItsLogIsSoundOnlyOnceItsStateIsFlushed(t *testing.T) {
 }
 
 func TestDamageAtAStartIsCounted(t *testing.T) {
-	for part, want := range map[string]int{"0000000001.log": 2, "MANIFEST-0": 1, "nothing": 0} {
+	for part, want := range map[string]int{"0000000001.log": 1, "MANIFEST-0": 1, "nothing": 0} {
 		mem := vfs.NewMem()
 		e := open(t, Options{FS: mem})
 		write(t, e, 1, 5)

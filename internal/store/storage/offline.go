@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -43,20 +44,29 @@ func Accept(dir string, id cell.ID, schema kv.Schema, dryRun bool) (state.Findin
 	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, schema, dryRun)
 }
 
-// Discard empties one copy, and returns the last entry of its log. Its state is set aside.
+// Discard empties one copy, and returns its last entry. Its state is set aside, and no other is opened. A dry run only looks.
 func Discard(dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
-	failure := make(chan error, 1)
-	e, err := Open(dir, Options{Failed: func(err error) { failure <- err }})
-	if err != nil {
-		return cell.Mark{}, err
+	var failure error
+	opts := Options{BadSectors: true, Failed: func(err error) { failure = err }}.withDefaults()
+	states, r := opts.FS.PathJoin(dir, stateDir), &recovery{Engine: &Engine{opts: opts, dir: dir}}
+	last, hasState, err := state.Discard(opts.FS, states, id, true)
+	if err := errors.Join(err, wal.Inspect(r.config(), r.visit)); err != nil {
+		return last, err
 	}
-	c, saved := e.Copy(id)
-	if saved.Log.Last() == (cell.Mark{}) {
-		err = errors.New("the store has no copy of that cell")
-	} else if !dryRun {
-		c.Erase(true)
+	if logged := r.copies[id].index.span.Last(); last.Less(logged) {
+		last = logged
 	}
-	err = errors.Join(err, e.Close())
-	close(failure)
-	return saved.Log.Last(), errors.Join(err, <-failure)
+	if !hasState && last == (cell.Mark{}) {
+		return last, errors.New("the store has no copy of that cell")
+	} else if dryRun {
+		return last, nil
+	}
+	if err := r.openLog(); err != nil {
+		return last, err
+	}
+	if _, _, err = state.Discard(opts.FS, states, id, false); err == nil {
+		(&Copy{engine: r.Engine, id: id}).writeLocked(op{kind: opReset})
+	}
+	err = errors.Join(err, r.log.Close())
+	return last, errors.Join(err, failure)
 }

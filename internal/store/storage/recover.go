@@ -19,66 +19,86 @@ const (
 	stateDir      = "state"
 )
 
-func (e *Engine) openLog() error {
-	err := e.replayLog()
-	if errors.Is(err, wal.ErrDamaged) {
-		return e.replaceLog(err)
-	}
-	return err
+// recovery replays a log, of which damage may have taken any records.
+type recovery struct {
+	*Engine
+	// skipped says that records may be missing since the last op on a copy's log, and outdated that its record has changed after that.
+	skipped, outdated [cell.Count]bool
 }
 
-func (e *Engine) replayLog() error {
-	dir, err := makeDir(e.opts.FS, e.dir, logDir)
+func (r *recovery) config() wal.Config {
+	o := r.opts
+	return wal.Config{
+		FS:           o.FS,
+		Dir:          o.FS.PathJoin(r.dir, logDir),
+		AsideDir:     o.FS.PathJoin(r.dir, damagedLogDir),
+		SegmentBytes: int(min(o.LogBytes, defaultLogBytes) / segmentsInLog),
+		BadSectors:   o.BadSectors,
+		Synced:       func(ticket uint64) { o.Synced(replica.Ticket(ticket)) },
+		Failed:       r.fail,
+		Skipped: func() {
+			for id := range r.skipped {
+				r.skipped[id] = true
+			}
+		},
+	}
+}
+
+func (r *recovery) visit(at wal.Addr, record []byte) error {
+	o, err := decodeOp(record)
 	if err != nil {
 		return err
 	}
-	e.log, err = wal.Open(wal.Config{
-		FS:           e.opts.FS,
-		Dir:          dir,
-		SegmentBytes: int(min(e.opts.LogBytes, defaultLogBytes) / segmentsInLog),
-		Synced:       func(ticket uint64) { e.opts.Synced(replica.Ticket(ticket)) },
-		Failed:       e.fail,
-	}, func(at wal.Addr, record []byte) error {
-		o, err := decodeOp(record)
-		if err == nil {
-			e.copies[o.cell].replay(&o, at)
-		}
-		return err
-	})
+	r.copies[o.cell].replay(&o, at)
+	if o.kind == opRecord {
+		r.outdated[o.cell] = r.skipped[o.cell]
+	} else if o.kind != opMove {
+		r.skipped[o.cell], r.outdated[o.cell] = false, false
+	}
+	return nil
+}
+
+func (r *recovery) openLog() error {
+	_, err := makeDir(r.opts.FS, r.dir, logDir)
+	if err == nil {
+		r.log, err = wal.Open(r.config(), r.visit)
+	}
 	return err
 }
 
-// replaceLog sets a damaged log aside. Any op may be missing from it, so none of
-// its entries is trusted: each copy goes back to its state, which holds only
-// committed entries and is a point that the copy really passed through. The
-// newest records that could be read are kept, as any peer would send them again.
-func (e *Engine) replaceLog(damage error) error {
-	e.logReplaced = true
-	fs := e.opts.FS
-	aside := fs.PathJoin(e.dir, damagedLogDir)
-	e.opts.Log.Error("the log is damaged and is being set aside; every copy goes back to its last flushed state and must catch up from its peers",
-		"error", damage, "kept_in", aside)
-	if err := fs.RemoveAll(aside); err != nil {
-		return err
+// joinStates settles where each copy's log begins and ends, once the states are open.
+func (r *recovery) joinStates() error {
+	damage := r.log.Fault()
+	if r.logWasDamaged = damage != nil; r.logWasDamaged {
+		r.opts.Log.Error("the log is damaged; copies that have lost entries must catch up from their peers", "error", damage)
 	}
-	if err := fs.Rename(fs.PathJoin(e.dir, logDir), aside); err != nil {
-		return err
-	}
-	if err := e.replayLog(); err != nil {
-		return err
-	}
-	for id := range e.copies {
-		c := &e.copies[id]
-		c.hadData = c.logIn != 0
-		c.index, c.moving, c.logIn = index{}, index{}, 0
-		if c.recordIn != 0 {
-			c.SaveRecord(c.record)
+	for id := range r.copies {
+		c := &r.copies[id]
+		c.damagedAtStart = c.state().IsUnopened()
+		if c.state().IsLost() && c.logIn != 0 && c.index.span.Beneath == (cell.Mark{}) { // The log can make it again.
+			if err := r.states.Erase(c.id, true); err != nil {
+				return err
+			}
 		}
+		switch flushed := c.state().Flushed(); {
+		case c.logIn == 0: // The state was seeded, or has outlived its log.
+			c.index.span = cell.Span{Beneath: flushed}
+		case damage != nil && !r.isWhole(c, flushed):
+			c.damagedAtStart = true
+			c.Reset(flushed) // The state holds only committed entries, and is a point that the copy really passed through.
+		}
+		c.found = c.index.span.Last().Position
 	}
-	if err := e.log.Sync(); err != nil {
-		return errors.Join(err, e.log.Close())
-	}
-	return nil
+	return r.log.Sync()
+}
+
+// isWhole reports whether what is left of a copy in a damaged log is what an undamaged one held at some time.
+//
+// Each op names the entry beneath its own, and a mark stands for all the log before it. So one op past the damage shows the
+// log to be right, as far back as it reaches. If that is not to the state, it could be handed to nobody, and must not pass
+// for the later one. With no op past the damage it is as on an older disk, unless the record is newer: that may have cut it back.
+func (r *recovery) isWhole(c *Copy, flushed cell.Mark) bool {
+	return c.index.span.Beneath.Position <= flushed.Position && !r.outdated[c.id]
 }
 
 func (e *Engine) openStates() error {
@@ -97,22 +117,11 @@ func (e *Engine) openStates() error {
 		FanIn:       e.opts.FanIn,
 		Migrating:   e.log.Touch, // From then on an earlier program refuses the folder, and sets no state aside.
 		Interrupt:   e.opts.Interrupt,
+		BadSectors:  e.opts.BadSectors,
 		Failed:      e.fail,
 		Damaged:     e.opts.Damaged,
 	})
-	if err != nil {
-		return err
-	}
-	for id := range e.copies {
-		// A state of which the log knows nothing was seeded, or has outlived
-		// its log. The copy's log goes on from it.
-		c := &e.copies[id]
-		if c.logIn == 0 {
-			c.index.span = cell.Span{Beneath: c.state().Flushed()}
-		}
-		c.found = c.index.span.Last().Position
-	}
-	return nil
+	return err
 }
 
 // makeDir makes sure that a folder in parent exists durably, and returns its path.

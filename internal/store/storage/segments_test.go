@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -88,7 +89,7 @@ func bubble(t *testing.T, name string, test func(*testing.T)) {
 }
 
 // The two copies flush at different times, and so have no segment in common but by merging.
-func TestAReturnNeitherFetchesNorReadsWhatItHas(t *testing.T) {
+func TestAReturnFetchesOnlyWhatItLacksAndReadsTheRestOnce(t *testing.T) {
 	long.Test(t)
 	for _, age := range []cell.Position{3000, 60_000} {
 		bubble(t, fmt.Sprint(age), func(t *testing.T) {
@@ -102,7 +103,7 @@ func TestAReturnNeitherFetchesNorReadsWhatItHas(t *testing.T) {
 			s, received, err := away.pull(source.holder, diskBytes)
 			must(t, err)
 			limit := source.size() / int64(age+500) * 4000 // 4,000 payments
-			if received > limit || away.readBytes.Load() > 2*limit || source.readBytes.Load() > 3*limit {
+			if received > limit || away.readBytes.Load() > source.size()+2*limit || source.readBytes.Load() > 3*limit {
 				t.Errorf("of %d bytes it received %d and read %d, and the source read %d", source.size(), received, away.readBytes.Load(), source.readBytes.Load())
 			}
 			must(t, away.copy().Install(s))
@@ -116,10 +117,10 @@ func TestAReturnNeitherFetchesNorReadsWhatItHas(t *testing.T) {
 	}
 }
 
-// A short history is read before the snapshot is installed, and a long one straight afterwards.
+// However long the history, the copy must not count as complete before that.
 func TestDamageToAKeptStatesSegmentIsFoundAsItIsReused(t *testing.T) {
 	long.Test(t)
-	for name, memory := range map[string]int64{"before": 64 << 20, "after": 1 << 20} {
+	for name, memory := range map[string]int64{"short": 64 << 20, "long": 1 << 20} {
 		bubble(t, name, func(t *testing.T) {
 			source, away := newSealer(t, Options{MemoryBytes: memory}), newSealer(t, Options{MemoryBytes: memory})
 			source.pay(3500, 500, 0)
@@ -131,13 +132,7 @@ func TestDamageToAKeptStatesSegmentIsFoundAsItIsReused(t *testing.T) {
 			must(t, err)
 			flip(t, away.fs.MemFS, oldest, int(info.Size()/3))
 			s, _, err := away.pull(source.holder, diskBytes)
-			if name == "after" {
-				must(t, err)
-				must(t, away.copy().Install(s))
-				if synctest.Wait(); away.copy().Sound() {
-					t.Fatal("the copy passes for sound")
-				}
-			} else if !errors.Is(err, state.ErrDamaged) {
+			if !errors.Is(err, state.ErrDamaged) {
 				t.Fatalf("the snapshot ended with %v", err)
 			}
 			if received := away.catchUp(source.holder, false); received > source.size()*3/4 {

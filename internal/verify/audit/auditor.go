@@ -73,6 +73,8 @@ type Auditor struct {
 	Slowdown func() time.Duration
 	// IdleCores, if set, returns how many cores callers leave to a run that may use them.
 	IdleCores func() int
+	// CheckFolder, if set, reads the files that all copies share. A run that reads everything calls it with its first copy.
+	CheckFolder func(rest func() error) error
 
 	rules  *cellgate.Audit
 	copies Copies
@@ -90,9 +92,10 @@ type Auditor struct {
 // audit is one run in one store.
 type audit struct {
 	*Auditor
-	first Order
-	stop  context.CancelCauseFunc
-	idle  *time.Timer
+	folderChecked atomic.Bool
+	first         Order
+	stop          context.CancelCauseFunc
+	idle          *time.Timer
 	// over says why the run has ended, if it has. Its work may still be waiting for the disk.
 	over error
 	// Each of these takes the first value that is ordered.
@@ -449,6 +452,9 @@ func (a *audit) read(s *subject, pace *pacer, summarize bool) Finding {
 	}
 	if err == nil {
 		err = r.checkFiles(&f)
+	}
+	if err == nil && a.first.All && a.CheckFolder != nil && !a.folderChecked.Swap(true) {
+		err = a.CheckFolder(pace.pause)
 	}
 	if err != nil {
 		return Finding{Unreadable: err.Error()}

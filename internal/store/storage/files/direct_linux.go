@@ -19,7 +19,7 @@ const (
 // OpenDirect opens a file for one goroutine to read through, from the disk itself. That neither
 // pushes what callers need out of the kernel's cache, nor takes the file's own pages from it.
 func OpenDirect(fs vfs.FS, path string) (vfs.File, error) {
-	file, err := fs.Open(path)
+	file, err := fs.Open(path, PastCache{})
 	if err != nil || file.Fd() == vfs.InvalidFd {
 		return file, err
 	}
@@ -46,6 +46,8 @@ func aligned(size int) []byte {
 type directFile struct {
 	vfs.File
 	latest, other window
+	// next is the offset for Read.
+	next int64
 }
 
 type window struct {
@@ -70,6 +72,12 @@ func (d *directFile) Close() error {
 }
 
 func (w *window) has(offset int64) bool { return w.at <= offset && offset < w.at+int64(len(w.bytes)) }
+
+func (d *directFile) Read(p []byte) (int, error) {
+	n, err := d.ReadAt(p, d.next)
+	d.next += int64(n)
+	return n, err
+}
 
 func (d *directFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	for n < len(p) {

@@ -22,7 +22,6 @@ type Audit struct {
 	Visit func(key, value []byte)
 
 	segment *Segment
-	table   *table
 	// rows stands at the least key that has not been read, once a step has been taken.
 	rows   *cursor
 	found  integrity.Digests
@@ -31,7 +30,7 @@ type Audit struct {
 }
 
 // NewAudit begins one.
-func (g *Segment) NewAudit() *Audit { return &Audit{segment: g, table: g.table} }
+func (g *Segment) NewAudit() *Audit { return &Audit{segment: g} }
 
 // Run takes all the steps. It calls rest between them, and gives up with that function's error.
 func (a *Audit) Run(rest func() error) error {
@@ -55,7 +54,7 @@ func (a *Audit) Step() (more bool, err error) {
 		want.Add(t.table, t.sum)
 	}
 	if a.rows == nil {
-		a.rows, err = g.openCursor(a.table, nil, nil, false)
+		a.rows, err = g.openCursor(g.table, nil, nil, false)
 	}
 	c := a.rows
 	for left := stepBytes; err == nil && c.key != nil && left > 0; {
@@ -74,7 +73,7 @@ func (a *Audit) Step() (more bool, err error) {
 		a.tags = append(a.tags[:0], a.tags[last])
 		return true, nil
 	}
-	return false, g.failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator(), a.table.check(false)))
+	return false, g.failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator(), g.table.check(false)))
 }
 
 func (a *Audit) add(key, stored []byte, kinds *Layout) error {
@@ -91,7 +90,7 @@ func (a *Audit) add(key, stored []byte, kinds *Layout) error {
 }
 
 func (a *Audit) checkLocator() error {
-	sum, err := a.segment.locator.sum(a.table.file)
+	sum, err := a.segment.locator.sum(a.segment.file)
 	if err == nil && sum != a.tagSum+sumTags(a.tags) {
 		return errLocator
 	}
@@ -109,7 +108,7 @@ func (s *Set) Scrub(n Name, rest func() error) error {
 
 // Scrub is like Set.Scrub. visit is as for an Audit.
 func (g *Segment) Scrub(visit func(key, value []byte), rest func() error) error {
-	return g.fromDisk(func(t *table) error { return (&Audit{Visit: visit, segment: g, table: t}).Run(rest) })
+	return g.fromDisk(func(fresh *Segment) error { return (&Audit{Visit: visit, segment: fresh}).Run(rest) })
 }
 
 // ScrubBlocks is like Scrub, but verifies only the checksums of blocks and pages.
@@ -118,22 +117,22 @@ func (s *Set) ScrubBlocks(n Name) error {
 	if g == nil {
 		return nil
 	}
-	return g.fromDisk(g.checkBlocks)
+	return g.fromDisk((*Segment).checkBlocks)
 }
 
-func (g *Segment) checkBlocks(t *table) error {
-	_, err := g.locator.sum(t.file)
-	return g.failed(errors.Join(err, t.check(true)))
+func (g *Segment) checkBlocks() error {
+	_, err := g.locator.sum(g.file)
+	return g.failed(errors.Join(err, g.table.check(true)))
 }
 
-// fromDisk lets a function read the segment past the kernel's cache.
-func (g *Segment) fromDisk(read func(*table) error) error {
-	file, err := files.OpenDirect(g.fs, g.path)
+// fromDisk opens the segment afresh, as a start would, past the kernel's cache. It relies on nothing in memory.
+func (g *Segment) fromDisk(read func(*Segment) error) error {
+	fresh, err := Dir{FS: files.FromDisk(g.fs), Path: g.fs.PathDir(g.path)}.open(g.Name)
 	if errors.Is(err, fs.ErrNotExist) { // If it has been merged away, its disk no longer matters.
-		return read(g.table)
+		return read(g)
 	} else if err != nil {
-		return g.failed(err)
+		return err
 	}
-	defer func() { _ = file.Close() }() // It was only read.
-	return read(&table{file: file, size: g.table.size, root: g.table.root})
+	defer fresh.release()
+	return read(fresh)
 }

@@ -44,7 +44,7 @@ type sharedFile struct {
 func openFile(fs vfs.FS, path string, footer func(*codec.Coder)) (*sharedFile, error) {
 	file, err := fs.Open(path, vfs.RandomReadsOption) // Or a lookup that misses would read up to megabytes, and push out as much.
 	if err != nil {
-		return nil, err
+		return nil, &FileError{path, err}
 	}
 	f := &sharedFile{file: file, path: path}
 	f.hold()

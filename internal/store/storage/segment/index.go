@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 
@@ -34,17 +33,15 @@ func (x *Index) code(c *codec.Coder) {
 	x.locator.code(c)
 }
 
-// openIndex returns nil if the folder has none, or a damaged one.
-func (d Dir) openIndex(listed []string) (_ *Index, err error) {
-	if !slices.Contains(listed, IndexFile) {
-		return nil, nil
-	}
+// openIndex returns nil if the folder has none that can be read. Another is then made.
+func (d Dir) openIndex() *Index {
 	x := new(Index)
-	x.sharedFile, err = openFile(d.FS, d.FS.PathJoin(d.Path, IndexFile), x.code)
-	if errors.Is(err, files.ErrDamaged) {
-		return nil, nil
+	file, err := openFile(d.FS, d.FS.PathJoin(d.Path, IndexFile), x.code)
+	if err != nil {
+		return nil
 	}
-	return x, err
+	x.sharedFile = file
+	return x
 }
 
 // useIndex works out which segments an index covers, since some may have been merged or replaced after it was made.
@@ -100,12 +97,18 @@ func (s *Set) countTags() (indexed, loose int64) {
 	return indexed, loose
 }
 
-// CheckIndex verifies every page of the index, if there is one. It calls rest between steps.
-func (s *Set) CheckIndex(rest func() error) error {
+// CheckIndex verifies every page of the index on the disk, if the set has one. It calls rest between steps.
+func (s *Set) CheckIndex(rest func() error) (err error) {
 	if s.index == nil {
 		return nil
 	}
-	_, err := s.index.sum(rest)
+	x := new(Index)
+	x.sharedFile, err = openFile(files.FromDisk(s.dir.FS), s.index.path, x.code)
+	if err != nil {
+		return err
+	}
+	defer x.release()
+	_, err = x.sum(rest)
 	return err
 }
 

@@ -140,5 +140,5 @@ func (d Dir) CheckBlocks(n Name) error {
 	}
 	defer g.release()
 	vfs.SequentialReadsOption.Apply(g.file)
-	return g.checkBlocks(g.table)
+	return g.checkBlocks()
 }

@@ -98,10 +98,8 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	index, err := d.openIndex(listed)
-	if err != nil {
-		return nil, err
-	} else if index != nil {
+	index := d.openIndex()
+	if index != nil {
 		defer index.release()
 	}
 	s := d.newSet(layout, segments, index)

@@ -34,8 +34,7 @@ type Findings struct {
 func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, dryRun bool) (Findings, error) {
 	f := offlineFolder(fs, dir)
 	defer f.Close()
-	live, _, err := f.tidy()
-	n, found := live[id]
+	n, found, err := f.findLive(id)
 	if err == nil && !found {
 		err = errors.New("the store has no state of that cell")
 	}

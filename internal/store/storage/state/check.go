@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
@@ -117,13 +119,15 @@ func (s *State) checkNames() error {
 	return s.segments().CheckPlaces()
 }
 
-// checkOwnManifest makes sure that a restart would find the state as it was last flushed.
-func (s *State) checkOwnManifest() error { return s.checkManifest(s.path(), s.Flushed()) }
+// checkOwnManifest makes sure that a restart would find on the disk the state as it was last flushed.
+func (s *State) checkOwnManifest() error {
+	return errors.Join(s.checkLowMark(), s.checkManifest(files.FromDisk(s.fs), s.path(), s.Flushed()))
+}
 
 // checkManifest opens the database in a folder afresh. A running one never reads
 // its manifest back.
-func (s *State) checkManifest(path string, flushed cell.Mark) error {
-	db, _, err := s.openToRead(path, flushed)
+func (s *State) checkManifest(disk vfs.FS, path string, flushed cell.Mark) error {
+	db, _, err := s.openToRead(disk, path, flushed)
 	if err != nil {
 		return err
 	}
@@ -140,7 +144,7 @@ func (s *State) recheck() {
 // recheckLocked is recheck, for a caller who holds s.flushing and s.compacting.
 func (s *State) recheckLocked() {
 	fault := s.fault.Load()
-	if fault == nil || isSpoilt(*fault) {
+	if fault == nil || isSpoilt(*fault) || s.IsUnopened() && s.retryOpenLocked() != nil {
 		return
 	}
 	if s.checkFiles(isDamage(*fault)) == nil && s.fault.CompareAndSwap(fault, nil) {
@@ -167,7 +171,7 @@ func (s *State) checkFiles(all bool) error {
 		}
 	}
 	for _, path := range slices.Concat(suspects, others) {
-		if err := errors.Join(s.folder.ctx.Err(), s.checkTable(path)); err != nil {
+		if err := errors.Join(s.folder.ctx.Err(), s.checkTableOnDisk(path)); err != nil {
 			return err
 		}
 	}

@@ -30,7 +30,7 @@ func isSpoilt(err error) bool { return errors.Is(err, errSpoilt) || errors.Is(er
 
 // spoilt returns the state's fault, if it is one after which nothing may be read.
 func (s *State) spoilt() error {
-	if fault := s.fault.Load(); fault != nil && isSpoilt(*fault) {
+	if fault := s.fault.Load(); fault != nil && (isSpoilt(*fault) || errors.Is(*fault, errUnopened)) {
 		return *fault
 	}
 	return nil
@@ -70,10 +70,8 @@ func (s *State) Sound() bool { return s.fault.Load() == nil }
 
 // spoil stops all writing to the state, and reports whether that is news.
 func (s *State) spoil(err error) bool {
-	if bad, ok := errors.AsType[*segment.FileError](err); ok {
-		s.suspects.Store(bad.Path, nil)
-	}
-	if !isSpoilt(err) {
+	s.noteSuspect(err)
+	if !isSpoilt(err) || s.IsUnopened() {
 		return s.fault.CompareAndSwap(nil, &err)
 	}
 	old := s.fault.Swap(&err)
@@ -81,6 +79,12 @@ func (s *State) spoil(err error) bool {
 		s.markWrong()
 	}
 	return old == nil
+}
+
+func (s *State) noteSuspect(err error) {
+	if bad, ok := errors.AsType[*segment.FileError](err); ok {
+		s.suspects.Store(bad.Path, nil)
+	}
 }
 
 // report handles an error from work in the background.

@@ -63,7 +63,7 @@ func (s *State) loadDatabase(least cell.Mark) (err error) {
 	if err != nil {
 		return err
 	}
-	db, h, err := s.openToRead(s.path(), least)
+	db, h, err := s.openToRead(s.fs, s.path(), least)
 	if err != nil {
 		return err
 	}
@@ -139,9 +139,9 @@ func (s *State) eachManifest(do func(vfs.File) error) error {
 	return nil
 }
 
-func (s *State) openToRead(path string, least cell.Mark) (*pebble.DB, *header, error) {
+func (s *State) openToRead(disk vfs.FS, path string, least cell.Mark) (*pebble.DB, *header, error) {
 	o := s.options()
-	o.FS, o.ReadOnly = unlockedFS{o.FS}, true
+	o.FS, o.ReadOnly = unlockedFS{usageFS{disk}}, true
 	return s.openExisting(path, o, least)
 }
 

@@ -91,7 +91,7 @@ func (s *State) checkpoint(path string) error {
 	flushed := s.Flushed()
 	err := files.AsDamage(s.database().Checkpoint(path))
 	if err == nil {
-		err = s.checkManifest(path, flushed)
+		err = s.checkManifest(s.fs, path, flushed)
 	}
 	return s.exportFailed(err)
 }
@@ -177,11 +177,14 @@ func (x *Export) describe(name string) (listedFile, error) {
 		return listedFile{}, err
 	}
 	file := listedFile{name: name, size: info.Size()}
+	if file.isSegment() && file.size == 0 { // No read would come to check it.
+		return file, x.check(name)
+	}
 	if file.isTable() && !file.isSegment() {
 		tail := make([]byte, min(file.size, identityBytes))
 		err = x.readFile(name, tail, file.size-int64(len(tail)))
 		if err != nil {
-			return file, errors.Join(err, x.check(name))
+			return file, err
 		}
 		file.identity = hashWords(xxhash.Sum64(append(tail, name...)), uint64(file.size), uint64(info.ModTime().UnixNano()))
 	}
@@ -222,29 +225,31 @@ func (x *Export) readFile(name string, p []byte, offset int64) error {
 		}
 		delete(x.unchecked, name)
 	}
-	file, err := x.folder.FS.Open(x.folder.FS.PathJoin(x.path, name))
-	if err != nil {
-		return err
+	file, err := x.source.fs.Open(x.folder.FS.PathJoin(x.path, name))
+	if err == nil {
+		_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(p))), p)
+		err = errors.Join(err, file.Close())
 	}
-	_, err = io.ReadFull(io.NewSectionReader(file, offset, int64(len(p))), p)
-	return errors.Join(err, file.Close())
+	return x.readFailed(name, files.AsDamage(err))
 }
 
-// check has damage reported here, where it is, and not passed on. A table that has
-// since been compacted away spoils only the snapshot: the state may be the last whole one.
+// check has damage reported here, where it is, and not passed on.
 func (x *Export) check(table string) error {
-	fs := x.folder.FS
-	n, isSegment := segment.ParseName(table)
-	var err error
-	if isSegment {
-		err = segment.Dir{FS: x.source.fs, Path: x.path}.CheckBlocks(n)
-	} else {
-		err = x.source.checkTable(fs.PathJoin(x.path, table))
+	if n, isSegment := segment.ParseName(table); isSegment {
+		return x.readFailed(table, segment.Dir{FS: x.source.fs, Path: x.path}.CheckBlocks(n))
 	}
-	if isFault(err) && x.isDifference() && !isSegment {
-		x.source.shortenHistory(0, 0) // Or each attempt would end here.
-	} else if isFault(err) {
-		x.source.reportLinked(table, err)
+	return x.readFailed(table, x.source.checkTable(x.folder.FS.PathJoin(x.path, table)))
+}
+
+// readFailed takes the result of every read of the snapshot's files, or each attempt would end at the same fault. A table
+// that has since been compacted away spoils only the snapshot: the state may be the last whole one.
+func (x *Export) readFailed(file string, err error) error {
+	switch _, isDelta := parseDeltaTable(file); {
+	case !isFault(err):
+	case isDelta:
+		x.source.shortenHistory(0, 0)
+	default:
+		x.source.reportLinked(file, err)
 	}
 	return err
 }

@@ -52,6 +52,8 @@ type Config struct {
 	// Migrating is called before any state of version 1 is rewritten. Closing Interrupt ends that work early.
 	Migrating func() error
 	Interrupt <-chan struct{}
+	// BadSectors has Open treat a state that cannot be read like a damaged one.
+	BadSectors bool
 	// Failed tells of a failed write, and Damaged of a fault found in the
 	// background. Neither may wait.
 	Failed  func(error)
@@ -67,8 +69,6 @@ type Folder struct {
 	// kept has each cell's erased state, if any. keeping is held to flush one.
 	kept    [cell.Count]atomic.Pointer[State]
 	keeping sync.Mutex
-	// scrubbingUnread is held to check what a snapshot has taken from one.
-	scrubbingUnread sync.Mutex
 	// partials has when each cell's partial folder was last added to, if it has one.
 	partials [cell.Count]atomic.Pointer[time.Time]
 	// expected is what the snapshots on their way have still to write. reclaim says
@@ -84,8 +84,6 @@ type Folder struct {
 	// generation is the highest in any name.
 	generation atomic.Uint64
 	place      files.ID
-	// setAside says which states Open found damaged.
-	setAside [cell.Count]bool
 
 	cache        *pebble.Cache
 	segmentCache *segment.Cache
@@ -141,7 +139,7 @@ func newFolder(cfg Config) *Folder {
 }
 
 // Open opens the states in an existing folder, and first migrates those of version 1. One that is
-// damaged is set aside, and its copy starts with none. A read that fails is files.ErrUnreadable.
+// damaged is kept with a fault (unopened.go). A read that fails is files.ErrUnreadable.
 func Open(cfg Config) (*Folder, error) {
 	f := newFolder(cfg)
 	if err := f.reopenAll(); err != nil {
@@ -181,7 +179,7 @@ func (f *Folder) reopenAll() error {
 				plain[n.cell] = n
 				return nil
 			}
-			return f.setAsideIfDamaged(n, err)
+			return f.keepIfUnopened(n, err)
 		})
 	}
 	for id, n := range kept {
@@ -199,7 +197,7 @@ func (f *Folder) reopenAll() error {
 func (f *Folder) liveState(n name) (*State, cell.Mark, error) {
 	s := f.stateNamed(n)
 	s.marker.live = true
-	least, err := s.readLowMark()
+	least, err := s.readLowMark(s.fs)
 	if err == nil {
 		// A manifest is the one file that is relied on before its sync has returned.
 		err = s.eachManifest(files.DropCache)
@@ -221,22 +219,6 @@ func (f *Folder) reopen(n name) error {
 	return err
 }
 
-// setAsideIfDamaged takes the result of opening a live state.
-func (f *Folder) setAsideIfDamaged(n name, err error) error {
-	if err == nil {
-		return nil
-	}
-	if !isDamage(err) {
-		return fmt.Errorf("cell %d: %w", n.cell, err)
-	}
-	f.Log.Error("a copy's state is damaged and is being set aside", "cell", n.cell, "error", err)
-	f.setAside[n.cell] = true
-	if err := f.remark(f.path(n, liveSuffix), f.path(n, asideSuffix)); err != nil {
-		return err
-	}
-	return f.keepAside(n)
-}
-
 func (f *Folder) newName(id cell.ID) name { return name{id, f.generation.Add(1)} }
 
 func (f *Folder) newState(id cell.ID) *State { return f.stateNamed(f.newName(id)) }
@@ -247,9 +229,6 @@ func (f *Folder) stateNamed(n name) *State {
 	s.mu.segments = s.segmentDir().Empty(f.Schema)
 	return s
 }
-
-// SetAsideAtStart reports whether Open found a cell's state damaged.
-func (f *Folder) SetAsideAtStart(id cell.ID) bool { return f.setAside[id] }
 
 // CheckPlace returns files.ErrDisplaced if a restart would not find the folder.
 func (f *Folder) CheckPlace() error { return files.CheckPlace(f.FS, f.Dir, f.place) }
@@ -350,7 +329,7 @@ func (s *State) release(its fate) error {
 		err = errors.Join(err, f.FS.RemoveAll(f.path(s.name, wrongSuffix)))
 	}
 	switch {
-	case its == setAside && db != nil:
+	case its == setAside && (db != nil || s.IsUnopened()):
 		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
 	case its != keepFiles:
 		return errors.Join(err, s.remove())

@@ -186,7 +186,7 @@ func (s *State) deltasSince(base, end Point) (chain []deltaTable, ok bool) {
 
 // readTrail returns the trail in the first of a delta's tables, or nil if it has none.
 func (s *State) readTrail(path string) (t *trail, err error) {
-	err = s.readTable(path, func(table *sstable.Reader) (err error) {
+	err = s.readTable(s.fs, path, func(table *sstable.Reader) (err error) {
 		it, err := table.NewIter(sstable.NoTransforms, nil, firstKey, sstable.AssertNoBlobHandles)
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // A live marker may hold the mark of a flush that had been synced:
@@ -38,8 +39,8 @@ func (s *State) writeLowMarkLocked(m cell.Mark) error {
 }
 
 // readLowMark returns a mark that the state's database has reached.
-func (s *State) readLowMark() (cell.Mark, error) {
-	file, err := s.fs.Open(s.folder.path(s.name, liveSuffix))
+func (s *State) readLowMark(disk vfs.FS) (cell.Mark, error) {
+	file, err := disk.Open(s.folder.path(s.name, liveSuffix))
 	if err != nil {
 		return cell.Mark{}, err
 	}
@@ -53,4 +54,14 @@ func (s *State) readLowMark() (cell.Mark, error) {
 		m = cell.Mark{}
 	}
 	return m, errors.Join(err, file.Close())
+}
+
+// checkLowMark makes sure that the disk can read the marker of a state that is published.
+func (s *State) checkLowMark() (err error) {
+	s.marker.Lock()
+	defer s.marker.Unlock()
+	if s.marker.live && !s.marker.never {
+		_, err = s.readLowMark(files.FromDisk(s.fs))
+	}
+	return err
 }

@@ -109,7 +109,13 @@ func (s *State) withdraw(aside bool) error {
 func (s *State) replace(old *State) error {
 	f := s.folder
 	if old.takeMarker() {
-		// A marker that was lost may be why the state is being replaced.
+		if !old.Sound() { // Its marker may lie on a bad sector. With two markers, a start takes either state.
+			if err := s.publish(s.Flushed()); err != nil {
+				return err
+			}
+			return errors.Join(f.FS.RemoveAll(f.path(old.name, liveSuffix)), files.SyncDir(f.FS, f.Dir))
+		}
+		// The marker may have been lost just now.
 		err := f.remark(f.path(old.name, liveSuffix), f.path(s.name, liveSuffix))
 		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
@@ -138,12 +144,8 @@ func (f *Folder) keepAside(n name) error {
 	return errors.Join(f.FS.RemoveAll(f.path(older, asideSuffix)), f.FS.RemoveAll(f.path(older, "")))
 }
 
-// tidy removes what a crash left behind, and returns each cell's live and kept names.
-func (f *Folder) tidy() (live, kept map[cell.ID]name, err error) {
-	names, err := f.FS.List(f.Dir)
-	if err != nil {
-		return nil, nil, files.Unreadable(err)
-	}
+// survey takes the names in the folder, and returns each cell's live and kept ones.
+func (f *Folder) survey(names []string) (live, kept map[cell.ID]name) {
 	live, kept = make(map[cell.ID]name), make(map[cell.ID]name)
 	newest := map[string]map[cell.ID]name{liveSuffix: live, asideSuffix: f.asides.of, keptSuffix: kept}
 	for _, file := range names {
@@ -154,6 +156,16 @@ func (f *Folder) tidy() (live, kept map[cell.ID]name, err error) {
 			of[n.cell] = n
 		}
 	}
+	return live, kept
+}
+
+// tidy removes what a crash left behind, and returns each cell's live and kept names.
+func (f *Folder) tidy() (live, kept map[cell.ID]name, err error) {
+	names, err := f.FS.List(f.Dir)
+	if err != nil {
+		return nil, nil, files.Unreadable(err)
+	}
+	live, kept = f.survey(names)
 	for _, file := range names {
 		n, suffix, ours := parseName(file)
 		keep := n == live[n.cell] && suffix != asideSuffix || n == f.asides.of[n.cell] || n == kept[n.cell]

@@ -112,7 +112,7 @@ func (m *migration) migrateOne(n name, size int64) error {
 	if err == nil {
 		n, err = next, m.reopen(next)
 	}
-	if err := m.setAsideIfDamaged(n, err); err != nil {
+	if err := m.keepIfUnopened(n, err); err != nil {
 		return err
 	}
 	m.statesDone.Add(1)

@@ -20,7 +20,7 @@ func (f *Folder) maybeProbe() {
 	if !f.readFailed.Swap(false) && !f.unreadable.Load() {
 		return
 	}
-	err := f.probe()
+	err := Probe(f.FS, f.FS.PathDir(f.Dir))
 	switch fails := errors.Is(err, files.ErrUnreadable); {
 	case f.unreadable.Swap(fails) == fails:
 	case fails:
@@ -30,20 +30,21 @@ func (f *Folder) maybeProbe() {
 	}
 }
 
-// probe marks only a failed read with files.ErrUnreadable. A failed write is for the log or a flush to find.
-func (f *Folder) probe() error {
-	path := f.FS.PathJoin(f.FS.PathDir(f.Dir), probeFile)
-	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
+// Probe writes a file in a store's folder, and reads it back from the disk.
+// It marks only a failed read with files.ErrUnreadable. A failed write is for the log or a flush to find.
+func Probe(disk vfs.FS, dir string) error {
+	path := disk.PathJoin(dir, probeFile)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = f.FS.Remove(path) }() // The next probe replaces it.
+	defer func() { _ = disk.Remove(path) }() // The next probe replaces it.
 	data := []byte(probeFile)
 	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	file, err = f.FS.Open(path)
+	file, err = disk.Open(path)
 	if err != nil {
 		return files.Unreadable(err)
 	}

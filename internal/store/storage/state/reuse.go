@@ -3,7 +3,6 @@ package state
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
@@ -29,7 +28,7 @@ func (s *Snapshot) reuseSegments() {
 			continue
 		}
 		var files []string
-		for _, n := range own.segments().Names() {
+		for _, n := range own.segmentNames() {
 			if !own.isSuspect(n.String()) {
 				files = append(files, n.String())
 			}
@@ -100,45 +99,17 @@ func (s *Snapshot) segmentFailed(bad *segment.FileError) error {
 	return bad
 }
 
-// keptShare of the memory, 24 MiB by default, bounds what a snapshot reads of a kept state's segments before it is
-// installed. The rest is read just afterwards, so that the time of a return does not grow with history.
-const keptShare = 64
-
-// planSegmentChecks audits the segments that are not trusted. Of the others, a current state's are
-// audited in the background, but nothing has looked at a kept one's since it was erased.
+// planSegmentChecks audits the segments that are not trusted. It also reads from the disk those that were found there, since
+// another copy may be let go once this one is installed. Only a sound current state's are left to the audit in the background.
 func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
-	f := s.state.folder
-	room := f.MemoryBytes / keptShare
+	current := s.state.folder.Current(s.state.name.cell)
 	for _, g := range slices.Backward(segments.Segments()) {
-		switch r := s.reused[g.Name]; {
-		case !r.trusted:
-			s.audits = append(s.audits, g.NewAudit().Step)
-		case r.from == f.Current(s.state.name.cell):
-		case g.Size() <= room:
-			room -= g.Size()
+		r, reused := s.reused[g.Name]
+		if reused && (!r.trusted || r.from != current) {
 			s.audits = append(s.audits, func() (bool, error) { return false, segments.ScrubBlocks(g.Name) })
-		default:
-			s.unread = append(s.unread, g.Name)
 		}
-	}
-}
-
-// scrubUnread checks some segments of a state that has just been installed. The folder's states take turns, within a tenth of the time.
-func (s *State) scrubUnread(names []segment.Name) {
-	const restFactor = 9
-	f := s.folder
-	f.scrubbingUnread.Lock()
-	defer f.scrubbingUnread.Unlock()
-	for _, n := range names {
-		if s.checkCurrent() != nil || !s.use() {
-			return
+		if !r.trusted {
+			s.audits = append(s.audits, g.NewAudit().Step)
 		}
-		began, segments := time.Now(), s.holdSegments()
-		if err := segments.ScrubBlocks(n); isFault(err) {
-			s.report(err)
-		}
-		segments.Release()
-		s.users.Done()
-		f.rest(f.giveWay(restFactor*time.Since(began)), nil)
 	}
 }

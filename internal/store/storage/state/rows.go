@@ -21,7 +21,7 @@ type flushedRows struct {
 
 // readClosed lends the rows of a state that is not open, and changes none of its files. They must have reached least.
 func (s *State) readClosed(least cell.Mark, read func(flushedRows) error) (err error) {
-	db, h, err := s.openToRead(s.path(), least)
+	db, h, err := s.openToRead(s.fs, s.path(), least)
 	if err != nil {
 		return err
 	}

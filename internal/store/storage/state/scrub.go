@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 const (
@@ -131,16 +130,4 @@ func (s *State) scrubTable(t pebble.SSTableInfo) error {
 		s.reportBetweenFlushes(err)
 	}
 	return err
-}
-
-// checkTableOnDisk first takes the table out of the kernel's cache, which can hide a disk's damage as well as Pebble's can.
-func (s *State) checkTableOnDisk(path string) error {
-	file, err := s.fs.Open(path)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(files.DropCache(file), file.Close()); err != nil {
-		return err
-	}
-	return s.checkTable(path)
 }

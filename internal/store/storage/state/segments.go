@@ -176,11 +176,11 @@ func (s *State) scrubSegments(rest func() error) error {
 	return check((*segment.Set).CheckIndex)
 }
 
-// checkSuspectSegmentsLocked reads again those that have failed. A damaged index is dropped, and will be
+// checkSuspectSegmentsLocked reads again from the disk those that have failed. An index that has failed is dropped, and will be
 // made again. The caller holds s.flushing.
 func (s *State) checkSuspectSegmentsLocked() error {
-	dir := s.segmentDir()
-	for _, n := range s.segments().Names() {
+	dir := segment.Dir{FS: files.FromDisk(s.fs), Path: s.path()}
+	for _, n := range s.segmentNames() {
 		if s.isSuspect(n.String()) {
 			if err := dir.CheckBlocks(n); err != nil {
 				return err
@@ -189,10 +189,6 @@ func (s *State) checkSuspectSegmentsLocked() error {
 	}
 	if !s.isSuspect(segment.IndexFile) {
 		return nil
-	}
-	err := s.segments().CheckIndex(s.folder.ctx.Err)
-	if !isDamage(err) {
-		return err
 	}
 	s.changeSegments(func(old *segment.Set) *segment.Set { return old.WithIndex(nil) })
 	return s.fs.RemoveAll(s.fs.PathJoin(s.path(), segment.IndexFile))

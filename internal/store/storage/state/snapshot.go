@@ -41,9 +41,8 @@ type Snapshot struct {
 	synced   bool
 	syncErr  error
 	applied  cell.Mark
-	// reused has the segments that were taken from this disk, and unread those that are checked once it is installed.
+	// reused has the segments that were taken from this disk.
 	reused map[segment.Name]reuse
-	unread []segment.Name
 	// These are for share.go.
 	claims             *claims
 	mayShare, isHelper bool
@@ -390,9 +389,6 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	}
 	f.dropKept(f.kept[id].Load())
 	f.workers.Go(func() { f.dropPartial(id) })
-	if s.unread != nil {
-		f.workers.Go(func() { s.state.scrubUnread(s.unread) })
-	}
 	signal(f.replan)
 	signal(f.reindex)
 	return nil

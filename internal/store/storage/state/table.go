@@ -90,9 +90,16 @@ func (w *tableWriter) finish() error {
 	return table.Close()
 }
 
-// checkTable verifies the checksum of every block in a table, past the cache.
-func (s *State) checkTable(path string) error {
-	err := s.readTable(path, (*sstable.Reader).ValidateBlockChecksums)
+// checkTable verifies the checksum of every block in a table, past Pebble's cache.
+func (s *State) checkTable(path string) error { return s.checkTableIn(s.fs, path) }
+
+// checkTableOnDisk also passes by the kernel's.
+func (s *State) checkTableOnDisk(path string) error {
+	return s.checkTableIn(files.FromDisk(s.fs), path)
+}
+
+func (s *State) checkTableIn(disk vfs.FS, path string) error {
+	err := s.readTable(disk, path, (*sstable.Reader).ValidateBlockChecksums)
 	if isFault(err) && !errors.Is(err, fs.ErrNotExist) {
 		s.suspects.Store(path, nil)
 	}
@@ -104,9 +111,9 @@ func (s *State) tablePath(t pebble.SSTableInfo) string {
 }
 
 // readTable opens a table apart from its database.
-func (s *State) readTable(path string, read func(*sstable.Reader) error) error {
+func (s *State) readTable(disk vfs.FS, path string, read func(*sstable.Reader) error) error {
 	f := s.folder
-	file, err := s.fs.Open(path)
+	file, err := disk.Open(path)
 	if err != nil {
 		return err
 	}

@@ -165,7 +165,7 @@ func (v *View) CheckHotFiles(rest func() error) error {
 	s := v.state
 	for checked := false; !checked && s.folder.Current(s.name.cell) == s; {
 		var err error
-		checked = s.awaitRest(func() { err = errors.Join(s.checkNames(), s.eachManifest(files.DropCache), s.checkOwnManifest()) })
+		checked = s.awaitRest(func() { err = errors.Join(s.checkNames(), s.checkOwnManifest()) })
 		if err := cmp.Or(v.noteDamage(err), rest()); err != nil {
 			return err
 		}

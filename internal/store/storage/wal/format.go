@@ -46,6 +46,10 @@ const (
 // ErrDamaged means that synced bytes are no longer as they were written.
 var ErrDamaged = errors.New("log is damaged")
 
+var errHeader = fmt.Errorf("%w: bad header", ErrDamaged)
+
+func badFrame(offset int) error { return fmt.Errorf("%w: bad frame at offset %d", ErrDamaged, offset) }
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 type salt [8]byte
@@ -67,12 +71,18 @@ func parseHeader(data []byte) (salt, error) {
 	const sumAt = headerBytes - 4
 	if len(data) < headerBytes || string(data[:len(magic)]) != magic ||
 		crc32.Checksum(data[:sumAt], castagnoli) != binary.LittleEndian.Uint32(data[sumAt:]) {
-		return salt{}, fmt.Errorf("%w: bad header", ErrDamaged)
+		return salt{}, errHeader
 	}
 	if v := binary.LittleEndian.Uint32(data[len(magic):]); v < 1 || v > Version {
 		return salt{}, fmt.Errorf("the data has format version %d, and this program reads up to version %d", v, Version)
 	}
 	return salt(data[len(magic)+4:]), nil
+}
+
+// firstBatchSalt stands in for a damaged header.
+func firstBatchSalt(data []byte) (s salt, ok bool) {
+	copy(s[:], data[min(len(data), headerBytes+frameHeaderBytes):])
+	return s, bytes.HasPrefix(data[min(len(data), headerBytes):], s.appendFrame(nil, kindBatch, s[:]))
 }
 
 func (s salt) appendFrame(buf []byte, k kind, payload []byte) []byte {
@@ -121,7 +131,8 @@ type scan struct {
 }
 
 // scanFrames visits every sound record of a segment, also those past damage.
-func (s salt) scanFrames(data []byte, visit func(offset int, record []byte) error) (scan, error) {
+// It calls skipped at each damaged stretch.
+func (s salt) scanFrames(data []byte, skipped func(), visit func(offset int, record []byte) error) (scan, error) {
 	found := scan{end: headerBytes}
 	for !found.closed {
 		k, payload, ok := s.parseFrame(data[found.end:])
@@ -130,8 +141,9 @@ func (s salt) scanFrames(data []byte, visit func(offset int, record []byte) erro
 			if !more {
 				break
 			}
-			found.damage = fmt.Errorf("%w: bad frame at offset %d", ErrDamaged, found.end)
+			found.damage = badFrame(found.end)
 			found.end = next
+			skipped()
 			continue
 		}
 		if k == kindRecord {

@@ -29,8 +29,14 @@ var ErrStopped = errors.New("log has stopped")
 type Config struct {
 	FS  vfs.FS
 	Dir string
+	// AsideDir gets the last damaged segment that has been dropped.
+	AsideDir string
 	// SegmentBytes is the size past which a new segment is started.
 	SegmentBytes int
+	// Skipped is called by Open, between its visits, wherever records may be missing.
+	Skipped func()
+	// BadSectors has Open take a page that cannot be read for a damaged one.
+	BadSectors bool
 	// Synced is told that every record through a ticket is durable, and Failed
 	// that none ever will be again. Both run on the writer and must not wait.
 	Synced func(ticket uint64)
@@ -46,9 +52,15 @@ type segment struct {
 	salt   salt
 	// size counts the bytes appended, written or not.
 	size int
+	// durable counts those that have been synced.
+	durable int
+	// fault is set once the disk has failed to give them back. The segment is then due at once.
+	fault error
+	// ended says that Open found its kindEnd.
+	ended bool
 	// closed is when the last of them was synced; zero until then.
 	closed time.Time
-	// file is nil until the segment's first batch is durable.
+	// file is nil until the segment's first batch is durable, and if a start has found it missing.
 	file vfs.File
 	// id is the file's, and is set before file.
 	id files.ID
@@ -119,11 +131,16 @@ func (l *Log) Append(record []byte) (Addr, uint64) {
 		return Addr{Segment: l.tailLocked().number}, l.mu.issued
 	}
 	if tail := l.tailLocked(); tail.size > 0 && tail.size+len(record) > l.SegmentBytes {
-		l.addFrameLocked(kindEnd, nil)
-		l.startSegmentLocked(tail.number + 1)
+		l.rollLocked()
 	}
 	l.mu.issued++
 	return l.addFrameLocked(kindRecord, record), l.mu.issued
+}
+
+// rollLocked ends the last segment and starts another.
+func (l *Log) rollLocked() {
+	l.addFrameLocked(kindEnd, nil)
+	l.startSegmentLocked(l.tailLocked().number + 1)
 }
 
 func (l *Log) tailLocked() *segment { return l.mu.segments[len(l.mu.segments)-1] }
@@ -244,8 +261,9 @@ func (l *Log) Stop() {
 	l.mu.progress.Broadcast()
 }
 
-func (l *Log) closeFiles() error {
-	err := l.dir.Close()
+func (l *Log) closeFiles() error { return errors.Join(l.dir.Close(), l.closeSegments()) }
+
+func (l *Log) closeSegments() (err error) {
 	for _, s := range l.mu.segments {
 		if s.file != nil {
 			err = errors.Join(err, s.file.Close())

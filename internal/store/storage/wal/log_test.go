@@ -16,7 +16,7 @@ import (
 )
 
 func config(fs vfs.FS) Config {
-	return Config{FS: fs, Dir: "/", SegmentBytes: 256, Synced: func(uint64) {}, Failed: func(error) {}}
+	return Config{FS: fs, Dir: "/", AsideDir: "/aside", Skipped: func() {}, SegmentBytes: 256, Synced: func(uint64) {}, Failed: func(error) {}}
 }
 
 func must(t testing.TB, err error) {
@@ -36,7 +36,7 @@ func replay(fs vfs.FS) ([]string, error) {
 	if err != nil {
 		return records, err
 	}
-	return records, l.Close()
+	return records, errors.Join(l.Fault(), l.Close())
 }
 
 // written returns a log of three segments whose records were each synced alone.
@@ -221,7 +221,7 @@ func FuzzScanFrames(f *testing.F) {
 		if err != nil {
 			return
 		}
-		found, err := s.scanFrames(data, func(offset int, record []byte) error {
+		found, err := s.scanFrames(data, func() {}, func(offset int, record []byte) error {
 			if !bytes.HasPrefix(data[offset:], s.appendFrame(nil, kindRecord, record)) {
 				t.Fatalf("the record at %d is not as it would be written", offset)
 			}

@@ -44,7 +44,7 @@ func (l *Log) rename(from, to string) error {
 }
 
 // Due returns the newest segment that should go, along with all before it,
-// because they are older than age or keep the log above maxBytes. Zero is none.
+// because it is damaged, or they are older than age or keep the log above maxBytes. Zero is none.
 func (l *Log) Due(age time.Duration, maxBytes int64) uint32 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -52,7 +52,7 @@ func (l *Log) Due(age time.Duration, maxBytes int64) uint32 {
 	for i := len(l.mu.segments) - 1; i >= 0; i-- {
 		s := l.mu.segments[i]
 		held += int64(s.size)
-		if !s.closed.IsZero() && (held > maxBytes || time.Since(s.closed) >= age) {
+		if !s.closed.IsZero() && (s.fault != nil || held > maxBytes || time.Since(s.closed) >= age) {
 			return s.number
 		}
 	}
@@ -69,10 +69,14 @@ func (l *Log) Oldest() uint32 {
 // Touch writes a frame with no record, and syncs the log. The disk then has a segment of this version.
 func (l *Log) Touch() error {
 	l.mu.Lock()
-	l.mu.issued++
-	l.addFrameLocked(kindOldest, l.oldestLocked())
+	l.touchLocked()
 	l.mu.Unlock()
 	return l.Sync()
+}
+
+func (l *Log) touchLocked() {
+	l.mu.issued++
+	l.addFrameLocked(kindOldest, l.oldestLocked())
 }
 
 // Drop removes the segments through number, which Due has named. It first syncs
@@ -100,6 +104,9 @@ func (l *Log) Drop(number uint32) error {
 // recycle takes one segment out of the log durably, so a crash leaves no gap.
 func (l *Log) recycle(s *segment) error {
 	s.readers.Wait()
+	if s.fault != nil {
+		return l.setAside(s)
+	}
 	spare := s.path + spareSuffix
 	if err := errors.Join(s.file.Close(), l.rename(s.path, spare)); err != nil {
 		return err

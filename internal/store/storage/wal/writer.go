@@ -104,6 +104,7 @@ func (l *Log) finish(b *batch) {
 	if b.newest != (Addr{}) {
 		l.mu.newest = b.newest
 	}
+	b.segment.durable = b.offset + len(b.buf)
 	if b.closes {
 		b.segment.closed = time.Now()
 	}

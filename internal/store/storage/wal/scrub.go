@@ -1,0 +1,104 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+)
+
+// Scrub reads the durable records from the disk, as a start would. A running store reads few of them, and those
+// from the kernel's cache. A segment that fails is ended, and is Due from then on.
+// Scrub calls rest after each segment, and gives up with that function's error. Otherwise it returns a fault that
+// the log had at the call, or that it has found.
+func (l *Log) Scrub(rest func() error) error {
+	fault := l.Fault()
+	l.mu.Lock()
+	first, last := l.mu.segments[0].number, l.tailLocked().number
+	l.mu.Unlock()
+	var buf []byte
+	for number := first; number <= last; number = max(number+1, l.Oldest()) {
+		err := l.scrubSegment(number, &buf)
+		if err != nil {
+			err = l.scrubSegment(number, &buf) // Reading twice tells a wrong file from a wrong read.
+		}
+		if err != nil {
+			fault = fmt.Errorf("%s: %w", l.path(number), err)
+			l.condemn(number, fault)
+		}
+		if err := rest(); err != nil {
+			return err
+		}
+	}
+	return fault
+}
+
+// Fault returns what is wrong with the oldest segment that has failed, until all such have been dropped.
+func (l *Log) Fault() (fault error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.mu.segments {
+		fault = cmp.Or(fault, s.fault)
+	}
+	return fault
+}
+
+func (l *Log) scrubSegment(number uint32, buf *[]byte) error {
+	s := l.beginRead(number)
+	if s == nil {
+		return nil
+	}
+	defer s.readers.Done()
+	l.mu.Lock()
+	durable := s.durable
+	l.mu.Unlock()
+	file, err := files.OpenDirect(l.FS, s.path)
+	if err != nil {
+		return files.Unreadable(err)
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	*buf = slices.Grow((*buf)[:0], durable)[:durable]
+	n, err := file.ReadAt(*buf, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return files.Unreadable(err)
+	}
+	data := (*buf)[:n]
+	if salt, err := parseHeader(data); err != nil || salt != s.salt {
+		return errHeader
+	}
+	found, _ := s.salt.scanFrames(data, func() {}, func(int, []byte) error { return nil }) // Only visit can fail.
+	if found.end < durable {
+		return badFrame(found.end)
+	}
+	return found.damage
+}
+
+// condemn gives a segment its fault, unless it has been dropped meanwhile.
+func (l *Log) condemn(number uint32, fault error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	oldest := l.mu.segments[0].number
+	if number < oldest || l.mu.stopped {
+		return
+	}
+	l.mu.segments[number-oldest].fault = fault
+	if number == l.tailLocked().number {
+		l.rollLocked()
+		l.touchLocked()
+		l.submitLocked()
+	}
+}
+
+// setAside takes a segment with a fault out of the log. Its blocks are not written again.
+func (l *Log) setAside(s *segment) error {
+	if s.file == nil {
+		return nil
+	}
+	if err := errors.Join(s.file.Close(), l.FS.RemoveAll(l.AsideDir), l.FS.MkdirAll(l.AsideDir, 0o700)); err != nil {
+		return err
+	}
+	return l.rename(s.path, l.FS.PathJoin(l.AsideDir, l.FS.PathBase(s.path)))
+}
