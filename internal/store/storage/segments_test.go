@@ -131,7 +131,7 @@ func TestDamageToAKeptStatesSegmentIsFoundAsItIsReused(t *testing.T) {
 			info, err := away.fs.Stat(oldest)
 			must(t, err)
 			flip(t, away.fs.MemFS, oldest, int(info.Size()/3))
-			s, _, err := away.pull(source.holder, diskBytes)
+			_, _, err = away.pull(source.holder, diskBytes)
 			if !errors.Is(err, state.ErrDamaged) {
 				t.Fatalf("the snapshot ended with %v", err)
 			}

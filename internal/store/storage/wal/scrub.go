@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
@@ -60,12 +59,15 @@ func (l *Log) scrubSegment(number uint32, buf *[]byte) error {
 		return files.Unreadable(err)
 	}
 	defer func() { _ = file.Close() }() // It was only read.
-	*buf = slices.Grow((*buf)[:0], durable)[:durable]
-	n, err := file.ReadAt(*buf, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
+	info, err := file.Stat()
+	if err != nil {
 		return files.Unreadable(err)
 	}
-	data := (*buf)[:n]
+	*buf = slices.Grow((*buf)[:0], int(info.Size()))[:info.Size()] // A start also reads what follows the records.
+	if err := readFull(file, *buf, 0); err != nil {
+		return err
+	}
+	data := (*buf)[:min(len(*buf), durable)]
 	if salt, err := parseHeader(data); err != nil || salt != s.salt {
 		return errHeader
 	}
