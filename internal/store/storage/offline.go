@@ -64,7 +64,8 @@ func Discard(dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
 	if err := r.openLog(); err != nil {
 		return last, err
 	}
-	if _, _, err = state.Discard(opts.FS, states, id, false); err == nil {
+	_, _, err = state.Discard(opts.FS, states, id, false)
+	if err == nil {
 		(&Copy{engine: r.Engine, id: id}).writeLocked(op{kind: opReset})
 	}
 	err = errors.Join(err, r.log.Close())

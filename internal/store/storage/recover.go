@@ -69,7 +69,8 @@ func (r *recovery) openLog() error {
 // joinStates settles where each copy's log begins and ends, once the states are open.
 func (r *recovery) joinStates() error {
 	damage := r.log.Fault()
-	if r.logWasDamaged = damage != nil; r.logWasDamaged {
+	r.logWasDamaged = damage != nil
+	if r.logWasDamaged {
 		r.opts.Log.Error("the log is damaged; copies that have lost entries must catch up from their peers", "error", damage)
 	}
 	for id := range r.copies {

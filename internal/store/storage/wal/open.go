@@ -156,7 +156,8 @@ func (l *Log) replay(s *segment, buf *[]byte, visit func(Addr, []byte) error) er
 	if errors.Is(err, ErrDamaged) {
 		s.noteFault(err)
 		var known bool
-		if s.salt, known = firstBatchSalt(*buf); !known {
+		s.salt, known = firstBatchSalt(*buf)
+		if !known {
 			return nil
 		}
 	} else if err != nil {
