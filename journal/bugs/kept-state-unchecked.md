@@ -29,3 +29,7 @@ These were weighed by argument. A damaged segment is fetched again, and the othe
 So a long history's copy can count as complete for as long as that reading takes, at a tenth of one core for all of a store's copies. Every read checks its own rows meanwhile, and the copy that it replaced is itself kept for a day.
 
 The test is `TestDamageToAKeptStatesSegmentIsFoundAsItIsReused`.
+
+## Reading them all
+
+That gap is now closed by the first option: every segment of a kept state is read from the disk before the install. A return's time so grows with its history. With 4.3 MB of it, `TestAReturnFetchesOnlyWhatItLacksAndReadsTheRestOnce` (renamed, with a higher bound on reading) reads 4.4 MB and fetches 81 kB.

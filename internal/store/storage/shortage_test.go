@@ -1,0 +1,122 @@
+package storage
+
+import (
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+)
+
+func TestAMergeWaitsForRoom(t *testing.T) {
+	if knownbug.Shows(t, `merges on a full disk`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := newSealer(t, Options{FanIn: 4})
+		s.fs.free.Store(1000)
+		s.pay(2000, 100, 0)
+		if n := s.Stats().Merges; n > 0 {
+			t.Errorf("%d merges on a full disk", n)
+		}
+	})
+}
+
+// beforeFlush returns a disk that calls a function as each flush makes its table.
+func beforeFlush(do func() error) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.HasSuffix(op.Path, "incoming-0") {
+			return do()
+		}
+		return nil
+	}))
+}
+
+func TestAFullDiskDoesNotEndTheStore(t *testing.T) {
+	if knownbug.Shows(t, `the store stops: .*no space left`) {
+		return
+	}
+	e := open(t, Options{FS: beforeFlush(func() error { return syscall.ENOSPC }), Failed: func(err error) { t.Errorf("the store stops: %v", err) }})
+	defer e.Close()
+	write(t, e, 1, 1)
+	e.Flush()
+}
+
+func TestEveryCopyIsFlushedUnderPressure(t *testing.T) {
+	if knownbug.Shows(t, `none was of cell 1`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var flushes atomic.Int64
+		e := open(t, Options{Slowdown: func() time.Duration { return 8 }, FS: beforeFlush(func() error {
+			flushes.Add(1)
+			time.Sleep(200 * time.Millisecond)
+			return nil
+		})})
+		defer e.Close()
+		for range 300 {
+			for id := cell.ID(8); id > 0; id-- {
+				write(t, e, id, 1)
+				e.copies[id].state().FlushSoon()
+			}
+			time.Sleep(2 * time.Second)
+		}
+		if _, saved := e.Copy(1); saved.Applied.Position == 0 {
+			t.Errorf("of %d flushes in ten minutes, none was of cell 1", flushes.Load())
+		}
+	})
+}
+
+func TestOpenFilesDoNotGrowWithHistory(t *testing.T) {
+	if knownbug.Shows(t, `segments keep \d+ files open`) {
+		return
+	}
+	const segments = 30
+	countOpen := func() int {
+		all, err := os.ReadDir("/dev/fd")
+		must(t, err)
+		return len(all)
+	}
+	dir, opts := t.TempDir(), Options{Schema: keySchema, FanIn: 1000}
+	e, err := Open(dir, opts)
+	must(t, err)
+	for range segments {
+		write(t, e, 1, 1)
+		e.Flush()
+	}
+	must(t, e.Close())
+	before := countOpen()
+	e, err = Open(dir, opts)
+	must(t, err)
+	defer e.Close()
+	if held := countOpen() - before; held >= segments {
+		t.Errorf("%d segments keep %d files open", segments, held)
+	}
+}
+
+func TestCopiesThatEachLostASegmentSupplyEachOther(t *testing.T) {
+	if knownbug.Shows(t, `no copy gives any of its sound segments`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		for lost := range 3 {
+			s := newSealer(t, Options{})
+			s.pay(400, 100, 0)
+			must(t, s.fs.Remove(s.segmentFiles()[lost]))
+			time.Sleep(5 * time.Second)
+			if x, err := s.States().Export(1); err == nil {
+				must(t, x.Close())
+				return
+			}
+		}
+		t.Error("no copy gives any of its sound segments")
+	})
+}
