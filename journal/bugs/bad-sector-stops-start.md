@@ -9,3 +9,5 @@
 **Limits.** A state whose marker has no exact mark opens only at a later start. An unreadable last page of the log loses its writes on that store, as a zeroed one does.
 
 **Test.** `TestABadSectorCostsAStartOnlyItsCopyAndOnlyWhileItLasts`. The script passes.
+
+This also covers a log that [cannot be read after a failed write-back](../reproductions.md#a-failed-write-back). The store came back with no remount in five runs of five, two of which met damage in the log.
