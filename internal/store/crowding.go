@@ -39,13 +39,18 @@ func (s *store) followCrowding(ctx context.Context) {
 	for range clock.Every(ctx, crowdingPeriod) {
 		now, total := clock.Now(), threads.CPUTime()
 		useful := usefulLoops(meter.Load(), float64(total-used)/float64(now-then))
-		s.needlessLoops.Store(int64(max(threads.Most-useful, 0)))
+		s.useLoops(useful)
 		threads.NoteLoops(useful)
 		then, used = now, total
 	}
 }
 
-func (s *store) hasOneLoop() bool { return int(s.needlessLoops.Load()) == threads.Most-1 }
+// loopCount is how many loops the store runs. On a large machine that is fewer than its cores.
+func (s *store) loopCount() int { return min(threads.Most, len(s.workers)) }
+
+func (s *store) useLoops(useful int) { s.needlessLoops.Store(int64(max(s.loopCount()-useful, 0))) }
+
+func (s *store) hasOneLoop() bool { return int(s.needlessLoops.Load()) == s.loopCount()-1 }
 
 // loopsToRest is how many loops should be left asleep, whatever work there is.
 func (s *store) loopsToRest(now time.Duration) int {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 func TestLoopsAreAddedForAsLongAsTheyWinCores(t *testing.T) {
@@ -37,5 +38,17 @@ func TestAStuckTurnLeavesACrowdedStoreAnotherLoop(t *testing.T) {
 	s.workers[1].busySince.Store(int64(now - time.Millisecond))
 	if n := s.loopsToRest(now); n != 2 {
 		t.Errorf("%d loops are to rest, want 2", n)
+	}
+}
+
+func TestACrowdedStoreOfAnySizeKeepsALoopAwake(t *testing.T) {
+	defer func(before int) { threads.Most = before }(threads.Most)
+	for _, cores := range []int{2, maxWorkers, maxWorkers + 1, 96, 512} {
+		threads.Most = cores
+		s := &store{workers: make([]*worker, workerCount())}
+		s.useLoops(usefulLoops(1, 0))
+		if awake := min(cores, maxWorkers) - int(s.needlessLoops.Load()); awake != 1 || !s.hasOneLoop() {
+			t.Errorf("with %d cores, %d loops are awake, and hasOneLoop is %v", cores, awake, s.hasOneLoop())
+		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
-	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 // A worker hands a cell to another between two of its turns. The messages in its inbox go along, so that they stay in
@@ -49,7 +48,7 @@ func (s *store) maybeRedeal(now time.Duration) {
 	for i, w := range s.workers {
 		busy[i] = w.effort.take(&work)
 	}
-	s.dealer.needless = len(s.workers) * int(s.needlessLoops.Load()) / threads.Most
+	s.dealer.needless = len(s.workers) * int(s.needlessLoops.Load()) / s.loopCount()
 	s.dealer.redeal(now, busy, &work)
 	for id := range cell.Count {
 		if w := s.workerOf(cell.ID(id)); w.index != int(s.dealer.deal[id].Load()) && w != s.aside {

@@ -28,7 +28,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
-	"github.com/ferrowise/cellgate/internal/sys/threads"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
@@ -169,7 +168,7 @@ func (s *store) serve(ctx context.Context) error {
 	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
 
 	var wg sync.WaitGroup
-	for range min(threads.Most, len(s.workers)) {
+	for range s.loopCount() {
 		wg.Go(func() { s.runLoop(running) })
 	}
 	wg.Go(func() { s.aside.standAside(running) })
