@@ -45,7 +45,7 @@ func newPayer(t *testing.T, conn net.Conn, multiplexed bool) payer {
 		return http.ReadResponse(in, req)
 	}
 	if multiplexed {
-		send = must(new(http2.Transport).NewClientConn(conn)).RoundTrip
+		send = must(new(http2.Transport).NewClientConn(conn)).RoundTrip //nolint:staticcheck // It must speak HTTP/2 whatever the handshake chose.
 	}
 	return func(account string) error {
 		resp, err := send(must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://edge/v1/accounts/"+account+"/deposits", strings.NewReader("{}"))))

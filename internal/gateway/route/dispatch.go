@@ -156,7 +156,8 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
 	if j.inquires(j.current) {
-		if m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp; m.Body == nil {
+		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
+		if m.Body == nil {
 			j.current = attempt{}
 			d.conclude(j, d.refuse(j, StaleEpoch))
 			return

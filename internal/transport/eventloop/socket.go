@@ -102,7 +102,8 @@ func (s socket) Write(p []byte) (int, error) {
 		return 0, c.broken
 	}
 	before := cap(c.unsent)
-	if c.unsent = append(c.unsent, rest...); cap(c.unsent) != before {
+	c.unsent = append(c.unsent, rest...)
+	if cap(c.unsent) != before {
 		c.unsentArray = cap(c.unsent)
 	}
 	return len(p), nil

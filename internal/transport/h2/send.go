@@ -132,7 +132,8 @@ func (s *Session) unblock() {
 
 func (s *Session) resume(b *blocked, now time.Time) (waits bool) {
 	before := len(b.rest)
-	if b.rest, waits = s.writeBody(b.id, b.rest); len(b.rest) < before {
+	b.rest, waits = s.writeBody(b.id, b.rest)
+	if len(b.rest) < before {
 		b.since = now
 	}
 	return waits
