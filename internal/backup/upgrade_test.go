@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -64,6 +65,11 @@ func (c released) folderOf(name string) string {
 
 // startOn starts nodes on fresh copies of one side's folders.
 func (c released) startOn(side string, names ...string) {
+	c.placeFolders(side, names...)
+	c.startAll(names...)
+}
+
+func (c released) placeFolders(side string, names ...string) {
 	from := filepath.Join(strings.TrimPrefix(unpack(c.t, "37f6551-folders"), "file://"), side)
 	cluster := must(config.Load(filepath.Join(c.Dir(), "cluster.yaml"))).ID
 	for _, name := range names {
@@ -71,6 +77,9 @@ func (c released) startOn(side string, names ...string) {
 		must(0, os.WriteFile(stamp, bytes.Replace(must(os.ReadFile(stamp)), []byte("shzz7fgpvaui3ren"), []byte(cluster), 1), 0o600))
 		must(0, os.Rename(filepath.Dir(stamp), c.folderOf(name)))
 	}
+}
+
+func (c released) startAll(names ...string) {
 	for _, name := range names {
 		must(0, c.Start(name))
 	}
@@ -182,4 +191,25 @@ func TestAnUpgradeNeedsNoMembersFolder(t *testing.T) {
 	c.awaitFinding("records_lost", "")
 	await(t, "a recovery", func() bool { _, err := c.try("recover"); return err == nil })
 	c.awaitWhole()
+}
+
+// The first two releases saved no reservation, and the third none on a disk that was refilled.
+func TestAnUpgradeOfFoldersWithNoReservationGoesOnWithoutOneStore(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `no cell has opened`) {
+		return
+	}
+	c := newReleased(t)
+	up := c.keepersExcept("store-e1")
+	c.placeFolders("present", up...)
+	for _, name := range up {
+		must(0, os.RemoveAll(filepath.Join(c.folderOf(name), "reservation")))
+	}
+	c.startAll(up...)
+	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
+		if _, err := c.account(time.Second, fmt.Sprint("u", i%32)); err == nil {
+			return
+		}
+	}
+	t.Error("no cell has opened")
 }

@@ -42,4 +42,7 @@ In seven shapes of the tester's case, the home now acknowledges nothing while it
 ## What is left
 
 One of the new pair returns on an *old* copy of its folder, the other is out of reach, and the members have lost even the plan. Nothing in reach then knows of the failover, and the cell leaps without it.
-The model still assumes this away (`assumedKnown`). A store whose damaged log has lost its records may do the same, since it keeps its reservation and so does not count as blank; the model's damage keeps the record. Neither has been run.
+The model still assumes this away (`assumedKnown`). `TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers` shows the loss in the simulator, and is expected to fail.
+A cure to try: after a founding in which fewer than three members had logs, count a restarted store as blank.
+
+A store whose damaged log has lost its records may do the same, since it keeps its reservation and so does not count as blank; the model's damage keeps the record. That has not been run.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 var (
@@ -71,5 +72,24 @@ func TestAMemberLearnsFromAnotherWhoHasComeIn(t *testing.T) {
 		if got := released(1).Meet(store, follower, greeting); (got.ID == id) != test.admitted {
 			t.Errorf("after the member has met %s, the store has %+v", name, got)
 		}
+	}
+}
+
+func TestAMemberWhoseLogIsLostStopsNoOtherNodesUpgrade(t *testing.T) {
+	if knownbug.Shows(t, `the sound member stands down`) {
+		return
+	}
+	if met := released(1).Meet(leader, follower, released().Greeting()); met.Claim().Superseded {
+		t.Errorf("the sound member stands down: %+v", met)
+	}
+}
+
+// One store missed a restart of the rest. The members' logs name the boot ids from both sides of that.
+func TestStoresThatAreKinToOneMemberAreNoStrangers(t *testing.T) {
+	if knownbug.Shows(t, `the store stands down`) {
+		return
+	}
+	if met := released(2).Meet(store, leader, released(1, 2).Greeting()).Meet(store, other, released(1).Greeting()); met.Claim().Superseded {
+		t.Errorf("the store stands down: %+v", met)
 	}
 }
