@@ -99,3 +99,18 @@ func TestLookingForACloseLosesNoRequest(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteBehindManyShortWaitsIsNotRunForACallerWhoHasGone(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
+		const reads = 12
+		c := r.kept(t)
+		r.spoil(func(*msg.Reply) bool {
+			time.Sleep(closeTime / 5)
+			return true
+		})
+		c.send(strings.Repeat(r.balance(), reads) + r.head(len(five)) + five).leave()
+		if answers := strings.Count(string(must(io.ReadAll(c.reader))), answerStart); answers > reads || r.writesRun() != 0 {
+			t.Errorf("%d requests were answered, and %d writes run", answers, r.writesRun())
+		}
+	})
+}

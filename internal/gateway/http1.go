@@ -44,6 +44,8 @@ type conn struct {
 	oldHTTP, asks bool
 	// sentAhead is how many bytes of the answer have gone as a probe.
 	sentAhead int
+	// unwatched is the time that its requests have taken since the caller was last looked for.
+	unwatched time.Duration
 	exchange
 }
 
@@ -194,8 +196,9 @@ func (*conn) clogged() bool { return false }
 
 // send also lets go of the connection.
 func (c *conn) send(a *answer) {
-	// What lies behind a slow request has been held for as long, whether or not anybody has looked for its caller.
-	last := c.last || c.gateway.draining.Load() || time.Since(c.began) >= closeTime && c.deserted()
+	// What lies behind earlier requests has been held for as long as they took, whether or not anybody has looked for its caller.
+	c.unwatched += time.Since(c.began)
+	last := c.last || c.gateway.draining.Load() || c.unwatched >= closeTime && c.deserted()
 	switch {
 	case last:
 		a.header("Connection", "close")

@@ -14,7 +14,7 @@ const (
 // also given up whatever it sent behind that request, so the connection takes no more.
 func (c *conn) deserted() bool {
 	gone := c.Conn.Gone()
-	c.last = c.last || gone
+	c.last, c.unwatched = c.last || gone, 0
 	return gone
 }
 
