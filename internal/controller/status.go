@@ -32,6 +32,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			v := c.view(now)
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
+			s.Gateways.Expected = s.ExpectedGateways()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
 			own := c.node.Incarnation().ID
 			s.Incarnation = admin.Incarnation{Founded: own.Founded(), Upgrading: own == incarnation.Unstamped, Spent: c.member.Spent()}

@@ -94,6 +94,17 @@ func noGateway(s *Status) string {
 	return ""
 }
 
+// ExpectedGateways is the value of Gateways.Expected.
+func (s *Status) ExpectedGateways() int {
+	configured := 0
+	for _, n := range s.Nodes {
+		if n.Role == cell.RoleGateway {
+			configured += n.Configured
+		}
+	}
+	return max(configured, s.Gateways.Count)
+}
+
 func gatewaysMissing(s *Status) string {
 	var short []string
 	for _, n := range s.Nodes {

@@ -46,10 +46,11 @@ func fullSize() *admin.Status {
 		home, standby := s.Stores[id%60], s.Stores[(id+13)%60]
 		s.Cells = append(s.Cells, admin.Cell{
 			Cell: cell.ID(id), Epoch: 9, State: cell.Serving, Settled: true, Protected: true, Copies: []admin.Copy{},
-			Home: home.Site, HomeStore: home.Name, Standby: standby.Site, StandbyStore: standby.Name, Work: uint64(500 + 4000/(1+id%100)), EntriesPerSecond: 120,
+			Home: home.Site, HomeStore: home.Name, Standby: standby.Site, StandbyStore: standby.Name, SpareStore: s.Stores[(id+24)%60].Name,
+			Work: uint64(500 + 4000/(1+id%100)), EntriesPerSecond: 120,
 		})
 	}
-	s.Waits, s.Findings = s.GroupWaits(), s.Diagnose()
+	s.Waits, s.Findings, s.Gateways.Expected = s.GroupWaits(), s.Diagnose(), s.ExpectedGateways()
 	return s
 }
 

@@ -40,13 +40,16 @@ export function showDetail(s, events) {
   const cell = s.cells[picked];
   $('#cell').hidden = !cell;
   if (!cell) return;
-  const follower = (store, lag) => (store && !cell.closed ? `${store} (${duration(lag.ms)} behind)` : store || 'none');
+  const part = (name, lag) => {
+    if (s.stores.some(store => store.name === name && !store.alive)) return `${name} (down)`;
+    return name && lag && !cell.closed ? `${name} (${duration(lag.ms)} behind)` : name || 'none';
+  };
   const history = moves(events ?? []);
   const region = cell.region ? ` of region ${cell.region}` : '';
   show($('#cell'),
     html('h2', {}, `Cell ${cell.cell}${region}: ${words(condition(cell))}, epoch ${cell.epoch}`, html('button', { id: 'close' }, 'Close')),
     account && html('p', {}, 'Account ', html('bdi', {}, JSON.stringify(account)), ' belongs here, whether or not it has been opened.'),
-    html('p', {}, `Home ${cell.home_store}, standby ${follower(cell.standby_store, cell.standby_lag)}, spare ${follower(cell.spare_store, cell.spare_lag)}.`),
+    html('p', {}, `Home ${part(cell.home_store)}, standby ${part(cell.standby_store, cell.standby_lag)}, spare ${part(cell.spare_store, cell.spare_lag)}.`),
     html('p', {}, describeLoad(s, cell)),
     cell.wait && html('p', {}, `Waiting, ${cell.wait}: ${cell.reason}`),
     cell.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(cell.remedy)),

@@ -26,7 +26,7 @@ function showMembers() {
 function draw() {
   if (!source) return;
   const { status: s, flows } = source;
-  const age = Date.now() - source.heardAt;
+  const age = Date.now() - source.askedAt;
   const stale = s ? age > staleAfter : source.unanswered;
   $('#board').hidden = !s && !stale;
   if ($('#board').hidden) setText($('#source'), 'Loading…');
@@ -35,7 +35,8 @@ function draw() {
   $('#board').className = stale ? 'stale' : s && !s.leader ? 'doubtful' : '';
   showMembers();
   if (stale) {
-    showHeadline(['bad', 'No controller member answers this browser', s ? `What is below is ${duration(age)} old.` : '']);
+    const why = Date.now() - source.heardAt < staleAfter ? 'Answers reach this browser too slowly' : 'No controller member answers this browser';
+    showHeadline(['bad', why, s ? `What is below is ${duration(age)} old.` : '']);
     setText($('#source'), 'Not live');
   }
   if (!s) return;
@@ -44,7 +45,7 @@ function draw() {
   if (stale) return;
   const present = flows.present(s.member);
   const sample = flows.seconds.get(present) ?? flows.seconds.get(present + 1);
-  setText($('#source'), `${moment(source.heardAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
+  setText($('#source'), `${moment(source.askedAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
   showHeadline(verdict(s));
   showFigures(s, total(sample));
   showSites(s, sample, source.members);

@@ -3,7 +3,7 @@
 import { Tallies } from './callers.js';
 import { Flows } from './flows.js';
 
-// A call that has taken hedgeMillis goes on while others are tried, since the link or the
+// A call that has been silent for hedgeMillis goes on while others are tried, since the link or the
 // member may only be slow. It is given up at askMillis, or when its answer is of no more use.
 const [hedgeMillis, askMillis] = [1500, 30000];
 const maxEvents = 8192;
@@ -37,6 +37,9 @@ export class Source {
   config = '';
   member = null;
   status = null;
+  // askedAt dates the status. It may have been made at once, and then been long on its way.
+  askedAt = 0;
+  // heardAt is when the last piece of any status came.
   heardAt = 0;
   // unanswered says that every member has been asked, to no avail.
   unanswered = false;
@@ -52,7 +55,7 @@ export class Source {
     this.token = token;
   }
 
-  async ask(url, { method, signal } = {}) {
+  async ask(url, { method, signal, onPiece } = {}) {
     const response = await fetch(url, {
       method,
       headers: { Authorization: `Bearer ${this.token}` },
@@ -61,7 +64,11 @@ export class Source {
     if (response.status === 401) throw new Unauthorized();
     if (response.status === 400) throw new Invalid((await response.json()).detail);
     if (!response.ok) throw new Error(`${url} answered ${response.status}`);
-    return response.json();
+    const transform = (piece, rest) => {
+      onPiece?.();
+      rest.enqueue(piece);
+    };
+    return new Response(response.body.pipeThrough(new TransformStream({ transform }))).json();
   }
 
   async readMembers() {
@@ -101,17 +108,21 @@ export class Source {
   async readStatus() {
     if (this.members.length === 0) return;
     const [answers, calls, answered] = [[], new AbortController(), Promise.withResolvers()];
-    const askLeader = async member => {
-      const status = await this.ask(`${member.url}/v1/status`, calls);
-      answers.push({ member, status });
-      answered.resolve();
-      if (!fromLeader(status)) throw new Error('not the leader');
-      return { member, status };
-    };
     const inUse = ({ status }) => status.member === this.status?.member;
+    const askLeader = async member => {
+      const askedAt = Date.now();
+      const status = await this.ask(`${member.url}/v1/status`, { signal: calls.signal, onPiece: () => { this.heardAt = Date.now(); } });
+      const answer = { member, status, askedAt };
+      answers.push(answer);
+      answered.resolve();
+      if (fromLeader(status)) return answer;
+      // A view that is already no leader's is renewed without the wait for a better one.
+      if (inUse(answer) && !fromLeader(this.status)) Object.assign(this, answer);
+      throw new Error('not the leader');
+    };
     const bestView = () => answers.sort((a, b) => worth(b.status) - worth(a.status) || inUse(b) - inUse(a) || b.status.applied - a.status.applied)[0];
     const usual = this.status && fromLeader(this.status) && askLeader(this.member);
-    let best = usual && await Promise.race([usual.catch(() => null), sleep(hedgeMillis)]);
+    let best = usual && await Promise.race([usual.catch(() => null), this.#silence(calls.signal)]);
     try {
       best ||= await Promise.race([
         Promise.any(this.members.map(member => (usual && member.url === this.member.url ? usual : askLeader(member)))),
@@ -128,7 +139,13 @@ export class Source {
       this.#inUse.abort();
       this.#inUse = new AbortController();
     }
-    Object.assign(this, best, { heardAt: Date.now() });
+    Object.assign(this, best);
+  }
+
+  // #silence waits until no status is coming in. To ask others before then would only share a slow link among them.
+  async #silence(signal) {
+    await sleep(hedgeMillis);
+    while (!signal.aborted && Date.now() < this.heardAt + hedgeMillis) await sleep(this.heardAt + hedgeMillis - Date.now());
   }
 
   async locate(id) {

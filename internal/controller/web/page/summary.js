@@ -68,7 +68,7 @@ export function showFigures(s, flow) {
     figure('Requests a second', flow ? number(flow.answered) : 'unknown', reporting),
     figure('Failed a second', flow ? number(flow.failed) : 'unknown', `429 and 5xx, ${reporting}`, flow?.failed > 0 && 'bad'),
     figure('Worst standby lag', duration(worst('standby_lag')), 'in applying; writes are on its disk', worst('standby_lag') > slowLagMillis && 'warn'),
-    figure('Gateways with present routes', `${number(g.current)} / ${number(g.count)}`, `last change took ${duration(g.spread_ms)}`, g.count === 0 ? 'bad' : g.current < g.count && 'warn'));
+    figure('Gateways with present routes', `${number(g.current)} / ${number(g.expected)}`, `last change took ${duration(g.spread_ms)}`, g.count === 0 ? 'bad' : g.current < g.expected && 'warn'));
 }
 
 function waiting(group) {

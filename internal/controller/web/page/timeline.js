@@ -100,10 +100,11 @@ function outcome({ passages }) {
     : html('p', {}, `${cells}, open within ${duration(Math.max(...opened))} of each decision`);
 }
 
-// reached says when the last cell entered each state.
+// reached says when the last cell entered each state. One that was sent back has yet to enter the later ones.
 function reached({ start, passages }) {
   const states = [...Object.keys(shapes).slice(1), 'serving'];
-  const times = states.map(state => Math.max(...passages.map(steps => steps.findLast(step => step.state === state)?.at - start)));
+  const attempts = passages.map(steps => steps.slice(steps.findLastIndex(step => step.state === 'isolated')));
+  const times = states.map(state => Math.max(...attempts.map(steps => steps.findLast(step => step.state === state)?.at - start)));
   return states.map((state, i) => times[i] >= 0 && `${words(state)} ${duration(times[i])}`).filter(Boolean).join(' → ');
 }
 
