@@ -1,0 +1,15 @@
+# Slow readers got a sound payer's connection closed
+
+**Found by** an independent tester of the edge.
+
+**How it showed.** A dozen connections each left megabytes unread. The gateway closed a payer that held 2 kB for 0.1 s, with deposits unanswered, and kept eleven of the twelve.
+
+**Cause.** Victims were taken in the order of their last change of size. A slow reader's size changes all the time, so it was always at the back.
+
+**Options.** Keeping the true order of stalls would still close every small, old holder in front of one large, new one.
+
+**Fix.** The connection that keeps the most is closed first.
+
+**Cost.** A heap in place of a list, touched only by connections that keep something.
+
+**Tests.** `TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed`.
