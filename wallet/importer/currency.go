@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,6 +16,9 @@ import (
 
 // maxCurrencies bounds the totals that are kept. A column with more holds something else.
 const maxCurrencies = 10_000
+
+// newerCodes are those of ISO 4217 that package iso lacks, since its table is CLDR 32's.
+var newerCodes = []string{"MRU", "SLE", "UYW", "VED", "VES", "XCG", "ZWG"}
 
 // CurrencyTotal is a file's accounts in one currency.
 type CurrencyTotal struct {
@@ -65,6 +69,9 @@ func parseCurrency(text string) (string, error) {
 	if unit, unknown := iso.ParseISO(text); unknown == nil && strings.EqualFold(unit.String(), text) {
 		return unit.String(), nil
 	}
+	if i := slices.IndexFunc(newerCodes, func(code string) bool { return strings.EqualFold(code, text) }); i >= 0 {
+		return newerCodes[i], nil
+	}
 	return "", fmt.Errorf("%w; write its code, such as EUR", err)
 }
 
@@ -80,6 +87,36 @@ func (f *File) addToCurrency(r row) {
 		f.Currencies[r.Currency] = sum
 	}
 	sum.Accounts, sum.Total = sum.Accounts+1, sum.Total.Add(wallet.MoneyOf(r.Balance))
+}
+
+// sumsByCurrency looks for sums among all of a file's rows, and among each currency's as if those were a file.
+type sumsByCurrency struct {
+	all  sums
+	each map[string]*sums
+}
+
+func (s *sumsByCurrency) add(r row) {
+	s.all.add(r)
+	if s.each == nil {
+		s.each = map[string]*sums{}
+	}
+	if s.each[r.Currency] == nil {
+		if len(s.each) == maxCurrencies {
+			return // The file is refused for that.
+		}
+		s.each[r.Currency] = new(sums)
+	}
+	s.each[r.Currency].add(r)
+}
+
+func (s *sumsByCurrency) refuse(bad *Problems) {
+	hasBadRows := bad.Count > 0
+	s.all.refuse(bad, hasBadRows)
+	if len(s.each) > 1 {
+		for _, code := range slices.Sorted(maps.Keys(s.each)) {
+			s.each[code].refuse(bad, hasBadRows)
+		}
+	}
 }
 
 // money shows a balance with its currency, if it has one.

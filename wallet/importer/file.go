@@ -32,7 +32,7 @@ type File struct {
 	spool   *os.File
 	size    int64
 	batches []extent
-	sums    sums
+	sums    sumsByCurrency
 	ids     rewritten
 }
 

@@ -118,7 +118,7 @@ func (s *sums) add(r row) {
 	s.group = tally{}
 }
 
-func (s *sums) refuse(bad *Problems) {
+func (s *sums) refuse(bad *Problems, hasBadRows bool) {
 	const advice = "if it is a total, remove it, and if it is an account, pass --verbatim-ids"
 	found, verdict := s.found(), "is the sum of"
 	var counts []row
@@ -132,7 +132,7 @@ func (s *sums) refuse(bad *Problems) {
 		counts = []row{s.count}
 	}
 	// A bad row may be what makes a few add up.
-	few := bad.Count > 0 && s.all.terms <= manyTerms
+	few := hasBadRows && s.all.terms <= manyTerms
 	for i, r := range slices.Concat(found, counts) {
 		if i == len(found) {
 			verdict = "is the count of the"

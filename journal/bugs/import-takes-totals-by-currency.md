@@ -1,0 +1,13 @@
+# An import opened totals by currency as accounts
+
+**Found by** an independent tester of the wallet.
+
+**How it showed.** A file of 200 accounts, with a total for each of two currencies, opened 202 and doubled the money.
+
+**Cause.** Every tally added balances whatever their currency.
+
+**Fix.** The same checks also run on each currency's rows, as if those were a file. A total whose own currency cell is empty is still compared only with all rows, and with the default currency's.
+
+**Cost.** A currency's few accounts may add up by chance, and then need `--verbatim-ids`.
+
+**Tests.** `TestATotalOfEachCurrencyIsRefused`.
