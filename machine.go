@@ -54,7 +54,11 @@ const MaxEntryBytes = 7 << 20
 // from the state it was opened on and the writes it has run since.
 //
 // Bad input is answered in the result. An error is ErrMachine, or else comes
-// from reading the state and means that the copy is not sound. A panic stops the store.
+// from reading the state and means that the copy is not sound. A panic is logged, and
+// costs only its call: a write is undone and the Machine opened again, a request gets 503, and
+// anything else is tried again.
+//
+// The bytes that a call returns need last only until the next call, so they may be a row, or a buffer that is reused.
 type Machine interface {
 	// Execute runs a client's write.
 	Execute(tx kv.Tx, at Stamp, command []byte) (result []byte, err error)

@@ -115,7 +115,7 @@ func decoding[In, Out any](decode func(*call, any) error, run func(*Tx, In) (Out
 	return func(tx *Tx) (any, error) {
 		var in In
 		if err := decode(&tx.call, &in); err != nil {
-			return nil, fmt.Errorf("%w: %w", errOtherInput, err)
+			return nil, fmt.Errorf("%w: %s", errOtherInput, err.Error())
 		}
 		return run(tx, in)
 	}

@@ -2,6 +2,7 @@ package appkit
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -160,13 +161,24 @@ func (d *draft) run(c call) (body []byte, err error) {
 	}()
 	out, err := d.invoke(c)
 	if err != nil {
-		return nil, err
+		return nil, plainError(err)
 	}
 	if out != nil {
 		body = marshal(out)
 		d.grow(len(body))
 	}
 	return body, nil
+}
+
+// plainError returns what the kit needs of a function's error, in a form whose methods are not the application's, and so cannot panic.
+func plainError(err error) error {
+	if p, ok := errors.AsType[*cellgate.Problem](err); ok && p != nil {
+		return p
+	}
+	if errors.Is(err, errOtherInput) {
+		return err // The kit's own, which wraps only text.
+	}
+	return errors.New(err.Error())
 }
 
 func (d *draft) invoke(c call) (any, error) {

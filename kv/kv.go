@@ -23,10 +23,11 @@ func TableEnd(table byte) []byte {
 
 // Reader reads a cell's state. Values are never empty.
 type Reader interface {
-	// Get returns a key's value, or nil. The value is valid until the next call.
+	// Get returns a key's value, or nil. A Machine may use the value until its own call returns:
+	// it may read other rows meanwhile, change the value, put it, or return it.
 	Get(key []byte) ([]byte, error)
 	// Scan visits the keys from from up to, but not including, to, in order,
-	// until visit returns false. Its arguments are valid only during the call.
+	// until visit returns false. Its arguments are valid only during that visit, and must not be changed.
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 

@@ -10,7 +10,7 @@ import (
 type Memory map[string][]byte
 
 // Get implements Reader.
-func (m Memory) Get(key []byte) ([]byte, error) { return m[string(key)], nil }
+func (m Memory) Get(key []byte) ([]byte, error) { return bytes.Clone(m[string(key)]), nil }
 
 // Put implements Tx.
 func (m Memory) Put(key, value []byte) {
@@ -27,7 +27,7 @@ func (m Memory) Delete(key []byte) { delete(m, string(key)) }
 // Apply makes the changes.
 func (m Memory) Apply(c Changes) error { return c.Each(m.Put) }
 
-// Scan implements Reader.
+// Scan implements Reader. It wipes the arguments of each visit afterwards, so that a test which keeps them fails.
 func (m Memory) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	var keys []string
 	for k := range m {
@@ -37,7 +37,11 @@ func (m Memory) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	}
 	slices.Sort(keys)
 	for _, k := range keys {
-		if !visit([]byte(k), m[k]) {
+		key, value := []byte(k), bytes.Clone(m[k])
+		more := visit(key, value)
+		clear(key)
+		clear(value)
+		if !more {
 			break
 		}
 	}

@@ -101,7 +101,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 }
 
 func newStore(n *node.Node, app cellgate.App) *store {
-	s := &store{node: n, app: app, self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
+	s := &store{node: n, app: guardApp(app), self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
 	s.memoryBytes = node.MemoryBytes()
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))

@@ -78,6 +78,8 @@ type worker struct {
 	work [cell.Count]int32
 	// unwanted has the cells whose copies are to be erased once their records are durable.
 	unwanted []cell.ID
+	// panicLoggedAt is when a panic of the application was last logged.
+	panicLoggedAt time.Time
 }
 
 func workerCount() int {

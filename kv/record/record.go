@@ -51,7 +51,7 @@ func (s *State) Fail(key []byte, err error) {
 	}
 }
 
-// Value returns a key's value, or nil. It is valid until the next call.
+// Value returns a key's value, or nil. It is valid until the Machine's call returns.
 func (s *State) Value(key []byte) []byte {
 	s.Key = key
 	value, err := s.source.Get(key)

@@ -9,7 +9,7 @@ import (
 
 // Encoder is a Host that need not keep the messages which it sends. A group then allocates none of the commonest.
 type Encoder interface {
-	// SendDraft is like Send, but the message and its list of entries are valid only during the call.
+	// SendDraft is like Send, but the message, its list of entries and a reply's body are valid only during the call.
 	SendDraft(to msg.Addr, m msg.Message)
 }
 
@@ -35,7 +35,9 @@ func newDrafts(host Host) *drafts {
 func Keep(m msg.Message) msg.Message {
 	switch m := m.(type) {
 	case *msg.Reply:
-		return new(*m)
+		kept := *m
+		kept.Body = slices.Clone(m.Body)
+		return &kept
 	case *msg.Ack:
 		return new(*m)
 	case *msg.Append:

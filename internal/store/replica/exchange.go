@@ -95,7 +95,7 @@ func (h *home) joinExchange(cut uint64) bool {
 // exchangeHolds takes what the machine has returned. If it reports false, the whole exchange is lost, as if on the way.
 func (h *home) exchangeHolds(answer []byte, err error) bool {
 	if err := cmp.Or(h.tx.err, err); err != nil {
-		h.discard(err)
+		h.failEntry(err)
 	} else if !h.dropIfTooLarge(answer) {
 		return true
 	}

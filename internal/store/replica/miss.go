@@ -79,7 +79,7 @@ func (c *Copy) warm(l envelope, urgent bool, read func()) bool {
 // preloaded reports whether a write, an outbox batch or its acknowledgement can run now. Otherwise it waits.
 func (h *home) preloaded(l envelope) bool {
 	machine := h.preloader
-	return machine == nil || !h.disk.MayMiss() || h.warm(l, true, func() {
+	ready := machine == nil || !h.disk.MayMiss() || h.warm(l, true, func() {
 		switch m := l.m.(type) {
 		case *msg.Request:
 			machine.Preload(h.dryTx(), h.nextStamp(), m.Body)
@@ -89,6 +89,11 @@ func (h *home) preloaded(l envelope) bool {
 			machine.PreloadAck(h.dryTx(), h.nextStamp(), m.From, m.Body)
 		}
 	})
+	if h.dryRunPanicked() && h.home != h && ready {
+		h.turnAway(l, msg.Unavailable)
+		return false
+	}
+	return ready
 }
 
 // dryTx returns a Tx over the state at the end of the log. It reads what h.tx would, and makes no entry.

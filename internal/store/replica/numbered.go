@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -20,7 +21,20 @@ func (o *overlay) count(key, value []byte) uint64 {
 	if len(value) == 0 {
 		return 0
 	}
+	defer o.catchCounters()
 	return o.schema.Counters.Count(key, value)
+}
+
+func (o *overlay) number(buf, key []byte) (counter []byte, n uint64) {
+	defer o.catchCounters()
+	return o.schema.Counters.Number(buf, key)
+}
+
+// catchCounters has a panic of the application's Counters fail the entry being made.
+func (o *overlay) catchCounters() {
+	if cause := recover(); cause != nil && o.err == nil {
+		o.err = fmt.Errorf("%w in its Counters: %v", errPanicked, cause)
+	}
 }
 
 // noteCount takes a change to a hot row.
@@ -42,7 +56,7 @@ func (o *overlay) takeNumber(key []byte) bool {
 		return false
 	}
 	u := &o.unused
-	counter, n := o.schema.Counters.Number(u.scratch[:0], key)
+	counter, n := o.number(u.scratch[:0], key)
 	u.scratch = counter
 	if u.used < n && n <= u.last && bytes.Equal(counter, u.counter) {
 		u.used = n

@@ -43,16 +43,24 @@ func (h *home) openMachine() error {
 func (h *home) startMachine() error {
 	h.tx.begin(h.log.last() + 1)
 	meta, err := ReadMeta(&h.tx)
-	var machine Machine = closedMachine{}
+	var g *guard
 	if err == nil && !meta.Closed {
-		machine, err = h.host.OpenMachine(h.id, &h.tx)
+		g, err = h.openGuarded()
 	}
 	if err != nil {
 		return err
 	}
-	h.meta, h.machine, h.origin = meta, machine, meta.Origin.Epoch
-	h.preloader, _ = unwrap(machine).(cellgate.Preloader)
-	h.stream, _ = unwrap(machine).(cellgate.StreamingOutbox)
+	h.meta, h.machine, h.origin = meta, closedMachine{}, meta.Origin.Epoch
+	h.preloader, h.stream = nil, nil
+	if g != nil {
+		h.machine = g
+		if g.preloader != nil {
+			h.preloader = g
+		}
+		if g.stream != nil {
+			h.stream = g
+		}
+	}
 	h.fresh.through, h.fresh.note = h.machineMark(h.applied).Position, h.noteFresh
 	if err := h.startTimers(); err != nil {
 		return err

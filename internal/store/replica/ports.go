@@ -159,6 +159,8 @@ type Host interface {
 	CarriesParcel(id cell.ID) bool
 	// Damaged tells of a copy that stands down after an error.
 	Damaged(id cell.ID, cause error)
+	// Panicked tells of a panic in the machine, whose call has no effect. The stack is still that of the panic.
+	Panicked(id cell.ID, cause any)
 	// NewBoot draws a boot id for a copy that is about to drop its log.
 	NewBoot(id cell.ID) cell.BootID
 	// SetAside keeps what a force has lost, for an operator. Unlike the other methods

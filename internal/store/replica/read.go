@@ -73,7 +73,7 @@ func (h *home) queryInLog(from msg.Addr, r *msg.Request) {
 		h.appendReads(reads)
 	}
 	if h.succeeded(from, r, result, err) {
-		h.waiters = append(h.waiters, waiter{position: h.log.last(), to: from, answer: &msg.Reply{ID: r.ID, Cell: h.id, Body: result}, read: true})
+		h.waiters = append(h.waiters, waiter{position: h.log.last(), to: from, answer: &msg.Reply{ID: r.ID, Cell: h.id, Body: slices.Clone(result)}, read: true})
 	}
 }
 

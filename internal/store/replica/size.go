@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -14,12 +15,30 @@ func (h *home) dropIfTooLarge(answer []byte) bool {
 	if len(h.tx.changes)+len(h.tx.reads)+len(answer) <= cellgate.MaxEntryBytes {
 		return false
 	}
+	h.undoEntry()
+	return true
+}
+
+// undoEntry gives up the entry being made, if there is one.
+func (h *home) undoEntry() {
 	h.tx.pending.dropNewest(h.tx.position)
 	// The machine may remember what it did.
 	if err := h.startMachine(); err != nil {
 		h.discard(err)
 	}
-	return true
+}
+
+// failEntry takes the error of a call that writes. A panic costs only the entry being made, and anything else the term.
+func (h *home) failEntry(err error) {
+	if !errors.Is(err, errPanicked) {
+		h.discard(err)
+		return
+	}
+	if h.tx.err != nil { // It was in the schema's Counters, beneath the guard.
+		h.host.Panicked(h.id, h.tx.err)
+		h.tx.err = nil
+	}
+	h.undoEntry()
 }
 
 func (h *home) refuseTooLarge(to msg.Addr, id uint64) {

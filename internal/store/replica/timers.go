@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -20,6 +21,8 @@ const (
 	timerInterval = 250 * time.Millisecond
 	// maxFires is how many timers a home fires in a pulse, so that many falling due together stall no store.
 	maxFires = 32
+	// timerRetry is how long a timer whose entry was undone is passed over.
+	timerRetry = 5 * time.Second
 )
 
 // timers is a home's part in the timers of a TimedMachine. It is zero for any other machine.
@@ -31,7 +34,11 @@ type timers struct {
 	tookUp time.Duration
 	// lookAt is when to look next for timers that are due.
 	lookAt time.Duration
-	cold   coldWork
+	// undone, unless it is nil, is the last timer whose entry was undone. It stays set as it was, and so that it holds
+	// up no other, searches begin after it. That ends with the first search from retryAt on which leaves no timer due.
+	undone  *dueTimer
+	retryAt time.Duration
+	cold    coldWork
 }
 
 // age returns the cell's age now.
@@ -44,8 +51,8 @@ func (h *home) age() time.Duration {
 
 // startTimers follows each opening of the machine.
 func (h *home) startTimers() error {
-	machine, timed := h.machine.(cellgate.TimedMachine)
-	if !timed {
+	machine, open := h.machine.(*guard)
+	if !open || machine.timed == nil {
 		h.timers = timers{} // A restore passes through this, and so takes up the archive's age.
 		return nil
 	}
@@ -87,11 +94,15 @@ func (h *home) fireTimers() {
 	}
 	h.timers.cold.tries = 0
 	due, err := h.findDueTimers(most)
-	if len(due) < most {
+	caughtUp := len(due) < most
+	if caughtUp {
 		h.timers.lookAt = h.now + timerInterval
 	}
 	for ; err == nil && len(due) > 0 && h.home == h && h.admit() == msg.Done; due = due[1:] {
 		err = h.fire(due[0])
+	}
+	if caughtUp && h.now >= h.timers.retryAt {
+		h.timers.undone = nil
 	}
 	if err != nil {
 		h.discard(timerError(err))
@@ -104,7 +115,7 @@ func (h *home) preloadTimers() (most int) {
 	var due []dueTimer
 	list := func() {
 		if clock, _ := timer.ReadClock(h.dryTx()); clock.Count > 0 && clock.Next <= h.age() {
-			due, _, _ = scanDueTimers((*loader)(&h.tx), clock, h.age(), maxFires)
+			due, _, _ = h.timers.scanDue((*loader)(&h.tx), clock, h.age(), maxFires)
 		}
 	}
 	if h.disk.MayMiss() && (w.waits() || !h.warmWork(w, list)) {
@@ -121,14 +132,24 @@ func (h *home) preloadTimers() (most int) {
 		if !h.warmWork(w, dryRun) {
 			most = min(most, i)
 		}
+		if h.dryRunPanicked() {
+			return 0
+		}
 	}
 	return most
 }
 
-// scanDueTimers also returns the age at which the next search is to start.
-func scanDueTimers(state kv.Reader, clock timer.Clock, age time.Duration, most int) (due []dueTimer, next time.Duration, err error) {
+// scanDue also returns the age at which the next search is to start.
+func (t *timers) scanDue(state kv.Reader, clock timer.Clock, age time.Duration, most int) (due []dueTimer, next time.Duration, err error) {
 	next = age + timer.RecordEvery
-	err = timer.Scan(state, clock.Next, next, func(at time.Duration, name []byte) bool {
+	from, to := clock.Next, next
+	if t.undone != nil {
+		from, next = max(from, t.undone.due), clock.Next
+	}
+	err = timer.Scan(state, from, to, func(at time.Duration, name []byte) bool {
+		if t.undone != nil && at == t.undone.due && bytes.Compare(name, t.undone.name) <= 0 {
+			return true
+		}
 		next = min(next, at)
 		if at <= age {
 			due = append(due, dueTimer{at, bytes.Clone(name)})
@@ -149,7 +170,7 @@ func (h *home) findDueTimers(most int) (due []dueTimer, _ error) {
 		return nil, h.maybeRecordAge(clock)
 	}
 	h.begin() // The standby checks the scan, or a timer that this copy has lost would be passed over for good.
-	due, next, err := scanDueTimers(&h.tx, clock, age, most)
+	due, next, err := h.timers.scanDue(&h.tx, clock, age, most)
 	if err != nil {
 		return nil, err
 	}
@@ -179,27 +200,19 @@ func (h *home) fire(t dueTimer) error {
 	if set { // An earlier timer may have cancelled it.
 		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
 	}
-	switch {
+	switch err = cmp.Or(h.tx.err, err); {
+	case errors.Is(err, errPanicked):
+		h.failEntry(err)
 	case err != nil:
 		return err
 	case !h.dropIfTooLarge(nil):
 		h.appendEntry()
-	case h.home == h:
-		return h.postpone(t)
+		return nil
 	}
-	return nil
-}
-
-// postpone moves a timer whose entry was undone, so that it does not hold up the others.
-func (h *home) postpone(t dueTimer) error {
-	at := h.begin()
-	if _, err := timer.Cancel(&h.tx, at.Age, t.due, t.name); err != nil {
-		return err
+	if h.timers.undone == nil {
+		h.timers.retryAt = h.now + timerRetry
 	}
-	if err := timer.Set(&h.tx, at.Age, at.Age+timer.RecordEvery, t.name); err != nil {
-		return err
-	}
-	h.appendEntry()
+	h.timers.undone = &t
 	return nil
 }
 

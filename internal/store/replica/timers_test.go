@@ -112,6 +112,9 @@ func (s alarmStore) Fire(tx kv.Tx, at replica.Stamp, _ time.Duration, name []byt
 	s.cell.fires++
 	value, err := tx.Get(name)
 	tx.Put(name, []byte(string(value)+"!"))
+	if string(name) == "panic" {
+		panic("a bug")
+	}
 	if string(name) == "vast" {
 		tx.Put(name, make([]byte, cellgate.MaxEntryBytes))
 	}

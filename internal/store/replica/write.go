@@ -35,7 +35,7 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	result, err := h.machine.Execute(tx, h.begin(), r.Body)
 	if err := cmp.Or(h.tx.err, err); err != nil {
 		h.fail(from, r.ID, msg.Unavailable)
-		h.discard(err)
+		h.failEntry(err)
 		return
 	}
 	if h.dropIfTooLarge(result) {

@@ -215,8 +215,11 @@ func (s *storeHost) UnixMicro() int64 { return s.wall().UnixMicro() }
 
 func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
 	m, err := wallet.OpenIn(s.w.regions, id, state)
-	return watchedMachine{m, s.copies[id]}, err
+	return watchedMachine{m, s.copies[id], new([]byte)}, err
 }
+
+// Panicked passes the panic on: the wallet has none, and the checks that run within it end a run so.
+func (s *storeHost) Panicked(_ cell.ID, cause any) { panic(cause) }
 
 func (s *storeHost) Damaged(id cell.ID, cause error) {
 	c := s.copies[id]
@@ -295,6 +298,15 @@ func (c *copyDisk) fetched() uint64 {
 type watchedMachine struct {
 	*wallet.Machine
 	at *copyDisk
+	// lent is what the last call returned.
+	lent *[]byte
+}
+
+// lend wipes what the last call returned, as a machine that reuses its buffer would.
+func (m watchedMachine) lend(result []byte, err error) ([]byte, error) {
+	clear(*m.lent)
+	*m.lent = result
+	return result, err
 }
 
 func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]byte, error) {
@@ -304,7 +316,7 @@ func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]by
 	if err == nil {
 		a.entry, a.ranAt = at.Mark, m.at.store.w.now
 	}
-	return result, err
+	return m.lend(result, err)
 }
 
 func (m watchedMachine) QueryAt(state kv.Reader, age time.Duration, tagged []byte) ([]byte, error) {
@@ -313,12 +325,12 @@ func (m watchedMachine) QueryAt(state kv.Reader, age time.Duration, tagged []byt
 	if err == nil {
 		m.at.history.read(m.at, a)
 	}
-	return result, err
+	return m.lend(result, err)
 }
 
 func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch []byte) ([]byte, error) {
 	m.at.history.write(m.at, at.Mark, 0)
-	return m.Machine.Receive(tx, at, from, batch)
+	return m.lend(m.Machine.Receive(tx, at, from, batch))
 }
 
 func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, ack []byte) error {

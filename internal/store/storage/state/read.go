@@ -88,30 +88,29 @@ func openRow(key, stored []byte) (value []byte, err error) {
 	return value, err
 }
 
-// seek looks a row up in the state's files.
+// seek looks a row up in the state's files. The row gets memory of its own, since it may be the next call's argument.
 func (s *State) seek(key []byte, filtered bool) (stored []byte, err error) {
-	s.value = s.value[:0]
 	if s.layout().Seals(key) {
 		err = s.withSegments(func(segments *segment.Set) (err error) {
-			s.value, err = segments.Get(s.value, key, !filtered)
+			stored, err = segments.Get(nil, key, !filtered)
 			return err
 		})
-		return s.value, err
+		return stored, err
 	}
 	var to []byte
 	seek := (*pebble.Iterator).SeekPrefixGE
 	if !filtered {
 		to, seek = append(slices.Clip(key), 0), (*pebble.Iterator).SeekGE
 	}
-	err = s.withSeeker(nil, to, func(stored *pebble.Iterator) error {
-		if stored == nil || !seek(stored, key) {
+	err = s.withSeeker(nil, to, func(rows *pebble.Iterator) error {
+		if rows == nil || !seek(rows, key) {
 			return nil
 		}
-		value, err := stored.ValueAndErr()
-		s.value = append(s.value, value...) // The seeker may be closed while the caller has it.
+		value, err := rows.ValueAndErr()
+		stored = bytes.Clone(value) // The seeker may be closed while the caller has it.
 		return err
 	})
-	return s.value, err
+	return stored, err
 }
 
 // recall looks a row up in memory, if it can.

@@ -105,8 +105,6 @@ type State struct {
 		bytes  atomic.Int64
 	}
 
-	// value holds what Get last returned from db.
-	value  []byte
 	prober files.Prober
 	// scanning says that a scan is under way.
 	scanning bool

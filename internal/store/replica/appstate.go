@@ -1,0 +1,113 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// valuesBytes fits the values that most calls read.
+const valuesBytes = 2 << 10
+
+// appState is the state as one call of an application sees it. Each value that it gets
+// is a copy, so nothing that it does with one can reach the store's memory, or the other way round.
+type appState struct {
+	getter timer.Getter
+	reader kv.Reader
+	layers kv.Layered
+	tx     kv.Tx
+	// inStore says that the store's code is running, and not the application's.
+	inStore bool
+	// failure is the first error that the call was given.
+	failure error
+	// values has the call's first copies, up to used.
+	used   int
+	values [valuesBytes]byte
+}
+
+// These give an appState the methods of what it stands for.
+type (
+	appTx      struct{ *appState }
+	appReader  struct{ *appState }
+	appLayered struct{ appReader }
+)
+
+func (s *appState) writing(tx kv.Tx) kv.Tx {
+	s.getter, s.tx, s.failure, s.used = tx, tx, nil, 0
+	return appTx{s}
+}
+
+func (s *appState) reading(state kv.Reader) kv.Reader {
+	s.getter, s.reader, s.failure, s.used = state, state, nil, 0
+	if s.layers, _ = state.(kv.Layered); s.layers != nil {
+		return appLayered{appReader{s}}
+	}
+	return appReader{s}
+}
+
+// lend returns a copy that lasts until the next call of the application.
+func (s *appState) lend(value []byte) []byte {
+	if len(value) == 0 || s.used+len(value) > len(s.values) {
+		return bytes.Clone(value)
+	}
+	start := s.used
+	s.used += copy(s.values[start:], value)
+	return slices.Clip(s.values[start:s.used])
+}
+
+// Get finds nothing under a key of the store's own. Among an entry's reads, some of those stand for other things than rows.
+func (s *appState) Get(key []byte) ([]byte, error) {
+	if len(key) == 0 || key[0] < kv.FirstKeyByte && !bytes.HasPrefix(key, []byte(timer.Prefix)) {
+		return nil, nil
+	}
+	s.inStore = true
+	value, err := s.getter.Get(key)
+	s.inStore, s.failure = false, cmp.Or(s.failure, err)
+	return s.lend(value), err
+}
+
+func (s appTx) Put(key, value []byte) {
+	s.inStore = true
+	s.tx.Put(key, value)
+	s.inStore = false
+}
+
+func (s appTx) Delete(key []byte) { s.Put(key, nil) }
+
+func (s appReader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return s.scan(s.reader.Scan, from, to, visit)
+}
+
+func (s appLayered) ScanOlder(from, to []byte, visit func(key, value []byte) bool) error {
+	return s.scan(s.layers.ScanOlder, from, to, visit)
+}
+
+func (s appLayered) GetNewer(key []byte) []byte {
+	s.inStore = true
+	value := s.layers.GetNewer(key)
+	s.inStore = false
+	return s.lend(value)
+}
+
+// scan holds a panic of visit back until the store has ended the scan, and so released what it holds.
+func (s *appState) scan(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, from, to []byte, visit func(key, value []byte) bool) error {
+	var cause any
+	s.inStore = true
+	err := scan(from, to, func(key, value []byte) bool {
+		s.inStore = false
+		defer func() {
+			if !s.inStore {
+				cause, s.inStore = recover(), true
+			}
+		}()
+		return visit(slices.Clip(key), slices.Clip(value))
+	})
+	s.inStore, s.failure = false, cmp.Or(s.failure, err)
+	if cause != nil {
+		panic(cause)
+	}
+	return err
+}

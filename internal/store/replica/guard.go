@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// errPanicked is the error of a call in which the application panicked.
+var errPanicked = fmt.Errorf("%w: the application panicked", ErrMachine)
+
+// guard stands between a home and the application's machine. It turns a panic into errPanicked, and copies
+// the bytes that the home will keep. A query's result is seldom kept, and is valid only until the next call.
+//
+// It has the methods of every optional interface. The home calls only those that the application has.
+type guard struct {
+	home      *home
+	machine   Machine
+	timed     cellgate.TimedMachine
+	preloader cellgate.Preloader
+	stream    cellgate.StreamingOutbox
+	state     appState
+	// spoilt says that a write or its dry run has panicked, so that the machine's memory may be half changed.
+	spoilt bool
+	// cells gathers destinations, through noteCell, so that the home's work on them runs outside the guard.
+	cells    []cell.ID
+	noteCell func(cell.ID)
+}
+
+// openGuarded opens the application's machine on the state at the end of the log.
+func (h *home) openGuarded() (_ *guard, err error) {
+	g := &guard{home: h}
+	g.noteCell = func(to cell.ID) { g.cells = append(g.cells, to) }
+	defer g.catch(&err, false)
+	g.machine, err = h.host.OpenMachine(h.id, g.state.reading(&h.tx))
+	g.timed, _ = g.machine.(cellgate.TimedMachine)
+	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
+	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
+	return g, err
+}
+
+// catch is deferred by each call. A panic of the store's own, beneath the application, still stops the store.
+func (g *guard) catch(err *error, writes bool) {
+	if g.state.inStore {
+		return
+	}
+	cause := recover()
+	if cause == nil {
+		return
+	}
+	g.home.host.Panicked(g.home.id, cause)
+	g.spoilt = g.spoilt || writes
+	if err != nil {
+		*err = errPanicked
+		if g.state.failure != nil { // That may be why it panicked, and it says more about this copy.
+			*err = g.state.failure
+		}
+	}
+}
+
+func (g *guard) Execute(tx kv.Tx, at Stamp, command []byte) (_ []byte, err error) {
+	defer g.catch(&err, true)
+	result, err := g.machine.Execute(g.state.writing(tx), at, command)
+	return bytes.Clone(result), err
+}
+
+func (g *guard) Receive(tx kv.Tx, at Stamp, from cell.ID, batch []byte) (_ []byte, err error) {
+	defer g.catch(&err, true)
+	ack, err := g.machine.Receive(g.state.writing(tx), at, from, batch)
+	return bytes.Clone(ack), err
+}
+
+func (g *guard) Settle(tx kv.Tx, at Stamp, from cell.ID, ack []byte) (err error) {
+	defer g.catch(&err, true)
+	return g.machine.Settle(g.state.writing(tx), at, from, ack)
+}
+
+func (g *guard) Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) (err error) {
+	defer g.catch(&err, true)
+	return g.timed.Fire(g.state.writing(tx), at, due, bytes.Clone(name))
+}
+
+func (g *guard) Query(state kv.Reader, query []byte) (_ []byte, err error) {
+	defer g.catch(&err, false)
+	return g.machine.Query(g.state.reading(state), query)
+}
+
+func (g *guard) QueryAt(state kv.Reader, age time.Duration, query []byte) (_ []byte, err error) {
+	defer g.catch(&err, false)
+	return g.timed.QueryAt(g.state.reading(state), age, query)
+}
+
+func (g *guard) Preload(tx kv.Tx, at Stamp, command []byte) {
+	defer g.catch(nil, true)
+	g.preloader.Preload(g.state.writing(tx), at, command)
+}
+
+func (g *guard) PreloadBatch(tx kv.Tx, at Stamp, from cell.ID, batch []byte) {
+	defer g.catch(nil, true)
+	g.preloader.PreloadBatch(g.state.writing(tx), at, from, batch)
+}
+
+func (g *guard) PreloadAck(tx kv.Tx, at Stamp, from cell.ID, ack []byte) {
+	defer g.catch(nil, true)
+	g.preloader.PreloadAck(g.state.writing(tx), at, from, ack)
+}
+
+func (g *guard) PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte) {
+	defer g.catch(nil, true)
+	g.preloader.PreloadTimer(g.state.writing(tx), at, due, name)
+}
+
+// OutboxBatch has no batch after a panic, so that only the messages for that cell wait.
+func (g *guard) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) ([]byte, int, error) {
+	defer g.catch(nil, false)
+	batch, read, err := g.machine.OutboxBatch(g.state.reading(state), to, applied, maxRead)
+	return bytes.Clone(batch), read, err
+}
+
+func (g *guard) NextBatch(to cell.ID, after, applied cell.Position) []byte {
+	defer g.catch(nil, false)
+	return bytes.Clone(g.stream.NextBatch(to, after, applied))
+}
+
+func (g *guard) Pending() int {
+	defer g.catch(nil, false)
+	return g.machine.Pending()
+}
+
+func (g *guard) Destinations(applied cell.Position, visit func(cell.ID)) {
+	for _, to := range g.listCells(func() { g.machine.Destinations(applied, g.noteCell) }) {
+		visit(to)
+	}
+}
+
+func (g *guard) NewDestinations(after, applied cell.Position, visit func(cell.ID)) {
+	for _, to := range g.listCells(func() { g.stream.NewDestinations(after, applied, g.noteCell) }) {
+		visit(to)
+	}
+}
+
+// listCells returns the cells that list gives to noteCell. They are valid until its next call.
+func (g *guard) listCells(list func()) []cell.ID {
+	defer g.catch(nil, false)
+	g.cells = g.cells[:0]
+	list()
+	return g.cells
+}
+
+// dryRunPanicked reports whether one has, and then opens the machine again. The new one is
+// not asked to preload, so that the write can run. An open exchange is lost, as if on the way.
+func (h *home) dryRunPanicked() bool {
+	if g, ok := h.preloader.(*guard); !ok || !g.spoilt {
+		return false
+	}
+	h.undoEntry()
+	h.exchange, h.preloader = exchange{}, nil
+	return true
+}

@@ -1,0 +1,86 @@
+package replica_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+func (*store) Panicked(_ cell.ID, cause any) { panic(cause) }
+func (*scripted) Panicked(cell.ID, any)      {}
+func (alarmStore) Panicked(cell.ID, any)     {}
+
+func TestAMachineMayReuseTheBufferOfItsResult(t *testing.T) {
+	buf := make([]byte, 0, 16)
+	s, a, _ := newScripted(t, func(_ kv.Tx, command string) []byte { return append(buf, command...) })
+	names := []string{"ann", "bob", "cyd"}
+	for _, name := range names {
+		a.group.Step(s.now, msg.To(cell.FirstGuest), &msg.Request{Cell: theCell, Epoch: s.record.Epoch, Timeout: time.Second, Write: true, Body: []byte(name)})
+	}
+	s.run(200 * time.Millisecond)
+	for i, name := range names {
+		if got := string(a.replies[i].Body); got != name {
+			t.Errorf("%s was answered with %q", name, got)
+		}
+	}
+}
+
+func TestAMachineMayChangeAValueThatItHasRead(t *testing.T) {
+	s, a, _ := newScripted(t, func(tx kv.Tx, key string) []byte {
+		value, _ := tx.Get([]byte(key))
+		if value == nil {
+			value = []byte("0")
+		}
+		value[0]++
+		tx.Put([]byte("n"), value)
+		return value
+	})
+	for _, step := range [][2]string{{"n", "1"}, {"n", "2"}, {"n", "3"}, {"\x01\x02reserved", "1"}} {
+		if r := a.ask(t, s, write(step[0])); string(r.Body) != step[1] {
+			t.Fatalf("%q got status %d and %q", step, r.Status, r.Body)
+		}
+	}
+}
+
+func TestAMachinesPanicCostsOnlyItsCall(t *testing.T) {
+	s, a, _ := newScripted(t, func(tx kv.Tx, command string) []byte {
+		result := bulky(tx, command)
+		if command == "panic" {
+			panic("a bug")
+		}
+		return result
+	})
+	for i, r := range []msg.Request{write("panic"), {Body: []byte("panic")}, {Body: []byte("panic"), Await: true}} {
+		if reply := a.ask(t, s, r); reply.Status != msg.Unavailable {
+			t.Errorf("%+v got status %d", r, reply.Status)
+		}
+		a.group.Step(s.now, msg.To(a.self.Store), &msg.OutboxBatch{Cell: theCell, Epoch: s.record.Epoch, From: otherCell, Body: r.Body})
+		a.group.Step(s.now, msg.To(a.self.Store), &msg.OutboxAck{Cell: theCell, From: otherCell, Body: r.Body})
+		if reply := a.ask(t, s, write("count")); string(reply.Body) != strings.Repeat("+", i+1) {
+			t.Errorf("after %d writes, the next got status %d and %q", i, reply.Status, reply.Body)
+		}
+	}
+	if left := a.group.Leftovers(); left != "" {
+		t.Error(left)
+	}
+}
+
+func TestATimerThatWasUndoneIsTriedAgainUntilItIsCancelled(t *testing.T) {
+	for _, name := range []string{"vast", "panic"} {
+		a := newAlarms(t)
+		a.write(name + " 1s")
+		a.write("x 2s")
+		a.expectFires("x", 0, a.script.now+2*time.Second+calmDelay)
+		a.play("run 5s")
+		a.write(name + " cancel")
+		a.play("run 6s")
+		if clock, _ := timer.ReadClock(a.state()); clock.Count != 0 || a.fires != 3 || a.state()[name] != nil {
+			t.Errorf("%s: %d timers are left after %d calls of Fire", name, clock.Count, a.fires)
+		}
+	}
+}
