@@ -42,7 +42,8 @@ func (s *appState) writing(tx kv.Tx) kv.Tx {
 
 func (s *appState) reading(state kv.Reader) kv.Reader {
 	s.getter, s.reader, s.failure, s.used = state, state, nil, 0
-	if s.layers, _ = state.(kv.Layered); s.layers != nil {
+	s.layers, _ = state.(kv.Layered)
+	if s.layers != nil {
 		return appLayered{appReader{s}}
 	}
 	return appReader{s}

@@ -200,7 +200,8 @@ func (h *home) fire(t dueTimer) error {
 	if set { // An earlier timer may have cancelled it.
 		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
 	}
-	switch err = cmp.Or(h.tx.err, err); {
+	err = cmp.Or(h.tx.err, err)
+	switch {
 	case errors.Is(err, errPanicked):
 		h.failEntry(err)
 	case err != nil:
