@@ -100,17 +100,18 @@ func TestLookingForACloseLosesNoRequest(t *testing.T) {
 	})
 }
 
-func TestAWriteBehindManyShortWaitsIsNotRunForACallerWhoHasGone(t *testing.T) {
+func TestAWriteBehindManyShortHoldsIsNotRunForACallerWhoHasGone(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, r *rig) {
 		const reads = 12
+		r.move(6, cell.Isolated, false)
+		hurried := strings.Replace(r.balance(), "60000", "100", 1)
 		c := r.kept(t)
-		r.spoil(func(*msg.Reply) bool {
-			time.Sleep(closeTime / 5)
-			return true
-		})
-		c.send(strings.Repeat(r.balance(), reads) + r.head(len(five)) + five).leave()
-		if answers := strings.Count(string(must(io.ReadAll(c.reader))), answerStart); answers > reads || r.writesRun() != 0 {
-			t.Errorf("%d requests were answered, and %d writes run", answers, r.writesRun())
+		c.send(strings.Repeat(hurried, reads) + r.head(len(five)) + five).leave()
+		for range reads {
+			if c.answer().Close {
+				return
+			}
 		}
+		t.Error("the connection went on to the write, 1.2 s after its caller had gone")
 	})
 }

@@ -44,8 +44,8 @@ type conn struct {
 	oldHTTP, asks bool
 	// sentAhead is how many bytes of the answer have gone as a probe.
 	sentAhead int
-	// unwatched is the time that its requests have taken since the caller was last looked for.
-	unwatched time.Duration
+	// heldUp is how long its requests have been held since the caller was last looked for.
+	heldUp time.Duration
 	exchange
 }
 
@@ -196,9 +196,7 @@ func (*conn) clogged() bool { return false }
 
 // send also lets go of the connection.
 func (c *conn) send(a *answer) {
-	// What lies behind earlier requests has been held for as long as they took, whether or not anybody has looked for its caller.
-	c.unwatched += time.Since(c.began)
-	last := c.last || c.gateway.draining.Load() || c.unwatched >= closeTime && c.deserted()
+	last := c.last || c.gateway.draining.Load() || c.heldUpLong(a.status) && c.deserted()
 	switch {
 	case last:
 		a.header("Connection", "close")

@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 const (
 	// A caller who has closed its side of the connection may only have finished sending, and is
@@ -14,8 +17,18 @@ const (
 // also given up whatever it sent behind that request, so the connection takes no more.
 func (c *conn) deserted() bool {
 	gone := c.Conn.Gone()
-	c.last, c.unwatched = c.last || gone, 0
+	c.last, c.heldUp = c.last || gone, 0
 	return gone
+}
+
+// heldUpLong ends a request, and reports whether to look for its caller. What lies behind a held or slow request has been held for
+// as long. Prompt service does not count, so a caller who has only finished sending may have a pipeline of any length.
+func (c *conn) heldUpLong(status int) bool {
+	took := time.Since(c.began)
+	if took >= staleAfter || c.trace.Held || status >= http.StatusTooManyRequests {
+		c.heldUp += took
+	}
+	return c.heldUp >= closeTime
 }
 
 // freshness says whether a request that has just been read is still wanted.

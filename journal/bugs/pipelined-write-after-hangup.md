@@ -6,10 +6,10 @@
 
 **Cause.** Two layers judged the hang-up. The dispatcher dropped the read, but the connection did not learn of that, and it left the time behind a caller's own requests out of a request's age.
 
-**Options.** The first fix looked for the caller after any one request of 0.5 s or more. That missed a write behind many shorter waits: 12 reads of 0.1 s let it through 1.2 s after the close. Looking before every write would cost a system call each, and fail callers who half-close after a prompt pipeline.
+**Options.** The first fix looked for the caller after any one request of 0.5 s or more. That missed a write behind many shorter waits: 12 reads of 0.1 s let it through 1.2 s after the close. Adding up the time of all requests was tried next. It broke the promise that a half-closed pipeline is served however long it is. Looking before every write would cost a system call each, and fail callers who half-close after a prompt pipeline.
 
-**Fix.** `conn.deserted` alone decides, and its verdict ends the connection. It is asked whenever a connection's requests have together taken 0.5 s since it was last asked.
+**Fix.** `conn.deserted` alone decides, and its verdict ends the connection. It is asked whenever a connection's requests have together been held for 0.5 s since it was last asked. A request counts if it met a move, was refused or timed out, or took 250 ms.
 
-**Cost.** One system call for each half second that a connection is served. A caller who half-closes behind a pipeline of over 0.5 s has the rest dropped, and is told by `Connection: close`.
+**Cost.** One system call for each half second that a connection is held. A caller who half-closes behind such a pipeline has the rest dropped, and is told by `Connection: close`.
 
-**Tests.** `TestAHangUpEndsAHeldRequestAndAllBehindIt`, `TestAWriteBehindASlowAnswerIsNotRunForACallerWhoHasGone`, `TestAWriteBehindManyShortWaitsIsNotRunForACallerWhoHasGone`.
+**Tests.** `TestAHangUpEndsAHeldRequestAndAllBehindIt`, `TestAWriteBehindASlowAnswerIsNotRunForACallerWhoHasGone`, `TestAWriteBehindManyShortHoldsIsNotRunForACallerWhoHasGone`.
