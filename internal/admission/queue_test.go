@@ -87,6 +87,22 @@ func TestPaymentsComeFirstAndEachClassKeepsItsFloor(t *testing.T) {
 	}
 }
 
+func TestACellWaitsForOnlyOneTurnOfACrowdedOne(t *testing.T) {
+	w := newTestWorker(0)
+	for range 100 * turnCost {
+		w.Push(w.at, msg.Addr{}, &msg.Request{Cell: 1, Timeout: time.Minute})
+	}
+	w.Push(w.at, msg.Addr{}, &msg.Request{Cell: 2, Timeout: time.Minute})
+	w.turn()
+	ahead := 0
+	for a, _ := w.Pop(); a.Request.Cell == 1; a, _ = w.Pop() {
+		ahead++
+	}
+	if ahead > turnCost {
+		t.Errorf("%d of the crowded cell's requests went first, and a turn is %d", ahead, turnCost)
+	}
+}
+
 func TestAWriteThatComesBackUnrunIsTurnedAwayOnlyForAWhile(t *testing.T) {
 	w := newTestWorker(100)
 	storm := func(d time.Duration) {

@@ -353,23 +353,43 @@ func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
 
 // slowly makes each request cost the gateway so much time.
 func slowly(cost time.Duration) cellgate.App {
+	return beforeEachAnswer(func() {
+		for began := time.Now(); time.Since(began) < cost; {
+		}
+	})
+}
+
+// steadily holds a busy gateway to one answer in so much time. Unlike slowly, it needs no free core for that,
+// and makes up for any time that the machine keeps from it.
+func steadily(gap time.Duration) cellgate.App {
+	var answers atomic.Int64
+	began := sync.OnceValue(time.Now)
+	return beforeEachAnswer(func() { time.Sleep(time.Until(began().Add(time.Duration(answers.Add(1)) * gap))) })
+}
+
+func beforeEachAnswer(f func()) cellgate.App {
 	app := service.App
 	app.Endpoints = slices.Clone(app.Endpoints)
 	for i, e := range app.Endpoints {
 		app.Endpoints[i].Render = func(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
-			for began := time.Now(); time.Since(began) < cost; {
-			}
+			f()
 			return e.Render(buf, reply)
 		}
 	}
 	return app
 }
 
+// Each caller would wait for four fifths of its time-out.
 func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testing.T) {
 	long.Test(t)
-	const callers, cost = 4000, 200 * time.Microsecond // Each would wait 0.8 s.
+	t.Run("undeclared", func(t *testing.T) { expectThinning(t, "", time.Millisecond) })
+	t.Run("declared", func(t *testing.T) { expectThinning(t, "Cellgate-Timeout-Ms: 1000\r\n", 200*time.Microsecond) })
+}
+
+func expectThinning(t *testing.T, timeout string, cost time.Duration) {
+	const callers = 4000
 	r := newRigFor(t, slowly(cost), Options{}, nil)
-	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nCellgate-Timeout-Ms: 1000\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
+	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\n" + timeout + "Authorization: Bearer " + r.wallet + "\r\n\r\n"
 	var all sync.WaitGroup
 	var refused, served atomic.Int64
 	var done atomic.Bool
@@ -416,25 +436,11 @@ func TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe(t *testin
 	all.Wait()
 }
 
-// goFirst puts the test's threads ahead of other programs, for a test whose workload is stated in a free core's time.
-// That takes root, and does nothing otherwise.
-func goFirst(t *testing.T) {
-	renice := func(nice int) {
-		for _, task := range must(os.ReadDir("/proc/self/task")) {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, must(strconv.Atoi(task.Name())), nice)
-		}
-	}
-	usual := 20 - must(unix.Getpriority(unix.PRIO_PROCESS, 0))
-	renice(-15)
-	t.Cleanup(func() { renice(usual) })
-}
-
 // A failover leaves such a backlog at a gateway that is nearly full.
 func TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection(t *testing.T) {
 	long.Test(t)
 	const callers, each, cost = 3000, 3, 200 * time.Microsecond // Each request would wait 0.6 s.
-	goFirst(t)
-	r := newRigFor(t, slowly(cost), Options{}, nil)
+	r := newRigFor(t, steadily(cost), Options{}, nil)
 	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
 	var all sync.WaitGroup
 	var lost atomic.Int64

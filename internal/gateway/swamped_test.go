@@ -46,7 +46,7 @@ func TestAGatewayThatIsBehindRefusesNoLoneCaller(t *testing.T) {
 	c := r.dialHTTP2(t)
 	c.sync()
 	behind := 0
-	for range 12 {
+	for turn := 0; turn < 12 || behind == 0 && turn < 100; turn++ {
 		r.shards.First.Step(func(*dispatcher, time.Duration) {
 			c.open("GET /healthz", true)
 			c.flush()
@@ -58,7 +58,7 @@ func TestAGatewayThatIsBehindRefusesNoLoneCaller(t *testing.T) {
 		}
 	}
 	if behind == 0 {
-		t.Skip("the loop never fell behind")
+		t.Fatal("the loop never fell behind")
 	}
 }
 
