@@ -83,6 +83,7 @@ func TestAClusterThatWasNotEmptiedAtOnceIsNotFoundedAnew(t *testing.T) {
 	c.swapFolders(others, kept, kept) // The members forget what that store said.
 	c.awaitFinding("not_emptied", "")
 	c.swapFolders(append(others, "store-e1"), t.TempDir(), "")
+	c.run("found")
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
 }
 
@@ -91,6 +92,7 @@ func TestAFolderFromBeforeAnEarlierReleasesRestoreIsShutOut(t *testing.T) {
 	long.Test(t)
 	c, old, present := newCluster(t, lab.Options{Stores: 1, DelayScale: lab.NoDelay}), t.TempDir(), t.TempDir()
 	c.swapFolders(c.keepersExcept(), old, "")
+	c.run("found")
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
 	c.swapFolders(c.keepersExcept(), present, "")
 	stamped := regexp.MustCompile(`"format":2(.*),"incarnation".*`)
@@ -139,6 +141,7 @@ func (c *cluster) swapFolders(names []string, to, from string) {
 
 func (c *cluster) restoreInPlace(url string) {
 	c.t.Helper()
+	c.run("found")
 	await(c.t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
 	c.run("restore", "--from", url)
 }

@@ -50,6 +50,7 @@ func TestOperatorsMistakes(t *testing.T) {
 	for _, n := range emptied {
 		must(0, c.Start(n.Name))
 	}
+	c.run("found")
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
 	c.run("restore", "--from", url)
 	c.depositToMany()

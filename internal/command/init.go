@@ -156,6 +156,9 @@ func printInit(w io.Writer, plan *config.Plan, dir string) error {
 	fmt.Fprintf(table, "\nCluster %s is in %s. Copy %s, ca.crt and each node's certificate to its machine, then run\n"+
 		"  cellgate ROLE --config %[3]s --name NAME\nKeep %s off the nodes: it has the tokens and the CA's key.\n",
 		cfg.ID, dir, config.FileName, filepath.Join(dir, "secrets"))
+	if cfg.Revision == 1 {
+		fmt.Fprintf(table, "Once the nodes of a new cluster run, `cellgate found --dir %s` lets it serve.\n", dir)
+	}
 	for _, kind := range cfg.TokenKinds() {
 		if older := cfg.OlderTokens(kind); older > 0 {
 			fmt.Fprintf(table, "Older %s tokens that are still valid: %d. --retire-token %[1]s ends them.\n", kind, older)

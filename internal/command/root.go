@@ -62,7 +62,7 @@ func Root(app cellgate.App) *cobra.Command {
 	Add(root, GroupLook, statusCommand(), cellCommand(app), locateCommand(app), eventsCommand(), verifyCommand(app))
 	Add(root, GroupChange, siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand())
 	Add(root, GroupData, backupCommand(app), restoreCommand(app), exportCommand(app))
-	Add(root, GroupNodes, initCommand(app), controllerCommand(), storeCommand(app), routerCommand(), gatewayCommand(app), versionCommand())
+	Add(root, GroupNodes, initCommand(app), foundCommand(), controllerCommand(), storeCommand(app), routerCommand(), gatewayCommand(app), versionCommand())
 	return root
 }
 

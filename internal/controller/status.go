@@ -35,7 +35,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s.Gateways.Expected = s.ExpectedGateways()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
 			own := c.node.Incarnation().ID
-			s.Incarnation = admin.Incarnation{Founded: own.Founded(), Upgrading: own == incarnation.Unstamped, Spent: c.member.Spent()}
+			s.Incarnation = admin.Incarnation{Founded: own.Founded(), None: own == incarnation.None, Upgrading: own == incarnation.Unstamped, Spent: c.member.Spent()}
 			s.Incarnation.Earlier, s.Incarnation.Later = c.node.Outsiders()
 			s.Waits, s.Findings = s.GroupWaits(), s.Diagnose()
 			*r = recentStatus{s, raft, now}

@@ -124,3 +124,19 @@ func TestAGatewayBeyondItsHostsCountIsToldToStop(t *testing.T) {
 		t.Errorf("got %v, with the causes %v and %v", err, causes[0].Load(), causes[1].Load())
 	}
 }
+
+func TestANodeReportsAFileThatGivesItAnotherDataFolder(t *testing.T) {
+	spec := configtest.Spec(1, 1)
+	cfg, path := configtest.From(t, spec)
+	n := start(t, path, "a-store-1", cell.RoleStore, Options{})
+	overridden := start(t, path, "b-store-1", cell.RoleStore, Options{DataDir: t.TempDir()})
+	right := spec.DataDir
+	for _, spec.DataDir = range []string{"mistyped", right} {
+		_, err := config.Init(spec, cfg.KeyDir, config.Changes{})
+		must(t, err)
+		if err := n.Reload(); (err == nil) != (spec.DataDir == right) {
+			t.Errorf("with data_dir %s the reload gave %v", spec.DataDir, err)
+		}
+		must(t, overridden.Reload())
+	}
+}

@@ -152,6 +152,7 @@ func (n *Node) publishLocked() {
 func (n *Node) noteFailureLocked() {
 	s := &n.sources
 	was := s.failure
+	self, _ := s.file.Named(n.Self.Name)
 	switch {
 	case s.ignored != nil:
 		s.failure = s.ignored
@@ -159,6 +160,8 @@ func (n *Node) noteFailureLocked() {
 		s.failure = errStoresInUse(s.stores)
 	case s.outdated != nil:
 		s.failure = s.outdated
+	case self.DataDir != n.Self.DataDir && n.Self.DataDir == n.configured.DataDir: // With --data the file has no say.
+		s.failure = fmt.Errorf("it would start on the data folder %s, and runs on %s: put data_dir back, or move the folder while the node is stopped", self.DataDir, n.Self.DataDir)
 	case slices.ContainsFunc(s.lists, func(l *config.RevocationList) bool { return l.Forks(s.file) && l.TakesFrom(s.file) }):
 		s.failure = errors.New("a revision from another copy of init's folder has withdrawn a token, a scope or a key that this file has: " +
 			"if this file is the right one, replace that token or key")

@@ -125,13 +125,14 @@ func TestNothingOfOneIncarnationCountsInAnother(t *testing.T) {
 		rules incarnationRules
 		sound bool
 	}{
-		"every rule":                     {incarnationRules{true, true, true, true, true, sound}, true},
-		"every rule, on wrong clocks":    {incarnationRules{true, true, true, true, true, [...]uint8{3, 1, 2}}, true},
-		"names are not compared":         {incarnationRules{false, true, true, true, true, sound}, false},
-		"any first boot is applied":      {incarnationRules{true, false, true, true, true, sound}, false},
-		"a name is used for two":         {incarnationRules{true, true, false, true, true, sound}, false},
-		"a gateway keeps its routes":     {incarnationRules{true, true, true, false, true, sound}, false},
-		"a restart forgets a later name": {incarnationRules{true, true, true, true, false, sound}, false},
+		"every rule":                     {incarnationRules{true, true, true, true, true, true, sound}, true},
+		"every rule, on wrong clocks":    {incarnationRules{true, true, true, true, true, true, [...]uint8{3, 1, 2}}, true},
+		"names are not compared":         {incarnationRules{false, true, true, true, true, true, sound}, false},
+		"any first boot is applied":      {incarnationRules{true, false, true, true, true, true, sound}, false},
+		"a name is used for two":         {incarnationRules{true, true, false, true, true, true, sound}, false},
+		"a gateway keeps its routes":     {incarnationRules{true, true, true, false, true, true, sound}, false},
+		"empty folders are enough":       {incarnationRules{true, true, true, true, true, false, sound}, false},
+		"a restart forgets a later name": {incarnationRules{true, true, true, true, false, true, sound}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

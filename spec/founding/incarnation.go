@@ -30,6 +30,8 @@ type fleet struct {
 	foundings uint8
 	// revived says that a node has taken part though it had met a later folder, which is still in its place.
 	revived bool
+	// unasked says that the latest founding had no operator's word, and displaced that a gateway then left an earlier one for it.
+	unasked, displaced bool
 }
 
 // incarnationRules are those that can be left out.
@@ -40,6 +42,8 @@ type incarnationRules struct {
 	foundUnnamed bool
 	// forgetRoutes has a gateway drop its routes with its name, and keepSuperseded puts supersededBy on the disk.
 	forgetRoutes, keepSuperseded bool
+	// needWord has a first boot wait for an operator, whose word is used up by it.
+	needWord bool
 	// clocks has the name that each founding draws. Sound clocks give them in rising order.
 	clocks [maxFoundings]uint8
 }
@@ -69,9 +73,13 @@ func (r incarnationRules) steps(f fleet, visit func(fleet)) {
 		}
 		// Its peers may have been blank only for a moment, so the model asks nothing of them.
 		if next := f; f.foundings < maxFoundings && n.records == 0 && (n.name == 0 || !r.foundUnnamed) {
-			next.foundings++
+			next.foundings, next.unasked = f.foundings+1, false
 			next.names[next.foundings] = cmp.Or(n.name, r.clocks[f.foundings])
 			visit(next)
+			if !r.needWord {
+				next.unasked = true
+				visit(next)
+			}
 		}
 		for from := range f.nodes {
 			if from != i {
@@ -113,6 +121,7 @@ func (r incarnationRules) route(f fleet, from keeper) fleet {
 	if from.supersededBy != 0 || from.name < g.name {
 		return f
 	}
+	f.displaced = f.displaced || f.unasked && g.records != 0 && from.name > g.name && from.name == f.names[f.foundings]
 	if from.name > g.name && r.forgetRoutes {
 		g.records = 0
 	}
@@ -120,8 +129,8 @@ func (r incarnationRules) route(f fleet, from keeper) fleet {
 	return f
 }
 
-// sound reports whether no node has mixed the records of two foundings, and none has been revived.
+// sound reports whether no node has mixed the records of two foundings, none has been revived, and no cluster displaced.
 func (f fleet) sound() bool {
 	mixes := func(n keeper) bool { return n.records.size() > 1 }
-	return !f.revived && !mixes(f.gateway) && !slices.ContainsFunc(f.nodes[:], mixes)
+	return !f.revived && !f.displaced && !mixes(f.gateway) && !slices.ContainsFunc(f.nodes[:], mixes)
 }

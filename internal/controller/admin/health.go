@@ -15,6 +15,7 @@ var Rules = []Rule{
 	{"folders_differ", Outage, foldersDiffer},
 	{"no_leader", Outage, noLeader},
 	{"not_emptied", Outage, notEmptied},
+	{"not_founded", Outage, notFounded},
 	{"records_lost", Outage, recordsLost},
 	{"cells_closed", Outage, cellsClosed},
 	{"restore_unfinished", Outage, when((*Status).Restoring, "a restore keeps cells closed to callers; if `cellgate restore` has ended, run it again")},

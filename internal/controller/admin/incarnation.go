@@ -3,12 +3,16 @@ package admin
 import (
 	"fmt"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 )
 
 // Incarnation says which founding of the cluster a member is of, and who is of another.
 type Incarnation struct {
 	// Founded is the time of its first boot. It is left out before that, and if an earlier release made it.
 	Founded time.Time `json:"founded,omitzero"`
+	// None says that the member began on an empty folder, and has met no node that has an incarnation.
+	None bool `json:"none,omitempty"`
 	// Upgrading says that the member's folder is of an earlier release, and has not been given one.
 	Upgrading bool `json:"upgrading,omitempty"`
 	// Earlier names the members and stores that run on folders of an earlier one. While Upgrading, theirs may be the later.
@@ -49,4 +53,14 @@ func notEmptied(s *Status) string {
 	}
 	return "the cluster has run before, but no node in reach has its records; put the data folders back, " +
 		"or for a new cluster stop every member and store, empty all their folders, and only then start any"
+}
+
+// Unfounded reports whether the leader is of no incarnation, and has heard of none.
+func (s *Status) Unfounded() bool { return s.FromLeader() && s.Incarnation.None }
+
+func notFounded(s *Status) string {
+	if !s.Unfounded() {
+		return ""
+	}
+	return "every member and store in reach is on an empty folder: " + wait.FoundIfNew
 }

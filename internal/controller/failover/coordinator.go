@@ -32,6 +32,8 @@ type Coordinator struct {
 	leading  bool
 	history  uint64
 	mayTrail bool
+	// awaitsWord is as SetAwaitsWord last said.
+	awaitsWord bool
 	// watchedAt is when Decide or Watch last ran, and majorityAt when most stores of
 	// a new cluster had been heard. Both are on the attentive clock.
 	watchedAt  time.Duration
@@ -97,5 +99,10 @@ func (b *Coordinator) RequestBeats(now time.Duration, state *State) []cell.NodeI
 // Change checks an operator's request against the state and the health of the
 // stores, and changes neither. An error is a *Refusal.
 func (b *Coordinator) Change(now time.Duration, wall time.Time, state *State, req Request) (Change, error) {
-	return operator.Check(b.newRound(now, wall, state).cluster(), req)
+	d := b.newRound(now, wall, state)
+	change, err := operator.Check(d.cluster(), req)
+	if err == nil && req.Op == OpFound && b.firstSettings(d) == nil {
+		return Change{}, &Refusal{Code: CodeNotNow, Detail: d.explainGathering().Detail}
+	}
+	return change, err
 }

@@ -28,10 +28,8 @@ func (d *round) explain(r cell.Record) wait.Wait {
 		return d.explainUnconfirmed(r)
 	case d.Unlisted(&r):
 		return d.explainUnlisted()
-	case r.Epoch == 0 && d.LaterRevision() != nil:
-		return wait.For(wait.FirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of "+d.Names(d.LaterRevision()...), wait.CopyConfiguration)
 	case r.Epoch == 0:
-		return wait.For(wait.FirstBoot, "the cluster starts once its stores are up; not up: "+d.Names(d.leap.AwaitedStores()...), "start the stores")
+		return d.explainGathering()
 	case r.State == cell.Isolated:
 		return d.explainIsolated(r)
 	case !r.State.Active():

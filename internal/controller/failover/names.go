@@ -69,6 +69,7 @@ const (
 	OpStop      = operator.OpStop
 	OpForce     = operator.OpForce
 	OpSignOff   = operator.OpSignOff
+	OpFound     = operator.OpFound
 	OpRecover   = operator.OpRecover
 	OpBackup    = operator.OpBackup
 

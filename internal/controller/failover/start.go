@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
+	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -19,22 +20,38 @@ func Place(t *cell.Topology) place.Table {
 	return place.Spread(t, t.Stores(), new(place.Table))
 }
 
-// maybeStart gives a new cluster its first records, and returns its settings.
-// Members without records may instead have lost their disks, so it first needs
-// the word of the stores that no cell has ever got past epoch 1. A blank store's word proves
-// nothing, so it needs all outside one site. If an earlier controller has reserved that epoch, it begins with a leap.
-func (b *Coordinator) maybeStart(d *round) *meta.Settings {
-	if d.placement.Proposed(0) || d.CellsBehind() > 0 || !b.storesGathered(d) {
+// SetAwaitsWord keeps Decide from giving a cluster its first records, while no operator has said that it is new.
+func (b *Coordinator) SetAwaitsWord(awaits bool) { b.awaitsWord = awaits }
+
+// firstSettings returns those of a new cluster, or nil if it cannot start yet.
+// Members without records may instead have lost their disks, so it needs the word of the stores
+// that no cell has ever got past epoch 1. A blank store's word proves nothing, so it needs all outside one site.
+func (b *Coordinator) firstSettings(d *round) *meta.Settings {
+	if d.CellsBehind() > 0 || !b.storesGathered(d) {
 		return nil
-	}
-	epoch, cause := d.leap.Reservation().Epoch, meta.CauseFirstBoot
-	if epoch > 1 {
-		cause = meta.CauseRecovered
 	}
 	next := d.State.Settings().Next()
 	next.Respread(d.Topology)
 	if slices.ContainsFunc(next.Wanted[:], func(p place.Placement) bool { return p.Standby == 0 }) {
 		return nil
+	}
+	return next
+}
+
+// maybeStart gives a new cluster its first records, and returns its settings.
+// If an earlier controller has reserved epoch 1, it begins with a leap.
+func (b *Coordinator) maybeStart(d *round) *meta.Settings {
+	// The wait for the last stores runs beside that for the word.
+	if d.placement.Proposed(0) || !b.storesGathered(d) || b.awaitsWord {
+		return nil
+	}
+	next := b.firstSettings(d)
+	if next == nil {
+		return nil
+	}
+	epoch, cause := d.leap.Reservation().Epoch, meta.CauseFirstBoot
+	if epoch > 1 {
+		cause = meta.CauseRecovered
 	}
 	for _, r := range d.Records {
 		// A first record needs reports from both of its pair.
@@ -57,4 +74,15 @@ func (b *Coordinator) storesGathered(d *round) bool {
 	}
 	waited, awaited := d.health.Clock()-*b.majorityAt, d.leap.AwaitedStores()
 	return (awaited == nil && waited >= firstBootLeast || waited >= firstBootMost) && !d.leap.MayHideLeap(awaited)
+}
+
+// explainGathering says what a cluster with no records waits for.
+func (d *round) explainGathering() wait.Wait {
+	if later := d.LaterRevision(); later != nil {
+		return wait.For(wait.FirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of "+d.Names(later...), wait.CopyConfiguration)
+	}
+	if awaited := d.leap.AwaitedStores(); awaited != nil {
+		return wait.For(wait.FirstBoot, "the cluster starts once its stores are up; not up: "+d.Names(awaited...), "start the stores")
+	}
+	return wait.For(wait.FirstBoot, "no store has any data", wait.FoundIfNew)
 }

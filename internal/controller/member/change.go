@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 )
 
 // maxPendingChanges bounds the operators' changes on their way through the log.
@@ -34,8 +35,12 @@ func (m *Member) Change(now time.Duration, req failover.Request, dryRun bool, do
 		return
 	}
 	switch change, err := m.coordinator.Change(now, m.cfg.Wall(), m.state, req); {
+	case err == nil && req.Op == failover.OpFound && m.cfg.Folder.Incarnation().ID != incarnation.None:
+		done(failover.Change{}, errSpent)
 	case err != nil || dryRun:
 		done(change, err)
+	case req.Op == failover.OpFound && len(m.pending) < maxPendingChanges:
+		m.found(now, change, done)
 	case len(m.pending) >= maxPendingChanges || !m.propose(change.Command):
 		done(change, ErrBusy)
 	default:

@@ -3,11 +3,13 @@ package member
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
 // The command that gives a cluster its first records also founds its incarnation. Both are in one entry of
@@ -28,7 +30,29 @@ func (b *firstBoot) code(c *codec.Coder) {
 	codec.Bytes(c, &b.command)
 }
 
+// wordLife is how long an operator's word lasts. It is never saved or passed on, so no later start can inherit it.
+const wordLife = time.Second
+
+// Found gives this member an operator's word that the cluster is new. Empty folders are no proof of that: the
+// true ones may only be unmounted. Change calls it for a request that it has checked.
+func (m *Member) Found(now time.Duration) { m.foundUntil = now + wordLife }
+
+// awaitsWord is false for a member that has an incarnation, which proposes no first boot in any case.
+func (m *Member) awaitsWord() bool {
+	return (m.foundUntil == 0 || m.now >= m.foundUntil) && m.cfg.Folder.Incarnation().ID == incarnation.None
+}
+
+var errSpent = &failover.Refusal{Code: failover.CodeUnsafe, Detail: "the cluster has run before, and not all of its folders were emptied at once: see `cellgate status`"}
+
+// found takes a checked request to found the cluster. It is answered when a first boot has been applied.
+func (m *Member) found(now time.Duration, change failover.Change, done func(failover.Change, error)) {
+	m.Found(now)
+	change.Command, m.due = []byte(firstBootPrefix), true
+	m.pending = append(m.pending, pendingChange{change, done})
+}
+
 func (m *Member) proposeFirstBoot(command []byte) {
+	invariant.Check(!m.awaitsWord(), "a first boot without an operator's word")
 	m.spent = m.cfg.Folder.Incarnation().ID != incarnation.None
 	if !m.spent && failover.Readable(command) {
 		m.proposeEntry(firstBoot{incarnation.New(m.cfg.Wall()), command})
@@ -91,6 +115,9 @@ func (m *Member) commandOf(entry []byte) ([]byte, error) {
 	}
 	if err := m.cfg.Folder.Join(b.incarnation); err != nil || m.cfg.Folder.Incarnation().ID != b.incarnation {
 		return nil, err
+	}
+	for range len(m.pending) {
+		m.finishChange([]byte(firstBootPrefix), nil)
 	}
 	return b.command, nil
 }

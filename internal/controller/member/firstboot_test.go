@@ -1,9 +1,11 @@
 package member
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
@@ -17,6 +19,43 @@ func (c *cluster) emptyAll() {
 	c.startMembers()
 }
 
+var foundRequest = failover.Request{Op: failover.OpFound}
+
+// found asks until the leader accepts, as the command does.
+func (c *cluster) found() {
+	c.t.Helper()
+	c.await("the cluster is founded", func() bool { return c.leader() != nil && c.change(c.leader(), foundRequest, false) == nil })
+}
+
+func TestEmptyFoldersServeNothingWithoutAnOperatorsWord(t *testing.T) {
+	c := newCluster(t)
+	refused := func(when string) {
+		t.Helper()
+		c.await("a leader", func() bool { return c.leader() != nil && c.leader().leadsSettled() })
+		if _, ok := errors.AsType[*failover.Refusal](c.change(c.leader(), foundRequest, false)); !ok {
+			t.Fatal("founding was not refused ", when)
+		}
+	}
+	refused("in a cluster that serves")
+	c.startMembers()
+	c.run(3 * time.Second)
+	refused("while the stores have records")
+	c.emptyAll()
+	c.storeDown[0], c.storeDown[1] = true, true
+	refused("with two sites' stores missing")
+	c.storeDown = [celltest.Sites]bool{}
+	c.run(12 * time.Second)
+	if err := c.change(c.leader(), foundRequest, true); err != nil {
+		t.Fatal(err)
+	}
+	c.run(time.Second)
+	if len(c.published) > 0 || c.folders[0].ID != incarnation.None {
+		t.Fatalf("after only refusals and a dry run, %d records were published in %v", len(c.published), c.folders[0].ID)
+	}
+	c.found()
+	c.await("every cell serves", c.serving)
+}
+
 func (c *cluster) stampAll(id incarnation.ID) {
 	for site := range c.folders {
 		c.folders[site].ID = id
@@ -27,6 +66,7 @@ func TestEachFirstBootFoundsAnIncarnationOfItsOwn(t *testing.T) {
 	c := newCluster(t)
 	first := c.folders[0].ID
 	c.emptyAll()
+	c.found()
 	c.await("every cell serves", c.serving)
 	for _, f := range c.folders {
 		if f.ID <= first || first <= incarnation.Unstamped || f.ID != c.folders[0].ID {
@@ -36,6 +76,9 @@ func TestEachFirstBootFoundsAnIncarnationOfItsOwn(t *testing.T) {
 	c.emptyAll()
 	c.stampAll(first) // As a store that was emptied last would.
 	c.await("the leader says why it waits", func() bool { return c.leader() != nil && c.leader().Spent() })
+	if err := c.change(c.leader(), foundRequest, false); !errors.Is(err, errSpent) {
+		t.Errorf("founding gave %v", err)
+	}
 	c.run(2 * time.Second)
 	if len(c.published) > 0 {
 		t.Errorf("%d records were published", len(c.published))
@@ -48,7 +91,10 @@ func TestAFirstBootIsVoidInAnIncarnationThatOvertookIt(t *testing.T) {
 	c.emptyAll()
 	c.await("a leader", func() bool { return c.leader() != nil && c.leader().leadsSettled() })
 	disk := &c.disks[c.leader().site()]
-	c.await("a proposal", func() bool { return len((*disk)[len(*disk)-1]) > 4*cell.Count && len(*disk) > 1 })
+	c.await("a proposal", func() bool {
+		c.leader().Found(c.now)
+		return len((*disk)[len(*disk)-1]) > 4*cell.Count && len(*disk) > 1
+	})
 	c.stampAll(first)
 	c.run(2 * time.Second)
 	if len(c.published) > 0 {

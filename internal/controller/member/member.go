@@ -71,6 +71,8 @@ type Member struct {
 	ledTerm uint64
 	// spent says that a first boot has been withheld; see Spent.
 	spent bool
+	// foundUntil is when the operator's word runs out; see Found.
+	foundUntil time.Duration
 	// upgradeTerm is the last term in which this member proposed an incarnation for an upgraded cluster.
 	upgradeTerm uint64
 	doubt       doubt
@@ -282,6 +284,7 @@ func (m *Member) decide(now time.Duration) {
 		return
 	}
 	m.maybeProposeUpgrade()
+	m.coordinator.SetAwaitsWord(m.awaitsWord())
 	// If a command is dropped, the coordinator makes it again.
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil && m.state.Started() {
 		m.propose(command)

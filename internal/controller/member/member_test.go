@@ -57,6 +57,7 @@ func newCluster(t *testing.T) *cluster {
 		c.topology.Nodes = append(c.topology.Nodes, cell.Node{ID: storeAt(site), Name: name + "-store", Site: site})
 	}
 	c.startMembers()
+	c.found()
 	c.await("every cell serves", c.serving)
 	return c
 }

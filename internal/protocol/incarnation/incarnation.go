@@ -4,7 +4,7 @@
 // start at 1, so they say nothing against another's. These rules keep any two apart, and
 // spec/founding checks them:
 //
-//  1. Only a member that is of no incarnation proposes a first boot, and it draws a new ID for that.
+//  1. Only a member that is of no incarnation proposes a first boot, on an operator's word, and it draws a new ID for that.
 //  2. A node takes the first ID that it hears, and stamps its folder before it takes anything else.
 //  3. Nodes of two incarnations exchange no message.
 //  4. A member or a store that has met a later incarnation is superseded. It exchanges no message

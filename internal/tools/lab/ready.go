@@ -138,8 +138,13 @@ func (l *Lab) waitAtRest(ctx context.Context, options Options) error {
 // stores' new boot ids. So every cell must answer a read as well. The status is
 // watched meanwhile, since it may only then show that one never will.
 func (l *Lab) waitReady(ctx context.Context, options Options) error {
+	client, err := l.Admin()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
 	var callers service
-	serves := func(s *admin.Status) error { return callers.check(time.Now(), s) }
+	serves := func(s *admin.Status) error { return cmp.Or(client.FoundIfEmpty(ctx, s), callers.check(time.Now(), s)) }
 	watch := func(ctx context.Context, test func(*admin.Status) error) error {
 		return l.awaitStatus(ctx, options, test)
 	}

@@ -172,6 +172,9 @@ func (c *cluster) settle() {
 			c.start(n)
 		}
 	}
+	if c.caller == nil {
+		c.found()
+	}
 	c.awaitStatus("a clean status", func(s *admin.Status) error {
 		for _, f := range s.Findings {
 			if f.Severity == admin.Outage || slices.Contains([]string{"config_old", "reload_failed", "gateways_missing", "router_down", "unreported"}, f.Code) {
@@ -190,6 +193,12 @@ func (c *cluster) settle() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.caller, c.token = caller, token
+}
+
+func (c *cluster) found() {
+	if out, err := exec.CommandContext(c.Context(), c.binary, "found", "--dir", c.cfg.KeyDir, "--timeout", patience.String()).CombinedOutput(); err != nil {
+		c.Fatalf("found: %v: %s", err, out)
+	}
 }
 
 func (c *cluster) awaitSafeToRestart() {

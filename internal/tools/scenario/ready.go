@@ -37,6 +37,9 @@ func (h *Host) Ready(ctx context.Context) error {
 	for began, left := time.Now(), gateways; ; {
 		status, err := h.status(ctx)
 		if err == nil {
+			err = h.ask(ctx, func(ctx context.Context, c *admin.Client) error { return c.FoundIfEmpty(ctx, status) })
+		}
+		if err == nil {
 			settled := len(where(status.Cells, func(c admin.Cell) bool { return c.Settled }))
 			if settled == cell.Count {
 				left = unready(ctx, left, trust)

@@ -72,6 +72,9 @@ func (m *memberHost) receive(from msg.Addr, message msg.Message) {
 }
 
 func (m *memberHost) flush() {
+	if m.w.histories[0].latest.Epoch == 0 { // The operator founds the cluster, and never does so again.
+		m.core.Found(m.clock())
+	}
 	m.check(m.core.Flush(m.clock()))
 	m.observe()
 	m.badDisk = m.badDisk && m.core.Raft().Booting

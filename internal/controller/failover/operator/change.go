@@ -65,6 +65,7 @@ var operations = map[Op]func(*draft) error{
 	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
 	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
 	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords, OpBackup: (*draft).setBackup,
+	OpFound: (*draft).found,
 }
 
 // Check checks an operator's request against the state and the health of the
@@ -114,7 +115,7 @@ func (d *draft) check() error {
 		return refuse(CodeInvalid, "a name or a reason is at most %d bytes of text on one line", maxTextBytes)
 	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce || d.Op == OpSignOff):
 		return refuse(CodeInvalid, "name a cell")
-	case !d.State.Started() && d.Op != OpRecover && d.Op != OpRetire:
+	case !d.State.Started() && d.Op != OpRecover && d.Op != OpRetire && d.Op != OpFound:
 		return refuse(CodeNotNow, "the controller has no records yet")
 	case d.LacksStores() && d.Op != OpHold && d.Op != OpRelease:
 		return refuse(CodeNotNow, "the leader's cluster.yaml lacks stores that hold cells; "+wait.CopyConfiguration)

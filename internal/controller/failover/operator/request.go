@@ -28,6 +28,7 @@ const (
 	OpForce     Op = "force"     // Cell; optionally Store and ConfirmStopped.
 	OpSignOff   Op = "sign_off"  // Cell and Reason.
 	OpRecover   Op = "recover"   // Nothing.
+	OpFound     Op = "found"     // Nothing.
 	OpBackup    Op = "backup"    // Backup.
 )
 
