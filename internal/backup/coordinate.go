@@ -121,6 +121,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
 	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })
 	wg.Go(func() { c.whileLeading(upkeep, c.surveyKept) })
+	wg.Go(func() { c.whileLeading(upkeep, c.probeUnread) })
 	wg.Go(func() { c.whileLeading(upkeep, c.pack) })
 	wg.Go(func() {
 		c.whileLeading(upkeep, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })

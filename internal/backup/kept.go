@@ -28,6 +28,7 @@ type kept struct {
 	// found is the result of the last survey, or of the present one if only that has met a loss.
 	found                                    admin.KeptCuts
 	listFailure, surveyFailure, watchFailure string
+	unread                                   unread
 }
 
 // keptSince returns the time from which the present setting lets no cut expire.
@@ -57,6 +58,7 @@ func (c *Coordinator) listKept(ctx context.Context, p *progress, t *tenure) {
 		next, since = time.Now().Add(listEvery), setting.Since
 		c.mu.Lock()
 		t.kept.listFailure = textOf(err)
+		t.kept.unread.note(err)
 		if err == nil {
 			t.kept.inventory, t.kept.listedFor = inventory, since
 			t.kept.lasting = inventory.Lacks(t.kept.shrunk)
@@ -88,6 +90,7 @@ func (c *Coordinator) surveyKept(ctx context.Context, p *progress, t *tenure) {
 		last, next = k, time.Time{}
 		c.mu.Lock()
 		t.kept.surveyFailure = textOf(err)
+		t.kept.unread.note(err)
 		if err == nil {
 			t.kept.found, next = found, time.Now().Add(auditRest*time.Since(began))
 			if t.kept.shrunkAt.Equal(k.shrunkAt) {
@@ -132,6 +135,7 @@ func (p *progress) damagedUnder(setting failover.Backup) bool {
 // describe returns what is known. A folder that stays shrunk is told of if the survey that it caused is slow.
 func (k *kept) describe() admin.KeptCuts {
 	s := k.found
+	s.Unreadable = k.unread.lasting
 	s.Failure = max(k.listFailure, k.surveyFailure, k.watchFailure)
 	if k.lasting {
 		s.Shrunk = k.shrunk

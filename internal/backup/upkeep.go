@@ -73,6 +73,7 @@ func (c *Coordinator) audit(ctx context.Context, p *progress, t *tenure) {
 		}
 		c.mu.Lock()
 		t.auditFailure = textOf(err)
+		t.kept.unread.note(err)
 		if err == nil && !readAt.IsZero() {
 			t.auditedFor = since
 		}

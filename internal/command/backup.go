@@ -237,6 +237,8 @@ func backupStatusCommand() *cobra.Command {
 			return errors.New("the backup is stale")
 		case b.Cut == 0:
 			return errors.New("the backup has no cut yet")
+		case b.Kept.Unreadable != "":
+			return errors.New("part of the archive cannot be read, and any cut may need it")
 		case b.Damaged():
 			return errors.New("the newest cut can be restored, but some earlier ones within the retention may not")
 		}

@@ -15,7 +15,11 @@ import (
 var ErrMissing = errors.New("missing")
 
 // PlaceError is any error of a call to an archive's place, as opposed to one of the caller's own.
-type PlaceError struct{ error }
+type PlaceError struct {
+	error
+	// Name is the object or the folder that the call was about, if any.
+	Name string
+}
 
 func (e *PlaceError) Unwrap() error { return e.error }
 
@@ -88,7 +92,7 @@ func openBucket(location string) (bucket, error) {
 	}
 	b, err := openS3(u)
 	if err != nil {
-		return nil, &PlaceError{err}
+		return nil, &PlaceError{error: err}
 	}
 	return b, nil
 }

@@ -51,7 +51,7 @@ func (a *Archive) fault(name string, err error) error {
 		return nil
 	}
 	place, _, _ := strings.Cut(a.URL, "?")
-	return &PlaceError{fmt.Errorf("%s/%s: %w", strings.TrimRight(place, "/"), name, err)}
+	return &PlaceError{fmt.Errorf("%s/%s: %w", strings.TrimRight(place, "/"), name, err), name}
 }
 
 // checksum covers the name too, so that one object cannot pass for another.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
@@ -59,6 +60,16 @@ type packCache struct {
 	// packs is by subfolder. logFolders has those of bundles, in the order in which they came.
 	packs      map[string][]*pack
 	logFolders []string
+	// clearings counts the calls of clear. An index whose download began before one is not kept.
+	clearings atomic.Uint64
+}
+
+// clear has every index read again, as by a new process.
+func (c *packCache) clear() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.packs, c.logFolders = nil, nil
+	c.clearings.Add(1)
 }
 
 func (c *packCache) of(subfolder string) []*pack {
@@ -67,9 +78,12 @@ func (c *packCache) of(subfolder string) []*pack {
 	return c.packs[subfolder]
 }
 
-func (c *packCache) add(subfolder string, p *pack, ofLog bool) {
+func (c *packCache) add(subfolder string, p *pack, ofLog bool, clearings uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if clearings != c.clearings.Load() {
+		return
+	}
 	if c.packs == nil {
 		c.packs = map[string][]*pack{}
 	}
@@ -101,9 +115,10 @@ func (a *Archive) cachedPack(ctx context.Context, name string) (*pack, error) {
 			return p, nil
 		}
 	}
+	clearings := a.packs.clearings.Load()
 	p, err := a.getPack(ctx, name)
 	if err == nil {
-		a.packs.add(subfolder, p, strings.HasPrefix(subfolder, a.bundles()))
+		a.packs.add(subfolder, p, strings.HasPrefix(subfolder, a.bundles()), clearings)
 	}
 	return p, err
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"hash/maphash"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -38,6 +39,7 @@ type reading struct {
 
 // beginReading returns one, which the caller ends.
 func (a *Archive) beginReading() reading {
+	a.packs.clear() // A restore needs the indexes as they are stored.
 	p := &a.readings
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -109,4 +111,17 @@ func (r reading) downloadUnlessSound(ctx context.Context, name string) error {
 	defer p.mu.Unlock()
 	p.sound[hash] = begun
 	return nil
+}
+
+// Probe reads an object or lists a folder. It fails only if the place gives no answer as to what it holds.
+func (a *Archive) Probe(ctx context.Context, name string) (err error) {
+	switch {
+	case strings.HasSuffix(name, "/"):
+		err = a.scan(ctx, name, "", func(string) bool { return false })
+	case strings.HasPrefix(name, a.packsOf(a.ID+"/")):
+		_, err = a.checkPack(ctx, name, a.packedFrom(name))
+	default:
+		err = a.readPart(ctx, name)
+	}
+	return unlessUnusable(err)
 }

@@ -19,6 +19,8 @@ type KeptCuts struct {
 	Why      string    `json:"why,omitempty"`
 	// Shrunk is a folder of the archive that has since listed fewer objects, while the leader finds out what that means.
 	Shrunk string `json:"shrunk,omitempty"`
+	// Unreadable is the error of an object or a folder that the storage has refused for some time, and still does.
+	Unreadable string `json:"unreadable,omitempty"`
 	// Failure is the error that keeps it from listing or reading them again.
 	Failure string `json:"failure,omitempty"`
 }
@@ -43,6 +45,8 @@ func (k *KeptCuts) Loss() string {
 	switch {
 	case k.Lost > 0:
 		return fmt.Sprintf("%d cuts from %s to %s cannot be restored: %s", k.Lost, k.LostFrom.Format(time.RFC3339Nano), k.LostTo.Format(time.RFC3339Nano), k.Why)
+	case k.Unreadable != "":
+		return "no cut that needs this can be restored while it cannot be read: " + k.Unreadable
 	case k.Shrunk != "":
 		return fmt.Sprintf("objects have gone from the archive's folder %s, and the leader is finding out which cuts need them", k.Shrunk)
 	}

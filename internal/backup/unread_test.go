@@ -1,0 +1,95 @@
+package backup
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// refuse leaves a link to itself in an object's place, which is listed and cannot be read.
+func refuse(path string) {
+	must(0, os.Remove(path))
+	must(0, os.Symlink(path, path))
+}
+
+func putBack(path string, data []byte) {
+	must(0, os.Remove(path))
+	must(0, os.WriteFile(path, data, 0o600))
+}
+
+// checkAfresh does as `backup start` in the same place.
+func (w *world) checkAfresh(d time.Duration) {
+	w.change(func() { w.setting.Since = time.Now() })
+	w.run(d)
+}
+
+func TestUnreadableObjectFailsTheStatusWhileThatLasts(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := w.objects("snapshots/000/*/*")[0]
+		data := must(os.ReadFile(path))
+		refuse(path)
+		if w.checkAfresh(unreadPatience / 2); w.status().Damaged() {
+			w.Errorf("after a short refusal the status is %+v", w.status())
+		}
+		if w.run(unreadPatience/2 + 3*time.Second); !w.status().Damaged() {
+			w.Errorf("after a long one it is %+v", w.status())
+		}
+		putBack(path, data)
+		if w.run(2 * time.Second); w.status().Damaged() {
+			w.Errorf("with the object back it is %+v", w.status())
+		}
+	})
+}
+
+func TestANewProcessRestoresWhatAFinishedCheckHasPassed(t *testing.T) {
+	long.Test(t)
+	flip := func(at int) func(string, []byte) {
+		return func(path string, data []byte) {
+			data[(len(data)+at)%len(data)] ^= 1
+			putBack(path, data)
+		}
+	}
+	faults := map[string]func(path string, data []byte){
+		"a bit in its magic": flip(0), "a bit in an index's length": flip(22), "a bit near its start": flip(60), "a bit near its end": flip(-40),
+		"half of its bytes": func(path string, data []byte) { putBack(path, data[:len(data)/2]) },
+		"no way to read it": func(path string, _ []byte) { refuse(path) },
+	}
+	for _, kind := range []string{"packs/log/*/*", "packs/cuts/*/*", "packed/log/*", "packed/cuts/*", "log/*/*", "cuts/*/*", "snapshots/000/*/*"} {
+		t.Run(kind, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				w.packAll()
+				w.stop()
+				synctest.Wait()
+				path, cuts, sound := w.objects(kind)[0], slices.Sorted(maps.Keys(w.announced)), filepath.Join(w.TempDir(), "sound")
+				must(0, os.CopyFS(sound, os.DirFS(w.folder)))
+				for name, fault := range faults {
+					w.start()
+					w.run(2 * time.Second) // The leader reads the sound archive.
+					fault(path, must(os.ReadFile(path)))
+					w.checkAfresh(4 * time.Second)
+					if s := w.status(); s.Kept.Failure != "" || len(s.Failures) > 0 {
+						w.run(unreadPatience)
+					}
+					w.archive = must(archive.Open(w.Context(), w.archive.URL))
+					for i := 0; i < len(cuts) && !w.status().Damaged(); i++ {
+						if err := w.restore(cuts[i]); err != nil {
+							w.Errorf("with %s the status passes, and cut %d gives %v", name, cuts[i], err)
+							break
+						}
+					}
+					w.stop()
+					synctest.Wait()
+					must(0, os.RemoveAll(w.folder))
+					must(0, os.CopyFS(w.folder, os.DirFS(sound)))
+				}
+			})
+		})
+	}
+}

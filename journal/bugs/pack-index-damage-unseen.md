@@ -1,0 +1,15 @@
+# The leader did not see damage to a pack's index
+
+**Found by** an independent tester of the backups, on 7952cbfe.
+
+**How it showed.** One bit was flipped in the index of a pack. `backup start` checked the archive afresh and called 2,343 of 2,343 cuts restorable. The restore of the newest failed on that pack.
+
+**Cause.** The audit and the survey took indexes from the process's cache, which a restore lacks.
+
+**Fix.** Each reading empties that cache as it begins, and an index whose download began earlier is not put back. A cache of its own for each reading would have left the listings and the expirer on the old indexes.
+
+**Cost.** One more call for each pack in each reading.
+
+**Not covered.** A `file://` archive is still read through the leader's page cache. The test has no segments.
+
+**Test:** `TestANewProcessRestoresWhatAFinishedCheckHasPassed` gives each of seven kinds of object six faults. Either the status fails, or a new reader restores every cut.
