@@ -25,6 +25,8 @@ type tenure struct {
 	// checker is set once the archive's end has been read, and end is the highest cut there.
 	checker *archive.Checker
 	end     uint64
+	// endName is the manifest of that cut when the end was read. It may be lost, or copied from another place.
+	endName string
 	// sound is the last cut that passed a check in this place, and written the last that this tenure wrote.
 	sound, written *archive.Manifest
 	// earlier has the sound cuts of the last moments before that, newest first. A new home may
@@ -108,7 +110,8 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 		c.mu.Unlock()
 		return nil
 	}
-	last := t.sound
+	last := t.written
+	m.Before = t.endName
 	var sound []*archive.Manifest
 	for _, s := range t.recent() {
 		sound = append(sound, s.Without(func(id cell.ID) bool { return p.spoiltIn(s, id) }))
@@ -199,6 +202,10 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if done {
 		return nil
 	}
+	endName, err := a.Last(ctx) // It is read first, so that it is not above the end.
+	if err != nil {
+		return err
+	}
 	end, m, err := a.End(ctx)
 	if err != nil {
 		return err
@@ -222,7 +229,7 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if t == nil {
 		return nil
 	}
-	t.checker, t.end, t.damage = a.NewChecker(), end, damage
+	t.checker, t.end, t.endName, t.damage = a.NewChecker(), end, endName, damage
 	// A manifest that was copied here vouches for nothing.
 	if m != nil && m.Place == p.url {
 		t.sound = m

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -165,4 +166,31 @@ func TestALongerRetentionMissesJustTheCutsThatWereLost(t *testing.T) {
 			w.Errorf("without its oldest cut, the status is %+v", w.status())
 		}
 	})
+}
+
+func TestANewLeadersFirstManifestNamesTheLastOne(t *testing.T) {
+	for name, meanwhile := range map[string]func(w *world, last string){
+		"lost": func(_ *world, last string) { harm(last, false) },
+		"moved": func(w *world, _ string) {
+			must(0, os.Rename(w.folder, w.folder+".new"))
+			w.archive = must(archive.Open(w.Context(), w.archive.URL+".new"))
+			w.setting.URL = w.archive.URL
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				w.stop()
+				last, cut := w.objects("cuts/*/*")[0], w.status().Cut
+				meanwhile(w, last)
+				w.start()
+				w.run(5 * time.Second)
+				for cut++; w.announced[cut].IsZero() && cut < w.status().Cut; {
+					cut++
+				}
+				if before := must(w.archive.Numbered(w.Context(), cut)).Before; filepath.Join(w.folder, before) != last {
+					w.Errorf("cut %d follows %q, not %s", cut, before, last)
+				}
+			})
+		})
+	}
 }

@@ -64,6 +64,15 @@ func (a *Archive) End(ctx context.Context) (cut uint64, m *Manifest, err error) 
 	return cut, nil, nil
 }
 
+// Last names the newest manifest that was written, if any, even if it is lost. The next one gives that as its Before.
+func (a *Archive) Last(ctx context.Context) (string, error) {
+	names, err := a.newestNames(ctx, 1)
+	if err != nil || len(names) == 0 {
+		return "", err
+	}
+	return names[0], nil
+}
+
 // NewestAbove returns the newest cut if its number is above one, and otherwise nil.
 func (a *Archive) NewestAbove(ctx context.Context, cut uint64) (m *Manifest, err error) {
 	err = a.insist(ctx, func() error {
@@ -100,8 +109,12 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 		return nil, "", err
 	}
 	found, next, err := a.search(ctx, announced, early)
-	if _, lost := errors.AsType[lostPack](err); lost && found != "" {
+	_, ofPack := errors.AsType[lostPack](err)
+	unlinked := errors.Is(err, errUnlinked)
+	if Unusable(err) && found != "" {
 		doubt, err = "those that follow are lost: "+err.Error(), nil
+	} else if unlinked || Unusable(err) && !ofPack { // With none found, it has most likely expired.
+		err = nil
 	}
 	switch {
 	case err != nil:
@@ -115,15 +128,14 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	if err != nil {
 		return nil, "", fmt.Errorf("the cut of %s: %w", a.timeInName(found), err)
 	}
-	// A manifest with no Place is of a release that did not link them.
-	if nextCut, _, _ := a.parseManifestName(next); next == "" && announced != "" || next != "" && (m.Place != "" || nextCut == m.Cut+1) {
+	if nextCut, _, _ := a.parseManifestName(next); next == "" && announced != "" || next != "" && (!unlinked || nextCut == m.Cut+1) {
 		return m, doubt, nil
 	}
 	s, err := a.lastInLog(ctx, m, early)
 	if err != nil {
 		return nil, "", err
 	}
-	if next == "" {
+	if next == "" || m.Place != "" { // One with no Place is of a release that linked none.
 		doubt = s.doubt()
 	}
 	return s.after, doubt, nil
@@ -164,23 +176,26 @@ func (a *Archive) search(ctx context.Context, announced string, early func(cut u
 		var before string
 		followed = next
 		before, err = a.manifestBefore(ctx, next)
-		narrow(before)
+		if cut, at, _ := a.parseManifestName(before); err == nil || Unusable(err) && before != "" && !early(cut, at) {
+			narrow(before)
+			err = nil
+		}
 	}
 	return found, next, err
 }
 
-// manifestBefore names the manifest that another follows, unless either has expired or is lost.
-// The loss of a pack is an error, since that has minutes of cuts.
+// errUnlinked means that a manifest does not tell which one it follows. That is no proof that it follows none.
+var errUnlinked = errors.New("it names no manifest before it")
+
+// manifestBefore names the manifest that another follows, and fails if that one has expired or is lost.
+// The loss of its own pack is such a failure too, since a pack has minutes of cuts.
 func (a *Archive) manifestBefore(ctx context.Context, name string) (string, error) {
 	m, err := a.getManifest(ctx, name)
-	if err == nil && m.Before != "" {
-		err = a.find(ctx, m.Before)
-	}
 	switch _, ofPack := errors.AsType[lostPack](err); {
-	case err == nil:
-		return m.Before, nil
-	case Unusable(err) && !ofPack:
-		return "", nil
+	case err == nil && m.Before != "":
+		return m.Before, a.find(ctx, m.Before)
+	case err == nil || Unusable(err) && !ofPack:
+		return "", errUnlinked
 	}
 	return "", err
 }

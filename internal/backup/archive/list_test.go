@@ -159,3 +159,18 @@ func TestShortListingIsNoLastingLoss(t *testing.T) {
 		t.Error("the folder is not said to lack an object for just as long as it lists less")
 	}
 }
+
+func TestTheCutBeforeALostOneIsNotTakenSilently(t *testing.T) {
+	ctx := t.Context()
+	a := must(Create(ctx, "file://"+t.TempDir(), "app"))
+	cuts := linkedCuts(t, a, 1, 5, func(uint64) uint64 { return 1 })
+	must(0, a.remove(ctx, []string{a.manifestName(cuts[3])}))
+	if _, err := a.Newest(ctx, time.Unix(3, 0)); err == nil || !strings.HasSuffix(err.Error(), "--at 1970-01-01T00:00:02Z") {
+		t.Errorf("the lost cut's time gives %v", err)
+	}
+	for _, cut := range []int64{1, 2, 4} {
+		if m, err := a.Newest(ctx, time.Unix(cut, 1000)); err != nil || m.Cut != uint64(cut) {
+			t.Errorf("a time just after cut %d gives %v", cut, err)
+		}
+	}
+}
