@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -86,5 +87,23 @@ func TestFeedRefusesAFileWithoutANameOnlyIfItHadOne(t *testing.T) {
 		}
 		must(0, follow(".nameless"))
 		must(0, follow(".nameless"))
+	})
+}
+
+func TestFeedLosesNoRowToAFileThatIsCopiedAndTruncated(t *testing.T) {
+	if knownbug.Shows(t, `the file has`) {
+		return
+	}
+	inWorld(t, time.Hour, func(w *world) {
+		path, ended := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
+		go func() { ended <- w.followTable(path, tableWithDeletes(), 6*time.Second) }()
+		w.run(time.Second)
+		copied := must(os.ReadFile(path))
+		w.putRow("row1", "a")
+		must(0, os.Truncate(path, 0))
+		w.Log("the first run ends with", <-ended)
+		must(0, w.followTable(path, tableWithDeletes(), time.Second))
+		must(0, os.WriteFile(path+".all", slices.Concat(copied, must(os.ReadFile(path))), 0o600))
+		w.wantRows(path+".all", "row1=a")
 	})
 }

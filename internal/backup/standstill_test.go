@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -76,14 +75,18 @@ func TestCutBesideACellThatNeverMarkedOneIsNotDated1970(t *testing.T) {
 	}
 }
 
-// The cell is idle, so a sound cut exists, but no store can vouch for it.
-func TestCutsGoOnWhileAClosedCellHasNoHome(t *testing.T) {
-	if knownbug.Shows(t, `the backup has not caught up`) {
-		return
-	}
+// Nothing that is left can tell an idle cell from one that had just acknowledged a write.
+func TestNoCutIsCalledFreshWhileAClosedCellHasNoHome(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
+		closedAt := time.Now()
 		w.change(func() { w.closed[busyCells], w.homeless[busyCells] = true, true })
 		w.run(10 * time.Second)
+		s := w.status()
+		if err := w.restore(s.Cut); err != nil || s.AgeSeconds < time.Since(closedAt).Seconds() || len(s.Behind) != 1 || s.Behind[0] != busyCells {
+			w.Errorf("the status is %+v, and its cut gives %v", s, err)
+		}
+		w.change(func() { w.homeless[busyCells] = false })
+		w.run(3 * time.Second)
 		w.healthy()
 	})
 }

@@ -80,3 +80,5 @@ and 26 s. At that limit the stores flush far more often than at the default, whe
 
 **Tests:** `TestCutsGoOnWhileACellIsClosed`, `TestWritesBesideAClosedCellAreRestored` on real processes, those of `standstill_test.go`, the simulator's `TestCuts`,
 `TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens` for a cell without its home, and `TestLogIsOverrunUntilItIsTrimmed`.
+
+`TestCutsGoOnWhileAClosedCellHasNoHome`, which no truthful design passes, was later replaced by `TestNoCutIsCalledFreshWhileAClosedCellHasNoHome`. That demands a true age, the cell's number, a last cut that restores, and a fresh one within 3 s of a home.

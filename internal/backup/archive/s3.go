@@ -20,7 +20,8 @@ type s3 struct {
 }
 
 // openS3 takes a resolved URL. The client calls only the endpoint, through the environment's
-// proxy if there is one: it fetches no keys, follows no redirect, and is told its region.
+// proxy if there is one: it fetches no keys, follows no redirect, and is told its region. But for an endpoint of Amazon's,
+// the library picks the host: the bucket's own, in that region, for both IPv4 and IPv6.
 func openS3(u *url.URL) (bucket, error) {
 	keys := credentials.New(storedKeys{})
 	if _, err := keys.GetWithContext(nil); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -88,5 +89,16 @@ func TestLargeLostWritesComeInPagesThatAMessageCanCarry(t *testing.T) {
 	}
 	if n != len(changes) {
 		t.Errorf("%d of %d writes are listed", n, len(changes))
+	}
+}
+
+// An import is one entry, and gives no row to an account that it opens with 0.
+func TestOneRowDoesNotVouchForAWholeImport(t *testing.T) {
+	if knownbug.Shows(t, `passes for whole`) {
+		return
+	}
+	_, loss := keep(t, kv.Changes{}.Add([]byte("account1"), []byte("700")).Add([]byte("r1"), []byte("opening")).Add([]byte("account2"), []byte("0")))
+	if len(loss.Writes) < 2 && loss.Rowless == nil {
+		t.Errorf("the list %s passes for whole", loss.Writes)
 	}
 }

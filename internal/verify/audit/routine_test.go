@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -142,6 +143,43 @@ func TestARunSaysHowMuchItLeftUnread(t *testing.T) {
 		c.grow(1000, 500, 1)
 		if first, second, whole := c.verify(false, nil), c.verify(false, nil), c.verify(true, nil); first.Unread != 0 || second.Unread < 1000 || whole.Unread != 0 {
 			t.Errorf("a first run leaves %d bytes, a second %d and a whole one %d", first.Unread, second.Unread, whole.Unread)
+		}
+	})
+}
+
+func TestEqualCopiesAgreeWhicheverTablesTheySeal(t *testing.T) {
+	if knownbug.Shows(t, `the copies differ; whole run: false`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		sealed, hot := newCounter(t), newCounter(t)
+		engine, err := storage.Open("/data", storage.Options{FS: vfs.NewMem()})
+		hot.must(err)
+		defer engine.Close()
+		hot.engine = engine
+		sealed.grow(100, 50, 1)
+		hot.grow(100, 50, 1)
+		for _, all := range []bool{true, false} {
+			if sealed.verify(all, nil).Digest != hot.verify(all, nil).Digest {
+				t.Fatal("the copies differ; whole run:", all)
+			}
+		}
+	})
+}
+
+// A restore that is begun again on another cut puts append-only rows twice.
+func TestARoutineRunCountsARowThatWasPutTwiceOnce(t *testing.T) {
+	if knownbug.Shows(t, `a routine run counts 1001 rows, and a whole one 1000`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCounter(t)
+		c.grow(1000, 500, 1)
+		c.verify(false, nil)
+		disk, _ := c.engine.Copy(1)
+		c.must(disk.Apply([]cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("l7 0"), []byte("y"))}}, cell.Mark{Epoch: 2, Position: 1001}))
+		if routine, whole := c.verify(false, nil).Summary, c.verify(true, nil).Summary; string(routine) != string(whole) {
+			t.Errorf("a routine run counts %s rows, and a whole one %s", routine, whole)
 		}
 	})
 }
