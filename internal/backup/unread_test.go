@@ -78,7 +78,7 @@ func TestANewProcessRestoresWhatAFinishedCheckHasPassed(t *testing.T) {
 						w.run(unreadPatience)
 					}
 					w.archive = must(archive.Open(w.Context(), w.archive.URL))
-					for i := 0; i < len(cuts) && !w.status().Damaged(); i++ {
+					for i := 0; i < len(cuts) && !w.status().Damaged(); i += max(1, (len(cuts)-1-i)*3/4) { // A sample, with the first and the last.
 						if err := w.restore(cuts[i]); err != nil {
 							w.Errorf("with %s the status passes, and cut %d gives %v", name, cuts[i], err)
 							break

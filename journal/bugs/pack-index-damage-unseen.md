@@ -8,8 +8,10 @@
 
 **Fix.** Each reading empties that cache as it begins, and an index whose download began earlier is not put back. A cache of its own for each reading would have left the listings and the expirer on the old indexes.
 
+That alone passed the tester's case, and failed the test below. If the cache was emptied before a listing, that listing missed the pack's manifests, asked for one by name, and ended on the damage as if it were a passing error. So no survey followed. It now counts them as gone.
+
 **Cost.** One more call for each pack in each reading.
 
 **Not covered.** A `file://` archive is still read through the leader's page cache. The test has no segments.
 
-**Test:** `TestANewProcessRestoresWhatAFinishedCheckHasPassed` gives each of seven kinds of object six faults. Either the status fails, or a new reader restores every cut.
+**Test:** `TestANewProcessRestoresWhatAFinishedCheckHasPassed` gives each of seven kinds of object six faults. Either the status fails, or a new reader restores a sample of the cuts, with the first and the last.

@@ -87,7 +87,7 @@ func (a *Archive) TakeInventory(ctx context.Context, since time.Time, last *Inve
 		}
 	}
 	for _, name := range unlisted[:min(len(unlisted), maxSought)] {
-		if err := a.confirmGone(ctx, name); err != nil {
+		if err := unlessUnusable(a.confirmGone(ctx, name)); err != nil { // It may have gone with its pack's index.
 			return nil, "", err
 		}
 	}
