@@ -40,7 +40,7 @@ func TestFeedRepeatsNothingForAMarkThatStandsForSeveralCuts(t *testing.T) {
 	b.cut += 2
 	b.round()
 	var out bytes.Buffer
-	e, c := &Export{Archive: b.archive, Table: textTable, Format: CSV, Out: &out, Note: func(note string) { t.Error(note) }}, new(cursor)
+	e, c := &Export{Archive: b.archive, Table: textTable, Format: CSV, Out: &out, Note: func(note string) { t.Error(note) }}, new(bookmark)
 	for id := 1; id < cell.Count; id++ {
 		c.Cells[id].Cut = b.cut
 	}

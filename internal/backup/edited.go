@@ -45,6 +45,11 @@ func (f *feed) endEditedRow() error {
 	case f.AtRest && f.Format.canEnd(rest):
 		return f.file.endLine()
 	case !f.AtRest && f.Format.looksTorn(rest, len(f.Table.Columns)):
+		// It may also be a row of any age that someone saved with fewer columns.
+		f.Recent.Owed, f.Recent.All = true, true
+		if err := f.saveCursor(); err != nil {
+			return err
+		}
 		return f.file.Truncate(end)
 	}
 	return unendedAt(end)
@@ -61,7 +66,7 @@ func (f *rowFile) unendedRow(saved fileEnd) (start int64, row []byte, err error)
 		return 0, nil, err
 	}
 	line, err := f.lastLine()
-	if err != nil || len(line) == 0 && end.Inode != saved.Inode {
+	if err != nil || len(line) == 0 && !end.sameFile(saved) {
 		return 0, nil, err
 	}
 	start, err = f.endOfEditedRows()

@@ -155,3 +155,15 @@ func TestOnlyALineWithEveryColumnLooksLikeARow(t *testing.T) {
 		}
 	}
 }
+
+func TestFeedGivesARowAgainThatItTookForATornOne(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		w.putRow("row1", "a")
+		must(0, w.follow(path))
+		interrupt(path)
+		edit(path, `,"a"`, false)
+		must(0, w.follow(path))
+		w.wantRows(path, "row1=a")
+	})
+}

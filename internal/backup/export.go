@@ -48,11 +48,11 @@ func (e *Export) At(ctx context.Context, m *archive.Manifest) error {
 	}
 	defer reader.Close()
 	reader.Prefetch(ctx, m.OldestSeq(), func() {})
-	return e.advance(ctx, reader, new(cursor))
+	return e.advance(ctx, reader, new(bookmark))
 }
 
-// advance writes the rows from a cursor to a reader's cut, and moves the cursor there.
-func (e *Export) advance(ctx context.Context, reader *archive.Reader, c *cursor) error {
+// advance writes the rows from a bookmark to a reader's cut, and moves the bookmark there.
+func (e *Export) advance(ctx context.Context, reader *archive.Reader, c *bookmark) error {
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
 	for id, at := range &c.Cells {

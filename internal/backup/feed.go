@@ -28,15 +28,21 @@ const (
 type cursor struct {
 	ArchiveID string `json:"archive"`
 	TableName string `json:"table"`
-	// Every row through Cut has been given, and some may have been through Begun.
-	Cut   uint64               `json:"cut"`
-	Begun uint64               `json:"begun"`
-	Seq   uint64               `json:"seq"`
-	Cells [cell.Count]position `json:"cells"`
+	// Every row through the bookmark has been given, and some may have been through the cut Begun.
+	bookmark
+	Begun uint64 `json:"begun"`
 	// Output is where the rows that are known to be durable end, if they went to a file.
 	Output fileEnd `json:"output"`
 	// AtRest says that no row was being written, so none can be torn.
-	AtRest bool `json:"at_rest"`
+	AtRest bool   `json:"at_rest"`
+	Recent recent `json:"recent,omitzero"`
+}
+
+// bookmark is a cut, and where to read on from it.
+type bookmark struct {
+	Cut   uint64               `json:"cut"`
+	Seq   uint64               `json:"seq"`
+	Cells [cell.Count]position `json:"cells"`
 }
 
 // position is a cell's mark of a cut, and the last cut that it stands for.
@@ -56,7 +62,9 @@ func (p position) isIn(h *msg.Head) bool {
 type feed struct {
 	*Export
 	cursor
-	path string
+	// saved is what the file at path holds.
+	saved cursor
+	path  string
 	// file is nil unless the rows go to a regular file.
 	file *rowFile
 	// given is the manifest of Begun, unless it is unknown.
@@ -71,9 +79,25 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 		return err
 	}
 	defer unlock()
-	f := &feed{Export: e, path: path}
-	err = f.resume(ctx)
-	if err == nil && f.Begun > f.Cut && e.Table.Deleted != nil {
+	for ctx.Err() == nil {
+		f := &feed{Export: &Export{Archive: e.Archive, Table: e.Table, Format: e.Format, Out: e.Out, Note: e.Note}, path: path}
+		err := f.run(ctx)
+		if !errors.Is(err, errTruncated) && !errors.Is(err, errRemoved) {
+			return err
+		}
+		if unsaved := f.noteLoss(); unsaved != nil || errors.Is(err, errRemoved) {
+			return errors.Join(err, unsaved)
+		}
+	}
+	return nil
+}
+
+func (f *feed) run(ctx context.Context) error {
+	err := f.resume(ctx)
+	if err == nil {
+		err = f.repeatGiven(ctx)
+	}
+	if err == nil && f.Begun > f.Cut && f.Table.Deleted != nil {
 		err = f.finishBegun(ctx)
 	}
 	for checked := (time.Time{}); err == nil; {
@@ -82,7 +106,7 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 		if quiet || f.Cut != cut {
 			checked = time.Now()
 		}
-		if !clock.Sleep(ctx, followEvery) {
+		if !clock.Sleep(ctx, followEvery) && !errors.Is(err, errTruncated) && !errors.Is(err, errRemoved) {
 			return nil
 		}
 	}
@@ -91,6 +115,11 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 
 // poll gives the newest cut, if it is new. Listings cost more than reads, so unless it is thorough it lists only once another cut is announced.
 func (f *feed) poll(ctx context.Context, thorough bool) error {
+	if f.file != nil {
+		if err := f.file.check(f.Output); err != nil {
+			return err
+		}
+	}
 	if announced, err := f.Archive.Announced(ctx); err != nil || announced == f.Cut && !thorough {
 		return err
 	}
@@ -137,10 +166,18 @@ func (f *feed) resume(ctx context.Context) error {
 	}
 	headed := f.Cut != 0 || f.Begun != 0
 	if f.file != nil {
-		if err := f.file.checkInPlace(f.Output); err != nil {
+		if f.Cut != 0 && f.Recent.From.Cut == 0 { // The cursor is of a pipe, or of an earlier release.
+			f.Recent.reach(f.bookmark)
+		}
+		if err := f.file.checkSince(f.Output); err != nil {
 			return err
 		}
-		f.file.intact = f.AtRest
+		f.Out, f.file.intact = f.file, f.AtRest
+		lost, err := f.file.mayHaveLost(f.Output)
+		if err != nil {
+			return err
+		}
+		f.Recent.Owed = f.Recent.Owed || lost
 		if err := f.endEditedRow(); err != nil {
 			return err
 		}
@@ -205,11 +242,13 @@ func (f *feed) readCursor() (bool, error) {
 	if f.ArchiveID != f.Archive.ID || f.TableName != f.Table.Name {
 		return false, fmt.Errorf("%s is the cursor of another archive or table; name a new file to start from the beginning", f.path)
 	}
+	f.saved = f.cursor
 	return true, nil
 }
 
 func (f *feed) saveCursor() error {
 	data, _ := json.Marshal(&f.cursor) // No field can fail.
+	f.saved = f.cursor
 	return atomicfile.Write(f.path, data, 0o600)
 }
 
@@ -231,11 +270,17 @@ func (f *feed) give(ctx context.Context, m *archive.Manifest) error {
 	if err := f.begin(m); err != nil {
 		return err
 	}
-	if err := f.advance(ctx, reader, &f.cursor); err != nil {
+	if err := f.advance(ctx, reader, &f.bookmark); err != nil {
 		return f.takeBack(err)
 	}
 	f.AtRest = true
-	return f.commit()
+	if f.file != nil {
+		f.Recent.reach(f.bookmark)
+	}
+	if err := f.commit(); err != nil || !f.Recent.Owed || f.file == nil {
+		return err
+	}
+	return f.repeat(ctx, reader)
 }
 
 func (f *feed) begin(m *archive.Manifest) error {
@@ -249,9 +294,6 @@ func (f *feed) commit() error {
 		if err := f.file.commit(&f.Output); err != nil {
 			return err
 		}
-		if err := f.file.checkInPlace(f.Output); err != nil {
-			return err
-		}
 	}
 	return f.saveCursor()
 }
@@ -260,6 +302,9 @@ func (f *feed) commit() error {
 func (f *feed) takeBack(err error) error {
 	if err == nil || f.file == nil {
 		return err
+	}
+	if lost := f.file.checkWhole(f.Output); errors.Is(lost, errTruncated) && !f.file.torn {
+		return lost
 	}
 	_, mending := f.file.resume(&f.Output, true)
 	return errors.Join(err, mending)

@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -91,9 +90,6 @@ func TestFeedRefusesAFileWithoutANameOnlyIfItHadOne(t *testing.T) {
 }
 
 func TestFeedLosesNoRowToAFileThatIsCopiedAndTruncated(t *testing.T) {
-	if knownbug.Shows(t, `the file has`) {
-		return
-	}
 	inWorld(t, time.Hour, func(w *world) {
 		path, ended := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
 		go func() { ended <- w.followTable(path, tableWithDeletes(), 6*time.Second) }()
@@ -106,4 +102,65 @@ func TestFeedLosesNoRowToAFileThatIsCopiedAndTruncated(t *testing.T) {
 		must(0, os.WriteFile(path+".all", slices.Concat(copied, must(os.ReadFile(path))), 0o600))
 		w.wantRows(path+".all", "row1=a")
 	})
+}
+
+func TestFeedRepeatsOnlyItsRecentRowsAndDeletesAfterALoss(t *testing.T) {
+	for name, lose := range map[string]func(string) error{"removed": os.Remove, "truncated": func(path string) error { return os.Truncate(path, 0) }} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, 24*time.Hour, func(w *world) {
+				path, ended := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
+				w.change(func() { w.cells[busyCells].put("row0", "old") })
+				for _, value := range []string{"x", "y", "a"} {
+					w.stop()
+					time.Sleep(copyTime)
+					w.start()
+					w.putRow("row1", value)
+					must(0, w.followTable(path, tableWithDeletes(), time.Second))
+				}
+				go func() { ended <- w.followTable(path, tableWithDeletes(), 4*time.Second) }()
+				w.putRow("row1", "")
+				must(0, lose(path))
+				if err := <-ended; (err == nil) != (name == "truncated") {
+					w.Error("the feed ends with", err)
+				}
+				must(0, w.followTable(path, tableWithDeletes(), time.Second))
+				if got := string(must(os.ReadFile(path))); got != `"row1","a"`+"\n"+`"row1",""`+"\n" {
+					w.Errorf("the file has %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestEveryRunRefusesARenamedFileThatALoopHoldsOpen(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		held := must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+		defer held.Close()
+		must(0, w.followTable(path, tableWithDeletes(), time.Second))
+		must(0, os.Rename(path, path+".1"))
+		w.putRow("row1", "a")
+		ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+		defer cancel()
+		export := &Export{Archive: w.archive, Table: tableWithDeletes(), Format: CSV, Out: held, Note: func(string) {}}
+		if err := export.Follow(ctx, path+".cursor"); !errors.Is(err, errMoved) {
+			w.Error("in the renamed file it ends with", err)
+		}
+		must(0, w.followTable(path, tableWithDeletes(), time.Second))
+		if got := string(must(os.ReadFile(path))); got != `"row1","a"`+"\n" {
+			w.Errorf("the new file has %q", got)
+		}
+	})
+}
+
+// A feed that may not read its file has only the size to go by.
+func TestAWriteFindsATruncationThoughTheFileGrowsPastItsOldEnd(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "rows.csv")
+	file := must(asRowFile(must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)), CSV))
+	defer file.Close()
+	must(file.Write([]byte("1\n")))
+	must(0, os.Truncate(path, 0))
+	if _, err := file.Write([]byte("22\n")); !errors.Is(err, errTruncated) {
+		t.Error("the write ends with", err)
+	}
 }

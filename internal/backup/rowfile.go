@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -31,6 +32,13 @@ type fileEnd struct {
 	Tail uint32 `json:"tail"`
 	// Named tells a file that has since been removed from one that never had a name.
 	Named bool `json:"named"`
+	// Birth tells the file from a later one with its inode, and Path is where it was. Either may be unknown.
+	Birth int64  `json:"birth,omitempty"`
+	Path  string `json:"path,omitempty"`
+}
+
+func (e fileEnd) sameFile(o fileEnd) bool {
+	return e.Inode == o.Inode && (e.Birth == o.Birth || e.Birth == 0 || o.Birth == 0)
 }
 
 // rowFile is a regular file to which a feed appends. A full disk, a kill or a power loss can
@@ -42,6 +50,54 @@ type rowFile struct {
 	path string
 	// intact says that no power loss can have taken a block of it.
 	intact bool
+	// end is where the last write has left its end, and torn says that a write has failed.
+	end  int64
+	torn bool
+}
+
+// Write fails once the file has been truncated, so that it does not grow back to a size that would hide that.
+func (f *rowFile) Write(rows []byte) (int, error) {
+	n, err := f.File.Write(rows)
+	f.end += int64(n)
+	if err != nil {
+		f.torn = true
+		return n, err
+	}
+	return n, f.checkSize()
+}
+
+var errTruncated = errors.New("the output has been truncated or changed")
+
+func (f *rowFile) checkSize() error {
+	info, err := f.Stat()
+	if err == nil && info.Size() < f.end {
+		return errTruncated
+	}
+	return err
+}
+
+// checkWhole fails unless the file still has what it had at saved, and all that was written since.
+func (f *rowFile) checkWhole(saved fileEnd) error {
+	if known, err := f.has(saved); !known {
+		return cmp.Or(err, errTruncated)
+	}
+	return f.checkSize()
+}
+
+// check fails if the file has been rotated in any way.
+func (f *rowFile) check(saved fileEnd) error {
+	return cmp.Or(f.checkInPlace(saved), f.checkWhole(saved))
+}
+
+// mayHaveLost reports whether the file may have been truncated since an earlier run saved its end. If
+// that run was at rest, a file that has other rows was edited instead.
+func (f *rowFile) mayHaveLost(saved fileEnd) (bool, error) {
+	end, err := f.sync()
+	if err != nil || !end.sameFile(saved) {
+		return false, err
+	}
+	known, err := f.has(saved)
+	return !known && (end.Size == 0 || !f.intact), err
 }
 
 // asRowFile returns nil unless out is a regular file.
@@ -67,16 +123,31 @@ func (f *rowFile) presentPath() string {
 	return path
 }
 
-// moved reports whether the file, or any folder above it, has been renamed, with no link left by which the old path leads to it.
-func (f *rowFile) moved(own os.FileInfo) bool {
-	if f.presentPath() == f.path {
+// moved reports whether the file, or any folder above it, has been renamed, with no link left by which an old path leads to it.
+func (f *rowFile) moved(own os.FileInfo, from string) bool {
+	if string([]rune(f.presentPath())) == string([]rune(from)) { // A cursor keeps only valid UTF-8.
 		return false
 	}
-	there, err := os.Stat(f.path)
+	there, err := os.Stat(from)
 	return err != nil || !os.SameFile(own, there)
 }
 
 var errMoved = errors.New("the output or its folder has been renamed or removed, so rows written to it could be lost: run the feed again, into the file that is to have them")
+
+var errRemoved = fmt.Errorf("%w; its latest rows will come again", errMoved)
+
+// checkSince fails if the file has been rotated away since an earlier run. A shell's loop may hold it open for all runs.
+func (f *rowFile) checkSince(saved fileEnd) error {
+	info, err := f.Stat()
+	if err := cmp.Or(err, f.checkInPlace(saved)); err != nil {
+		return err
+	}
+	known, err := f.has(saved)
+	if (known || saved.Birth != 0 && f.endAt(info).sameFile(saved)) && saved.Path != "" && f.moved(info, saved.Path) {
+		return fmt.Errorf("%w; that must be a new file, unless this one is found at %s again", errMoved, saved.Path)
+	}
+	return err
+}
 
 // checkInPlace fails if the file has been rotated away. To wait for its removal would be too late: it is compressed before that.
 func (f *rowFile) checkInPlace(saved fileEnd) error {
@@ -84,8 +155,9 @@ func (f *rowFile) checkInPlace(saved fileEnd) error {
 	if err != nil {
 		return err
 	}
-	stat := info.Sys().(*syscall.Stat_t)
-	if f.moved(info) || saved.Named && stat.Ino == saved.Inode && stat.Nlink == 0 {
+	if now := f.endAt(info); saved.Named && !now.Named && now.sameFile(saved) {
+		return errRemoved
+	} else if f.moved(info, f.path) {
 		return errMoved
 	}
 	return nil
@@ -100,9 +172,15 @@ func (f *rowFile) sync() (fileEnd, error) {
 	if err != nil {
 		return fileEnd{}, err
 	}
-	tail, err := f.sumBefore(info.Size())
+	end := f.endAt(info)
+	end.Tail, err = f.sumBefore(end.Size)
+	return end, err
+}
+
+// endAt returns the file's end, without its Tail.
+func (f *rowFile) endAt(info os.FileInfo) fileEnd {
 	stat := info.Sys().(*syscall.Stat_t)
-	return fileEnd{stat.Ino, info.Size(), tail, stat.Nlink > 0}, err
+	return fileEnd{Inode: stat.Ino, Size: info.Size(), Named: stat.Nlink > 0, Birth: birthOf(f.File), Path: f.path}
 }
 
 // sumBefore returns the checksum of what the file has just before an offset, or zero if it may not be read.
@@ -122,7 +200,7 @@ func (f *rowFile) sumBefore(offset int64) (uint32, error) {
 // has reports whether a row still ends at saved.
 func (f *rowFile) has(saved fileEnd) (bool, error) {
 	info, err := f.Stat()
-	if err != nil || info.Sys().(*syscall.Stat_t).Ino != saved.Inode || info.Size() < saved.Size {
+	if err != nil || !f.endAt(info).sameFile(saved) || info.Size() < saved.Size {
 		return false, err
 	}
 	tail, err := f.sumBefore(saved.Size)
@@ -134,6 +212,7 @@ func (f *rowFile) has(saved fileEnd) (bool, error) {
 func (f *rowFile) commit(saved *fileEnd) error {
 	end, err := f.sync()
 	if err == nil {
+		err = f.check(*saved) // Only now, so that end is of a file that had lost nothing.
 		*saved = end
 	} else if known, _ := f.has(*saved); known { // The first error is the one to report.
 		err = errors.Join(err, f.Truncate(saved.Size))
@@ -153,7 +232,7 @@ func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error)
 	if err != nil {
 		return false, err
 	}
-	truncated, keep := !known && end.Inode == saved.Inode, end.Size
+	truncated, keep := !known && end.sameFile(*saved), end.Size
 	switch {
 	case known && end.Size > saved.Size:
 		keep, err = f.endOfRows(saved.Size, true)
@@ -172,7 +251,7 @@ func (f *rowFile) resume(saved *fileEnd, ranBefore bool) (grown bool, err error)
 		err = f.Truncate(keep)
 	}
 	if err == nil {
-		_, err = f.Seek(keep, io.SeekStart)
+		f.end, err = f.Seek(keep, io.SeekStart)
 	}
 	if err != nil {
 		return false, fmt.Errorf("make the output end with a whole row: %w", err)

@@ -53,7 +53,7 @@ func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
 // gaps returns the cells from which rows may have vanished on the way to a cut.
 func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
 	if f.Table.Deleted != nil {
-		return f.rehearse(ctx, r)
+		return f.rehearse(ctx, r, f.bookmark)
 	}
 	for id, at := range &f.Cells {
 		// Within one epoch of one history, a cell loses nothing.
@@ -71,9 +71,9 @@ func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bo
 
 // rehearse reads a cut through without giving a row, and returns the cells that have a gap. A cut that
 // failed half-way would leave rows at the reader that no sound cut has, so none could tell of their delete.
-func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
+func (f *feed) rehearse(ctx context.Context, r *archive.Reader, from bookmark) (gaps [cell.Count]bool, err error) {
 	e := &Export{Table: f.Table, Format: f.Format, Out: io.Discard, Note: func(string) {}}
-	err = e.advance(ctx, r, new(f.cursor))
+	err = e.advance(ctx, r, &from)
 	return e.gaps, err
 }
 

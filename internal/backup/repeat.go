@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+)
+
+// A file that is copied and then truncated or removed loses the rows that came in between, and nothing tells where
+// the copy ended. So the feed then gives its latest rows again. To give all that the file had would keep it from ever shrinking.
+
+// copyTime is the longest that may pass between the end of such a copy and the loss of the file.
+const copyTime = time.Hour
+
+// recent says which rows are to come again if the file loses any.
+type recent struct {
+	// From is zero until the first pass has ended. Unless All is set, the rows before it are older than copyTime.
+	From bookmark `json:"from"`
+	All  bool     `json:"all"`
+	// Next was reached at NextAt, and becomes From once it is old enough.
+	Next   bookmark  `json:"next"`
+	NextAt time.Time `json:"next_at"`
+	// Owed says that the file has lost some.
+	Owed bool `json:"owed"`
+}
+
+// reach notes that the rows through a bookmark are in the file.
+func (r *recent) reach(b bookmark) {
+	switch {
+	case r.From.Cut == 0:
+		*r = recent{From: b, All: true, Next: b, NextAt: time.Now()}
+	case !r.Owed && time.Since(r.NextAt) > copyTime:
+		*r = recent{From: r.Next, Next: b, NextAt: time.Now()}
+	}
+}
+
+// noteLoss saves the cursor as it last was, but with the recent rows owed.
+func (f *feed) noteLoss() error {
+	f.cursor = f.saved
+	// Each write was whole, and no row is known to end at any size.
+	f.Recent.Owed, f.AtRest, f.Output.Size = true, true, math.MaxInt64
+	return f.saveCursor()
+}
+
+// repeatGiven gives any rows that are owed. If the cut that was given last cannot be read, it leaves that to the next.
+func (f *feed) repeatGiven(ctx context.Context) error {
+	if !f.Recent.Owed || f.Cut == 0 || f.given == nil {
+		return nil
+	}
+	reader, err := f.Archive.Read(f.given)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	if err := f.repeat(ctx, reader); !archive.Unusable(err) {
+		return err
+	}
+	return nil
+}
+
+var errLogGone = errors.New("the output may have lost rows, and the archive no longer has the log that they came from")
+
+// repeat gives the recent rows through a cut. The feed's own place stays, as that is what shows rows to have vanished.
+func (f *feed) repeat(ctx context.Context, r *archive.Reader) error {
+	var passes []bookmark
+	r.Prefetch(ctx, f.Recent.From.Seq, func() {})
+	if f.Table.Deleted != nil {
+		if gaps, err := f.rehearse(ctx, r, f.Recent.From); err != nil {
+			return err
+		} else if slices.Contains(gaps[:], true) {
+			return f.untoldError(errLogGone)
+		}
+	}
+	if !f.Recent.All || f.Table.Deleted != nil { // Only the log has the deletes.
+		passes = append(passes, f.Recent.From)
+	}
+	if f.Recent.All {
+		passes = append(passes, bookmark{})
+		r.Prefetch(ctx, r.OldestSeq(), func() {})
+	}
+	f.Note("the output has been truncated, changed or removed, so rows that it may have lost follow again")
+	f.AtRest = false
+	if err := f.commit(); err != nil {
+		return err
+	}
+	for i := range passes {
+		if err := f.advance(ctx, r, &passes[i]); err != nil {
+			return f.takeBack(err)
+		}
+	}
+	// The next truncation may take these too, so they are as recent as any.
+	f.AtRest, f.Recent.Owed, f.Recent.Next, f.Recent.NextAt = true, false, f.bookmark, time.Now()
+	return f.commit()
+}
