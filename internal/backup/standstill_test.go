@@ -85,6 +85,9 @@ func TestNoCutIsCalledFreshWhileAClosedCellHasNoHome(t *testing.T) {
 		if err := w.restore(s.Cut); err != nil || s.AgeSeconds < time.Since(closedAt).Seconds() || len(s.Behind) != 1 || s.Behind[0] != busyCells {
 			w.Errorf("the status is %+v, and its cut gives %v", s, err)
 		}
+		if w.run(21 * time.Second); !w.status().Stale() {
+			w.Errorf("after 31 s the status is %+v", w.status())
+		}
 		w.change(func() { w.homeless[busyCells] = false })
 		w.run(3 * time.Second)
 		w.healthy()

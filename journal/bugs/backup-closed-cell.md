@@ -82,3 +82,6 @@ and 26 s. At that limit the stores flush far more often than at the default, whe
 `TestClosedCellExpiresNoCutAndLosesNoWriteOnceItOpens` for a cell without its home, and `TestLogIsOverrunUntilItIsTrimmed`.
 
 `TestCutsGoOnWhileAClosedCellHasNoHome`, which no truthful design passes, was later replaced by `TestNoCutIsCalledFreshWhileAClosedCellHasNoHome`. That demands a true age, the cell's number, a last cut that restores, and a fresh one within 3 s of a home.
+
+A second reader, who had not written that change, agreed that the old test was wrong: its run cannot be told from one with an acknowledged deposit, in which an age under 3 s is false. The manual had always excepted this case, so no promise was weakened.
+The reader added the demand that the backup shows as stale after 30 s, and put the limit, with what a restore then loses, in the guarantees.
