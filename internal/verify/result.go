@@ -196,7 +196,10 @@ func (r *Result) compare(c Cell) {
 		r.Copies, r.Keys, r.Bytes = r.Copies+1, r.Keys+held.Keys, r.Bytes+held.Bytes
 		r.Unread += held.Unread
 	}
-	if slices.ContainsFunc(c.Copies, func(held Copy) bool { return held.Unreadable != "" || held.Digest != c.Copies[0].Digest }) {
+	differs := func(held Copy) bool {
+		return held.Unreadable != "" || slices.ContainsFunc(c.Copies, func(other Copy) bool { return !held.Agrees(other.Finding) })
+	}
+	if slices.ContainsFunc(c.Copies, differs) {
 		r.Differing = append(r.Differing, c)
 	} else if len(c.Copies) > 1 {
 		r.Agreed, r.agreed[c.Cell] = r.Agreed+1, true

@@ -428,7 +428,7 @@ func (a *audit) read(s *subject, pace *pacer, summarize bool) Finding {
 	state := paced{&s.rolled, pace}
 	var r reading = whole{s, pace}
 	if view, ok := s.view.(SegmentedView); ok && !a.first.All && a.MemoDir != "" {
-		routine := &routine{s, view, pace, loadMemo(memoPath(a.MemoDir, s.id))}
+		routine := &routine{subject: s, view: view, pace: pace, memo: loadMemo(memoPath(a.MemoDir, s.id))}
 		defer routine.save(memoPath(a.MemoDir, s.id))
 		r = routine
 	}

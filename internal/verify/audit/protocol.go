@@ -75,6 +75,9 @@ type Finding struct {
 	Digest string `json:"digest,omitempty"`
 	Keys   int64  `json:"keys"`
 	Bytes  int64  `json:"bytes"`
+	// Sealed has the tables, in hex, whose rows Digest takes by their sum. Sum adds up the hashes of all rows, and is zero if unknown.
+	Sealed string `json:"sealed,omitempty"`
+	Sum    uint64 `json:"sum,omitempty,string"`
 	// Unread is the size of the segments that were left out, because an earlier run has read their rows.
 	Unread int64 `json:"unread_bytes,omitempty"`
 	// Summary is from the application's Audit.
@@ -85,4 +88,9 @@ type Finding struct {
 	// Unreadable why it could not be read once there.
 	Skipped    string `json:"skipped,omitempty"`
 	Unreadable string `json:"unreadable,omitempty"`
+}
+
+// Agrees reports whether two copies have the same rows. Each copy settles for itself which tables it keeps in segments.
+func (f Finding) Agrees(o Finding) bool {
+	return f.Digest == o.Digest || f.Sealed != o.Sealed && f.Sum != 0 && f.Sum == o.Sum
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -174,6 +175,7 @@ func digest(state kv.Reader, first []byte) (Finding, error) {
 		pair = pair[:0].Add(key, value)
 		hash.Write(pair)
 		f.count(key, value)
+		f.Sum += integrity.Hash(key, value)
 		return true
 	})
 	f.Digest = hex.EncodeToString(hash.Sum(nil))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -67,6 +68,8 @@ type routine struct {
 	view SegmentedView
 	pace *pacer
 	memo
+	// replaces says that the subject's changes replace a row of a segment. digest sets it.
+	replaces bool
 }
 
 func (r *routine) names() (names []segment.Name) {
@@ -93,9 +96,17 @@ func (r *routine) digest() (Finding, error) {
 				return Finding{}, err
 			}
 			sealed += integrity.Hash([]byte(key), []byte(value)) - integrity.Hash([]byte(key), old)
+			r.replaces = r.replaces || len(old) > 0
 		}
 	}
-	return digest(paced{&rolled{audited{r.view, r.view.AuditHot}, r.hotChanges()}, r.pace}, binary.LittleEndian.AppendUint64(nil, sealed))
+	f, err := digest(paced{&rolled{audited{r.view, r.view.AuditHot}, r.hotChanges()}, r.pace}, binary.LittleEndian.AppendUint64(nil, sealed))
+	f.Sum += sealed
+	for table := kv.FirstKeyByte; table <= integrity.LastTable; table++ {
+		if key := []byte{byte(table)}; r.view.Seals(key) {
+			f.Sealed += hex.EncodeToString(key)
+		}
+	}
+	return f, err
 }
 
 // checkFiles adds the rows of the new segments to those that a finding counts.
@@ -121,10 +132,10 @@ func (r *routine) checkFiles(f *Finding) error {
 }
 
 func (r *routine) summarize(rules *cellgate.Audit) ([]byte, error) {
-	if rules.Checkpoint == nil || rules.SummarizeSince == nil {
+	if rules.Checkpoint == nil || rules.SummarizeSince == nil || r.replaces {
 		return nil, nil
 	}
-	prefixes := segment.Prefixes(r.names())
+	prefixes := r.finalPrefixes()
 	r.Checkpoints = slices.DeleteFunc(r.Checkpoints, func(c checkpoint) bool { return !slices.Contains(prefixes, c.Name) })
 	var last checkpoint
 	if len(r.Checkpoints) > 0 {
@@ -148,6 +159,17 @@ func (r *routine) summarize(rules *cellgate.Audit) ([]byte, error) {
 		r.Checkpoints = nil
 	}
 	return summary, err
+}
+
+// finalPrefixes returns those of whose rows no later segment replaces any. A checkpoint of another would count rows that have gone.
+func (r *routine) finalPrefixes() []segment.Name {
+	prefixes := segment.Prefixes(r.names())
+	for _, g := range r.view.Segments() {
+		if g.Replaces() {
+			prefixes = slices.DeleteFunc(prefixes, func(n segment.Name) bool { return n.To < g.To })
+		}
+	}
+	return prefixes
 }
 
 // between returns the state, with only some of its segments to be seen by scans.

@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -148,9 +147,6 @@ func TestARunSaysHowMuchItLeftUnread(t *testing.T) {
 }
 
 func TestEqualCopiesAgreeWhicheverTablesTheySeal(t *testing.T) {
-	if knownbug.Shows(t, `the copies differ; whole run: false`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		sealed, hot := newCounter(t), newCounter(t)
 		engine, err := storage.Open("/data", storage.Options{FS: vfs.NewMem()})
@@ -160,8 +156,14 @@ func TestEqualCopiesAgreeWhicheverTablesTheySeal(t *testing.T) {
 		sealed.grow(100, 50, 1)
 		hot.grow(100, 50, 1)
 		for _, all := range []bool{true, false} {
-			if sealed.verify(all, nil).Digest != hot.verify(all, nil).Digest {
+			if !sealed.verify(all, nil).Agrees(hot.verify(all, nil)) {
 				t.Fatal("the copies differ; whole run:", all)
+			}
+			for _, key := range []string{"a", "l7 0", "l surplus"} {
+				change := map[string]string{key: "y"}
+				if found := sealed.verify(all, change); found.Agrees(hot.verify(all, nil)) || !found.Agrees(hot.verify(all, change)) {
+					t.Errorf("a change of %q is misjudged; whole run: %t", key, all)
+				}
 			}
 		}
 	})
@@ -169,13 +171,13 @@ func TestEqualCopiesAgreeWhicheverTablesTheySeal(t *testing.T) {
 
 // A restore that is begun again on another cut puts append-only rows twice.
 func TestARoutineRunCountsARowThatWasPutTwiceOnce(t *testing.T) {
-	if knownbug.Shows(t, `a routine run counts 1001 rows, and a whole one 1000`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		c := newCounter(t)
 		c.grow(1000, 500, 1)
 		c.verify(false, nil)
+		if found := c.verify(false, map[string]string{"l7 0": ""}); string(found.Summary) != "999" {
+			t.Errorf("with a delete that is in no segment yet, it counts %s rows", found.Summary)
+		}
 		disk, _ := c.engine.Copy(1)
 		c.must(disk.Apply([]cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("l7 0"), []byte("y"))}}, cell.Mark{Epoch: 2, Position: 1001}))
 		if routine, whole := c.verify(false, nil).Summary, c.verify(true, nil).Summary; string(routine) != string(whole) {

@@ -13,6 +13,7 @@ package segment
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -120,6 +121,11 @@ func (g *Segment) Tables() (tables []byte) {
 		tables = append(tables, t.table)
 	}
 	return tables
+}
+
+// Replaces reports whether the segment replaces or deletes a row of an older one, as a restore that is begun again does.
+func (g *Segment) Replaces() bool {
+	return slices.ContainsFunc(g.tables, func(t tableSummary) bool { return t.sum != t.change })
 }
 
 // Holds reports whether the segment has rows of any table from first through last.
