@@ -81,6 +81,9 @@ type Table struct {
 	AppendOnly bool
 	// Deleted, if set, is like Row, and returns the row by which a feed tells that a key has been deleted.
 	Deleted func(key []byte) ([]any, error)
+	// Omits, if set, reports whether a key's new value shows a write for which the table has no row, whatever rows its log
+	// entry has besides. `cell lost` then says that its list may be short. A deleted key has an empty value.
+	Omits func(key, value []byte) bool
 }
 
 // Audit checks rules that span a cell or the cluster, such as that no money is made.

@@ -208,3 +208,20 @@ func TestTablesKeepTheirColumnsAndOthersHaveTheRest(t *testing.T) {
 	}
 	equal(t, Tables[0].Name, "activity")
 }
+
+func TestActivityOwnsUpToTheWritesThatItOmits(t *testing.T) {
+	h, ann, _ := busyShop(t)
+	omitted := func() (n int) {
+		for key, value := range h.applied {
+			if Tables[0].Omits([]byte(key), value) {
+				n++
+			}
+		}
+		return n
+	}
+	equal(t, omitted(), 0)
+	h.do(Command{Op: OpImport, Accounts: []Opening{{h.name(3), 700, ""}, {h.name(4), 0, ""}}}, OK)
+	equal(t, omitted(), 1)
+	h.do(hold(ann, "too much", 1000, 9), InsufficientFunds)
+	equal(t, omitted(), 2)
+}

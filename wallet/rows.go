@@ -19,7 +19,7 @@ var (
 // Tables shows the state as rows. The first, which `cell lost` lists, has the writes that make no entry too.
 // A row cannot know the default currency's name, and leaves it empty.
 var Tables = []cellgate.Table{
-	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}), Row: activityRow, NewestFirst: true, AppendOnly: true},
+	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
 	through(fullEntries, "entries", "time"), fullEntries,
 	through(fullAccounts, "accounts", "version"), fullAccounts,
 }
@@ -83,6 +83,23 @@ func activityRow(key, value []byte) (row []any, err error) {
 		row = append(l.row(key, "hold_"+e.status.String()), e.amount, int64(0), int64(0))
 	}
 	return row, t.Err()
+}
+
+// activityOmits reports an account that was opened with nothing, a decline or a cancel. The same log entry may open
+// another account with money, or end a hold.
+func activityOmits(key, value []byte) bool {
+	var t tables
+	switch key[0] {
+	case tableAccount:
+		var a account
+		t.Decode(key, value, a.code)
+		return a.version == 0 && a.statusChanges == 0
+	case tableKey:
+		var o outcome
+		t.Decode(key, value, o.code)
+		return o.decline != OK
+	}
+	return false
 }
 
 func accountRow(key, value []byte) ([]any, error) {

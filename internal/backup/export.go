@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 const (
@@ -89,7 +90,10 @@ type rowWriter struct {
 	chunk []byte
 }
 
-func (w *rowWriter) inTable(key []byte) bool { return bytes.HasPrefix(key, []byte(w.Table.Prefix)) }
+// inTable leaves out the timers, which are archived with the application's keys.
+func (w *rowWriter) inTable(key []byte) bool {
+	return key[0] >= kv.FirstKeyByte && bytes.HasPrefix(key, []byte(w.Table.Prefix))
+}
 
 func (w *rowWriter) add(key, value []byte) error {
 	if len(value) == 0 || !w.inTable(key) {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -238,4 +239,11 @@ func TestSecondFeedOnOneCursorIsRefused(t *testing.T) {
 		must(0, <-first)
 		must(0, w.follow(path))
 	})
+}
+
+func TestATableWithoutAPrefixIsGivenNoTimers(t *testing.T) {
+	w := &rowWriter{Export: &Export{Table: textTable, Format: CSV}}
+	if err := w.addChange([]byte(timer.Prefix+"due"), []byte{1}); err != nil || w.chunk != nil {
+		t.Errorf("it gives %q and %v", w.chunk, err)
+	}
 }

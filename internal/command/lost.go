@@ -98,7 +98,7 @@ func printUnshown(w io.Writer, f verify.Force) {
 		fmt.Fprintf(w, "  %d lost entries were trimmed: their rows are listed, but not those that changed no row, as a decline or a cancel does\n", f.Searched)
 	}
 	if f.Rowless > 0 {
-		fmt.Fprintf(w, "  %d more lost entries changed no row, as a decline, a cancel or a message between cells does\n", f.Rowless)
+		fmt.Fprintf(w, "  %d lost entries did something that changed no row, as an opening with 0, a decline, a cancel or a message between cells does\n", f.Rowless)
 	}
 	if f.PairUnheard {
 		fmt.Fprintln(w, "  neither of the old pair has come back with its log, so more may be lost")

@@ -38,7 +38,7 @@ type Loss struct {
 	Unlisted uint64 `json:"unlisted"`
 	// Listed has the runs of entries that it could. With none, they are taken to be the last ones.
 	Listed []Run `json:"listed,omitempty"`
-	// Rowless has those of them that changed the application's state, and no row.
+	// Rowless has those of them that changed the application's state in a way that no row shows.
 	Rowless []Run `json:"rowless,omitempty"`
 	// Unpaired says that the store was not of the cell's pair, whose logs may have gone further.
 	Unpaired bool `json:"unpaired,omitempty"`
@@ -79,6 +79,9 @@ type LostWrite map[string]json.RawMessage
 
 // rowOf returns the row that a change gives a table, or nil. An empty value deletes its key.
 func rowOf(table cellgate.Table, key, value []byte) (LostWrite, error) {
+	if len(key) == 0 || key[0] < kv.FirstKeyByte {
+		return nil, nil // The application knows none of Cellgate's own keys.
+	}
 	var row []any
 	var err error
 	if len(value) > 0 {
@@ -177,12 +180,12 @@ func (l *Losses) list(lost replica.Lost) Loss {
 	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Unpaired: !lost.Paired, Missed: lost.Missed, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
-		writes, changed, err := l.rows(mark, e.Changes)
+		writes, rowless, err := l.rows(mark, e.Changes)
 		loss.Writes = append(loss.Writes, writes...)
 		if err != nil {
 			continue
 		}
-		if changed && writes == nil {
+		if rowless {
 			loss.Rowless = extend(loss.Rowless, mark.Position)
 		}
 		loss.Listed, listed = extend(loss.Listed, mark.Position), listed+1
@@ -191,13 +194,16 @@ func (l *Losses) list(lost replica.Lost) Loss {
 	return loss
 }
 
-// rows returns those that one entry wrote or deleted, and whether it changed any of the application's keys.
-func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, changed bool, failure error) {
+// rows returns those that one entry wrote or deleted, and whether it also did something that they do not show.
+func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, rowless bool, failure error) {
 	if len(l.tables) == 0 {
 		return nil, false, errNoTable
 	}
+	changed, omits := false, l.tables[0].Omits
 	err := changes.Each(func(key, value []byte) {
-		changed = changed || replica.IsAppKey(key) && !timer.IsClock(key)
+		if replica.IsAppKey(key) && !timer.IsClock(key) {
+			changed, rowless = true, rowless || omits != nil && key[0] >= kv.FirstKeyByte && omits(key, value)
+		}
 		w, err := rowOf(l.tables[0], key, value)
 		failure = errors.Join(failure, err)
 		if w != nil {
@@ -205,7 +211,7 @@ func (l *Losses) rows(mark cell.Mark, changes kv.Changes) (writes []LostWrite, c
 			writes = append(writes, w)
 		}
 	})
-	return writes, changed, errors.Join(failure, err)
+	return writes, rowless || changed && writes == nil, errors.Join(failure, err)
 }
 
 // Latest returns when writes were last set aside, or the zero Time.

@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -49,12 +48,16 @@ func TestLostWritesComeInPagesAndABadFileIsNamed(t *testing.T) {
 // keep sets aside one entry for each set of changes. The table has the keys that begin with r.
 func keep(t *testing.T, changes ...kv.Changes) (*Losses, Loss) {
 	row := func(key, value []byte) ([]any, error) {
+		if key[0] < kv.FirstKeyByte {
+			t.Errorf("the application is given Cellgate's key %q", key)
+		}
 		if key[0] != 'r' {
 			return nil, nil
 		}
 		return []any{string(key), string(value)}, nil
 	}
 	table := cellgate.Table{Columns: []string{"key", "value"}, Row: row, Deleted: func(key []byte) ([]any, error) { return row(key, nil) }}
+	table.Omits = func(_, value []byte) bool { return string(value) == "0" }
 	losses := OpenLosses(t.TempDir(), []cellgate.Table{table}, nil)
 	loss, err := losses.Keep(replica.Lost{Last: cell.Mark{Epoch: 5, Position: cell.Position(len(changes))}, Entries: func(yield func(cell.Mark, cell.Entry) bool) {
 		for i, c := range changes {
@@ -94,9 +97,6 @@ func TestLargeLostWritesComeInPagesThatAMessageCanCarry(t *testing.T) {
 
 // An import is one entry, and gives no row to an account that it opens with 0.
 func TestOneRowDoesNotVouchForAWholeImport(t *testing.T) {
-	if knownbug.Shows(t, `passes for whole`) {
-		return
-	}
 	_, loss := keep(t, kv.Changes{}.Add([]byte("account1"), []byte("700")).Add([]byte("r1"), []byte("opening")).Add([]byte("account2"), []byte("0")))
 	if len(loss.Writes) < 2 && loss.Rowless == nil {
 		t.Errorf("the list %s passes for whole", loss.Writes)
