@@ -45,6 +45,9 @@ func (g *Gen) faults() {
 			continue
 		}
 		g.damage(i)
+		if diskFault && g.twins {
+			g.twin(i)
+		}
 		if diskFault && !g.opt(wipeBoth) && me.log.n > 0 {
 			t := g.fork()
 			g.spoil(t, i)
@@ -78,6 +81,16 @@ func (g *Gen) faults() {
 	}
 	if int(s.disks) < g.disks && g.opt(oldBoth) {
 		g.agePair()
+	}
+}
+
+// twin has a new machine report as a member of an isolated pair. Store i knows nothing of that, and goes on.
+func (g *Gen) twin(i int) {
+	if r := &g.s.slot[g.s.cur]; r.state == isolated && r.members().has(i) {
+		t := g.fork()
+		g.spoil(t, i)
+		t.rep[i] = Report{boot: twinBoot, sent: true}
+		g.emit("s%d gets a new machine, which restarts empty and reports in epoch %d", i, int(t.cur))
 	}
 }
 

@@ -8,7 +8,11 @@ package main
 func (g *Gen) listForces(r *Slot) {
 	s, members := g.s, r.members()
 	for _, p := range members.all() {
-		if !s.heard.leaseOver && s.st[p.id].epoch == s.cur {
+		if x := s.rep[p.id]; !s.heard.leaseOver && x.boot == twinBoot && g.fences(r, p, x) {
+			g.fork().heard.leaseOver = true
+			g.emit("s%d's new machine is the fence for a force in epoch %d", int(p.id), int(s.cur))
+		}
+		if !s.heard.leaseOver && s.st[p.id].epoch == s.cur && g.fences(r, p, g.report(s, int(p.id))) {
 			t := g.fork()
 			if g.on(forceLease) {
 				g.waitOut(t, int(p.id))
@@ -25,6 +29,12 @@ func (g *Gen) listForces(r *Slot) {
 			}
 		}
 	}
+}
+
+// fences says whether a sealed report shows that a member's process acts no more. It must be from that
+// process, or from one that has its folder, as the pair's marker shows.
+func (g *Gen) fences(r *Slot, member Proc, x Report) bool {
+	return x.boot == member.boot || x.last >= r.pairMarker || !g.on(forceFence)
 }
 
 func (g *Gen) force(home int, standbys Procs) {

@@ -19,7 +19,7 @@ type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
 	standbys, moves, leaps, forces                                                      int
 	old, first, filling, refill, joint, held, narrow, skip                              bool
-	rivals, cuts, jointTrims                                                            bool
+	rivals, cuts, jointTrims, twins                                                     bool
 	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
 	walks                                                                               int64
@@ -76,6 +76,7 @@ func parse(args []string) (Config, error) {
 	f.IntVar(&c.disputes, "disputes", 0, "entries that a standby refuses")
 	f.IntVar(&c.damages, "damages", 0, "times that a bad disk loses its log or its state, and keeps the other")
 	f.BoolVar(&c.old, "old", false, "a bad disk may be old, not only empty")
+	f.BoolVar(&c.twins, "twins", false, "an empty disk may be a new machine's, while the old one runs on")
 	f.BoolVar(&c.first, "first", false, "start from an empty cluster")
 	f.BoolVar(&c.filling, "filling", false, "start from an open cell whose standby has only a tail")
 	f.BoolVar(&c.refill, "refill", false, "allow a new bad disk each time the cell is serving again")

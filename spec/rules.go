@@ -71,6 +71,7 @@ const (
 	blankIsMissing
 	promotionOnBoth
 	forceLease
+	forceFence
 	forceUnverifies
 	cutBacked
 	cutPassed
@@ -138,7 +139,7 @@ var ruleNames = []string{
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease",
 	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "leap-boot", "blank-is-missing", "promotion-on-both",
-	"force-lease", "force-unverifies", "cut-backed", "cut-passed",
+	"force-lease", "force-fence", "force-unverifies", "cut-backed", "cut-passed",
 
 	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",
 	"each-holder", "each-unverified", "joint-each", "joint-served",

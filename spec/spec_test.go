@@ -20,6 +20,8 @@ const (
 	skipWalks  = "-skip -filling -stores 4" + walks
 	relayed    = "-skip -filling -stores 4 -failovers 3 -writes 2 -from skipped-relayed"
 
+	forceTwin = "-forces 1 -disks 1 -twins"
+
 	leapPromoted = "-leaps 1 -writes 0 -from promoted"
 	leapBadDisk  = leapPromoted + " -disks 1 -old"
 	leapRival    = "-leaps 1 -writes 0 -joint -rivals -failovers 2 -from promotion-rival"
@@ -69,6 +71,8 @@ func TestProtocolHolds(t *testing.T) {
 		{leapBadDisk, false},
 		{"-joint -walks 2000" + leapDeep + deep, false},
 		{"-joint -walks 1000 -stores 4 -forces 2" + deep, false},
+		{forceTwin, false},
+		{"-joint -walks 1000 -stores 4 -forces 2 -twins" + deep, false},
 		{leapRival, true},
 		{"-joint -cuts", true},
 		{"-joint -walks 50000" + leapDeep + deep, true},
@@ -172,6 +176,7 @@ var removals = []removal{
 	{"blank-is-missing", "member-lacks", leapBadDisk, false},
 	{"promotion-on-both", "member-lacks", leapBadDisk, false},
 	{"force-lease", "stale-read", "-forces 1", false},
+	{"force-fence", "stale-read", forceTwin, false},
 	{"force-unverifies", "member-lacks", "-forces 1", false},
 	{"cut-backed", "torn-cut", "-joint -cuts", false},
 	{"cut-passed", "torn-cut", "-joint -cuts", false},

@@ -6,6 +6,8 @@ const (
 	maxLog    = 15
 	maxWrites = 7
 	noBoot    = 255
+	// twinBoot is that of a new machine under the name of a store that still runs.
+	twinBoot = 254
 )
 
 // Record states. The zero value marks a record that nobody can act on any more.

@@ -133,8 +133,9 @@ It keeps all that the stores which are up hold between them, and stands until th
 cell opens or "cellgate stop" ends it.
 
 It is refused unless the old pair can no longer serve. Either one of the two is up
-and sealed, or you have stopped both and say so with --confirm-stopped. If they are
-only out of reach, that flag lets the cell have two homes.`,
+and sealed with the pair's log, or both of the processes that were paired have ended
+and you say so with --confirm-stopped. If they are only out of reach, that flag lets
+the cell have two homes, even if their stores have new machines.`,
 		Example: `  cellgate cell force 17 --dry-run --dir lab
   cellgate cell force 17 --accept-loss --if-epoch 9 --dir lab`,
 		Args: cobra.ExactArgs(1),

@@ -148,7 +148,7 @@ func (d *round) forceAdvice(r cell.Record) string {
 	case operator.MayForce(d.cluster(), r.Cell, false):
 		return fmt.Sprintf(advice, r.Cell, "")
 	case operator.MayForce(d.cluster(), r.Cell, true):
-		return fmt.Sprintf(advice, r.Cell, " --confirm-stopped") + "; a real force needs both stopped, and not only out of reach"
+		return fmt.Sprintf(advice, r.Cell, " --confirm-stopped") + "; a real force needs both of the processes that were paired stopped, and not only out of reach"
 	}
 	return ""
 }

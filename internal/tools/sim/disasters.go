@@ -115,9 +115,14 @@ func (w *world) startForcing() {
 	}
 }
 
+// pairHasEnded reports whether an operator could truthfully confirm that the processes which were paired are stopped.
+func (w *world) pairHasEnded(r cell.Record) bool {
+	return !w.verified(r.Cell, r.Home) && !w.verified(r.Cell, r.Standby)
+}
+
 func (w *world) forceRequest(r cell.Record) failover.Request {
 	request := failover.Request{Op: failover.OpForce, Cell: &r.Cell}
-	request.ConfirmStopped = !w.verified(r.Cell, r.Home) && !w.verified(r.Cell, r.Standby)
+	request.ConfirmStopped = w.pairHasEnded(r)
 	if w.chance(0.15) {
 		request.Store = pick(w, w.stores...).Name
 	}

@@ -116,7 +116,7 @@ func (w *world) forceStuckCells() {
 		w.after(w.upTo(time.Second), func() {
 			w.ask(func(s *failover.State) failover.Request {
 				r := s.Record(h.id)
-				stopped := r.Stuck && !w.node(r.Home.Store).up && !w.node(r.Standby.Store).up
+				stopped := r.Stuck && w.pairHasEnded(r)
 				return failover.Request{Op: failover.OpForce, Cell: &h.id, Store: pick(w, "", w.name(pick(w, r.Home.Store, r.Standby.Store, r.Spare))), ConfirmStopped: stopped}
 			})
 		})

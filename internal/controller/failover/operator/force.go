@@ -76,12 +76,20 @@ func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
 	if known := rules.Floor(d.Moment, r); known > kept.Position {
 		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
 	}
+	for _, s := range d.holdingMore(r, kept) {
+		d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, rules.DataEnd(d.Moment, r, s.Report(r.Cell)))
+	}
+}
+
+// holdingMore lists the stores that last reported a log which goes on past an entry, and which no force has given up.
+func (d *draft) holdingMore(r cell.Record, kept cell.Mark) (stores []*facts.Store) {
 	for _, s := range d.Stores {
 		last := rules.DataEnd(d.Moment, r, s.Report(r.Cell))
 		if _, gone := r.LostTo(last); d.salvager.KeepsLess(r, kept, last) && !gone {
-			d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, last)
+			stores = append(stores, s)
 		}
 	}
+	return stores
 }
 
 // mostKept returns the way that keeps the most. An empty copy must be asked for by
@@ -93,6 +101,12 @@ func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
 	}
 	if s := d.salvager.Unsealed(r, way); s != facts.Nobody {
 		return way, refuse(CodeNotNow, "%s holds the most of cell %d, and has not sealed yet; try again, or name a store", s.Name, r.Cell)
+	}
+	for _, s := range d.holdingMore(r, way.Kept) {
+		// It may have been up for the dry run, and the operator has accepted only the loss that that showed.
+		if _, sealed := d.Fresh(r, s.ID); sealed && !s.Up() && d.State.Mode(s.ID) != meta.ModeRetired {
+			return way, refuse(CodeUnsafe, "%s holds more of cell %d than %s, and was up in this epoch; start it, or name a store to go on without it", s.Name, r.Cell, way.Source.Name)
+		}
 	}
 	if f, lost := r.LostTo(way.Kept); lost {
 		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but the force in epoch %d gave that copy up; "+
@@ -118,6 +132,10 @@ func (d *draft) namedCopy(r cell.Record) (rules.Salvage, error) {
 	if way.Source == facts.Nobody {
 		return way, refuse(CodeNotNow, "the copy of cell %d on %s is damaged or cannot be read", r.Cell, s.Name)
 	}
+	all := d.salvager.Best(r, func(w rules.Salvage) bool { return d.salvager.KeepsAll(r, w) })
+	if all.Source != facts.Nobody && d.salvager.KeepsLess(r, way.Kept, all.Kept) {
+		return way, refuse(CodeUnsafe, "%s is up with every acknowledged write of cell %d, and %s has fewer; name no store", all.Source.Name, r.Cell, s.Name)
+	}
 	if d.salvager.Unsealed(r, way) != facts.Nobody {
 		return way, refuse(CodeNotNow, "%s is needed to reach the log of %s, and has not sealed yet; try again", way.Home.Name, s.Name)
 	}
@@ -130,21 +148,31 @@ func (d *draft) needFence(r cell.Record) error {
 	if r.Forcing() {
 		return nil // The standing force has seen to that.
 	}
-	running := false
-	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
-		if report, ok := d.Fresh(r, id); ok && report.LeaseOver {
+	var awaited bool
+	var unproven []cell.NodeID
+	for _, member := range [...]cell.Proc{r.Home, r.Standby} {
+		report, sealed := d.Fresh(r, member.Store)
+		switch fences := rules.Fences(d.Moment, r, member); {
+		case fences && report.LeaseOver:
 			return nil
+		case d.store(member.Store).Health == facts.HealthDead:
+		case sealed && report.LeaseOver:
+			unproven = append(unproven, member.Store)
+		default:
+			awaited = true
 		}
-		running = running || d.store(id).Health != facts.HealthDead
 	}
 	pair := d.Names(r.Home.Store, r.Standby.Store)
 	switch {
-	case running:
+	case awaited && (unproven == nil || !d.ConfirmStopped):
 		return refuse(CodeNotNow, "one of %s is running but has not sealed; wait for it, or stop it", pair)
-	case !d.ConfirmStopped:
-		return refuse(CodeUnsafe, "%s may be serving cell %d out of the controller's reach; stop both, and confirm that they are stopped", pair, r.Cell)
+	case d.ConfirmStopped:
+		return nil
+	case unproven != nil:
+		return refuse(CodeUnsafe, "what now runs as %s lacks the pair's log, and may be on a new machine, so the earlier processes of %s may still be serving cell %d; "+
+			"make sure that both have ended, and confirm that they are stopped", d.Names(unproven...), pair, r.Cell)
 	}
-	return nil
+	return refuse(CodeUnsafe, "%s may be serving cell %d out of the controller's reach; stop both, and confirm that they are stopped", pair, r.Cell)
 }
 
 // signOff records that an operator has dealt with what a cell's forces have lost.

@@ -11,6 +11,14 @@ import (
 // that the stores which are up then hold between them (salvage.go), and a verified member that returns in
 // time is taken instead. A force may lose writes. It never allows a second home.
 
+// Fences reports whether a sealed report shows that a member of the pair can no longer act [force-fence]. It must come from
+// the process that was paired, or from one that has that process's folder, and so its lock. The pair's marker shows
+// that. The store's name does not: a new machine may have been given it while the old one runs on.
+func Fences(m *facts.Moment, r cell.Record, member cell.Proc) bool {
+	report, sealed := m.Fresh(r, member.Store)
+	return sealed && (report.Boot == member.Boot || m.Store(member.Store).Life() == member || !report.Last.Less(r.Marker))
+}
+
 // Salvager works out what a force could keep.
 type Salvager struct {
 	*facts.Moment
@@ -28,7 +36,7 @@ func (v *Salvager) Standing(r cell.Record) Salvage {
 	allowed := func(w Salvage) bool {
 		_, lost := r.LostTo(w.Kept)
 		// Another copy stands in for a named one that has relayed its log.
-		asked := named == 0 || w.Source.ID == named || w.Kept == r.Kept
+		asked := named == 0 || w.Source.ID == named || w.Kept == r.Kept || v.KeepsAll(r, w)
 		return asked && !v.KeepsLess(r, w.Kept, r.Kept) && (goesBack || !lost)
 	}
 	if way := v.Best(r, allowed); way.Source != facts.Nobody {
@@ -36,6 +44,13 @@ func (v *Salvager) Standing(r cell.Record) Salvage {
 	}
 	// The force may have accepted a state alone, whose tail others have since come to reach, and which it may not take.
 	return v.bestOf(r, statesAlone(r, v.Stores), func(w Salvage) bool { return (named == 0 || w.Source.ID == named) && allowed(w) })
+}
+
+// KeepsAll reports whether a way takes the whole log of a verified member, and so loses no acknowledged write. An operator
+// who names a store has not asked to do without that, unless the member is one side of a dispute.
+func (v *Salvager) KeepsAll(r cell.Record, w Salvage) bool {
+	source, log := w.Source.Proc(r.Cell), w.Source.Report(r.Cell)
+	return source.Boot != 0 && (source == r.Home || source == r.Standby) && w.Kept == log.Last && !log.Unconfirmed
 }
 
 // Outdone says why a forced plan should give way: a store has come up with more than it keeps.
