@@ -281,3 +281,22 @@ func TestAGatewayWhoseHostHasLeftIsToldToStop(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldKeyInTheFolderIsNeverTakenForTheNewestCA(t *testing.T) {
+	x := newTheft(t)
+	n := start(t, fileIn(x.folder), "a-store-1", cell.RoleStore, Options{})
+	x.init(x.folder, config.Changes{NewCA: true})
+	x.put(x.old, x.folder, "secrets/ca.pem")
+	for _, step := range []config.Changes{{RenewCerts: true}, {RetireCA: true}, {Revoke: []string{"b-store-1"}}} {
+		if _, err := config.Init(x.spec, x.folder, step); err == nil || !strings.Contains(err.Error(), "--new-ca") {
+			t.Fatalf("%+v with the old key gave %v", step, err)
+		}
+	}
+	for _, step := range []config.Changes{{NewCA: true}, {RenewCerts: true}, {RetireCA: true}} {
+		x.init(x.folder, step)
+		must(t, n.Reload())
+	}
+	if _, err := n.Credentials().Verify(x.key); err == nil {
+		t.Error("after the remedy, a certificate of the first CA is let in")
+	}
+}

@@ -62,6 +62,11 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 	if err != nil {
 		return err
 	}
+	// Only a further CA can take the place of one whose key is lost.
+	if !ch.NewCA && !authority.Cert.Equal(trusted[len(trusted)-1]) {
+		return fmt.Errorf("%s holds an older CA than the newest in %s: put back the one that --new-ca wrote, or if that is lost, begin again with --new-ca",
+			p.Cluster.authorityFile(), p.Cluster.CAFile())
+	}
 	all, before := p.Cluster.wantedCertificates(publicNames), slices.Concat(p.old.Authorities, hashesOf(trusted))
 	p.signer = authority
 	if ch.RetireCA {
