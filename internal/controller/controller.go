@@ -113,7 +113,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	n.KeepStores(func(id cell.ID) cell.Route {
-		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.member.State().Record(id).Route() }) // It fails only as the member stops.
+		route, _ := inLoop(ctx, c, func(time.Duration) cell.Route { return c.confirmedRoute(id) }) // It fails only as the member stops.
 		return route
 	})
 	n.ReportReadiness(func() bool { return c.ready(ctx) })
@@ -125,6 +125,14 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { c.shareTraffic(ctx); return nil })
 	group.Go(func() error { n.ReportHealth(ctx, c.net.Connected, c.sendHealth); return nil })
 	return errors.Join(group.Wait(), c.net.Close())
+}
+
+// confirmedRoute gives no route for a record that may be a backup's.
+func (c *controller) confirmedRoute(id cell.ID) cell.Route {
+	if c.member.Raft().Booting || c.member.State().Unconfirmed(id) {
+		return cell.Route{}
+	}
+	return c.member.State().Record(id).Route()
 }
 
 func (c *controller) receive(from msg.Addr, batch []msg.Message) {

@@ -58,7 +58,7 @@ type Node struct {
 	current        atomic.Pointer[settings]
 	sources        sources
 	reloads        reloads
-	routes         routes
+	routes         atomic.Pointer[func(cell.ID) cell.Route]
 	refusals       refusals
 	membership     membership
 	reloadFailed   prometheus.GaugeFunc

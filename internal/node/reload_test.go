@@ -54,42 +54,26 @@ func TestAStoreIsKeptWhileItHoldsCells(t *testing.T) {
 	}
 }
 
-func TestANodeThatStartsWithoutAStoreInUseTakesItBack(t *testing.T) {
-	long.Test(t)
+func TestRoutesGiveARemovedStoreNoRightsBack(t *testing.T) {
 	cfg, path := configtest.New(t, 2, 1)
-	inUse, _ := cfg.Named("b-store-2")
-	empty, _ := cfg.Named("c-store-2")
+	removed, _ := cfg.Named("b-store-2")
+	key, err := cfg.Credentials(removed)
+	must(t, err)
 	spec := configtest.Spec(2, 1)
-	spec.Sites[1].Stores[0].Count, spec.Sites[2].Stores[0].Count = nil, nil
-	_, err := config.Init(spec, cfg.KeyDir, config.Changes{RemoveStores: []string{inUse.Name, empty.Name}})
+	spec.Sites[1].Stores[0].Count = nil
+	_, err = config.Init(spec, cfg.KeyDir, config.Changes{RemoveStores: []string{removed.Name}})
 	must(t, err)
 
 	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
-	var route atomic.Pointer[cell.Route]
-	route.Store(&cell.Route{Epoch: 5, Home: inUse.ID})
-	change := func(what string, cause func()) {
-		changed := n.Changed()
-		cause()
-		select {
-		case <-changed:
-		case <-time.After(time.Minute):
-			t.Fatal(what)
-		}
+	n.KeepStores(func(cell.ID) cell.Route { return cell.Route{Epoch: 5, Home: removed.ID} })
+	must(t, n.Reload())
+	if _, back := n.Config().Node(removed.ID); back || n.Credentials().Recheck(key.Certificate.Leaf) == nil {
+		t.Fatal("the store is let in")
 	}
-	change("the store was not taken back", func() { n.KeepStores(func(cell.ID) cell.Route { return *route.Load() }) })
-	if back, _ := n.Config().Node(inUse.ID); back.Address != inUse.Address || back.Site != inUse.Site {
-		t.Errorf("the store in use is %+v", back)
-	}
-	if _, back := n.Config().Topology().Node(empty.ID); back {
-		t.Error("the empty store is back too")
-	}
-	if n.Reload() == nil || !strings.Contains(n.ReloadFailure(), "hold cells (b-store-2)") {
-		t.Errorf("the failure is %q", n.ReloadFailure())
-	}
-	change("the file was not taken once the store was empty", func() { route.Store(&cell.Route{Epoch: 6}) })
-	if _, kept := n.Config().Node(inUse.ID); kept {
-		t.Error("the store is kept though it is empty")
-	}
+	_, err = config.Init(configtest.Spec(2, 1), cfg.KeyDir, config.Changes{RestoreStores: []string{removed.Name}})
+	must(t, err)
+	must(t, n.Reload())
+	must(t, n.Credentials().Recheck(key.Certificate.Leaf))
 }
 
 func TestAnOlderFileBringsNothingBack(t *testing.T) {
@@ -138,5 +122,34 @@ func TestANodeReportsAFileThatGivesItAnotherDataFolder(t *testing.T) {
 			t.Errorf("with data_dir %s the reload gave %v", spec.DataDir, err)
 		}
 		must(t, overridden.Reload())
+	}
+}
+
+func TestKeptStoresNeverMakeTooManySites(t *testing.T) {
+	spec := configtest.Spec(1, 1)
+	addSite := func(name rune) {
+		spec.Sites = append(spec.Sites, config.SiteSpec{Name: string(name), Stores: spec.Sites[0].Stores})
+	}
+	for _, name := range "fghi" {
+		addSite(name)
+	}
+	cfg, path := configtest.From(t, spec)
+	removed, _ := cfg.Named("i-store-1")
+	oldRoute := func(cell.ID) cell.Route { return cell.Route{Epoch: 5, Home: removed.ID} }
+	running := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
+	running.KeepStores(oldRoute)
+
+	spec.Sites = spec.Sites[:cell.MaxSites-1]
+	_, err := config.Init(spec, cfg.KeyDir, config.Changes{RemoveStores: []string{removed.Name}})
+	must(t, err)
+	addSite('j')
+	_, err = config.Init(spec, cfg.KeyDir, config.Changes{})
+	must(t, err)
+	for _, n := range []*Node{running, start(t, path, "b-controller", cell.RoleController, Options{})} {
+		n.KeepStores(oldRoute)
+		_ = n.Reload()
+		if sites := n.Config().Topology().Sites().Count(); sites != cell.MaxSites {
+			t.Errorf("%s counts %d sites", n.Self.Name, sites)
+		}
 	}
 }

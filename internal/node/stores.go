@@ -4,51 +4,42 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// routes tells a node which stores hold cells.
-type routes struct {
-	// of is set by KeepStores.
-	of atomic.Pointer[func(cell.ID) cell.Route]
-	// seenAll says that every cell's route has been known since the start. Guarded by reloads.mu.
-	seenAll bool
-}
-
 // KeepStores has the node keep a store that its configuration drops for as long as any cell's route
 // names it, unless its certificate is revoked. Its copies would be out of reach, and a cell that lost
 // both of its pair would stick. Route is called from a goroutine of the Node.
-func (n *Node) KeepStores(route func(cell.ID) cell.Route) { n.routes.of.Store(&route) }
+func (n *Node) KeepStores(route func(cell.ID) cell.Route) { n.routes.Store(&route) }
 
 // storesInUse returns the stores that hold cells, and that a configuration drops.
 //
-// A node that has started on such a one takes them back as it learns the routes. It does not refuse
-// to start: its routes may be old ones, and after a power cut no node would.
+// It only ever keeps a store that this process has had from a file. Routes may come from an old folder,
+// so they can put off the end of a store's rights, but cannot give any back.
 func (n *Node) storesInUse(next *config.Cluster) []config.Node {
 	dropped := slices.DeleteFunc(n.Config().Stores(), func(store config.Node) bool {
 		_, stays := next.Node(store.ID)
 		return stays
 	})
-	for _, r := range next.Retired {
-		if _, has := n.Config().Node(r.ID); !has && !n.routes.seenAll && r.Address != "" {
-			dropped = append(dropped, r.Node())
-		}
-	}
-	route := n.routes.of.Load()
+	route := n.routes.Load()
 	if len(dropped) == 0 || route == nil {
 		return nil
 	}
-	named, all := make(map[cell.NodeID]bool), true
+	named := make(map[cell.NodeID]bool)
 	for id := range cell.Count {
 		r := (*route)(cell.ID(id))
 		named[r.Home], named[r.Standby], named[r.Spare], named[r.NextHome] = true, true, true, true
-		all = all && r.Epoch != 0
 	}
-	n.routes.seenAll = n.routes.seenAll || all
-	return slices.DeleteFunc(dropped, func(store config.Node) bool { return !named[store.ID] })
+	var kept []config.Node
+	for _, store := range dropped {
+		// A store brings its site with it, and the file may have given that one's place to another.
+		if named[store.ID] && next.Keeping(append(kept, store)).Topology().Sites().Count() <= cell.MaxSites {
+			kept = append(kept, store)
+		}
+	}
+	return kept
 }
 
 // followRoutes lets go of the stores that are now empty. The caller holds reloads.mu, so the file stays the same.

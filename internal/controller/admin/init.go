@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,7 +37,7 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 			return nil, err
 		}
 	}
-	if err := checkStep(plan, folder, status); err != nil {
+	if err := cmp.Or(checkStep(plan, folder, status), checkStoresMayLeave(changes, status)); err != nil {
 		return nil, fmt.Errorf("%w; %w", err, ErrTooSoon)
 	}
 	return plan, nil

@@ -53,6 +53,18 @@ func checkLastMoveEnded(folder *config.Cluster, s *Status) error {
 	return nil
 }
 
+// checkStoresMayLeave refuses to drop a running store that cells still use, since a node that restarted
+// could not reach it. One that is revoked is shut out everywhere at once, and its cells fail over.
+func checkStoresMayLeave(changes config.Changes, s *Status) error {
+	for _, store := range s.Stores {
+		leaves := slices.Contains(changes.RemoveStores, store.Name) && !slices.Contains(changes.Revoke, store.Name)
+		if copies := store.Homes + store.Standbys + store.Spares; leaves && store.Alive && copies > 0 {
+			return fmt.Errorf("%s is up, and holds %d copies: run `cellgate store drain %[1]s` first, or pass --revoke %[1]s if you distrust its machine", store.Name, copies)
+		}
+	}
+	return nil
+}
+
 func checkSiteMayLeave(site string, s *Status) error {
 	for _, store := range s.Stores {
 		if copies := store.Homes + store.Standbys + store.Spares; store.Site == site && copies > 0 {

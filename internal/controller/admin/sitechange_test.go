@@ -80,3 +80,14 @@ func TestANewSiteGetsNoCellsWhileAGatewayCannotReachIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARunningStoreWithCopiesLeavesOnlyIfItIsRevoked(t *testing.T) {
+	s := &Status{Stores: []Store{{Name: "busy", Alive: true, Load: Load{Spares: 1}}, {Name: "drained", Alive: true}, {Name: "dead", Load: Load{Homes: 1}}}}
+	busy := []string{"busy"}
+	if err := checkStoresMayLeave(config.Changes{RemoveStores: busy}, s); err == nil {
+		t.Error("it may leave")
+	}
+	if err := checkStoresMayLeave(config.Changes{RemoveStores: []string{"busy", "drained", "dead"}, Revoke: busy}, s); err != nil {
+		t.Error(err)
+	}
+}
