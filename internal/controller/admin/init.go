@@ -13,8 +13,8 @@ import (
 )
 
 // PlanInit is config.NewPlan, but takes `cellgate store retire` for the word that a
-// store may go, and refuses a folder that is older than what a member runs on, or a step that comes too soon. If no member
-// answers, it is left to the nodes to refuse a file from such a folder.
+// store may go, and refuses a folder that is older than what a member runs on, or a step that comes too soon. With no status
+// to go by it refuses such steps, and leaves it to the nodes to refuse a file from an old folder.
 func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
 	plan, refusal := config.NewPlan(spec, dir, changes)
 	missing, ok := errors.AsType[*config.MissingStores](refusal)
@@ -29,6 +29,9 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 	case err != nil && ok:
 		return nil, fmt.Errorf("%w\n(no member of the controller answered to say which stores are retired)", refusal)
 	case err != nil:
+		if err := checkWithoutStatus(plan, changes, err); err != nil {
+			return nil, fmt.Errorf("%w; %w", err, ErrTooSoon)
+		}
 		return plan, nil
 	case ok:
 		changes.RemoveStores = append(changes.RemoveStores, retiredAmong(missing.Stores, status)...)
@@ -41,6 +44,20 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 		return nil, fmt.Errorf("%w; %w", err, ErrTooSoon)
 	}
 	return plan, nil
+}
+
+// checkWithoutStatus refuses a step that only the members could have shown to be safe.
+func checkWithoutStatus(plan *config.Plan, changes config.Changes, failure error) error {
+	const cannot = "the members must say whether sites or members may change now, and "
+	switch added, removed := plan.SiteChanges(); {
+	case len(added)+len(removed) == 0 && !plan.MovesMember():
+		return nil
+	case HasCode(failure, CodeUnauthorized):
+		return errors.New(cannot + "they do not take this folder's admin token: copy its " + config.FileName + " to them first")
+	case changes.Unchecked:
+		return nil
+	}
+	return fmt.Errorf(cannot+"they cannot be asked: %w\nIf none runs, every machine has had the last change, and a site that leaves holds no copy, pass --unchecked", failure)
 }
 
 func retiredAmong(stores []config.Node, status *Status) (names []string) {

@@ -29,6 +29,8 @@ type Changes struct {
 	RemoveStores []string
 	// RestoreStores names removed stores that come back, with their ids.
 	RestoreStores []string
+	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so.
+	Unchecked bool
 }
 
 // Init writes a cluster's configuration, certificates and tokens to dir. If dir

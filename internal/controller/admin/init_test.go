@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"encoding/json"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+)
+
+func refuseTokensAt(t *testing.T, address string) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusUnauthorized)
+		_ = json.NewEncoder(w).Encode(Problem{Status: http.StatusUnauthorized, Code: CodeUnauthorized})
+	}))
+	_ = server.Listener.Close()
+	server.Listener = listener
+	server.Start()
+	t.Cleanup(server.Close)
+}
+
+func TestInitRefusesAStepThatNoMemberVouchesFor(t *testing.T) {
+	for name, test := range map[string]struct {
+		edit    func(*config.Spec)
+		guarded bool
+	}{
+		"a new site":  {func(s *config.Spec) { s.Sites = append(s.Sites, config.SiteSpec{Name: "f", Stores: s.Sites[0].Stores}) }, true},
+		"a move":      {func(s *config.Spec) { s.Sites[0].Controller.Host = "127.0.0.2" }, true},
+		"a new token": {func(s *config.Spec) { s.Tokens = []config.TokenSpec{{Name: "shop", Scopes: []string{"read"}}} }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			spec := configtest.Spec(1, 1)
+			spec.PlainHTTP = true
+			cfg, _ := configtest.From(t, spec)
+			test.edit(spec)
+			expect := func(when string, unchecked, refused bool) {
+				t.Helper()
+				_, err := PlanInit(t.Context(), spec, cfg.KeyDir, config.Changes{Unchecked: unchecked})
+				if refused && !errors.Is(err, ErrTooSoon) || !refused && err != nil {
+					t.Errorf("%s: %v", when, err)
+				}
+			}
+			expect("with no member up", false, test.guarded)
+			expect("on the operator's word", true, false)
+			refuseTokensAt(t, cfg.Members()[2].HTTP)
+			expect("beside a member that lacks the token", true, test.guarded)
+		})
+	}
+}
