@@ -100,7 +100,8 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		nodes = append(nodes, n)
 	}
 	for _, n := range v.Nodes {
-		describe(admin.Node{Name: n.Name, Role: n.ID.Role(), Site: v.SiteNames[n.Site], Configured: 1}, c.health.of(n.ID, v.wall))
+		takesPart := n.ID.Role() == cell.RoleController && v.member.Hears(n.ID)
+		describe(admin.Node{Name: n.Name, Role: n.ID.Role(), Site: v.SiteNames[n.Site], Configured: 1, TakesPart: takesPart}, c.health.of(n.ID, v.wall))
 	}
 	sums, routers := c.traffic.bySite(), map[cell.NodeID]healthReport{}
 	for _, sum := range sums {

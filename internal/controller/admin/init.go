@@ -40,7 +40,11 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 			return nil, err
 		}
 	}
-	if err := cmp.Or(checkStep(plan, folder, status), checkStoresMayLeave(changes, status)); err != nil {
+	err = checkStep(plan, folder, status)
+	if changes.Unchecked && errors.Is(err, errUnheard) {
+		err = nil
+	}
+	if err := cmp.Or(err, checkStoresMayLeave(changes, status)); err != nil {
 		return nil, fmt.Errorf("%w; %w", err, ErrTooSoon)
 	}
 	return plan, nil

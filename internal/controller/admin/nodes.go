@@ -39,6 +39,8 @@ type Node struct {
 	CertificateSeconds int64 `json:"certificate_seconds"`
 	// Unreached lists the stores that are up, and to which none of the processes has a connection.
 	Unreached []string `json:"unreached,omitempty"`
+	// TakesPart marks a member that has joined the others.
+	TakesPart bool `json:"takes_part,omitempty"`
 	// Connecting says that Unreached leaves out a store, since that or the node's site has only just come back.
 	Connecting bool `json:"connecting,omitempty"`
 	// Overrides has the flags with which the process departs from its configuration.

@@ -15,15 +15,20 @@ import (
 // ErrTooSoon marks a change of sites or members for which the running cluster is not ready.
 var ErrTooSoon = errors.New("nothing was written")
 
+// errUnheard marks a refusal that rests only on members' silence, and so yields to the operator's word.
+var errUnheard = errors.New("--unchecked is your word that each member which is not heard has had it, or will never run again")
+
 // checkStep refuses a change of sites or members for which the running cluster is not ready. folder is the
 // configuration before it. Names in brackets are those of spec/founding/sites.go.
 func checkStep(plan *config.Plan, folder *config.Cluster, s *Status) error {
-	added, removed := plan.SiteChanges()
-	if plan.MovesMember() {
-		if err := checkLastMoveEnded(folder, s); err != nil {
-			return err
-		}
+	if err := checkSiteChange(plan, folder, s); err != nil || !plan.MovesMember() {
+		return err
 	}
+	return checkLastMoveEnded(folder, s)
+}
+
+func checkSiteChange(plan *config.Plan, folder *config.Cluster, s *Status) error {
+	added, removed := plan.SiteChanges()
 	if len(added)+len(removed) == 0 {
 		return nil
 	}
@@ -47,10 +52,23 @@ func checkLastMoveEnded(folder *config.Cluster, s *Status) error {
 	informed := slices.DeleteFunc(folder.Members(), func(n config.Node) bool {
 		return n.Name == folder.LastMoved || s.Rollout.Revisions[n.Name] < folder.LastMovedIn
 	})
-	if len(informed) < cell.Quorum {
-		return fmt.Errorf("members move one at a time, and fewer than three others are known to have revision %d, which moved %s: copy it to them first", folder.LastMovedIn, folder.LastMoved)
+	// Those three may be gone by now. But the new machine takes part only once three have answered it, and so have
+	// taken its list of revocations.
+	joined := slices.ContainsFunc(s.Nodes, func(n Node) bool {
+		return n.Name == folder.LastMoved && n.TakesPart && s.Rollout.Revisions[n.Name] >= folder.LastMovedIn
+	})
+	lags := slices.ContainsFunc(folder.Members(), func(n config.Node) bool {
+		revision, heard := s.Rollout.Revisions[n.Name]
+		return heard && revision < folder.LastMovedIn
+	})
+	const tooFew = "members move one at a time, and fewer than three others are known to have revision %d, which moved %s: copy it to them first"
+	switch {
+	case len(informed) >= cell.Quorum || joined:
+		return nil
+	case lags:
+		return fmt.Errorf(tooFew, folder.LastMovedIn, folder.LastMoved)
 	}
-	return nil
+	return fmt.Errorf(tooFew+". %w", folder.LastMovedIn, folder.LastMoved, errUnheard)
 }
 
 // checkStoresMayLeave refuses to drop a running store that cells still use, since a node that restarted

@@ -91,3 +91,26 @@ func TestARunningStoreWithCopiesLeavesOnlyIfItIsRevoked(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestALostSitesMembersMoveAfterAnEarlierMove(t *testing.T) {
+	dir := t.TempDir()
+	_, err1 := config.Init(specOf("abcd", "aabbd"), dir, config.Changes{})
+	folder, err2 := config.Init(specOf("abcd", "aabbc"), dir, config.Changes{})
+	move, err3 := config.NewPlan(specOf("abcd", "abbcc"), dir, config.Changes{})
+	if err := errors.Join(err1, err2, err3); err != nil {
+		t.Fatal(err)
+	}
+	revisions := map[string]uint64{"b-controller": 2, "b-controller-2": 2, folder.LastMoved: 2}
+	s := &Status{Nodes: []Node{{Name: folder.LastMoved, TakesPart: true}}, Rollout: Rollout{Revisions: revisions}}
+	if err := checkStep(move, folder, s); err != nil {
+		t.Errorf("once the last moved member has joined: %v", err)
+	}
+	revisions[folder.LastMoved] = 1
+	if err := checkStep(move, folder, s); err == nil || errors.Is(err, errUnheard) {
+		t.Errorf("while its old machine takes part: %v", err)
+	}
+	revisions[folder.LastMoved], s.Nodes[0].TakesPart = 2, false
+	if err := checkStep(move, folder, s); !errors.Is(err, errUnheard) {
+		t.Errorf("while it may never have joined: %v", err)
+	}
+}
