@@ -29,13 +29,13 @@ func TestARevisionThatWasGivenUpKeepsNoLaterOneOut(t *testing.T) {
 		x := newTheft(t)
 		n := start(t, fileIn(x.old), "a-store-1", cell.RoleStore, Options{})
 		tried := x.init(copyOf(t, x.folder), config.Changes{RotateTokens: []config.TokenKind{config.AdminToken}})
-		must(t, n.LearnRevocations(tried.RevocationList().Bytes()))
+		must(t, n.LearnRevocations(cell.Member(0), tried.RevocationList().Bytes()))
 		next := x.withdraw(config.Changes{})
 		if byFile {
 			x.put(x.folder, x.old, config.FileName)
 			must(t, n.Reload())
 		} else {
-			must(t, n.LearnRevocations(next.RevocationList().Bytes()))
+			must(t, n.LearnRevocations(cell.Member(0), next.RevocationList().Bytes()))
 		}
 		x.expectRefused("after the later revision", n)
 	}
@@ -45,7 +45,7 @@ func TestWhatAForkWithdrewStaysSoAndIsReported(t *testing.T) {
 	x := newTheft(t)
 	n, err := Start(t.Context(), fileIn(x.old), "a-store-1", cell.RoleStore, Options{Log: io.Discard})
 	must(t, err)
-	must(t, n.LearnRevocations(x.withdraw(config.Changes{}).RevocationList().Bytes()))
+	must(t, n.LearnRevocations(cell.Member(0), x.withdraw(config.Changes{}).RevocationList().Bytes()))
 	x.spec.Tokens[0].Scopes = []string{"pay", "read"}
 	x.init(x.old, config.Changes{RenewCerts: true})
 	_ = n.Reload()
@@ -65,7 +65,7 @@ func TestAForkTakesNoScopeThatItOnlyLacks(t *testing.T) {
 	x.spec.Tokens[0].Scopes = []string{"pay", "read"}
 	token := shopToken(t, x.init(x.folder, config.Changes{}))
 	n := start(t, fileIn(x.folder), "a-gateway-1", cell.RoleGateway, Options{})
-	must(t, n.LearnRevocations(fork.RevocationList().Bytes()))
+	must(t, n.LearnRevocations(cell.Member(0), fork.RevocationList().Bytes()))
 	x.expectScopes(n, token, "pay", "read")
 	must(t, n.Reload())
 }
@@ -79,7 +79,7 @@ func TestASecretThatPassesToALesserNameLosesItsRights(t *testing.T) {
 		kinds := []config.TokenKind{kind}
 		must(t, os.WriteFile(x.init(x.folder, config.Changes{RotateTokens: kinds}).TokenFile("reports"), []byte(token), 0o600))
 		x.spec.Tokens = append(x.spec.Tokens, config.TokenSpec{Name: "reports", Scopes: []string{"read"}})
-		must(t, n.LearnRevocations(x.init(x.folder, config.Changes{RetireTokens: kinds}).RevocationList().Bytes()))
+		must(t, n.LearnRevocations(cell.Member(0), x.init(x.folder, config.Changes{RetireTokens: kinds}).RevocationList().Bytes()))
 		if kind != config.AdminToken {
 			x.expectScopes(n, []byte(token), "read")
 		} else if n.Config().Accepts(kind, []byte(token)) {
@@ -99,9 +99,23 @@ func TestARevokedRouterStaysOutWhenItIsRemoved(t *testing.T) {
 	renewed, err := x.init(x.folder, config.Changes{Revoke: []string{router.Name}}).Credentials(router)
 	must(t, err)
 	x.spec.Sites[0].Routers = x.spec.Sites[0].Routers[1:]
-	must(t, n.LearnRevocations(x.init(x.folder, config.Changes{}).RevocationList().Bytes()))
+	must(t, n.LearnRevocations(cell.Member(0), x.init(x.folder, config.Changes{}).RevocationList().Bytes()))
 	if n.Credentials().Recheck(stolen.Certificate.Leaf) == nil {
 		t.Error("the revoked key is let in")
 	}
 	must(t, n.Credentials().Recheck(renewed.Certificate.Leaf)) // Gateways without the file still need it.
+}
+
+func TestAStoreOnAForkedFileHeedsWhatMostMembersHaveWithdrawn(t *testing.T) {
+	x := newTheft(t)
+	x.init(x.old, config.Changes{RotateTokens: []config.TokenKind{config.AdminToken}})
+	n := start(t, fileIn(x.old), "a-store-1", cell.RoleStore, Options{})
+	list := x.withdraw(config.Changes{}).RevocationList().Bytes()
+	for _, from := range []cell.NodeID{cell.Member(0), cell.Member(0), cell.Member(1), cell.FirstStore + 1} {
+		if n.LearnRevocations(from, list) == nil {
+			t.Fatal("it took a fork that most members may lack")
+		}
+	}
+	must(t, n.LearnRevocations(cell.Member(4), list))
+	x.expectRefused("once three members have told it", n)
 }

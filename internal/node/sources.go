@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -24,8 +25,10 @@ type sources struct {
 	// stores are those that file drops, and that still hold cells.
 	stores []config.Node
 	// lists are the newest revocation lists from files and peers. None follows another. A member
-	// or a store takes none that forks from its file. The slice is replaced, never changed.
+	// or a store takes one that forks from its file only from most members. The slice is replaced, never changed.
 	lists []*config.RevocationList
+	// told has, for each member, the lists that were news when it passed them on.
+	told [cell.Members][]*config.RevocationList
 	// ignored is why the files on disk were last refused, and failure why they are not wholly in use.
 	ignored, failure error
 	// outdated says which of the key files that go with file is missing.
@@ -46,7 +49,7 @@ func (n *Node) RevocationLists() []*config.RevocationList { return n.current.Loa
 
 // LearnRevocations takes a revocation list from a peer. If it is news, what it withdraws is
 // refused from the moment that this returns. It does not wait for a disk.
-func (n *Node) LearnRevocations(encoded []byte) error {
+func (n *Node) LearnRevocations(from cell.NodeID, encoded []byte) error {
 	if slices.ContainsFunc(n.RevocationLists(), func(l *config.RevocationList) bool { return bytes.Equal(l.Bytes(), encoded) }) {
 		return nil
 	}
@@ -63,7 +66,8 @@ func (n *Node) LearnRevocations(encoded []byte) error {
 	if err := list.Verify(n.Credentials().Trusted); err != nil {
 		return err
 	}
-	if n.Self.Role.KeepsData() && list.Forks(s.file) || len(s.lists) >= maxLists && !slices.ContainsFunc(s.lists, list.Follows) {
+	s.noteTold(from, list)
+	if n.Self.Role.KeepsData() && list.Forks(s.file) && !s.heededByMost(list) || len(s.lists) >= maxLists && !slices.ContainsFunc(s.lists, list.Follows) {
 		return fmt.Errorf("the peer's revision %d and this node's configuration have forked", list.Revision)
 	}
 	s.add(list)
@@ -74,6 +78,25 @@ func (n *Node) LearnRevocations(encoded []byte) error {
 	default:
 	}
 	return nil
+}
+
+func (s *sources) noteTold(from cell.NodeID, list *config.RevocationList) {
+	if from >= 1 && from <= cell.Members {
+		told := append(slices.DeleteFunc(s.told[from-1], list.Follows), list)
+		s.told[from-1] = told[max(len(told)-maxLists, 0):]
+	}
+}
+
+// heededByMost reports whether a quorum of members has passed on a list, or one that follows it. Then it is
+// the node's own file that has left the cluster's line, and to heed the list spreads no fork.
+func (s *sources) heededByMost(list *config.RevocationList) bool {
+	members := 0
+	for _, told := range s.told {
+		if slices.ContainsFunc(told, func(l *config.RevocationList) bool { return l.Follows(list) }) {
+			members++
+		}
+	}
+	return members >= cell.Quorum
 }
 
 // covers reports whether a list has no news.

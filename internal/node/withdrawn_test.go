@@ -119,7 +119,7 @@ func TestARestartOnAnOlderFileBringsNothingBack(t *testing.T) {
 			must(x.T, n.Reload())
 		},
 		"a peer told it": func(x *theft, n *Node, next *config.Cluster, machine string) {
-			must(x.T, n.LearnRevocations(next.RevocationList().Bytes()))
+			must(x.T, n.LearnRevocations(cell.Member(0), next.RevocationList().Bytes()))
 			eventually(x.T, "the list to be kept", func() bool {
 				text, _ := os.ReadFile(filepath.Join(n.Self.DataDir, FollowedFile))
 				return bytes.Contains(text, []byte(next.RevisionID()))
@@ -152,18 +152,18 @@ func TestOnlyTheCAsOwnRevocationsAreHeeded(t *testing.T) {
 	list := x.withdraw(config.Changes{}).RevocationList().Bytes()
 	before := n.Config()
 	for _, bad := range [][]byte{nil, list[:len(list)/2], bytes.Replace(list, []byte("b-gateway-1"), []byte("c-gateway-1"), 1)} {
-		if n.LearnRevocations(bad) == nil || n.Config() != before {
+		if n.LearnRevocations(cell.Member(0), bad) == nil || n.Config() != before {
 			t.Errorf("it took %q", bad)
 		}
 	}
-	must(t, n.LearnRevocations(list))
+	must(t, n.LearnRevocations(cell.Member(0), list))
 	x.expectRefused("once it was told", n)
 	if n.Config().Revision != 1 {
 		t.Error("the store claims a revision that it lacks")
 	}
 	x.put(x.folder, x.old, config.FileName)
 	must(t, n.Reload())
-	if n.LearnRevocations(fork.RevocationList().Bytes()) == nil {
+	if n.LearnRevocations(cell.Member(0), fork.RevocationList().Bytes()) == nil {
 		t.Error("the store took a list that forks from its file")
 	}
 }
@@ -173,12 +173,12 @@ func TestANodeThatMissedTwoNewCAsHeedsTheirRevocations(t *testing.T) {
 	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
 	x.init(x.folder, config.Changes{NewCA: true})
 	x.init(x.folder, config.Changes{NewCA: true})
-	must(t, n.LearnRevocations(x.withdraw(config.Changes{}).RevocationList().Bytes()))
+	must(t, n.LearnRevocations(cell.Member(0), x.withdraw(config.Changes{}).RevocationList().Bytes()))
 	x.expectRefused("once it was told", n)
 
 	stranger := newTheft(t)
 	stranger.init(stranger.folder, config.Changes{NewCA: true})
-	if n.LearnRevocations(stranger.withdraw(config.Changes{}).RevocationList().Bytes()) == nil {
+	if n.LearnRevocations(cell.Member(0), stranger.withdraw(config.Changes{}).RevocationList().Bytes()) == nil {
 		t.Error("it took a list that another cluster's CA has endorsed")
 	}
 }
@@ -193,7 +193,7 @@ func TestWhatVersion2WithdrewIsRefusedToo(t *testing.T) {
 		must(t, cfg.Save(fileIn(dir)))
 	}
 	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
-	must(t, n.LearnRevocations(x.init(x.folder, config.Changes{}).RevocationList().Bytes()))
+	must(t, n.LearnRevocations(cell.Member(0), x.init(x.folder, config.Changes{}).RevocationList().Bytes()))
 	x.expectRefused("once it was told", n)
 }
 
@@ -272,7 +272,7 @@ func TestAGatewayWhoseHostHasLeftIsToldToStop(t *testing.T) {
 			x.spec.Sites[0].Gateways[0] = next
 			cfg := x.init(x.folder, config.Changes{})
 			if told {
-				must(t, n.LearnRevocations(cfg.RevocationList().Bytes()))
+				must(t, n.LearnRevocations(cell.Member(0), cfg.RevocationList().Bytes()))
 			} else {
 				x.put(x.folder, x.old, config.FileName)
 				_ = n.Reload()

@@ -51,7 +51,7 @@ func (c *conn) hearRevocations(list []byte) {
 	if c.link == nil {
 		return
 	}
-	if err := c.net.node.LearnRevocations(list); err != nil {
+	if err := c.net.node.LearnRevocations(c.link.peer.id, list); err != nil {
 		c.net.stats.listIgnored(c.link.peer, err)
 	}
 }
