@@ -87,6 +87,9 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 }
 
 func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
+	if d.placement.RegionInDoubt(id) {
+		return d.placement.ExplainRegionInDoubt()
+	}
 	for _, s := range d.Stores {
 		if s.Up() && d.placement.InRegion(id, s) && !d.placement.Usable(s) {
 			return wait.For(wait.NoSecondSite, "no store at a second site is up and in use; "+s.Name+" is up, but retired",

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
@@ -79,6 +80,19 @@ func (m *Moment) LacksStores() bool {
 	}
 	return m.Topology.Predates(last)
 }
+
+// HasOldFile reports whether any store or member has a newer configuration than this one.
+func (m *Moment) HasOldFile() bool {
+	for member := range cell.AllMembers {
+		if m.revisions[member] > m.Topology.Revision {
+			return true
+		}
+	}
+	return slices.ContainsFunc(m.Stores, func(s *Store) bool { return s.revision > m.Topology.Revision })
+}
+
+// DoubtsRegions reports whether the regions may have other sites than this member knows.
+func (m *Moment) DoubtsRegions() bool { return len(m.Topology.Localities) > 0 && m.HasOldFile() }
 
 // LaterRevision lists the stores whose configuration is newer than this member's.
 func (m *Moment) LaterRevision() (stores []cell.NodeID) {

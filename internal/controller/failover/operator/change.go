@@ -119,6 +119,8 @@ func (d *draft) check() error {
 		return refuse(CodeNotNow, "the controller has no records yet")
 	case d.LacksStores() && d.Op != OpHold && d.Op != OpRelease:
 		return refuse(CodeNotNow, "the leader's cluster.yaml lacks stores that hold cells; "+wait.CopyConfiguration)
+	case d.DoubtsRegions() && slices.Contains([]Op{OpMove, OpAdd, OpDrain, OpRetire, OpRebalance}, d.Op):
+		return refuse(CodeNotNow, "the leader's cluster.yaml is not the newest, and may list a region's old sites; "+wait.CopyConfiguration)
 	case d.IfEpoch != 0 && d.record().Epoch != d.IfEpoch:
 		return refuse(CodeWrongEpoch, "cell %d is in epoch %d, not %d", *d.Cell, d.record().Epoch, d.IfEpoch)
 	}

@@ -18,6 +18,9 @@ func (d *Round) ExplainServing(r cell.Record) wait.Wait {
 	if h := d.Hold(r); h != nil {
 		return d.ExplainHold(h)
 	}
+	if d.RegionInDoubt(r.Cell) {
+		return d.ExplainRegionInDoubt()
+	}
 	at, wanted := place.Of(r), d.Target(r.Cell)
 	if s := d.outsider(r.Cell, wanted); s != nil {
 		return d.explainOutsider(r.Cell, s)

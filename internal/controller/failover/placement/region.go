@@ -14,9 +14,17 @@ import (
 // waits instead. A copy is outside them only if they have been changed since it was made. It is then moved
 // like one on a drained store, and until then it may still serve, since that places nothing.
 
-// InRegion reports whether a store is at a site that may be given a copy of a cell.
+// InRegion reports whether a store is known to be at a site that may be given a copy of a cell.
 func (d *Round) InRegion(id cell.ID, s *facts.Store) bool {
-	return d.Topology.Locality(id).Allows(s.Site)
+	if !d.Topology.Locality(id).Allows(s.Site) {
+		return false
+	}
+	return !d.RegionInDoubt(id) || d.Records[id].Names(s.ID)
+}
+
+// RegionInDoubt reports whether a cell is of a region whose sites may have changed without this member's knowing.
+func (d *Round) RegionInDoubt(id cell.ID) bool {
+	return d.doubtsRegions && d.Topology.Regions.Holding(id).Name != ""
 }
 
 // mayServe reports whether a cell's region lets a store be its next standby or spare.
@@ -30,7 +38,7 @@ func (d *Round) mayBeHome(id cell.ID, s *facts.Store) bool { return d.InRegion(i
 // outsider returns a store of a placement that is outside the cell's region, or nil.
 func (d *Round) outsider(id cell.ID, p place.Placement) *facts.Store {
 	for _, store := range p.Stores() {
-		if s := d.Store(store); s != facts.Nobody && !d.InRegion(id, s) {
+		if s := d.Store(store); s != facts.Nobody && !d.Topology.Locality(id).Allows(s.Site) {
 			return s
 		}
 	}
@@ -52,4 +60,9 @@ func (d *Round) DescribeRegion(id cell.ID) string {
 func (d *Round) explainOutsider(id cell.ID, s *facts.Store) wait.Wait {
 	return wait.For(wait.Store, s.Name+" is outside "+d.DescribeRegion(id)+", and keeps its copy until a store there can take it",
 		"if this lasts, see that each of those sites has a store that is up, added and has room")
+}
+
+// ExplainRegionInDoubt says why such a cell gets no new copy.
+func (*Round) ExplainRegionInDoubt() wait.Wait {
+	return wait.For(wait.OldConfig, "the cell gets no new copy, as a later cluster.yaml than this member's may give its region other sites", wait.CopyConfiguration)
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // A member's list of stores comes from its own configuration, which may be older than the
-// cluster's: it missed a rollout, or its machine came back from a backup. Three rules cover that.
+// cluster's: it missed a rollout, or its machine came back from a backup. Four rules cover that.
 //
 //  1. A store gets its first copy only once three members, and stores at two sites, have a
 //     configuration that lists it.
@@ -16,11 +16,13 @@ import (
 //     leaves those stores' cells and the placement alone, and yields to one that does.
 //  3. And members on a backup hear of the later configuration from the stores outside any one
 //     site. They make no leap until they have it.
+//  4. A later configuration may have taken a site from a region. A leader that has heard of one gives
+//     no region's cell a copy on another store, and yields to a member that has it.
 
-// Outdated reports whether rule 2 or 3 would keep this member from a leader's work.
+// Outdated reports whether rule 2, 3 or 4 would keep this member from a leader's work.
 func Outdated(m *facts.Moment) bool {
 	leaps := !m.State.Started() || slices.ContainsFunc(m.Records, func(r cell.Record) bool { return m.State.Unconfirmed(r.Cell) })
-	return m.LacksStores() || leaps && m.LaterRevision() != nil
+	return m.LacksStores() || m.DoubtsRegions() || leaps && m.LaterRevision() != nil
 }
 
 // RolledOut is rule 1. The stores that count are those which an older configuration lists too.

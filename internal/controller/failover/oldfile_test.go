@@ -1,0 +1,110 @@
+package failover_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// revise gives every member, and every store that runs, the next configuration. It returns the one before.
+func (c *cluster) revise(edit func(*cell.Topology)) *cell.Topology {
+	old, next := c.topology, *c.topology
+	next.Revision, next.Nodes, next.SiteNames = old.Revision+1, slices.Clone(old.Nodes), slices.Clone(old.SiteNames)
+	edit(&next)
+	c.topology = &next
+	for _, b := range c.coordinators {
+		b.SetTopology(c.now, c.topology)
+	}
+	for _, s := range c.stores {
+		if !s.down {
+			s.revision, s.wholeDue = next.Revision, true
+		}
+	}
+	return old
+}
+
+func (c *cluster) unlist(s *puppet) *cell.Topology {
+	return c.revise(func(t *cell.Topology) {
+		t.Nodes = slices.DeleteFunc(t.Nodes, func(n cell.Node) bool { return n == s.Node })
+		t.LastRemoved = max(t.LastRemoved, s.ID)
+	})
+}
+
+func (c *cluster) try(req failover.Request) error {
+	change, err := c.coordinators[c.leader].Change(c.now, c.wall(), c.state, req)
+	if err != nil {
+		return err
+	}
+	return c.apply(change.Command)
+}
+
+func (c *cluster) operate(op failover.Op, s *puppet) {
+	c.tb.Helper()
+	if err := c.try(failover.Request{Op: op, Store: s.Name}); err != nil {
+		c.tb.Fatalf("%s %s: %v", op, s.Name, err)
+	}
+}
+
+func (c *cluster) anyRecord(such func(cell.Record) bool) bool {
+	return slices.ContainsFunc(c.state.Records(), such)
+}
+
+// runUntilNo runs the cluster until there is no such record.
+func (c *cluster) runUntilNo(what string, such func(cell.Record) bool) {
+	c.tb.Helper()
+	for end := c.now + 2*time.Minute; c.anyRecord(such); c.run(100 * time.Millisecond) {
+		if c.now > end {
+			r := c.state.Records()[slices.IndexFunc(c.state.Records(), such)]
+			c.tb.Fatalf("cell %d is still %s: %+v", r.Cell, what, c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, r.Cell).Wait)
+		}
+	}
+}
+
+func notServing(r cell.Record) bool { return r.State != cell.Serving }
+
+func (s *puppet) isIn(r cell.Record) bool { return r.Names(s.ID) }
+
+func TestALeaderOnAnOldFileCopiesNoRegionToASiteThatItHasLeft(t *testing.T) {
+	t.Parallel()
+	c := newClusterAt(t, "abcd", 1)
+	const cells = 8
+	confine := func(third string) *cell.Topology {
+		var l cell.Locality
+		l.Home.Add(site("a"))
+		for _, name := range []string{"a", "b", third} {
+			l.Sites.Add(site(name))
+		}
+		return c.revise(func(t *cell.Topology) {
+			t.Regions, t.Localities = cell.Regions{{Name: "eu", Cells: cells}, {First: cells, Cells: cell.Count - cells}}, map[string]cell.Locality{"eu": l}
+		})
+	}
+	atC := func(r cell.Record) bool { return r.Cell < cells && c.stores[2].isIn(r) }
+	confine("c")
+	c.runUntilNo("not serving", notServing)
+	old := confine("d")
+	c.runUntilNo("at c", atC)
+
+	leader := c.coordinators[c.leader]
+	leader.SetTopology(c.now, old)
+	if !leader.Outdated(c.state) {
+		t.Error("the leader would not yield")
+	}
+	if _, refused := errors.AsType[*failover.Refusal](c.try(failover.Request{Op: failover.OpRebalance})); !refused {
+		t.Error("it places cells for an operator")
+	}
+	for _, s := range []*puppet{c.stores[0], c.stores[3]} {
+		c.run(3 * time.Second)
+		s.down = true
+		c.run(2 * time.Second)
+		if c.anyRecord(atC) {
+			t.Fatal("the region is back at c")
+		}
+		if r := c.state.Record(0); s == c.stores[0] && (!r.State.Active() || r.Home.Store == s.ID) {
+			t.Errorf("the cell has not failed over to the copies that it has: %+v", r)
+		}
+	}
+}
