@@ -108,3 +108,23 @@ func TestALeaderOnAnOldFileCopiesNoRegionToASiteThatItHasLeft(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatMissedAStoresRestorationDoesNotTakeItForDead(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.runUntilNo("not serving", notServing)
+	restored := c.stores[4]
+	listed := c.unlist(restored)
+	without := c.revise(func(t *cell.Topology) { t.Nodes, t.LastRemoved = listed.Nodes, 0 })
+	c.run(time.Second)
+
+	leader, before := c.coordinators[c.leader], slices.Clone(c.state.Records())
+	leader.SetTopology(c.now, without)
+	if !leader.Outdated(c.state) {
+		t.Error("the leader would not yield")
+	}
+	c.run(2 * time.Second)
+	if !slices.Equal(c.state.Records(), before) {
+		t.Error("cells have left a sound store")
+	}
+}

@@ -133,7 +133,7 @@ func (t *Topology) Node(id NodeID) (Node, bool) {
 	return t.Nodes[i], true
 }
 
-// Predates reports whether a store joined the cluster after this list was made. Stores' ids only rise.
+// Predates reports whether a store first joined the cluster after this list was made. New stores' ids only rise.
 func (t *Topology) Predates(store NodeID) bool {
 	return store > max(t.LastRemoved, t.Nodes[len(t.Nodes)-1].ID)
 }

@@ -66,9 +66,15 @@ func (m *Moment) AbsentStores() []cell.NodeID {
 	return ids
 }
 
+// lacks reports whether a store is missing from this member's configuration because that is too old. One
+// that it has as removed may have been restored in a later one.
+func (m *Moment) lacks(store cell.NodeID) bool {
+	return m.Topology.Predates(store) || store != 0 && store <= m.Topology.LastRemoved && m.Store(store) == Nobody && m.HasOldFile()
+}
+
 // Unlisted reports whether a record's pair or plan has a store that this member has not heard of.
 func (m *Moment) Unlisted(r *cell.Record) bool {
-	return m.Topology.Predates(max(r.Home.Store, r.Standby.Store, r.Plan.Home.Store, r.Plan.Standby.Store))
+	return m.lacks(r.Home.Store) || m.lacks(r.Standby.Store) || m.lacks(r.Plan.Home.Store) || m.lacks(r.Plan.Standby.Store)
 }
 
 // LacksStores reports whether the state names any such store.
@@ -78,7 +84,8 @@ func (m *Moment) LacksStores() bool {
 		r := &m.Records[id]
 		last = max(last, r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Home.Store, r.Plan.Standby.Store)
 	}
-	return m.Topology.Predates(last)
+	return m.Topology.Predates(last) ||
+		m.HasOldFile() && slices.ContainsFunc(m.Records, func(r cell.Record) bool { return m.Unlisted(&r) || m.lacks(r.Spare) })
 }
 
 // HasOldFile reports whether any store or member has a newer configuration than this one.

@@ -55,7 +55,7 @@ func (d *draft) add() error {
 		switch {
 		case !s.Up():
 			return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.Health)
-		case !d.State.Added(s.ID):
+		case !d.State.Added(s.ID) || d.State.Mode(s.ID) == meta.ModeRetired: // It may have been removed and restored since.
 			return d.needRollout()
 		}
 		return nil
