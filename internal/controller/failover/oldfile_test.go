@@ -128,3 +128,32 @@ func TestALeaderThatMissedAStoresRestorationDoesNotTakeItForDead(t *testing.T) {
 		t.Error("cells have left a sound store")
 	}
 }
+
+// list starts a new store, and rolls out a configuration that has it.
+func (c *cluster) list(name string) *puppet {
+	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: name, Site: site(name[:1])}, load: usualLoad, speed: 1}
+	c.restart(s)
+	c.stores = append(c.stores, s)
+	c.revise(func(t *cell.Topology) { t.Nodes, t.SiteNames[s.Site] = append(t.Nodes, s.Node), name[:1] })
+	c.run(time.Second)
+	return s
+}
+
+func TestANewSiteInheritsNothingWithItsName(t *testing.T) {
+	t.Parallel()
+	for _, add := range []failover.Request{{Op: failover.OpAdd, Site: "f"}, {Op: failover.OpAdd, Store: "f2"}} {
+		c := newClusterAt(t, "abcdef", 1)
+		c.runUntilNo("not serving", notServing)
+		err := errors.Join(c.try(failover.Request{Op: failover.OpEvacuate, Site: "f"}),
+			c.try(failover.Request{Op: failover.OpHold, Site: "f", Reason: "leaving", For: time.Hour}))
+		c.stores[5].down = true
+		c.unlist(c.stores[5])
+		c.list("f2")
+		if err := errors.Join(err, c.try(add)); err != nil {
+			t.Fatal(err)
+		}
+		if holds := c.state.Holds(c.wall()); c.state.Evacuated(site("f")) || len(holds) > 0 {
+			t.Errorf("after %+v the site is still evacuated, or has the holds %v", add, holds)
+		}
+	}
+}

@@ -61,6 +61,9 @@ func (d *draft) add() error {
 		return nil
 	})
 	if err == nil {
+		if added != nil {
+			d.beginIfNew(d.store(added[0]).Site)
+		}
 		d.derive(func(p *place.Planner) { p.Fill(added...) })
 	}
 	return err
@@ -133,9 +136,25 @@ func (d *draft) mayRetire(s *facts.Store) error {
 // forgetRemovedSites ends the evacuations and holds of sites that have left, which no command could name.
 func (d *draft) forgetRemovedSites() {
 	for id, name := range d.Topology.SiteNames {
-		if site := cell.Site(id); name == "" {
-			d.next.Evacuated.Set(site, false)
-			d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h meta.Hold) bool { return h.Equal(meta.Scope{Site: &site}) })
+		if name == "" && !d.HasOldFile() {
+			d.forgetSite(cell.Site(id))
 		}
 	}
+}
+
+// beginIfNew does so for a site that gets its first store. It may have the name, and so the id, of one that has left.
+func (d *draft) beginIfNew(site cell.Site) {
+	if d.Topology.LastRemoved == 0 || slices.ContainsFunc(d.Stores, func(s *facts.Store) bool { return s.Site == site && d.State.Added(s.ID) }) {
+		return
+	}
+	holds := len(d.next.Holds)
+	d.forgetSite(site)
+	if d.State.Evacuated(site) || len(d.next.Holds) < holds {
+		d.warn("site %s is new, so the evacuation or hold under its name ends", d.Topology.SiteName(site))
+	}
+}
+
+func (d *draft) forgetSite(site cell.Site) {
+	d.next.Evacuated.Set(site, false)
+	d.next.Holds = slices.DeleteFunc(d.next.Holds, func(h meta.Hold) bool { return h.Equal(meta.Scope{Site: &site}) })
 }
