@@ -66,6 +66,19 @@ func TestAMembersOldMachineIsInNoSecondQuorum(t *testing.T) {
 	}
 }
 
+func TestNoLeapMissesANewStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules growthRules
+		sound bool
+	}{
+		"every rule":                      {growthRules{true, 2}, true},
+		"the new store speaks for itself": {growthRules{false, 2}, false},
+		"one site is enough":              {growthRules{true, 1}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, growth{}, test.rules.steps, growth.sound, test.sound) })
+	}
+}
+
 func TestEachLeapPassesEveryEarlierOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules leapRules

@@ -92,6 +92,9 @@ func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
 	}
 	for _, s := range d.Stores {
 		if s.Up() && d.placement.InRegion(id, s) && !d.placement.Usable(s) {
+			if d.State.Mode(s.ID) != ModeRetired {
+				return d.explainNewStore(s)
+			}
 			return wait.For(wait.NoSecondSite, "no store at a second site is up and in use; "+s.Name+" is up, but retired",
 				"bring up a store at another site, or run `cellgate store add "+s.Name+"`")
 		}
@@ -101,6 +104,23 @@ func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
 			"bring up a store at another of those sites, or give the region another with `cellgate init`")
 	}
 	return wait.For(wait.NoSecondSite, "no store at a second site is up", "bring up a store at another site")
+}
+
+// explainNewStore says what rules.RolledOut lacks.
+func (d *round) explainNewStore(s *facts.Store) wait.Wait {
+	detail := "no store at a second site is up and in use; " + s.Name + " is new, and waits "
+	lags := slices.ContainsFunc(d.Stores, func(s *facts.Store) bool { return s.Up() && s.Revision() < d.Topology.Revision })
+	if lags || 1+d.PeersUpToDate() < cell.Quorum {
+		return wait.For(wait.NoSecondSite, detail+"for the cluster.yaml that lists it to reach the others", "copy the newest cluster.yaml to every machine")
+	}
+	gone := "NAME"
+	for _, old := range d.Stores {
+		if old.Site == s.Site && !old.Up() && !d.State.Excused(old.ID) {
+			gone = old.Name
+		}
+	}
+	return wait.For(wait.NoSecondSite, detail+"while stores at two sites could come back without knowing of it",
+		"bring back a store at another site, or if all of a site's older stores are gone for good, retire each, as with `cellgate store retire "+gone+"`")
 }
 
 // explainSealedPair says why two restarted members that have both reported give no log source.

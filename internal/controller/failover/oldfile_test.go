@@ -3,11 +3,13 @@ package failover_test
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // revise gives every member, and every store that runs, the next configuration. It returns the one before.
@@ -155,5 +157,64 @@ func TestANewSiteInheritsNothingWithItsName(t *testing.T) {
 		if holds := c.state.Holds(c.wall()); c.state.Evacuated(site("f")) || len(holds) > 0 {
 			t.Errorf("after %+v the site is still evacuated, or has the holds %v", add, holds)
 		}
+	}
+}
+
+func TestANewStoreReopensCellsThatHaveOneSiteLeft(t *testing.T) {
+	t.Parallel()
+	c := newClusterAt(t, "abc", 1)
+	c.elect(site("a"))
+	for _, lost := range []*puppet{c.stores[2], c.stores[1]} {
+		c.runUntilNo("not serving", notServing)
+		lost.down = true
+		c.run(2 * time.Second)
+	}
+	fresh := c.list("b2")
+	if c.anyRecord(fresh.isIn) {
+		t.Fatal("the store is used while the two that never heard of it may return")
+	}
+	w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait
+	if !strings.Contains(w.Remedy, "`cellgate store retire b1`") {
+		t.Errorf("the cell waits with %+v", w)
+	}
+	c.operate(failover.OpRetire, c.stores[1])
+	c.run(3 * time.Second)
+	if c.anyRecord(func(r cell.Record) bool { return !r.State.Active() }) {
+		t.Error("some cells are still closed")
+	}
+	c.operate(failover.OpAdd, fresh)
+}
+
+func TestMembersRecoverOnBackupsFromBeforeStoresWereExchanged(t *testing.T) {
+	long.Test(t)
+	for name, removed := range map[string]bool{"the old ones are removed": true, "they are still listed": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+			c.runUntilNo("not serving", notServing)
+			backup, old := c.state.Snapshot(), c.stores[:2]
+			for _, s := range old {
+				c.operate(failover.OpAdd, c.list(s.Name[:1]+"2"))
+				s.down = true
+				c.run(2 * time.Second)
+				c.operate(failover.OpRetire, s)
+				c.runUntilNo("on "+s.Name, func(r cell.Record) bool { return s.isIn(r) || notServing(r) })
+				c.run(3 * time.Second)
+				if removed {
+					c.unlist(s)
+				}
+			}
+			c.restartController(backup)
+			c.run(10 * time.Second)
+			if !removed {
+				c.operate(failover.OpRetire, old[0])
+				c.operate(failover.OpRetire, old[1])
+				c.run(time.Second)
+			}
+			if err := c.try(failover.Request{Op: failover.OpRecover}); err != nil {
+				t.Fatal(err)
+			}
+			c.runUntilNo("closed", func(r cell.Record) bool { return !r.State.Active() })
+		})
 	}
 }

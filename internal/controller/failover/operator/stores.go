@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -55,7 +56,7 @@ func (d *draft) add() error {
 		switch {
 		case !s.Up():
 			return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.Health)
-		case !d.State.Added(s.ID) || d.State.Mode(s.ID) == meta.ModeRetired: // It may have been removed and restored since.
+		case !rules.Admitted(d.Moment, s.ID) || d.State.Mode(s.ID) == meta.ModeRetired: // It may have been removed and restored since.
 			return d.needRollout()
 		}
 		return nil
@@ -111,7 +112,22 @@ func (d *draft) retire() error {
 		return err
 	}
 	d.derive(nil)
-	return d.needTwoSites()
+	if err := d.needTwoSites(); err != nil && !d.givesWayToNewStores() {
+		return err
+	}
+	return nil
+}
+
+// givesWayToNewStores reports whether a change takes away no store that is up, and two sites have one if those
+// count that are not added yet. To add them, or to recover, may have to wait for just this retirement.
+func (d *draft) givesWayToNewStores() bool {
+	var sites cell.SiteSet
+	for _, s := range d.Stores {
+		if s.Up() && d.next.Mode(s.ID) == meta.ModeActive {
+			sites.Add(s.Site)
+		}
+	}
+	return sites.Count() >= 2 && !d.takesAwayFrom(d.Topology.Sites())
 }
 
 func (d *draft) mayRetire(s *facts.Store) error {

@@ -272,7 +272,7 @@ func lot(id cell.ID, store cell.NodeID) uint64 {
 
 // Usable reports whether a store may be given a copy, or be put in a pair by choice.
 func (d *Round) Usable(s *facts.Store) bool {
-	return s.Up() && d.State.Mode(s.ID) != meta.ModeRetired && (d.State.Added(s.ID) || rules.RolledOut(d.Moment))
+	return s.Up() && d.State.Mode(s.ID) != meta.ModeRetired && (d.State.Added(s.ID) || d.mayUseUnasked(s.ID))
 }
 
 // welcome reports whether a store's operators, and the room on its disk, let it be in a pair.

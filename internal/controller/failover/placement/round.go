@@ -78,6 +78,7 @@ type Round struct {
 	// These are worked out when first needed.
 	promised map[cell.NodeID]uint64
 	trailing map[cell.NodeID]bool
+	admitted map[cell.NodeID]bool
 }
 
 // memory lets a Round embed the Memory without handing it out.
@@ -157,4 +158,16 @@ func (d *Round) UpFirst(p place.Placement) place.Placement {
 		return place.From([...]cell.NodeID{p.Home, p.Spare, p.Standby})
 	}
 	return p
+}
+
+// mayUseUnasked reports whether a store that no operator has added may be given a copy in need.
+func (d *Round) mayUseUnasked(store cell.NodeID) bool {
+	if d.admitted == nil {
+		d.admitted = make(map[cell.NodeID]bool)
+		rolledOut := rules.RolledOut(d.Moment)
+		for _, s := range d.Stores {
+			d.admitted[s.ID] = rolledOut || rules.Admitted(d.Moment, s.ID)
+		}
+	}
+	return d.admitted[store]
 }

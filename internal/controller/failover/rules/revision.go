@@ -11,7 +11,8 @@ import (
 // cluster's: it missed a rollout, or its machine came back from a backup. Four rules cover that.
 //
 //  1. A store gets its first copy only once three members, and stores at two sites, have a
-//     configuration that lists it.
+//     configuration that lists it. One of the two may be a site whose older stores are all gone for good:
+//     members on an older configuration miss that site, and so must hear the other.
 //  2. So any quorum has a member that lists every store in the state. A leader that does not
 //     leaves those stores' cells and the placement alone, and yields to one that does.
 //  3. And members on a backup hear of the later configuration from the stores outside any one
@@ -25,15 +26,38 @@ func Outdated(m *facts.Moment) bool {
 	return m.LacksStores() || m.DoubtsRegions() || leaps && m.LaterRevision() != nil
 }
 
-// RolledOut is rule 1. The stores that count are those which an older configuration lists too.
-func RolledOut(m *facts.Moment) bool {
-	var current, lagging cell.SiteSet
-	for _, s := range m.Stores {
-		if s.Revision() < m.Topology.Revision && s.Up() {
-			lagging.Add(s.Site)
-		} else if s.Revision() >= m.Topology.Revision && m.State.Added(s.ID) {
-			current.Add(s.Site)
+// Admitted reports whether a store has passed rule 1. A record that names it shows that as well as
+// the settings do, which lack it if they are a backup's, or if a failover took it unasked.
+func Admitted(m *facts.Moment, store cell.NodeID) bool {
+	if m.State.Added(store) {
+		return true
+	}
+	for id := range m.Records {
+		if r := &m.Records[id]; r.Names(store) || m.News(r.Cell).Record.Names(store) {
+			return true
 		}
 	}
-	return 1+m.PeersUpToDate() >= cell.Quorum && (current&^lagging).Count() >= 2
+	return false
+}
+
+// RolledOut is rule 1. The stores that count are those which an older configuration lists too.
+// The name in brackets is that of spec/founding/newstore.go.
+func RolledOut(m *facts.Moment) bool {
+	var current, lagging, retired, standing cell.SiteSet
+	for _, s := range m.Stores {
+		switch hasFile := s.Revision() >= m.Topology.Revision; {
+		case !hasFile && s.Up():
+			lagging.Add(s.Site)
+		case hasFile && Admitted(m, s.ID):
+			current.Add(s.Site)
+		case hasFile: // [newStoreIsNoWitness]
+		case m.State.Excused(s.ID) && m.State.Added(s.ID):
+			retired.Add(s.Site)
+		default:
+			standing.Add(s.Site)
+		}
+	}
+	current &^= lagging
+	silent := retired &^ standing &^ lagging
+	return 1+m.PeersUpToDate() >= cell.Quorum && current != 0 && (current|silent).Count() >= 2
 }
