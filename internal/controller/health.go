@@ -82,13 +82,15 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		if !r.at.IsZero() {
 			n.AgeMillis = (v.wall.Sub(r.at) + statusLife).Milliseconds()
 		}
-		for _, store := range r.Unreached {
-			switch {
-			case v.down(store):
-			case c.returns.explain(v.now, n.Site, store):
+		for _, peer := range r.Unreached {
+			switch isMember := peer.Role() == cell.RoleController; {
+			case isMember && peer <= cell.Members && v.member.Hears(peer):
+				n.UnreachedMembers = append(n.UnreachedMembers, v.node(peer))
+			case isMember || v.down(peer):
+			case c.returns.explain(v.now, n.Site, peer):
 				n.Connecting = true
 			default:
-				n.Unreached = append(n.Unreached, v.node(store))
+				n.Unreached = append(n.Unreached, v.node(peer))
 			}
 		}
 		for _, build := range r.Builds {

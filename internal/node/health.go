@@ -29,9 +29,13 @@ func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 	if !n.Self.Role.KeepsData() && len(n.Config().Layout(n.Self).SiteRouters) > 0 {
 		return h // It dials no store. The site's routers say which they miss.
 	}
-	for _, store := range n.Config().Topology().Stores() {
-		if store.ID != n.Self.ID && !connected(store.ID) && len(h.Unreached) < msg.MaxUnreached {
-			h.Unreached = append(h.Unreached, store.ID)
+	peers := n.Config().Topology().Stores()
+	if n.Self.Role == cell.RoleController {
+		peers = n.Config().Topology().Nodes
+	}
+	for _, peer := range peers {
+		if peer.ID != n.Self.ID && !connected(peer.ID) && len(h.Unreached) < msg.MaxUnreached {
+			h.Unreached = append(h.Unreached, peer.ID)
 		}
 	}
 	return h

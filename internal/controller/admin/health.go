@@ -33,6 +33,7 @@ var Rules = []Rule{
 	{"store_down", Risk, storesDown},
 	{"link_cut", Risk, linksCut},
 	{"member_down", Risk, sites("short of a controller member: it is down or still starting, which takes answers from three other members", func(s Site) bool { return !s.MemberAlive })},
+	{"member_unreached", Risk, membersUnreached},
 	{"router_down", Risk, routersDown},
 	{"runs_twice", Risk, nodes("two processes run under one name", func(n Node) bool { return n.Twice })},
 	{"store_unreached", Risk, storesUnreached},

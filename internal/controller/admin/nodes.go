@@ -39,8 +39,9 @@ type Node struct {
 	CertificateSeconds int64 `json:"certificate_seconds"`
 	// Unreached lists the stores that are up, and to which none of the processes has a connection.
 	Unreached []string `json:"unreached,omitempty"`
-	// TakesPart marks a member that has joined the others.
-	TakesPart bool `json:"takes_part,omitempty"`
+	// TakesPart marks a member that has joined the others, and UnreachedMembers lists such members to which this one has no connection.
+	TakesPart        bool     `json:"takes_part,omitempty"`
+	UnreachedMembers []string `json:"unreached_members,omitempty"`
 	// Connecting says that Unreached leaves out a store, since that or the node's site has only just come back.
 	Connecting bool `json:"connecting,omitempty"`
 	// Overrides has the flags with which the process departs from its configuration.
@@ -165,4 +166,21 @@ func storesUnreached(s *Status) string {
 		return detail + "; it was started with " + worst.Overrides
 	}
 	return detail + "; check its address, the firewalls, and that all have the same cluster.yaml"
+}
+
+// membersUnreached needs the word of both ends, since one's report may be from before the other's restart.
+func membersUnreached(s *Status) string {
+	var cuts []string
+	members := slices.DeleteFunc(slices.Clone(s.Nodes), func(n Node) bool { return n.UnreachedMembers == nil })
+	for i, a := range members {
+		for _, b := range members[i+1:] {
+			if slices.Contains(a.UnreachedMembers, b.Name) && slices.Contains(b.UnreachedMembers, a.Name) {
+				cuts = append(cuts, a.Name+" to "+b.Name)
+			}
+		}
+	}
+	if cuts == nil {
+		return ""
+	}
+	return "a member must reach three others to start again, and there is no connection from " + some(cuts) + "; check the firewalls"
 }

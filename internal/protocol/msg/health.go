@@ -26,6 +26,7 @@ type Health struct {
 	// Started is in Unix nanoseconds, and tells two processes of one name apart.
 	Started int64
 	// Unreached lists the stores to which none of the processes has a connection.
+	// A member lists such members too, which one of the last release passes over.
 	// It is empty for those that send through routers.
 	Unreached []cell.NodeID
 	// Overrides has the flags with which the process departs from its configuration.

@@ -1,7 +1,9 @@
 package rollout
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
 // This is the runbook's remedy. The lost site is only frozen, so its old member comes back beside its successor.
@@ -89,4 +92,37 @@ func (c *cluster) awaitFindings(present []string, absent ...string) {
 		}
 		return nil
 	})
+}
+
+// Each of two followers is given a file with a wrong port for the other, which stands in for a firewall.
+func TestMembersThatDoNotReachEachOtherAreNotSafeToRestart(t *testing.T) {
+	c := newCluster(t)
+	c.addSites(2, 2, 1)
+	c.rollOut(config.Changes{})
+	var followers []config.Node
+	c.awaitStatus("a sound cluster", func(s *admin.Status) error {
+		followers = slices.DeleteFunc(c.cfg.Members(), func(n config.Node) bool { return n.Name == s.Leader })[2:]
+		return s.SafeToRestart()
+	})
+	for i, n := range followers {
+		other, path := followers[1-i], filepath.Join(c.dir, n.Host(), config.FileName)
+		text, err := os.ReadFile(path)
+		c.must(err)
+		c.must(atomicfile.Write(path, bytes.Replace(text, []byte(other.Address), []byte(other.Host()+":6999"), 1), 0o600))
+		c.restart(n.Name)
+	}
+	c.awaitFindings([]string{"member_unreached"}, "member_down")
+	time.Sleep(3 * time.Second)
+	c.awaitFindings([]string{"member_unreached"}, "member_down")
+}
+
+// addSites takes the number of each site's members. Each gets a store and a gateway.
+func (c *cluster) addSites(members ...int) {
+	for i, count := range members {
+		site := config.SiteSpec{Name: string(rune('a' + i)), Stores: []config.Host{c.newHost()}, Gateways: []config.Host{c.newHost()}}
+		for range count {
+			site.Controllers = append(site.Controllers, c.newHost())
+		}
+		c.spec.Sites = append(c.spec.Sites, site)
+	}
 }
