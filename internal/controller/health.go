@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -47,7 +48,9 @@ func (h *healthReports) hear(from cell.NodeID, m *msg.Health) {
 		}
 		r.earlier = append([]int64{r.Started}, r.earlier[:min(len(r.earlier), maxEarlier-1)]...)
 	}
+	traces := cmp.Or(m.Traces, r.Traces)
 	r.Health, r.at = *m, time.Now()
+	r.Traces = traces
 	h.byID[from] = r
 }
 
@@ -58,6 +61,13 @@ func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
 		return r
 	}
 	return healthReport{}
+}
+
+// traces returns the last that a store has reported, however long ago.
+func (h *healthReports) traces(store cell.NodeID) *cell.Set {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.byID[store].Traces
 }
 
 // sendHealth tells every member, this one too.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -24,4 +25,26 @@ func (v view) regions() []admin.Region {
 		regions = append(regions, region)
 	}
 	return regions
+}
+
+// describeRemains adds the stores outside each region whose disks have its rows, or may have.
+func (c *controller) describeRemains(v view, regions []admin.Region) {
+	for i := range regions {
+		region := &regions[i]
+		for _, n := range v.Stores() {
+			down := v.down(n.ID)
+			// In its first revision a region has never had other sites.
+			if v.Revision <= 1 || v.Locality(region.First).Allows(n.Site) || down && v.member.State().Mode(n.ID) == failover.ModeRetired {
+				continue
+			}
+			traces := c.health.traces(n.ID)
+			remains := traces == nil && (down || c.health.of(n.ID, v.wall).Processes == 0)
+			for j := 0; traces != nil && j < region.Cells; j++ {
+				remains = remains || traces.Has(region.First+cell.ID(j))
+			}
+			if remains {
+				region.Remains = append(region.Remains, n.Name)
+			}
+		}
+	}
 }

@@ -34,6 +34,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Gateways.Expected = s.ExpectedGateways()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
+			c.describeRemains(v, s.Regions)
 			own := c.node.Incarnation().ID
 			s.Incarnation = admin.Incarnation{Founded: own.Founded(), None: own == incarnation.None, Upgrading: own == incarnation.Unstamped, Spent: c.member.Spent()}
 			s.Incarnation.Earlier, s.Incarnation.Later = c.node.Outsiders()

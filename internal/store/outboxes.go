@@ -49,6 +49,7 @@ func (s *store) tellHealth(m msg.Message) {
 	}
 	slices.SortFunc(stalls, func(a, b msg.Stall) int { return cmp.Compare(b.For, a.For) })
 	m.(*msg.Health).Stalls = stalls[:min(len(stalls), msg.MaxStalls)]
+	m.(*msg.Health).Traces = s.engine.Traces()
 	s.controlPlane.tell(m)
 }
 

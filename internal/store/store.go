@@ -127,7 +127,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.pump = s.net.Pump(poller, s.pacer.announced)
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
-		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed,
+		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(),
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
 	})
 	if err != nil {
@@ -142,6 +142,14 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.auditor.Close()
 	s.backfill.Close()
 	return errors.Join(err, s.engine.Close())
+}
+
+// banned returns storage.Options.Banned. A cluster without regions can never gain any.
+func (s *store) banned() func(cell.ID) bool {
+	if len(s.node.Config().Regions) == 0 {
+		return nil
+	}
+	return func(id cell.ID) bool { return !s.node.Config().Topology().Locality(id).Allows(s.node.Self.Site) }
 }
 
 // serve is the store's life between the opening of its data folder and the closing.

@@ -17,6 +17,8 @@ type Region struct {
 	// is not at one of Sites, as after a change of those.
 	AtHome  int `json:"at_home"`
 	Outside int `json:"outside"`
+	// Remains names the stores at other sites whose disks still have any of its rows, or have not said.
+	Remains []string `json:"remains,omitempty"`
 }
 
 func outsideRegion(s *Status) string {
@@ -24,6 +26,8 @@ func outsideRegion(s *Status) string {
 	for _, r := range s.Regions {
 		if r.Outside > 0 {
 			details = append(details, fmt.Sprintf("%d cells of region %s still have a copy at a site that it no longer lists", r.Outside, r.Name))
+		} else if r.Remains != nil {
+			details = append(details, fmt.Sprintf("rows of region %s may remain on %s: a store erases them within a minute of running, but for what it has set aside", r.Name, some(r.Remains)))
 		}
 	}
 	return strings.Join(details, "; ")

@@ -35,6 +35,8 @@ type Health struct {
 	Builds    []Build
 	// Stalls has a store's longest, up to MaxStalls.
 	Stalls []Stall
+	// Traces has the cells of which a store's folder may have any rows. Only a store of a cluster with regions says.
+	Traces *cell.Set
 }
 
 // MaxStalls bounds a Health's list of them.
@@ -103,4 +105,5 @@ func codeHealth(c *codec.Coder, h *Health) {
 		codec.Uint(c, &s.To)
 		codec.Int(c, &s.For)
 	})
+	codec.Optional(c, &h.Traces, cell.CodeSet)
 }

@@ -52,7 +52,7 @@ func (e *Engine) collectOnce() error {
 		}
 	}
 	defer e.log.Submit() // What it has moved or carried over.
-	return errors.Join(e.shorten(), e.log.Prepare())
+	return errors.Join(e.eraseTraces(), e.shorten(), e.log.Prepare())
 }
 
 // flushIfOld bounds what a copy has applied and not flushed, however little the store

@@ -40,6 +40,8 @@ type Copy struct {
 	// recordIn and logIn are the segments of the latest op that set the record,
 	// and that changed the log. Zero is none.
 	recordIn, logIn uint32
+	// hasLogged says that the log has had entries of the copy since takeTraces.
+	hasLogged bool
 	// rewrites counts the ops that did more to the log than extend it.
 	rewrites uint64
 	// bad is the chunk that a read has failed on, until it is read or dropped.
@@ -86,6 +88,7 @@ func (c *Copy) queueLocked(o *op) (wal.Addr, replica.Ticket) {
 
 // replay gives an op effect in memory, both when it is written and in recovery.
 func (c *Copy) replay(o *op, at wal.Addr) {
+	c.hasLogged = c.hasLogged || len(o.entries) > 0
 	switch o.kind {
 	case opRecord:
 		c.record, c.recordIn = o.record, at.Segment

@@ -15,6 +15,7 @@
 //	doubts-007         crc32[4] version[1] key: what was disputed, until its table has passed an audit
 //	verified/007       what verify has read, in JSON, and its SHA-256
 //	scrub              cell[1] table[8]: the scrubber's place
+//	traces             crc32[4] cell.Set: the cells whose entries the log's files may hold
 //	probe              written and read back, after a read has failed
 //	lost/007-9.aside   in JSON, the writes that the forced plan of epoch 9 gave up
 //
@@ -73,6 +74,8 @@ type Options struct {
 	Damaged func(cell.ID, error)
 	// Mended tells of a fault of the disk that has cost no copy.
 	Mended func(error)
+	// Banned, if set, reports whether a cell's region forbids this site. Once such a copy is erased, so is every trace of it.
+	Banned func(cell.ID) bool
 	// BadSectors says that Open has failed to read for some time. If the disk reads back what it writes,
 	// Open then goes on without what it cannot read.
 	BadSectors bool
@@ -134,6 +137,7 @@ type Engine struct {
 	statesSynced bool
 	// logWasDamaged says that Open found it so.
 	logWasDamaged bool
+	traces        traces
 }
 
 // Open opens or creates the data in dir, which the caller has locked. Damage is
@@ -160,6 +164,7 @@ func Open(dir string, opts Options) (*Engine, error) {
 		return nil, fmt.Errorf("recover from damage in %s: %w", dir, errors.Join(err, e.log.Close()))
 	}
 	e.checkRoom()
+	e.loadTraces()
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(context.Background())
 	e.collector.Go(func() { e.collectLog(ctx) })

@@ -20,7 +20,7 @@ var errRewritten = errors.New("the log has lost entries since the move began")
 // moveAll writes some copies' entries again at the end of the log, so that a cell
 // that cannot trim does not keep every other cell's old entries on the disk.
 func (e *Engine) moveAll(copies []*Copy) error {
-	if _, written, _ := e.log.Stats(); len(copies) == 0 || written < e.moveAt && e.log.Fault() == nil {
+	if _, written, _ := e.log.Stats(); len(copies) == 0 || written < e.moveAt && e.log.Fault() == nil && e.traces.purgeEnd == 0 {
 		return nil
 	}
 	var bytes uint64

@@ -89,3 +89,9 @@ func (s *State) remove() error {
 	f := s.folder
 	return errors.Join(f.FS.RemoveAll(f.path(s.name, keptSuffix)), f.FS.RemoveAll(s.path()))
 }
+
+// Forget removes, in the background, what is kept of a cell only to save copying.
+func (f *Folder) Forget(id cell.ID) {
+	f.dropKept(f.kept[id].Load())
+	f.dropPartial(id)
+}

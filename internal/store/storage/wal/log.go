@@ -92,6 +92,8 @@ type Log struct {
 	// sync there has no metadata to commit.
 	spares      chan string
 	preparation preparation
+	// purged is the last segment that Purge has named.
+	purged uint32
 	// wake holds at most one signal for the writer.
 	wake   chan struct{}
 	writer sync.WaitGroup

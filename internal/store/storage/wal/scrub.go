@@ -88,9 +88,7 @@ func (l *Log) condemn(number uint32, fault error) {
 	}
 	l.mu.segments[number-oldest].fault = fault
 	if number == l.tailLocked().number {
-		l.rollLocked()
-		l.touchLocked()
-		l.submitLocked()
+		l.endSegmentLocked()
 	}
 }
 

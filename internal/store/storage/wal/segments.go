@@ -44,7 +44,7 @@ func (l *Log) rename(from, to string) error {
 }
 
 // Due returns the newest segment that should go, along with all before it,
-// because it is damaged, or they are older than age or keep the log above maxBytes. Zero is none.
+// because it is damaged or purged, or they are older than age or keep the log above maxBytes. Zero is none.
 func (l *Log) Due(age time.Duration, maxBytes int64) uint32 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -52,7 +52,7 @@ func (l *Log) Due(age time.Duration, maxBytes int64) uint32 {
 	for i := len(l.mu.segments) - 1; i >= 0; i-- {
 		s := l.mu.segments[i]
 		held += int64(s.size)
-		if !s.closed.IsZero() && (s.fault != nil || held > maxBytes || time.Since(s.closed) >= age) {
+		if !s.closed.IsZero() && (s.fault != nil || s.number <= l.purged || held > maxBytes || time.Since(s.closed) >= age) {
 			return s.number
 		}
 	}
@@ -101,6 +101,33 @@ func (l *Log) Drop(number uint32) error {
 	return nil
 }
 
+// Purge makes every segment so far Due, and returns the last. Files are used again, so any may hold bytes of
+// earlier ones. None does once that segment has been dropped. Purge is for the goroutine that calls Due and Drop.
+func (l *Log) Purge() (last uint32, err error) {
+	for range len(l.spares) {
+		select {
+		case spare := <-l.spares:
+			err = errors.Join(err, l.FS.Remove(spare))
+		default: // The writer has taken it.
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.mu.stopped {
+		return 0, ErrStopped
+	}
+	l.purged = l.tailLocked().number
+	l.endSegmentLocked()
+	return l.purged, err
+}
+
+// endSegmentLocked closes the last segment on the disk, though no record follows.
+func (l *Log) endSegmentLocked() {
+	l.rollLocked()
+	l.touchLocked()
+	l.submitLocked()
+}
+
 // recycle takes one segment out of the log durably, so a crash leaves no gap.
 func (l *Log) recycle(s *segment) error {
 	s.readers.Wait()
@@ -110,6 +137,9 @@ func (l *Log) recycle(s *segment) error {
 	spare := s.path + spareSuffix
 	if err := errors.Join(s.file.Close(), l.rename(s.path, spare)); err != nil {
 		return err
+	}
+	if s.number <= l.purged {
+		return l.FS.Remove(spare)
 	}
 	select {
 	case l.spares <- spare:
