@@ -20,10 +20,10 @@ func (d *round) explain(r cell.Record) wait.Wait {
 		return wait.For(wait.MemberBehind, fmt.Sprintf("a store knows epoch %d, and this member only %d so far", d.News(r.Cell).Epoch, r.Epoch), "")
 	case d.Behind(r):
 		return wait.For(wait.RecordsLost, fmt.Sprintf("a store knows epoch %d, and this member only %d", d.News(r.Cell).Epoch, r.Epoch),
-			"if this lasts, the controller has lost its disks: run `cellgate recover`")
+			"if this lasts, the controller has lost its disks: "+d.recoverAdvice())
 	case d.Rivalled(r):
 		return wait.For(wait.RecordsLost, fmt.Sprintf("a store holds a record of epoch %d that this member lacks", d.Held(r.Cell).Epoch),
-			"the members are on backups: run `cellgate recover`")
+			"the members are on backups: "+d.recoverAdvice())
 	case d.State.Unconfirmed(r.Cell):
 		return d.explainUnconfirmed(r)
 	case d.Unlisted(&r):
@@ -39,6 +39,18 @@ func (d *round) explain(r cell.Record) wait.Wait {
 		return wait.For(wait.StandbyCopying, "taking writes; serving once "+d.Names(r.Standby.Store)+" has a complete copy", "")
 	}
 	return d.placement.ExplainServing(r)
+}
+
+// recoverAdvice gives the step that a recovery would be refused without, or else the command.
+func (d *round) recoverAdvice() string {
+	const then = ", and then recover"
+	if d.LaterRevision() != nil {
+		return wait.CopyConfiguration + then
+	}
+	if down := d.leap.AwaitedAndDown(); len(down) > 0 {
+		return "start " + d.Names(down...) + ", or run `cellgate store retire NAME` for each that is gone for good" + then
+	}
+	return "run `cellgate recover`"
 }
 
 func (d *round) explainIsolated(r cell.Record) wait.Wait {

@@ -1,12 +1,9 @@
 package operator
 
 import (
-	"slices"
-
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // recoverRecords rebuilds lost records from the highest that the stores hold. A
@@ -37,8 +34,7 @@ func (d *draft) recoverRecords() error {
 
 // needEveryStore refuses a recovery that is not needed, or that a store's records may be missing from.
 func (d *draft) needEveryStore() error {
-	awaited := d.leap.AwaitedStores()
-	down := slices.DeleteFunc(slices.Clone(awaited), func(id cell.NodeID) bool { return d.store(id).Up() })
+	awaited, down := d.leap.AwaitedStores(), d.leap.AwaitedAndDown()
 	switch later := d.LaterRevision(); {
 	case d.CellsBehind() == 0:
 		return refuse(CodeNotNow, "nothing to recover: no store knows a later record than the controller")

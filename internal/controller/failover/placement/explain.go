@@ -66,7 +66,7 @@ func (d *Round) ExplainServing(r cell.Record) wait.Wait {
 			return d.explainObstacle("belongs on", unfitFor(health.Absent, s))
 		}
 		if limit := d.State.Settings().Limit(d.Store(id).Node); planned && id != 0 && (limit == place.NoCopies || role < 2 && limit == place.SparesOnly) {
-			return wait.For(wait.Blocked, "no other store can take over from "+d.Names(id)+", which is drained, retired or evacuated", remedyBlocked)
+			return d.explainUnwelcome(id)
 		}
 	}
 	return d.explainObstacle("", obstacle{})
@@ -83,7 +83,7 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 		}
 		return wait.For(wait.Store, lead+" "+d.Names(s.ID)+", "+clause, remedy)
 	case unwelcome:
-		return wait.For(wait.Blocked, "no other store can take over from "+s.Name+", which is drained, retired or evacuated", remedyBlocked)
+		return d.explainUnwelcome(s.ID)
 	case outsideRegion:
 		return wait.For(wait.Store, lead+" "+s.Name+", which is outside the cell's region", "")
 	case linkDown:
@@ -107,6 +107,15 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 	return wait.For(wait.Turn, "cells move a few at a time", "")
 }
 
+// explainUnwelcome says why a cell stays on a store that is not to have it.
+func (d *Round) explainUnwelcome(id cell.NodeID) wait.Wait {
+	detail := "no other store can take over from " + d.Names(id)
+	if s := d.Store(id); s.Up() && !d.State.Added(id) && d.State.Mode(id) == meta.ModeActive {
+		return wait.For(wait.Blocked, detail+", which a failover took before it was added", "run `cellgate store add "+s.Name+"`")
+	}
+	return wait.For(wait.Blocked, detail+", which is drained, retired or evacuated", remedyBlocked)
+}
+
 const remedyBlocked = "add a store or disk space at another site, restore an evacuated site, or run `cellgate stop`"
 
 // absenceAdvice says what to do about a store that is not up. It offers to retire only
@@ -124,6 +133,8 @@ func (d *Round) absenceAdvice(s *facts.Store) string {
 		return ""
 	case needing > 0:
 		return fmt.Sprintf("bring back %s with its data folder, which %d cells may need", s.Name, needing)
+	case d.State.Mode(s.ID) == meta.ModeRetired:
+		return "add a store at a third site, to take the place of " + s.Name + ", which is retired"
 	case s.Health != facts.HealthDead:
 		return "bring back " + s.Name
 	}

@@ -45,6 +45,11 @@ func (l *Leap) AwaitedStores() []cell.NodeID {
 	return ids
 }
 
+// AwaitedAndDown lists those of AwaitedStores that are not up.
+func (l *Leap) AwaitedAndDown() []cell.NodeID {
+	return slices.DeleteFunc(l.AwaitedStores(), func(id cell.NodeID) bool { return l.Store(id).Up() })
+}
+
 // needsRecover reports whether only an operator's recovery may leap a cell: a store
 // holds a successor or a rival of its record, or its failovers are held.
 func (l *Leap) needsRecover(r cell.Record) bool {
