@@ -17,6 +17,8 @@
 
 States that were set aside, and `lost/`, are reported and not deleted: they may be all that shows what a force lost.
 
+The tester's script now passes. Its variant with the store down waits for the finding to end before it starts the store, and so now waits in vain. The last test below has that case, in which the erasure takes about 30 s.
+
 **Cost.** Only with regions: a listing of two folders four times a second, and one purge for each change, or at the upgrade. A copy that is away just then needs a difference in place of the log.
 
 **Tests.** `TestABannedCellLeavesNoByteOnceItIsNoLongerReported`, the one beside it, and `TestOutsideRegionStandsUntilTheSiteThatLeftHasNoRow`.
