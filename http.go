@@ -89,7 +89,8 @@ type Command struct {
 	Cost uint32
 	// Items is the most that the result may list. Gateways ask for few long lists at once.
 	Items int
-	// Urgent keeps it from being shed in an overload. It is for rare commands that end a doubt, such as a cancel.
+	// Urgent keeps gateways from shedding it in an overload, though a full queue still refuses it.
+	// It is for rare commands that end a doubt, such as a cancel.
 	Urgent bool
 	// Scope, if set, is one that a named token needs as well as one of the endpoint's, or it gets 403.
 	// A token can be given only a scope that some endpoint lists.

@@ -59,7 +59,8 @@ func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
 
 // Write is a POST with an Idempotency-Key, whose body is the struct In. Its first answer,
 // a decline included, is kept for ever and given to every later request with that id and key.
-// That holds under any later version of the application, whatever becomes of In. An answer that
+// That holds under any later version of the application, whatever becomes of In, but for the
+// keys that release ee73f9b recorded: see "New versions" in docs/applications.md. An answer that
 // asks for a retry, with the status 408, 425, 429 or from 500, is not kept.
 func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error)) Op {
 	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))

@@ -5,7 +5,8 @@ info:
   description: |
     Served by every gateway. api.md explains retries, epochs and limits.
     Account ids and keys are percent-encoded in paths, and paths are not normalised.
-    A parameter, field or precondition that an operation does not list is refused with 400.
+    A parameter, field or precondition that an operation does not list is refused with 400, and a method that a path does not list with 405.
+    Even a probe needs a token to send a large body. Lengths are in bytes of UTF-8.
     After 429, any 5xx (a load balancer's 502 too) or a broken connection, send the same request with the same key.
 security:
   - wallet: []
@@ -81,6 +82,8 @@ paths:
             Cellgate-Cell: {$ref: "#/components/headers/Cell"}
             Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
             Cellgate-Site: {$ref: "#/components/headers/Site"}
+            Cellgate-Region: {$ref: "#/components/headers/Region"}
+            Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
           content:
             application/json:
               schema:
@@ -634,7 +637,7 @@ components:
     Wait:
       name: Cellgate-Wait
       in: header
-      description: Answer only once the transfer has settled, or the request's time is up. It is no part of what the key stands for.
+      description: Answer only once the transfer has settled, the request's time is up, or the cell cannot keep the wait. It is no part of what the key stands for.
       schema: {type: string, enum: [settled]}
     Epoch:
       name: Cellgate-Epoch
@@ -650,6 +653,8 @@ components:
     Cell: {required: true, description: The account's cell., schema: {type: integer, minimum: 0, maximum: 255}}
     ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
     Site: {required: true, description: That store's site. Empty if the gateway's configuration is too old to list it., schema: {type: string}}
+    Region: {description: "The account's region, if the cluster has regions.", schema: {type: string}}
+    GatewaySite: {description: The gateway's own site. Every answer has it., schema: {type: string}}
     Ready: {description: This gateway is cut off or full or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}
     Transfer: {description: "Answers Cellgate-Wait. After pending, repeat the request.", schema: {type: string, enum: [pending, completed, returned]}}
     Replayed: {description: The result was recorded under the key earlier., schema: {type: string, enum: ["true"]}}
@@ -660,6 +665,8 @@ components:
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
         Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
         Cellgate-Site: {$ref: "#/components/headers/Site"}
+        Cellgate-Region: {$ref: "#/components/headers/Region"}
+        Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
         Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}
       content:
         application/json:
@@ -670,6 +677,8 @@ components:
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
         Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
         Cellgate-Site: {$ref: "#/components/headers/Site"}
+        Cellgate-Region: {$ref: "#/components/headers/Region"}
+        Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
         Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}
         Cellgate-Transfer: {$ref: "#/components/headers/Transfer"}
       content:
@@ -754,11 +763,13 @@ components:
       headers:
         Retry-After: {required: true, description: Seconds., schema: {type: integer}}
         Cellgate-Ready: {$ref: "#/components/headers/Ready"}
+        Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
       content: *problem
     OutcomeUnknown:
       description: outcome_unknown. Send the request again with the same key, or cancel the key.
       headers:
         Cellgate-Ready: {$ref: "#/components/headers/Ready"}
+        Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
       content: *problem
   schemas:
     Name: {type: string, minLength: 1, maxLength: 128, description: 1 to 128 bytes of UTF-8 with no control character.}

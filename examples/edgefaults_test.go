@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // edgeCertificate returns a setting that has the example serve TLS.
@@ -98,6 +100,22 @@ func TestHAProxyServesARequestThatCrossesAReload(t *testing.T) {
 	must(old, old.Process.Signal(syscall.SIGUSR1)) // As its successor does.
 	time.Sleep(500 * time.Millisecond)
 	if err := pay("ann"); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestHAProxyAwaitsTheLongestHoldThatACallerMayAskFor(t *testing.T) {
+	long.Processes(t)
+	t.Parallel()
+	address, _ := startEdge(t, emptyMap(t), standIn(t, http.StatusOK, func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "held") {
+			time.Sleep(time.Minute)
+		}
+	}))
+	conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", address))
+	pay := newPayer(t, conn, false)
+	_ = conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	if err := pay("held"); err != nil {
 		t.Error(err)
 	}
 }

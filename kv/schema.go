@@ -11,7 +11,7 @@ var ErrMissing = errors.New("a row that another one points at is missing")
 // Schema says how an application uses its tables. A table is all the keys with one first byte, and each field
 // lists such bytes. The tables that it does not list are the hot state, which a cell's home keeps in memory.
 //
-// A later version of an application may list more tables, or fewer.
+// A later version of an application may list more tables, or fewer. One that has rows by then is not kept in segments.
 type Schema struct {
 	// AppendOnly tables have rows that are never changed or deleted, so they may grow without
 	// limit. A call that tries either fails, as with ErrMachine. To tell, a Put looks its key up, unless the call has.

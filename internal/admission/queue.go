@@ -11,7 +11,7 @@ import (
 const (
 	// SweepGap is how often the waits of queued requests are looked over.
 	SweepGap = 25 * time.Millisecond
-	// bandTurn is how long the band takes to go round, and so about the longest that one key is refused.
+	// bandTurn is how long the band takes to go round, in which each key is let in once. A wide band lets it in so briefly that its retries may miss that.
 	bandTurn = 25600 * time.Millisecond
 	// answerTime is how long before its timeout a request is refused, so that the refusal still finds its caller.
 	answerTime = 100 * time.Millisecond

@@ -106,7 +106,7 @@ func cellMoveCommand() *cobra.Command {
 		Long: `Move a cell's home, its standby or both.
 
 The new store first catches up as a spare. The cell then passes through the states
-of a failover, while gateways hold its requests. It stays there until a rebalance.`,
+of a failover, while gateways hold its requests. It stays there until a rebalance or a drain.`,
 		Example: `  cellgate cell move 17 --home c --dir lab
   cellgate cell move 17 --home c-store-2 --standby d --if-epoch 5 --dry-run --dir lab`,
 		Args: cobra.ExactArgs(1),

@@ -61,9 +61,9 @@ func stopCommand() *cobra.Command {
 		Long: `End a move, evacuation, drain, rebalance or force midway.
 
 Cells then belong where they are, or where a switch under way is taking them, and
-nothing moves for balance until "cellgate rebalance". A cell that a fault has moved
-still goes back. To pause that, or any work, use "cellgate hold" instead. A cell whose
-force is ended stays closed.`,
+nothing moves for balance until "cellgate rebalance" or a "store" command.
+A cell that a fault has moved still goes back. To pause that, or any work, use
+"cellgate hold" instead. A cell whose force is ended stays closed.`,
 		Example: `  cellgate stop --dir lab
   cellgate stop --cell 17 --dir lab`,
 	}, newChange(failover.OpStop))
