@@ -83,4 +83,4 @@ Those just accepted now count too. Four more such surges all served over 2,000 a
 
 - **Past the edge a host still ignores SYNs, and callers find out by hanging up.** A 429 costs the tunnel as many packets as an answer, so refusing frees nothing by itself. A few with `Cellgate-Ready: false` could send callers elsewhere, but need a trigger that never fires on a host that would have coped.
   The count of dropped SYNs may be one: runs that failed under 100 mostly dropped under 70, and collapses thousands. It was not built. `/readyz?room` already fails there.
-- A full plain gateway keeps patient newcomers out for as long as it is full, though it could serve them in time.
+- Patient newcomers whom it could serve in time are [now let in](bugs/full-gateway-ignores-callers.md).

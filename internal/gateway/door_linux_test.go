@@ -13,11 +13,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// joinFullGateway has 300 patient callers dial a gateway that 1,000 others keep full. With all let in, a request would wait 0.3 s.
+// joinFullGateway has 300 patient callers dial a gateway that 1,000 others keep full.
 // It counts the newcomers who got no answer within the default time-out, and the answers that told a caller to go elsewhere.
-func joinFullGateway(t *testing.T) (unanswered, sentAway int64) {
-	const regulars, newcomers, cost = 1000, 300, 200 * time.Microsecond
-	r := newRigFor(t, slowly(cost), Options{}, nil)
+func joinFullGateway(t *testing.T, cost time.Duration) (unanswered, sentAway int64) {
+	const regulars, newcomers = 1000, 300
+	r := newRigFor(t, steadily(cost), Options{}, nil)
 	request := "GET /v1/accounts/ada HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + r.wallet + "\r\n\r\n"
 	var (
 		busy, joining  sync.WaitGroup
@@ -39,7 +39,7 @@ func joinFullGateway(t *testing.T) (unanswered, sentAway int64) {
 					return
 				}
 				resp.Body.Close()
-				if resp.Header.Get(headerReady) == "false" {
+				if resp.Header.Get(headerReady) == "false" || resp.Close {
 					warned.Add(1)
 				}
 				if resp.Close {
@@ -69,22 +69,21 @@ func joinFullGateway(t *testing.T) (unanswered, sentAway int64) {
 	return failed.Load(), warned.Load()
 }
 
+// With all let in, a request waits 0.3 s.
 func TestAFullGatewayLetsInPatientCallersWhomItCouldServeInTime(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `new callers got no answer`) {
-		return
-	}
-	if unanswered, _ := joinFullGateway(t); unanswered > 0 {
+	if unanswered, _ := joinFullGateway(t, 200*time.Microsecond); unanswered > 0 {
 		t.Errorf("%d new callers got no answer", unanswered)
 	}
 }
 
-func TestAGatewayThatIgnoresNewCallersSendsSomeOfItsOwnElsewhere(t *testing.T) {
+// Those who are in already wait 4 s. journal/bugs/full-gateway-ignores-callers.md says what has been tried.
+func TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `no caller was told`) {
+	if knownbug.Shows(t, `it ignored \d+ callers, and told [1-9]`) {
 		return
 	}
-	if unanswered, sentAway := joinFullGateway(t); unanswered > 0 && sentAway == 0 {
-		t.Errorf("it ignored %d, and no caller was told that it is full", unanswered)
+	if unanswered, sentAway := joinFullGateway(t, 4*time.Millisecond); unanswered > 0 || sentAway == 0 {
+		t.Errorf("it ignored %d callers, and told %d that it is full", unanswered, sentAway)
 	}
 }

@@ -81,6 +81,7 @@ type gateway struct {
 	large, multiplexed atomic.Int64
 	// fullUntil is the time.Duration until which it counts as full.
 	fullUntil atomic.Int64
+	haste     *haste
 	// thinned counts the connections that it has closed for being full.
 	thinned atomic.Uint64
 	// draining is set once the gateway has been told to stop.
@@ -92,7 +93,7 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 		o.MaxConns = eventloop.MostConns()
 	}
 	o.Idle, o.Slow = cmp.Or(o.Idle, DefaultIdle), cmp.Or(o.Slow, DefaultSlow)
-	g := &gateway{environment: env, app: app, api: newAPI(app), options: o}
+	g := &gateway{haste: newHaste(), environment: env, app: app, api: newAPI(app), options: o}
 	g.shards, g.meters = shard.NewSet[*dispatcher](env.links), newMeters(env.metrics)
 	g.requests = newRequestLog(g.meters)
 	return g

@@ -51,6 +51,9 @@ func (c *conn) shed(waited time.Duration) (refused bool) {
 	}
 	g := c.gateway
 	g.fullUntil.Store(int64(g.shards.Now() + fullFor))
+	if c.request.Timeout < defaultTimeout {
+		g.noteGaveUp()
+	}
 	// The effect shows only after another such wait, so closing the whole excess would overshoot.
 	if !c.last && rand.N(2*waited) < excess {
 		c.last = true

@@ -38,6 +38,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		Prefetch:     func(h eventloop.Handler) { prefetch.Value(h.(*conn)) },
 		Start:        g.startDriver,
 		HostFull:     g.hostFull,
+		Leeway:       g.leeway,
 	})
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)

@@ -17,6 +17,9 @@ const (
 // also given up whatever it sent behind that request, so the connection takes no more.
 func (c *conn) deserted() bool {
 	gone := c.Conn.Gone()
+	if gone && c.driver.Loop.Behind() {
+		c.gateway.noteGaveUp()
+	}
 	c.last, c.heldUp = c.last || gone, 0
 	return gone
 }

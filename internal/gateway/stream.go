@@ -72,6 +72,9 @@ func (s *stream) deserted() bool { return s.gone.Load() || s.request.Write && s.
 func (s *stream) Reset(http2.ErrCode) {
 	s.gone.Store(true)
 	s.conn.hungUp = s.conn.now
+	if driverOf(s.conn.socket).Loop.Behind() {
+		s.conn.gateway.noteGaveUp()
+	}
 	s.finish(nil)
 }
 

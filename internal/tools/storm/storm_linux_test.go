@@ -75,6 +75,15 @@ func newFullRouter(b *testing.B) *rig {
 	return r
 }
 
+// fullGateway has one gateway on the slow core. With a host of one, it speaks HTTPS.
+func fullGateway(host int) func(*testing.B) *rig {
+	return func(b *testing.B) *rig {
+		r := newRig(b, shape{workload: load.Reference, host: host, slow: func(n lab.Node) bool { return n.Name == "gateway-a1" }, busyLoops: 14})
+		r.callFrom("a")
+		return r
+	}
+}
+
 var (
 	routed       = shape{workload: load.Transfers, routers: true, slow: isStore, busyLoops: 3}
 	referenceMix = shape{workload: load.Reference, slow: isStore, busyLoops: 7}
@@ -95,6 +104,10 @@ var rows = []struct {
 	{"routers", on(routed), surge(second), served},
 	{"reference-mix", on(referenceMix), surge(second), served},
 	{"full-router", newFullRouter, surge(second), served},
+	{"patient-full-gateway", fullGateway(0), surge(6 * second), served},
+	{"hurried-full-gateway", fullGateway(0), surge(second / 2), hurried},
+	{"patient-https-gateway", fullGateway(1), surge(6 * second), served},
+	{"hurried-https-gateway", fullGateway(1), surge(second / 2), hurried},
 	{"full-host", newFullHost, surge(second), served},
 	{"hurried-full-host", newFullHost, surge(second / 2), hurried},
 	{"cut-at-75", on(transfers), storm{usual: 0.75, peak: 0.75, hangUp: second, cut: "e"}, aim{0.9, 3 * second, true}},

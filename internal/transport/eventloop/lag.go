@@ -67,6 +67,11 @@ func (g *lag) beginTurn(now time.Duration, events int, waited, hostFull bool) {
 	}
 }
 
+// timeFor is how long a slow loop would take over so many events.
+func (g *lag) timeFor(events int) time.Duration {
+	return time.Duration(float64(g.gap) * float64(events) / max(g.events, 1))
+}
+
 // lacksClients reports whether a slow loop's turns are small, as among many processes on a host. Much of their cost is
 // then fixed, and more clients would make each cheaper. The sooner those come, the more they bring.
 func (g *lag) lacksClients() bool { return !g.hostFull && g.gap < longTurn && g.events < ampleTurn }

@@ -71,13 +71,24 @@ type door struct {
 func (s *Server) tend(events []poll.Event) (backlog bool) {
 	s.fitLoops()
 	s.served, s.accepted = s.served+len(events)*s.Loops(), 0
-	if s.shut && (s.allowance() > 0 || s.now()-s.acceptedAt >= freshFor) || slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener }) {
+	if s.acceptsAfter(events) {
 		s.acceptedAt = s.now()
 		s.acceptSome()
 	}
 	backlog = s.greetSome()
 	s.fitDoor()
 	return backlog || s.narrow()
+}
+
+// acceptsAfter reports whether a turn is to look for new clients.
+func (s *Server) acceptsAfter(events []poll.Event) bool {
+	switch {
+	case s.shut && (s.allowance() > 0 || s.now()-s.acceptedAt >= freshFor):
+		return true
+	case len(events) >= poll.MaxEvents && s.listener >= 0 && !s.rationed():
+		return true // The listener's event would wait behind those of all the connections.
+	}
+	return slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener })
 }
 
 // acceptSome outlasts a shortage of files or memory: the next turn tries again.
@@ -107,9 +118,14 @@ func (s *Server) acceptSome() {
 	}
 }
 
-// rationed reports whether more clients would only lengthen the wait of those who are in. One slow loop among
+// rationed reports whether more clients would only make those who are in give up. One slow loop among
 // several shows no more than an uneven deal.
-func (s *Server) rationed() bool { return s.first.lag.slow() && (s.Loops() == 1 || s.Behind()) }
+func (s *Server) rationed() bool {
+	if !s.first.lag.slow() || s.Loops() > 1 && !s.Behind() {
+		return false
+	}
+	return s.first.lag.hostFull || s.cfg.Leeway == nil || s.first.lag.timeFor(s.Conns()/s.Loops()) >= s.cfg.Leeway()
+}
 
 // allowance is how many clients the present turn may let in.
 func (s *Server) allowance() int {

@@ -76,6 +76,8 @@ type Config struct {
 	// HostFull, if set, reports whether other processes that serve the same clients are short
 	// of processor time. It is asked in each turn of the first loop while new clients are coming.
 	HostFull func() bool
+	// Leeway, if set, returns how long the clients will wait for their turns. New ones are not rationed while all fit in that.
+	Leeway func() time.Duration
 }
 
 // MostConns is the highest MaxConns that the limit on open files allows, up to 65,536.
