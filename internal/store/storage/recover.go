@@ -112,6 +112,7 @@ func (e *Engine) openStates() error {
 		Dir:         dir,
 		Log:         e.opts.Log,
 		Slowdown:    e.opts.Slowdown,
+		LogOverrun:  e.LogOverrun,
 		MemoryBytes: e.opts.MemoryBytes,
 		AccessHints: e.opts.AccessHints,
 		Schema:      e.opts.Schema,

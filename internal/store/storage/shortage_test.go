@@ -51,9 +51,6 @@ func TestAFullDiskDoesNotEndTheStore(t *testing.T) {
 }
 
 func TestEveryCopyIsFlushedUnderPressure(t *testing.T) {
-	if knownbug.Shows(t, `none was of cell 1`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var flushes atomic.Int64
 		e := open(t, Options{Slowdown: func() time.Duration { return 8 }, FS: beforeFlush(func() error {
@@ -71,6 +68,28 @@ func TestEveryCopyIsFlushedUnderPressure(t *testing.T) {
 		}
 		if _, saved := e.Copy(1); saved.Applied.Position == 0 {
 			t.Errorf("of %d flushes in ten minutes, none was of cell 1", flushes.Load())
+		}
+	})
+}
+
+func TestNoFlushWaitsWhileTheLogIsOverItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cells = 20
+		e := open(t, Options{Slowdown: func() time.Duration { return 8 }, FS: beforeFlush(func() error {
+			time.Sleep(200 * time.Millisecond)
+			return nil
+		})})
+		defer e.Close()
+		for at := cell.Position(1); !e.LogOverrun(); at++ {
+			e.copies[cells].Append(at, []cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("key"), make([]byte, 1<<20))}})
+		}
+		for id := range cell.ID(cells) {
+			write(t, e, id, 1)
+			e.copies[id].state().FlushSoon()
+		}
+		time.Sleep(5 * time.Second)
+		if n := e.Stats().Flushes; n < cells {
+			t.Errorf("%d of %d copies were flushed", n, cells)
 		}
 	})
 }

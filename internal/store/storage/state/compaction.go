@@ -26,8 +26,7 @@ const (
 // One that takes no changes would otherwise keep the tables that it was started or installed with.
 func (s *State) compactIfOverdue() {
 	if levels := s.listLevels(); !s.writable.Load() && len(levels) > 0 && len(levels[flushLevel]) >= compactAt {
-		s.wanted.Store(true)
-		s.folder.wakeFlusher()
+		s.wantFlush()
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	// When a segment of the log falls due, every copy may ask for a flush at once.
 	// A flusher rests after each of those, but for no longer than maxFlushRest, or maxBusyRest while callers wait.
 	maxFlushRest, maxBusyRest = 250 * time.Millisecond, 10 * time.Second
+	// maxFlushWait is how long those rests may hold back any one flush.
+	maxFlushWait = time.Minute
 	// Apply waits, a backlogWait at a time, while the buffers hold backlogFactor
 	// times their budget. Only a disk that cannot keep up causes that.
 	backlogFactor = 2
@@ -42,6 +44,11 @@ func (f *Folder) flushable() bool {
 		}
 	}
 	return false
+}
+
+func (s *State) wantFlush() {
+	s.wantedAt.CompareAndSwap(nil, new(time.Now()))
+	s.folder.wakeFlusher()
 }
 
 func (f *Folder) wakeFlusher() { signal(f.wake) }
@@ -87,10 +94,11 @@ func (f *Folder) flushRest(took time.Duration) time.Duration {
 }
 
 // nextToFlush prefers the largest buffer, which frees the most memory for the
-// least rewriting of the tables beneath it.
+// least rewriting of the tables beneath it. While memory is not short, flushes go in the order in which they were asked for.
 func (f *Folder) nextToFlush() (_ *State, urgent bool) {
 	var largest, wanted *State
 	var most int64
+	var since time.Time
 	for id := range f.current {
 		s := f.current[id].Load()
 		if s.claimed.Load() || !s.Sound() {
@@ -99,14 +107,14 @@ func (f *Folder) nextToFlush() (_ *State, urgent bool) {
 		if size := s.buffered.Load(); size > most {
 			largest, most = s, size
 		}
-		if s.wanted.Load() {
-			wanted = s
+		if at := s.wantedAt.Load(); at != nil && (wanted == nil || at.Before(since)) {
+			wanted, since = s, *at
 		}
 	}
 	if most >= maxBufferBytes || most > 0 && f.buffered.Load() > f.budget {
 		return largest, true
 	}
-	return wanted, false
+	return wanted, wanted != nil && (time.Since(since) >= maxFlushWait || f.LogOverrun != nil && f.LogOverrun())
 }
 
 // Flush flushes every buffer, and waits for that.
@@ -224,6 +232,6 @@ func (s *State) freeze() (*buffer, *header, error) {
 	s.mu.frozenAt.countSealed(s.mu.segments.Layout)
 	s.cutRank = 0
 	s.buffered.Store(0)
-	s.wanted.Store(false)
+	s.wantedAt.Store(nil)
 	return s.mu.frozen, s.mu.frozenAt, nil
 }

@@ -47,6 +47,8 @@ type Config struct {
 	Schema kv.Schema
 	// Slowdown, if set, multiplies the rests of audits, and of flushes that can wait, and the time that merges take.
 	Slowdown func() time.Duration
+	// LogOverrun, if set, reports whether the log has outgrown its limit. No flush can wait then.
+	LogOverrun func() bool
 	// FanIn is the fewest segments that are merged into one. Zero is the default.
 	FanIn int
 	// Migrating is called before any state of version 1 is rewritten. Closing Interrupt ends that work early.

@@ -77,8 +77,9 @@ type State struct {
 	place files.ID
 	// users counts the work in the background that needs db to stay open.
 	users sync.WaitGroup
-	// wanted asks for a flush whatever the size; claimed says that a flusher has it.
-	wanted, claimed atomic.Bool
+	// wantedAt is since when a flush has been asked for, whatever the size. claimed says that a flusher has it.
+	wantedAt atomic.Pointer[time.Time]
+	claimed  atomic.Bool
 	// writable says that db is open for writing, and that nothing else has its files open.
 	writable       atomic.Bool
 	lastUnreadable atomic.Pointer[error]
@@ -182,8 +183,7 @@ func (s *State) FlushSoon() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.mu.active != nil || s.mu.frozen != nil {
-		s.wanted.Store(true)
-		s.folder.wakeFlusher()
+		s.wantFlush()
 	}
 }
 
