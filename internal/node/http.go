@@ -21,8 +21,8 @@ const (
 	readTimeout    = 10 * time.Second
 	writeTimeout   = 20 * time.Second
 	idleTimeout    = 2 * time.Minute
-	// A server takes at most one in fileShare of the files that the process may open.
-	fileShare = 8
+	// FileShare bounds a server to one in so many of the files that the process may open.
+	FileShare = 8
 )
 
 // HTTPLimits bounds what a server's callers can take from the node's main job.
@@ -39,7 +39,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener, handler http.Ha
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &files); err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	conns := connLimiter{most: int(min(uint64(limits.Conns), max(files.Cur/fileShare, 1)))}
+	conns := connLimiter{most: int(min(uint64(limits.Conns), max(files.Cur/FileShare, 1)))}
 	pace := func() *rate.Limiter { return rate.NewLimiter(rate.Limit(limits.PerSecond), limits.PerSecond) }
 	accepts, requests := pace(), pace()
 	server := &http.Server{

@@ -118,6 +118,10 @@ func newStore(n *node.Node, app cellgate.App) *store {
 
 func (s *store) run(ctx context.Context, limits Limits) error {
 	n, app := s.node, s.app
+	cachedFiles, err := s.cachedFiles(limits)
+	if err != nil {
+		return err
+	}
 	poller, err := newPoller()
 	if err != nil {
 		return err
@@ -128,7 +132,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
 		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(),
-		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes,
+		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes, CachedFiles: cachedFiles,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)

@@ -82,6 +82,8 @@ type Options struct {
 	// MemoryBytes is shared by the block cache, the write buffers and the
 	// resident keys. The default is 1.5 GiB, taken only as it is needed.
 	MemoryBytes int64
+	// CachedFiles is how many tables and segments are kept open, on top of FixedFiles. The default is 8,192.
+	CachedFiles int
 	// AccessHints says what to keep in memory for the states that are expected to be read.
 	AccessHints kv.AccessHints
 	// Schema says which tables are not hot.
@@ -115,6 +117,12 @@ func (o Options) withDefaults() Options {
 		o.Damaged = func(cell.ID, error) {}
 	}
 	return o
+}
+
+// FixedFiles is the most files that an engine keeps open whatever it caches, if its log is limited to logBytes.
+func FixedFiles(logBytes int64) int {
+	const overrunFactor = 2
+	return state.FixedFiles + overrunFactor*int(max(logBytes, defaultLogBytes)/(defaultLogBytes/segmentsInLog))
 }
 
 // Engine is one store's disk. It is safe for concurrent use.

@@ -33,6 +33,7 @@ func must(t testing.TB, err error) {
 func open(t testing.TB, opts Options) *Engine {
 	t.Helper()
 	opts.MemoryBytes, opts.LogBytes, opts.LogAge = cmp.Or(opts.MemoryBytes, 4<<20), 64*1024, time.Nanosecond
+	opts.CachedFiles = cmp.Or(opts.CachedFiles, 8) // So that files are closed and opened again all the time.
 	e, err := Open(dataDir, opts)
 	must(t, err)
 	e.stop()

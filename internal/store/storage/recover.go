@@ -114,6 +114,7 @@ func (e *Engine) openStates() error {
 		Slowdown:    e.opts.Slowdown,
 		LogOverrun:  e.LogOverrun,
 		MemoryBytes: e.opts.MemoryBytes,
+		CachedFiles: e.opts.CachedFiles,
 		AccessHints: e.opts.AccessHints,
 		Schema:      e.opts.Schema,
 		FanIn:       e.opts.FanIn,

@@ -13,7 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestAMergeWaitsForRoom(t *testing.T) {
@@ -94,17 +96,15 @@ func TestNoFlushWaitsWhileTheLogIsOverItsLimit(t *testing.T) {
 	})
 }
 
+func countOpen(t *testing.T) int {
+	all, err := os.ReadDir("/dev/fd")
+	must(t, err)
+	return len(all)
+}
+
 func TestOpenFilesDoNotGrowWithHistory(t *testing.T) {
-	if knownbug.Shows(t, `segments keep \d+ files open`) {
-		return
-	}
 	const segments = 30
-	countOpen := func() int {
-		all, err := os.ReadDir("/dev/fd")
-		must(t, err)
-		return len(all)
-	}
-	dir, opts := t.TempDir(), Options{Schema: keySchema, FanIn: 1000}
+	dir, opts := t.TempDir(), Options{Schema: keySchema, FanIn: 1000, CachedFiles: 16}
 	e, err := Open(dir, opts)
 	must(t, err)
 	for range segments {
@@ -112,13 +112,49 @@ func TestOpenFilesDoNotGrowWithHistory(t *testing.T) {
 		e.Flush()
 	}
 	must(t, e.Close())
-	before := countOpen()
+	before := countOpen(t)
 	e, err = Open(dir, opts)
 	must(t, err)
 	defer e.Close()
-	if held := countOpen() - before; held >= segments {
+	if rows := strings.Count(mustDump(t, &e.copies[1]), "="); rows != segments {
+		t.Errorf("%d of %d rows were read", rows, segments)
+	}
+	if held := countOpen(t) - before; held >= segments {
 		t.Errorf("%d segments keep %d files open", segments, held)
 	}
+}
+
+func TestAStateKeepsNoMoreFilesOpenThanAreSetAsideForIt(t *testing.T) {
+	const cells, cached, logFiles = 32, 8, 2
+	before := countOpen(t)
+	e, err := Open(t.TempDir(), Options{Schema: keySchema, CachedFiles: cached})
+	must(t, err)
+	defer e.Close()
+	for id := range cell.ID(cells) {
+		write(t, e, id, 1)
+	}
+	e.Flush()
+	if held := countOpen(t) - before; held > cells*state.FixedFiles/(2*cell.Count)+cached+logFiles {
+		t.Errorf("%d states keep %d files open", cells, held)
+	}
+}
+
+func TestAViewReadsSegmentsThatWereClosedAndMergedAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSealer(t, Options{FanIn: 8, CachedFiles: 8})
+		s.pay(700, 100, 0)
+		want := mustDump(t, s.copy())
+		v, err := s.States().View(1)
+		must(t, err)
+		s.pay(6000, 100, 0)
+		if s.Stats().Merges == 0 || mustDump(t, v) != want {
+			t.Errorf("after %d merges the view has other rows", s.Stats().Merges)
+		}
+		must(t, v.Close())
+		if left := uint64(len(s.segmentFiles())); left != s.Stats().Segments {
+			t.Errorf("%d files are left for %d segments", left, s.Stats().Segments)
+		}
+	})
 }
 
 func TestCopiesThatEachLostASegmentSupplyEachOther(t *testing.T) {

@@ -13,10 +13,10 @@ import (
 // bytes on the disk, and the same read may work later.
 var ErrUnreadable = errors.New("the disk cannot be read")
 
-// Unreadable marks the error of a read with ErrUnreadable. The end of a file, or
-// its absence, is an answer and not a failure, and stays as it is.
+// Unreadable marks the error of a read with ErrUnreadable. The end of a file, its
+// absence, or its having been closed, is an answer and not a failure, and stays as it is.
 func Unreadable(err error) error {
-	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrUnreadable) {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrClosed) || errors.Is(err, ErrUnreadable) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnreadable, err)

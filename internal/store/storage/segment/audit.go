@@ -127,8 +127,11 @@ func (g *Segment) checkBlocks() error {
 
 // fromDisk opens the segment afresh, as a start would, past the kernel's cache. It relies on nothing in memory.
 func (g *Segment) fromDisk(read func(*Segment) error) error {
+	if g.obsolete.Load() { // It has been merged away, so its disk no longer matters.
+		return read(g)
+	}
 	fresh, err := Dir{FS: files.FromDisk(g.fs), Path: g.fs.PathDir(g.path)}.open(g.Name)
-	if errors.Is(err, fs.ErrNotExist) { // If it has been merged away, its disk no longer matters.
+	if errors.Is(err, fs.ErrNotExist) { // A lost name is for CheckPlaces to find.
 		return read(g)
 	} else if err != nil {
 		return err

@@ -25,19 +25,23 @@ const (
 )
 
 var (
-	byteOrder  = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-	errFooter  = errors.New("its footer is malformed, or of another version or segment")
-	drafts     atomic.Uint64
+	byteOrder    = binary.LittleEndian
+	castagnoli   = crc32.MakeTable(crc32.Castagnoli)
+	errFooter    = errors.New("its footer is malformed, or of another version or segment")
+	errDisplaced = fmt.Errorf("%w: %w", files.ErrDamaged, files.ErrDisplaced)
+	drafts       atomic.Uint64
 )
 
-// sharedFile is open until the last Set that has it is released, even if it has been removed.
+// sharedFile can be read until the last Set that has it is released.
 type sharedFile struct {
-	file    vfs.File
+	file    *files.Pooled
+	fs      vfs.FS
 	path    string
 	id      files.ID
 	size    int64
 	holders atomic.Int64
+	// obsolete has the last release remove the file.
+	obsolete atomic.Bool
 }
 
 // openFile reads a file's footer. The caller holds the result.
@@ -46,17 +50,17 @@ func openFile(fs vfs.FS, path string, footer func(*codec.Coder)) (*sharedFile, e
 	if err != nil {
 		return nil, &FileError{path, err}
 	}
-	f := &sharedFile{file: file, path: path}
+	f := &sharedFile{file: files.NewPooled(file), fs: fs, path: path}
 	f.hold()
-	if err := f.readFooter(footer); err != nil {
+	if err := f.readFooter(file, footer); err != nil {
 		f.release()
 		return nil, f.failed(err)
 	}
 	return f, nil
 }
 
-func (f *sharedFile) readFooter(code func(*codec.Coder)) error {
-	info, err := f.file.Stat()
+func (f *sharedFile) readFooter(file vfs.File, code func(*codec.Coder)) error {
+	info, err := file.Stat()
 	f.id, err = files.Identify(info, err)
 	if err != nil {
 		return err
@@ -85,11 +89,30 @@ func (f *sharedFile) readFooter(code func(*codec.Coder)) error {
 	return nil
 }
 
+// reopen makes sure that the file's name still leads to it.
+func (f *sharedFile) reopen() (vfs.File, error) {
+	file, err := f.fs.Open(f.path, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	id, err := files.Identify(file.Stat())
+	if err == nil && id != f.id {
+		err = errDisplaced
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 func (f *sharedFile) hold() { f.holders.Add(1) }
 
 func (f *sharedFile) release() {
 	if f.holders.Add(-1) == 0 {
-		_ = f.file.Close() // It was only read.
+		f.file.Close()
+		if f.obsolete.Load() {
+			_ = f.fs.Remove(f.path) // The next start tries again.
+		}
 	}
 }
 
@@ -110,7 +133,7 @@ func (f *sharedFile) failed(err error) error {
 	return &FileError{f.path, files.AsDamage(err)}
 }
 
-func readFull(file vfs.File, buf []byte, offset int64) error {
+func readFull(file io.ReaderAt, buf []byte, offset int64) error {
 	n, err := file.ReadAt(buf, offset)
 	if err == nil && n < len(buf) {
 		return io.ErrUnexpectedEOF

@@ -3,11 +3,11 @@ package segment
 import (
 	"errors"
 	"hash/crc32"
+	"io"
 	"sort"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/codec"
 )
@@ -153,7 +153,7 @@ func (l *locator) code(c *codec.Coder) {
 }
 
 // find visits the tags that meet one.
-func (l *locator) find(file vfs.File, sought tag, visit func(tag)) error {
+func (l *locator) find(file io.ReaderAt, sought tag, visit func(tag)) error {
 	p := pages.Get().(*page)
 	defer pages.Put(p)
 	for number := sought.place(l.homes); number < l.pages; number++ {
@@ -179,7 +179,7 @@ func (l *locator) find(file vfs.File, sought tag, visit func(tag)) error {
 // tagReader goes through a locator.
 type tagReader struct {
 	*locator
-	file vfs.File
+	file io.ReaderAt
 	done int64
 	buf  []byte
 	read []tag
@@ -209,7 +209,7 @@ func (r *tagReader) next() ([]tag, error) {
 }
 
 // each visits all the tags, some at a time.
-func (l *locator) each(file vfs.File, visit func([]tag)) error {
+func (l *locator) each(file io.ReaderAt, visit func([]tag)) error {
 	r := tagReader{locator: l, file: file}
 	for {
 		tags, err := r.next()
@@ -220,7 +220,7 @@ func (l *locator) each(file vfs.File, visit func([]tag)) error {
 	}
 }
 
-func (l *locator) sum(file vfs.File) (sum uint64, err error) {
+func (l *locator) sum(file io.ReaderAt) (sum uint64, err error) {
 	err = l.each(file, func(tags []tag) { sum += sumTags(tags) })
 	return sum, err
 }

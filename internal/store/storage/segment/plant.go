@@ -23,6 +23,9 @@ func (s *Set) PlantRow(key, stored []byte) (*Segment, error) {
 			return false
 		})
 	}
+	if err := victim.Pin(); err != nil {
+		return nil, err
+	}
 	w := s.NewWriter()
 	defer w.Discard()
 	if err := w.begin(nil); err != nil {

@@ -20,6 +20,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
 // Dir is the folder of one state's segments.
@@ -27,6 +28,8 @@ type Dir struct {
 	FS    vfs.FS
 	Path  string
 	Cache *Cache
+	// Pool, if set, bounds how many segments have their files open.
+	Pool *files.Pool
 }
 
 // PathOf returns the path of a segment.
@@ -86,11 +89,10 @@ type Segment struct {
 	summary
 	table  *table
 	filter atomic.Pointer[filter]
-	fs     vfs.FS
 }
 
 func (d Dir) open(n Name) (_ *Segment, err error) {
-	g := &Segment{Name: n, fs: d.FS}
+	g := &Segment{Name: n}
 	g.sharedFile, err = openFile(d.FS, d.PathOf(n), func(c *codec.Coder) {
 		g.code(c)
 		if g.digest() != n.Digest {
@@ -100,6 +102,7 @@ func (d Dir) open(n Name) (_ *Segment, err error) {
 	if err != nil {
 		return nil, err
 	}
+	g.file.Join(d.Pool, g.reopen)
 	return g, g.openTable(d.Cache)
 }
 
@@ -111,6 +114,12 @@ func (g *Segment) openTable(cache *Cache) (err error) {
 	}
 	return g.failed(err)
 }
+
+// Remove has the segment's file removed once no Set has it. Until then it may have to be opened again.
+func (g *Segment) Remove() { g.obsolete.Store(true) }
+
+// Pin keeps the segment readable though another file takes its name.
+func (g *Segment) Pin() error { return g.failed(g.file.Pin()) }
 
 // Size is that of the segment's file.
 func (g *Segment) Size() int64 { return g.size }
@@ -140,11 +149,17 @@ func (g *Segment) Holds(first, last byte) bool {
 
 // CheckBlocks verifies the checksums of all blocks and pages, which takes a tenth of the time of an audit.
 func (d Dir) CheckBlocks(n Name) error {
-	g, err := d.open(n)
+	g, err := Dir{FS: sequentialFS{d.FS}, Path: d.Path}.open(n)
 	if err != nil {
 		return err
 	}
 	defer g.release()
-	vfs.SequentialReadsOption.Apply(g.file)
 	return g.checkBlocks()
+}
+
+// sequentialFS opens files to be read through.
+type sequentialFS struct{ vfs.FS }
+
+func (s sequentialFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
+	return s.FS.Open(path, vfs.SequentialReadsOption)
 }

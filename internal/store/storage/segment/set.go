@@ -50,7 +50,7 @@ func (s *Set) eachFile(do func(*sharedFile)) {
 	}
 }
 
-// Hold keeps the set's files open until one more Release.
+// Hold keeps the set's files readable until one more Release.
 func (s *Set) Hold() *Set {
 	s.holders.Add(1)
 	return s
@@ -132,12 +132,12 @@ func (s *Set) Check(digests *integrity.Digests) error {
 	return digests.Compare(found, integrity.FirstTable, integrity.LastTable)
 }
 
-// CheckPlaces makes sure that each segment's name still leads to the file that is open.
+// CheckPlaces makes sure that each segment's name still leads to the file that was opened.
 func (s *Set) CheckPlaces() error {
 	for _, g := range s.segments {
 		err := files.CheckPlace(s.dir.FS, g.path, g.id)
 		if errors.Is(err, files.ErrDisplaced) {
-			return g.failed(fmt.Errorf("%w: %w", files.ErrDamaged, files.ErrDisplaced))
+			return g.failed(errDisplaced)
 		} else if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -11,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A segment's rows are a Pebble table, which is read here a block at a time, with Pebble's decoders. Its own iterator
@@ -28,7 +28,7 @@ var errTable = errors.New("its table is malformed")
 
 // table is the start of a segment's file. It is Pebble's objstorage.Readable, and holds nothing that must be closed.
 type table struct {
-	file vfs.File
+	file io.ReaderAt
 	size int64
 	// root is the top block of its index.
 	root block.Handle
@@ -37,7 +37,7 @@ type table struct {
 }
 
 // openTable reads the table's footer, which begins:  checksum's type[1] metaindex root
-func openTable(file vfs.File, size int64, cache *Cache) (*table, error) {
+func openTable(file io.ReaderAt, size int64, cache *Cache) (*table, error) {
 	footer := make([]byte, tableOptions.TableFormat.FooterSize())
 	if err := readFull(file, footer, max(0, size-int64(len(footer)))); err != nil {
 		return nil, err

@@ -96,6 +96,7 @@ func (w *Writer) Finish(from, to cell.Position, rest func() error) (*Segment, er
 		g.release()
 		return nil, fmt.Errorf("finish %v: %w", g.Name, err)
 	}
+	g.file.Join(w.dir.Pool, g.reopen)
 	return g, nil
 }
 
@@ -112,7 +113,7 @@ func (w *Writer) seal(from, to cell.Position) (_ *Segment, err error) {
 		w.filterItems += int64(t.items())
 	}
 	w.locator, w.tags = l.finish(), nil
-	g := &Segment{Name: name, summary: w.summary, fs: w.dir.FS}
+	g := &Segment{Name: name, summary: w.summary}
 	g.sharedFile, err = w.draft.seal(g.code)
 	if err != nil {
 		return nil, err

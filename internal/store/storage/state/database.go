@@ -21,7 +21,7 @@ import (
 func (s *State) options() *pebble.Options {
 	f := s.folder
 	o := tableOptions()
-	o.FS, o.Cache, o.FileCache = usageFS{orderedFS{s.fs}}, f.cache, f.files
+	o.FS, o.Cache, o.FileCache = unlockedFS{usageFS{orderedFS{files.ShareDirs(s.fs)}}}, f.cache, f.files
 	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
@@ -141,7 +141,7 @@ func (s *State) eachManifest(do func(vfs.File) error) error {
 
 func (s *State) openToRead(disk vfs.FS, path string, least cell.Mark) (*pebble.DB, *header, error) {
 	o := s.options()
-	o.FS, o.ReadOnly = unlockedFS{usageFS{disk}}, true
+	o.FS, o.ReadOnly = unlockedFS{usageFS{files.ShareDirs(disk)}}, true
 	return s.openExisting(path, o, least)
 }
 
@@ -295,7 +295,7 @@ func (u usageFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 }
 
 // unlockedFS lets a database be opened for writing while it is still open for
-// reading. The store's lock on its whole folder keeps other processes out.
+// reading, and saves a file. The store's lock on its whole folder keeps other processes out.
 type unlockedFS struct{ vfs.FS }
 
 func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }

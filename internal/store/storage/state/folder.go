@@ -29,7 +29,11 @@ const (
 	// databaseBytes is what an open database takes however small it is, mostly in Pebble's buffers for logs.
 	databaseBytes = 200 << 10
 
-	maxOpenTables = 4096
+	// Tables get half of Config.CachedFiles, up to maxOpenTables, and segments the rest.
+	maxOpenTables, defaultCachedFiles = 4096, 8192
+	// FixedFiles is the most that the states keep open besides. Each cell has a current and a kept one,
+	// and each of those a folder, a manifest, an unused log and an index.
+	FixedFiles = 2 * 4 * cell.Count
 	// openers is how many databases are opened or flushed at once. They mostly wait for the disk.
 	openers = 16
 	// Work that is not urgent is followed by a rest of restFactor times its length.
@@ -43,6 +47,8 @@ type Config struct {
 	Log *slog.Logger
 	// MemoryBytes covers the databases and their cache, the write buffers, the indexes, the images and the filters.
 	MemoryBytes int64
+	// CachedFiles is how many tables and segments are kept open. Zero is the default.
+	CachedFiles int
 	kv.AccessHints
 	Schema kv.Schema
 	// Slowdown, if set, multiplies the rests of audits, and of flushes that can wait, and the time that merges take.
@@ -89,6 +95,7 @@ type Folder struct {
 
 	cache        *pebble.Cache
 	segmentCache *segment.Cache
+	segmentFiles *files.Pool
 	files        *pebble.FileCache
 	tables       *pebble.Options
 	compactions  chan struct{}
@@ -118,11 +125,12 @@ type Folder struct {
 }
 
 func newFolder(cfg Config) *Folder {
-	procs := threads.Most
+	procs, cached := threads.Most, cmp.Or(cfg.CachedFiles, defaultCachedFiles)
+	tables := min(cached/2, maxOpenTables)
 	f := &Folder{
 		Config:      cfg,
 		cache:       pebble.NewCache(cfg.MemoryBytes / cacheShare),
-		files:       pebble.NewFileCache(min(procs, 4), maxOpenTables),
+		files:       pebble.NewFileCache(min(procs, 4), tables),
 		tables:      tableOptions(),
 		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),
 		budget:      cfg.MemoryBytes / bufferShare,
@@ -133,7 +141,7 @@ func newFolder(cfg Config) *Folder {
 	}
 	f.tables.EnsureDefaults()
 	f.hot = f.hotTables()
-	f.segmentCache = segment.NewCache(f.cache)
+	f.segmentCache, f.segmentFiles = segment.NewCache(f.cache), files.NewPool(cached-tables)
 	f.FanIn = cmp.Or(f.FanIn, segment.DefaultFanIn)
 	f.asides.of = make(map[cell.ID]name)
 	f.ctx, f.stop = context.WithCancel(context.Background())

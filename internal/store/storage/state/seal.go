@@ -12,7 +12,7 @@ import (
 const partBytes = 128 << 20
 
 func (s *State) segmentDir() segment.Dir {
-	return segment.Dir{FS: s.fs, Path: s.path(), Cache: s.folder.segmentCache}
+	return segment.Dir{FS: s.fs, Path: s.path(), Cache: s.folder.segmentCache, Pool: s.folder.segmentFiles}
 }
 
 // segments returns the present set. To read its files, hold s.flushing or use holdSegments.
@@ -109,7 +109,16 @@ func (b *buffer) divides(l *segment.Layout, sealedBefore uint64) bool {
 // putHot the other rows. A start takes those segments only once the header has followed. The caller holds s.flushing.
 func (s *State) sealLocked(b *buffer, h *header, putHot func(key, stored []byte) error) error {
 	from := s.Flushed().Position
-	older := s.segments().Through(from) // An attempt that failed may have added these very segments.
+	for _, g := range s.segments().Segments() {
+		if g.To <= from {
+			continue
+		}
+		// An attempt that failed has added these very segments.
+		if err := g.Pin(); err != nil {
+			return err
+		}
+	}
+	older := s.segments().Through(from)
 	defer older.Release()
 	ends := []*cut{{position: h.applied.Position, digests: h.digests}}
 	if c := b.cut; c != nil && segment.GridOf(s.name.cell).Cuts(from, c.position, h.applied.Position) && b.divides(older.Layout, segment.Total(older.Names())) {

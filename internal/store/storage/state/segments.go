@@ -62,13 +62,13 @@ func (s *State) maybeMerge() (merged bool) {
 }
 
 func (s *State) replaceSegments(run []*segment.Segment, merged *segment.Segment) {
+	for _, g := range run {
+		g.Remove()
+	}
 	s.flushing.Lock()
 	s.addSegment(merged)
 	s.flushing.Unlock()
 	s.folder.merges.Add(1)
-	for _, g := range run {
-		_ = s.fs.Remove(s.segmentDir().PathOf(g.Name)) // The next start tries again.
-	}
 }
 
 // workOnSegments lends the segments of a sound state, and reports the work's error. It returns whether that succeeded.
