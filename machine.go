@@ -54,7 +54,7 @@ const MaxEntryBytes = 7 << 20
 // from the state it was opened on and the writes it has run since.
 //
 // Bad input is answered in the result. An error is ErrMachine, or else comes
-// from reading the state and means that the copy is not sound. A panic is logged, and
+// from reading the state and means that the copy is not sound. A panic or ErrMachine is logged, and
 // costs only its call: a write is undone and the Machine opened again, a request gets 503, and
 // anything else is tried again.
 //

@@ -20,8 +20,8 @@ const MaxTimerNameBytes = 1000
 type TimedMachine interface {
 	Machine
 	// Fire runs a timer as a write, in an entry of its own, which also removes the timer.
-	// at.Age is at least due. It may send messages, and set timers. If it passes MaxEntryBytes or panics
-	// it is undone. The timer stays set as it was, and is tried again about every 5 s.
+	// at.Age is at least due. It may send messages, and set timers. If it passes MaxEntryBytes, panics or
+	// returns ErrMachine, it is undone. The timer stays set as it was, and is tried again about every 5 s.
 	Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) error
 	// QueryAt is called in place of Query, with the cell's age now. That may be past a timer which has not fired,
 	// and a move may take it back. So use it to say how long is left, and never to say that time is up.

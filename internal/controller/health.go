@@ -106,6 +106,9 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		for _, build := range r.Builds {
 			n.Versions[build.Version] = build.Processes
 		}
+		for _, id := range r.FailingTimers {
+			n.FailingTimers = append(n.FailingTimers, int(id))
+		}
 		for _, s := range r.Stalls {
 			n.Stalls = append(n.Stalls, admin.Stall{From: s.From, To: s.To, Seconds: int64(s.For / time.Second)})
 		}

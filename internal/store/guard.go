@@ -11,15 +11,29 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// panicLogGap is the least time between a worker's lines about panics, which callers' retries repeat.
-const panicLogGap = 10 * time.Second
+// failureLogGap is the least time between a worker's lines about the application's failures, which retries repeat.
+const failureLogGap = 10 * time.Second
 
 // Panicked implements replica.Host.
 func (w *worker) Panicked(id cell.ID, cause any) {
-	if time.Since(w.panicLoggedAt) >= panicLogGap {
-		w.panicLoggedAt = time.Now()
+	if w.mayLogFailure() {
 		w.node.Log.Error("the application panicked, and its call has no effect", "cell", id, "cause", fmt.Sprint(cause), "stack", string(debug.Stack()))
 	}
+}
+
+// Failed implements replica.Host.
+func (w *worker) Failed(id cell.ID, cause error) {
+	if w.mayLogFailure() {
+		w.node.Log.Error("the application failed, and its call has no effect", "cell", id, "cause", cause)
+	}
+}
+
+func (w *worker) mayLogFailure() bool {
+	if time.Since(w.failureLoggedAt) < failureLogGap {
+		return false
+	}
+	w.failureLoggedAt = time.Now()
+	return true
 }
 
 // guardApp returns an application whose tables, audit and hints cannot panic. Package replica guards its Machine.

@@ -17,7 +17,9 @@ const outboxSampleInterval = time.Second
 type outboxSample struct {
 	latest atomic.Pointer[replica.Outboxes]
 	stalls atomic.Pointer[[]msg.Stall]
-	due    time.Duration
+	// failingTimers has the cells with one.
+	failingTimers atomic.Pointer[[]cell.ID]
+	due           time.Duration
 }
 
 func (s *outboxSample) maybeSample(now time.Duration, g *replica.Group) {
@@ -25,6 +27,7 @@ func (s *outboxSample) maybeSample(now time.Duration, g *replica.Group) {
 		o := g.Outboxes(now)
 		s.latest.Store(&o)
 		s.stalls.Store(new(g.Stalls(now)))
+		s.failingTimers.Store(new(g.FailingTimers()))
 		s.due = now + outboxSampleInterval
 	}
 }
@@ -39,16 +42,22 @@ func (s *store) outboxTotals() (all replica.Outboxes) {
 	return all
 }
 
-// tellHealth adds the longest stalls to the store's Health, and sends that to the members.
+// tellHealth adds the longest stalls and the failing timers to the store's Health, and sends that to the members.
 func (s *store) tellHealth(m msg.Message) {
 	var stalls []msg.Stall
+	var failing []cell.ID
 	for _, w := range s.workers {
 		if own := w.outboxes.stalls.Load(); own != nil {
 			stalls = append(stalls, *own...)
 		}
+		if own := w.outboxes.failingTimers.Load(); own != nil {
+			failing = append(failing, *own...)
+		}
 	}
 	slices.SortFunc(stalls, func(a, b msg.Stall) int { return cmp.Compare(b.For, a.For) })
 	m.(*msg.Health).Stalls = stalls[:min(len(stalls), msg.MaxStalls)]
+	slices.Sort(failing)
+	m.(*msg.Health).FailingTimers = slices.Compact(failing)
 	m.(*msg.Health).Traces = s.engine.Traces()
 	s.controlPlane.tell(m)
 }

@@ -78,8 +78,8 @@ type worker struct {
 	work [cell.Count]int32
 	// unwanted has the cells whose copies are to be erased once their records are durable.
 	unwanted []cell.ID
-	// panicLoggedAt is when a panic of the application was last logged.
-	panicLoggedAt time.Time
+	// failureLoggedAt is when a failure of the application was last logged.
+	failureLoggedAt time.Time
 }
 
 func workerCount() int {

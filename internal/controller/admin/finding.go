@@ -61,7 +61,8 @@ func (s *Status) Check() error { return refuse(s.Diagnose(), Outage) }
 // SafeToRestart returns nil if any one node can be stopped without a failed request,
 // can be started again, and the cells are back from the last restart.
 func (s *Status) SafeToRestart() error {
-	return refuse(slices.DeleteFunc(s.Diagnose(), func(f Finding) bool { return f.Code == codeMessagesStalled }), Outage, Risk)
+	ofProgram := func(f Finding) bool { return f.Code == codeMessagesStalled || f.Code == codeTimersFailing }
+	return refuse(slices.DeleteFunc(s.Diagnose(), ofProgram), Outage, Risk)
 }
 
 func refuse(findings []Finding, grave ...Severity) error {

@@ -22,6 +22,7 @@ var Rules = []Rule{
 	{"no_gateway", Outage, noGateway},
 	{"requests_failing", Outage, requestsFailing},
 	{codeMessagesStalled, Outage, messagesStalled},
+	{codeTimersFailing, Outage, timersFailing},
 	{"certificate_expired", Outage, nodes("no new connection can be made, as a certificate has run out", func(n Node) bool { return n.CertificateSeconds <= 0 })},
 
 	{"old_folder", Risk, oldFolders},

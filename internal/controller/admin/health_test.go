@@ -39,6 +39,7 @@ func TestWhatEachCheckLetsPass(t *testing.T) {
 		"gateways unheard":       {func(s *Status, _ *Cell) { s.Nodes[0] = Node{Role: cell.RoleGateway, Configured: 1} }, true, "<nil>"},
 		"requests failing":       {func(s *Status, _ *Cell) { s.FailedShare = 0.2 }, false, "20% of requests"},
 		"messages stalled":       {func(s *Status, _ *Cell) { s.Nodes[0].Stalls = []Stall{{From: 1, To: 2}} }, false, "<nil>"},
+		"timer failing":          {func(s *Status, _ *Cell) { s.Nodes[0].FailingTimers = []int{1} }, false, "<nil>"},
 		"certificate expired":    {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 0 }, false, "has run out"},
 		"certificate due":        {func(s *Status, _ *Cell) { s.Nodes[0].CertificateSeconds = 86400 }, true, "<nil>"},
 		"store unheard":          {func(s *Status, _ *Cell) { s.Nodes = append(s.Nodes, Node{Name: "h"}) }, true, "no word on"},

@@ -8,8 +8,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// codeMessagesStalled is the one outage that lets nodes be restarted, since its cure is usually a new program.
-const codeMessagesStalled = "messages_stalled"
+// These are the outages that let nodes be restarted, since their cure is usually a new program.
+const codeMessagesStalled, codeTimersFailing = "messages_stalled", "timers_failing"
 
 // Stall is a cell that serves, and has taken none of another's messages for a time.
 type Stall struct {
@@ -42,4 +42,19 @@ func messagesStalled(s *Status) string {
 		detail += ", and other cells' messages wait too"
 	}
 	return detail + "; the log of the receiving cell's home may say why"
+}
+
+func timersFailing(s *Status) string {
+	var cells []int
+	for _, n := range s.Nodes {
+		cells = append(cells, n.FailingTimers...)
+	}
+	if len(cells) == 0 {
+		return ""
+	}
+	detail := fmt.Sprintf("a timer of cell %d fails each time that it is fired", slices.Min(cells))
+	if slices.Max(cells) != slices.Min(cells) {
+		detail += ", as do other cells'"
+	}
+	return detail + "; the log of the cell's home may say why"
 }

@@ -37,6 +37,8 @@ type Health struct {
 	Stalls []Stall
 	// Traces has the cells of which a store's folder may have any rows. Only a store of a cluster with regions says.
 	Traces *cell.Set
+	// FailingTimers has the cells, among a store's homes, with a timer that fails each time that it is fired.
+	FailingTimers []cell.ID
 }
 
 // MaxStalls bounds a Health's list of them.
@@ -106,4 +108,5 @@ func codeHealth(c *codec.Coder, h *Health) {
 		codec.Int(c, &s.For)
 	})
 	codec.Optional(c, &h.Traces, cell.CodeSet)
+	codec.Slice(c, &h.FailingTimers, cell.Count, codec.Uint[cell.ID])
 }

@@ -113,7 +113,9 @@ func TestAnAppendOnlyRowIsNeverChanged(t *testing.T) {
 		{appendOnly, "write a a00007:w"}, {appendOnly, "write a a00007:"}, {numbered, "write a a00007:"}, {numbered, "write a a1:v; write a a1:w"},
 	} {
 		s := seeded(test.schema, false)
-		if out := s.do(t, openOnAB+"; "+test.steps+"; run 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "append-only") || s.named("b").copy().Spoilt() {
+		change := test.steps[strings.LastIndex(test.steps, "write"):]
+		out := s.do(t, openOnAB+"; "+test.steps+"; run 1s")
+		if strings.Contains(out, change+": done") || !strings.Contains(out, change+": unavailable") || !strings.Contains(out, "append-only") || s.named("b").copy().Spoilt() {
 			t.Errorf("%+v:\n%s", test, out)
 		}
 	}

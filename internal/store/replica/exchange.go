@@ -1,10 +1,6 @@
 package replica
 
-import (
-	"cmp"
-
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
-)
+import "github.com/ferrowise/cellgate/internal/protocol/msg"
 
 // Batches and acknowledgements from other cells are run as writes. Nearly all hold one message, so they share
 // log entries: a batch waits for the flush that ends its turn, and an acknowledgement for that of a batch or a pulse.
@@ -21,6 +17,8 @@ type arrivals struct {
 type exchange struct {
 	open bool
 	at   Stamp
+	// calls has the batches and acknowledgements that have been run in it.
+	calls []envelope
 	// acks are for its batches.
 	acks []waiter
 }
@@ -51,28 +49,38 @@ func (c *Copy) runArrivals() {
 	}
 }
 
+// runArrival runs a batch or an acknowledgement that has passed the fence.
+func (h *home) runArrival(l envelope) {
+	switch m := l.m.(type) {
+	case *msg.OutboxBatch:
+		h.receive(l, m)
+	case *msg.OutboxAck:
+		h.settle(l, m)
+	}
+}
+
 // receive runs another cell's batch. If there is no room for it, the sender tries again.
-func (h *home) receive(from msg.Addr, p *msg.OutboxBatch) {
+func (h *home) receive(l envelope, p *msg.OutboxBatch) {
 	if h.admitWithin(maxSettlingBytes, maxSettlingEntries) != msg.Done || !h.joinExchange(p.Cut) {
 		return
 	}
 	before := len(h.tx.changes)
 	body, err := h.machine.Receive(&h.tx, h.exchange.at, p.From, p.Body)
-	if !h.exchangeHolds(body, err) {
+	if !h.exchangeHolds(l, body, err) {
 		return
 	}
 	ack := &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: body, Cut: h.cutToSend(), Idle: len(h.tx.changes) == before}
-	h.exchange.acks = append(h.exchange.acks, waiter{to: from, answer: ack})
+	h.exchange.acks = append(h.exchange.acks, waiter{to: l.from, answer: ack})
 	h.leaveExchange()
 }
 
 // settle records what became of a batch. If there is no room for that, the batch is sent again.
-func (h *home) settle(r *msg.OutboxAck) {
+func (h *home) settle(l envelope, r *msg.OutboxAck) {
 	if h.unappliedBytes > maxSettlingBytes || !h.joinExchange(r.Cut) {
 		return
 	}
 	before := len(h.tx.changes)
-	if h.exchangeHolds(nil, h.machine.Settle(&h.tx, h.exchange.at, r.From, r.Body)) {
+	if h.exchangeHolds(l, nil, h.machine.Settle(&h.tx, h.exchange.at, r.From, r.Body)) {
 		h.noteAck(r, len(h.tx.changes) > before)
 		h.leaveExchange()
 	}
@@ -92,14 +100,23 @@ func (h *home) joinExchange(cut uint64) bool {
 	return h.home == h
 }
 
-// exchangeHolds takes what the machine has returned. If it reports false, the whole exchange is lost, as if on the way.
-func (h *home) exchangeHolds(answer []byte, err error) bool {
-	if err := cmp.Or(h.tx.err, err); err != nil {
-		h.failEntry(err)
-	} else if !h.dropIfTooLarge(answer) {
+// exchangeHolds takes what the machine has returned for l, and reports whether the exchange stands.
+//
+// If it is undone, each call that shared it is run again in an entry of its own, and only one that fails
+// there is lost. Their senders would otherwise all try again at the same moment, and meet the same end.
+func (h *home) exchangeHolds(l envelope, answer []byte, err error) bool {
+	h.exchange.calls = append(h.exchange.calls, l)
+	if !h.callFailed(err) && !h.dropIfTooLarge(answer) {
 		return true
 	}
+	calls := h.exchange.calls
 	h.exchange = exchange{}
+	for _, call := range calls {
+		if len(calls) > 1 && h.home == h {
+			h.runArrival(call)
+			h.endExchange()
+		}
+	}
 	return false
 }
 
@@ -130,5 +147,6 @@ func (h *home) endExchange() {
 		h.hold(ack.to, ack.answer)
 	}
 	clear(x.acks)
-	*x = exchange{acks: x.acks[:0]}
+	clear(x.calls)
+	*x = exchange{calls: x.calls[:0], acks: x.acks[:0]}
 }

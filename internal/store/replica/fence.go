@@ -130,13 +130,9 @@ func (c *Copy) deliver(l envelope) {
 		} else if c.home.preloaded(l) {
 			c.home.write(l.from, m)
 		}
-	case *msg.OutboxBatch:
+	case *msg.OutboxBatch, *msg.OutboxAck:
 		if c.home.preloaded(l) {
-			c.home.receive(l.from, m)
-		}
-	case *msg.OutboxAck:
-		if c.home.preloaded(l) {
-			c.home.settle(m)
+			c.home.runArrival(l)
 		}
 	case *msg.Restore:
 		c.home.restore(l.from, m)

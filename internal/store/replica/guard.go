@@ -114,9 +114,8 @@ func (g *guard) PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte)
 	g.preloader.PreloadTimer(g.state.writing(tx), at, due, name)
 }
 
-// OutboxBatch has no batch after a panic, so that only the messages for that cell wait.
-func (g *guard) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) ([]byte, int, error) {
-	defer g.catch(nil, false)
+func (g *guard) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (_ []byte, _ int, err error) {
+	defer g.catch(&err, false)
 	batch, read, err := g.machine.OutboxBatch(g.state.reading(state), to, applied, maxRead)
 	return bytes.Clone(batch), read, err
 }
@@ -152,12 +151,13 @@ func (g *guard) listCells(list func()) []cell.ID {
 }
 
 // dryRunPanicked reports whether one has, and then opens the machine again. The new one is
-// not asked to preload, so that the write can run. An open exchange is lost, as if on the way.
+// not asked to preload, so that the write can run. An open exchange is kept, since a dry run adds nothing to it.
 func (h *home) dryRunPanicked() bool {
 	if g, ok := h.preloader.(*guard); !ok || !g.spoilt {
 		return false
 	}
+	h.endExchange()
 	h.undoEntry()
-	h.exchange, h.preloader = exchange{}, nil
+	h.preloader = nil
 	return true
 }

@@ -71,14 +71,22 @@ func TestAMachinesPanicCostsOnlyItsCall(t *testing.T) {
 }
 
 func TestATimerThatWasUndoneIsTriedAgainUntilItIsCancelled(t *testing.T) {
-	for _, name := range []string{"vast", "panic"} {
+	for _, name := range []string{"vast", "panic", "poison"} {
 		a := newAlarms(t)
 		a.write(name + " 1s")
 		a.write("x 2s")
 		a.expectFires("x", 0, a.script.now+2*time.Second+calmDelay)
-		a.play("run 5s")
+		for range 50 {
+			a.play("run 100ms")
+			if len(a.home().group.FailingTimers()) != 1 {
+				t.Fatalf("%s: at %v the timer is not reported", name, a.script.now)
+			}
+		}
 		a.write(name + " cancel")
 		a.play("run 6s")
+		if len(a.home().group.FailingTimers()) != 0 {
+			t.Errorf("%s: the timer is still reported", name)
+		}
 		if clock, _ := timer.ReadClock(a.state()); clock.Count != 0 || a.fires != 3 || a.state()[name] != nil {
 			t.Errorf("%s: %d timers are left after %d calls of Fire", name, clock.Count, a.fires)
 		}

@@ -236,11 +236,8 @@ func (h *home) pulse() {
 	h.expireReads()
 	h.recent.expire(h.now)
 	h.ripen()
-	if err := h.sendOutbox(); err != nil {
-		h.discard(err)
-		return
-	}
-	if !h.postponement.All {
+	h.sendOutbox()
+	if h.home == h && !h.postponement.All {
 		h.feedSpare()
 	}
 }

@@ -36,7 +36,7 @@ type outboxSender struct {
 	// was settled meanwhile.
 	waiting      bool
 	waitingSince time.Duration
-	// stuckUntil, unless zero, says that the last batch changed nothing at either cell, and when to send the next.
+	// stuckUntil, unless zero, says that the last batch could not be made, or changed nothing at either cell, and when to send the next.
 	stuckUntil time.Duration
 }
 
@@ -141,9 +141,9 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 }
 
 // sendOutbox sends each cell the applied messages that it has not confirmed.
-func (h *home) sendOutbox() (err error) {
+func (h *home) sendOutbox() {
 	if !h.open || h.disputed() || h.putsOffSweep() {
-		return nil
+		return
 	}
 	h.endDrains()
 	left, first := h.backlog.share, h.backlog.next
@@ -157,10 +157,7 @@ func (h *home) sendOutbox() (err error) {
 		if int(to) < first {
 			maxRead = 0
 		}
-		var bytes, read int
-		if err == nil {
-			bytes, read, err = h.offer(to, maxRead)
-		}
+		bytes, read := h.offer(to, maxRead)
 		if read == 0 {
 			return
 		}
@@ -171,11 +168,13 @@ func (h *home) sendOutbox() (err error) {
 			left, b.next = 0, int(to)+1
 		}
 	})
-	return err
 }
 
 // offer begins a run to a cell, if one is due. It returns the batch's size, and how many messages it has read from disk.
-func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
+func (h *home) offer(to cell.ID, maxRead int) (bytes, read int) {
+	if h.home != h {
+		return 0, 0
+	}
 	c, route := &h.outbox[to], h.host.Route(to)
 	if !c.waiting {
 		c.waiting, c.waitingSince = true, h.now
@@ -189,7 +188,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
 	overdueAt := c.progressAt + max(c.patience(), h.ackTime.overdueAfter())
 	if !reachable || retry && h.now < max(overdueAt, h.ripening.resendFrom) || stuck && h.now < c.stuckUntil {
-		return 0, 0, nil
+		return 0, 0
 	}
 	if retry || stuck {
 		maxRead = min(maxRead, 1) // A cell that takes nothing must not use up the others' share.
@@ -199,12 +198,17 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int, err error) {
 	h.tx.state, h.witness.unproven = &h.witness, false
 	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.sendable(), maxRead)
 	h.tx.state = h.disk
-	if body != nil && err == nil {
+	if h.callFailed(err) {
+		c.seq, c.epoch = 0, route.Epoch
+		c.pause(h.now)
+		return 0, 0
+	}
+	if body != nil {
 		h.beginRun(c, route, retry)
 		h.sendBatch(h.nextBatch(to, route.Home, body))
 	}
 	h.tx.end()
-	return len(body), read, err
+	return len(body), read
 }
 
 // sendBatch sends the batch that has just been read from tx. It waits until the standby has agreed on what the machine loaded, and on
@@ -232,6 +236,12 @@ func (h *home) beginRun(c *outboxSender, route cell.Route, retry bool) {
 	}
 	c.first, c.broken, c.epoch, c.via = h.seq+1, false, route.Epoch, h.detour(c, route)
 	c.progressAt = h.now
+}
+
+// pause puts off the next batch, the longer for the time that the messages have been stuck.
+func (c *outboxSender) pause(now time.Duration) {
+	c.stuckUntil = now + min((now-c.waitingSince)/2, maxStuckPause)
+	c.askAt = c.stuckUntil + routePatience
 }
 
 // patience is how long a run may go without an acknowledgement.
@@ -293,8 +303,7 @@ func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
 		c.seq, c.askAt, c.stuckUntil = 0, 0, 0
 		// Any but a run's first may be idle only because another was lost.
 		if r.Idle && c.waiting && r.Seq == c.first {
-			c.stuckUntil = h.now + min((h.now-c.waitingSince)/2, maxStuckPause)
-			c.askAt = c.stuckUntil + routePatience
+			c.pause(h.now)
 		}
 	case r.Seq < c.first || r.Seq > c.seq:
 	case settled:

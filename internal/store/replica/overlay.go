@@ -42,7 +42,7 @@ type overlay struct {
 	readPending bool
 	// unused has the numbers that its last change to a count has opened.
 	unused numbers
-	// err is the first failure of a Put or a Delete. It ends the term.
+	// err is the first failure of a Put or a Delete. See callFailed.
 	err error
 }
 

@@ -161,6 +161,8 @@ type Host interface {
 	Damaged(id cell.ID, cause error)
 	// Panicked tells of a panic in the machine, whose call has no effect. The stack is still that of the panic.
 	Panicked(id cell.ID, cause any)
+	// Failed tells of a call of the machine that has been undone for an error.
+	Failed(id cell.ID, cause error)
 	// NewBoot draws a boot id for a copy that is about to drop its log.
 	NewBoot(id cell.ID) cell.BootID
 	// SetAside keeps what a force has lost, for an operator. Unlike the other methods

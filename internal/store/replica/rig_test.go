@@ -166,6 +166,10 @@ func (s *store) Damaged(_ cell.ID, cause error) {
 	fmt.Fprintf(&s.out, "%s %s its copy: %v\n", s.name, verb, cause)
 }
 
+func (s *store) Failed(_ cell.ID, cause error) {
+	fmt.Fprintf(&s.out, "%s undoes a call: %v\n", s.name, cause)
+}
+
 func (s *store) NewBoot(cell.ID) cell.BootID {
 	s.self.Boot++
 	return s.self.Boot

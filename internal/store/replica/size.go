@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -26,19 +25,6 @@ func (h *home) undoEntry() {
 	if err := h.startMachine(); err != nil {
 		h.discard(err)
 	}
-}
-
-// failEntry takes the error of a call that writes. A panic costs only the entry being made, and anything else the term.
-func (h *home) failEntry(err error) {
-	if !errors.Is(err, errPanicked) {
-		h.discard(err)
-		return
-	}
-	if h.tx.err != nil { // It was in the schema's Counters, beneath the guard.
-		h.host.Panicked(h.id, h.tx.err)
-		h.tx.err = nil
-	}
-	h.undoEntry()
 }
 
 func (h *home) refuseTooLarge(to msg.Addr, id uint64) {

@@ -34,23 +34,19 @@ func (h *home) sendFresh() {
 		h.stream.NewDestinations(f.through, applied, f.note)
 		f.through = applied
 	}
-	var err error
 	f.cells = slices.DeleteFunc(f.cells, func(to cell.ID) bool {
 		c := &h.outbox[to]
 		switch {
-		case err != nil, c.seq != 0 && h.now < c.sentAt+minBatchGap:
+		case h.home != h, c.seq != 0 && h.now < c.sentAt+minBatchGap:
 			return false
 		case c.seq == 0:
-			_, _, err = h.offer(to, 0)
+			h.offer(to, 0)
 		default:
 			h.extendRun(to)
 		}
 		c.fresh = false
 		return true
 	})
-	if err != nil {
-		h.discard(err)
-	}
 }
 
 // extendRun sends a cell the messages since its last batch, unless the run is in any trouble.

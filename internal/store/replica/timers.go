@@ -2,12 +2,12 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/kv"
@@ -38,6 +38,8 @@ type timers struct {
 	// up no other, searches begin after it. That ends with the first search from retryAt on which leaves no timer due.
 	undone  *dueTimer
 	retryAt time.Duration
+	// failing says that a timer has been undone, and that no search since has fired all that were due.
+	failing bool
 	cold    coldWork
 }
 
@@ -100,6 +102,9 @@ func (h *home) fireTimers() {
 	}
 	for ; err == nil && len(due) > 0 && h.home == h && h.admit() == msg.Done; due = due[1:] {
 		err = h.fire(due[0])
+	}
+	if caughtUp && len(due) == 0 {
+		h.timers.failing = h.timers.undone != nil
 	}
 	if caughtUp && h.now >= h.timers.retryAt {
 		h.timers.undone = nil
@@ -197,23 +202,20 @@ func (h *home) maybeRecordAge(clock timer.Clock) error {
 func (h *home) fire(t dueTimer) error {
 	at := h.begin()
 	set, err := timer.Cancel(&h.tx, at.Age, t.due, t.name)
+	if err != nil {
+		return err
+	}
 	if set { // An earlier timer may have cancelled it.
 		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
 	}
-	err = cmp.Or(h.tx.err, err)
-	switch {
-	case errors.Is(err, errPanicked):
-		h.failEntry(err)
-	case err != nil:
-		return err
-	case !h.dropIfTooLarge(nil):
+	if !h.callFailed(err) && !h.dropIfTooLarge(nil) {
 		h.appendEntry()
 		return nil
 	}
 	if h.timers.undone == nil {
 		h.timers.retryAt = h.now + timerRetry
 	}
-	h.timers.undone = &t
+	h.timers.undone, h.timers.failing = &t, true
 	return nil
 }
 
@@ -222,4 +224,14 @@ func timerError(err error) error {
 		return fmt.Errorf("%w: %w", ErrMachine, err)
 	}
 	return err
+}
+
+// FailingTimers lists the group's homes that have a timer which fails each time that it is fired.
+func (g *Group) FailingTimers() (cells []cell.ID) {
+	for _, c := range g.all {
+		if c.home != nil && c.home.timers.failing {
+			cells = append(cells, c.id)
+		}
+	}
+	return cells
 }

@@ -115,6 +115,9 @@ func (s alarmStore) Fire(tx kv.Tx, at replica.Stamp, _ time.Duration, name []byt
 	if string(name) == "panic" {
 		panic("a bug")
 	}
+	if string(name) == "poison" {
+		return replica.ErrMachine
+	}
 	if string(name) == "vast" {
 		tx.Put(name, make([]byte, cellgate.MaxEntryBytes))
 	}

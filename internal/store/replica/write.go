@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
@@ -33,9 +31,8 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		tx = inquiry
 	}
 	result, err := h.machine.Execute(tx, h.begin(), r.Body)
-	if err := cmp.Or(h.tx.err, err); err != nil {
+	if h.callFailed(err) {
 		h.fail(from, r.ID, msg.Unavailable)
-		h.failEntry(err)
 		return
 	}
 	if h.dropIfTooLarge(result) {

@@ -221,6 +221,13 @@ func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, e
 // Panicked passes the panic on: the wallet has none, and the checks that run within it end a run so.
 func (s *storeHost) Panicked(_ cell.ID, cause any) { panic(cause) }
 
+// Failed ends the run, unless a wrong row can explain the failure.
+func (s *storeHost) Failed(id cell.ID, cause error) {
+	if !s.falsified {
+		s.w.fail("diverged", "%s cannot use cell %d, which is not damaged: %v", s.Name, id, cause)
+	}
+}
+
 func (s *storeHost) Damaged(id cell.ID, cause error) {
 	c := s.copies[id]
 	s.w.logf("%s discards cell %d: %v", s.Name, id, cause)
