@@ -10,7 +10,7 @@ func (g *Gen) restart(t *State, i int, disk *Log) {
 	t.truncate(i, me.dur)
 	me.boot, me.promise, me.stoodDown = me.boot+1, 0, 0
 	me.disputed, me.disputedEntry = 0, 0
-	me.haltedUntil, me.backed, me.heardCut = 0, 0, false
+	me.haltedUntil, me.backed, me.heardCut, me.reached = 0, 0, false, 0
 	if !g.on(durableRecord) {
 		me.epoch = 0
 	}
@@ -150,6 +150,9 @@ func (g *Gen) damage(i int) {
 		g.restart(&g.t, i, nil)
 		g.emit("s%d restarts without its log, on its state at %d", i, int(l.applied))
 	}
+	if g.holes {
+		g.hole(i, spoil)
+	}
 	if l.applied == 0 {
 		return
 	}
@@ -168,9 +171,38 @@ func (g *Gen) damage(i int) {
 	// The process goes on, so it keeps its boot id and stays verified.
 	loseState()
 	g.t.st[i].stoodDown = max(1, s.st[i].epoch)
+	if g.cuts {
+		g.t.st[i].reached = l.applied
+	}
 	g.t.resign(i)
 	if me := &g.t.st[i]; me.disputed <= l.applied { // It still knows how far it has committed.
 		me.disputed, me.disputedEntry = 0, 0
 	}
 	g.emit("s%d stands down without its state, on its log above %d", i, beneath)
+}
+
+// hole lists what a start may make of a log that lacks some stretch. That has all its entries, none, or those of
+// an earlier image, beside the present state. With any of them it may have lost the record. spoil forks.
+func (g *Gen) hole(i int, spoil func() *Log) {
+	s := g.s
+	l, earlier := &s.st[i].log, s.image
+	remains := []func(*Log){
+		func(*Log) {},
+		func(*Log) { g.t.restartLog(i, l.applied, l.e[l.applied]) },
+	}
+	if int(s.imageOf) == i+1 && earlier.beneath <= l.applied && l.applied <= earlier.n && earlier.e[l.applied] == l.e[l.applied] && earlier.complete() {
+		earlier.applied = l.applied
+		remains = append(remains, func(left *Log) { *left, g.t.st[i].dur, g.t.st[i].held = earlier, earlier.n, 0 })
+	}
+	for _, leave := range remains {
+		for _, epoch := range [...]uint8{0, s.st[i].epoch} {
+			leave(spoil())
+			g.t.st[i].epoch = epoch
+			g.restart(&g.t, i, nil)
+			if g.on(damagedIsBlank) {
+				g.t.blank |= 1 << i
+			}
+			g.emit("s%d restarts with a hole in its log, in epoch %d", i, int(epoch))
+		}
+	}
 }

@@ -45,7 +45,7 @@ func (g *Gen) follow(i int, src *Log) {
 		g.fork().apply(i, to)
 		g.emit("s%d applies through %d", i, int(to))
 	}
-	for p := max(l.applied+1, l.beneath); p <= src.applied; p++ {
+	for p := max(l.applied+1, l.beneath, g.s.st[i].reached); p <= src.applied; p++ {
 		g.install(i, src, p)
 	}
 }

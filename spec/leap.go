@@ -50,27 +50,41 @@ func (g *Gen) listLeaps() {
 				held = max(held, s.st[i].epoch)
 			}
 		}
-		oldest := max(held, s.assumedKnown(missing))
+		oldest := max(held, g.assumedKnown(missing))
 		for e := oldest; e <= s.cur; e++ {
 			r := &s.slot[e]
 			waits := missing >= 0 && g.promotable(r, e, missing)>>missing&1 != 0 && g.on(leapWaits)
-			if r.state != 0 && !waits && g.leap(r, held, missing) {
+			if r.state != 0 && !waits && !g.awaitsWitness(r, missing) && g.leap(r, held, missing) {
 				g.emit("ctl: leaps from epoch %d, without s%d", int(e), missing)
 			}
 		}
-		if v := &s.rival; v.from != 0 && v.from >= oldest && g.leap(&v.record, held, missing) {
+		if v := &s.rival; v.from != 0 && v.from >= oldest && !g.awaitsWitness(&v.record, missing) && g.leap(&v.record, held, missing) {
 			g.emit("ctl: leaps from the proposal to follow epoch %d, without s%d", int(v.from), missing)
 		}
 	}
 }
 
-// assumedKnown is the epoch of a plan that the controller is taken to know of, or zero. If one of a pair is missing
-// and the other is on an old disk, nothing else in reach could show that they were ever paired.
-func (s *State) assumedKnown(missing int) uint8 {
-	if missing < 0 || s.aged&^(1<<missing) == 0 {
+// assumedKnown is the epoch of a plan that members on backups are taken to know of, or zero. If one of a pair is missing
+// and the other is on an old disk too, nothing in reach differs from a power cut.
+func (g *Gen) assumedKnown(missing int) uint8 {
+	if g.thin || missing < 0 || g.s.aged&^(1<<missing) == 0 {
 		return 0
 	}
-	return uint8(s.st[missing].log.last() >> 8)
+	return uint8(g.s.st[missing].log.last() >> 8)
+}
+
+// awaitsWitness says whether members that know their disks to have been emptied must wait for the
+// missing store, since another may have restarted after their record was made.
+func (g *Gen) awaitsWitness(r *Slot, missing int) bool {
+	if !g.thin || missing < 0 || !g.on(restartedIsMissing) {
+		return false
+	}
+	for i := range g.stores {
+		if p := g.s.proc(i); i != missing && p.boot != 0 && !r.members().names(p) && r.next != p && !r.nsbs.names(p) {
+			return true
+		}
+	}
+	return false
 }
 
 // leap forks, and isolates a record, unless the cell must wait. The latest that the stores have shown is of epoch e.

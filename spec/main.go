@@ -19,7 +19,7 @@ type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
 	standbys, moves, leaps, forces                                                      int
 	old, first, filling, refill, joint, held, narrow, skip                              bool
-	rivals, cuts, jointTrims, twins                                                     bool
+	rivals, cuts, jointTrims, twins, holes, thin                                        bool
 	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
 	walks                                                                               int64
@@ -76,6 +76,7 @@ func parse(args []string) (Config, error) {
 	f.IntVar(&c.disputes, "disputes", 0, "entries that a standby refuses")
 	f.IntVar(&c.damages, "damages", 0, "times that a bad disk loses its log or its state, and keeps the other")
 	f.BoolVar(&c.old, "old", false, "a bad disk may be old, not only empty")
+	f.BoolVar(&c.holes, "holes", false, "damage may also take a log's record, or its latest changes")
 	f.BoolVar(&c.twins, "twins", false, "an empty disk may be a new machine's, while the old one runs on")
 	f.BoolVar(&c.first, "first", false, "start from an empty cluster")
 	f.BoolVar(&c.filling, "filling", false, "start from an open cell whose standby has only a tail")
@@ -84,6 +85,7 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.held, "held", false, "have a home sync a write only once its standby has it")
 	f.BoolVar(&c.skip, "skip", false, "let a next standby start its tail above the base")
 	f.IntVar(&c.leaps, "leaps", 0, "times that the controller loses its latest records")
+	f.BoolVar(&c.thin, "thin", false, "it loses them with emptied disks, and knows that")
 	f.BoolVar(&c.rivals, "rivals", false, "it may then have a proposal that was never committed")
 	f.IntVar(&c.forces, "forces", 0, "forced plans, which are never promoted")
 	f.BoolVar(&c.cuts, "cuts", false, "let a home give a standstill for a cut of the backup")

@@ -20,7 +20,8 @@ var openings = map[string][]string{
 		"s2 copies entry 4", "ctl: isolated, epoch 12, base 1", "s2 learns epoch 12", "s3 learns epoch 12", "s3 reports sealed in epoch 12",
 		"s3 says that its sealed log ends at 4", "ctl: catching up, source s2, next home and standby 12", "s1 learns epoch 13", "s2 learns epoch 13",
 	}),
-	"promoted": slices.Concat(caughtUp, []string{"ctl: promoted, epoch 4, home s0"}),
+	"promoted":        slices.Concat(caughtUp, []string{"ctl: promoted, epoch 4, home s0"}),
+	"copied-promoted": slices.Concat([]string{"s0's disk is copied at 1 entries"}, caughtUp, []string{"ctl: promoted, epoch 4, home s0"}),
 	"promotion-rival": slices.Concat(caughtUp, []string{
 		"s1 learns epoch 3", "ctl: a backup takes a proposal to follow epoch 3, with home s0",
 		"ctl: isolated, epoch 4, base 1", "ctl: catching up, source s0, next home and standby 01",

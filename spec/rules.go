@@ -69,6 +69,8 @@ const (
 	haltLasts
 	leapBoot
 	blankIsMissing
+	damagedIsBlank
+	restartedIsMissing
 	promotionOnBoth
 	forceLease
 	forceFence
@@ -138,7 +140,7 @@ var ruleNames = []string{
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease",
-	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "leap-boot", "blank-is-missing", "promotion-on-both",
+	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "leap-boot", "blank-is-missing", "damaged-is-blank", "restarted-is-missing", "promotion-on-both",
 	"force-lease", "force-fence", "force-unverifies", "cut-backed", "cut-passed",
 
 	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",

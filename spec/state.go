@@ -71,6 +71,8 @@ type Store struct {
 	held uint8
 	// stoodDown is the last epoch in which this process lost its state, or zero.
 	stoodDown uint8
+	// reached is, with -cuts, how far that state had got. The process takes no earlier one in its place.
+	reached uint8
 	// haltedUntil is the epoch of a leap, short of which this process takes no record.
 	haltedUntil uint8
 	// With -cuts, backed is the last epoch in which this process backed a next home.

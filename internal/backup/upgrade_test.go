@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -196,9 +195,6 @@ func TestAnUpgradeNeedsNoMembersFolder(t *testing.T) {
 // The first two releases saved no reservation, and the third none on a disk that was refilled.
 func TestAnUpgradeOfFoldersWithNoReservationGoesOnWithoutOneStore(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `no cell has opened`) {
-		return
-	}
 	c := newReleased(t)
 	up := c.keepersExcept("store-e1")
 	c.placeFolders("present", up...)
@@ -212,4 +208,23 @@ func TestAnUpgradeOfFoldersWithNoReservationGoesOnWithoutOneStore(t *testing.T) 
 		}
 	}
 	t.Error("no cell has opened")
+}
+
+// The damaged stretch may have had records that only the missing store shares.
+func TestAStoreWithADamagedLogIsNoWitnessThoughItKeepsItsReservation(t *testing.T) {
+	long.Test(t)
+	c := newReleased(t)
+	up := c.keepersExcept("store-e1")
+	c.placeFolders("present", up...)
+	must(os.Stat(filepath.Join(c.folderOf("store-a1"), "reservation")))
+	for _, path := range must(filepath.Glob(filepath.Join(c.folderOf("store-a1"), "log", "*"))) {
+		log := must(os.ReadFile(path))
+		clear(log[min(4096, len(log)):min(8192, len(log))])
+		must(0, os.WriteFile(path, log, 0o600))
+	}
+	c.startAll(up...)
+	await(t, "word of the damaged store", func() bool {
+		out, _ := c.try("status")
+		return strings.Contains(strings.Join(strings.Fields(out), " "), "may have forgotten: store-a1")
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
@@ -20,7 +21,6 @@ const reservationFile = "reservation"
 // keepReservations makes each that the store accepts durable before a beat tells of it.
 // The controller asks again until one does.
 func (s *store) keepReservations(ctx context.Context) {
-	path := filepath.Join(s.node.Self.DataDir, reservationFile)
 	for {
 		select {
 		case <-ctx.Done():
@@ -30,7 +30,7 @@ func (s *store) keepReservations(ctx context.Context) {
 			if !news {
 				continue
 			}
-			if err := writeReservation(path, r); err != nil {
+			if err := writeReservation(s.reservationPath(), r); err != nil {
 				s.node.Log.Error("cannot save the controller's reservation of epochs", "error", err)
 				continue
 			}
@@ -39,18 +39,40 @@ func (s *store) keepReservations(ctx context.Context) {
 	}
 }
 
-// loadReservation takes a damaged file for none, as on an empty disk.
-func (s *store) loadReservation() error {
-	r, err := readReservation(filepath.Join(s.node.Self.DataDir, reservationFile))
-	if errors.Is(err, codec.ErrMalformed) {
-		s.node.Log.Warn("the reservation of epochs is damaged, and is ignored", "file", reservationFile)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+// becomeBlank takes the controller's word for the disk away, which may have lost records [damaged-is-blank].
+// It leaves a file on an empty disk too, so that only an earlier release's folder has records and no file.
+func (s *store) becomeBlank() error {
+	r, err := readReservation(s.reservationPath())
+	switch {
+	case errors.Is(err, codec.ErrMalformed), err == nil && !r.Vouched:
+		return nil
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
-	} else {
+	}
+	return writeReservation(s.reservationPath(), msg.SavedReservation{Reservation: r.Reservation})
+}
+
+// loadReservation takes a damaged file for that of an empty disk.
+func (s *store) loadReservation() error {
+	r, err := readReservation(s.reservationPath())
+	switch missing := errors.Is(err, fs.ErrNotExist); {
+	case errors.Is(err, codec.ErrMalformed):
+		s.node.Log.Warn("the reservation of epochs is damaged, and is ignored", "file", reservationFile)
+		return nil
+	case missing && s.node.Incarnation().ID == incarnation.Unstamped:
+		// The releases that stamped no folder wrote the file only at a leap, if ever, so its lack tells nothing.
+		r.Vouched = true
+		err = writeReservation(s.reservationPath(), r)
+	case missing:
+		return nil
+	}
+	if err == nil {
 		s.controlPlane.reserved(r)
 	}
-	return nil
+	return err
 }
+
+func (s *store) reservationPath() string { return filepath.Join(s.node.Self.DataDir, reservationFile) }
 
 func writeReservation(path string, r msg.SavedReservation) error {
 	c := codec.Writer(nil)

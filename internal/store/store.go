@@ -131,7 +131,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.pump = s.net.Pump(poller, s.pacer.announced)
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
-		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(),
+		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(), Forgetful: s.becomeBlank,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes, CachedFiles: cachedFiles,
 	})
 	if err != nil {

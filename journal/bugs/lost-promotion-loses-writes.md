@@ -39,10 +39,37 @@ A cell that was in mid-move when most members and one of its next pair restarted
 The traces `early-writes` and `early-overtaken`, the model's `TestEachRuleIsNeeded`, and the simulator's `TestLostPromotions`, whose seed 71000000000023 loses a write under the mutant `promotion-on-both`.
 In seven shapes of the tester's case, the home now acknowledges nothing while it alone knows of the promotion.
 
-## What is left
+## An old disk, beside a missing store and two emptied members
 
-One of the new pair returns on an *old* copy of its folder, the other is out of reach, and the members have lost even the plan. Nothing in reach then knows of the failover, and the cell leaps without it.
-The model still assumes this away (`assumedKnown`). `TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers` shows the loss in the simulator, and is expected to fail.
-A cure to try: after a founding in which fewer than three members had logs, count a restarted store as blank.
+The first fix left this shape, which the simulator then showed. One of the new pair returns on an *old* copy of its folder, the other is out of reach, and the members have lost even the plan. The cell leapt without the failover.
 
-A store whose damaged log has lost its records may do the same, since it keeps its reservation and so does not count as blank; the model's damage keeps the record. That has not been run.
+An old folder looks like one that was switched off. But the members can see their own loss: three sound logs hold all that was committed, and they had two. Such a founding is now *thin*. Until its cells have leapt,
+a store whose process the surviving records do not name counts as blank (`restarted-is-missing`), so a missing store is waited for.
+The fact is in the history's id, which every log and packet has already, and then in the state. So it outlasts a second founding, in which the emptied members have the first one's seed.
+
+With `-thin` the model assumes nothing. Without the rule it loses an entry in 6 steps; with it, it has no violation in 4,177,597 states from the opening `copied-promoted`.
+**A wrong guess:** the opening `promoted` showed no loss even without the rule, since every old disk that it allows was copied after the plan.
+
+| Option, argued and not built | Why not |
+|---|---|
+| Count restarted stores as blank at every founding | After a power cut of the whole cluster, one dead site would keep every cell closed |
+| Decide for each cell, by whether its pair has run on | The old disk may also have forgotten a reservation, which is every cell's |
+| Look for the process in the records that are still unconfirmed | The first cells to leap would take the proof away from the rest |
+
+**Cost.** After a founding with fewer than three logs, a restarted store, or one that is in no pair, and a missing store at another site stop all moves until that returns or is retired. A leader of 7952cbfe does not know the rule.
+
+**Tests.** `TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers`, `TestTwoEmptiedMembersWaitForNoMissingStoreBesideStoresThatHaveRunOn` and `TestAThinFoundingIsRememberedUntilEveryCellHasLeapt`.
+
+## Faults that the guarantees cover, and the models left out
+
+| Fault | Now |
+|---|---|
+| A bad disk just after a promotion, and a leap | In the model and the simulator |
+| An old disk, emptied members and a missing store | In the model, and in one script of the simulator. Its seeds put no store on an old disk while they restore members |
+| A log that loses records, or a stretch of changes | In the model, with `-holes`. It [was a loss](damaged-log-hides-failover.md). The simulator does not join such damage with a leap |
+| A new machine while the old one runs | In the model as a report, with `-twins`, and in one script of the simulator. It [was a loss](force-after-replace-two-homes.md). Neither lets both machines take part in plans |
+| Damage together with leaps or cuts | In the model's walks. They showed a torn cut that was the model's own error: it let a copy that had stood down take a snapshot from before its lost state, which `install` refuses |
+| Damage that lies unnoticed on several copies | In no model: each allows one bad disk at a time |
+| Nodes of two releases | In no model |
+
+One case stays an assumption of the guarantees: a store on an old folder, members on *old* folders too, and a missing site. Nothing in reach then differs from a power cut.

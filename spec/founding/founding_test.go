@@ -160,17 +160,27 @@ func TestAnUpgradeJoinsNoFoldersFromBothSidesOfARestore(t *testing.T) {
 		rules upgradeRules
 		sound bool
 	}{
-		"every rule":                     {upgradeRules{true, true, true, true, true, true}, true},
-		"unstamped folders all agree":    {upgradeRules{false, true, true, true, true, true}, false},
-		"the majority wins":              {upgradeRules{true, false, true, true, true, true}, false},
-		"any awaited folder is let in":   {upgradeRules{true, true, false, true, true, true}, false},
-		"kin is let in at any time":      {upgradeRules{true, true, true, false, true, true}, false},
-		"the last upgrade wins":          {upgradeRules{true, true, true, true, true, false}, false},
-		"a gateway joins unstamped ones": {upgradeRules{true, true, true, true, false, true}, false},
+		"every rule":                     {upgradeRules{true, true, true, true, true, true, true}, true},
+		"unstamped folders all agree":    {upgradeRules{false, true, true, true, true, true, true}, false},
+		"the majority wins":              {upgradeRules{true, false, true, true, true, true, true}, false},
+		"any awaited folder is let in":   {upgradeRules{true, true, false, true, true, true, true}, false},
+		"kin is let in at any time":      {upgradeRules{true, true, true, false, true, true, true}, false},
+		"the last upgrade wins":          {upgradeRules{true, true, true, true, true, false, true}, false},
+		"a gateway joins unstamped ones": {upgradeRules{true, true, true, true, false, true, true}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkSearch(t, upgrade{}, test.rules.steps, upgrade.sound, test.sound)
+			checkSearch(t, upgrade{}, upgradeCase{test.rules, wholeFolders, false}.steps, upgrade.sound, test.sound)
 		})
 	}
+}
+
+func TestAnUpgradeJoinsNeitherSideThroughALostLogOrACommonKin(t *testing.T) {
+	long.Test(t)
+	every := upgradeRules{true, true, true, true, true, true, true}
+	lax := every
+	lax.bootlessStops = false
+	checkSearch(t, upgrade{}, upgradeCase{every, lostLogs, true}.steps, upgrade.sound, true)
+	checkSearch(t, upgrade{}, upgradeCase{lax, lostLogs, true}.steps, upgrade.sound, false)
+	checkSearch(t, upgrade{}, upgradeCase{every, missedRestart, true}.steps, upgrade.sound, true)
 }

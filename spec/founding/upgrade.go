@@ -15,6 +15,9 @@ const (
 // The two sides of a restore that an earlier release made.
 const beforeRestore, afterRestore set = 1, 2
 
+// laterBoots stands for the boot ids after a restart, on the side after the restore, that some folders have missed.
+const laterBoots set = 4
+
 const everyKeeper set = 1<<keepers - 1
 
 // folder is a member's or a store's in an upgrade.
@@ -50,20 +53,42 @@ type upgradeRules struct {
 	gatewayWaits bool
 	// firstWins draws the names in falling order.
 	firstWins bool
+	// bootlessStops has a folder that holds data, and can show no boot id, stand down.
+	bootlessStops bool
 }
 
-func (r upgradeRules) steps(u upgrade, visit func(upgrade)) {
+// upgradeCase is a set of rules, and the folders that each node may start on.
+type upgradeCase struct {
+	upgradeRules
+	folders [keepers][]folder
+	// brief leaves the gateway and a second upgrade out.
+	brief bool
+}
+
+var (
+	before, after = folder{records: beforeRestore, boots: beforeRestore}, folder{records: afterRestore, boots: afterRestore}
+
+	wholeFolders = [keepers][]folder{{before, after}, {before, after}, {before, after}}
+	// A member that has lost its log has nothing left, and a store still has its states.
+	lostLogs = [keepers][]folder{{{}, after}, {{records: beforeRestore}, after}, {before, after}}
+	// The last two are kin only through the first, whose records span a restart.
+	missedRestart = [keepers][]folder{
+		{before, {records: afterRestore, boots: afterRestore | laterBoots}}, {before, after}, {before, {records: afterRestore, boots: laterBoots}},
+	}
+)
+
+func (r upgradeCase) steps(u upgrade, visit func(upgrade)) {
 	for i, n := range u.nodes {
 		become := func(u upgrade, is folder) {
 			u.nodes[i] = is
 			visit(u)
 		}
 		become(u, folder{})
-		for _, side := range []set{beforeRestore, afterRestore} {
-			become(u, folder{name: unstamped, records: side, boots: side, awaited: everyKeeper})
+		for _, f := range r.folders[i] {
+			become(u, folder{name: unstamped, records: f.records, boots: f.boots, awaited: everyKeeper})
 		}
 		// Drawing a name takes a majority that is kin.
-		if next := u; n.name == unstamped && unstamped+u.drawn < maxDrawn && u.hasFellow(i) && (n.opposed == 0 || !r.strangersStop) {
+		if next := u; n.name == unstamped && unstamped+u.drawn < maxDrawn && (u.drawn == 0 || !r.brief) && u.hasFellow(i) && (n.opposed == 0 || !r.strangersStop) {
 			next.drawn, next.guessed = u.drawn+1, n.opposed != 0
 			n.name, n.opposed = unstamped+next.drawn, 0
 			if r.firstWins {
@@ -79,7 +104,9 @@ func (r upgradeRules) steps(u upgrade, visit func(upgrade)) {
 				visit(r.hear(met, i, from))
 			}
 		}
-		visit(r.route(u, u.nodes[i]))
+		if !r.brief {
+			visit(r.route(u, u.nodes[i]))
+		}
 	}
 	u.over = u.over || u.drawn > 0 && !slices.ContainsFunc(u.nodes[:], func(n folder) bool { return n.name != u.first || n.awaited != 0 })
 	visit(u)
@@ -92,10 +119,13 @@ func (u upgrade) hasFellow(i int) bool {
 
 func (r upgradeRules) meet(u upgrade, to, from int) upgrade {
 	n, peer := &u.nodes[to], u.nodes[from]
+	if n.name == unstamped && (n.boots&peer.boots != 0 || n.boots|n.records == 0 && peer.opposed == 0) {
+		n.boots |= peer.boots
+	}
 	kin := n.boots&peer.boots != 0
 	switch {
 	case n.name == unnamed:
-		if peer.opposed == 0 {
+		if peer.opposed == 0 && !r.keepsAloof(peer) {
 			n.name = peer.name
 		}
 		if n.name == unstamped {
@@ -106,7 +136,8 @@ func (r upgradeRules) meet(u upgrade, to, from int) upgrade {
 		n.name, n.opposed, u.readmitted = peer.name, 0, u.over && peer.name == u.first
 	}
 	n.opposed &^= 1 << from
-	if peer.name > n.name || n.name == unstamped && peer.name == unstamped && !kin && r.strangersApart {
+	opposes := n.boots != 0 && peer.boots != 0 || n.boots == 0 && r.bootlessStops
+	if peer.name > n.name || n.name == unstamped && peer.name == unstamped && !kin && r.strangersApart && opposes {
 		n.opposed |= 1 << from
 	}
 	if n.name > unstamped && peer.name == n.name {
@@ -118,8 +149,13 @@ func (r upgradeRules) meet(u upgrade, to, from int) upgrade {
 	return u
 }
 
-func (upgradeRules) hear(u upgrade, to, from int) upgrade {
-	if n, peer := &u.nodes[to], u.nodes[from]; n.name == peer.name && n.opposed|peer.opposed == 0 {
+// keepsAloof reports whether a folder passes on neither its name nor its records. It stands down as it meets a named peer, and so before it sends anything.
+func (r upgradeRules) keepsAloof(f folder) bool {
+	return f.name == unstamped && f.boots == 0 && r.bootlessStops
+}
+
+func (r upgradeRules) hear(u upgrade, to, from int) upgrade {
+	if n, peer := &u.nodes[to], u.nodes[from]; n.name == peer.name && n.opposed|peer.opposed == 0 && !r.keepsAloof(peer) {
 		n.records |= peer.records
 	}
 	return u

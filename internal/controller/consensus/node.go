@@ -44,7 +44,8 @@ type Machine interface {
 	Apply(entries [][]byte) error
 	// Doubt comes between the entries of one history and the next. It says that
 	// those so far may be a backup's, and that later ones may have been lost.
-	Doubt()
+	// thin says that the founders had too few logs to rule that out, even on sound disks.
+	Doubt(thin bool)
 	// Snapshot encodes the state, and Restore replaces it with such an encoding.
 	Snapshot() []byte
 	Restore(snapshot []byte) error
@@ -315,7 +316,7 @@ func (n *Node) apply(entries []*pb.Entry) error {
 				return err
 			}
 			batch = nil
-			n.cfg.Machine.Doubt()
+			n.cfg.Machine.Doubt(isThin(n.log.lineage.through(e.GetIndex()).history()))
 		}
 		n.applied = position{e.GetTerm(), e.GetIndex()}
 		if len(e.GetData()) > 0 {

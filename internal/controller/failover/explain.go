@@ -200,7 +200,7 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 		}
 		detail := "more stores have reported their records; missing: " + d.Names(missing...)
 		if blank := d.leap.BlankBeside(missing); blank != nil {
-			detail += "; on new or emptied disks, and so with nothing to tell: " + d.Names(blank...)
+			detail += "; on disks that are new, damaged or perhaps old, and so may have forgotten: " + d.Names(blank...)
 		}
 		return wait.For(wait.Unconfirmed, cause+detail,
 			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before")

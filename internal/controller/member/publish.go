@@ -34,8 +34,8 @@ func (m machine) Apply(entries [][]byte) error {
 	return nil
 }
 
-func (m machine) Doubt() {
-	m.state.Doubt()
+func (m machine) Doubt(thin bool) {
+	m.state.Doubt(thin)
 	m.due = true
 }
 

@@ -115,6 +115,18 @@ func (r Record) Names(store NodeID) bool {
 	}, store)
 }
 
+// BootsOf returns, in order, the boot ids that some records name. If they are more than most, it prefers those of the last records.
+func BootsOf(records []Record, most int) (boots []BootID) {
+	for _, r := range slices.Backward(records) {
+		for _, p := range [...]Proc{r.Home, r.Standby, r.Plan.Source, r.Plan.Home, r.Plan.Standby} {
+			if at, known := slices.BinarySearch(boots, p.Boot); p.Boot != 0 && !known && len(boots) < most {
+				boots = slices.Insert(boots, at, p.Boot)
+			}
+		}
+	}
+	return boots
+}
+
 // Route is what a gateway needs of a record.
 type Route struct {
 	Cell                 ID

@@ -120,14 +120,17 @@ func (s Stamp) Meet(self, peer cell.NodeID, theirs Greeting) Stamp {
 		}
 		return s
 	case s.ID == None:
-		if !theirs.Superseded {
+		if !theirs.Superseded && (theirs.ID != Unstamped || len(theirs.Boots) > 0 || theirs.Vouched) {
 			s.ID = theirs.ID
 		}
 		if s.ID == Unstamped {
 			s.Kinship = theirs.Kinship
 		}
 		return s
-	case s.admittedBy(self, theirs):
+	case s.ID == Unstamped:
+		s.Kinship = s.relatedTo(self.Role(), theirs)
+	}
+	if s.ID == Unstamped && s.admittedBy(self, theirs) {
 		s = s.Upgrade(self.Role(), theirs.ID)
 	}
 	s.SupersededBy = listed(s.SupersededBy, peer, theirs.ID > s.ID)

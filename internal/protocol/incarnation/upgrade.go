@@ -10,9 +10,10 @@ import (
 
 // Earlier releases stamped no folder, so two of their folders may be from either side of a restore. But their records
 // name boot ids, which are random, and no process outlives the emptying of its folder. Two folders are kin if their
-// records name one boot id, and are then of one incarnation. The upgrade gives that an ID by these rules:
+// records name one boot id, or both are kin to a third, and are then of one incarnation. The upgrade gives that an ID by these rules:
 //
 //  6. Two Unstamped nodes that are not kin are strangers. Nothing says which is the later, so both stand down as in rule 4.
+//     But one whose records name no boot id is no evidence against another. If it is a store it stands down alone.
 //  7. Once its epochs have leapt, for which the stores outside one site must take part, a cluster of Unstamped nodes
 //     commits an ID to its log. Until then no gateway or router joins it.
 //  8. An Unstamped node takes that ID from a peer which is kin and still awaits it. A member awaits each node until it,
@@ -39,7 +40,7 @@ const MaxGreetingBytes = 32 + 10*MaxBoots + 3*maxAwaited
 
 // Kinship is what an Unstamped folder held when this release first opened it.
 type Kinship struct {
-	// Boots are the boot ids that its records named, in order.
+	// Boots are the boot ids that its records named, and those of its kin, in order.
 	Boots []cell.BootID `json:"boots,omitempty"`
 	// Awaited are the members and stores of its configuration, less those that have been met with an ID.
 	Awaited []cell.NodeID `json:"awaited,omitempty"`
@@ -47,13 +48,7 @@ type Kinship struct {
 
 // KinshipOf returns the kinship of a folder that holds some records, the latest last.
 func KinshipOf(records []cell.Record, t *cell.Topology) (k Kinship) {
-	for _, r := range slices.Backward(records) {
-		for _, p := range []cell.Proc{r.Home, r.Standby, r.Plan.Source, r.Plan.Home, r.Plan.Standby} {
-			if at, known := slices.BinarySearch(k.Boots, p.Boot); p.Boot != 0 && !known && len(k.Boots) < MaxBoots {
-				k.Boots = slices.Insert(k.Boots, at, p.Boot)
-			}
-		}
-	}
+	k.Boots = cell.BootsOf(records, MaxBoots)
 	for _, n := range slices.Concat(t.Members(), t.Stores()) {
 		k.Awaited = append(k.Awaited, n.ID)
 	}
@@ -117,7 +112,24 @@ func (s Stamp) admittedBy(self cell.NodeID, theirs Greeting) bool {
 }
 
 func (s Stamp) strangerTo(theirs Greeting) bool {
-	return s.ID == Unstamped && theirs.ID == Unstamped && !s.Vouched && !theirs.Vouched && !s.sharesBoot(theirs.Kinship)
+	testifies := len(theirs.Boots) > 0 || len(s.Boots) == 0
+	return s.ID == Unstamped && theirs.ID == Unstamped && !s.Vouched && !theirs.Vouched && !s.sharesBoot(theirs.Kinship) && testifies
+}
+
+// relatedTo returns an Unstamped node's kinship with the boot ids of a peer that is kin. A member that
+// can show none has no record under which anything was written, and so is kin to any that is not standing down.
+func (k Kinship) relatedTo(self cell.Role, theirs Greeting) Kinship {
+	adopts := self == cell.RoleController && len(k.Boots) == 0 && !theirs.Superseded
+	if !adopts && !k.sharesBoot(theirs.Kinship) {
+		return k
+	}
+	k.Boots = slices.Clone(k.Boots)
+	for _, boot := range theirs.Boots {
+		if at, known := slices.BinarySearch(k.Boots, boot); !known && len(k.Boots) < MaxBoots {
+			k.Boots = slices.Insert(k.Boots, at, boot)
+		}
+	}
+	return k
 }
 
 // having returns the kinship of a node that has met a peer with its own ID.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 var (
@@ -76,9 +75,6 @@ func TestAMemberLearnsFromAnotherWhoHasComeIn(t *testing.T) {
 }
 
 func TestAMemberWhoseLogIsLostStopsNoOtherNodesUpgrade(t *testing.T) {
-	if knownbug.Shows(t, `the sound member stands down`) {
-		return
-	}
 	if met := released(1).Meet(leader, follower, released().Greeting()); met.Claim().Superseded {
 		t.Errorf("the sound member stands down: %+v", met)
 	}
@@ -86,10 +82,29 @@ func TestAMemberWhoseLogIsLostStopsNoOtherNodesUpgrade(t *testing.T) {
 
 // One store missed a restart of the rest. The members' logs name the boot ids from both sides of that.
 func TestStoresThatAreKinToOneMemberAreNoStrangers(t *testing.T) {
-	if knownbug.Shows(t, `the store stands down`) {
-		return
-	}
 	if met := released(2).Meet(store, leader, released(1, 2).Greeting()).Meet(store, other, released(1).Greeting()); met.Claim().Superseded {
 		t.Errorf("the store stands down: %+v", met)
+	}
+}
+
+// A store's states outlast its log, and may be from before a restore. A member has nothing but its log.
+func TestWithoutRecordsAMemberIsLetInAndAStoreIsNot(t *testing.T) {
+	id := Upgraded(upgradedAt)
+	for _, peer := range []Stamp{released(1), released(1).Upgrade(cell.RoleController, id)} {
+		if got := released().Meet(follower, leader, peer.Greeting()); got.Claim() != peer.Claim() {
+			t.Errorf("beside %v the member has %+v", peer.ID, got)
+		}
+		if got := released().Meet(store, leader, peer.Greeting()); got.Claim() != (Claim{Unstamped, true}) {
+			t.Errorf("beside %v the store has %+v", peer.ID, got)
+		}
+	}
+	if got := released().Meet(follower, leader, released(1).Greeting()).Meet(follower, store, released(2).Greeting()); !got.Claim().Superseded {
+		t.Errorf("the member has joined both sides of a restore: %+v", got)
+	}
+}
+
+func TestAnEmptyFolderDoesNotJoinOneWithoutRecords(t *testing.T) {
+	if got := (Stamp{}).Meet(other, store, released().Greeting()); got.ID != None {
+		t.Errorf("it has %+v", got)
 	}
 }

@@ -76,6 +76,9 @@ type Options struct {
 	Mended func(error)
 	// Banned, if set, reports whether a cell's region forbids this site. Once such a copy is erased, so is every trace of it.
 	Banned func(cell.ID) bool
+	// Forgetful says that the log is empty or damaged, and so may lack records that it once had. Open
+	// calls it before any sign of that is dropped, and fails if it does.
+	Forgetful func() error
 	// BadSectors says that Open has failed to read for some time. If the disk reads back what it writes,
 	// Open then goes on without what it cannot read.
 	BadSectors bool
@@ -106,6 +109,9 @@ func (o Options) withDefaults() Options {
 	o.LogBytes = cmp.Or(o.LogBytes, defaultLogBytes)
 	if o.Synced == nil {
 		o.Synced = func(replica.Ticket) {}
+	}
+	if o.Forgetful == nil {
+		o.Forgetful = func() error { return nil }
 	}
 	if o.Failed == nil {
 		o.Failed = func(err error) { panic(err) }

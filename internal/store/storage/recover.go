@@ -24,6 +24,8 @@ type recovery struct {
 	*Engine
 	// skipped says that records may be missing since the last op on a copy's log, and outdated that its record has changed after that.
 	skipped, outdated [cell.Count]bool
+	// metRecord says that the log has some cell's record.
+	metRecord bool
 }
 
 func (r *recovery) config() wal.Config {
@@ -51,7 +53,7 @@ func (r *recovery) visit(at wal.Addr, record []byte) error {
 	}
 	r.copies[o.cell].replay(&o, at)
 	if o.kind == opRecord {
-		r.outdated[o.cell] = r.skipped[o.cell]
+		r.outdated[o.cell], r.metRecord = r.skipped[o.cell], true
 	} else if o.kind != opMove {
 		r.skipped[o.cell], r.outdated[o.cell] = false, false
 	}
@@ -72,6 +74,11 @@ func (r *recovery) joinStates() error {
 	r.logWasDamaged = damage != nil
 	if r.logWasDamaged {
 		r.opts.Log.Error("the log is damaged; copies that have lost entries must catch up from their peers", "error", damage)
+	}
+	if r.logWasDamaged || !r.metRecord {
+		if err := r.opts.Forgetful(); err != nil {
+			return err
+		}
 	}
 	for id := range r.copies {
 		c := &r.copies[id]

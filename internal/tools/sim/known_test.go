@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/failover"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -20,33 +18,6 @@ func playOnOneCell(t *testing.T, sites int, script func(w *world, h *history, ho
 	if result.Violation != nil {
 		t.Fatal(result.Violation)
 	}
-}
-
-func TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers(t *testing.T) {
-	if knownbug.Shows(t, `lost-write`) {
-		return
-	}
-	playOnOneCell(t, 3, func(w *world, h *history, home, standby, spare *storeHost) {
-		old := home.disk.Image()
-		heal := w.cut(w.atSite(standby.Site), w.awayFrom(standby.Site), bothWays)
-		w.await("a new pair", func() bool { return h.latest.Standby.Store == spare.ID && h.latest.State == cell.Serving })
-		healSpare := w.cut(w.atSite(spare.Site), w.awayFrom(spare.Site), bothWays)
-		_, restart := w.stopAll(w.atSite(home.Site))
-		home.disk = old
-		for _, id := range w.topology.MembersAt(home.Site) {
-			w.members[id-1].disk = nil
-		}
-		w.runFor(time.Second)
-		restart()
-		heal()
-		w.runFor(20 * time.Second)
-		healSpare()
-		w.repeat(time.Second, func() bool {
-			w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} })
-			return true
-		})
-		w.reopen(w.gateways)
-	})
 }
 
 func TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby(t *testing.T) {

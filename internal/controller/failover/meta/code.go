@@ -19,6 +19,7 @@ const (
 	maxStores      = 1 << 12
 	maxHolds       = cell.Count + int(cell.NoSite) + 1
 	maxStepRecords = 2
+	maxSeedBoots   = 5 * cell.Count
 )
 
 func encode[T any](v *T, layout func(*codec.Coder, *T)) []byte {
@@ -61,6 +62,10 @@ func codeState(c *codec.Coder, s *State) {
 	codec.Struct(c, &s.settings, codeSettings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
 	codec.Struct(c, &s.backup, codeBackup)
+	if c.More(s.thin) { // No command reads these, so a member that skips them stays in step.
+		codec.Bool(c, &s.thin)
+		codec.Slice(c, &s.seedBoots, maxSeedBoots, codec.Uint[cell.BootID])
+	}
 }
 
 // eachCell codes a list that must have an item for every cell.

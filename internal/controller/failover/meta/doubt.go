@@ -6,8 +6,14 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Doubt says that the state may be a backup's.
-func (s *State) Doubt() {
+// Doubt says that the state may be a backup's. thin says that too many members' disks were empty for it to be relied on, even if it is not.
+func (s *State) Doubt(thin bool) {
+	if !s.inDoubt() || !s.thin {
+		s.thin, s.seedBoots = thin, nil
+		if thin {
+			s.seedBoots = cell.BootsOf(s.records[:], maxSeedBoots)
+		}
+	}
 	s.doubtRecords()
 	s.settings.modes = slices.Clone(s.settings.modes)
 	for i, m := range s.settings.modes {
@@ -21,6 +27,15 @@ func (s *State) doubtRecords() {
 	for id := range s.records {
 		s.unconfirmed[id] = s.records[id].Epoch != 0
 	}
+}
+
+func (s *State) inDoubt() bool { return slices.Contains(s.unconfirmed[:], true) }
+
+// MayHaveForgotten reports whether the state is in doubt after a thin founding, and a store's process may have started
+// after the records that were lost. Its disk could then be from before them.
+func (s *State) MayHaveForgotten(boot cell.BootID) bool {
+	_, named := slices.BinarySearch(s.seedBoots, boot)
+	return s.thin && !named && s.inDoubt()
 }
 
 // Unconfirmed reports whether a cell's record is from an earlier history, and has yet to be shown to be the newest.

@@ -14,9 +14,11 @@ import (
 
 // BlankBeside lists the stores that count as missing too [blankIsMissing]. There are none if no store is really
 // missing, as waiting would bring no more news, nor in a new cluster, where every disk is empty.
+//
+// Members that have lost too many disks cannot tell an old folder from a whole one, so any store that has restarted is among them [restarted-is-missing].
 func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
 	for _, s := range l.Stores {
-		if len(missing) > 0 && l.State.Started() && s.Blank() && !l.State.Excused(s.ID) {
+		if len(missing) > 0 && l.State.Started() && (s.Blank() || s.Whole() && l.State.MayHaveForgotten(s.Life().Boot)) && !l.State.Excused(s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}

@@ -31,7 +31,7 @@ func TestALeapWaitsForAPlanThatMayNotHaveBeenGivenUp(t *testing.T) {
 		m := having()
 		apply(t, m.State, meta.Command{}, meta.CauseRecovered, planned)
 		apply(t, m.State, meta.Command{}, meta.CauseNoProgress, c.last)
-		m.State.Doubt()
+		m.State.Doubt(false)
 		for site := range celltest.Sites - 1 {
 			report := msg.Report{Epoch: planned.Epoch, Last: promotion.Marker, Halted: true}
 			m.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Reserved: msg.Reservation{Epoch: 2 * msg.LeapSpan}, Reports: []msg.Report{report}})
