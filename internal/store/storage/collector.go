@@ -16,6 +16,8 @@ const (
 	// A copy may hold back a due segment for this share of LogAge before its
 	// entries are moved. Most let go long before, with their next flush.
 	moveAfterShare = 10
+	// It gets no such time once the log is this share above its limit.
+	moveAboveShare = 2
 	// A state is flushed at least once in this share of LogAge, or in twice that while callers need the machine.
 	flushAfterShare = 2
 )
@@ -97,11 +99,12 @@ func (e *Engine) shorten() error {
 		e.statesSynced = true
 	}
 	free := due
-	damaged := e.log.Fault() != nil
+	held, _, _ := e.log.Stats()
+	urgent := e.log.Fault() != nil || int64(held) > e.opts.LogBytes+e.opts.LogBytes/moveAboveShare
 	var stuck []*Copy
 	for id := range e.copies {
 		c := &e.copies[id]
-		pinned, overdue := c.trim(due, damaged)
+		pinned, overdue := c.trim(due, urgent)
 		if overdue {
 			stuck = append(stuck, c)
 		}
@@ -123,7 +126,7 @@ func (e *Engine) shorten() error {
 
 // trim drops what it may of the entries in segments through due. If some remain
 // it returns the oldest one's segment, and whether they should now be moved.
-func (c *Copy) trim(due uint32, damaged bool) (pinned uint32, overdue bool) {
+func (c *Copy) trim(due uint32, urgent bool) (pinned uint32, overdue bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if s := c.state(); s.Sound() { // Otherwise its flushes may not be on the disk.
@@ -141,7 +144,7 @@ func (c *Copy) trim(due uint32, damaged bool) (pinned uint32, overdue bool) {
 		c.pinnedSince = time.Time{}
 	case c.pinnedSince.IsZero():
 		c.pinnedSince = time.Now()
-	case damaged || time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
+	case urgent || time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
 		overdue = true
 	}
 	return c.index.chunks[0].at.Segment, overdue

@@ -3,6 +3,7 @@ package storage
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -55,6 +56,22 @@ func TestBusyCellThatCannotTrimDoesNotKeepTheLogLong(t *testing.T) {
 	got, err := pinned.Entries(1, cell.Position(len(want)), 1<<30)
 	if err != nil || !slices.EqualFunc(got, want, func(a, b cell.Entry) bool { return slices.Equal(a.Changes, b.Changes) }) {
 		t.Errorf("the cell has %d of its %d entries, or others: %v", len(got), len(want), err)
+	}
+}
+
+func TestACellThatCannotTrimIsGivenNoTimeOnceTheLogIsFarOverItsLimit(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem()})
+	defer e.Close()
+	e.opts.LogAge = time.Hour
+	other, _ := e.Copy(2)
+	for range 40 {
+		write(t, e, 1, 1)
+		other.Trim(write(t, e, 2, 1000).Position)
+		flush(t, e, 2)
+		must(t, e.shorten())
+		if held := e.Stats().LogBytes; int64(held) > 3*e.opts.LogBytes {
+			t.Fatalf("the log holds %d bytes, and its limit is %d", held, e.opts.LogBytes)
+		}
 	}
 }
 
