@@ -76,7 +76,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		calls:        make(chan func(time.Duration)),
 		stopped:      make(chan struct{}),
 	}
-	disk := newFileDisk(n.Self.DataDir, n.Log)
+	disk := newLogWriter(newFileDisk(n.Self.DataDir, n.Log))
 	defer func() { err = errors.Join(err, disk.Close()) }()
 	originFile := originIn(n.Self.DataDir)
 	origin, err := originFile.load(n.Log)

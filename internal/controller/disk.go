@@ -29,7 +29,7 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// fileDisk is a consensus.Disk in a member's data folder.
+// fileDisk is the Raft log in a member's data folder. Each change is durable on return.
 type fileDisk struct {
 	path string
 	log  *slog.Logger
@@ -69,9 +69,9 @@ func (d *fileDisk) Load() ([][]byte, error) {
 	return records[1:], nil
 }
 
-// Append adds a record and syncs it.
-func (d *fileDisk) Append(record []byte) error {
-	if _, err := d.file.Write(appendFrame(nil, record)); err != nil {
+// Append adds records and syncs them.
+func (d *fileDisk) Append(records ...[]byte) error {
+	if _, err := d.file.Write(appendFrames(nil, records)); err != nil {
 		return err
 	}
 	if err := d.file.Sync(); err != nil {
@@ -88,9 +88,9 @@ func (d *fileDisk) checkPlace() error {
 	return files.CheckPlace(vfs.Default, d.path, d.place)
 }
 
-// Replace swaps in a file that holds only this record.
-func (d *fileDisk) Replace(record []byte) error {
-	err := atomicfile.Write(d.path, appendFrame(appendFrame(nil, []byte(diskHeader)), record), privateFileMode)
+// Replace swaps in a file that holds only these records.
+func (d *fileDisk) Replace(records ...[]byte) error {
+	err := atomicfile.Write(d.path, appendFrames(appendFrame(nil, []byte(diskHeader)), records), privateFileMode)
 	err = errors.Join(err, d.Close())
 	if err != nil {
 		return err
@@ -111,6 +111,13 @@ func (d *fileDisk) Close() error {
 	file := d.file
 	d.file = nil
 	return file.Close()
+}
+
+func appendFrames(buf []byte, records [][]byte) []byte {
+	for _, record := range records {
+		buf = appendFrame(buf, record)
+	}
+	return buf
 }
 
 func appendFrame(buf, record []byte) []byte {

@@ -20,10 +20,7 @@ const (
 	maxCallRest = 500 * time.Millisecond
 )
 
-// watchInterval is how soon an idle member finds its folder gone. It must not learn that at a failover.
-const watchInterval = time.Second
-
-func (c *controller) loop(ctx context.Context, disk *fileDisk) error {
+func (c *controller) loop(ctx context.Context, disk *logWriter) error {
 	defer close(c.stopped)
 	look, watch := time.NewTimer(0), time.NewTicker(watchInterval)
 	defer look.Stop()
@@ -42,10 +39,8 @@ func (c *controller) loop(ctx context.Context, disk *fileDisk) error {
 			c.drain(c.fromNodes)
 		case <-look.C:
 			c.look()
+		case <-disk.news:
 		case <-watch.C:
-			if err := disk.checkPlace(); err != nil {
-				return err
-			}
 			c.returns.note(c.view(clock.Now()))
 		case call := <-calls:
 			began := clock.Now()

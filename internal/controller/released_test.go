@@ -64,7 +64,7 @@ func seededBy(t *testing.T, release string) *failover.State {
 	for site := range cell.Site(celltest.Sites) {
 		dir = t.TempDir()
 		must(os.WriteFile(filepath.Join(dir, diskName), released, privateFileMode))
-		disk := newFileDisk(dir, slog.New(slog.DiscardHandler))
+		disk := awaitedWriter{newLogWriter(newFileDisk(dir, slog.New(slog.DiscardHandler)))}
 		defer disk.Close()
 		members[site], err = member.New(now, member.Config{
 			ID: cell.Member(site), Topology: topology, Rand: rand.New(rand.NewPCG(uint64(site), 0)), Disk: disk, Wall: time.Now,

@@ -209,13 +209,13 @@ func nextTerm(logs []extent) (term uint64) {
 
 // start ends the boot. The member runs in the log's history from now on.
 func (n *Node) start(now time.Duration, log image) {
-	n.boot, n.watch.strandedSince = boot{id: n.boot.id}, now
+	n.boot, n.watch.strandedSince, n.syncedAt = boot{id: n.boot.id}, now, now
 	for id := range n.others {
 		if p := &n.peers[id]; p.history != log.lineage.history() {
 			p.alive, p.status = false, status{}
 		}
 	}
-	if err := n.log.replace(log); err != nil {
+	if err := n.log.adopt(log); err != nil {
 		n.failed = fmt.Errorf("save the adopted Raft log: %w", err)
 		return
 	}

@@ -71,6 +71,8 @@ type status struct {
 	// These are from the sender's fitness.
 	sight           uint8
 	unfit, outdated bool
+	// syncing says that the sender's disk has writes to finish.
+	syncing bool
 }
 
 // watch holds the election's timers.
@@ -155,11 +157,18 @@ func (n *Node) lead(now time.Duration, heard int) {
 func (n *Node) noteRaft(now time.Duration, from cell.NodeID, t pb.MessageType, before *pb.HardState) {
 	w, s := &n.watch, n.raft.BasicStatus()
 	switch {
-	case s.Lead == uint64(from) && (t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap),
-		s.RaftState == raft.StateLeader && w.ledTerm != s.GetTerm():
+	case s.Lead == uint64(from) && (t == pb.MsgApp || t == pb.MsgHeartbeat || t == pb.MsgSnap):
 		w.ledTerm, w.leaderHeard, w.standAfter = s.GetTerm(), now, 0
 	case s.GetVote() != 0 && (s.GetVote() != before.GetVote() || s.GetTerm() != before.GetTerm()):
 		n.awaitBallot(now)
+	}
+	n.noteLead(now)
+}
+
+// noteLead sets the timers of a member that has just been elected.
+func (n *Node) noteLead(now time.Duration) {
+	if w, s := &n.watch, n.Status(); s.Leader == n.cfg.ID && w.ledTerm != s.Term {
+		w.ledTerm, w.leaderHeard, w.standAfter = s.Term, now, 0
 	}
 }
 
@@ -204,7 +213,7 @@ func (n *Node) sendStatus(now time.Duration) {
 
 func (n *Node) ownStatus() status {
 	s := n.raft.BasicStatus()
-	b := status{term: s.GetTerm(), last: n.log.last(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, outdated: n.fitness.outdated}
+	b := status{term: s.GetTerm(), last: n.log.durable, syncing: n.log.syncing(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, outdated: n.fitness.outdated}
 	switch {
 	case s.RaftState == raft.StateLeader:
 		b.stance = leading
@@ -256,6 +265,9 @@ func (n *Node) maybeStand(now time.Duration) {
 		return
 	}
 	own := n.ownStatus()
+	if own.stance != orphaned && n.raft.BasicStatus().GetVote() != 0 && n.awaitsDisks() {
+		n.awaitBallot(now) // Its time counts from when the votes are saved.
+	}
 	n.peers[n.cfg.ID] = peer{alive: true, status: own}
 	heir := n.heir() == n.cfg.ID
 	if now >= w.standAfter && (heir || now >= w.impatientAfter) {

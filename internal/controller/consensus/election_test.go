@@ -122,7 +122,7 @@ func TestAFailedSyncIsFinal(t *testing.T) {
 	g := newGroup(t, 1)
 	leader := g.warm()
 	n := leader.node
-	n.log.disk = brokenDisk{}
+	n.log.disk = brokenDisk{&leader.disk}
 	n.Propose(make([]byte, 8))
 	first := n.Flush(g.now)
 	n.log.disk = &leader.disk

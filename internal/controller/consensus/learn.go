@@ -35,7 +35,10 @@ func (n *Node) maybeLearn() {
 	if s.RaftState != raft.StateFollower || s.Lead == raft.None || own.term != term || own.index <= s.GetCommit() {
 		return
 	}
-	held := []uint64{own.index}
+	var held []uint64
+	if n.log.durable.term == term {
+		held = append(held, n.log.durable.index)
+	}
 	for id := range n.others {
 		if b := &n.peers[id].status; b.term == term && b.last.term == term {
 			held = append(held, min(b.last.index, own.index))

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -21,33 +20,6 @@ const (
 	// keptEntries stay in memory beneath a snapshot, for followers just behind.
 	keptEntries = 32
 )
-
-// Disk keeps a list of records. Each change is atomic, and durable on return.
-type Disk interface {
-	// Load returns the records, or none if the disk is empty or damaged.
-	Load() ([][]byte, error)
-	Append(record []byte) error
-	// Replace leaves the one record in place of all.
-	Replace(record []byte) error
-}
-
-// MemoryDisk is a Disk for tests and simulations. slices.Clone copies it.
-type MemoryDisk [][]byte
-
-// Load implements Disk.
-func (d *MemoryDisk) Load() ([][]byte, error) { return slices.Clone(*d), nil }
-
-// Append implements Disk.
-func (d *MemoryDisk) Append(record []byte) error {
-	*d = append(*d, record)
-	return nil
-}
-
-// Replace implements Disk.
-func (d *MemoryDisk) Replace(record []byte) error {
-	*d = MemoryDisk{record}
-	return nil
-}
 
 // position names a Raft entry.
 type position struct{ term, index uint64 }
@@ -104,6 +76,9 @@ type raftLog struct {
 	// records appended since.
 	snapshotIndex uint64
 	grownBytes    int
+	// writes are on their way to the disk, and durable is where the log ends without them; see sync.go.
+	writes  []write
+	durable position
 }
 
 func openLog(disk Disk) (*raftLog, error) {
@@ -149,15 +124,22 @@ func (l *raftLog) save(rd raft.Ready) error {
 		im.snapshot, im.lineage = snapshotOf(rd.Snapshot), l.lineage
 		return l.replace(im)
 	}
-	if seed := l.lineage.latest().seed; rd.MustSync || l.hardState().GetCommit() <= seed && seed < im.commit {
-		record := im.encode()
-		if err := l.disk.Append(record); err != nil {
-			return err
-		}
-		l.grownBytes += len(record)
-	}
+	seed := l.lineage.latest().seed
+	firstCommit := l.hardState().GetCommit() <= seed && seed < im.commit
 	l.remember(im)
-	return nil
+	if !rd.MustSync && !firstCommit {
+		return nil
+	}
+	record := im.encode()
+	l.grownBytes, l.writes = l.grownBytes+len(record), append(l.writes, write{last: l.last()})
+	return l.disk.Append(record)
+}
+
+// adopt replaces the log with one of another history, of which the disk holds nothing until that write ends.
+func (l *raftLog) adopt(im image) error {
+	invariant.Check(!l.syncing(), "a member that boots has finished its writes")
+	l.durable = position{}
+	return l.replace(im)
 }
 
 // replace makes a whole image the log.
@@ -169,6 +151,7 @@ func (l *raftLog) replace(im image) error {
 func (l *raftLog) rewrite() error {
 	l.grownBytes = 0
 	im := l.image()
+	l.writes = append(l.writes, write{last: im.last()})
 	return l.disk.Replace(im.encode())
 }
 

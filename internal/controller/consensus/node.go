@@ -10,7 +10,7 @@
 // commit about as soon as the leader does.
 //
 // The caller feeds a Node with Step, Tick, Suspect and Propose, and then calls
-// Flush, which does what is owed to the disk, the peers and the Machine.
+// Flush, which does what is owed to the disk, the peers and the Machine. It waits for no sync (sync.go).
 package consensus
 
 import (
@@ -97,6 +97,8 @@ type Node struct {
 
 	applied position
 	reads   reads
+	// syncedAt is when the disk last finished a write, or had none.
+	syncedAt time.Duration
 	// failed is the first error of the disk or the Machine, or ErrStranded. It is final.
 	failed error
 }
@@ -135,6 +137,10 @@ func New(cfg Config) (*Node, error) {
 	if err := log.rewrite(); err != nil {
 		return nil, fmt.Errorf("save the Raft log: %w", err)
 	}
+	log, err = openLog(cfg.Disk) // This waits for the write.
+	if err != nil {
+		return nil, fmt.Errorf("save the Raft log: %w", err)
+	}
 	token, id := cfg.Rand.Uint64(), cfg.Rand.Uint64()
 	return &Node{cfg: cfg, log: log, token: token, boot: boot{id: id, nonce: id}}, nil
 }
@@ -158,7 +164,7 @@ func (n *Node) Leading() bool { return n.Status().Leader == n.cfg.ID }
 // Step takes a packet from a peer. It drops one that is malformed.
 func (n *Node) Step(now time.Duration, from cell.NodeID, m *msg.Consensus) {
 	p, err := decodePacket(m.Packet)
-	if err != nil || from < 1 || from > cell.Members || from == n.cfg.ID || n.failed != nil {
+	if err != nil || from < 1 || from > cell.Members || from == n.cfg.ID || n.failed != nil || n.hung(now) {
 		return
 	}
 	if n.raft != nil && p.kind != kindHello && p.history != n.log.lineage.history() {
@@ -200,6 +206,10 @@ func (n *Node) Tick(now time.Duration) {
 	case n.raft == nil:
 		n.maybeSayHello(now)
 		n.maybeEndBoot(now)
+	case n.hung(now):
+		if n.Status().Leader != 0 {
+			n.rebuild(now)
+		}
 	default:
 		n.watchPeers(now)
 		n.maybeLeave(now)
@@ -236,22 +246,27 @@ func (n *Node) Confirmed() uint64 { return n.reads.confirmed }
 // Flush stores, sends and applies all that is due. After an error the Node does
 // nothing more. Unless that is ErrStranded, the process must end.
 func (n *Node) Flush(now time.Duration) error {
+	if n.failed == nil {
+		n.failed = n.hearDisk(now)
+	}
 	for n.failed == nil && n.raft != nil && n.raft.HasReady() {
 		n.failed = n.handle(now, n.raft.Ready())
 	}
 	return n.failed
 }
 
-// handle does the work of one Ready. Two things need not wait for the sync. A
-// leader's messages promise nothing about its own disk, since the library counts
-// its copy only after Advance; and committed entries are on a quorum's already.
+// handle does the work of one Ready. The library has set apart the messages that vouch for the disk.
 func (n *Node) handle(now time.Duration, rd raft.Ready) error {
-	leading := n.Leading()
-	if leading {
-		if rd.SoftState != nil {
-			extendFirstAppends(rd)
+	if rd.SoftState != nil && n.Leading() {
+		extendFirstAppends(rd)
+	}
+	var responses []*pb.Message
+	for _, m := range rd.Messages {
+		if raft.IsLocalMsgTarget(m.GetTo()) {
+			responses = append(responses, m.GetResponses()...)
+		} else {
+			n.deliver(now, m)
 		}
-		n.sendRaft(rd.Messages, false)
 	}
 	if !raft.IsEmptySnap(rd.Snapshot) {
 		if err := n.restore(rd.Snapshot); err != nil {
@@ -265,14 +280,13 @@ func (n *Node) handle(now time.Duration, rd raft.Ready) error {
 	if err := n.log.save(rd); err != nil {
 		return fmt.Errorf("save the Raft log: %w", err)
 	}
-	if !leading {
-		n.sendRaft(rd.Messages, false)
-	}
-	n.sendRaft(rd.Messages, true)
-	n.raft.Advance(rd)
-	if len(rd.Entries) > 0 {
-		n.sendStatus(now)
-		n.maybeLearn()
+	for _, m := range responses {
+		// A pre-vote binds nobody. The others only tell the library what it can read from the log in memory.
+		if t := m.GetType(); t == pb.MsgPreVoteResp || t == pb.MsgStorageAppendResp || t == pb.MsgStorageApplyResp {
+			n.deliver(now, m)
+		} else {
+			n.promise(now, m)
+		}
 	}
 	for _, m := range rd.Messages {
 		if m.GetType() == pb.MsgSnap {
@@ -283,17 +297,7 @@ func (n *Node) handle(now time.Duration, rd raft.Ready) error {
 	if err := n.log.maybeCompact(n.applied.index, n.cfg.Machine); err != nil {
 		return fmt.Errorf("compact the Raft log: %w", err)
 	}
-	return nil
-}
-
-// sendRaft sends either the messages that vouch for the disk, or the others.
-func (n *Node) sendRaft(messages []*pb.Message, vouching bool) {
-	for _, m := range messages {
-		t := m.GetType()
-		if vouching == (t == pb.MsgAppResp || t == pb.MsgVoteResp || t == pb.MsgPreVoteResp) {
-			n.send(cell.NodeID(m.GetTo()), &packet{kind: kindRaft, raft: m})
-		}
-	}
+	return n.hearDisk(now)
 }
 
 // extendFirstAppends adds a new leader's proposals to the messages that carry
@@ -361,6 +365,7 @@ func (n *Node) rebuild(now time.Duration) {
 		Applied:                   n.applied.index,
 		HeartbeatTick:             1,
 		ElectionTick:              quorumHeartbeats,
+		AsyncStorageWrites:        true,
 		PreVote:                   true,
 		CheckQuorum:               true,
 		DisableProposalForwarding: true,
@@ -369,6 +374,7 @@ func (n *Node) rebuild(now time.Duration) {
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		Logger:                    quiet{},
 	})
+	n.log.forgetPromises()
 	n.loseLeader(now)
 	n.watch.standAfter = now + retryEvery
 }

@@ -139,6 +139,7 @@ func codeStatus(c *codec.Coder, b *status) {
 	codec.Uint(c, &b.sight)
 	codec.Bool(c, &b.unfit)
 	codec.Bool(c, &b.outdated)
+	codec.Bool(c, &b.syncing)
 }
 
 func codePosition(c *codec.Coder, p *position) {

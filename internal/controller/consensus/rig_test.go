@@ -89,9 +89,9 @@ type member struct {
 	badDisk bool
 	frozen  bool
 	inbox   []envelope
-	// Each sync takes syncTime, and holds up the process until busyUntil.
-	syncTime, busyUntil time.Duration
-	applied             int
+	// slow is the way to disk.
+	slow    SlowDisk
+	applied int
 	// doubts counts the calls of Doubt in this life.
 	doubts int
 	// asked holds, by ticket, the length of the history when it was taken.
@@ -196,18 +196,15 @@ func (g *group) mustProgress(ids ...cell.NodeID) {
 
 func (m *member) start() {
 	g := m.g
+	m.slow = SlowDisk{Disk: &m.disk, Now: func() time.Duration { return g.now }, SyncTime: m.slow.SyncTime}
 	m.begin(New(Config{
-		ID: m.id, Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 0)), Disk: m, Machine: m,
+		ID: m.id, Rand: rand.New(rand.NewPCG(g.rand.Uint64(), 0)), Disk: &m.slow, Machine: m,
 		Send: func(to cell.NodeID, c *msg.Consensus) {
 			p, err := decodePacket(c.Packet)
 			if err != nil {
 				g.t.Fatalf("member %d sent a packet that does not decode: %v", m.id, err)
 			}
-			if env := (envelope{m.id, to, p, c}); m.busy() {
-				g.after(m.busyUntil-g.now, func() { g.post(env) })
-			} else {
-				g.post(env)
-			}
+			g.post(envelope{m.id, to, p, c})
 		},
 	}))
 }
@@ -219,30 +216,7 @@ func (m *member) begin(node *Node, err error) {
 	m.node, m.applied, m.doubts, m.frozen, m.inbox, m.asked = node, 0, 0, false, nil, map[uint64]int{}
 }
 
-func (m *member) Load() ([][]byte, error)     { return m.disk.Load() }
-func (m *member) Append(record []byte) error  { m.sync(); return m.disk.Append(record) }
-func (m *member) Replace(record []byte) error { m.sync(); return m.disk.Replace(record) }
-
-// sync lets the disk's time pass. As the real loop does, the member then takes all that has arrived before it flushes.
-func (m *member) sync() {
-	if m.syncTime == 0 {
-		return
-	}
-	m.busyUntil = max(m.busyUntil, m.g.now) + m.syncTime
-	m.g.after(m.busyUntil-m.g.now+ms, func() {
-		if !m.running() {
-			return
-		}
-		for _, env := range m.inbox {
-			m.node.Step(m.clock(), env.from, env.bytes)
-		}
-		m.inbox = nil
-		m.tick()
-	})
-}
-
-func (m *member) busy() bool    { return m.g.now < m.busyUntil+ms }
-func (m *member) running() bool { return m.node != nil && !m.frozen && !m.busy() }
+func (m *member) running() bool { return m.node != nil && !m.frozen }
 func (m *member) leads() bool   { return m.node != nil && m.node.Leading() }
 
 func (m *member) clock() time.Duration {

@@ -45,7 +45,9 @@ func (n *Node) maybeYield(now, passed time.Duration) {
 		f.blind, f.awaited = max(f.blind-passed/2, 0), 0
 		return
 	}
-	f.waited += passed
+	if !n.awaitsDisks() {
+		f.waited += passed
+	}
 	if n.applied.index >= f.awaited {
 		f.awaited, f.waited = n.log.last().index, 0
 	}

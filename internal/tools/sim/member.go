@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -15,6 +16,8 @@ type memberHost struct {
 	*node
 	core *member.Member
 	disk consensus.MemoryDisk
+	// writer is the process's way to disk.
+	writer consensus.SlowDisk
 	// backups are earlier images of the disk. badDisk says that one of them, or
 	// an empty disk, has been put in and the member has not yet rejoined.
 	backups []consensus.MemoryDisk
@@ -44,6 +47,7 @@ func (w *world) leader() (leader *memberHost) {
 func (m *memberHost) leading() bool { return m.core != nil && m.core.Raft().Leader == m.ID }
 
 func (m *memberHost) boot() {
+	m.writer = consensus.SlowDisk{Disk: &m.disk, Now: func() time.Duration { return m.w.now }, SyncTime: m.writer.SyncTime}
 	core, err := member.New(m.clock(), member.Config{
 		ID: m.ID, Topology: m.file, Rand: rand.New(rand.NewPCG(m.w.rand.Uint64(), 0)),
 		Disk: m, Folder: &m.folder, Wall: m.wall, Send: m.sendAll,
@@ -140,7 +144,9 @@ func (m *memberHost) checkSent(message msg.Message) {
 	}
 }
 
-func (m *memberHost) Load() ([][]byte, error) { return m.disk.Load() }
+func (m *memberHost) Load() ([][]byte, error) { return m.writer.Load() }
+
+func (m *memberHost) Pending() (int, error) { return m.writer.Pending() }
 
 func (m *memberHost) Append(record []byte) error {
 	if m.leading() {
@@ -148,10 +154,10 @@ func (m *memberHost) Append(record []byte) error {
 		m.w.maybeAmbush("a proposal", m.node)
 	}
 	m.effect()
-	return m.disk.Append(record)
+	return m.writer.Append(record)
 }
 
 func (m *memberHost) Replace(record []byte) error {
 	m.effect()
-	return m.disk.Replace(record)
+	return m.writer.Replace(record)
 }
