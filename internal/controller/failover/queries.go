@@ -60,9 +60,10 @@ func (b *Coordinator) Known() *Epochs { return b.heard.Known() }
 // Held returns the latest record of a cell that a store has sent.
 func (b *Coordinator) Held(id cell.ID) cell.Record { return b.heard.Held(id) }
 
-// MayStillServe reports whether a record's pair may be working in its epoch: neither is dead, and no store has reported a later one.
+// MayStillServe reports whether a record's pair may be working in its epoch: neither is gone, and no store has reported a later one.
 func (b *Coordinator) MayStillServe(r cell.Record) bool {
-	return r.State.Active() && b.heard.News(r.Cell).Epoch <= r.Epoch && !b.detector.StoreDead(r.Home.Store) && !b.detector.StoreDead(r.Standby.Store)
+	gone := func(p cell.Proc) bool { return b.monitor.Gone(b.heard.Topology, p.Store) }
+	return r.State.Active() && b.heard.News(r.Cell).Epoch <= r.Epoch && !gone(r.Home) && !gone(r.Standby)
 }
 
 // beside is for the questions whose answers do not depend on the time.

@@ -130,7 +130,7 @@ func (s *stores) heard(from msg.Addr) {
 	s.stats.Detours++
 	// A cut is usually of a whole link between sites, so the store's quiet neighbours follow it.
 	for _, store := range s.sites[l.site].stores {
-		if n := s.link(store); n.addr.Via == old.Via && n.addr.Far == old.Far && s.now-n.heard > siteDoubt {
+		if n := s.link(store); store != from.Via && n.addr.Via == old.Via && n.addr.Far == old.Far && s.now-n.heard > siteDoubt {
 			n.addr.Via, n.addr.Far = from.Via, from.Far
 			s.owner.abandon(store)
 		}
@@ -168,9 +168,29 @@ func relays(path msg.Addr) int { return int(min(path.Via, 1) + min(path.Far, 1))
 func (s *stores) tryPaths(l *link) {
 	s.query(msg.To(l.store), probeCells)
 	l.probes++
-	if path, ok := s.nextDetour(l); ok {
+	path, ok := s.nextDetour(l)
+	if ok {
 		s.query(path, probeCells)
 	}
+	if ok && l.probes < len(s.ring) {
+		return
+	}
+	if relay := s.neighbour(l); relay != 0 {
+		s.query(msg.Addr{Node: l.store, Via: relay}, probeCells)
+	}
+}
+
+// neighbour draws another store that answers directly, at a silent store's site or at the node's own, or returns zero.
+// That is the way round a cut between two machines when no third site has one.
+func (s *stores) neighbour(l *link) cell.NodeID {
+	near := slices.DeleteFunc(slices.Concat(s.sites[l.site].stores, s.sites[s.layout.Site].stores), func(id cell.NodeID) bool {
+		n := s.link(id)
+		return n == l || n.probes > 0 || n.addr.Via != 0 || !s.sites[n.site].reached
+	})
+	if len(near) == 0 {
+		return 0
+	}
+	return near[s.rand.IntN(len(near))]
 }
 
 // nextDetour returns the next of the detours that may lead to a store: the way to another site

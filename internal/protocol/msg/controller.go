@@ -57,6 +57,8 @@ type Beat struct {
 	Blank bool
 	// Unreadable says that the disk does not read back what it writes, so the store can take no copy.
 	Unreadable bool
+	// Unlinked, which comes with each whole beat, lists the other stores to which there is no connection, in order.
+	Unlinked []cell.NodeID
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -204,6 +206,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Uint(c, &m.Revision)
 	codec.Bool(c, &m.Unreadable)
 	codec.Bool(c, &m.Blank)
+	codec.Slice(c, &m.Unlinked, int(cell.FirstRouter), codec.Uint[cell.NodeID])
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

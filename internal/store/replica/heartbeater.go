@@ -10,6 +10,8 @@ import (
 const (
 	// wholeInterval is how often a beat carries every report, and not only the urgent ones.
 	wholeInterval = 200 * time.Millisecond
+	// reportLife is how long a report vouches for its copy. One that works renews it at each pulse.
+	reportLife = 3 * time.Second
 	// After doubtAfter without a word from a standby, a home suspects that it is itself cut off,
 	// and sends its beats straight to the members.
 	doubtAfter = 300 * time.Millisecond
@@ -43,6 +45,9 @@ type Heartbeater struct {
 	// record returns the newest record that the store has of a cell. It is never nil.
 	record  func(cell.ID) *cell.Record
 	reports [cell.Count]msg.Report
+	// renewedAt is when each was made, by awake. That clock leaves out the pauses of the whole process, as of tickedAt.
+	renewedAt       [cell.Count]time.Duration
+	awake, tickedAt time.Duration
 	// wholeReports counts those of the last whole beat.
 	wholeReports int
 	// news says that an urgent report has not been sent yet.
@@ -69,7 +74,7 @@ func NewHeartbeater(self cell.Proc, t *cell.Topology, record func(cell.ID) *cell
 // Report implements part of Host.
 func (h *Heartbeater) Report(r msg.Report) {
 	old := h.reports[r.Cell]
-	h.reports[r.Cell] = r
+	h.reports[r.Cell], h.renewedAt[r.Cell] = r, h.awake
 	// A cell that is open already loses nothing by waiting for the next beat.
 	if r.Home == nil && h.urgent(&r) && (r.Epoch != old.Epoch || r.Marked != old.Marked ||
 		r.LeaseOver != old.LeaseOver || r.Unreached != old.Unreached || r.StoodDown != old.StoodDown) {
@@ -97,16 +102,21 @@ func (h *Heartbeater) HasNews() bool { return h.news }
 // Duties returns how many cells have this process in their pair, or in a plan.
 func (h *Heartbeater) Duties() (n int) {
 	for i := range h.reports {
-		r, self := h.record(cell.ID(i)), cell.Proc{Store: h.self.Store, Boot: h.reports[i].Boot}
-		if r.Home == self || r.Standby == self || r.Plan.Home == self || r.Plan.Standby == self {
+		if h.hasDuty(cell.ID(i)) {
 			n++
 		}
 	}
 	return n
 }
 
+func (h *Heartbeater) hasDuty(id cell.ID) bool {
+	r, self := h.record(id), cell.Proc{Store: h.self.Store, Boot: h.reports[id].Boot}
+	return r.Home == self || r.Standby == self || r.Plan.Home == self || r.Plan.Standby == self
+}
+
 // Tick beats, when that is due.
 func (h *Heartbeater) Tick(now time.Duration, v Vitals) {
+	h.awake, h.tickedAt = h.awake+min(now-h.tickedAt, wholeInterval), now
 	if now >= h.beatAt || h.news {
 		h.beat(now, v)
 	}
@@ -128,7 +138,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		return
 	}
 	h.seq++
-	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
+	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: max(v.Stall, h.neglect()), Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
 	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
 	beat.Unreadable = v.Unreadable
 	beat.Whole = now >= h.wholeAt
@@ -136,6 +146,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		beat.Reports = make([]msg.Report, 0, h.wholeReports)
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
+		beat.Unlinked = h.unlinked(v.Connected)
 	}
 	if beat.Whole && v.Usage != h.usage {
 		beat.Usage, h.usage = v.Usage, v.Usage
@@ -154,6 +165,26 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	} else {
 		h.sendThrough(aggregators, beat)
 	}
+}
+
+func (h *Heartbeater) unlinked(connected func(cell.NodeID) bool) (stores []cell.NodeID) {
+	for _, n := range h.topology.Stores() {
+		if n.ID != h.id && !connected(n.ID) {
+			stores = append(stores, n.ID)
+		}
+	}
+	return stores
+}
+
+// neglect is how long some copy with a duty has gone without renewing its report, beyond reportLife. A driver sees
+// only work that is stuck, and this also shows work that is never begun.
+func (h *Heartbeater) neglect() (longest time.Duration) {
+	for i := range h.cells {
+		if overdue := h.awake - h.renewedAt[i] - reportLife; overdue > longest && h.hasDuty(cell.ID(i)) {
+			longest = overdue
+		}
+	}
+	return longest
 }
 
 // survey reports whether a move may be waiting for any report, and whether any standby is silent.

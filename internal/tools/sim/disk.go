@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -20,8 +21,13 @@ type drive struct {
 	backups []*memdisk.Disk
 	// syncSince is when the fsync began, or zero if there is none.
 	syncSince time.Duration
+	// waitingSince is when the oldest write that it covers was made, and nextSince the oldest that it does not, or zero.
+	waitingSince, nextSince time.Duration
+	covers                  int
 	// stalls counts the faults that keep any fsync from ending.
-	stalls   int
+	stalls int
+	// slowBy is added to each fsync.
+	slowBy   time.Duration
 	unsynced []unsynced
 }
 
@@ -34,19 +40,22 @@ func (s *storeHost) stall() time.Duration {
 	if s.syncSince == 0 {
 		return 0
 	}
-	return s.w.now - s.syncSince
+	return s.w.now - s.waitingSince
 }
 
 // maybeSync starts an fsync of some or all of the writes made so far.
 func (s *storeHost) maybeSync() {
 	n := s.disk.Pending()
+	if s.syncSince != 0 && n > s.covers {
+		s.nextSince = cmp.Or(s.nextSince, s.w.now)
+	}
 	if n == 0 || s.syncSince != 0 {
 		return
 	}
-	if s.w.chance(0.2) {
+	if s.w.chance(0.2) && s.slowBy == 0 {
 		n = 1 + s.w.rand.IntN(n)
 	}
-	s.syncSince = s.w.now
+	s.syncSince, s.waitingSince, s.nextSince, s.covers = s.w.now, cmp.Or(s.nextSince, s.w.now), 0, n
 	var finish func()
 	finish = func() {
 		if s.stalls > 0 {
@@ -57,7 +66,7 @@ func (s *storeHost) maybeSync() {
 		s.engine.sync()
 		s.group.Synced(s.clock(), s.sync(n))
 	}
-	s.later(s.w.upTo(2*s.w.syncTime), finish)
+	s.later(s.slowBy+s.w.upTo(2*s.w.syncTime), finish)
 }
 
 func (s *storeHost) sync(n int) replica.Ticket {
@@ -79,7 +88,7 @@ func (s *storeHost) loseUnsynced() {
 			c.Flush()
 		}
 	}
-	s.disk, s.syncSince, s.unsynced = s.disk.Image(), 0, nil
+	s.disk, s.syncSince, s.nextSince, s.unsynced = s.disk.Image(), 0, 0, nil
 	s.engine.crash()
 }
 

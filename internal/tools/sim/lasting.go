@@ -102,6 +102,8 @@ type Lasting struct {
 	Victim string
 	// Routers puts routers between the gateways and the stores.
 	Routers bool
+	// Wait, unless zero, is how long callers wait for an answer.
+	Wait time.Duration
 }
 
 // RunLasting runs a cluster under a fault that never ends. The result's Reopen is
@@ -260,7 +262,10 @@ func (w *world) covered(h *history, cuts Cuts) bool {
 // keepWriting writes to the cells that are covered now, in rounds, until the
 // controller has come to rest. Its own moves must not take a cell out of the promise.
 func (w *world) keepWriting(l Lasting, cuts Cuts) {
-	covered := slices.DeleteFunc(slices.Clone(w.histories), func(h *history) bool { return !w.covered(h, cuts) })
+	w.keepWritingTo(slices.DeleteFunc(slices.Clone(w.histories), func(h *history) bool { return !w.covered(h, cuts) }), l, cuts)
+}
+
+func (w *world) keepWritingTo(covered []*history, l Lasting, cuts Cuts) {
 	if len(covered) == 0 {
 		return
 	}
@@ -290,7 +295,7 @@ func (w *world) burst(h *history, cuts Cuts) {
 func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 	start, waiting := w.now, slices.Clone(cells)
 	var writes [cell.Count][cell.MaxSites]*order
-	wait := patientWait
+	wait := cmp.Or(l.Wait, patientWait)
 	if l.Kbit > 0 {
 		wait = impatientWait
 	}

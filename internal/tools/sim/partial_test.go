@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // These tests hold the fourth promise against nodes that are only slow, or only partly cut off.
@@ -18,23 +17,10 @@ func mustKeepPromises(t *testing.T, script func(*world)) {
 	}
 }
 
-// slowSyncs makes each of the store's syncs take a time.
-func (s *storeHost) slowSyncs(each time.Duration) {
-	next := time.Millisecond
-	s.stalls = 1
-	if s.syncSince != 0 && s.w.now-s.syncSince >= each {
-		s.stalls, next = 0, 10*time.Microsecond // The next sync must not slip through with this one.
-	}
-	s.w.after(next, func() { s.slowSyncs(each) })
-}
-
 func TestACellReopensOnASurvivorWithSlowSyncs(t *testing.T) {
-	if knownbug.Shows(t, `not enough for a write to every cell`) {
-		return
-	}
 	mustKeepPromises(t, func(w *world) {
 		r := w.settleCalm(1).latest
-		w.store(r.Standby.Store).slowSyncs(2500 * time.Millisecond)
+		w.store(r.Standby.Store).slowBy = 2500 * time.Millisecond
 		w.stopAll(w.atSite(w.node(r.Home.Store).Site))
 		w.reopen(slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return !g.up }))
 	})
@@ -42,9 +28,6 @@ func TestACellReopensOnASurvivorWithSlowSyncs(t *testing.T) {
 
 // The third store's paths are sound again, but still on probation, when the path between the other two fails.
 func TestTheSpareGetsATurnWhenEveryPlanLooksUnsound(t *testing.T) {
-	if knownbug.Shows(t, `not enough for a write to every cell`) {
-		return
-	}
 	mustKeepPromises(t, func(w *world) {
 		const a, b, c = 0, 1, 2
 		w.sites = 3
@@ -63,9 +46,6 @@ func TestTheSpareGetsATurnWhenEveryPlanLooksUnsound(t *testing.T) {
 }
 
 func TestCellsServeWhileNoStoreHearsTheMembers(t *testing.T) {
-	if knownbug.Shows(t, `not enough for a write to every cell`) {
-		return
-	}
 	mustKeepPromises(t, func(w *world) {
 		w.settleCalm(1)
 		w.cut(w.inRole(cell.RoleController), w.inRole(cell.RoleStore), bothWays)
@@ -76,9 +56,6 @@ func TestCellsServeWhileNoStoreHearsTheMembers(t *testing.T) {
 
 // The aggregators still run and take the others' beats, but the members no longer listen to them.
 func TestRemovingAggregatorsKillsNoOtherStore(t *testing.T) {
-	if knownbug.Shows(t, `had no cells, and yet: .*store_dead`) {
-		return
-	}
 	mustKeepPromises(t, func(w *world) {
 		w.sites = 3
 		w.startCalm(6, aggregatedSite, 1)
@@ -100,5 +77,46 @@ func TestRemovingAggregatorsKillsNoOtherStore(t *testing.T) {
 			}
 		}
 		w.reopen(w.gateways)
+	})
+}
+
+// The loops of both stores have stopped. Only their tickers run, and repeat the last reports.
+func TestReportsThatNoLoopRenewsVouchForNothing(t *testing.T) {
+	mustKeepPromises(t, func(w *world) {
+		h := w.settleCalm(1)
+		pair := [...]*storeHost{w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)}
+		pair[0].asleep, pair[1].asleep = true, true
+		w.awaitWithin(10*time.Second, "the cell to count as closed", func() bool { return !h.latest.State.Active() })
+		pair[1].asleep = false
+		w.reopen(w.gateways)
+	})
+}
+
+// The survivor reaches one of the fifteen stores that could be its standby.
+func TestAFailoverDoesNotTryEachStandbyThatIsOutOfReach(t *testing.T) {
+	mustKeepPromises(t, func(w *world) {
+		w.startCalm(1, aggregatedSite, 1)
+		w.awaitAggregation()
+		r := w.histories[0].latest
+		survivor, lost := w.node(r.Standby.Store), w.node(r.Home.Store).Site
+		others := slices.DeleteFunc(w.inRole(cell.RoleStore), func(n *node) bool { return n.Site == lost || n.Site == survivor.Site })
+		w.cut([]*node{survivor}, others[:len(others)-1], bothWays)
+		w.stopAll(w.atSite(lost))
+		w.reopen(slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return !g.up }))
+	})
+}
+
+// With one of three sites lost, no third site is left to relay.
+func TestARouterGoesRoundACutToOneStoreWithoutAThirdSite(t *testing.T) {
+	mustKeepPromises(t, func(w *world) {
+		w.sites, w.withRouters = 3, true
+		w.startCalm(12, 2, 1)
+		w.stopAll(w.atSite(2))
+		left := slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return !g.up })
+		w.reopen(left)
+		w.await("a complete pair for every cell", w.allServing)
+		home := w.node(w.histories[0].latest.Home.Store)
+		w.cut(except(w.inRole(cell.RoleRouter), w.atSite(home.Site)...), []*node{home}, bothWays)
+		w.reopen(left)
 	})
 }

@@ -63,6 +63,11 @@ func TestWrongRows(t *testing.T) { runSeeds(t, sim.WrongRows+*first, *seeds/3) }
 
 func runSeeds(t *testing.T, first, seeds uint64) {
 	t.Helper()
+	runSeedsOf(t, sim.Run, first, seeds)
+}
+
+func runSeedsOf(t *testing.T, run func(uint64, sim.Trace) sim.Result, first, seeds uint64) {
+	t.Helper()
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // the live heap is tiny
 	s := summary{counts: map[string]int{}}
 	var taken atomic.Uint64
@@ -71,7 +76,7 @@ func runSeeds(t *testing.T, first, seeds uint64) {
 		wg.Go(func() {
 			for n := taken.Add(1); n <= seeds; n = taken.Add(1) {
 				seed := first + n - 1
-				r := sim.Run(seed, sim.Trace{})
+				r := run(seed, sim.Trace{})
 				if r.Violation != nil {
 					t.Errorf("replay with -seed=%d: %v", seed, r.Violation)
 				}

@@ -25,6 +25,8 @@ type storeHost struct {
 	leaving, full bool
 	// starved counts the faults that take its processor away.
 	starved int
+	// asleep says that no loop runs its copies, though it goes on beating.
+	asleep bool
 	// awayAt is when the store was last seen out of the leader's reach, in runs that watch for that.
 	awayAt time.Duration
 	// reached is when the process last had a link to each node that it has asked about.
@@ -148,7 +150,9 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	case *msg.RouteQuery:
 		s.send(from, replica.AnswerQuery(v, s.Route))
 	}
-	s.group.Step(s.clock(), from, m)
+	if !s.asleep {
+		s.group.Step(s.clock(), from, m)
+	}
 }
 
 // reserve saves a reservation, which takes a while, and is dropped by a stalled disk.
@@ -163,6 +167,9 @@ func (s *storeHost) reserve(m *msg.Reserve) {
 }
 
 func (s *storeHost) flush() {
+	if s.asleep {
+		return
+	}
 	now := s.clock()
 	s.group.Postpone(s.postponement())
 	s.group.Tick(now)

@@ -67,6 +67,11 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 			return meta.CauseLinkCut.At(standby.ID), false
 		}
 	}
+	for _, s := range [...]*store{home, standby} {
+		if s.lagging {
+			return meta.CauseStalled.At(s.ID), false
+		}
+	}
 	if j.limps(r) {
 		j.noteLag(home.ID, standby.ID)
 		return meta.CauseLinkCut.At(standby.ID), false
@@ -110,8 +115,8 @@ func (j *Judge) PairBroken(r cell.Record) bool {
 	if !r.State.Active() {
 		return false
 	}
-	h := j.HomeReport(r)
-	return j.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || h != nil && h.Standby.Quiet >= QuietBroken || j.HomeTrails(r)
+	h, lagging := j.HomeReport(r), j.store(r.Home.Store).lagging || j.store(r.Standby.Store).lagging
+	return j.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || lagging || h != nil && h.Standby.Quiet >= QuietBroken || j.HomeTrails(r)
 }
 
 // HomeTrails reports whether an active cell's home has long gone on reporting an earlier epoch, in which gateways no longer ask.

@@ -48,8 +48,10 @@ func (j *Judge) PlanFault(r cell.Record) meta.Reason {
 	if j.clock-w.progressAt < patience {
 		return meta.Reason{}
 	}
-	w.failed, w.blamed = true, j.blame(r, members)
-	return meta.CauseNoProgress.At(w.blamed)
+	from, to := j.blame(r, members)
+	j.NoteSetback(from, to)
+	w.failed, w.stalledOn = true, pairOf(from, to)
+	return meta.CauseNoProgress.At(to)
 }
 
 // baseTrimmed reports whether a next home has trimmed the base, and so can give its standby no tail,
@@ -101,22 +103,19 @@ func (j *Judge) SpareStalled(r cell.Record) bool {
 	return r.State == cell.Serving && w.epoch == r.Epoch && j.clock-w.progressAt >= fillPatience
 }
 
-// blame notes the setback of a plan that made no progress: against a store that
-// never took the record, or else against the two that failed to copy the log.
-func (j *Judge) blame(r cell.Record, members [3]cell.NodeID) cell.NodeID {
+// blame says where a plan has stalled: at a store that never took the record, or else
+// between the two that failed to copy the log.
+func (j *Judge) blame(r cell.Record, members [3]cell.NodeID) (from, to cell.NodeID) {
 	for _, id := range members {
 		if _, ok := j.Fresh(r, id); !ok {
-			j.NoteSetback(id, id)
-			return id
+			return id, id
 		}
 	}
 	source, home, standby := members[0], members[1], members[2]
 	if report, _ := j.Fresh(r, home); !report.Marked {
-		j.NoteSetback(source, home)
-		return home
+		return source, home
 	}
-	j.NoteSetback(home, standby)
-	return standby
+	return home, standby
 }
 
 // deadEnd is a next home that could not reach a source's log.

@@ -98,3 +98,18 @@ func (j *Judge) Overlook(passed time.Duration, relayed []cell.NodeID) (unheard [
 	}
 	return unheard
 }
+
+// Unlinked reports whether either of two stores says that it has no connection to the other.
+func (j *Judge) Unlinked(x, y *facts.Store) bool {
+	return slices.Contains(j.store(x.ID).unlinked, y.ID) || slices.Contains(j.store(y.ID).unlinked, x.ID)
+}
+
+// Gone reports whether there is more behind a store's death than that members do not hear it, which may be the
+// fault of their own links to stores. Either a member has fallen silent with it, or another store has lost it too.
+func (m *Monitor) Gone(t *cell.Topology, id cell.NodeID) bool {
+	s := m.store(id)
+	if s == m.nobody || m.detector.SiteDead(s.Site) && len(t.MembersAt(s.Site)) > 0 {
+		return true
+	}
+	return m.detector.StoreDead(id) && slices.ContainsFunc(m.stores, func(o *store) bool { return o.Up() && slices.Contains(o.unlinked, id) })
+}

@@ -23,6 +23,12 @@ func (j *Judge) RequestBeats() (stores []cell.NodeID) {
 	for _, id := range j.detector.Doubted() {
 		request(j.store(id))
 	}
+	// By an older configuration a store may have aggregators that this member no longer listens to.
+	for _, s := range j.stores {
+		if s.Revision() < j.Topology.Revision && !j.detector.Aggregated(s.ID) {
+			request(s)
+		}
+	}
 	// A home notices by itself that it is cut off. For a standby, its homes do.
 	for _, r := range j.Records {
 		if h := j.HomeReport(r); h != nil && h.Standby.Quiet >= QuietWithCut {

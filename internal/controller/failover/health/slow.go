@@ -27,7 +27,8 @@ const (
 	// warmUp is the time after a home opens in which it may be loading accounts.
 	warmUp = 2 * time.Second
 	// No store is found slow while over one in troubledShare is in trouble, or
-	// while one in slowShare is slow already. Each allows for one store at least.
+	// while one in slowShare is slow and still in trouble. Each allows for one store at least. Neither
+	// holds for a store that is starved, which is no doing of load that has moved.
 	troubledShare, slowShare = 8, 10
 	// troubleMemory makes stores that are strained by turns count together.
 	troubleMemory = time.Second
@@ -83,13 +84,14 @@ func (m *Monitor) weighStores(now time.Duration) {
 	f := m.survey(clock)
 	m.storm = f.overloaded > max(f.up/troubledShare, 1)
 	for _, s := range m.stores {
-		suspect := s.slow || s.beat.Paired && now >= s.warmAt && f.troubled <= max(f.paired/troubledShare, 1) && f.feeble(s)
+		starved := f.starved(s)
+		suspect := s.slow || s.beat.Paired && now >= s.warmAt && (starved || f.troubled <= max(f.paired/troubledShare, 1) && f.feeble(s))
 		if s.strained && suspect {
 			s.evidence.fill(passed, slowAfter)
 		} else {
 			s.evidence.drain(passed)
 		}
-		s.ailing = s.evidence.proven && (s.slow || f.slow < max(f.up/slowShare, 1))
+		s.ailing = s.evidence.proven && (s.slow || starved || f.slow < max(f.up/slowShare, 1))
 		if s.ailing && !s.slow {
 			f.slow++
 		}
@@ -141,9 +143,9 @@ func (m *Monitor) survey(clock time.Duration) (f field) {
 			s.saturatedUntil = clock + saturatedMemory
 		}
 		switch {
-		case s.slow:
+		case s.slow && (s.ailing || clock < s.troubledUntil):
 			f.slow++
-		case !s.beat.Paired:
+		case s.slow || !s.beat.Paired:
 		case clock < s.troubledUntil:
 			f.paired, f.troubled = f.paired+1, f.troubled+1
 		default:
@@ -172,6 +174,11 @@ func (f *field) feeble(s *store) bool {
 	work, cpu := float64(s.beat.Load.Work)/float64(max(f.work[median], 1)), float64(s.beat.Load.CPU)/float64(max(f.cpu[median], 1))
 	ofFull := work * float64(f.busy[median]) / 100
 	return work <= workShare || cpu <= cpuShare && work < busyFactor && (ofFull <= cpuShare || s.mostlyFollows())
+}
+
+// starved reports whether a store's work waits long while it gets next to no CPU time, and most stores are well.
+func (f *field) starved(s *store) bool {
+	return 2*len(f.cpu) > f.paired && s.wait() >= longWait && float64(s.beat.Load.CPU) <= workShare*float64(f.cpu[(len(f.cpu)-1)/2]) && f.feeble(s)
 }
 
 // mostlyFollows reports whether the store is home to under half the usual third of its copies.

@@ -25,11 +25,13 @@ func (m *Monitor) judgeStores(now time.Duration) {
 		m.judgeContact(now, s)
 	}
 	for _, s := range m.stores {
-		if s.Up() && s.beat.Stall >= minStall && m.stalledAlone(now, s) {
+		// One that gets through such waits is slow, and has not stopped. Its cells leave only if they can do better.
+		s.lagging = s.Up() && s.beat.Stall >= minStall && m.stalledAlone(now, s)
+		if s.lagging && s.beat.Stall >= min(stallFactor*s.overcome.At(now), maxStall) {
 			s.Health = facts.HealthStalled
 		}
 		if s.Health != facts.HealthUnknown {
-			m.penalties.set(offenceDown.by(s), !s.Up())
+			m.penalties.set(offenceDown.by(s), !s.Up() || s.lagging)
 		}
 	}
 }

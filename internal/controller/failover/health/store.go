@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -22,8 +23,14 @@ type store struct {
 	cores, busyPercent uint32
 	freeBytes          uint64
 
-	stalls detect.Peak
-	queue  queue
+	// unlinked is from its latest whole beat.
+	unlinked []cell.NodeID
+
+	// stalls has the longest wait of its work, and overcome the longest that it has been seen to get through.
+	stalls, overcome detect.Peak
+	// lagging says that its work has waited far longer than others'.
+	lagging bool
+	queue   queue
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	slowness
@@ -46,6 +53,9 @@ func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves
 			s.leavingAt, leaves = now, true
 		}
 		s.timeBeat(now, beat)
+		if beat.Stall < s.beat.Stall && s.beat.Stall < maxStall {
+			s.overcome.Note(now, s.beat.Stall)
+		}
 		s.beat, s.beatAt = *beat, now
 		s.stalls.Note(now, beat.Stall)
 		s.queue.note(now, beat.Load.LogWait)
@@ -61,7 +71,7 @@ func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves
 		s.warmAt = now + warmUp
 	}
 	if a.Whole {
-		s.wholeAt = now
+		s.wholeAt, s.unlinked = now, beat.Unlinked
 	}
 	return leaves
 }

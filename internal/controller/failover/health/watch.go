@@ -3,9 +3,13 @@ package health
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
+
+// maxStalls bounds the failed plans that are remembered of one cell.
+const maxStalls = 64
 
 // watch follows one cell.
 type watch struct {
@@ -20,13 +24,15 @@ type watch struct {
 	term cell.Epoch
 	// failed says that this epoch's plan was seen to fail. It counts in replans once the epoch is over.
 	failed bool
+	// stalledOn is the two stores, or the one, at which it got no further. They then join stalls.
+	stalledOn nodePair
 	// A plan was first possible in sourceEpoch at sourceAt; see AwaitsSpare.
 	sourceEpoch cell.Epoch
 	sourceAt    time.Duration
 	// chargedTerm is the last whose home was charged with standing down.
 	chargedTerm cell.Epoch
 	// These are kept until the cell is active again.
-	blamed    cell.NodeID
+	stalls    []nodePair
 	replans   int
 	unreached []deadEnd
 }
@@ -46,8 +52,12 @@ func (j *Judge) Follow(r *cell.Record) bool {
 	if w.failed {
 		w.failed, w.replans = false, w.replans+1
 	}
+	if w.stalledOn != (nodePair{}) {
+		w.stalls = append(w.stalls[max(len(w.stalls)-maxStalls+1, 0):], w.stalledOn)
+		w.stalledOn = nodePair{}
+	}
 	if r.State.Active() {
-		w.blamed, w.replans, w.unreached = 0, 0, nil
+		w.stalls, w.replans, w.unreached = nil, 0, nil
 	}
 	return true
 }
@@ -55,8 +65,22 @@ func (j *Judge) Follow(r *cell.Record) bool {
 // Since returns when Follow first saw a cell's record.
 func (j *Judge) Since(id cell.ID) time.Duration { return j.watch(id).since }
 
-// Blamed returns the store on which a closed cell's last plan stalled, or zero.
-func (j *Judge) Blamed(id cell.ID) cell.NodeID { return j.watch(id).blamed }
+// Stalls counts the plans that have stalled between two stores since a cell closed. A store that
+// is named twice has those that it failed alone.
+func (j *Judge) Stalls(id cell.ID, a, b *facts.Store) (n int) {
+	for _, pair := range j.watch(id).stalls {
+		if pair == pairOf(a.ID, b.ID) {
+			n++
+		}
+	}
+	if j.watch(id).stalledOn == pairOf(a.ID, b.ID) {
+		n++
+	}
+	return n
+}
+
+// Replanning reports whether a plan has failed since a cell closed.
+func (j *Judge) Replanning(id cell.ID) bool { return j.watch(id).failed || j.watch(id).replans > 0 }
 
 // Pause keeps a time that has just passed from counting in a cell's waits.
 func (j *Judge) Pause(id cell.ID, passed time.Duration) {

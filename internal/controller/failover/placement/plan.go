@@ -33,8 +33,13 @@ const (
 	// costRetired is for a next home, which may be a retired store if no other will do.
 	costRetired cost = 500
 	// costUnsound is for each sign that the plan will fail or be undone at once.
-	costUnsound    cost = 1000
-	costCut             = 2 * costUnsound
+	costUnsound cost = 1000
+	costCut          = 2 * costUnsound
+	// costStalled is for each time that a choice has failed since the cell closed. It outweighs any one sign, and
+	// it adds up, so every other choice gets its turn.
+	costStalled = 2 * costCut
+	// costUnlinked is for two stores that say themselves that they have no connection. There may be too many to try each.
+	costUnlinked        = 2 * costStalled
 	costImpossible cost = 1 << 30
 )
 
@@ -73,8 +78,7 @@ func (d *Round) bestPlan(r cell.Record) (cell.Plan, cost) {
 		}
 		for _, home := range d.nextHomes(r, source) {
 			standby, c := d.bestStandby(r, home)
-			// If every choice looks unsound, the other log source gets a turn.
-			c += when(from.ID == d.health.Blamed(r.Cell), costUnsound) + when(!d.Usable(home), costRetired)
+			c += d.retryCost(r, from, from) + when(from != home, d.retryCost(r, from, home)) + when(!d.Usable(home), costRetired)
 			c += d.fitness(r, home) + when(d.health.Of(home).Has(health.Slow), costUnsound) + d.linkCost(from, home)
 			c += when(d.lastToStandDown(r, home), costFlapping) + when(d.health.UnfitHome(r.Cell, home), costUnfitHome)
 			c += when(from.Report(r.Cell).Unsound && home.ID != r.Home.Store && home.ID != r.Standby.Store, costRereads)
@@ -213,7 +217,7 @@ func (d *Round) bestStandby(r cell.Record, home *facts.Store) (*facts.Store, cos
 			if s.Site == home.Site || !anyStore && !s.HasCopy(r.Cell) || !d.Usable(s) || !d.mayServe(r, s) || rules.DisputeBars(d.Moment, r, home, s) {
 				return costImpossible
 			}
-			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s) + when(d.mustCatchUp(r, home, s), costLongLog)
+			c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(home, s) + d.retryCost(r, home, s) + when(d.mustCatchUp(r, home, s), costLongLog)
 			if !s.HasCopy(r.Cell) && !r.Names(s.ID) {
 				// A snapshot takes time that a saturated store lacks, and a new partner costs both ends packets.
 				c += when(d.health.Of(s).Has(health.Saturated), costSaturated) + when(!partners[s.ID], costStranger)
@@ -305,6 +309,19 @@ func (d *Round) linkCost(a, b *facts.Store) cost {
 	return when(link.Cut, costCut) + when(link.Failing, costUnsound)
 }
 
+// retryCost is what a cell's failed plans hold against sending its log from one store to another. A first plan
+// overlooks missing connections, since a store that has just started is still making them.
+func (d *Round) retryCost(r cell.Record, from, to *facts.Store) cost {
+	if !d.health.Replanning(r.Cell) {
+		return 0
+	}
+	c := costStalled * cost(d.health.Stalls(r.Cell, to, to))
+	if from != to {
+		c += costStalled*cost(d.health.Stalls(r.Cell, from, to)) + when(d.health.Unlinked(from, to), costUnlinked)
+	}
+	return c
+}
+
 func when(condition bool, c cost) cost {
 	if condition {
 		return c
@@ -334,7 +351,8 @@ func (d *Round) ForcedPlan(r cell.Record, w rules.Salvage) (cell.Record, bool) {
 		if s.Site == w.Home.Site || !d.Usable(s) || !d.mayServe(r, s) {
 			return costImpossible
 		}
-		return d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.Home, s) + when(w.Kept.Less(rules.DataEnd(d.Moment, r, s.Report(r.Cell))), costUnsound/2)
+		c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.Home, s) + d.retryCost(r, w.Home, s)
+		return c + when(w.Kept.Less(rules.DataEnd(d.Moment, r, s.Report(r.Cell))), costUnsound/2)
 	})
 	plan := cell.Plan{Source: w.Source.Proc(r.Cell), Home: w.Home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}
 	// The plan may overwrite the only logs that show the floor, so that goes into the record.
