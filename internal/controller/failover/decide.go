@@ -165,6 +165,8 @@ func (d *round) drive(r cell.Record) {
 	} else if marker, ok := rules.CaughtUp(d.Moment, r); ok {
 		next := rules.Promoted(r, marker, d.placement.NextSpare(r))
 		d.placement.Propose(r, meta.Reason{Cause: meta.CauseCaughtUp}, next, rules.Successor(next, cell.Open))
+	} else if doubt := d.health.PlanDoubt(r); doubt.Cause != "" && !r.Forcing() {
+		d.placement.MaybeReplace(r, doubt)
 	}
 }
 

@@ -86,7 +86,11 @@ func TestReportsThatNoLoopRenewsVouchForNothing(t *testing.T) {
 		h := w.settleCalm(1)
 		pair := [...]*storeHost{w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)}
 		pair[0].asleep, pair[1].asleep = true, true
-		w.awaitWithin(10*time.Second, "the cell to count as closed", func() bool { return !h.latest.State.Active() })
+		w.awaitWithin(10*time.Second, "the cell to count as closed", func() bool {
+			m := w.leader()
+			return m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).PairBroken
+		})
+		w.await("the cell's isolation", func() bool { return !h.latest.State.Active() })
 		pair[1].asleep = false
 		w.reopen(w.gateways)
 	})

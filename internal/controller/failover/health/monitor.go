@@ -120,5 +120,9 @@ type StoreStatus struct {
 // Status describes a store.
 func (m *Monitor) Status(now time.Duration, id cell.NodeID) StoreStatus {
 	s := m.store(id)
-	return StoreStatus{s.Health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Load, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
+	health := s.Health
+	if s.lagging {
+		health = facts.HealthStalled
+	}
+	return StoreStatus{health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Load, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
 }

@@ -63,7 +63,7 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		if quiet >= QuietAlone && home.calm() && standby.calm() && (calmFor >= QuietAlone || quiet >= maxStall) {
 			return meta.CauseLinkCut.At(standby.ID), true
 		}
-		if j.penalties.failingFor(cutBetween(home.Site, standby.Site)) >= cutFor {
+		if j.penalties.failingFor(cutBetween(home.Site, standby.Site)) >= cutFor || quiet >= QuietBroken && j.unlinked(home, standby) {
 			return meta.CauseLinkCut.At(standby.ID), false
 		}
 	}
@@ -92,6 +92,33 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		}
 	}
 	return meta.Reason{}, false
+}
+
+// PlanDoubt says why a plan that has not failed yet is unlikely to finish soon.
+func (j *Judge) PlanDoubt(r cell.Record) meta.Reason {
+	home, standby := j.store(r.Plan.Home.Store), j.store(r.Plan.Standby.Store)
+	for _, s := range [...]*store{home, standby} {
+		if s.lagging && s.beat.Stall > 2*s.overcome.At(j.Now) {
+			return meta.CauseStalled.At(s.ID)
+		}
+	}
+	if j.unlinked(home, standby) {
+		return meta.CauseLinkCut.At(standby.ID)
+	}
+	return meta.Reason{}
+}
+
+// Pace is the longest wait for its disk or its work that either of two stores has lately got through.
+func (j *Judge) Pace(a, b cell.Proc) time.Duration {
+	return max(j.store(a.Store).overcome.At(j.Now), j.store(b.Store).overcome.At(j.Now))
+}
+
+// Plods reports whether an active cell's pair has slow disks, and is working as fast as those allow.
+func (j *Judge) Plods(r cell.Record) bool {
+	pace, home, standby := j.Pace(r.Home, r.Standby), j.store(r.Home.Store), j.store(r.Standby.Store)
+	delay := max(j.pairQuiet(r), PairDelay(j.HomeReport(r)))
+	return r.State.Active() && pace > calmStall && delay < waitsPerCommit*pace &&
+		max(home.beat.Stall, standby.beat.Stall) <= 2*pace && !j.unlinked(home, standby)
 }
 
 // pairQuiet is how long a pair has shown no sign of working. A home that can send but not receive never

@@ -99,9 +99,9 @@ func (j *Judge) Overlook(passed time.Duration, relayed []cell.NodeID) (unheard [
 	return unheard
 }
 
-// Unlinked reports whether either of two stores says that it has no connection to the other.
-func (j *Judge) Unlinked(x, y *facts.Store) bool {
-	return slices.Contains(j.store(x.ID).unlinked, y.ID) || slices.Contains(j.store(y.ID).unlinked, x.ID)
+// unlinked reports whether either of two stores says that it has no connection to the other, though both have had time to dial.
+func (j *Judge) unlinked(a, b *store) bool {
+	return j.Now-max(a.bootedAt, b.bootedAt) >= remoteFor && (slices.Contains(a.unlinked, b.ID) || slices.Contains(b.unlinked, a.ID))
 }
 
 // Gone reports whether there is more behind a store's death than that members do not hear it, which may be the

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A store is stalled once its oldest work has waited stallFactor times as
+	// A store lags once its oldest work has waited stallFactor times as
 	// long as is usual among the stores, within these bounds.
 	minStall, maxStall = 2 * time.Second, 15 * time.Second
 	stallFactor        = 4
@@ -25,9 +25,10 @@ func (m *Monitor) judgeStores(now time.Duration) {
 		m.judgeContact(now, s)
 	}
 	for _, s := range m.stores {
-		// One that gets through such waits is slow, and has not stopped. Its cells leave only if they can do better.
+		// A store that lags may only be slow, so its cells leave only if they can do better. It has
+		// stopped once the wait is far longer than any that it has been seen to get through.
 		s.lagging = s.Up() && s.beat.Stall >= minStall && m.stalledAlone(now, s)
-		if s.lagging && s.beat.Stall >= min(stallFactor*s.overcome.At(now), maxStall) {
+		if s.lagging && s.beat.Stall >= min(max(stallFactor*minStall, 2*s.overcome.At(now)), maxStall) {
 			s.Health = facts.HealthStalled
 		}
 		if s.Health != facts.HealthUnknown {
@@ -45,7 +46,7 @@ func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 		if o != s && o.Health != facts.HealthDead {
 			waits = append(waits, o.stalls.At(now))
 		}
-		if o.calm() {
+		if o.calm() || o.Up() && 2*o.stalls.At(now) <= s.beat.Stall {
 			calm.Add(o.Site)
 		}
 	}

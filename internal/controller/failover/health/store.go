@@ -23,8 +23,9 @@ type store struct {
 	cores, busyPercent uint32
 	freeBytes          uint64
 
-	// unlinked is from its latest whole beat.
+	// unlinked is from its latest whole beat, and bootedAt is when its first arrived.
 	unlinked []cell.NodeID
+	bootedAt time.Duration
 
 	// stalls has the longest wait of its work, and overcome the longest that it has been seen to get through.
 	stalls, overcome detect.Peak
@@ -46,7 +47,7 @@ type store struct {
 // hear reports whether the store has just begun to leave.
 func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves bool) {
 	if a.Booted {
-		*s = store{Store: s.Store, contact: s.contact}
+		*s = store{Store: s.Store, contact: s.contact, bootedAt: now}
 	}
 	if a.Latest {
 		if beat.Leaving && !s.beat.Leaving {

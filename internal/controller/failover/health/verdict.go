@@ -147,7 +147,7 @@ func (j *Judge) sumUp(s *store) Verdict {
 	note(NoRoom, s.overfull)
 	note(Remote, s.remote)
 	note(BadLinks, j.badlyLinked(s))
-	note(Probation, j.penalties.inForce(down))
+	note(Probation, j.penalties.inForce(down) && !s.lagging)
 	note(Slow, s.slow)
 	note(Crowded, s.beat.Crowded)
 	note(Leaving, s.beat.Leaving)
@@ -195,11 +195,14 @@ type Link struct {
 	Cut, Probation bool
 	// Failing says that the two have lately failed together, or that others have between their sites.
 	Failing bool
+	// Unlinked says that the two have no connection, by their own word.
+	Unlinked bool
 }
 
 // Between returns the verdict on the link between two stores.
 func (j *Judge) Between(x, y *facts.Store) Link {
-	return Link{j.cut(x.Site, y.Site), j.penalties.inForce(cutBetween(x.Site, y.Site)), j.apart(j.store(x.ID), j.store(y.ID))}
+	a, b := j.store(x.ID), j.store(y.ID)
+	return Link{j.cut(x.Site, y.Site), j.penalties.inForce(cutBetween(x.Site, y.Site)), j.apart(a, b), j.unlinked(a, b)}
 }
 
 // DescribeLink words what is held against the link between two stores, to follow its name.

@@ -79,9 +79,6 @@ func (j *Judge) Stalls(id cell.ID, a, b *facts.Store) (n int) {
 	return n
 }
 
-// Replanning reports whether a plan has failed since a cell closed.
-func (j *Judge) Replanning(id cell.ID) bool { return j.watch(id).failed || j.watch(id).replans > 0 }
-
 // Pause keeps a time that has just passed from counting in a cell's waits.
 func (j *Judge) Pause(id cell.ID, passed time.Duration) {
 	w := j.watch(id)

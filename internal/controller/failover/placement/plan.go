@@ -58,11 +58,15 @@ func (d *Round) Choose(r cell.Record) Choice {
 	return Choice{plan, least < costImpossible, d.mayImprove(r, least)}
 }
 
-// MaybeReplace gives up a pair that may yet be working, but only for a sound one.
+// MaybeReplace gives up a pair or a plan that may yet be working, but only for a sound one.
+// A move takes several syncs, so slow disks are left only for much quicker ones.
 func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 	sealed := rules.Isolate(d.Moment, r)
 	plan, cost := d.bestPlan(sealed)
 	if cost >= costUnsound || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
+		return
+	}
+	if why.Cause != meta.CauseLeaving && d.health.Plods(r) && 2*d.health.Pace(plan.Home, plan.Standby) > d.health.Pace(r.Home, r.Standby) {
 		return
 	}
 	d.Propose(r, why, sealed, rules.CatchingUp(sealed, plan))
@@ -306,20 +310,12 @@ func (d *Round) linkCost(a, b *facts.Store) cost {
 		return 0
 	}
 	link := d.health.Between(a, b)
-	return when(link.Cut, costCut) + when(link.Failing, costUnsound)
+	return when(link.Cut, costCut) + when(link.Failing, costUnsound) + when(link.Unlinked, costUnlinked)
 }
 
-// retryCost is what a cell's failed plans hold against sending its log from one store to another. A first plan
-// overlooks missing connections, since a store that has just started is still making them.
+// retryCost is what a cell's failed plans hold against sending its log from one store to another.
 func (d *Round) retryCost(r cell.Record, from, to *facts.Store) cost {
-	if !d.health.Replanning(r.Cell) {
-		return 0
-	}
-	c := costStalled * cost(d.health.Stalls(r.Cell, to, to))
-	if from != to {
-		c += costStalled*cost(d.health.Stalls(r.Cell, from, to)) + when(d.health.Unlinked(from, to), costUnlinked)
-	}
-	return c
+	return costStalled * (cost(d.health.Stalls(r.Cell, to, to)) + when(from != to, cost(d.health.Stalls(r.Cell, from, to))))
 }
 
 func when(condition bool, c cost) cost {
