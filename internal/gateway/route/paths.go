@@ -44,6 +44,8 @@ type silence struct {
 	// or never while it waits for its turn. probed is when the last one went.
 	probes          int
 	probeAt, probed time.Duration
+	// doubtedUntil is some time after the direct path was last left for its silence.
+	doubtedUntil time.Duration
 }
 
 // followStores keeps what is known of the paths, if the node had no routers before either.
@@ -128,6 +130,12 @@ func (s *stores) heard(from msg.Addr) {
 		return
 	}
 	s.stats.Detours++
+	if old.Via == 0 {
+		if s.now < l.doubtedUntil {
+			s.shunUsual(l) // It flaps, and each return to it loses the attempts that are under way.
+		}
+		l.doubtedUntil = s.now + firstShun
+	}
 	// A cut is usually of a whole link between sites, so the store's quiet neighbours follow it.
 	for _, store := range s.sites[l.site].stores {
 		if n := s.link(store); store != from.Via && n.addr.Via == old.Via && n.addr.Far == old.Far && s.now-n.heard > siteDoubt {

@@ -59,6 +59,8 @@ type Beat struct {
 	Unreadable bool
 	// Unlinked, which comes with each whole beat, lists the other stores to which there is no connection, in order.
 	Unlinked []cell.NodeID
+	// Neglects says that Stall is not a wait for the disk or for a step, but the time for which some report is overdue.
+	Neglects bool
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -207,6 +209,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Unreadable)
 	codec.Bool(c, &m.Blank)
 	codec.Slice(c, &m.Unlinked, int(cell.FirstRouter), codec.Uint[cell.NodeID])
+	codec.Bool(c, &m.Neglects)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

@@ -138,9 +138,12 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		return
 	}
 	h.seq++
-	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: max(v.Stall, h.neglect()), Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
+	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
 	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
 	beat.Unreadable = v.Unreadable
+	if neglect := h.neglect(); neglect > v.Stall {
+		beat.Stall, beat.Neglects = neglect, true
+	}
 	beat.Whole = now >= h.wholeAt
 	if beat.Whole {
 		beat.Reports = make([]msg.Report, 0, h.wholeReports)
@@ -180,9 +183,10 @@ func (h *Heartbeater) unlinked(connected func(cell.NodeID) bool) (stores []cell.
 // only work that is stuck, and this also shows work that is never begun.
 func (h *Heartbeater) neglect() (longest time.Duration) {
 	for i := range h.cells {
-		if overdue := h.awake - h.renewedAt[i] - reportLife; overdue > longest && h.hasDuty(cell.ID(i)) {
-			longest = overdue
+		if !h.hasDuty(cell.ID(i)) {
+			h.renewedAt[i] = h.awake // It may be dormant.
 		}
+		longest = max(longest, h.awake-h.renewedAt[i]-reportLife)
 	}
 	return longest
 }

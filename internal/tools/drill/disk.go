@@ -92,6 +92,11 @@ func (r *run) stallDisk(name string) {
 	r.tamper(name, syncCalls, fmt.Sprint("delay_enter=", longestStall.Microseconds()), "stall the disk of %s")
 }
 
+// slowDisk adds a time to each of a node's syncs.
+func (r *run) slowDisk(name string, by time.Duration) {
+	r.tamper(name, syncCalls, fmt.Sprint("delay_enter=", by.Microseconds()), "slow each sync of %s by "+by.String())
+}
+
 func (r *run) failSyncs(name string) { r.tamper(name, syncCalls, "error=EIO", "fail every sync of %s") }
 
 // failReads fails a node's reads of its tables and its log.

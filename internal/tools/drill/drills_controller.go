@@ -103,6 +103,17 @@ var controllerDrills = []Drill{
 		},
 	},
 	{
+		Name: "slow-members", Set: CI, Summary: "every member's syncs take 1.5 s, and the leader's site is lost",
+		script: func(r *run) {
+			leader := r.leader()
+			for _, member := range r.working(cell.RoleController) {
+				r.slowDisk(member.Name, 1500*time.Millisecond)
+			}
+			r.cut(leader.Site)
+			r.resumes()
+		},
+	},
+	{
 		Name: "leader-disk-stalls", Set: CI, Summary: "the leader's disk stalls while it still answers, and then a site is lost",
 		script: func(r *run) {
 			leader := r.leader()

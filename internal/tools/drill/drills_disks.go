@@ -126,6 +126,14 @@ var diskDrills = []Drill{
 		},
 	},
 	{
+		Name: "slow-survivor", Set: CI, Summary: "a store's syncs take 1.5 s, and the site of its partner is lost",
+		script: func(r *run) {
+			r.slowDisk(store("d"), 1500*time.Millisecond)
+			r.kill("e")
+			r.resumes()
+		},
+	},
+	{
 		Name: "failed-sync", Set: CI, Summary: "a store's syncs fail, and then the leader's: each stops at once",
 		script: func(r *run) {
 			r.failSyncs(store("e"))

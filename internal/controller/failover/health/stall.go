@@ -39,6 +39,7 @@ func (m *Monitor) judgeStores(now time.Duration) {
 
 // stalledAlone tells a store that has stopped from a cluster that is slow. It
 // must stand out from the rest, and two other sites must be fit to take over.
+// Slow disks elsewhere are no excuse for work that it has not begun.
 func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 	var waits []time.Duration
 	var calm cell.SiteSet
@@ -46,7 +47,7 @@ func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 		if o != s && o.Health != facts.HealthDead {
 			waits = append(waits, o.stalls.At(now))
 		}
-		if o.calm() || o.Up() && 2*o.stalls.At(now) <= s.beat.Stall {
+		if o.calm() || o.Up() && (2*o.stalls.At(now) <= s.beat.Stall || s.beat.Neglects && !o.beat.Neglects) {
 			calm.Add(o.Site)
 		}
 	}
@@ -54,5 +55,5 @@ func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 		return false
 	}
 	slices.Sort(waits)
-	return s.beat.Stall >= min(stallFactor*waits[len(waits)/2], maxStall)
+	return s.beat.Neglects || s.beat.Stall >= min(stallFactor*waits[len(waits)/2], maxStall)
 }
