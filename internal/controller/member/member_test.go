@@ -126,6 +126,9 @@ func (c *cluster) deliver(l envelope) {
 			c.reserve(to.Site, m)
 			return
 		}
+		if _, ok := l.message.(*msg.BeatRequest); ok {
+			return
+		}
 		records := l.message.(*msg.Records).Records
 		if own := c.stores[to.Site]; len(records) == cell.Count && slices.ContainsFunc(records, func(r cell.Record) bool { return r.Epoch < own[r.Cell].Epoch }) {
 			c.inTransit = append(c.inTransit, envelope{l.to, l.from, &msg.Records{Records: own[:]}})

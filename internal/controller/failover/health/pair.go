@@ -60,7 +60,8 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 	if quiet := j.pairQuiet(r); quiet >= QuietWithCut && !j.detector.Reconnecting() {
 		// Silence from a time when either was behind with its work may be a queue.
 		calmFor := j.Now - max(home.calmSince, standby.calmSince)
-		if quiet >= QuietAlone && home.calm() && standby.calm() && (calmFor >= QuietAlone || quiet >= maxStall) {
+		noQueue := home.calm() && standby.calm() && (calmFor >= QuietAlone || quiet >= maxStall)
+		if quiet >= QuietAlone && (noQueue || j.unlinked(home, standby)) {
 			return meta.CauseLinkCut.At(standby.ID), true
 		}
 		if j.penalties.failingFor(cutBetween(home.Site, standby.Site)) >= cutFor || quiet >= QuietBroken && j.unlinked(home, standby) {
@@ -97,7 +98,7 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 // PlanDoubt says why a plan that has not failed yet is unlikely to finish soon.
 func (j *Judge) PlanDoubt(r cell.Record) meta.Reason {
 	home, standby := j.store(r.Plan.Home.Store), j.store(r.Plan.Standby.Store)
-	for _, s := range [...]*store{home, standby} {
+	for _, s := range [...]*store{home, standby, j.store(r.Plan.Source.Store)} {
 		if s.lagging && s.beat.Stall > 2*s.overcome.At(j.Now) {
 			return meta.CauseStalled.At(s.ID)
 		}
@@ -119,6 +120,12 @@ func (j *Judge) Plods(r cell.Record) bool {
 	delay := max(j.pairQuiet(r), PairDelay(j.HomeReport(r)))
 	return r.State.Active() && pace > calmStall && delay < waitsPerCommit*pace &&
 		max(home.beat.Stall, standby.beat.Stall) <= 2*pace && !j.unlinked(home, standby)
+}
+
+// Settling reports whether such a pair has had its record too briefly to have committed a write. Another would start that wait again.
+func (j *Judge) Settling(r cell.Record) bool {
+	pace, slowAt := j.Pace(r.Home, r.Standby), max(j.store(r.Home.Store).calmSince, j.store(r.Standby.Store).calmSince)
+	return j.Plods(r) && j.Now-slowAt < minStall && j.clock-j.Since(r.Cell) < waitsPerCommit*pace
 }
 
 // pairQuiet is how long a pair has shown no sign of working. A home that can send but not receive never

@@ -42,6 +42,9 @@ func (j *Judge) PlanFault(r cell.Record) meta.Reason {
 		// A store that says it is waiting for its disk, or is behind with its work, is judged by that.
 		patience = max(patience, planPatience+min(max(2*s.stalls.At(j.Now), s.queue.delay()-calmStall), maxStall))
 	}
+	if j.unlinked(j.store(r.Plan.Home.Store), j.store(r.Plan.Standby.Store)) && latest[1].epoch == r.Epoch && latest[2].epoch == r.Epoch {
+		patience = planPatience << min(w.replans, maxDoublings) // Their disks are not what holds them up.
+	}
 	if latest != w.progress {
 		w.progress, w.progressAt = latest, j.clock
 	}

@@ -63,10 +63,11 @@ func (d *Round) Choose(r cell.Record) Choice {
 func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 	sealed := rules.Isolate(d.Moment, r)
 	plan, cost := d.bestPlan(sealed)
-	if cost >= costUnsound || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
+	if cost >= costUnsound || plan == r.Plan || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
 		return
 	}
-	if why.Cause != meta.CauseLeaving && d.health.Plods(r) && 2*d.health.Pace(plan.Home, plan.Standby) > d.health.Pace(r.Home, r.Standby) {
+	quicker := 2*d.health.Pace(plan.Home, plan.Standby) <= d.health.Pace(r.Home, r.Standby)
+	if why.Cause != meta.CauseLeaving && (d.health.Settling(r) || d.health.Plods(r) && !quicker) {
 		return
 	}
 	d.Propose(r, why, sealed, rules.CatchingUp(sealed, plan))

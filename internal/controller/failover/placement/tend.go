@@ -149,6 +149,7 @@ func (d *Round) MaybeTend() {
 // that opened at about the same time end together.
 func (d *Round) tendOpen(r cell.Record) {
 	switch opened := d.health.Since(r.Cell); {
+	case d.health.Settling(r):
 	case rules.Ready(d.Moment, r) && d.clock >= min(d.lastOpened, opened+openFor)+openFor:
 		d.Propose(r, meta.Reason{Cause: meta.CauseReady}, rules.Serving(r))
 	case d.health.FillFailed(r):
