@@ -75,6 +75,8 @@ func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/ada", "").is(201)
 	r.spoil(func(m *msg.Reply) bool { m.Status, m.TooLarge = msg.Overloaded, true; return true })
 	r.do(t, deposit, five, key).is(413, "too_large")
+	r.spoil(func(m *msg.Reply) bool { m.Status, m.DiskFull = msg.Overloaded, true; return true })
+	r.do(t, deposit, five, key).is(503, "cell_unavailable")
 }
 
 func TestEveryApplicationIsGuardedAgainstARewrittenPath(t *testing.T) {

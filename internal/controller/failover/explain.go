@@ -223,6 +223,13 @@ func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *wait.Wait {
 			"if this lasts, no sound store can take over: check its disk, and the links that lead to it",
 		))
 	}
+	if h.DiskFull {
+		return new(wait.For(
+			wait.NotCommitting,
+			fmt.Sprintf("the disk of %s or %s is full, so the cell serves only reads", d.Names(r.Home.Store), d.Names(r.Standby.Store)),
+			"if this lasts, no store has room to take over: grow the disks that are full, or add stores",
+		))
+	}
 	if health.PairDelay(h) < stoppedAfter {
 		return new(wait.For(
 			wait.NotCommitting,

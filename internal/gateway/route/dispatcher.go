@@ -54,10 +54,12 @@ const (
 	CutOff
 	// TooLarge means that the request's entry or its result would not fit in a message.
 	TooLarge
+	// DiskFull means that the cell takes no writes, because one of its stores is out of disk.
+	DiskFull
 )
 
 func (o Outcome) String() string {
-	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large"}[o]
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full"}[o]
 }
 
 // Answer ends a request.

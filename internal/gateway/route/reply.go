@@ -68,6 +68,8 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.conclude(j, *j.verdict)
 	case wasCurrent && m.TooLarge:
 		d.conclude(j, d.refuse(j, TooLarge))
+	case wasCurrent && m.DiskFull:
+		d.conclude(j, d.refuse(j, DiskFull))
 	case wasCurrent && outdated:
 		d.retry(j)
 	case wasCurrent:

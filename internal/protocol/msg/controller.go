@@ -147,6 +147,8 @@ type HomeReport struct {
 	Restoring bool
 	// Refusing is how long the home has had no room for a write, whatever the cause.
 	Refusing time.Duration
+	// DiskFull says that it refuses writes because one of the pair is out of disk.
+	DiskFull bool
 }
 
 // Uncommitted describes the entries that a home has appended and not yet committed.
@@ -255,6 +257,7 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Int(c, &h.Uncommitted.Age)
 	codec.Bool(c, &h.Restoring)
 	codec.Int(c, &h.Refusing)
+	codec.Bool(c, &h.DiskFull)
 }
 
 func codeFollower(c *codec.Coder, f *Follower) {

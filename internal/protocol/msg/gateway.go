@@ -85,6 +85,8 @@ type Reply struct {
 	// Banded says that Band is what the store sheds at present. A router's own reply says nothing of that.
 	Banded bool
 	Band   Band
+	// DiskFull goes with Overloaded, and says that one of the cell's pair is out of disk.
+	DiskFull bool
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -189,6 +191,7 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Bool(c, &m.Shared)
 	codec.Bool(c, &m.Banded)
 	codeBand(c, &m.Band)
+	codec.Bool(c, &m.DiskFull)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -90,6 +90,8 @@ type Ack struct {
 	Cut   uint64
 	// Opened says that the follower is the standby by now, though Epoch is that of its plan.
 	Opened bool
+	// DiskFull asks the home to take no more writes. The follower still takes every entry.
+	DiskFull bool
 }
 
 // OutboxHopDelay is how long an OutboxBatch or an OutboxAck may wait for others to share its packet, on each of two hops.
@@ -183,6 +185,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Bool(c, &m.Joint)
 	codec.Uint(c, &m.Cut)
 	codec.Bool(c, &m.Opened)
+	codec.Bool(c, &m.DiskFull)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

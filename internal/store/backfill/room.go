@@ -13,9 +13,8 @@ const retryRoomTicks = int(10 * time.Second / tick)
 
 // Refused reports whether the store has no room to be a cell's spare. It must then
 // take none of the cell's log: without a state to apply it to, that could only grow.
-// Half of the disk's reserve is left to the cells that wait for this store.
 func (s *Service) Refused(id cell.ID) bool {
-	if r := s.engine.Room(); r.Free < r.Reserve()/2 {
+	if s.engine.Room().Exhausted() {
 		return true
 	}
 	at := s.refusedAt[id].Load()

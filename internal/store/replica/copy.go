@@ -23,8 +23,9 @@ type Copy struct {
 	hashKey func(key []byte) uint64
 	// now is the time of the event being handled.
 	now time.Duration
-	// postponement is its group's.
+	// These are its group's.
 	postponement Postponement
+	diskFull     bool
 
 	record cell.Record
 	// saving is the ticket of the record until that is durable. Meanwhile the

@@ -61,7 +61,7 @@ func (h *home) runArrival(l envelope) {
 
 // receive runs another cell's batch. If there is no room for it, the sender tries again.
 func (h *home) receive(l envelope, p *msg.OutboxBatch) {
-	if h.admitWithin(maxSettlingBytes, maxSettlingEntries) != msg.Done || !h.joinExchange(p.Cut) {
+	if h.lacksDisk() || h.admitWithin(maxSettlingBytes, maxSettlingEntries) != msg.Done || !h.joinExchange(p.Cut) {
 		return
 	}
 	before := len(h.tx.changes)

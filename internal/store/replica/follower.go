@@ -181,7 +181,7 @@ func (f *follower) answer() {
 
 func (f *follower) send(ack msg.Ack) {
 	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
-	ack.Refusal, ack.CannotCheck = f.refusal(), f.checks() && !f.canCheck()
+	ack.Refusal, ack.CannotCheck, ack.DiskFull = f.refusal(), f.checks() && !f.canCheck(), f.diskFull
 	ack.Garbled, ack.BadSnapshot, f.garbled, f.badSnapshot = f.garbled, f.badSnapshot, 0, false
 	f.drafts.ack = ack
 	f.drafts.send(msg.To(f.source), &f.drafts.ack)

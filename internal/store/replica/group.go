@@ -39,6 +39,7 @@ type Group struct {
 	awake    []*Copy
 
 	postponement Postponement
+	diskFull     bool
 	visits       visits
 }
 
@@ -115,7 +116,7 @@ func CellOf(m msg.Message) (cell.ID, bool) {
 func (g *Group) touch(now time.Duration, id cell.ID) *Copy {
 	c := g.copies[id]
 	if c != nil {
-		c.now, c.postponement, g.dormant[id] = now, g.postponement, false
+		c.now, c.postponement, c.diskFull, g.dormant[id] = now, g.postponement, g.diskFull, false
 		g.dirty.add(c)
 	}
 	return c
@@ -144,7 +145,7 @@ func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 // step leaves out the flush after a read that is answered at once. Most messages are such, and they make nothing due in a copy that is not resting.
 func (g *Group) step(now time.Duration, id cell.ID, from msg.Addr, m msg.Message) {
 	c := g.copies[id]
-	c.now, c.postponement, g.drafts.answered = now, g.postponement, nil
+	c.now, c.postponement, c.diskFull, g.drafts.answered = now, g.postponement, g.diskFull, nil
 	c.step(from, m)
 	if g.drafts.answered != m || g.rest[id] > 0 || c.record.State != cell.Serving {
 		g.touch(now, id)

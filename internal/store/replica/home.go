@@ -131,7 +131,7 @@ func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part
 // runsEarly reports whether a message is an early write that can be run now.
 func (h *home) runsEarly(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
-	return ok && r.Write && r.Epoch == h.term+planToOpen && h.machine != nil && h.admit() == msg.Done
+	return ok && r.Write && r.Epoch == h.term+planToOpen && h.machine != nil && h.mayWrite()
 }
 
 // resign ends the term. An appended write may yet be committed by the next
@@ -245,8 +245,8 @@ func (h *home) pulse() {
 func (h *home) describe() *msg.HomeReport {
 	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.inQuestion()}
 	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
-	if h.admit() != msg.Done {
-		r.Refusing = h.now - h.roomAt
+	if !h.mayWrite() {
+		r.Refusing, r.DiskFull = h.now-h.roomAt, h.lacksDisk()
 	}
 	if h.spare != nil {
 		r.Spare = h.spare.view(h.now, h.commit)

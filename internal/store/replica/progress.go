@@ -18,6 +18,7 @@ type progress struct {
 
 	theirDurable, theirApplied  cell.Position
 	theirsComplete, cannotCheck bool
+	theirDiskFull               bool
 	// caughtUp says that the follower has at some time applied all that this sender had committed. Until then
 	// its lag in time is unknown.
 	caughtUp bool
@@ -32,7 +33,7 @@ func (p *progress) note(now time.Duration, m *msg.Ack) {
 		return
 	}
 	p.seen, p.theirApplied, p.theirsComplete = m.Seq, m.Applied, m.Complete && m.Rejected == nil
-	p.lastTrip, p.cannotCheck = now-m.Sent, m.CannotCheck
+	p.lastTrip, p.cannotCheck, p.theirDiskFull = now-m.Sent, m.CannotCheck, m.DiskFull
 	p.roundTrip = max(min(p.lastTrip, MaxLease), p.roundTrip-p.roundTrip/16)
 	p.caughtUp = p.unapplied.reach(m.Applied) || p.caughtUp
 }

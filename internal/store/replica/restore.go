@@ -48,8 +48,7 @@ func (h *home) closedTo(m msg.Message) bool {
 }
 
 func (h *home) restore(from msg.Addr, r *msg.Restore) {
-	if status := h.admit(); status != msg.Done {
-		h.fail(from, r.ID, status)
+	if !h.takesWrite(from, r.ID) {
 		return
 	}
 	next, changes, err := h.restoreStep(r)

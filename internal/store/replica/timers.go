@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -87,7 +86,7 @@ type dueTimer struct {
 
 // fireTimers fires some of the timers that are due, each in an entry of its own.
 func (h *home) fireTimers() {
-	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.disputed() || h.admit() != msg.Done {
+	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.disputed() || !h.mayWrite() {
 		return
 	}
 	most := h.preloadTimers()
@@ -100,7 +99,7 @@ func (h *home) fireTimers() {
 	if caughtUp {
 		h.timers.lookAt = h.now + timerInterval
 	}
-	for ; err == nil && len(due) > 0 && h.home == h && h.admit() == msg.Done; due = due[1:] {
+	for ; err == nil && len(due) > 0 && h.home == h && h.mayWrite(); due = due[1:] {
 		err = h.fire(due[0])
 	}
 	if caughtUp && len(due) == 0 {

@@ -20,8 +20,7 @@ type waiter struct {
 }
 
 func (h *home) write(from msg.Addr, r *msg.Request) {
-	if status := h.admit(); status != msg.Done {
-		h.fail(from, r.ID, status)
+	if !h.takesWrite(from, r.ID) {
 		return
 	}
 	var tx kv.Tx = &h.tx
@@ -51,10 +50,10 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 	h.writes.took(h.now)
 }
 
-// admit says whether a write may be appended, or why not.
+// admit says whether an entry may be appended, or why not.
 func (h *home) admit() msg.Status {
 	status := h.admitWithin(maxUnappliedBytes, maxUnappliedEntries)
-	if status == msg.Done {
+	if status == msg.Done && !h.lacksDisk() {
 		h.roomAt = h.now
 	}
 	return status

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
@@ -54,7 +55,18 @@ func (e *Engine) collectOnce() error {
 		}
 	}
 	defer e.log.Submit() // What it has moved or carried over.
-	return errors.Join(e.eraseTraces(), e.shorten(), e.log.Prepare())
+	return errors.Join(e.eraseTraces(), e.shorten(), e.prepareLog())
+}
+
+// prepareLog only makes later syncs quicker, so it does without if there is no room.
+func (e *Engine) prepareLog() error {
+	if e.Room().Exhausted() {
+		return nil
+	}
+	if err := e.log.Prepare(); !state.IsNoRoom(err) {
+		return err
+	}
+	return nil
 }
 
 // flushIfOld bounds what a copy has applied and not flushed, however little the store

@@ -165,7 +165,7 @@ func TestOnlyAPointOfTheSourcesOwnHistoryGetsADifference(t *testing.T) {
 		"a copy that was set aside": func(source, away *holder) { source.age(1); away.copy().Erase(true) },
 		"a history that was dropped": func(source, _ *holder) {
 			source.age(2)
-			source.fs.free.Store(0)
+			source.fs.free.Store(source.Room().Reserve())
 			source.States().Prune()
 			source.age(1)
 		},

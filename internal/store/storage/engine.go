@@ -54,6 +54,8 @@ const (
 	defaultLogAge      = 5 * time.Minute
 	// The log's size limit is split into this many segments.
 	segmentsInLog = 64
+	// The disk is measured at least checksInReserve times while the log writes as much as its reserve.
+	checksInReserve = 32
 )
 
 // Options configures an Engine. Every field may be left zero. The callbacks run
@@ -144,6 +146,8 @@ type Engine struct {
 	failed    sync.Once
 	stop      context.CancelFunc
 	collector sync.WaitGroup
+	// checkRoomAt is how much the log may have written before room is measured again. It is zero until the states are open.
+	checkRoomAt atomic.Uint64
 	// moveAt is how much the log must have written before the log collector moves
 	// entries again.
 	moveAt uint64
@@ -215,7 +219,25 @@ func (e *Engine) Full() bool {
 // Room returns the disk's space, as of a moment ago.
 func (e *Engine) Room() state.Room { return *e.room.Load() }
 
-func (e *Engine) checkRoom() { e.room.Store(new(e.states.Room())) }
+func (e *Engine) checkRoom() {
+	r := e.states.Room()
+	e.checkRoomAt.Store(e.log.Written() + r.Reserve()/checksInReserve)
+	switch old := e.room.Swap(&r); {
+	case r.Exhausted() == (old != nil && old.Exhausted()):
+	case r.Exhausted():
+		e.opts.Log.Error("the disk is out of space or inodes, so this store's cells take no writes until it has room or they have moved", "free_mib", r.Free>>20)
+	default:
+		e.opts.Log.Info("the disk has room for writes again")
+	}
+}
+
+// onSynced also measures the disk if the log has grown by much. A burst could use up the reserve between two of the collector's rounds.
+func (e *Engine) onSynced(ticket uint64) {
+	e.opts.Synced(replica.Ticket(ticket))
+	if at := e.checkRoomAt.Load(); at != 0 && e.log.Written() >= at {
+		e.checkRoom()
+	}
+}
 
 // Stats is an engine's metrics.
 type Stats struct {

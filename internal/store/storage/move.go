@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 )
 
@@ -25,14 +26,14 @@ func (e *Engine) moveAll(copies []*Copy) error {
 	}
 	var bytes uint64
 	for _, c := range copies {
-		if c.logIsBad() {
-			continue // Its entries stay where they are until they can be read, or are dropped.
+		if c.logIsBad() || !e.hasRoomToMove() {
+			continue // Its entries stay where they are until they can be moved, or are dropped.
 		}
 		m := mover{Copy: c}
 		switch err := m.run(); {
 		case errors.Is(err, wal.ErrStopped):
 			return err
-		case err != nil && !errors.Is(err, errRewritten):
+		case err != nil && !errors.Is(err, errRewritten) && !errors.Is(err, state.ErrNoRoom):
 			e.opts.Damaged(c.id, err)
 		}
 		bytes += m.bytes
@@ -40,6 +41,11 @@ func (e *Engine) moveAll(copies []*Copy) error {
 	_, written, _ := e.log.Stats()
 	e.moveAt = written + movePause*bytes
 	return nil
+}
+
+func (e *Engine) hasRoomToMove() bool {
+	r := e.Room()
+	return r.Free >= r.ForLog()+moveChunkBytes
 }
 
 // mover moves one copy's entries. The copy may go on appending meanwhile.
@@ -92,6 +98,9 @@ func (m *mover) step() (near bool, err error) {
 	defer m.mu.Unlock()
 	if m.rewrites != m.began {
 		return false, errRewritten
+	}
+	if !m.engine.hasRoomToMove() {
+		return false, state.ErrNoRoom
 	}
 	through := m.seen
 	m.seen = m.index.span.Last().Position

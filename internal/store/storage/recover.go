@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
@@ -36,7 +35,7 @@ func (r *recovery) config() wal.Config {
 		AsideDir:     o.FS.PathJoin(r.dir, damagedLogDir),
 		SegmentBytes: int(min(o.LogBytes, defaultLogBytes) / segmentsInLog),
 		BadSectors:   o.BadSectors,
-		Synced:       func(ticket uint64) { o.Synced(replica.Ticket(ticket)) },
+		Synced:       r.onSynced,
 		Failed:       r.fail,
 		Skipped: func() {
 			for id := range r.skipped {

@@ -19,15 +19,41 @@ import (
 )
 
 func TestAMergeWaitsForRoom(t *testing.T) {
-	if knownbug.Shows(t, `merges on a full disk`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s := newSealer(t, Options{FanIn: 4})
-		s.fs.free.Store(1000)
+		s.fs.free.Store(s.Room().Reserve() + 1000)
 		s.pay(2000, 100, 0)
 		if n := s.Stats().Merges; n > 0 {
 			t.Errorf("%d merges on a full disk", n)
+		}
+		s.fs.free.Store(diskBytes)
+		time.Sleep(2 * time.Minute)
+		if s.Stats().Merges == 0 {
+			t.Error("no merge once there is room")
+		}
+	})
+}
+
+func TestAFlushLeavesTheLastRoomToTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSealer(t, Options{})
+		s.pay(100, 100, 0)
+		s.fs.free.Store(s.Room().ForLog())
+		s.pay(300, 100, 0)
+		audit := s.copy().state().Audit(0, 0xff)
+		time.Sleep(time.Minute)
+		rows := mustDump(t, s.copy())
+		if done, err := audit.Result(); done || s.copy().state().Flushed().Position != 100 || !s.copy().Sound() || !s.States().Room().Exhausted() {
+			t.Fatalf("it has flushed %v, its audit gives %v, and it has %+v", s.copy().state().Flushed(), err, s.States().Room())
+		}
+		s.fs.free.Store(diskBytes)
+		time.Sleep(5 * time.Second)
+		if done, err := audit.Result(); !done || err != nil || s.States().Room().Exhausted() {
+			t.Errorf("with room again, its audit gives %v, %v", done, err)
+		}
+		s.restart()
+		if mustDump(t, s.copy()) != rows {
+			t.Error("a restart finds other rows")
 		}
 	})
 }
@@ -43,13 +69,31 @@ func beforeFlush(do func() error) vfs.FS {
 }
 
 func TestAFullDiskDoesNotEndTheStore(t *testing.T) {
-	if knownbug.Shows(t, `the store stops: .*no space left`) {
-		return
+	for _, file := range []string{"incoming-0", "incoming-draft-"} {
+		for _, kind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite} {
+			synctest.Test(t, func(t *testing.T) {
+				var room atomic.Bool
+				disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+					if op.Kind == kind && strings.Contains(op.Path, file) && !room.Load() {
+						return syscall.ENOSPC
+					}
+					return nil
+				}))
+				e := open(t, Options{FS: disk, Schema: keySchema, Failed: func(err error) { t.Errorf("the store stops: %v", err) }})
+				defer e.Close()
+				last := write(t, e, 1, 1)
+				e.Flush()
+				if !e.States().Room().Exhausted() {
+					t.Error("it goes on taking writes")
+				}
+				room.Store(true)
+				time.Sleep(5 * time.Second)
+				if _, saved := e.Copy(1); saved.Applied != last || e.States().Room().Exhausted() {
+					t.Errorf("with room again, it has flushed %v", saved.Applied)
+				}
+			})
+		}
 	}
-	e := open(t, Options{FS: beforeFlush(func() error { return syscall.ENOSPC }), Failed: func(err error) { t.Errorf("the store stops: %v", err) }})
-	defer e.Close()
-	write(t, e, 1, 1)
-	e.Flush()
 }
 
 func TestEveryCopyIsFlushedUnderPressure(t *testing.T) {

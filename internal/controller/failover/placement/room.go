@@ -99,7 +99,7 @@ func (d *Round) Unabsorbed() []int {
 	return cells
 }
 
-// A store exits when a write finds no room, so one that its cells' growth has taken into its reserve
+// A store refuses writes when it runs out of room, so one that its cells' growth has taken into its reserve
 // is relieved. Its spares go to other stores at once, and it erases each as soon as it is no longer
 // named. If that is not enough it leaves its pairs, and those copies then go as spares too.
 

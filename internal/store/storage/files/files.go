@@ -55,3 +55,23 @@ func SyncDir(in vfs.FS, path string) error {
 func WriteBack(file vfs.File) vfs.File {
 	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: 1 << 20, NoSyncOnClose: true})
 }
+
+// ErrUncertain marks a write that failed where a restart may find it. Whatever its cause, it cannot be tried again.
+var ErrUncertain = errors.New("it may or may not be on the disk")
+
+// Uncertain marks an error with ErrUncertain, unless it is nil.
+func Uncertain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (%w)", err, ErrUncertain)
+}
+
+// Inodes counts those of a folder's file system. Both are zero if it has no limit, or cannot be asked.
+func Inodes(in vfs.FS, dir string) (total, free uint64) {
+	var stat syscall.Statfs_t
+	if vfs.Root(in) != vfs.Default || syscall.Statfs(dir, &stat) != nil {
+		return 0, 0
+	}
+	return stat.Files, stat.Ffree
+}

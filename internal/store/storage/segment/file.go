@@ -190,7 +190,7 @@ func (w *draft) publish(sealed *sharedFile, name string) error {
 		return err
 	}
 	w.path = ""
-	return files.SyncDir(w.dir.FS, w.dir.Path)
+	return files.Uncertain(files.SyncDir(w.dir.FS, w.dir.Path))
 }
 
 // discard removes the draft, unless it has been published.

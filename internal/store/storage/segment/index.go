@@ -126,6 +126,14 @@ func (x *Index) sum(rest func() error) (sum uint64, _ error) {
 	}
 }
 
+// IndexBytes is about the size of what BuildIndex writes: that of all the segments' locators.
+func (s *Set) IndexBytes() (bytes int64) {
+	for _, g := range s.segments {
+		bytes += g.size - g.tableBytes
+	}
+	return bytes
+}
+
 // BuildIndex replaces the folder's index with one of the whole set, for WithIndex. It reads no row.
 // It calls rest between steps, and gives up with that function's error.
 func (s *Set) BuildIndex(rest func() error) (*Index, error) {

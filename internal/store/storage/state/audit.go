@@ -133,6 +133,10 @@ func (s *State) Audit(first, last byte) *Audit {
 		s.auditing.Lock()
 		defer s.auditing.Unlock()
 		v, err := s.view()
+		for awaitsRoom(err) && s.checkCurrent() == nil { // That is no verdict on the state.
+			s.folder.rest(roomRetry, nil)
+			v, err = s.view()
+		}
 		if err == nil {
 			a.ended = v.rewritesEnded
 			err = errors.Join(v.auditTables(first, last, s.checkCurrent), v.Close())

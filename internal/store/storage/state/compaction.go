@@ -50,6 +50,8 @@ type gate struct {
 	running      sync.WaitGroup
 	// failure is the error of the compaction that is ending, if any.
 	failure atomic.Pointer[error]
+	// noRoomAt is when one last found the disk full.
+	noRoomAt atomic.Pointer[time.Time]
 }
 
 func newGate(s *State) *gate {
@@ -77,8 +79,8 @@ func (g *gate) run(db pebble.DBForCompaction) {
 		retry = nil
 		if !g.state.writable.Load() || !g.state.Sound() {
 			retry = time.After(gatePoll)
-		} else {
-			g.compact(db)
+		} else if err := g.compactInRoom(db); err != nil {
+			retry = time.After(roomRetry)
 		}
 		g.state.compacting.Unlock()
 		<-slots
@@ -86,6 +88,17 @@ func (g *gate) run(db pebble.DBForCompaction) {
 			g.state.reportBetweenFlushes(*err)
 		}
 	}
+}
+
+// compactInRoom returns ErrNoRoom unless there is room to write the whole database again.
+func (g *gate) compactInRoom(db pebble.DBForCompaction) error {
+	if at := g.noRoomAt.Load(); at != nil && time.Since(*at) < roomRetry {
+		return ErrNoRoom
+	}
+	return g.state.folder.withRoom(int64(g.state.hotSize.Load()), Room.ForLog, func() error {
+		g.compact(db)
+		return nil
+	})
 }
 
 // compact runs the compaction that is due, if one still is.
@@ -103,9 +116,12 @@ func (g *gate) compact(db pebble.DBForCompaction) {
 // of ingested tables are off, and usageFS hides failures to measure the disk.
 func (g *gate) failed(err error) {
 	err = files.AsDamage(err)
-	if isPassing(err) {
+	switch {
+	case awaitsRoom(err):
+		g.noRoomAt.Store(new(time.Now()))
+	case isPassing(err):
 		g.failure.Store(&err)
-	} else {
+	default:
 		g.state.report(err)
 	}
 }

@@ -52,7 +52,7 @@ func isFault(err error) bool {
 // isPassing reports whether an error is a fault that ends as soon as the read works.
 func isPassing(err error) bool { return isFault(err) && !isDamage(err) }
 
-// IsNoRoom reports whether a snapshot has failed for lack of room.
+// IsNoRoom reports whether a write has failed for lack of room.
 func IsNoRoom(err error) bool {
 	return errors.Is(err, ErrNoRoom) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

@@ -248,12 +248,13 @@ func (s *State) ingest(h *header, t *trail, fill func(put func(key, stored []byt
 		err = fill(w.put)
 	}
 	if err := errors.Join(err, w.finish()); err != nil {
+		w.discard()
 		return err
 	}
 	if err := s.adopt(db, t, w.paths); err != nil {
-		return err
+		return files.Uncertain(err)
 	}
-	return s.publish(h.applied)
+	return files.Uncertain(s.publish(h.applied))
 }
 
 // adopt moves a delta's tables into the database, and into the history.

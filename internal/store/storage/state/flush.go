@@ -39,7 +39,7 @@ func (f *Folder) charge(size, grown int64) {
 // its buffers until it is replaced, perhaps by the very goroutine that would wait.
 func (f *Folder) flushable() bool {
 	for id := range f.current {
-		if s := f.current[id].Load(); s.claimed.Load() || s.buffered.Load() > 0 && s.Sound() {
+		if s := f.current[id].Load(); s.claimed.Load() || s.buffered.Load() > 0 && s.mayFlush() {
 			return true
 		}
 	}
@@ -101,7 +101,7 @@ func (f *Folder) nextToFlush() (_ *State, urgent bool) {
 	var since time.Time
 	for id := range f.current {
 		s := f.current[id].Load()
-		if s.claimed.Load() || !s.Sound() {
+		if s.claimed.Load() || !s.mayFlush() {
 			continue
 		}
 		if size := s.buffered.Load(); size > most {
@@ -176,7 +176,7 @@ func (s *State) flushOneLocked() error {
 	image := s.resident()
 	var resident kv.Changes
 	var ends [][]byte
-	err = s.ingest(h, &b.trail, func(put func(key, stored []byte) error) error {
+	fill := func(put func(key, stored []byte) error) error {
 		return s.sealLocked(b, h, func(key, stored []byte) error {
 			if _, err := openRow(key, stored); err != nil {
 				return err
@@ -190,11 +190,16 @@ func (s *State) flushOneLocked() error {
 			ends = append(ends, key)
 			return put(key, stored)
 		})
-	})
-	if err != nil {
+	}
+	err = s.folder.withRoom(b.bytes, Room.ForLog, func() error { return s.ingest(h, &b.trail, fill) })
+	if awaitsRoom(err) {
+		s.putOffFlush()
+		return err
+	} else if err != nil {
 		s.report(err)
 		return err
 	}
+	s.noRoomAt.Store(nil)
 	if image != nil {
 		image = image.update(resident)
 	}

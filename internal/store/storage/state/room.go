@@ -7,12 +7,22 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
+
+// As a disk fills, a store gives up one thing after another, so that its log never finds it full:
+//
+//	beneath twice the reserve   what only saves copying
+//	beneath the reserve         new copies, merges and indexes
+//	beneath half of it          callers' writes, and the log of its spares
+//	beneath an eighth           flushes, compactions and moves within the log
 
 const (
 	// A disk is full when it has less room than both of these.
 	fullBelowBytes   = 2 << 30
 	fullBelowPercent = 5
+	// It is also full with fewer free inodes than both of these.
+	fullBelowInodes, fullBelowInodesPercent = 8192, 25
 	// Histories, kept states and the tables of unfinished snapshots only save copying.
 	// They all go once the disk has less than shortFactor times that room.
 	shortFactor = 2
@@ -26,18 +36,21 @@ const (
 	keepFor = 24 * time.Hour
 	// RefusalLasts is how long a snapshot that did not fit is remembered.
 	RefusalLasts = 30 * time.Second
+	// roomRetry follows a flush or a compaction that did not fit, before the next attempt.
+	roomRetry = time.Second
 )
 
-// ErrNoRoom means that a snapshot would leave the disk full.
+// ErrNoRoom means that a snapshot, or a state's next file, would leave the disk too full.
 var ErrNoRoom = errors.New("the copy does not fit on the disk")
 
 // Room is a disk's space, in bytes.
 type Room struct {
+	// Free is less than the disk has, if that is short of inodes.
 	Total, Free uint64
 	// Reclaimable is used, and is given up as soon as the disk needs it.
 	Reclaimable uint64
-	// Refusing says that a snapshot has lately not fitted.
-	Refusing bool
+	// Refusing says that a snapshot has lately not fitted, and Unflushed that a flush has not.
+	Refusing, Unflushed bool
 }
 
 // Reserve is the free space beneath which the disk is full. No copy is made into it.
@@ -45,19 +58,66 @@ func (r Room) Reserve() uint64 { return min(fullBelowBytes, r.Total/100*fullBelo
 
 func (r Room) short() bool { return r.Free < shortFactor*r.Reserve() }
 
-// Room measures the disk. One that cannot be measured counts as endless.
-func (f *Folder) Room() Room {
+// Exhausted reports whether the store must take no more writes.
+func (r Room) Exhausted() bool { return r.Free < r.Reserve()/2 || r.Unflushed }
+
+// ForLog is the part of the reserve that only the log's new records may take.
+func (r Room) ForLog() uint64 { return r.Reserve() / 8 }
+
+// withInodes has a shortage of inodes count as the same shortage of bytes, each measured against its reserve.
+func (r Room) withInodes(total, free uint64) Room {
+	if reserve := min(fullBelowInodes, total/100*fullBelowInodesPercent); free < shortFactor*reserve {
+		r.Free = min(r.Free, r.Reserve()*free/reserve)
+	}
+	return r
+}
+
+// space measures the disk. One that cannot be measured counts as endless.
+func (f *Folder) space() Room {
 	r := Room{Total: math.MaxInt64, Free: math.MaxInt64}
 	if u, err := f.FS.GetDiskUsage(f.Dir); err == nil {
 		r.Total, r.Free = u.TotalBytes, u.AvailBytes
 	}
+	return r.withInodes(files.Inodes(f.FS, f.Dir))
+}
+
+// Room measures the disk, and what the states need of it.
+func (f *Folder) Room() Room {
+	r := f.space()
 	if at := f.refusedAt.Load(); at != nil {
 		r.Refusing = time.Since(*at) < RefusalLasts
 	}
 	for id := range f.current {
-		r.Reclaimable += uint64(f.current[id].Load().history.bytes.Load()) + f.Kept(cell.ID(id))
+		s := f.current[id].Load()
+		r.Reclaimable += uint64(s.history.bytes.Load()) + f.Kept(cell.ID(id))
+		r.Unflushed = r.Unflushed || s.noRoomAt.Load() != nil && s.Sound()
 	}
 	return r
+}
+
+// withRoom runs work that writes up to so many bytes. It returns ErrNoRoom instead, if that and other such work would leave less than floor.
+func (f *Folder) withRoom(bytes int64, floor func(Room) uint64, work func() error) error {
+	need, r := uint64(f.claimed.Add(bytes)), f.space()
+	defer f.claimed.Add(-bytes)
+	if need+floor(r) > r.Free {
+		return fmt.Errorf("%w: its next file waits for room, with %d MiB free", ErrNoRoom, r.Free>>20)
+	}
+	return work()
+}
+
+// awaitsRoom reports whether work has failed only for lack of room, and in files on which nothing relies.
+func awaitsRoom(err error) bool { return IsNoRoom(err) && !errors.Is(err, files.ErrUncertain) }
+
+// putOffFlush has a flush that did not fit tried again. Its changes stay in memory, and in the log.
+func (s *State) putOffFlush() {
+	s.noRoomAt.Store(new(time.Now()))
+	s.wantFlush()
+}
+
+// mayFlush reports whether a flush is worth trying now.
+func (s *State) mayFlush() bool {
+	at := s.noRoomAt.Load()
+	return s.Sound() && (at == nil || time.Since(*at) >= roomRetry)
 }
 
 // checkRoom returns ErrNoRoom unless the disk can take all that the snapshots on

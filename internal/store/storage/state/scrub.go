@@ -42,6 +42,7 @@ func (f *Folder) runScrubber() {
 		case <-watch.C:
 			f.Watch()
 			f.Prune()
+			f.wakeFlusher() // A flush may be waiting for room.
 		case <-scrub.C:
 			walk.step()
 		case <-tend.C:

@@ -51,12 +51,18 @@ func (s *State) maybeMerge() (merged bool) {
 			s.mergedThrough = flushed
 			return nil
 		}
-		g, err := segments.Merge(run, s.pause)
-		if err == nil {
-			s.replaceSegments(run, g)
-			merged = true
+		var bytes int64
+		for _, g := range run {
+			bytes += g.Size()
 		}
-		return err
+		return s.folder.withRoom(bytes, Room.Reserve, func() error {
+			g, err := segments.Merge(run, s.pause)
+			if err == nil {
+				s.replaceSegments(run, g)
+				merged = true
+			}
+			return err
+		})
 	})
 	return merged
 }
@@ -80,7 +86,7 @@ func (s *State) workOnSegments(work func(*segment.Set) error) bool {
 	segments := s.holdSegments()
 	defer segments.Release()
 	err := work(segments)
-	if err != nil && !errors.Is(err, s.checkCurrent()) {
+	if err != nil && !awaitsRoom(err) && !errors.Is(err, s.checkCurrent()) {
 		s.reportBetweenFlushes(err)
 	}
 	return err == nil
@@ -138,7 +144,9 @@ func (f *Folder) indexNext() (worked bool) {
 	if toLoad != nil {
 		return toLoad.workOnSegments((*segment.Set).LoadFilters)
 	}
-	return toIndex != nil && toIndex.workOnSegments(toIndex.buildIndex)
+	return toIndex != nil && toIndex.workOnSegments(func(segments *segment.Set) error {
+		return f.withRoom(segments.IndexBytes(), Room.Reserve, func() error { return toIndex.buildIndex(segments) })
+	})
 }
 
 func (s *State) buildIndex(segments *segment.Set) error {

@@ -90,6 +90,13 @@ func (w *tableWriter) finish() error {
 	return table.Close()
 }
 
+// discard gives back the room of tables that have been finished, and are of no use.
+func (w *tableWriter) discard() {
+	for _, path := range w.paths {
+		_ = w.fs.Remove(path) // The next flush tries again.
+	}
+}
+
 // checkTable verifies the checksum of every block in a table, past Pebble's cache.
 func (s *State) checkTable(path string) error { return s.checkTableIn(s.fs, path) }
 

@@ -246,6 +246,13 @@ func (l *Log) Stats() (held, written, syncs uint64) {
 	return held, l.mu.written, l.mu.syncs
 }
 
+// Written returns the second of Stats' results, and costs less.
+func (l *Log) Written() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.mu.written
+}
+
 // Close syncs what is queued and releases the files.
 func (l *Log) Close() error {
 	err := l.Sync()

@@ -1,0 +1,20 @@
+# When all disks filled, every store exited at each start
+
+**Found by** an independent tester of the known bugs. Three stores on 120 MiB each exited up to 107 times in 40 s, and none of 256 cells answered a read. An independent tester of strain found that a merge could do the same to a disk with twice its reserve free.
+
+**Cause.** The reserve steered placement, but not admission. Only snapshots looked for room, and any other write that met ENOSPC ended the store. Balanced cells fill equal disks together.
+
+**Fix.** A store gives up one thing after another, so that its log never finds the disk full. `state/room.go` has the order.
+- Beneath half the reserve, its homes refuse writes, incoming transfers and timers. As a standby it says so in its acks, and the home refuses for it. Refusing entries there instead would stop the cell's reads and moves too.
+- A flush, compaction, merge or index first claims its room, and otherwise waits. If it meets ENOSPC anyway, in a file on which nothing relies yet, it waits too. A failure where a restart could find the result still ends the store.
+- A flush that waits also closes the store to writes, which bounds its memory and covers quotas that `statfs` does not show.
+- Free inodes are measured against a reserve of their own.
+- The log has the disk measured after each 32nd of the reserve that it writes, and not only four times a second.
+
+**Result.** In the script no store exits, all 256 cells answer reads, and writes resume 4 s after the disks grow. None of 4,719 deposits is lost.
+
+**Cost.** One byte in each ack, reply and home's report. The last half of the reserve, at most 1 GiB, takes no writes. Beside an older home, a full standby is still written to.
+
+**Limits.** The log's own ENOSPC still ends a store, as when another program takes the last room. The backup's cuts, and reads that must pass through the log, still add a little to it. A state that cannot be flushed gives no snapshot, so `verify` and new snapshots of the backup fail until there is room.
+
+**Tests.** `TestAFullDiskDoesNotEndTheStore`, `TestAMergeWaitsForRoom`, `TestAFlushLeavesTheLastRoomToTheLog`, `TestACellOnlyReadsWhileEitherOfItsDisksIsFull` and `TestALackOfInodesCountsAsALackOfRoom`. The merge's test, and one case of `TestOnlyAPointOfTheSourcesOwnHistoryGetsADifference`, flushed on a disk with no room at all. They now leave it its reserve.
