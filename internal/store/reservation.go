@@ -43,21 +43,18 @@ func (s *store) keepReservations(ctx context.Context) {
 // It leaves a file on an empty disk too, so that only an earlier release's folder has records and no file.
 func (s *store) becomeBlank() error {
 	r, err := readReservation(s.reservationPath())
-	switch {
-	case errors.Is(err, codec.ErrMalformed), err == nil && !r.Vouched:
+	if err == nil && !r.Vouched {
 		return nil
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
-		return err
 	}
 	return writeReservation(s.reservationPath(), msg.SavedReservation{Reservation: r.Reservation})
 }
 
-// loadReservation takes a damaged file for that of an empty disk.
+// loadReservation takes a damaged or unreadable file for that of an empty disk.
 func (s *store) loadReservation() error {
 	r, err := readReservation(s.reservationPath())
 	switch missing := errors.Is(err, fs.ErrNotExist); {
-	case errors.Is(err, codec.ErrMalformed):
-		s.node.Log.Warn("the reservation of epochs is damaged, and is ignored", "file", reservationFile)
+	case err != nil && !missing:
+		s.node.Log.Warn("the reservation of epochs is damaged, and is ignored", "file", reservationFile, "error", err)
 		return nil
 	case missing && s.node.Incarnation().ID == incarnation.Unstamped:
 		// The releases that stamped no folder wrote the file only at a leap, if ever, so its lack tells nothing.

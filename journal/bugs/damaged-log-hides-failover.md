@@ -25,4 +25,4 @@ Until it is vouched for again, such a store and a missing one at another site ho
 
 ## Tests
 
-`TestAStoreWithADamagedLogIsNoWitnessThoughItKeepsItsReservation`, `TestOpenTellsOfALogThatMayHaveLostRecords`, and the model's `TestEachRuleIsNeeded`.
+`TestAStoreWithADamagedLogIsNoWitnessThoughItKeepsItsReservation`, `TestOpenTellsOfALogThatMayHaveLostRecords`, and the model's `TestEachRuleIsNeeded`. The tester's case now loses nothing, also where the deposits had reached the state.

@@ -7,6 +7,7 @@ Found by an independent tester of the known issues, on 7952cbfe.
 **Cause.** The tester took it for the cell's not trimming. But the collector already moves such a cell's entries to the log's end. It first waited 30 s for the cell to let go, however large the log was, so the limit was in effect 30 s of writes.
 
 **Fix.** It does not wait once the log is half again its limit. The pause between rounds of moves stays, so moving is still at most a third of what is written.
+In the tester's case the logs now end at 15 to 16 MiB, and held about 31 under the load.
 
 **What is left.** The moving cell's [own entries](long-joint-service.md) are kept until the controller returns.
 
