@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"time"
@@ -32,6 +33,32 @@ func withProbes(heard, more []msg.Probe) []msg.Probe {
 		heard = append(heard, p)
 	}
 	return heard[max(0, len(heard)-msg.MaxProbes):]
+}
+
+// question is some probes, and how far a store's copies had got just after it heard them.
+type question struct {
+	probes  []msg.Probe
+	homes   [cell.Count]bool
+	applied [cell.Count]cell.Mark
+}
+
+func (u *Uploader) question(ctx context.Context, j *job) (q question, err error) {
+	u.mu.Lock()
+	q.probes = j.probes
+	u.mu.Unlock()
+	q.homes, err = u.store.Homes(ctx)
+	if err == nil {
+		q.applied, err = u.store.Marks(ctx)
+	}
+	if err != nil {
+		return question{}, err
+	}
+	return q, nil
+}
+
+// heldBy reports whether a head has every write that was acknowledged before the probes.
+func (q *question) heldBy(h *msg.Head) bool {
+	return q.homes[h.Cell] && !h.Last.Less(q.applied[h.Cell])
 }
 
 // answer says that the cuts above marked hold a cell's writes from before a probe.

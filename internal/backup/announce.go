@@ -1,10 +1,13 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -32,6 +35,8 @@ type tenure struct {
 	// earlier has the sound cuts of the last moments before that, newest first. A new home may
 	// lack the old one's last snapshot, and its log then leads to the snapshot that those have.
 	earlier []*archive.Manifest
+	// checked has passed its check, and is written next.
+	checked *archive.Manifest
 	// checking is when the check of the next cut began, or zero.
 	checking time.Time
 	// recorded is the retention that this tenure has put in the archive.
@@ -89,7 +94,7 @@ func textOf(err error) string {
 	return err.Error()
 }
 
-// writeManifest writes one if this member leads, and there is a new cut that passes its check.
+// writeManifest writes that of the cut which has passed its check, if this member leads. It checks the next meanwhile, since each takes several calls.
 func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Confirm) error {
 	a, err := p.open(ctx)
 	if err == nil {
@@ -105,36 +110,58 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 		return err
 	}
 	c.mu.Lock()
-	t, m := p.tenure, p.candidate()
-	if t == nil || t.checker == nil || m == nil || m.Cut <= max(t.end, p.inherited) {
+	t, next := p.tenure, p.candidate()
+	if t == nil || t.checker == nil {
 		c.mu.Unlock()
 		return nil
 	}
-	last := t.written
-	m.Before = t.endName
-	var sound []*archive.Manifest
-	for _, s := range t.recent() {
-		sound = append(sound, s.Without(func(id cell.ID) bool { return p.spoiltIn(s, id) }))
+	checked, sound, end := t.checked, t.recent(), max(t.end, p.inherited)
+	if checked != nil {
+		sound, end = slices.Insert(sound, 0, checked), checked.Cut
+	}
+	for i, s := range sound {
+		sound[i] = s.Without(func(id cell.ID) bool { return p.spoiltIn(s, id) })
 	}
 	c.mu.Unlock()
 
-	if !standstillsHold(ctx, m, confirm) {
-		return nil
+	var writing errgroup.Group
+	if checked != nil {
+		writing.Go(func() error { return c.publish(ctx, p, t, a, checked) })
 	}
+	passed := false
+	if next != nil && next.Cut > end && standstillsHold(ctx, next, confirm) {
+		passed, err = c.judge(ctx, p, t, next, sound)
+	}
+	err = cmp.Or(writing.Wait(), err)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t.checked = nil
+	if passed && err == nil {
+		t.checked = next
+		wake(c.manifestDue)
+	}
+	return err
+}
+
+// judge reports whether a cut passes its check, and condemns the cells that fail it.
+func (c *Coordinator) judge(ctx context.Context, p *progress, t *tenure, m *archive.Manifest, sound []*archive.Manifest) (passed bool, err error) {
 	var faults archive.Faults
 	until(ctx, t.over, func(ctx context.Context) { faults, err = c.check(ctx, t, m, sound) })
 	if t.over.Err() != nil {
-		return nil
+		return false, nil
 	}
-	if err != nil {
-		return err
-	}
-	if len(faults) > 0 {
+	if err == nil && len(faults) > 0 {
 		c.condemn(p, t, m, faults)
-		return nil
 	}
-	if last != nil {
-		a.Link(m, last)
+	return err == nil && len(faults) == 0, err
+}
+
+// publish makes a cut that has passed its check restorable.
+func (c *Coordinator) publish(ctx context.Context, p *progress, t *tenure, a *archive.Archive, m *archive.Manifest) error {
+	now, _, _ := c.during(p, t)
+	m.Before = now.endName
+	if now.written != nil {
+		a.Link(m, now.written)
 	}
 	if err := a.PutManifest(ctx, m); err != nil {
 		return err

@@ -35,8 +35,8 @@ type Cluster struct {
 	// Leader is zero if none is known, and Leading says that it is this member.
 	Leader  cell.NodeID
 	Leading bool
-	// Homes has each cell's home, and Members the other members.
-	Homes           [cell.Count]cell.NodeID
+	// Homes and Standbys have each cell's pair, and Members the other members.
+	Homes, Standbys [cell.Count]cell.NodeID
 	Stores, Members []cell.NodeID
 	// Terms has the epoch of the marker of each cell's pair, or zero if its record is in doubt.
 	Terms [cell.Count]cell.Epoch
@@ -99,10 +99,12 @@ func (p *progress) hear(news msg.BackupNews) {
 	p.news, p.newest = news, max(p.newest, news.Cut)
 }
 
-// failure has the Failure and Delay of a msg.BackupReport.
+// failure has the Failure, Delay and HeldUp of a msg.BackupReport.
 type failure struct {
 	text, delay string
-	at          time.Time
+	heldUp      bool
+	// at is when it came, and since when heldUp last changed.
+	at, since time.Time
 }
 
 // NewCoordinator returns a Coordinator, which Run sets going.
@@ -184,7 +186,7 @@ func (c *Coordinator) passOnLocked(cut uint64, probes []msg.Probe) {
 	for _, store := range c.cluster.Stores {
 		o := &msg.BackupOrder{Archive: c.progress.id, URL: c.progress.url, Cut: cut, Probes: probes}
 		for id, home := range c.cluster.Homes {
-			if r := &c.progress.cells[id]; home == store {
+			if r := &c.progress.cells[id]; home == store || c.cluster.Standbys[id] == store && c.progress.standsIn(store, home) {
 				h := r.head
 				h.Cell = cell.ID(id)
 				o.Heads, o.Spoilt = append(o.Heads, h), r.appendSpoilt(o.Spoilt)
@@ -234,7 +236,16 @@ func (c *Coordinator) HearRelay(relay *msg.BackupRelay) {
 	if p == nil || !p.is(r.Archive, r.URL) {
 		return
 	}
-	p.failures[relay.Store] = failure{r.Failure, r.Delay, time.Now()}
+	last := p.failures[relay.Store]
+	if last.heldUp != r.HeldUp {
+		last.since = time.Now()
+	}
+	p.failures[relay.Store] = failure{r.Failure, r.Delay, r.HeldUp, time.Now(), last.since}
+	for _, h := range r.Heads {
+		if t := p.tenure; t != nil && t.checker != nil && h.Bundle != "" && newer(&h, &p.cells[h.Cell].head) {
+			t.checker.Expect(h.Bundle)
+		}
+	}
 	c.takeLocked(p, r.Heads)
 	for _, s := range r.Standstills {
 		if last := &p.cells[s.Cell].standstill; last.Last.Less(s.Last) || last.Last == s.Last && last.Cut < s.Cut {

@@ -1,58 +1,86 @@
 package backup
 
 import (
-	"context"
+	"fmt"
+	"net/http"
 	"os"
+	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// slowReader has each read of the log wait for a round of a busy worker.
-type slowReader struct{ Store }
-
-func (s slowReader) Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error) {
-	clock.Sleep(ctx, 500*time.Millisecond)
-	return s.Store.Entries(ctx, id, after, last)
-}
-
 func (w *world) staysFresh() {
-	if w.run(admin.StaleBackup + 5*time.Second); w.status().Stale() {
-		w.Errorf("the backup is stale: %+v", w.status())
+	w.Helper()
+	for end := time.Now().Add(admin.StaleBackup + 10*time.Second); time.Now().Before(end); {
+		if w.run(time.Second); w.status().Stale() {
+			w.Fatalf("the backup is stale: %+v", w.status())
+		}
 	}
 }
 
-func TestBackupKeepsUpWithABusyStore(t *testing.T) {
-	if knownbug.Shows(t, `the backup is stale`) {
-		return
-	}
-	inWorld(t, time.Hour, func(w *world) {
-		synctest.Wait()
-		u := w.uploaders[0]
-		u.mu.Lock()
-		u.store = slowReader{u.store}
-		u.mu.Unlock()
-		w.staysFresh()
-	})
+// unmountAt takes the archive away from one store, and returns what gives it back.
+func (w *world) unmountAt(store int) (mount func()) {
+	mount = func() { must(0, os.Symlink(w.folder, w.folder+".mount")) }
+	mount()
+	j := w.uploaders[store].current()
+	j.opening.Lock()
+	j.archive = must(archive.Open(w.Context(), w.archive.URL+".mount"))
+	j.opening.Unlock()
+	must(0, os.Remove(w.folder+".mount"))
+	return mount
 }
 
 func TestBackupGoesOnWhileOneStoreCannotUseTheArchive(t *testing.T) {
-	if knownbug.Shows(t, `the backup is stale`) {
-		return
+	for _, closed := range []bool{false, true} {
+		t.Run(fmt.Sprint("with a closed cell: ", closed), func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				mount := w.unmountAt(0)
+				w.change(func() { w.closed[3] = closed })
+				if w.staysFresh(); len(w.status().Failures) != 1 {
+					w.Errorf("the status tells of %q", w.status().Failures)
+				}
+				clear(w.announced)
+				w.run(2 * time.Second)
+				mount()
+				w.run(10 * time.Second)
+				w.healthy()
+				if w.restoreAll(); w.status().Damaged() || len(w.objects("snapshots/000/*")) != 1 {
+					w.Errorf("the log was broken: %+v", w.status())
+				}
+			})
+		})
 	}
+}
+
+func TestAStandbyMendsTheBackupOfAHomeThatCannotUseTheArchive(t *testing.T) {
+	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
-		j := w.uploaders[0].current()
-		must(0, os.Symlink(w.folder, w.folder+".mount"))
-		j.opening.Lock()
-		j.archive = must(archive.Open(w.Context(), w.archive.URL+".mount"))
-		j.opening.Unlock()
-		must(0, os.Remove(w.folder+".mount"))
-		w.staysFresh()
+		w.unmountAt(0)
+		lost := w.objects("snapshots/000/*/*")[0]
+		harm(lost, false)
+		w.run(listEvery + 20*time.Second)
+		if err := w.restore(w.status().Cut); err != nil || w.status().Stale() || slices.Contains(w.objects("snapshots/000/*/*"), lost) {
+			w.Errorf("the status is %+v, and its cut gives %v", w.status(), err)
+		}
 	})
+}
+
+func TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds(t *testing.T) {
+	long.Test(t)
+	storage := s3test.NewMock(t)
+	t.Parallel()
+	w := newWorldAt(t, storage.URL("slow"), time.Hour)
+	for w.status().Cut == 0 {
+		w.run(time.Second)
+	}
+	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+		time.Sleep(2 * time.Second)
+		next.ServeHTTP(out, r)
+	})
+	w.staysFresh()
 }

@@ -20,7 +20,16 @@ const standstillAfter = 2 * cutEvery
 
 // noteStandstills asks after the cells that have stopped marking cuts.
 func (u *Uploader) noteStandstills(ctx context.Context, j *job) {
-	for _, h := range u.unmarked(j) {
+	heads := u.unmarked(j)
+	if heads == nil {
+		return
+	}
+	// Where uploads are slow, every head is old. To ask after each of those cells would slow them further.
+	applied, err := u.store.Marks(ctx)
+	for _, h := range heads {
+		if err != nil || applied[h.Cell] != h.Last {
+			continue
+		}
 		if s, markedAt, ok := u.standstill(ctx, &h); ok {
 			u.mu.Lock()
 			c := &j.cells[h.Cell]
@@ -45,7 +54,7 @@ func (u *Uploader) unmarked(j *job) (heads []msg.Head) {
 func (u *Uploader) standstill(ctx context.Context, h *msg.Head) (_ msg.Standstill, markedAt int64, ok bool) {
 	id, at := h.Cell, time.Now()
 	applied, cut, err := u.store.Standstill(ctx, id)
-	if err != nil || cut == 0 {
+	if err != nil || cut <= h.Cut || applied != h.Last {
 		return msg.Standstill{}, 0, false
 	}
 	view, err := u.store.View(id)

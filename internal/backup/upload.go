@@ -64,7 +64,7 @@ type Store interface {
 	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
 	// Homes returns the cells for which Standstill gives a cut. Those copies have applied every write that was acknowledged.
 	Homes(ctx context.Context) ([cell.Count]bool, error)
-	// Entries is like replica.Group.AppliedEntries.
+	// Entries is like replica.Group.AppliedEntries, for a last that Marks has given.
 	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
 	// Cut has the homes mark a cut. It does not wait.
 	Cut(n uint64)
@@ -84,8 +84,8 @@ type Uploader struct {
 
 	store Store
 	log   *slog.Logger
-	// bundleDue and snapshotDue wake the two goroutines.
-	bundleDue, snapshotDue chan struct{}
+	// These wake the three goroutines.
+	bundleDue, snapshotDue, vouchDue chan struct{}
 
 	// snapshotters take the snapshots.
 	snapshotters crew.Crew
@@ -97,10 +97,14 @@ type Uploader struct {
 // job is the work for one archive. Uploader.mu guards the fields from cut on.
 type job struct {
 	*place
-	cut   uint64
-	cells [cell.Count]uploaded
-	// probes has the members' latest, and answered those that were heard before the last bundle was read.
-	probes, answered []msg.Probe
+	// awaited is what vouch answers next. Only that uses it.
+	awaited question
+	cut     uint64
+	cells   [cell.Count]uploaded
+	// probes has the members' latest.
+	probes []msg.Probe
+	// answered is what the reports answer. It was asked before the last bundle was read.
+	answered question
 	// seq is the number of the last bundle.
 	seq uint64
 	// logFailure and snapshotFailure are the errors of the last uploads.
@@ -115,8 +119,6 @@ type uploaded struct {
 	breaks     int
 	assignedAt time.Time
 	standstill msg.Standstill
-	// whole says that head has every write that was acknowledged before the job's answered probes.
-	whole bool
 }
 
 func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedFor }
@@ -137,7 +139,7 @@ func without(h msg.Head, spoilt []string) msg.Head {
 
 // NewUploader returns an Uploader, which Run sets going.
 func NewUploader(store Store, log *slog.Logger) *Uploader {
-	u := &Uploader{store: store, log: log, bundleDue: make(chan struct{}, 1), snapshotDue: make(chan struct{}, 1)}
+	u := &Uploader{store: store, log: log, bundleDue: make(chan struct{}, 1), snapshotDue: make(chan struct{}, 1), vouchDue: make(chan struct{}, 1)}
 	u.snapshotters.Spare = u.spareCores
 	return u
 }
@@ -171,6 +173,9 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 		j.cut = o.Cut
 		u.store.Cut(o.Cut)
 		wake(u.bundleDue)
+		if j.logFailure != nil {
+			wake(u.vouchDue)
+		}
 	} else if o.Cut < j.cut {
 		wake(u.bundleDue) // The report tells a controller that has restarted where to go on.
 	}
@@ -187,6 +192,7 @@ func wake(c chan struct{}) {
 func (u *Uploader) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { u.each(ctx, u.snapshotDue, u.uploadSnapshots) })
+	wg.Go(func() { u.each(ctx, u.vouchDue, u.vouch) })
 	u.each(ctx, u.bundleDue, u.uploadLog)
 	wg.Wait()
 }
@@ -247,7 +253,11 @@ func (u *Uploader) report(j *job, failure *error, err error) {
 	case !errors.Is(err, errSlow): // The last try's error says more.
 		*failure = err
 	}
-	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Probes: j.answered}
+	u.tellLocked(j)
+}
+
+func (u *Uploader) tellLocked(j *job) {
+	r := &msg.BackupReport{Archive: j.id, URL: j.url, Cut: j.cut, Probes: j.answered.probes, HeldUp: j.logFailure != nil}
 	for _, err := range []error{j.snapshotFailure, j.logFailure} {
 		if _, ofPlace := errors.AsType[*archive.PlaceError](err); ofPlace {
 			r.Failure = err.Error()
@@ -258,7 +268,7 @@ func (u *Uploader) report(j *job, failure *error, err error) {
 	for i := range j.cells {
 		if c := &j.cells[i]; c.assigned() && c.head.Seq != 0 {
 			r.Heads = append(r.Heads, c.head)
-			if c.whole {
+			if j.answered.heldBy(&c.head) {
 				r.Whole = append(r.Whole, cell.ID(i))
 			}
 			if archive.StandsAt(&c.standstill, &c.head) {
@@ -283,18 +293,12 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 	if err != nil {
 		return false, err
 	}
-	u.mu.Lock()
-	probes := j.probes
-	u.mu.Unlock()
-	homes, err := u.store.Homes(ctx)
+	asked, err := u.question(ctx, j)
 	if err != nil {
 		return false, err
 	}
-	applied, err := u.store.Marks(ctx)
-	if err != nil {
-		return false, err
-	}
-	all, seq := u.plan(j, &applied)
+	applied := &asked.applied
+	all, seq := u.plan(j, applied)
 	var pieces []archive.Piece
 	room := maxBundleBytes
 	for i := range all {
@@ -321,10 +325,7 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	j.extendHeads(all, seq, name)
-	j.answered = probes
-	for id := range j.cells {
-		j.cells[id].whole = homes[id] && !j.cells[id].head.Last.Less(applied[id])
-	}
+	j.answered = asked
 	return more, nil
 }
 

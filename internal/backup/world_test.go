@@ -70,9 +70,13 @@ type markedState struct {
 }
 
 func newWorld(t *testing.T, retain time.Duration) *world {
-	w := &world{T: t, folder: filepath.Join(t.TempDir(), "archive"), believes: map[int]Cluster{}, deaf: map[cell.NodeID]bool{}, announced: map[uint64]time.Time{}}
+	return newWorldAt(t, "file://"+filepath.Join(t.TempDir(), "archive"), retain)
+}
+
+func newWorldAt(t *testing.T, url string, retain time.Duration) *world {
+	w := &world{T: t, folder: strings.TrimPrefix(url, "file://"), believes: map[int]Cluster{}, deaf: map[cell.NodeID]bool{}, announced: map[uint64]time.Time{}}
 	w.heard = map[cell.NodeID]uint64{}
-	w.archive = must(archive.Create(t.Context(), "file://"+w.folder, "app"))
+	w.archive = must(archive.Create(t.Context(), url, "app"))
 	w.setting = failover.Backup{On: true, Archive: w.archive.ID, URL: w.archive.URL, Retain: retain, Since: time.Now()}
 	for id := range w.cells {
 		w.cells[id].epoch, w.homes[id], w.marked[id] = 1, cell.FirstStore+cell.NodeID(id%worldStores), map[cell.Mark]markedState{}
@@ -127,6 +131,9 @@ func (w *world) look(i int) Cluster {
 		return c
 	}
 	c := Cluster{Backup: w.setting, Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
+	for id, home := range w.homes {
+		c.Standbys[id] = cell.FirstStore + (home-cell.FirstStore+1)%worldStores
+	}
 	for store := range cell.NodeID(worldStores) {
 		c.Stores = append(c.Stores, cell.FirstStore+store)
 	}

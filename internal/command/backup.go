@@ -206,7 +206,7 @@ func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began t
 		case !s.FromLeader():
 		case b == nil || b.Archive != setting.Archive || b.URL != setting.URL || !b.On:
 			return errors.New("another operator has changed the backup")
-		case watch.Holds(b) && b.Audited:
+		case watch.Holds(b) && b.Audited && len(b.Failures) == 0: // Standbys may be uploading for a store that lacks the place.
 			return nil
 		case len(b.Failures) == 0:
 			wellAt = time.Now()

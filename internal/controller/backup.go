@@ -48,7 +48,7 @@ func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 	}
 	for id := range cluster.Homes {
 		r := state.Record(cell.ID(id))
-		cluster.Homes[id] = r.Home.Store
+		cluster.Homes[id], cluster.Standbys[id] = r.Home.Store, r.Standby.Store
 		if !c.member.Doubts(r.Cell) && c.member.Lost() == 0 {
 			cluster.Terms[id] = r.Marker.Epoch
 		}

@@ -54,3 +54,11 @@ func (a archived) Tell(m msg.Message) {
 		a.net.Send(msg.To(id), m)
 	}
 }
+
+// Entries needs no turn of the cell's worker, which under pressure gives one in each round: Marks has shown last to be applied.
+func (a archived) Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error) {
+	if entries := a.engine.ReadBetween(id, after, last); len(entries) > 0 {
+		return entries, nil
+	}
+	return a.copies.Entries(ctx, id, after, last)
+}

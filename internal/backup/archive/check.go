@@ -24,6 +24,8 @@ const (
 	findsAtOnce = 64
 	// Bundles come from every store each second, so to catch up a check reads bundlesPerStore of each at once.
 	bundlesPerStore = 2
+	// maxExpected bounds the names that are kept while no cut comes.
+	maxExpected = 4096
 )
 
 // Faults has, for each cell that cannot be restored at a cut, the first reason found.
@@ -39,6 +41,8 @@ type Checker struct {
 	read map[uint64]uint64
 	// packs has those of the log that the last listing showed, in order.
 	packs []string
+	// expected has the bundles that stores have reported since the last check began.
+	expected map[string]bool
 }
 
 // NewChecker returns a Checker that has read nothing.
@@ -46,12 +50,29 @@ func (a *Archive) NewChecker() *Checker {
 	return &Checker{archive: a, seed: maphash.MakeSeed(), read: map[uint64]uint64{}}
 }
 
+// Expect names a bundle that the next check is likely to need, which spares that a listing and a round trip for each cut.
+func (c *Checker) Expect(bundle string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.expected == nil || len(c.expected) >= maxExpected {
+		c.expected = map[string]bool{}
+	}
+	c.expected[bundle] = true
+}
+
+func (c *Checker) takeExpected() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	defer clear(c.expected)
+	return slices.Sorted(maps.Keys(c.expected))
+}
+
 // Check follows some cells' logs back from their heads, to their snapshots or to where they join a
 // sound cut, and looks for the parts of each snapshot that the sound cut does not have. Sound cuts
 // have passed before, and come newest first; a cell whose head in one is zero owes nothing to it.
 // An error means that the archive could not be asked. Check notes in m when the cut was marked.
 func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID) (Faults, error) {
-	r, err := c.check(ctx, m, sound, cells, access{findsAtOnce, c.archive.find, c.archive.outlineBundle})
+	r, err := c.check(ctx, m, sound, cells, access{findsAtOnce, c.archive.find, c.archive.outlineBundle, c.takeExpected()})
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +97,8 @@ type access struct {
 	partsAtOnce int
 	checkPart   func(ctx context.Context, name string) error
 	readBundle  func(ctx context.Context, name string) outlined
+	// latest names the newest bundles, in order, if they are known without a listing.
+	latest []string
 }
 
 func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, via access) (*round, error) {
@@ -83,6 +106,9 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // It ends the reading ahead.
 	r.bundles = c.archive.newOutliner(via.readBundle)
+	if len(via.latest) > 0 {
+		r.bundles.listed, r.bundles.listedFrom = via.latest, c.archive.seqInName(via.latest[0])
+	}
 	parts, running := errgroup.WithContext(ctx)
 	snapshots, listing := errgroup.WithContext(running)
 	parts.SetLimit(via.partsAtOnce)

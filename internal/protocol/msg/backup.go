@@ -58,6 +58,8 @@ type BackupReport struct {
 	// Whole lists the cells whose heads have every write that was acknowledged before the store heard Probes.
 	Probes []Probe
 	Whole  []cell.ID
+	// HeldUp says that the store's log does not get into the archive.
+	HeldUp bool
 }
 
 // Standstill is a home's word that takes the place of a mark. The cell has applied nothing
@@ -174,6 +176,7 @@ func (m *BackupReport) code(c *codec.Coder) {
 	codec.Slice(c, &m.Probes, MaxProbes, codeProbe)
 	codec.Slice(c, &m.Whole, cell.Count, codec.Uint)
 	codec.String(c, &m.Delay)
+	codec.Bool(c, &m.HeldUp)
 }
 
 // CodeStandstill gives the layout of a Standstill, which archives hold too.

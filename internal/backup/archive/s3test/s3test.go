@@ -69,10 +69,11 @@ func Start(t *testing.T) (url func(prefix string) string) {
 	return func(prefix string) string { return urlOf(endpoint, prefix) }
 }
 
+// setKeys leaves them set, so that its test may be parallel.
 func setKeys(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", key)
-	t.Setenv("AWS_SECRET_ACCESS_KEY", secret)
-	t.Setenv("AWS_SESSION_TOKEN", "")
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": key, "AWS_SECRET_ACCESS_KEY": secret, "AWS_SESSION_TOKEN": ""} {
+		must(t, os.Setenv(name, value))
+	}
 }
 
 func urlOf(endpoint, prefix string) string {

@@ -1,0 +1,32 @@
+# Slow storage, or one refused store, made the whole backup stale
+
+**Found by** [an earlier tester](backup-age-by-wall-clocks.md#on-very-slow-storage), and shown again by an independent one on 7952cbfe.
+
+**How it showed.** With calls to S3 of 2 s, `backup status` failed at 8 of 14 looks. With one store's calls refused, there was no cut at all. `backup stop` failed in both.
+
+## Slow calls
+
+**Cause.** For each cut the leader made seven or more calls in a row: the newest bundles, a listing, the bundles before, the label, the manifest and its pointer. A cut's age reaches twice that time, plus the stores' own.
+
+**Fix.** The leader hears of each bundle in a report, so it now reads them with no listing. And it checks the next cut while it writes the last one's manifest.
+To leave out the look at the label would save a call, but a place that has been unmounted would then condemn a sound archive.
+
+## One refused store
+
+**Cause.** Only a cell's home uploaded its log.
+
+| Option | Verdict |
+|---|---|
+| Move the cells off such a store | A fault of the archive would then pause writes, and a hold would stop the backup |
+| Send the bundles through a member | A new path for all of the log, on the links that carry the votes |
+| **Have the standbys upload** | Chosen. They have the committed log and the state, and the archive already allows for two uploaders |
+
+A report now says whether the store's log is held up. After 3 s of that the members name its cells to their standbys too. The home still answers the probes that date a cut, with the standby's heads.
+A head that it takes over can be lower than its own was, so each report compares afresh. Snapshots that fail alone call no standby, since two uploaders of the log would abandon each other's.
+`backup start` still fails for a place that one store lacks.
+
+**Cost.** One field in a report, which an earlier release ignores. For 3 s after a home's return, its log is uploaded twice.
+
+**Not covered.** A leader that cannot use the archive writes no manifest.
+
+**Tests:** `TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds`, `TestBackupGoesOnWhileOneStoreCannotUseTheArchive` and `TestAStandbyMendsTheBackupOfAHomeThatCannotUseTheArchive`.
