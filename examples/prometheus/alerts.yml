@@ -31,9 +31,9 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The controller has no leader, so no cell can fail over"}
-      # With no leader, the member that knows of the newest cut is believed.
+      # With no leader, the member that knows of the newest cut is believed. One that has restarted may know of no backup, and gives 0.
       - alert: CellgateBackupStale
-        expr: (max(cellgate_controller_backup_age_seconds and on (instance) cellgate_controller_leading == 1) or min(cellgate_controller_backup_age_seconds)) > 60
+        expr: (max(cellgate_controller_backup_age_seconds and on (instance) cellgate_controller_leading == 1) or min(cellgate_controller_backup_age_seconds > 0)) > 60
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The backup is {{ $value | humanizeDuration }} old. One stuck cell, or a controller with no leader, holds back every cut"}

@@ -47,6 +47,7 @@ tests:
       - {series: 'cellgate_controller_leading{instance="a"}', values: 1 1 1 1 0 0 0 0}
       - {series: 'cellgate_controller_backup_age_seconds{instance="a"}', values: 1 1 1 1 60 120 180 240}
       - {series: 'cellgate_controller_backup_age_seconds{instance="c"}', values: 100+60x7}
+      - {series: 'cellgate_controller_backup_age_seconds{instance="restarted"}', values: 1 1 1 1 60 120 0 0}
     alert_rule_test:
       - {eval_time: 3m, alertname: CellgateBackupStale}
       - eval_time: 7m
