@@ -12,6 +12,6 @@ That alone passed the tester's case, and failed the test below. If the cache was
 
 **Cost.** One more call for each pack in each reading.
 
-**Not covered.** A `file://` archive is still read through the leader's page cache. The test has no segments.
+**The same mistake elsewhere.** A `file://` archive was read through the leader's page cache. Each read now drops the file's pages first, so it costs a read of the disk. A file server's own cache is out of reach.
 
-**Test:** `TestANewProcessRestoresWhatAFinishedCheckHasPassed` gives each of seven kinds of object six faults. Either the status fails, or a new reader restores a sample of the cuts, with the first and the last.
+**Tests:** `TestAFolderIsReadFromItsDiskAndNotFromTheKernelsCache` and `TestAnAuditPassesNoSegmentThatANewProcessCannotRead`. `TestANewProcessRestoresWhatAFinishedCheckHasPassed` gives each of ten kinds of object six faults. Either the status fails, or a new reader restores a sample of the cuts, with the first and the last.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
@@ -105,23 +109,27 @@ func (f folder) makeDir(dir string) error {
 }
 
 func (f folder) get(ctx context.Context, name string) ([]byte, error) {
-	data, err := detached(ctx, f, func() ([]byte, error) { return os.ReadFile(f.path(name)) })
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrMissing
-	}
-	return data, err
+	return f.getSpan(ctx, name, span{size: maxObjectBytes})
 }
 
+// getSpan reads past the kernel's cache, since a restore on another machine will lack that.
 func (f folder) getSpan(ctx context.Context, name string, s span) ([]byte, error) {
 	return detached(ctx, f, func() ([]byte, error) {
-		file, err := os.Open(f.path(name))
+		file, err := vfs.Default.Open(f.path(name))
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, ErrMissing
 		} else if err != nil {
 			return nil, err
 		}
 		defer file.Close()
-		return io.ReadAll(io.NewSectionReader(file, int64(s.offset), int64(s.size)))
+		_ = files.DropCache(file) // A file system that takes no advice can still be read.
+		info, err := file.Stat()
+		if err != nil {
+			return nil, err
+		}
+		data := bytes.NewBuffer(make([]byte, 0, min(info.Size(), int64(s.size))+bytes.MinRead))
+		_, err = data.ReadFrom(io.NewSectionReader(file, int64(s.offset), int64(s.size)))
+		return data.Bytes(), err
 	})
 }
 
