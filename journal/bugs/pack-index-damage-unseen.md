@@ -13,5 +13,6 @@ That alone passed the tester's case, and failed the test below. If the cache was
 **Cost.** One more call for each pack in each reading.
 
 **The same mistake elsewhere.** A `file://` archive was read through the leader's page cache. Each read now drops the file's pages first, so it costs a read of the disk. A file server's own cache is out of reach.
+The test also showed that a damaged label, with which nothing can be restored, only made the backup stale. It now counts as damage.
 
 **Tests:** `TestAFolderIsReadFromItsDiskAndNotFromTheKernelsCache` and `TestAnAuditPassesNoSegmentThatANewProcessCannotRead`. `TestANewProcessRestoresWhatAFinishedCheckHasPassed` gives each of ten kinds of object six faults. Either the status fails, or a new reader restores a sample of the cuts, with the first and the last.

@@ -113,9 +113,12 @@ func (r reading) downloadUnlessSound(ctx context.Context, name string) error {
 	return nil
 }
 
-// Probe reads an object or lists a folder. It fails only if the place gives no answer as to what it holds.
+// Probe reads an object or lists a folder. It fails only if the place gives no answer as to what it holds, or has lost
+// the label, without which no check can end.
 func (a *Archive) Probe(ctx context.Context, name string) (err error) {
 	switch {
+	case name == labelName:
+		return a.Check(ctx)
 	case strings.HasSuffix(name, "/"):
 		err = a.scan(ctx, name, "", func(string) bool { return false })
 	case strings.HasPrefix(name, a.packsOf(a.ID+"/")):
