@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,11 +31,11 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 		return nil, err
 	}
 	begun, unfinished := r.begun()
-	switch number, ours := strings.CutPrefix(begun, r.Archive.ID+"/"); {
+	switch {
 	case !r.At.IsZero():
 		m, err = r.Archive.Newest(ctx, r.At)
-	case ours:
-		cut, _ := strconv.ParseUint(number, 10, 64) // An earlier run printed it.
+	case strings.HasPrefix(begun, r.Archive.ID+"/"):
+		cut, _ := strconv.ParseUint(cutIn(begun), 10, 64) // An earlier run printed it.
 		m, err = r.Archive.Numbered(ctx, cut)
 	case unfinished && begun == "":
 		err = errors.New("a restore was interrupted as it began on another cut, and the cells do not say which; give --at")
@@ -45,9 +46,11 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 		return nil, err
 	}
 	r.source = fmt.Sprint(r.Archive.ID, "/", m.Cut)
+	if begun != r.source { // An earlier release named no snapshots.
+		r.source += "/" + snapshotsOf(m)
+	}
 	for _, c := range &r.cells {
-		_, cut, _ := strings.Cut(c.Source, "/")
-		switch {
+		switch cut := cutIn(c.Source); {
 		case !servesData(c):
 		case !unfinished:
 			return nil, refuseData("from a restore of cut "+cut, "nothing was changed")
@@ -56,6 +59,23 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 		}
 	}
 	return m, nil
+}
+
+// snapshotsOf hashes the names of a cut's snapshots. A restore goes on by a count of changes, which holds only for
+// the same ones, and the old and the new place of a moved archive may each have a cut of one number.
+func snapshotsOf(m *archive.Manifest) string {
+	hash := sha256.New()
+	for id := range m.Heads {
+		fmt.Fprintln(hash, m.Snapshot(cell.ID(id)).Name)
+	}
+	return fmt.Sprintf("%.8x", hash.Sum(nil))
+}
+
+// cutIn returns the number in a restore's source.
+func cutIn(source string) string {
+	_, rest, _ := strings.Cut(source, "/")
+	number, _, _ := strings.Cut(rest, "/")
+	return number
 }
 
 // refuseBackup fails if the cluster is being backed up.

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -42,11 +43,12 @@ func TestRestoresThatAreDisturbed(t *testing.T) {
 	from.earlier, from.later = must(from.archive.Newest(t.Context(), from.between)), must(from.archive.Newest(t.Context(), time.Time{}))
 
 	for name, test := range map[string]func(*cluster, twoCuts){
-		"by another restore":   anotherRestoreOpensACell,
-		"by a backup":          backupStartsMeanwhile,
-		"by a caller":          callerWritesAfterAnInterruption,
-		"by a force":           forceReopensACellAfterOthersAreLoaded,
-		"in changing its time": changeOfCutIsInterrupted,
+		"by another restore":       anotherRestoreOpensACell,
+		"by a backup":              backupStartsMeanwhile,
+		"by a caller":              callerWritesAfterAnInterruption,
+		"by a force":               forceReopensACellAfterOthersAreLoaded,
+		"in changing its time":     changeOfCutIsInterrupted,
+		"by a move of the archive": restoreGoesOnFromAnotherCutOfItsNumber,
 	} {
 		t.Run(name, func(t *testing.T) { test(newCluster(t, lab.Options{}), from) })
 	}
@@ -126,6 +128,27 @@ func changeOfCutIsInterrupted(c *cluster, from twoCuts) {
 	c.step(msg.Restore{Step: msg.RestoreClose, Source: fmt.Sprint(from.archive.ID, "/", from.earlier.Cut)})
 	c.run("restore", "--from", from.url)
 	c.holds(opening)
+}
+
+func restoreGoesOnFromAnotherCutOfItsNumber(c *cluster, from twoCuts) {
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	// In the other place one cell has another snapshot, which starts with a key that this one lacks.
+	folder, id := filepath.Join(c.t.TempDir(), "moved"), cell.Of(account(0))
+	must(0, os.CopyFS(folder, os.DirFS(strings.TrimPrefix(from.url, "file://"))))
+	moved := must(archive.Open(ctx, "file://"+folder))
+	m := must(moved.Newest(ctx, time.Time{}))
+	s := m.Snapshot(id)
+	s.Name, s.Parts, s.Segments = moved.NameSnapshot(id, s.Seq), 1, 0
+	must(0, moved.PutPart(ctx, s, 0, kv.Changes{}.Add([]byte("A"), []byte("value"))))
+	must(0, moved.PutManifest(ctx, m))
+	_ = c.restore(ctx, twoCuts{archive: moved}, time.Time{}, func() {
+		if c.step(msg.Restore{Cell: id}).Loaded > 0 {
+			interrupt()
+		}
+	})
+	c.run("restore", "--from", from.url)
+	c.holds(opening + 1)
 }
 
 // restore runs a restore in this process. It calls meanwhile as it reads the logs, before it closes any cell, and as it loads.
