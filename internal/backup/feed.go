@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
@@ -100,11 +101,18 @@ func (f *feed) run(ctx context.Context) error {
 	if err == nil && f.Begun > f.Cut && f.Table.Deleted != nil {
 		err = f.finishBegun(ctx)
 	}
+	movedAt, told := time.Now(), false
 	for checked := (time.Time{}); err == nil; {
 		quiet, cut := time.Since(checked) > quietEvery, f.Cut
 		err = f.poll(ctx, quiet)
 		if quiet || f.Cut != cut {
 			checked = time.Now()
+		}
+		if f.Cut != cut {
+			movedAt, told = time.Now(), false
+		} else if !told && time.Since(movedAt) > admin.StaleBackup {
+			told = true
+			f.Note(fmt.Sprintf("no cut has come for %v: the backup is off or stale, or has moved, and the feed then needs its new URL", admin.StaleBackup))
 		}
 		if !clock.Sleep(ctx, followEvery) && !errors.Is(err, errTruncated) && !errors.Is(err, errRemoved) {
 			return nil

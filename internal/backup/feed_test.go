@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -246,4 +247,18 @@ func TestATableWithoutAPrefixIsGivenNoTimers(t *testing.T) {
 	if err := w.addChange([]byte(timer.Prefix+"due"), []byte{1}); err != nil || w.chunk != nil {
 		t.Errorf("it gives %q and %v", w.chunk, err)
 	}
+}
+
+func TestFeedSaysOnceThatItsArchiveGainsNoCut(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.stop()
+		ctx, cancel := context.WithTimeout(w.Context(), 2*time.Minute+time.Millisecond)
+		defer cancel()
+		var notes []string
+		e := &Export{Archive: w.archive, Table: textTable, Format: CSV, Out: io.Discard, Note: func(text string) { notes = append(notes, text) }}
+		must(0, e.Follow(ctx, filepath.Join(w.TempDir(), "cursor")))
+		if len(notes) != 1 || !strings.Contains(notes[0], "new URL") {
+			w.Errorf("it notes %q", notes)
+		}
+	})
 }

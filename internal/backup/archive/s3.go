@@ -11,6 +11,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
 // s3 is a bucket in S3-compatible storage.
@@ -20,21 +21,43 @@ type s3 struct {
 }
 
 // openS3 takes a resolved URL. The client calls only the endpoint, through the environment's
-// proxy if there is one: it fetches no keys, follows no redirect, and is told its region. But for an endpoint of Amazon's,
-// the library picks the host: the bucket's own, in that region, for both IPv4 and IPv6.
+// proxy if there is one: it fetches no keys, follows no redirect, and is told its region. The library may still pick the host: see ownHost.
 func openS3(u *url.URL) (bucket, error) {
 	keys := credentials.New(storedKeys{})
 	if _, err := keys.GetWithContext(nil); err != nil {
 		return nil, err
 	}
-	scheme, host, _ := strings.Cut(u.Query().Get("endpoint"), "://")
-	transport, err := minio.DefaultTransport(scheme == "https")
+	transport, err := minio.DefaultTransport(strings.HasPrefix(u.Query().Get("endpoint"), "https:"))
 	if err != nil {
 		return nil, err
 	}
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns // A new connection needs several round trips to gain speed.
-	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictAnswers{transport}})
+	return newS3(u, keys, transport)
+}
+
+func newS3(u *url.URL, keys *credentials.Credentials, transport http.RoundTripper) (bucket, error) {
+	scheme, host, _ := strings.Cut(u.Query().Get("endpoint"), "://")
+	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictAnswers{ownHost{transport, host, u.Query().Get("region")}}})
 	return &s3{client, u.Host, strings.TrimLeft(u.Path+"/", "/")}, err
+}
+
+// ownHost refuses a call to any host but the endpoint, a name beneath it, or Amazon's for the region. The library
+// puts the bucket before the name of some providers. For Amazon's public endpoints it takes the host from
+// its own table of regions, and that of us-east-1 for a region which it does not know.
+type ownHost struct {
+	http.RoundTripper
+	endpoint, region string
+}
+
+func (t ownHost) RoundTrip(req *http.Request) (*http.Response, error) {
+	host, endpoint := "."+req.URL.Hostname(), url.URL{Host: t.endpoint}
+	if strings.HasSuffix(host, "."+endpoint.Hostname()) || s3utils.IsAmazonEndpoint(endpoint) && strings.Contains(host, t.region+".amazonaws.com") {
+		return t.RoundTripper.RoundTrip(req)
+	}
+	if req.Body != nil {
+		_ = req.Body.Close() // It is in memory.
+	}
+	return nil, fmt.Errorf("the S3 library would call %s, which is neither the endpoint nor in the region %q", req.URL.Host, t.region)
 }
 
 // find reads an object's first bytes. The answer to a HEAD has no body, by which to tell that it is the storage's.
