@@ -264,7 +264,11 @@ func (c *Coordinator) takeLocked(p *progress, heads []msg.Head) {
 			c.cut = max(c.cut, s.Cut) // The cell may have marked cuts for an earlier archive.
 		}
 		c.cut = max(c.cut, h.Cut)
-		if r := &p.cells[h.Cell]; !newer(&r.head, &h) {
+		r := &p.cells[h.Cell]
+		if h.Generation == 0 && h.Digest == 0 && h.Seq > r.head.Seq {
+			h.Generation = r.head.Generation // A node of an earlier release drops both fields.
+		}
+		if !newer(&r.head, &h) {
 			r.head = h
 		}
 	}

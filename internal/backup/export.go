@@ -66,7 +66,7 @@ func (e *Export) advance(ctx context.Context, reader *archive.Reader, c *bookmar
 			if err != nil {
 				return err
 			}
-			c.Cells[id] = position{end.Mark, end.Meta.Cut, logOf(&reader.Heads[id])}
+			c.Cells[id] = position{end.Mark, end.Meta.Cut, logOf(&reader.Heads[id]), end.MarkedAt}
 			return e.write(w.chunk)
 		})
 	}

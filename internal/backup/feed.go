@@ -32,6 +32,8 @@ type cursor struct {
 	// Every row through the bookmark has been given, and some may have been through the cut Begun.
 	bookmark
 	Begun uint64 `json:"begun"`
+	// BegunAt, unless zero, tells that cut from another with its number.
+	BegunAt time.Time `json:"begun_at,omitzero"`
 	// Output is where the rows that are known to be durable end, if they went to a file.
 	Output fileEnd `json:"output"`
 	// AtRest says that no row was being written, so none can be torn.
@@ -52,6 +54,8 @@ type position struct {
 	Cut  uint64    `json:"cut"`
 	// Log is the one that has the mark. It is zero in a cursor of a release that kept none.
 	Log logID `json:"log"`
+	// MarkedAt is as in an archive.Point. It shows another history even if the archive has gone back too.
+	MarkedAt int64 `json:"marked_at"`
 }
 
 // isIn reports whether the mark is one of a head's log. Another log may have the same mark for another entry.
@@ -218,8 +222,13 @@ func (f *feed) recall(ctx context.Context, cut uint64) (err error) {
 	f.given, err = f.Archive.Numbered(ctx, cut)
 	if archive.Unusable(err) {
 		return nil // The feed stops if it comes to need the cut.
+	} else if err != nil {
+		return err
 	}
-	return err
+	if _, at := f.given.Times(); !f.BegunAt.IsZero() && !at.Equal(f.BegunAt) {
+		f.given = nil
+	}
+	return nil
 }
 
 // finishBegun gives the rest of the cut at which the last run ended. Its rows may have
@@ -293,6 +302,7 @@ func (f *feed) give(ctx context.Context, m *archive.Manifest) error {
 
 func (f *feed) begin(m *archive.Manifest) error {
 	f.Begun, f.given = m.Cut, m
+	_, f.BegunAt = m.Times()
 	return f.commit()
 }
 

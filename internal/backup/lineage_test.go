@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // copyFolders returns what stops the world, and runs it again from how it is now.
@@ -113,5 +114,60 @@ func TestFeedStopsIfAForceMayHaveLostRowsOfACutThatIsGone(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestFeedStopsIfTheArchiveWentBackWithTheFolders(t *testing.T) {
+	for name, expired := range map[string]bool{"another cut has its number": false, "no cut has its number": true} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				path, goBack := filepath.Join(w.TempDir(), "rows.csv"), w.copyFolders()
+				must(0, os.CopyFS(w.folder+".copy", os.DirFS(w.folder)))
+				w.putRow("row1", "undone")
+				must(0, w.follow(path))
+				goBack(func() {
+					must(0, os.RemoveAll(w.folder))
+					must(0, os.Rename(w.folder+".copy", w.folder))
+					w.firstHeard = nil // The cuts' numbers come again.
+					w.cells[busyCells].put("row1", "true")
+				})
+				if expired {
+					for _, manifest := range w.objects("cuts/*/*")[2:] {
+						harm(manifest, false)
+					}
+				}
+				if err := w.follow(path); err == nil || !strings.Contains(err.Error(), "or lost since") {
+					w.Error("the feed ends with", err)
+				}
+			})
+		})
+	}
+}
+
+func TestFeedWithdrawsRowsThatWentWithFoldersWhoseLogIsTrimmed(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		path, goBack, table := filepath.Join(w.TempDir(), "rows.csv"), w.copyFolders(), textTable
+		table.Prefix = "row"
+		w.putRow("row1", "undone")
+		must(0, w.followTable(path, table, time.Second))
+		goBack(func() {
+			h := &w.cells[busyCells]
+			for i := range 20 {
+				h.put("other", fmt.Sprint(i))
+			}
+			h.trimmed = h.Applied().Position
+		})
+		if err := w.followTable(path, table, time.Second); err == nil {
+			w.Fatal("the feed goes on")
+		}
+		w.wantRows(path+".cursor"+withdrawnSuffix, "row1=undone")
+	})
+}
+
+func TestAHeadThatHasLostItsGenerationStillCounts(t *testing.T) {
+	c, p := new(Coordinator), newProgress("id", "url")
+	c.takeLocked(p, []msg.Head{{Seq: 1, Generation: 3, Digest: 7}, {Seq: 2}, {Seq: 3, Digest: 8}})
+	if h := p.cells[0].head; h.Seq != 2 || h.Generation != 3 {
+		t.Errorf("the head is %+v", h)
 	}
 }

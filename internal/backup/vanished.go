@@ -24,6 +24,9 @@ const withdrawnSuffix = ".withdrawn"
 // tellVanished gives a delete for each vanished row. If the table has no such row,
 // it leaves them in a file for the reader to take out, and ends the feed.
 func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
+	if err := f.checkHistory(ctx, r); err != nil {
+		return err
+	}
 	gaps, err := f.gaps(ctx, r)
 	switch {
 	case err != nil:
@@ -50,18 +53,39 @@ func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
 	return errors.Join(f.begin(r.Manifest), f.withdrawnError())
 }
 
+var errWentBack = errors.New("the archive has gone back to before it, and now holds another history")
+
+// checkHistory fails if the archive has gone back together with the cluster's folders. Its logs then show no break.
+func (f *feed) checkHistory(ctx context.Context, r *archive.Reader) error {
+	if f.given != nil {
+		if has, err := f.Archive.Has(ctx, f.given); has || err != nil {
+			return err
+		}
+	}
+	for id, at := range &f.Cells {
+		if !at.isIn(&r.Heads[id]) {
+			continue
+		}
+		if other, err := r.Contradicts(ctx, cell.ID(id), at.Mark, at.MarkedAt); other {
+			return f.untoldError(errWentBack)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // gaps returns the cells from which rows may have vanished on the way to a cut.
 func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
 	if f.Table.Deleted != nil {
 		return f.rehearse(ctx, r, f.bookmark)
 	}
 	for id, at := range &f.Cells {
-		// Within one epoch of one history, a cell loses nothing.
-		if h := &r.Heads[id]; at.Cut == 0 || at.Cut >= r.Cut || at.Mark.Epoch == h.Last.Epoch && at.Log.Generation == h.Generation {
+		if at.Cut == 0 || at.Cut >= r.Cut {
 			continue
 		}
-		_, err := at.readOn(ctx, r, cell.ID(id), func(_, _ []byte) error { return nil })
-		if err != nil && !archive.Unusable(err) {
+		_, err := at.readOn(ctx, r, cell.ID(id), func(_, _ []byte) error { return io.EOF })
+		if err != nil && !errors.Is(err, io.EOF) && !archive.Unusable(err) {
 			return gaps, err
 		}
 		gaps[id] = errors.Is(err, archive.ErrGap)
@@ -103,7 +127,7 @@ func (f *feed) vanished(ctx context.Context, after *archive.Reader, gaps *[cell.
 		was, now := &before.Heads[id], &after.Heads[id]
 		// The cursor is behind the given cut if the last run was interrupted, so its gaps are not all.
 		mayHaveLost := now.Last.Epoch != was.Last.Epoch || now.Generation != was.Generation
-		if gaps[id] || logOf(now) != logOf(was) && (mayHaveLost || f.Table.Deleted != nil || f.Table.AppendOnly) {
+		if gaps[id] || logOf(now) != logOf(was) {
 			err := f.compare(ctx, w, before, after, cell.ID(id))
 			if untold, ok := errors.AsType[unreadCut](err); ok && (gaps[id] || mayHaveLost || f.Table.Deleted != nil) {
 				return nil, f.untoldError(untold.error)

@@ -29,3 +29,16 @@ If there is a gap then, and its last cut has expired, it used to print a note an
 A feed that is away for longer than the retention, across a failover and a gap in the log, needs a new cursor.
 
 **Tests:** `TestBackupAndFeedFollowFoldersThatGoBack`, `TestFeedStopsIfAForceMayHaveLostRowsOfACutThatIsGone`, and `TestOneHistoryNeedsNoSecondSnapshot` for the opposite mistake.
+
+## What a tester of that fix found
+
+**A feed still joined two histories, in two ways.** If a `file://` archive went back with the folders, nothing in it showed a break. The feed kept 400 undone rows, and never gave 300 withdrawals.
+And a log that was trimmed began again in the same generation and epoch, in which the feed took a cell to lose nothing. It kept up to 63 accounts that the cluster lacked.
+
+We first put each cell's digest in the cursor, and the test still failed: archived entries have none. The cursor now keeps the time of its cut and of each mark instead.
+Before each cut the feed makes sure, in one call, that the last one's manifest is still there. If it is not, it compares the marks' times with the log's.
+The feed looks for lost rows at every gap, whatever the epoch. That costs one more decoding of a piece for each cell and cut. A feed whose last cut has expired now needs a new cursor after any break in the log.
+
+**A store of 7952cbfe stopped every cut** once a generation had risen, since it reports each head without one. A member now gives a later head that has neither generation nor digest the generation that it knows.
+
+**Tests:** `TestFeedStopsIfTheArchiveWentBackWithTheFolders`, `TestFeedWithdrawsRowsThatWentWithFoldersWhoseLogIsTrimmed` and `TestAHeadThatHasLostItsGenerationStillCounts`.

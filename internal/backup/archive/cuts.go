@@ -73,6 +73,12 @@ func (a *Archive) Last(ctx context.Context) (string, error) {
 	return names[0], nil
 }
 
+// Has reports whether a manifest is still in the archive.
+func (a *Archive) Has(ctx context.Context, m *Manifest) (bool, error) {
+	err := a.find(ctx, a.manifestName(m))
+	return err == nil, unlessUnusable(err)
+}
+
 // NewestAbove returns the newest cut if its number is above one, and otherwise nil.
 func (a *Archive) NewestAbove(ctx context.Context, cut uint64) (m *Manifest, err error) {
 	err = a.insist(ctx, func() error {

@@ -168,6 +168,8 @@ type Point struct {
 	// Mark is the entry that marks it, and Meta is what that holds. At a standstill, the last entry stands for one.
 	Mark cell.Mark
 	Meta replica.Meta
+	// MarkedAt is the time in that entry, in microseconds, or zero at a standstill.
+	MarkedAt int64
 }
 
 // standsAt returns a cell's place in the cut, if that is a standstill at an entry.
@@ -179,7 +181,7 @@ func (m *Manifest) standsAt(id cell.ID, at cell.Mark) (Point, bool) {
 	if s == nil {
 		return Point{}, false
 	}
-	return Point{at, replica.Meta{Cut: m.Cut, At: replica.Stamp{Mark: at.Plus(s.Origin), UnixMicro: s.UnixMicro}, Origin: s.Origin}}, true
+	return Point{at, replica.Meta{Cut: m.Cut, At: replica.Stamp{Mark: at.Plus(s.Origin), UnixMicro: s.UnixMicro}, Origin: s.Origin}, 0}, true
 }
 
 // Log visits the changes of a cell's entries above after, up to its mark of the cut. If it returns
@@ -207,7 +209,7 @@ func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit fun
 				continue
 			}
 			if meta := replica.MetaIn(e.Changes); meta.Cut >= r.Cut {
-				return Point{at, meta}, nil
+				return Point{at, meta, meta.At.UnixMicro}, nil
 			}
 			if err := eachAppKey(e.Changes, visit); err != nil {
 				return Point{}, err
@@ -218,6 +220,20 @@ func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit fun
 		}
 	}
 	return Point{}, fmt.Errorf("cell %d above entry %v: %w", id, after, ErrGap)
+}
+
+// Contradicts reports whether a cell's log has another entry under the mark of an earlier Point.
+func (r *Reader) Contradicts(ctx context.Context, id cell.ID, mark cell.Mark, markedAt int64) (bool, error) {
+	if markedAt == 0 {
+		return false, nil
+	}
+	pieces, err := r.chain(ctx, id, cell.Mark{Epoch: mark.Epoch, Position: mark.Position - 1})
+	if err != nil {
+		return false, unlessUnusable(err)
+	}
+	p, err := r.unspool(pieces[0])
+	i := int(mark.Position - p.Beneath.Position - 1)
+	return err == nil && i < len(p.Entries) && p.Entries[i].Epoch == mark.Epoch && replica.MetaIn(p.Entries[i].Changes).At.UnixMicro != markedAt, err
 }
 
 func eachAppKey(changes kv.Changes, visit func(key, value []byte) error) (err error) {
