@@ -15,6 +15,6 @@ Once a bundle took over 2 s, every cell looked as if it had stopped marking cuts
 
 A standstill is now asked for only where the copy has applied nothing beyond its head. So a bundle takes three rounds, however many cells it has.
 
-**Cost.** None.
+**Cost.** None. In the tester's case the backup now lacks 2 s at most.
 
 **Test:** `TestTheBackupReadsALogWhileItsWorkerIsBusy`. It replaces an expected failure that put the worker's delay into a model of the store, where no change to the store could remove it.

@@ -9,6 +9,8 @@
 **Cause.** For each cut the leader made seven or more calls in a row: the newest bundles, a listing, the bundles before, the label, the manifest and its pointer. A cut's age reaches twice that time, plus the stores' own.
 
 **Fix.** The leader hears of each bundle in a report, so it now reads them with no listing. And it checks the next cut while it writes the last one's manifest.
+That passed our test, and the tester's case still failed at 1 to 5 of 14 looks. A log of the calls showed a check that waited 10 s for a listing. To read on meanwhile did not help (2 and 4 of 14).
+A cell had moved, and its new home's snapshot sent the check many cuts back. So the leader keeps the names of the last 64 cuts.
 To leave out the look at the label would save a call, but a place that has been unmounted would then condemn a sound archive.
 
 ## One refused store

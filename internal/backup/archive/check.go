@@ -41,7 +41,7 @@ type Checker struct {
 	read map[uint64]uint64
 	// packs has those of the log that the last listing showed, in order.
 	packs []string
-	// expected has the bundles that stores have reported since the last check began.
+	// expected has the bundles that stores have reported lately, and is true for those since the last check began.
 	expected map[string]bool
 }
 
@@ -60,11 +60,19 @@ func (c *Checker) Expect(bundle string) {
 	c.expected[bundle] = true
 }
 
-func (c *Checker) takeExpected() []string {
+func (c *Checker) takeExpected(cut uint64) (r reportedBundles) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer clear(c.expected)
-	return slices.Sorted(maps.Keys(c.expected))
+	for _, name := range slices.Sorted(maps.Keys(c.expected)) {
+		if c.expected[name] {
+			r.fresh = append(r.fresh, name)
+		} else if c.archive.seqInName(name)/SeqsPerCut+listAhead < cut {
+			delete(c.expected, name)
+			continue
+		}
+		r.all, c.expected[name] = append(r.all, name), false
+	}
+	return r
 }
 
 // Check follows some cells' logs back from their heads, to their snapshots or to where they join a
@@ -72,7 +80,7 @@ func (c *Checker) takeExpected() []string {
 // have passed before, and come newest first; a cell whose head in one is zero owes nothing to it.
 // An error means that the archive could not be asked. Check notes in m when the cut was marked.
 func (c *Checker) Check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID) (Faults, error) {
-	r, err := c.check(ctx, m, sound, cells, access{findsAtOnce, c.archive.find, c.archive.outlineBundle, c.takeExpected()})
+	r, err := c.check(ctx, m, sound, cells, access{findsAtOnce, c.archive.find, c.archive.outlineBundle, c.takeExpected(m.Cut)})
 	if err != nil {
 		return nil, err
 	}
@@ -97,8 +105,7 @@ type access struct {
 	partsAtOnce int
 	checkPart   func(ctx context.Context, name string) error
 	readBundle  func(ctx context.Context, name string) outlined
-	// latest names the newest bundles, in order, if they are known without a listing.
-	latest []string
+	reported    reportedBundles
 }
 
 func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cells []cell.ID, via access) (*round, error) {
@@ -106,9 +113,7 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // It ends the reading ahead.
 	r.bundles = c.archive.newOutliner(via.readBundle)
-	if len(via.latest) > 0 {
-		r.bundles.listed, r.bundles.listedFrom = via.latest, c.archive.seqInName(via.latest[0])
-	}
+	r.bundles.expect(via.reported)
 	parts, running := errgroup.WithContext(ctx)
 	snapshots, listing := errgroup.WithContext(running)
 	parts.SetLimit(via.partsAtOnce)

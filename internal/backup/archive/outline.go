@@ -69,6 +69,20 @@ type outliner struct {
 	// listed has the names from the number listedFrom on that have yet to be read, oldest first.
 	listed     []string
 	listedFrom uint64
+	// listing, unless nil, will give the next of those.
+	listing chan []string
+	// reported has the names that stand in for a listing, as far back as they go.
+	reported []string
+}
+
+// reportedBundles names the latest bundles, oldest first. fresh has those that no check has been told of.
+type reportedBundles struct{ all, fresh []string }
+
+func (o *outliner) expect(r reportedBundles) {
+	o.reported, o.listed = r.all, r.fresh
+	if len(r.fresh) > 0 {
+		o.listedFrom = o.archive.seqInName(r.fresh[0])
+	}
 }
 
 func (a *Archive) newOutliner(readBundle func(context.Context, string) outlined) *outliner {
@@ -98,6 +112,7 @@ func (o *outliner) fetch(ctx context.Context, names []string, width int, floor u
 			}
 		}
 		select {
+		case o.listed = <-o.listing:
 		case b := <-o.arrivals:
 			delete(o.underWay, b.name)
 			o.read[b.name] = b
@@ -108,16 +123,28 @@ func (o *outliner) fetch(ctx context.Context, names []string, width int, floor u
 	return nil
 }
 
-// list goes on beneath the last listing, once the newest bundle that is wanted has.
+// list goes on beneath the last listing, once the newest bundle that is wanted has. A listing takes several calls, so no read waits for it.
 func (o *outliner) list(ctx context.Context, newest string, floor uint64) {
-	if seq := o.archive.seqInName(newest); floor < seq && seq < o.listedFrom {
-		o.listed, o.listedFrom = nil, max(floor, seq-min(seq, listAhead*SeqsPerCut))
+	seq := o.archive.seqInName(newest)
+	if seq <= floor || seq >= o.listedFrom {
+		return
+	}
+	from, listing := max(floor, seq-min(seq, listAhead*SeqsPerCut)), make(chan []string, 1)
+	if len(o.reported) > 0 && o.archive.seqInName(o.reported[0]) < seq {
+		first, _ := slices.BinarySearch(o.reported, o.archive.bundlesFrom(from))
+		o.listed, o.listedFrom = o.reported[first:], max(from, o.archive.seqInName(o.reported[0]))
+		return
+	}
+	o.listedFrom, o.listing = from, listing
+	go func() {
+		var names []string
 		// It only saves time, so a listing that fails or is short does no harm.
-		_ = o.archive.walk(ctx, o.archive.bundles(), o.archive.bundlesFrom(o.listedFrom), func(name string) bool {
-			o.listed = append(o.listed, name)
+		_ = o.archive.walk(ctx, o.archive.bundles(), o.archive.bundlesFrom(from), func(name string) bool {
+			names = append(names, name)
 			return name < newest
 		})
-	}
+		listing <- names
+	}()
 }
 
 func (o *outliner) begin(ctx context.Context, name string) {

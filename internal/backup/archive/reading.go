@@ -61,7 +61,7 @@ func (r reading) end() {
 }
 
 func (r reading) access(ctx context.Context) access {
-	return access{maxWindow(ctx), r.checkPart, r.readBundle, nil}
+	return access{maxWindow(ctx), r.checkPart, r.readBundle, reportedBundles{}}
 }
 
 // readBundle lets small bundles pass the window. They cannot fill a link, and a day has millions.
