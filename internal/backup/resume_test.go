@@ -149,7 +149,7 @@ func restoreGoesOnFromAnotherCutOfItsNumber(c *cluster, from twoCuts) {
 	})
 	c.run("restore", "--from", from.url)
 	c.holds(opening + 1)
-	c.checkBooks()
+	c.run("verify")
 }
 
 // restore runs a restore in this process. It calls meanwhile as it reads the logs, before it closes any cell, and as it loads.
