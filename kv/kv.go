@@ -70,6 +70,20 @@ type Tx interface {
 	Delete(key []byte)
 }
 
+// Metered is a Tx that knows the size of its entry, as a store's does. One that wraps a Tx should pass this on.
+type Metered interface {
+	// UsedBytes is what the entry's reads and changes have taken of cellgate.MaxEntryBytes.
+	UsedBytes() int
+}
+
+// UsedBytes returns those of a Metered Tx, or else zero.
+func UsedBytes(tx Tx) int {
+	if m, ok := tx.(Metered); ok {
+		return m.UsedBytes()
+	}
+	return 0
+}
+
 // Changes is an encoded list of puts and deletes, applied in order.
 type Changes []byte
 

@@ -20,9 +20,13 @@ type savedQueue struct {
 // DryRun calls write, and then undoes all that its calls of Send, Receive and Settle have done to the Outbox, however
 // they ended. It is for a [cellgate.Preloader], whose changes to the state are dropped.
 func (o *Outbox) DryRun(write func()) {
-	u, was := &o.undo, o.summary
-	u.on = true
+	defer o.endDryRun(o.summary)
+	o.undo.on = true
 	write()
+}
+
+func (o *Outbox) endDryRun(was summary) {
+	u := &o.undo
 	u.on, o.summary = false, was
 	for _, q := range slices.Backward(u.queues) {
 		o.queues[q.to] = q.was

@@ -20,6 +20,7 @@ type Verdict struct {
 // Receive hands deliver each message of a batch that is new, and returns the acknowledgement. One that
 // was handled before gets its first verdict. A batch that cannot be read, or that follows a message
 // which is not yet handled, gets an acknowledgement that covers nothing. deliver may call Send.
+// Once it has used 1 MiB of a [kv.Metered] Tx, it leaves the rest for later.
 func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
 	b := batch{route: route{from, o.cell}}
 	if o.undo.on {
@@ -33,7 +34,11 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 		b.messages = nil
 	}
 	a := ack{b.route, make([]verdict, 0, len(b.messages))}
+	full := o.usedBytes() + maxCallBytes
 	for _, m := range b.messages {
+		if o.usedBytes() >= full {
+			break
+		}
 		if !handled.Less(m.id) {
 			a.verdicts = append(a.verdicts, o.firstVerdict(from, m.id))
 			continue

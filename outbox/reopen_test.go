@@ -164,6 +164,9 @@ func TestABacklogThatNamesSettledMessagesOpens(t *testing.T) {
 		from.memory.Put(key, stale)
 
 		from.move()
+		if from.Len(2) != 4-settled {
+			t.Errorf("after %d of 4 were settled, %d are pending", settled, from.Len(2))
+		}
 		if got := from.drainTo(to); len(got) != 4-settled {
 			t.Errorf("after %d of 4 were settled, %d more arrived", settled, len(got))
 		}
@@ -193,5 +196,47 @@ func TestAReasonMayBeInTheStatesBuffer(t *testing.T) {
 	from.Settle(from.at, 2, ack, func(_, reason []byte) { from.state.Parse(reason, got.Code) })
 	if got != reason {
 		t.Errorf("the reason came back as %v, want %v", got, reason)
+	}
+}
+
+func TestEmptyMessagesWithNoRowsArriveFromTheHeadOfABacklog(t *testing.T) {
+	for _, c := range []struct{ settled, empty, stored int }{{0, 2, 0}, {0, 2, 1}, {2, 2, 0}, {2, 1, 1}} {
+		from, to := newTestCell(t, 1, testTables), newTestCell(t, 2, testTables)
+		from.sendMany(c.settled, 2)
+		for range c.empty {
+			from.sendMany(1)
+			from.memory.Delete(from.idKey(testTables.Messages, from.last))
+			from.sendMany(1, 3)
+		}
+		from.sendMany(c.stored, 2)
+		from.sendMany(RecentMessages, 3)
+		key := []byte{testTables.backlogs(), 2}
+		stale := from.memory[string(key)]
+		body, _ := from.Batch(2, cellgate.Position(c.settled), c.settled)
+		from.Settle(from.at, 2, to.Receive(1, body, func([]byte) Verdict { return Verdict{} }), nil)
+		from.memory.Put(key, stale)
+
+		from.move()
+		if got := from.drainTo(to); len(got) != c.empty+c.stored {
+			t.Errorf("%+v: %q arrived", c, got)
+		}
+		from.audit()
+	}
+}
+
+func TestADryRunThatPanicsIsUndone(t *testing.T) {
+	from := newTestCell(t, 1, testTables)
+	func() {
+		defer func() { _ = recover() }()
+		from.state.Writing(kv.Memory{})
+		from.DryRun(func() {
+			from.send(9, 2)
+			panic("a bug")
+		})
+	}()
+	from.state.Writing(from.memory)
+	from.sendMany(1, 2)
+	if got := from.drainTo(newTestCell(t, 2, testTables)); len(got) != 1 {
+		t.Errorf("one message was sent, and %q arrived", got)
 	}
 }

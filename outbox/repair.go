@@ -1,36 +1,46 @@
 package outbox
 
-import (
-	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/kv/record"
-)
+import "github.com/ferrowise/cellgate/kv/record"
 
 // A state that was stored by a release up to 7952cbfe can have two flaws in a backlog. Its row may begin at
 // messages that have been settled, and it may list empty messages, which had no rows.
 
-// repairBacklogs has each backlog begin at a message that is stored. Open cannot write, so the next write saves them.
+// repairBacklogs has each backlog begin at its first unsettled message. Open cannot write, so the next write saves them.
 func (o *Outbox) repairBacklogs() {
 	for to, q := range o.busyQueues {
 		if o.Has(q.backlog.first) || o.state.Err() != nil {
 			continue
 		}
 		before := q.backlog.count
-		q.backlog = o.storedPart(to, q.backlog)
+		q.backlog = o.unsettledPart(q.backlog)
 		o.backlogged += q.backlog.count - before
 		o.resize(to, q.backlog.count-before)
 		o.repaired = append(o.repaired, to)
 	}
 }
 
-// storedPart returns a backlog from its first stored message on.
-func (r rows) storedPart(to cellgate.Cell, b backlog) (part backlog) {
-	table := r.Tables.Messages
-	r.state.Scan(appendID([]byte{table}, b.first), append(appendID([]byte{table}, b.last), 0), func(key, value []byte) {
-		if m := r.storedMessage(key, value); part.count == 0 && m.To == to {
-			part.add(m)
+// unsettledPart returns a backlog without the messages that have been settled. Those have lost their links, which
+// tells them from empty ones that never had rows. The last has no link. If nothing else shows that it is unsettled
+// it is dropped, since it could otherwise be given back twice.
+func (r rows) unsettledPart(b backlog) (part backlog) {
+	before := map[ID]ID{}
+	r.state.Scan(appendID([]byte{r.Tables.Links}, b.first), appendID([]byte{r.Tables.Links}, b.last), func(key, value []byte) {
+		var next ID
+		if id := parseID(key[1:]); r.state.Decode(key, value, next.codeRecord) && id.Less(next) {
+			before[next] = id
 		}
 	})
-	for part.count > 0 && part.last != b.last && r.state.Err() == nil {
+	first := b.last
+	for before[first] != (ID{}) {
+		first = before[first]
+	}
+	if first == b.last && !r.state.Has(r.idKey(r.Tables.Messages, first)) {
+		return backlog{}
+	} else if first == b.first {
+		return b
+	}
+	part.add(r.listedMessage(first))
+	for part.last != b.last && r.state.Err() == nil {
 		part.add(r.listedMessage(r.listedAfter(part.last)))
 	}
 	return part

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // A batch ends with the message that reaches either of these. That keeps short the entries that receive and settle it.
@@ -13,6 +14,12 @@ const (
 	MaxBatchMessages = 1000
 	maxBatchBytes    = 256 << 10
 )
+
+// maxCallBytes is what a call of Receive or Settle may read and change before it leaves the other messages for the next batch.
+// A batch's own size cannot bound that, since a small message may cause much.
+const maxCallBytes = 1 << 20
+
+func (r rows) usedBytes() int { return kv.UsedBytes(r.state.Tx()) }
 
 // wireVersion begins each batch and acknowledgement.
 const wireVersion = 3
@@ -157,7 +164,8 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 // The reason is its Verdict's, or empty if the receiver passed the message over. giveBack may call Send.
 //
 // It goes strictly from the oldest: a message that is covered out of turn is sent again, and
-// gets the same verdict. It ignores an acknowledgement that it cannot read.
+// gets the same verdict. So are those that are left once it has used 1 MiB of a [kv.Metered] Tx.
+// It ignores an acknowledgement that it cannot read.
 func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, giveBack func(payload, reason []byte)) {
 	a := ack{route: route{o.cell, from}}
 	if !o.state.Parse(body, a.code) {
@@ -166,7 +174,11 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 	q := o.changeQueue(from)
 	o.saveRepairs()
 	popped := false // The count cannot tell, since a Send in giveBack may push.
+	full := o.usedBytes() + maxCallBytes
 	for _, v := range a.verdicts {
+		if o.usedBytes() >= full {
+			break
+		}
 		if q.len() == 0 || q.oldest() != v.id {
 			continue
 		}

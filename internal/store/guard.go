@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -81,10 +82,14 @@ func catchPanic(err *error) {
 	}
 }
 
-// guardedScans is a state whose scans end in good order, with an error, if their visitor panics.
+// guardedScans is a state whose scans skip Cellgate's rows, and end in good order, with an error, if their visitor panics.
 type guardedScans struct{ kv.Reader }
 
 func (s guardedScans) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	from, some := replica.ClipScan(from, to)
+	if !some {
+		return nil
+	}
 	var panicked error
 	err := s.Reader.Scan(from, to, func(key, value []byte) bool {
 		defer catchPanic(&panicked)

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
@@ -24,5 +25,21 @@ func TestAPanicOutsideTheMachineIsAnError(t *testing.T) {
 	}
 	if keys := app.AccessHints.Keys.OfCommand(kv.Changes("earlier"), nil); string(keys) != "earlier" {
 		t.Errorf("the guesses are %q", keys)
+	}
+}
+
+func TestAnAuditSeesTimersOnlyIfItAsks(t *testing.T) {
+	state := kv.Memory{"k": {1}}
+	if err := cellgate.SetTimer(state, cellgate.Stamp{}, 1, []byte("t")); err != nil {
+		t.Fatal(err)
+	}
+	app := guardApp(cellgate.App{Audit: &cellgate.Audit{Summarize: func(_ cellgate.Cell, state kv.Reader) (seen []byte, _ error) {
+		err := errors.Join(
+			state.Scan(nil, []byte("z"), func(key, _ []byte) bool { seen = append(seen, key...); return true }),
+			cellgate.ScanTimers(state, func(_ time.Duration, name []byte) bool { seen = append(seen, name...); return true }))
+		return seen, err
+	}}})
+	if seen, err := app.Audit.Summarize(0, state); string(seen) != "kt" || err != nil {
+		t.Errorf("it saw %q, and %v", seen, err)
 	}
 }

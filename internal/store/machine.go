@@ -101,6 +101,9 @@ func (t *checkedTx) Delete(key []byte) {
 	}
 }
 
+// UsedBytes implements kv.Metered.
+func (t *checkedTx) UsedBytes() int { return kv.UsedBytes(t.Tx) }
+
 func (t *checkedTx) allows(key []byte) bool {
 	if len(key) == 0 || bytes.HasPrefix(key, endOfKeys) || key[0] < kv.FirstKeyByte && (!t.timed || !bytes.HasPrefix(key, []byte(timer.Prefix))) {
 		t.err = fmt.Errorf("%w: it wrote the key %q, which is reserved", cellgate.ErrMachine, key)

@@ -55,3 +55,13 @@ func TestAnApplicationCannotWriteReservedKeys(t *testing.T) {
 		}
 	}
 }
+
+type meteredTx struct{ kv.Tx }
+
+func (meteredTx) UsedBytes() int { return 7 }
+
+func TestAnApplicationIsToldTheSizeOfItsEntry(t *testing.T) {
+	if got := kv.UsedBytes(&checkedTx{Tx: meteredTx{}}); got != 7 {
+		t.Errorf("it is told %d", got)
+	}
+}

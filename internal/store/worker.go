@@ -74,6 +74,7 @@ type worker struct {
 	reports     int
 	prefetcher  state.Prefetcher
 	keys        kv.Changes
+	wall        wallReading
 	// work counts each cell's since the last tick.
 	work [cell.Count]int32
 	// unwanted has the cells whose copies are to be erased once their records are durable.
@@ -354,9 +355,6 @@ func (w *worker) SendParcel(p replica.Parcel) {
 
 // CarriesParcel implements replica.Host.
 func (w *worker) CarriesParcel(id cell.ID) bool { return w.backfill.CarriesParcel(id) }
-
-// UnixMicro implements replica.Host.
-func (w *worker) UnixMicro() int64 { return time.Now().UnixMicro() }
 
 // newBootID draws from the runtime's generator, which the system seeds.
 func newBootID() cell.BootID { return cell.BootID(rand.Uint64() | 1) }

@@ -8,7 +8,7 @@
 
 **Options.** Refusing an empty payload would fail applications that work on a calm cluster. A tag on every row needs a migration. A second form of key needs two lookups in `Has`. None was built.
 
-**Fix.** An empty payload, and one that begins with a certain 16 random bytes, is stored behind those bytes. All other rows are as before. A backlog that lists an empty message of an earlier release, which has no row, delivers it if a stored message precedes it. The others were never on any disk. `kv.Memory` now deletes on an empty `Put`, as a store does.
+**Fix.** An empty payload, and one that begins with a certain 16 random bytes, is stored behind those bytes. All other rows are as before. A backlog that lists an empty message of an earlier release, which has no row, delivers it, [unless it lists no other](backlog-repair-drops-empty-messages.md). The others were never on any disk. `kv.Memory` now deletes on an empty `Put`, as a store does.
 
 **Cost.** One comparison of a prefix for each message.
 

@@ -61,7 +61,7 @@ func (s *appState) lend(value []byte) []byte {
 
 // Get finds nothing under a key of the store's own. Among an entry's reads, some of those stand for other things than rows.
 func (s *appState) Get(key []byte) ([]byte, error) {
-	if len(key) == 0 || key[0] < kv.FirstKeyByte && !bytes.HasPrefix(key, []byte(timer.Prefix)) {
+	if isHidden(key) {
 		return nil, nil
 	}
 	s.inStore = true
@@ -77,6 +77,8 @@ func (s appTx) Put(key, value []byte) {
 }
 
 func (s appTx) Delete(key []byte) { s.Put(key, nil) }
+
+func (s appTx) UsedBytes() int { return kv.UsedBytes(s.tx) }
 
 func (s appReader) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return s.scan(s.reader.Scan, from, to, visit)
@@ -95,6 +97,10 @@ func (s appLayered) GetNewer(key []byte) []byte {
 
 // scan holds a panic of visit back until the store has ended the scan, and so released what it holds.
 func (s *appState) scan(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, from, to []byte, visit func(key, value []byte) bool) error {
+	from, some := ClipScan(from, to)
+	if !some {
+		return nil
+	}
 	var cause any
 	s.inStore = true
 	err := scan(from, to, func(key, value []byte) bool {
@@ -111,4 +117,18 @@ func (s *appState) scan(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, 
 		panic(cause)
 	}
 	return err
+}
+
+// isHidden reports whether a key is neither an application's nor a timer's.
+func isHidden(key []byte) bool {
+	return len(key) == 0 || key[0] < kv.FirstKeyByte && !bytes.HasPrefix(key, []byte(timer.Prefix))
+}
+
+// ClipScan returns where an application's scan is to begin, so that it meets none of Cellgate's rows,
+// and whether any of its range is left. Only a scan that begins among the timers sees those.
+func ClipScan(from, to []byte) (_ []byte, some bool) {
+	if isHidden(from) {
+		from = []byte{kv.FirstKeyByte}
+	}
+	return from, bytes.Compare(from, to) < 0
 }

@@ -122,7 +122,7 @@ func (h *home) exchangeHolds(l envelope, answer []byte, err error) bool {
 
 // leaveExchange ends the exchange, unless the next of the arrivals can join it.
 func (h *home) leaveExchange() {
-	if !h.arrivals.running || h.stream == nil || len(h.tx.changes)+len(h.tx.reads) >= maxSharedBytes {
+	if !h.arrivals.running || h.stream == nil || h.tx.UsedBytes() >= maxSharedBytes {
 		h.endExchange()
 	}
 }

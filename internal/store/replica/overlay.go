@@ -189,6 +189,9 @@ func (o *overlay) Put(key, value []byte) {
 
 func (o *overlay) Delete(key []byte) { o.Put(key, nil) }
 
+// UsedBytes implements kv.Metered.
+func (o *overlay) UsedBytes() int { return len(o.changes) + len(o.reads) }
+
 // refuse fails the entry being made, for a change to a key that the schema forbids.
 func (o *overlay) refuse(format string, key []byte) {
 	o.err = cmp.Or(o.err, fmt.Errorf("%w: "+format, ErrMachine, string(key)))

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"errors"
 
 	"github.com/ferrowise/cellgate"
@@ -168,6 +170,6 @@ type Host interface {
 	// SetAside keeps what a force has lost, for an operator. Unlike the other methods
 	// it waits: the copy may drop those entries once it returns.
 	SetAside(Lost)
-	// UnixMicro reads the wall clock.
-	UnixMicro() int64
+	// UnixMicro returns what the wall clock said at the time of the present event.
+	UnixMicro(now time.Duration) int64
 }

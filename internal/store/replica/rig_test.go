@@ -130,7 +130,7 @@ func (s *store) Report(r msg.Report)           { s.report = r }
 func (s *store) Route(cell.ID) cell.Route      { return cell.Route{} }
 func (s *store) CarriesParcel(cell.ID) bool    { return false }
 func (s *store) Relay(cell.NodeID) cell.NodeID { return 0 }
-func (s *store) UnixMicro() int64              { return 0 }
+func (s *store) UnixMicro(time.Duration) int64 { return 0 }
 
 func (s *store) SendParcel(p replica.Parcel) {
 	for _, m := range p.Appends {

@@ -11,7 +11,7 @@ import (
 // dropIfTooLarge gives up the entry being made if it is too large, with its answer, and reports whether
 // it has. Once appended it could never reach the standby, and no later write would commit.
 func (h *home) dropIfTooLarge(answer []byte) bool {
-	if len(h.tx.changes)+len(h.tx.reads)+len(answer) <= cellgate.MaxEntryBytes {
+	if h.tx.UsedBytes()+len(answer) <= cellgate.MaxEntryBytes {
 		return false
 	}
 	h.undoEntry()

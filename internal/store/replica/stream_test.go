@@ -42,6 +42,9 @@ type courier struct {
 	batchBytes       int
 	// sweeps counts the calls of Destinations.
 	sweeps int
+	// Unless they are zero, these have each message rejected, and are what its receiver and its return write.
+	receiverBytes, returnBytes int
+	returns                    int
 }
 
 func newCourier(t *testing.T) *courier {
@@ -64,7 +67,8 @@ func (*courier) Query(kv.Reader, []byte) ([]byte, error) { return nil, nil }
 
 func (c *courier) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
 	c.rows.Reading(state)
-	c.Outbox = outbox.Open(&outbox.Config{Tables: outbox.Tables{Messages: 'm', LowWater: 'g', Cursors: 'c', Earlier: 'e', Rejections: 'r'}}, id, &c.rows)
+	describe := func([]byte) (outbox.Envelope, bool) { return outbox.Envelope{To: theCell}, true }
+	c.Outbox = outbox.Open(&outbox.Config{Describe: describe, Tables: outbox.Tables{Messages: 'm', LowWater: 'g', Cursors: 'c', Earlier: 'e', Rejections: 'r'}}, id, &c.rows)
 	return c, c.rows.Err()
 }
 
@@ -93,6 +97,10 @@ func (c *courier) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch []byte
 			panic(fmt.Sprintf("message %s came in place of %d", payload, len(c.arrived)))
 		}
 		c.arrived = append(c.arrived, c.now)
+		if c.receiverBytes > 0 {
+			tx.Put([]byte("x"), make([]byte, c.receiverBytes))
+			v.Reason = []byte("no")
+		}
 		return v
 	}), nil
 }
@@ -100,7 +108,10 @@ func (c *courier) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch []byte
 func (c *courier) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, ack []byte) error {
 	c.rows.Writing(tx)
 	c.entries[at.Mark]++
-	c.Outbox.Settle(at, from, ack, nil)
+	c.Outbox.Settle(at, from, ack, func(_, _ []byte) {
+		tx.Put([]byte("x"), make([]byte, c.returnBytes))
+		c.returns++
+	})
 	return c.rows.Err()
 }
 
@@ -239,5 +250,18 @@ func TestNewMessagesDoNotPutOffTheRetryOfARunThatIsLost(t *testing.T) {
 	c.write(200, 50*time.Millisecond)
 	if len(c.arrived) < len(c.written)/2 {
 		t.Errorf("%d of %d messages have arrived while more kept coming", len(c.arrived), len(c.written))
+	}
+}
+
+func TestMessagesWhoseWorkPassesAnEntryAreSpreadOverSeveral(t *testing.T) {
+	const messages, heavy = 100, 100 << 10
+	for _, sizes := range [][2]int{{1, heavy}, {heavy, 1}} {
+		c := newCourier(t)
+		c.receiverBytes, c.returnBytes = sizes[0], sizes[1]
+		c.write(messages, 0)
+		c.wait(10 * time.Second)
+		if c.Pending() != 0 || c.returns != messages {
+			t.Errorf("%v: %d messages are pending after %d returns", sizes, c.Pending(), c.returns)
+		}
 	}
 }

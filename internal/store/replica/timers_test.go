@@ -131,6 +131,11 @@ func (s alarmStore) QueryAt(state kv.Reader, age time.Duration, query []byte) ([
 	if s.cell.queries++; string(query) == "age" {
 		return []byte(age.Truncate(time.Second).String()), nil
 	}
+	if string(query) == "keys" {
+		var keys []byte
+		err := state.Scan(nil, []byte("z"), func(key, _ []byte) bool { keys = append(keys, key...); return true })
+		return keys, err
+	}
 	return state.Get(query)
 }
 
@@ -259,5 +264,17 @@ func TestACellThatKeepsMovingStillAges(t *testing.T) {
 		if a.script.now < set+wait {
 			t.Errorf("the timer fired after only %v", a.script.now-set)
 		}
+	}
+}
+
+func TestAScanFromTheStartShowsOnlyTheApplicationsRows(t *testing.T) {
+	a := newAlarms(t)
+	a.write("x 1h")
+	a.play("run 100ms")
+	a.replies = nil
+	a.send(msg.Request{Body: []byte("keys")})
+	got := a.answers("run 100ms")
+	if got != "due x" {
+		t.Errorf("the keys are %q", got)
 	}
 }
