@@ -39,6 +39,9 @@ type cursor struct {
 	// AtRest says that no row was being written, so none can be torn.
 	AtRest bool   `json:"at_rest"`
 	Recent recent `json:"recent,omitzero"`
+	// Watching says that the last run has not ended with a look at its file, and Renamed that it found the file renamed.
+	Watching bool `json:"watching,omitempty"`
+	Renamed  bool `json:"renamed,omitempty"`
 }
 
 // bookmark is a cut, and where to read on from it.
@@ -74,6 +77,8 @@ type feed struct {
 	file *rowFile
 	// given is the manifest of Begun, unless it is unknown.
 	given *archive.Manifest
+	// watching says that this run has taken the file on.
+	watching bool
 }
 
 // Follow writes every row, and then each that is written, until ctx ends. The file at
@@ -87,10 +92,7 @@ func (e *Export) Follow(ctx context.Context, path string) error {
 	for ctx.Err() == nil {
 		f := &feed{Export: &Export{Archive: e.Archive, Table: e.Table, Format: e.Format, Out: e.Out, Note: e.Note}, path: path}
 		err := f.run(ctx)
-		if !errors.Is(err, errTruncated) && !errors.Is(err, errRemoved) {
-			return err
-		}
-		if unsaved := f.noteLoss(); unsaved != nil || errors.Is(err, errRemoved) {
+		if unsaved := f.noteEnd(err); unsaved != nil || !errors.Is(err, errTruncated) {
 			return errors.Join(err, unsaved)
 		}
 	}
@@ -185,7 +187,7 @@ func (f *feed) resume(ctx context.Context) error {
 			return err
 		}
 		f.Out, f.file.intact = f.file, f.AtRest
-		lost, err := f.file.mayHaveLost(f.Output)
+		lost, err := f.mayHaveLost()
 		if err != nil {
 			return err
 		}
@@ -201,10 +203,11 @@ func (f *feed) resume(ctx context.Context) error {
 		f.file.intact = true
 		headed = f.Cut != 0 || grown || headed && f.Output == saved // A first pass into another file starts afresh.
 	}
-	f.AtRest = true
+	f.AtRest, f.Watching, f.Renamed = true, f.file != nil, false
 	if err := f.saveCursor(); err != nil {
 		return err
 	}
+	f.watching = f.Watching
 	if err := f.recall(ctx, max(f.Begun, f.Cut)); err != nil {
 		return err
 	}
@@ -249,6 +252,7 @@ func (f *feed) readCursor() (bool, error) {
 	data, err := os.ReadFile(f.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		f.cursor = cursor{ArchiveID: f.Archive.ID, TableName: f.Table.Name}
+		f.saved = f.cursor
 		return false, nil
 	} else if err != nil {
 		return false, err

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -38,12 +41,56 @@ func (r *recent) reach(b bookmark) {
 	}
 }
 
-// noteLoss saves the cursor as it last was, but with the recent rows owed.
-func (f *feed) noteLoss() error {
+// noteEnd takes a run's error. It saves the cursor as it last was, but with what has become of the file.
+func (f *feed) noteEnd(found error) error {
+	if !errors.Is(found, errTruncated) && !errors.Is(found, errMoved) {
+		if !f.watching || f.file.torn {
+			return nil
+		}
+		found = f.file.check(f.saved.Output)
+	}
 	f.cursor = f.saved
-	// Each write was whole, and no row is known to end at any size.
-	f.Recent.Owed, f.AtRest, f.Output.Size = true, true, math.MaxInt64
+	switch {
+	case errors.Is(found, errTruncated) || errors.Is(found, errRemoved):
+		// Each write was whole, and no row is known to end at any size.
+		f.Recent.Owed, f.AtRest, f.Output.Size = true, true, math.MaxInt64
+	case errors.Is(found, errMoved):
+		f.Renamed = true
+	case found != nil:
+		return found
+	}
+	f.Watching = false
 	return f.saveCursor()
+}
+
+// mayHaveLost reports whether the last run's file may have been truncated or removed since.
+// If that run had come to its end, a file with other rows is taken to be an edited one.
+func (f *feed) mayHaveLost() (bool, error) {
+	end, err := f.file.sync()
+	if err != nil || !end.sameFile(f.Output) && (!f.Output.Named || f.Renamed || f.Output.isInItsFolder()) {
+		return false, err
+	}
+	known, err := f.file.has(f.Output)
+	return !known && (end.Size == 0 || f.Watching || !f.AtRest), err
+}
+
+// isInItsFolder reports whether the file is still there, under any name and no shorter.
+func (e fileEnd) isInItsFolder() bool {
+	dir := filepath.Dir(e.Path)
+	files, _ := os.ReadDir(dir) // In doubt, it is not.
+	return slices.ContainsFunc(files, func(file os.DirEntry) bool {
+		info, err := file.Info()
+		if err != nil || !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Ino != e.Inode {
+			return false
+		}
+		old, err := os.Open(filepath.Join(dir, file.Name()))
+		if err != nil {
+			return false
+		}
+		defer old.Close()
+		known, _ := (&rowFile{File: old}).has(e)
+		return known
+	})
 }
 
 // repeatGiven gives any rows that are owed. If the cut that was given last cannot be read, it leaves that to the next.

@@ -164,3 +164,40 @@ func TestAWriteFindsATruncationThoughTheFileGrowsPastItsOldEnd(t *testing.T) {
 		t.Error("the write ends with", err)
 	}
 }
+
+func TestFeedLosesNoRowToAFileThatGoesAsTheFeedEnds(t *testing.T) {
+	rewrite := func(path string) error { return os.WriteFile(path, []byte("\n"), 0o600) }
+	for name, c := range map[string]struct {
+		lose           func(string) error
+		before, killed bool
+	}{
+		"removed before a stop":   {lose: os.Remove, before: true},
+		"removed after a stop":    {lose: os.Remove},
+		"rewritten before a stop": {lose: rewrite, before: true},
+		"rewritten at a kill":     {lose: rewrite, killed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				path, ended := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
+				go func() { ended <- w.followTable(path, tableWithDeletes(), 3*time.Second+followEvery/2) }()
+				w.putRow("row1", "a")
+				time.Sleep(followEvery / 4)
+				running := must(os.ReadFile(path + ".cursor"))
+				if c.before {
+					must(0, c.lose(path))
+				}
+				must(0, <-ended)
+				if !c.before {
+					must(0, c.lose(path))
+				}
+				if c.killed {
+					must(0, os.WriteFile(path+".cursor", running, 0o600))
+				}
+				must(0, w.followTable(path, tableWithDeletes(), time.Second))
+				if got := string(must(os.ReadFile(path))); !strings.Contains(got, `"row1","a"`) {
+					w.Errorf("the file has %q", got)
+				}
+			})
+		})
+	}
+}

@@ -89,17 +89,6 @@ func (f *rowFile) check(saved fileEnd) error {
 	return cmp.Or(f.checkInPlace(saved), f.checkWhole(saved))
 }
 
-// mayHaveLost reports whether the file may have been truncated since an earlier run saved its end. If
-// that run was at rest, a file that has other rows was edited instead.
-func (f *rowFile) mayHaveLost(saved fileEnd) (bool, error) {
-	end, err := f.sync()
-	if err != nil || !end.sameFile(saved) {
-		return false, err
-	}
-	known, err := f.has(saved)
-	return !known && (end.Size == 0 || !f.intact), err
-}
-
 // asRowFile returns nil unless out is a regular file.
 func asRowFile(out io.Writer, format Format) (*rowFile, error) {
 	file, ok := out.(*os.File)

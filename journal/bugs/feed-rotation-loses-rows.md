@@ -29,3 +29,10 @@ An application's feed exits with 1 if the log of that time has a gap or has expi
 **Not covered.** A copy that ends over an hour before its truncation.
 
 **Tests:** `TestFeedLosesNoRowToAFileThatIsCopiedAndTruncated`, `TestFeedRepeatsOnlyItsRecentRowsAndDeletesAfterALoss`, `TestEveryRunRefusesARenamedFileThatALoopHoldsOpen`, `TestAWriteFindsATruncationThoughTheFileGrowsPastItsOldEnd` and `TestFeedGivesARowAgainThatItTookForATornOne`.
+
+## A file that goes as the feed ends
+
+An independent tester of that fix copied the file, removed it and restarted the feed at once. The rows since the copy never came again: the feed ended without a last look, and the next run took any new file for a rename.
+
+A run now ends with that look, and the cursor says whether it did. A new or emptied file is owed the recent rows, unless the feed saw the rename or finds the old file in its folder. So is any changed file after a kill.
+To stop the feed, move its file elsewhere and start it now repeats rows too. The test is `TestFeedLosesNoRowToAFileThatGoesAsTheFeedEnds`.
