@@ -12,3 +12,8 @@ Having `verify` watch the controller's opinion of the store was rejected: a hung
 **Cost.** A store so busy that one step takes 30 s makes the run `partial`. Each abandoned run keeps one goroutine and its views until the disk answers.
 
 **Test.** `TestARunOnAStalledDiskEndsAndMakesWay`.
+
+## Those runs gathered
+
+A reader of this entry noted that a scheduled `verify` would so add views without bound while a read hangs. A store now refuses a run while three have yet to return, and the result is `partial` as before.
+`TestRunsOnAStalledDiskDoNotGather` had 20 of 20 runs waiting.

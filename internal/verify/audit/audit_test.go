@@ -133,6 +133,29 @@ func TestARunOnAStalledDiskEndsAndMakesWay(t *testing.T) {
 	})
 }
 
+func TestRunsOnAStalledDiskDoNotGather(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &stalledStore{disk: make(chan struct{})}
+		a, taken := NewAuditor(service.App.Audit, store, new(Losses)), 0
+		takes := func(run uint64) bool {
+			encoded, _ := json.Marshal(Order{Version: Version, Run: run, Cells: []int{3}, Share: 1})
+			return !strings.Contains(string(a.Take(encoded)), "refusal")
+		}
+		for run := range uint64(20) {
+			if takes(run) {
+				taken++
+			}
+			time.Sleep(2 * stallAfter)
+		}
+		close(store.disk)
+		synctest.Wait()
+		if again := takes(20); taken > 3 || !again {
+			t.Errorf("%d runs waited for the disk; another is taken once it answers: %t", taken, again)
+		}
+		a.Close()
+	})
+}
+
 // slowStore has cells with as many rows as their numbers. Each takes a second to open, and the lower ones take the longest to read.
 type slowStore struct{ emptyStore }
 

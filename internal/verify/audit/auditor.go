@@ -25,6 +25,8 @@ const (
 	// stallAfter is how long one step may take, such as a flush or the read of a table. A call
 	// to a disk that hangs cannot be ended, so the run is then given up around it.
 	stallAfter = 30 * time.Second
+	// maxAtWork bounds the runs that hold views, with those that were given up and still wait for the disk.
+	maxAtWork = 3
 	// A store's copies have applyPatience in all to reach their targets.
 	applyPatience = 10 * time.Second
 	applyPoll     = 20 * time.Millisecond
@@ -85,6 +87,8 @@ type Auditor struct {
 	mu      sync.Mutex
 	current *audit
 	closed  bool
+	// atWork counts the runs whose work has not returned.
+	atWork int
 	// surveying says that a Survey is being answered.
 	surveying bool
 }
@@ -169,6 +173,8 @@ func (a *Auditor) take(encoded []byte) (Report, error) {
 		return Report{}, errors.New("another verify is running")
 	case a.closed || o.End || o.MarkAt != 0:
 		return Report{}, errors.New("the store has restarted since the run began, or is stopping")
+	case a.atWork >= maxAtWork:
+		return Report{}, errors.New("earlier runs still wait for the store's disk, which may have stalled")
 	default:
 		a.startLocked(o)
 	}
@@ -182,7 +188,11 @@ func (a *Auditor) startLocked(o Order) {
 		markAt: make(chan time.Duration, 1), targets: make(chan []Target, 1),
 	}
 	a.current = run
-	a.wg.Go(func() { run.work(ctx) })
+	a.atWork++
+	a.wg.Go(func() {
+		run.work(ctx)
+		run.update(func() { a.atWork-- })
+	})
 	a.wg.Go(func() {
 		<-ctx.Done()
 		run.idle.Stop()
