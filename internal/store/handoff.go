@@ -117,7 +117,7 @@ func (w *worker) handOff(id cell.ID, to *worker, t *task) bool {
 	w.out.Commit() // Before the other can send what comes after.
 	w.owners.mu.Lock()
 	defer w.owners.mu.Unlock()
-	if w.owners.pins > 0 || w == w.aside && len(w.tasks) > 0 {
+	if w.owners.pins > 0 {
 		return false
 	}
 	messages, ok := w.inbox.takeCell(id)
@@ -237,23 +237,42 @@ func (w *worker) standAside(ctx context.Context) {
 func (w *worker) turnAside() (more bool) {
 	w.busySince.Store(int64(clock.Now()))
 	defer w.busySince.Store(0)
-	hasTask := len(w.tasks) > 0 // The cell of a later one may not be adopted yet.
 	now, _ := w.stepFrom(&w.inbox.replication, maxMessages)
 	w.hearReads(now)
 	w.unwanted = w.unwanted[:0]
-	if hasTask { // Only one, since a standby here may have a caller's write to acknowledge.
-		w.flush(now)
-		w.out.Commit()
-		w.runTask(w.noteProgress(), <-w.tasks)
-	}
 	w.group.Tick(w.noteProgress())
+	w.sortTasks()
 	w.flush(w.noteProgress())
 	for i := range cell.Count {
-		if id := cell.ID(i); w.group.Holds(id) {
+		if id := cell.ID(i); w.group.Holds(id) && !slices.ContainsFunc(w.slowTasks, func(t task) bool { return t.cell == id }) {
 			saving := w.group.AwaitsDisk(func(waiting cell.ID) bool { return waiting == id }) // An erasure follows its record's sync.
 			more = saving || !w.handOff(id, w.workers[w.dealer.deal[id].Load()], nil) || more
 		}
 	}
 	w.out.Commit()
-	return more || len(w.tasks) > 0
+	if len(w.slowTasks) == 0 {
+		return more || len(w.tasks) > 0
+	}
+	// Only one, since a standby here may have a caller's write to acknowledge. A home's goes first, as its requests are waiting.
+	i := max(0, slices.IndexFunc(w.slowTasks, func(t task) bool {
+		r := w.Route(t.cell)
+		return r.Home == w.self.Store || r.NextHome == w.self.Store
+	}))
+	w.runTask(w.noteProgress(), w.slowTasks[i])
+	w.slowTasks = slices.Delete(w.slowTasks, i, i+1)
+	w.poke()
+	return true
+}
+
+// sortTasks runs the tasks that have come, but keeps those that wait for the disk.
+func (w *worker) sortTasks() {
+	for range min(len(w.tasks), cap(w.tasks)-len(w.slowTasks)) {
+		t := <-w.tasks
+		now := w.adopt() // Its cell may have come only just now.
+		if t.waits {
+			w.slowTasks = append(w.slowTasks, t)
+		} else {
+			w.runTask(now, t)
+		}
+	}
 }

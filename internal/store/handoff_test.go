@@ -83,3 +83,28 @@ func TestACellTakesItsMessagesAlongInOrder(t *testing.T) {
 		t.Errorf("taken along: %v, and %v", to.replication, to.requests)
 	}
 }
+
+func TestALongRefillKeepsNoCellAsideAfterItsOwnTask(t *testing.T) {
+	const cells = 10
+	s, entered, proceed := runningStore(t, 4), make(chan cell.ID, cells), make(chan struct{})
+	defer close(proceed)
+	for id := range cell.ID(cells) {
+		s.workerOf(id).do(task{cell: id, forCell: true, waits: true, run: func(time.Duration, *replica.Group) {
+			entered <- id
+			<-proceed
+		}})
+		for s.workerOf(id) != s.aside {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	first, quick := <-entered, make(chan struct{}, 1)
+	s.aside.do(task{run: func(time.Duration, *replica.Group) { quick <- struct{}{} }})
+	proceed <- struct{}{}
+	<-entered
+	if s.workerOf(first) == s.aside {
+		t.Error("a cell whose task is done waits for those of the others")
+	}
+	if len(quick) == 0 {
+		t.Error("so does a task for all cells, during which none may move")
+	}
+}

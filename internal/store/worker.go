@@ -48,8 +48,9 @@ type worker struct {
 	effort             effort
 	// misdealt says that it has a cell which is dealt to another.
 	misdealt atomic.Bool
-	// poked is nil but for the worker that stands aside.
-	poked chan struct{}
+	// These are nil but for the worker that stands aside. slowTasks has those that it has taken, and that wait for the disk.
+	poked     chan struct{}
+	slowTasks []task
 
 	// These are guarded by the agenda. listed says that it has a turn there, or is in one. missedRound says
 	// that a round has brought it work since.
