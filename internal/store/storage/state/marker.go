@@ -169,8 +169,15 @@ func (f *Folder) tidy() (live, kept map[cell.ID]name, err error) {
 	for _, file := range names {
 		n, suffix, ours := parseName(file)
 		keep := n == live[n.cell] && suffix != asideSuffix || n == f.asides.of[n.cell] || n == kept[n.cell]
-		if ours && !keep {
-			err = errors.Join(err, f.FS.RemoveAll(f.FS.PathJoin(f.Dir, file)))
+		if !ours || keep {
+			continue
+		}
+		path := f.FS.PathJoin(f.Dir, file)
+		stays := f.FS.RemoveAll(path)
+		if suffix == liveSuffix { // It would bring its state back, once the newer one had been erased.
+			err = errors.Join(err, stays)
+		} else if stays != nil {
+			f.Log.Warn("cannot remove what is no longer needed", "path", path, "error", stays)
 		}
 	}
 	// A killed process may have left a marker that is not yet durable.

@@ -41,7 +41,15 @@ const (
 	// a log that has lost its first files would pass for one that had been trimmed.
 	// Each segment starts with one, and each Drop with a later one.
 	kindOldest
+	// kindPad fills the rest of the header's page, and kindSalt begins the next with the salt again. So one bad sector
+	// takes neither every copy of the salt nor, if it is the first, any record. No other frame could stand in for it: one
+	// that a search finds may be of the file's earlier life. Readers that know neither kind pass over both.
+	kindPad
+	kindSalt
 )
+
+// minPaddedBytes is the least size of segments that can spare a page for that.
+const minPaddedBytes = 4 * pageBytes
 
 // ErrDamaged means that synced bytes are no longer as they were written.
 var ErrDamaged = errors.New("log is damaged")
@@ -79,10 +87,20 @@ func parseHeader(data []byte) (salt, error) {
 	return salt(data[len(magic)+4:]), nil
 }
 
-// firstBatchSalt stands in for a damaged header.
-func firstBatchSalt(data []byte) (s salt, ok bool) {
-	copy(s[:], data[min(len(data), headerBytes+frameHeaderBytes):])
-	return s, bytes.HasPrefix(data[min(len(data), headerBytes):], s.appendFrame(nil, kindBatch, s[:]))
+// appendSecondPage follows the first frame of a segment. All before its kindBatch is synced by the time that the file has its name.
+func (s salt) appendSecondPage(buf []byte) []byte {
+	buf = s.appendFrame(buf, kindPad, zeros[:pageBytes-len(buf)-frameHeaderBytes])
+	return s.appendFrame(s.appendFrame(buf, kindSalt, s[:]), kindBatch, s[:])
+}
+
+// otherSalt stands in for a damaged header.
+func otherSalt(data []byte) (s salt, ok bool) {
+	has := func(k kind, offset int) bool {
+		copy(s[:], data[min(len(data), offset+frameHeaderBytes):])
+		return bytes.HasPrefix(data[min(len(data), offset):], s.appendFrame(nil, k, s[:]))
+	}
+	ok = has(kindBatch, headerBytes) || has(kindSalt, pageBytes)
+	return s, ok
 }
 
 func (s salt) appendFrame(buf []byte, k kind, payload []byte) []byte {

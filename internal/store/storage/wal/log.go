@@ -179,6 +179,9 @@ func (l *Log) openBatchLocked(s *segment) *batch {
 		b.buf = s.salt.appendHeader(b.buf)
 	}
 	b.buf = s.salt.appendFrame(b.buf, kindBatch, s.salt[:])
+	if s.size == 0 && l.SegmentBytes >= minPaddedBytes {
+		b.buf = s.salt.appendSecondPage(b.buf)
+	}
 	if s.size == 0 {
 		b.buf = s.salt.appendFrame(b.buf, kindOldest, l.oldestLocked())
 	}

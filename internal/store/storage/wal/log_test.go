@@ -251,3 +251,40 @@ func TestMostSyncsDoNotLengthenTheFile(t *testing.T) {
 		t.Errorf("the file had %d lengths, and gave back %d records, %v", len(lengths), len(got), err)
 	}
 }
+
+func TestALostFirstSectorCostsNoRecordAndBringsBackNone(t *testing.T) {
+	for _, want := range [][]string{nil, {"one"}, {"one", "two", "three"}} {
+		fs := vfs.NewMem()
+		cfg := config(fs)
+		cfg.SegmentBytes = 64 << 10
+		l, err := Open(cfg, nil)
+		must(t, err)
+		// The third segment gets the first one's file, which is full of sound frames.
+		for at := (Addr{}); at.Segment < 2; must(t, l.Sync()) {
+			at, _ = l.Append([]byte("of an earlier life"))
+		}
+		must(t, l.Drop(1))
+		l.mu.Lock()
+		l.endSegmentLocked()
+		l.mu.Unlock()
+		for _, record := range want {
+			l.Append([]byte(record))
+			must(t, l.Sync())
+		}
+		must(t, l.Close())
+		clear(contents(t, fs, 3)[:pageBytes])
+
+		var got []string
+		l, err = Open(cfg, func(at Addr, record []byte) error {
+			if at.Segment == 3 {
+				got = append(got, string(record))
+			}
+			return nil
+		})
+		must(t, err)
+		if !slices.Equal(got, want) || !errors.Is(l.Fault(), ErrDamaged) {
+			t.Errorf("of %q it has kept %q, with the fault %v", want, got, l.Fault())
+		}
+		must(t, l.Close())
+	}
+}

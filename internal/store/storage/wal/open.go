@@ -156,7 +156,7 @@ func (l *Log) replay(s *segment, buf *[]byte, visit func(Addr, []byte) error) er
 	if errors.Is(err, ErrDamaged) {
 		s.noteFault(err)
 		var known bool
-		s.salt, known = firstBatchSalt(*buf)
+		s.salt, known = otherSalt(*buf)
 		if !known {
 			return nil
 		}
