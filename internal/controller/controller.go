@@ -79,14 +79,19 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	disk := newLogWriter(newFileDisk(n.Self.DataDir, n.Log))
 	defer func() { err = errors.Join(err, disk.Close()) }()
 	originFile := originIn(n.Self.DataDir)
-	origin, err := originFile.load(n.Log)
+	saveOrigin := func(e cell.Epoch) error { return n.UseFile(originName, func() error { return originFile.save(e) }) }
+	var origin cell.Epoch
+	err = n.UseFile(originName, func() (err error) {
+		origin, err = originFile.load(n.Log)
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	c.member, err = member.New(clock.Now(), member.Config{
-		ID: n.Self.ID, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: originFile.save,
+		ID: n.Self.ID, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: saveOrigin,
 		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Folder: n, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
 	})
 	if err != nil {

@@ -37,6 +37,8 @@ type fileDisk struct {
 	// begins every life with one, which also removes a damaged end.
 	file  *os.File
 	place files.ID
+	// written is all that the file holds. Compaction keeps that to about a MiB.
+	written []byte
 }
 
 func newFileDisk(dir string, log *slog.Logger) *fileDisk {
@@ -71,7 +73,9 @@ func (d *fileDisk) Load() ([][]byte, error) {
 
 // Append adds records and syncs them.
 func (d *fileDisk) Append(records ...[]byte) error {
-	if _, err := d.file.Write(appendFrames(nil, records)); err != nil {
+	held := len(d.written)
+	d.written = appendFrames(d.written, records)
+	if _, err := d.file.Write(d.written[held:]); err != nil {
 		return err
 	}
 	if err := d.file.Sync(); err != nil {
@@ -90,7 +94,25 @@ func (d *fileDisk) checkPlace() error {
 
 // Replace swaps in a file that holds only these records.
 func (d *fileDisk) Replace(records ...[]byte) error {
-	err := atomicfile.Write(d.path, appendFrames(appendFrame(nil, []byte(diskHeader)), records), privateFileMode)
+	d.written = appendFrames(appendFrame(nil, []byte(diskHeader)), records)
+	return d.rewrite()
+}
+
+// mend writes the file again if the disk does not give it back. A running member never reads it otherwise.
+func (d *fileDisk) mend() error {
+	if d.file == nil {
+		return nil
+	}
+	fault := files.CheckContents(d.path, d.written)
+	if err := d.checkPlace(); err != nil || fault == nil {
+		return err
+	}
+	d.log.Error("the Raft log is damaged on the disk, and is being replaced", "error", fault)
+	return d.rewrite()
+}
+
+func (d *fileDisk) rewrite() error {
+	err := atomicfile.Write(d.path, d.written, privateFileMode)
 	err = errors.Join(err, d.Close())
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node"
@@ -119,6 +120,21 @@ func FuzzSplitFrames(f *testing.F) {
 		}
 		if !bytes.Equal(append(again, rest...), data) {
 			t.Error("the frames and the rest do not make up the input")
+		}
+	})
+}
+
+func TestARunningMemberMendsItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newFileDisk(t.TempDir(), slog.New(slog.DiscardHandler))
+		w, want := newLogWriter(d), [][]byte{[]byte("whole"), []byte("second"), []byte("third")}
+		err := errors.Join(w.Replace(want[0]), w.Append(want[1]))
+		synctest.Wait()
+		err = errors.Join(err, os.Truncate(d.path, 10))
+		time.Sleep(node.MendInterval + time.Second)
+		err = errors.Join(err, w.Append(want[2]), w.Close())
+		if got, errLoad := d.Load(); err != nil || errLoad != nil || !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("after %v, a start loads %q, %v", err, got, errLoad)
 		}
 	})
 }

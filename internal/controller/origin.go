@@ -16,7 +16,9 @@ import (
 // Only a restored cluster has one.
 type originFile string
 
-func originIn(dir string) originFile { return originFile(filepath.Join(dir, "origin")) }
+const originName = "origin"
+
+func originIn(dir string) originFile { return originFile(filepath.Join(dir, originName)) }
 
 // load takes a damaged file for none, as in an empty folder. The stores and the other members have theirs.
 func (f originFile) load(log *slog.Logger) (cell.Epoch, error) {

@@ -3,6 +3,8 @@ package controller
 import (
 	"sync"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/node"
 )
 
 // watchInterval is how soon an idle member finds its folder gone. It must not learn that at a failover.
@@ -78,18 +80,33 @@ func (w *logWriter) queue(record []byte, replaces bool) error {
 }
 
 func (w *logWriter) run() {
-	watch := time.NewTicker(watchInterval)
+	watch, mend := time.NewTicker(watchInterval), time.NewTicker(node.MendInterval)
 	defer watch.Stop()
+	defer mend.Stop()
 	for open := true; open; {
 		select {
 		case _, open = <-w.work:
 		case <-watch.C:
+		case <-mend.C:
+			w.mend()
 		}
 		w.fileMu.Lock()
 		_ = w.writeLocked() // Pending reports it.
 		w.fileMu.Unlock()
 		leaveToken(w.news)
 	}
+}
+
+func (w *logWriter) mend() {
+	w.fileMu.Lock()
+	defer w.fileMu.Unlock()
+	if _, failed := w.Pending(); failed != nil {
+		return
+	}
+	err := w.file.mend()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.failed = err
 }
 
 // writeLocked writes what is queued, or else checks that the file is still in its place. The caller holds fileMu.

@@ -45,8 +45,13 @@ func (n *Node) saveLocked() {
 	f.Sum = f.sum()
 	text, _ = json.Marshal(f) // It holds only text.
 	path := filepath.Join(n.Self.DataDir, FollowedFile)
-	if was, _ := os.ReadFile(path); err == nil && !bytes.Equal(was, text) { // What cannot be read is replaced.
-		err = atomicfile.Write(path, text, 0o600)
+	if err == nil {
+		err = n.UseFile(FollowedFile, func() error {
+			if was, _ := os.ReadFile(path); bytes.Equal(was, text) { // What cannot be read is replaced.
+				return nil
+			}
+			return atomicfile.Write(path, text, 0o600)
+		})
 	}
 	if err != nil {
 		n.Log.Error("cannot keep the configuration in the data folder", "error", err)

@@ -125,7 +125,8 @@ func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
 		return nil
 	}
 	if n.Self.Role.KeepsData() {
-		if err := writeStamp(n.Self.DataDir, ownerOf(n.Config().ID, n.Self), next); err != nil {
+		err := n.UseFile(StampFile, func() error { return writeStamp(n.Self.DataDir, ownerOf(n.Config().ID, n.Self), next) })
+		if err != nil {
 			return fmt.Errorf("stamp the data folder: %w", err)
 		}
 	}

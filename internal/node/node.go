@@ -22,6 +22,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -64,6 +65,8 @@ type Node struct {
 	reloadFailed   prometheus.GaugeFunc
 	ready, hasRoom atomic.Pointer[func() bool]
 	started        time.Time
+	mirror         files.Mirror
+	mended         atomic.Pointer[func(error)]
 	claim          io.Closer // Nil for a gateway.
 
 	stop context.CancelFunc
@@ -113,10 +116,14 @@ func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err e
 	var stamp incarnation.Stamp
 	if n.Self.Role.KeepsData() {
 		dir = n.Self.DataDir
-		n.claim, stamp, err = claim(dir, ownerOf(file.ID, n.Self))
+		err = n.UseFile(StampFile, func() (err error) {
+			n.claim, stamp, err = claim(dir, ownerOf(file.ID, n.Self))
+			return err
+		})
 		if err != nil {
 			return err
 		}
+		n.wg.Go(func() { n.keepMending(ctx) })
 	}
 	n.membership.set(stamp)
 	n.begin(file, dir)

@@ -30,7 +30,7 @@ func (s *store) keepReservations(ctx context.Context) {
 			if !news {
 				continue
 			}
-			if err := writeReservation(s.reservationPath(), r); err != nil {
+			if err := s.saveReservation(r); err != nil {
 				s.node.Log.Error("cannot save the controller's reservation of epochs", "error", err)
 				continue
 			}
@@ -46,7 +46,7 @@ func (s *store) becomeBlank() error {
 	if err == nil && !r.Vouched {
 		return nil
 	}
-	return writeReservation(s.reservationPath(), msg.SavedReservation{Reservation: r.Reservation})
+	return s.saveReservation(msg.SavedReservation{Reservation: r.Reservation})
 }
 
 // loadReservation takes a damaged or unreadable file for that of an empty disk.
@@ -67,6 +67,10 @@ func (s *store) loadReservation() error {
 		s.controlPlane.reserved(r)
 	}
 	return err
+}
+
+func (s *store) saveReservation(r msg.SavedReservation) error {
+	return s.node.UseFile(reservationFile, func() error { return writeReservation(s.reservationPath(), r) })
 }
 
 func (s *store) reservationPath() string { return filepath.Join(s.node.Self.DataDir, reservationFile) }

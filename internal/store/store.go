@@ -166,7 +166,8 @@ func (s *store) serve(ctx context.Context) error {
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
-	if err := s.loadReservation(); err != nil {
+	n.ReportMended(s.onMended)
+	if err := n.UseFile(reservationFile, s.loadReservation); err != nil {
 		return fmt.Errorf("open the data folder: %w", err)
 	}
 	if err := n.Recall(s.savedRecords); err != nil {
