@@ -58,3 +58,17 @@ We let a lane of shed writes keep its turn even when it is empty.
 | Twice their weight | 63, 92 | 974; 1,339 | 7.0, 5.0 |
 
 Each refused read came back twice, which filled the gateways, so no more writes reached their callers. The rule may still gain where gateways have room. It would also need a floor for a worker that has no writes.
+
+## Quicker steps do not end them
+
+A starved store deals its cells to few workers. The others stop taking turns, and the shedder waits for them, so it sets the band each 400 ms and not each 100. We guessed that this prolonged the storms, and had it wait only for workers in use.
+Each build ran four times in turn, with each case on eight cores of its own. Every answer was right.
+
+| Case | Served, % of capacity: 400 ms | 100 ms | Failures lasted, s: 400 ms | 100 ms |
+|---|---|---|---|---|
+| `surge` | 70, 71, 82, 78 | 38, 139, 79, 64 | 1.1, 1.1, 7.2, 1.1 | 8.0, 0.6, 0.7, 1.5 |
+| `hurried-surge` | 41, 65, 69, 53 | 43, 46, 74, 40 | 7.9, 6.5, 3.8, 7.5 | 7.7, 7.9, 6.5, 7.4 |
+| `reference-mix` | 81, 136, 133, 115 | 162, 120, 172, 105 | 4.0, 1.6, 1.3, 1.8 | 1.4, 3.9, 0.9, 2.0 |
+| `TestAStormOfHurriedCallersEndsOnStarvedStores` | 8, 2, 14, 11 | 22, 9, 4, 7 | to the end | to the end |
+
+Nothing was gained, and the hurried surge may be worse, so the change was not kept.

@@ -13,3 +13,5 @@
 **Left.** `init` cannot see a new machine behind an unchanged host, so `--revoke` of two members counts as no move. The manual says to replace one in each run.
 
 **Cost.** A flag. **Test.** `TestInitRefusesAStepThatNoMemberVouchesFor`.
+
+**The first fix missed `--remove-store`,** whose guard was added beside it. An independent tester of the fixes removed two running stores after a rotation of the token, and 128 cells closed at the next restart. A removal that is no revocation now needs a status too (`TestInitRemovesNoStoreThatNoMemberVouchesFor`).

@@ -52,16 +52,16 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 
 // checkWithoutStatus refuses a step that only the members could have shown to be safe.
 func checkWithoutStatus(plan *config.Plan, changes config.Changes, failure error) error {
-	const cannot = "the members must say whether sites or members may change now, and "
+	const cannot = "the members must say whether sites, members or stores may change now, and "
 	switch added, removed := plan.SiteChanges(); {
-	case len(added)+len(removed) == 0 && !plan.MovesMember():
+	case len(added)+len(removed) == 0 && !plan.MovesMember() && len(leavingUnrevoked(changes)) == 0:
 		return nil
 	case HasCode(failure, CodeUnauthorized):
 		return errors.New(cannot + "they do not take this folder's admin token: copy its " + config.FileName + " to them first")
 	case changes.Unchecked:
 		return nil
 	}
-	return fmt.Errorf(cannot+"they cannot be asked: %w\nIf none runs, every machine has had the last change, and a site that leaves holds no copy, pass --unchecked", failure)
+	return fmt.Errorf(cannot+"they cannot be asked: %w\nIf none runs, every machine has had the last change, and no store that leaves holds a copy, pass --unchecked", failure)
 }
 
 func retiredAmong(stores []config.Node, status *Status) (names []string) {

@@ -56,3 +56,24 @@ func TestInitRefusesAStepThatNoMemberVouchesFor(t *testing.T) {
 		})
 	}
 }
+
+func TestInitRemovesNoStoreThatNoMemberVouchesFor(t *testing.T) {
+	t.Parallel()
+	spec := configtest.Spec(2, 1)
+	spec.PlainHTTP = true
+	cfg, _ := configtest.From(t, spec)
+	spec.Sites[0].Stores[0].Count = new(1)
+	leaver := []string{cfg.Stores()[1].Name}
+	expect := func(when string, changes config.Changes, want error) {
+		t.Helper()
+		changes.RemoveStores = leaver
+		if _, err := PlanInit(t.Context(), spec, cfg.KeyDir, changes); !errors.Is(err, want) {
+			t.Errorf("%s: %v", when, err)
+		}
+	}
+	expect("with no member up", config.Changes{}, ErrTooSoon)
+	expect("on the operator's word", config.Changes{Unchecked: true}, nil)
+	refuseTokensAt(t, cfg.Members()[2].HTTP)
+	expect("beside a member that lacks the token", config.Changes{Unchecked: true}, ErrTooSoon)
+	expect("after a break-in", config.Changes{Revoke: leaver}, nil)
+}

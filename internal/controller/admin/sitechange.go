@@ -75,12 +75,16 @@ func checkLastMoveEnded(folder *config.Cluster, s *Status) error {
 // could not reach it. One that is revoked is shut out everywhere at once, and its cells fail over.
 func checkStoresMayLeave(changes config.Changes, s *Status) error {
 	for _, store := range s.Stores {
-		leaves := slices.Contains(changes.RemoveStores, store.Name) && !slices.Contains(changes.Revoke, store.Name)
+		leaves := slices.Contains(leavingUnrevoked(changes), store.Name)
 		if copies := store.Homes + store.Standbys + store.Spares; leaves && store.Alive && copies > 0 {
 			return fmt.Errorf("%s is up, and holds %d copies: run `cellgate store drain %[1]s` first, or pass --revoke %[1]s if you distrust its machine", store.Name, copies)
 		}
 	}
 	return nil
+}
+
+func leavingUnrevoked(changes config.Changes) []string {
+	return slices.DeleteFunc(slices.Clone(changes.RemoveStores), func(name string) bool { return slices.Contains(changes.Revoke, name) })
 }
 
 func checkSiteMayLeave(site string, s *Status) error {

@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // emptyAll restarts every member and store on an empty folder.
@@ -54,6 +56,24 @@ func TestEmptyFoldersServeNothingWithoutAnOperatorsWord(t *testing.T) {
 	}
 	c.found()
 	c.await("every cell serves", c.serving)
+}
+
+func TestTrueFoldersThatReturnOneByOneKeepTheirRecords(t *testing.T) {
+	if knownbug.Shows(t, `no member has the records`) {
+		return
+	}
+	c := newCluster(t)
+	disks, folders, stores, reserved := c.disks, c.folders, c.stores, c.reserved
+	c.emptyAll()
+	for site := range cell.Site(celltest.Sites) {
+		c.run(6 * time.Second)
+		c.disks[site], c.folders[site], c.stores[site], c.reserved[site] = disks[site], folders[site], stores[site], reserved[site]
+		c.restart(site)
+	}
+	c.run(10 * time.Second)
+	if !slices.ContainsFunc(c.members[:], func(m *Member) bool { return m.state.Started() }) {
+		t.Error("no member has the records, though each is on its whole folder")
+	}
 }
 
 func (c *cluster) stampAll(id incarnation.ID) {

@@ -28,7 +28,7 @@ func (d *draft) recoverRecords() error {
 	}
 	d.next.Respread(d.Topology)
 	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.leap.Reservation().Epoch)
-	d.warn("every cell pauses while it pairs again; holds, drains and evacuations were lost with the records")
+	d.warn("every cell pauses while it pairs again; holds, drains, evacuations and the backup's setting were lost with the records")
 	return nil
 }
 

@@ -43,5 +43,5 @@ const (
 const CopyConfiguration = "copy the newest cluster.yaml to every member"
 
 // FoundIfNew is the remedy for nodes that all have empty folders.
-const FoundIfNew = "if the cluster has run before, start its nodes on their data folders, checking the mounts and data_dir; " +
+const FoundIfNew = "if the cluster has run before, stop every member, and only then start its nodes on their data folders, checking the mounts and data_dir; " +
 	"only if it is to begin empty, run `cellgate found`"
