@@ -102,8 +102,8 @@ type Lasting struct {
 	Victim string
 	// Routers puts routers between the gateways and the stores.
 	Routers bool
-	// Wait, unless zero, is how long callers wait for an answer.
-	Wait time.Duration
+	// Wait, unless zero, is how long callers wait for an answer, and Limit how long a cell may take no write.
+	Wait, Limit time.Duration
 }
 
 // RunLasting runs a cluster under a fault that never ends. The result's Reopen is
@@ -295,13 +295,13 @@ func (w *world) burst(h *history, cuts Cuts) {
 func (w *world) writeRound(l Lasting, cells []*history, cuts Cuts) {
 	start, waiting := w.now, slices.Clone(cells)
 	var writes [cell.Count][cell.MaxSites]*order
-	wait := cmp.Or(l.Wait, patientWait)
+	wait, limit := cmp.Or(l.Wait, patientWait), cmp.Or(l.Limit, reopenLimit)
 	if l.Kbit > 0 {
 		wait = impatientWait
 	}
 	for len(waiting) > 0 {
-		if w.now-start >= reopenLimit-probeGap {
-			w.fail("stuck", "cell %d and %d more take no write for %v while the fault lasts:%s", waiting[0].id, len(waiting)-1, reopenLimit, w.describeCells())
+		if w.now-start >= limit-probeGap {
+			w.fail("stuck", "cell %d and %d more take no write for %v while the fault lasts:%s", waiting[0].id, len(waiting)-1, limit, w.describeCells())
 		}
 		for _, h := range waiting {
 			for _, g := range w.gateways {

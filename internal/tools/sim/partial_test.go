@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // These tests hold the fourth promise against nodes that are only slow, or only partly cut off.
@@ -122,5 +123,18 @@ func TestARouterGoesRoundACutToOneStoreWithoutAThirdSite(t *testing.T) {
 		home := w.node(w.histories[0].latest.Home.Store)
 		w.cut(except(w.inRole(cell.RoleRouter), w.atSite(home.Site)...), []*node{home}, bothWays)
 		w.reopen(left)
+	})
+}
+
+func TestACellReopensInTimeThoughEverySyncTakesThreeSeconds(t *testing.T) {
+	if knownbug.Shows(t, `take no write for 30s`) {
+		return
+	}
+	mustKeepPromises(t, func(w *world) {
+		w.settleCalm(20)
+		for i := range w.members {
+			w.members[i].writer.SyncTime, w.stores[i].slowBy = slowestSync, slowestSync
+		}
+		w.keepWritingTo(w.histories, Lasting{Wait: slowWait}, w.loseSite(w.leader().Site))
 	})
 }

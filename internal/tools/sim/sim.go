@@ -26,6 +26,7 @@
 //   - TestWrongRows spoils rows in memory and on disk.
 //   - TestMarkets adds the commerce workload.
 //   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
+//   - TestFaultsOfSingleMachines slows syncs, starves and stops loops, and cuts single links, all for good.
 //   - TestRealEngine adds power loss inside writes, failed calls and damaged files. It takes -engine-seeds.
 //
 // # Checks
