@@ -144,9 +144,6 @@ func (w *world) pairSites() (pairs []string) {
 
 func TestANewPairLeavesOutASiteWithTwoLinksCut(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `went from \w+ to \w+`) {
-		return
-	}
 	result := run(0, Trace{}, func(w *world) {
 		w.startBusy(0)
 		before := w.pairSites()

@@ -113,3 +113,13 @@ func (m *Monitor) Gone(t *cell.Topology, id cell.NodeID) bool {
 	}
 	return m.detector.StoreDead(id) && slices.ContainsFunc(m.stores, func(o *store) bool { return o.Up() && slices.Contains(o.unlinked, id) })
 }
+
+// Cuts counts the live sites from which a store's site is cut off, either way.
+func (j *Judge) Cuts(s *facts.Store) (n int) {
+	for other := range j.Topology.Sites().All {
+		if s != facts.Nobody && other != s.Site && j.cut(s.Site, other) && !j.detector.SiteDead(other) {
+			n++
+		}
+	}
+	return n
+}

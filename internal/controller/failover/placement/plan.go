@@ -22,6 +22,7 @@ const (
 	costStranger  cost = 3
 	costUnnamed   cost = 4
 	costSaturated cost = 6
+	costFraying   cost = 10
 	costUnwelcome cost = 20
 	costSlow      cost = 25
 	costNoCopy    cost = 50
@@ -298,6 +299,7 @@ func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
 	return when(!inPair, costNotInPair) +
 		when(!inPair && s.ID != r.Spare, costUnnamed) +
 		when(verdict.Repeats(health.Probation), costFlapping) +
+		when(d.health.Cuts(s) > 1, costFraying) + // One cut blames neither end. With two, the site may be about to go.
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
 		when(!d.fits(r, s), costUnsound) +
