@@ -16,9 +16,9 @@ const quickestSlowSync, slowestSync = 100 * time.Millisecond, 3 * time.Second
 const (
 	// slowWait is a caller's patience with such disks. A write can wait for two syncs at each of its stores.
 	slowWait = 5 * slowestSync
-	// syncsToReopen is how many syncs in a row a cell may need for two moves and a write. With the slowest
-	// disks that is over the promised time, which is a known issue. They must still reopen within so many.
-	syncsToReopen = 20
+	// With syncs of over timelySync a cell can miss the promised time, which is a known issue.
+	// It must still reopen, within lateLimit.
+	timelySync, lateLimit = 1500 * time.Millisecond, 3 * reopenLimit
 )
 
 // ailments is what has been done to the machines.
@@ -46,7 +46,7 @@ func RunMachines(seed uint64, trace Trace) Result {
 			lost = w.loseSite(pick(w, w.leader().Site, cell.Site(w.rand.IntN(w.sites))))
 		}
 		if w.chance(0.6) {
-			callers = Lasting{Wait: slowWait, Limit: max(reopenLimit, syncsToReopen*a.slowDisks())}
+			callers = a.slowDisks()
 		}
 		if w.chance(0.3) {
 			a.hinderLoop()
@@ -66,7 +66,9 @@ func (w *world) loseSite(site cell.Site) (cuts Cuts) {
 	return cuts
 }
 
-func (a ailments) slowDisks() (slowest time.Duration) {
+// slowDisks returns what callers may expect of them.
+func (a ailments) slowDisks() Lasting {
+	callers := Lasting{Wait: slowWait}
 	share := pick(a.world, 0.15, 0.4, 1)
 	draw := func(n *node) time.Duration {
 		if !a.chance(share) {
@@ -74,7 +76,9 @@ func (a ailments) slowDisks() (slowest time.Duration) {
 		}
 		each := quickestSlowSync + a.upTo(slowestSync-quickestSlowSync)
 		a.logf("FAULT slow disk: each sync of %s takes %v", n.Name, each)
-		slowest = max(slowest, each)
+		if each > timelySync {
+			callers.Limit = lateLimit
+		}
 		return each
 	}
 	for _, m := range a.members {
@@ -83,7 +87,7 @@ func (a ailments) slowDisks() (slowest time.Duration) {
 	for _, s := range a.stores {
 		s.slowBy = draw(s.node)
 	}
-	return slowest
+	return callers
 }
 
 func (a ailments) hinderLoop() {
