@@ -28,3 +28,12 @@ A cure needs fewer syncs in a row. A store could go on serving while it saves a 
 
 Whether the unexplained gaps of 34 to 139 s were of these kinds is not known: their runs were not repeated.
 The lab cannot cut single machines off, so only the slow disks have drills.
+
+## A plain loss
+
+`BenchmarkOutage` with 20 cuts gave these outages in simulated time, before and after the fixes. Other commits came between the two runs.
+
+| Site lost | Median | Longest |
+|---|---|---|
+| A follower's | 468 ms, then 481 | 518 ms, then 516 |
+| The leader's | 505 ms, then 501 | 576 ms, then 501 |
