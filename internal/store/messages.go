@@ -54,7 +54,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, s.shedder.answer(now, m))
 		case *msg.RouteQuery:
 			s.net.Send(from, replica.AnswerQuery(m, s.controlPlane.route))
-		case *msg.SnapshotQuery, *msg.SnapshotPart, *msg.SnapshotAck:
+		case *msg.SnapshotQuery, *msg.SnapshotPart, *msg.SnapshotAck, *msg.SegmentQuery, *msg.SegmentPart:
 			if old := s.backfill.Handle(from, m); old != nil {
 				s.receive(from, []msg.Message{old})
 			}

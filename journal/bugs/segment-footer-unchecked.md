@@ -6,6 +6,6 @@
 
 **Fix.** A check opens the file afresh, with the code of a start. A state that a start cannot open stays, unsound, so that a refill reuses its other segments. It is set aside only if the log can make it again. A stand-in for the bad segment was rejected, by argument: its tables would be unknown, and a read could miss a row.
 
-**Left open.** An unsound copy supplies nothing, so three that each lost a different segment do not mend each other. The plan is to fetch the segments that `segment.Match` finds equivalent, and merge them into one under the lost range. Only a start reads `node.json` and a member's files.
+**Fixed later:** [copies that each lost a different segment](copies-each-lost-a-segment.md), and [the files that only a start read](small-files-unchecked.md).
 
 **Tests.** `TestAStoreThatVerifiesStartsWithAllThatItHad`, `TestAStartGivesUpOnlyTheDamagedSegment`. The script passes.

@@ -96,6 +96,8 @@ const (
 	kindSnapshotAck
 	kindPong
 	kindEpochQuery
+	kindSegmentQuery
+	kindSegmentPart
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -145,6 +147,8 @@ var kinds = [...]struct {
 	kindSnapshotQuery: {func() Message { return new(SnapshotQuery) }, byStore, LaneBulk},
 	kindSnapshotPart:  {func() Message { return new(SnapshotPart) }, byStore, LaneBulk},
 	kindSnapshotAck:   {func() Message { return new(SnapshotAck) }, byStore, LaneBulk},
+	kindSegmentQuery:  {func() Message { return new(SegmentQuery) }, byStore, LaneBulk},
+	kindSegmentPart:   {func() Message { return new(SegmentPart) }, byStore, LaneBulk},
 	kindVerify:        {func() Message { return new(Verify) }, byController, LaneBulk},
 	kindVerified:      {func() Message { return new(Verified) }, byStore, LaneBulk},
 	kindTraffic:       {func() Message { return new(Traffic) }, byGateway | byController, LaneMain},

@@ -10,7 +10,7 @@
 //
 // A store that holds an older state of the cell says so, and is sent only the
 // difference if the source can prove that state to be in its own history. It skips the
-// segments that it has, and takes large ones from two copies at once: see helper.go.
+// segments that it has, and takes large ones from two copies at once: see helper.go. Copies that are all damaged mend each other: see repair.go.
 package backfill
 
 import (
@@ -67,6 +67,9 @@ type Service struct {
 	exporting *semaphore.Weighted
 	// unpacking holds a token for each small snapshot that is being put on disk.
 	unpacking chan struct{}
+	// lending holds a token for each SegmentQuery that is being answered, and lent has the answers to this store's own.
+	lending chan struct{}
+	lent    chan *msg.SegmentPart
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -92,11 +95,14 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 		engine: engine, send: send, done: done, log: log, pace: newPace(engine.Stall),
 		exporting: semaphore.NewWeighted(smallBytes),
 		unpacking: make(chan struct{}, maxUnpacking),
+		lending:   make(chan struct{}, maxLending),
+		lent:      make(chan *msg.SegmentPart, borrowTries),
 	}
 	s.mu.fetches = make(map[cell.ID]*fetch)
 	s.mu.offers = make(map[offerKey]*offer)
 	s.mu.paths = make(map[cell.NodeID]*path)
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	s.workers.Go(s.runRepairs)
 	return s
 }
 
@@ -119,7 +125,7 @@ func (s *Service) Want(id cell.ID, from cell.NodeID, least cell.Position, urgent
 	f.least, f.urgent, f.unwanted = least, urgent, 0
 }
 
-// Handle takes a SnapshotQuery, SnapshotPart or SnapshotAck. It does not wait. It returns the Append
+// Handle takes a message about a snapshot or a segment. It does not wait. It returns the Append
 // that the message completes, or nil.
 func (s *Service) Handle(from msg.Addr, m msg.Message) *msg.Append {
 	s.mu.Lock()
@@ -127,6 +133,10 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) *msg.Append {
 	switch m := m.(type) {
 	case *msg.SnapshotQuery:
 		s.queryLocked(from, m)
+	case *msg.SegmentQuery:
+		s.lendLocked(from, m)
+	case *msg.SegmentPart:
+		sendOrDrop(s.lent, m)
 	case *msg.SnapshotAck:
 		if p := s.mu.paths[from.Node]; p != nil {
 			p.peerBusy.Store(m.Busy)

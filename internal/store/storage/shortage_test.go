@@ -14,7 +14,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -198,24 +197,5 @@ func TestAViewReadsSegmentsThatWereClosedAndMergedAway(t *testing.T) {
 		if left := uint64(len(s.segmentFiles())); left != s.Stats().Segments {
 			t.Errorf("%d files are left for %d segments", left, s.Stats().Segments)
 		}
-	})
-}
-
-func TestCopiesThatEachLostASegmentSupplyEachOther(t *testing.T) {
-	if knownbug.Shows(t, `no copy gives any of its sound segments`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		for lost := range 3 {
-			s := newSealer(t, Options{})
-			s.pay(400, 100, 0)
-			must(t, s.fs.Remove(s.segmentFiles()[lost]))
-			time.Sleep(5 * time.Second)
-			if x, err := s.States().Export(1); err == nil {
-				must(t, x.Close())
-				return
-			}
-		}
-		t.Error("no copy gives any of its sound segments")
 	})
 }

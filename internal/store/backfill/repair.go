@@ -1,0 +1,166 @@
+package backfill
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// A damaged copy that gets no snapshot borrows the segments that it lacks, since the others may be damaged too.
+// That is rare, so it takes one cell at a time, and one chunk in each round trip.
+
+const (
+	// repairAfter is how long a copy has been unsound, with no snapshot on its way, before the first attempt.
+	// The wait doubles with each, up to maxRepairWait.
+	repairAfter, maxRepairWait = 5 * time.Second, 5 * time.Minute
+	repairPoll                 = time.Second
+	// A query is sent borrowTries times, and each waits twice as long as the last.
+	borrowWait, borrowTries = time.Second, 3
+	// maxLending bounds the queries that are being answered.
+	maxLending = 16
+)
+
+// repairClock is one cell's wait for its next attempt.
+type repairClock struct {
+	fetched      uint64
+	waited, wait time.Duration
+}
+
+func (s *Service) runRepairs() {
+	var clocks [cell.Count]repairClock
+	for range clock.Every(s.ctx, repairPoll) {
+		for i := range clocks {
+			id, c := cell.ID(i), &clocks[i]
+			if s.engine.States().Current(id).Sound() || s.Fetched(id) != c.fetched {
+				*c = repairClock{fetched: s.Fetched(id)}
+				continue
+			}
+			c.waited += repairPoll
+			if c.waited >= max(c.wait, repairAfter) {
+				c.waited, c.wait = 0, min(2*c.waited, maxRepairWait)
+				s.repair(id)
+			}
+		}
+	}
+}
+
+func (s *Service) repair(id cell.ID) {
+	r := s.engine.States().Repair(id)
+	if r == nil {
+		return
+	}
+	defer r.Close()
+	s.mu.Lock()
+	others := s.mu.others[id]
+	s.mu.Unlock()
+	var failures error
+	for _, from := range others {
+		if from == 0 {
+			continue
+		}
+		errBorrow, err := s.borrowAll(r, id, from), r.Finish()
+		if err == nil {
+			s.log.Info("rebuilt a lost segment from other copies", "cell", id, "segment", r.Want.String())
+			return
+		}
+		failures = errors.Join(failures, errBorrow, err)
+	}
+	if failures != nil && s.ctx.Err() == nil {
+		s.log.Warn("could not rebuild a lost segment from other copies", "cell", id, "segment", r.Want.String(), "error", failures)
+	}
+}
+
+// borrowAll adds what it can of the segments that a store lends.
+func (s *Service) borrowAll(r *state.Repair, id cell.ID, from cell.NodeID) error {
+	list, err := io.ReadAll(&loan{service: s, from: from, query: msg.SegmentQuery{Cell: id, File: r.Want.String(), List: true}})
+	for file := range strings.FieldsSeq(string(list)) {
+		if n, ok := segment.ParseName(file); ok && !errors.Is(err, errSilent) {
+			err = errors.Join(err, r.Add(n, &loan{service: s, from: from, query: msg.SegmentQuery{Cell: id, File: file}}))
+		}
+	}
+	return err
+}
+
+var errSilent = errors.New("it does not answer")
+
+// loan reads all that a query asks for.
+type loan struct {
+	service *Service
+	from    cell.NodeID
+	query   msg.SegmentQuery
+	unread  []byte
+}
+
+func (l *loan) Read(p []byte) (n int, err error) {
+	if len(l.unread) == 0 {
+		l.unread, err = l.ask()
+		l.query.Offset += uint64(len(l.unread))
+	}
+	if err == nil && len(l.unread) == 0 {
+		return 0, io.EOF
+	}
+	n = copy(p, l.unread)
+	l.unread = l.unread[n:]
+	return n, err
+}
+
+func (l *loan) ask() ([]byte, error) {
+	s := l.service
+	l.query.ID = rand.Uint64()
+	again := time.After(0)
+	for tries := 0; ; {
+		select {
+		case part := <-s.lent:
+			if part.ID == l.query.ID {
+				return part.Data, nil
+			}
+		case <-again:
+			if tries == borrowTries {
+				return nil, fmt.Errorf("store %d: %w", l.from, errSilent)
+			}
+			s.send(msg.To(l.from), new(l.query))
+			again, tries = time.After(borrowWait<<tries), tries+1
+		case <-s.ctx.Done():
+			return nil, s.ctx.Err()
+		}
+	}
+}
+
+// lendLocked answers a query in the background, or drops it.
+func (s *Service) lendLocked(to msg.Addr, q *msg.SegmentQuery) {
+	n, ok := segment.ParseName(q.File)
+	if !ok || q.Offset > math.MaxInt64 || s.ctx.Err() != nil {
+		return
+	}
+	select {
+	case s.lending <- struct{}{}:
+	default:
+		return
+	}
+	s.workers.Go(func() {
+		defer func() { <-s.lending }()
+		s.send(to, &msg.SegmentPart{ID: q.ID, Data: s.readLent(n, q)})
+	})
+}
+
+func (s *Service) readLent(n segment.Name, q *msg.SegmentQuery) (data []byte) {
+	if !q.List {
+		data, _ = s.engine.States().ReadLent(q.Cell, n, make([]byte, chunkBytes), int64(q.Offset)) // The borrower finds it cut short.
+		return data
+	}
+	for _, lent := range s.engine.States().Lend(q.Cell, n) {
+		data = fmt.Appendln(data, lent)
+	}
+	data = data[min(q.Offset, uint64(len(data))):]
+	return data[:min(len(data), chunkBytes)]
+}

@@ -1,0 +1,172 @@
+package state
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+)
+
+// A state with a fault gives no snapshot, so a cell whose copies all have one could refill none. Each still lends the others its
+// segments. A name's digest vouches for the rows, whatever the copy that they come from.
+
+// Lend lists the segments of a cell's state that may have rows of another copy's.
+func (f *Folder) Lend(id cell.ID, want segment.Name) []segment.Name {
+	return slices.DeleteFunc(f.Current(id).segmentNames(), func(n segment.Name) bool { return !n.Overlaps(want) })
+}
+
+// ReadLent reads a part of such a segment, or what there is before its end. The borrower checks it.
+func (f *Folder) ReadLent(id cell.ID, n segment.Name, buf []byte, offset int64) ([]byte, error) {
+	file, err := f.FS.Open(f.Current(id).segmentDir().PathOf(n))
+	if err != nil {
+		return nil, err
+	}
+	read, err := file.ReadAt(buf, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return buf[:read], errors.Join(err, file.Close())
+}
+
+// Repair makes a state's damaged and missing segments again. It is for one goroutine, which closes it.
+type Repair struct {
+	// Want is the segment that will take their place.
+	Want  segment.Name
+	state *State
+	// listed has the state's segments at the start, and sound those that were not found damaged.
+	listed, sound []segment.Name
+	// scratch has the fetched ones. It has no marker, so a start removes it.
+	scratch segment.Dir
+	fetched []segment.Name
+}
+
+// Repair returns nil unless a cell's state has a fault that other copies' segments could end.
+func (f *Folder) Repair(id cell.ID) *Repair {
+	s := f.Current(id)
+	if fault := s.fault.Load(); fault == nil || isSpoilt(*fault) || !s.use() {
+		return nil
+	}
+	r := &Repair{state: s, scratch: segment.Dir{FS: f.FS, Path: f.path(f.newName(id), "")}}
+	if !r.survey() {
+		r.Close()
+		return nil
+	}
+	return r
+}
+
+// survey reports whether any segment is lacking.
+func (r *Repair) survey() (lacking bool) {
+	s := r.state
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	if s.database() == nil {
+		return false
+	}
+	h, err := readHeader(s.database())
+	if err != nil {
+		return false
+	}
+	// A flush that failed may have added some beyond the header.
+	r.listed = slices.DeleteFunc(s.segmentNames(), func(n segment.Name) bool { return n.To > h.applied.Position })
+	var bad []segment.Name
+	disk := segment.Dir{FS: files.FromDisk(s.fs), Path: s.path()}
+	for _, n := range r.listed {
+		if _, err := s.fs.Stat(disk.PathOf(n)); err != nil || s.isSuspect(n.String()) && disk.CheckBlocks(n) != nil {
+			bad = append(bad, n)
+		} else {
+			r.sound = append(r.sound, n)
+		}
+	}
+	r.Want, lacking = segment.Lacking(r.listed, bad, h.applied.Position, h.sealed)
+	return lacking
+}
+
+// Add takes one of the segments that another copy lends, unless it has that one.
+func (r *Repair) Add(n segment.Name, contents io.Reader) error {
+	if slices.Contains(r.fetched, n) {
+		return nil
+	}
+	f := r.state.folder
+	if err := f.FS.MkdirAll(r.scratch.Path, 0o700); err != nil {
+		return err
+	}
+	file, err := f.FS.Create(r.scratch.PathOf(n), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = files.WriteBack(file)
+	const stepBytes = 1 << 20
+	for err == nil {
+		err = f.withRoom(stepBytes, Room.Reserve, func() error {
+			_, err := io.CopyN(file, contents, stepBytes)
+			return err
+		})
+	}
+	if errors.Is(err, io.EOF) {
+		err = r.scratch.CheckBlocks(n)
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	r.fetched = append(r.fetched, n)
+	return nil
+}
+
+// Finish gives the state its segment, and the folder then finds by itself that the fault has ended. After
+// segment.ErrIncomplete, more may be added.
+func (r *Repair) Finish() error {
+	s, f := r.state, r.state.folder
+	s.merging.Lock()
+	defer s.merging.Unlock()
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	// It may have been sound meanwhile, and have merged some.
+	if now := s.segmentNames(); s.Sound() || s.checkCurrent() != nil || !slices.Equal(now[:min(len(now), len(r.listed))], r.listed) {
+		return ErrReplaced
+	}
+	var g *segment.Segment
+	err := f.withRoom(r.sizeOf(r.scratch, r.fetched)+r.sizeOf(s.segmentDir(), r.sound), Room.Reserve, func() (err error) {
+		g, err = s.segmentDir().Rebuild(r.Want, r.sound, r.scratch, r.fetched, s.pause)
+		return err
+	})
+	switch {
+	case errors.Is(err, files.ErrUncertain) && !isFault(err):
+		f.fail(fmt.Errorf("repair the state of cell %d: %w", s.name.cell, err))
+	case err != nil:
+		s.noteSuspect(err)
+	default:
+		r.replace(g)
+	}
+	return err
+}
+
+// sizeOf adds up those of some segments that may have rows which are wanted.
+func (r *Repair) sizeOf(dir segment.Dir, names []segment.Name) (bytes int64) {
+	for _, n := range names {
+		if info, err := dir.FS.Stat(dir.PathOf(n)); err == nil && n.Overlaps(r.Want) {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+func (r *Repair) replace(rebuilt *segment.Segment) {
+	for _, g := range r.state.segments().Segments() {
+		if g.Name != r.Want && g.Overlaps(r.Want) {
+			g.Remove()
+		}
+	}
+	r.state.addSegment(rebuilt) // An unopened state loads them all afresh.
+}
+
+// Close removes what has been fetched.
+func (r *Repair) Close() {
+	_ = r.scratch.FS.RemoveAll(r.scratch.Path) // The next start tries again.
+	r.state.users.Done()
+}
