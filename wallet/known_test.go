@@ -31,20 +31,3 @@ func TestAQueryInTheLogShowsOthersNoUncommittedCurrency(t *testing.T) {
 		t.Errorf("a read shows %s, which is not committed", got)
 	}
 }
-
-// The payer's cell is as a restore leaves it, with a transfer in flight whose payee was opened after the cut.
-func TestATransferThatHadCompletedIsPaidAfterARestore(t *testing.T) {
-	if knownbug.Shows(t, `the payee has 0`) {
-		return
-	}
-	a, b := newHome(t, 1), newHome(t, 2)
-	pay := transfer(a.fund(0, 100), "pay", b.name(0), 100)
-	a.do(pay, OK)
-	drain(a, b)
-	bob := b.fund(0, 0)
-	a.do(pay, OK)
-	drain(a, b)
-	if got := b.balance(bob); got != 100 {
-		t.Errorf("after the opening and the transfer were sent again, the payee has %d", got)
-	}
-}

@@ -15,7 +15,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// This file follows "Sending lost writes again" in docs/backup.md.
+// This file follows "Sending lost writes again" in docs/backup.md, for trades that need no correction
+// and no advance. Package wallet tests those, since it can hold a message in flight.
 
 // callersRecords is what callers know of their requests. statuses is in the order in which they were made.
 type callersRecords struct {
@@ -148,7 +149,7 @@ func (c *cluster) freeAccounts(ctx context.Context, r *callersRecords) (failed e
 	return failed
 }
 
-// restrictAccounts ends step 6.
+// restrictAccounts ends step 7.
 func (c *cluster) restrictAccounts(ctx context.Context, r *callersRecords) (failed error) {
 	for _, h := range r.placed {
 		if h.status == client.HoldOpen {
@@ -165,7 +166,7 @@ func (c *cluster) restrictAccounts(ctx context.Context, r *callersRecords) (fail
 	return failed
 }
 
-// sendPayments is steps 4 and 5.
+// sendPayments is steps 5 and 6.
 func (c *cluster) sendPayments(ctx context.Context, queues map[string]*[]*payment, unanswered []*payment) error {
 	for _, q := range queues {
 		slices.SortFunc(*q, func(a, b *payment) int { return cmp.Compare(a.entry.Version, b.entry.Version) })

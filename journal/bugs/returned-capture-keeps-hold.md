@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** Only the tester's script so far. No test in the repository runs the steps.
+**Tests.** `TestTheHoldOfAReturnedCaptureIsReleasedAfterARestore`, and the [random trades](paid-transfer-now-returned.md).

@@ -1,0 +1,102 @@
+package wallet
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// expectAsBefore checks that the manual's steps leave each account of a restored market as the trade left it.
+func (tr *trade) expectAsBefore(t *testing.T, restored market, used map[string]int) {
+	t.Helper()
+	tr.end()
+	follow(restored, tr.sales, used)
+	for _, id := range tr.ids {
+		got, want := restored.account(id), tr.account(id)
+		got.Version = want.Version
+		equal(t, got, want)
+	}
+	balanced(restored.homes...)
+}
+
+func TestATransferThatHadCompletedIsPaidAfterARestore(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob := tr.homes[0].fund(0, 100), tr.ids[1]
+	tr.request(transfer(ann, "pay", bob, 100))
+	restored := tr.restored()
+	tr.request(Command{Op: OpOpen, Account: bob})
+	tr.settle()
+	equal(t, tr.request(withdraw(bob, "cash", 60)).answer.Code, OK)
+	tr.expectAsBefore(t, restored, map[string]int{})
+}
+
+func TestTheHoldOfAReturnedCaptureIsReleasedAfterARestore(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, nobody := tr.homes[0].fund(0, 100), tr.ids[1]
+	tr.request(hold(ann, "auth", 100, 3600))
+	restored := tr.restored()
+	tr.request(with(transfer(ann, "capture", nobody, 100), Terms{Hold: "auth"}))
+	tr.settle()
+	equal(t, tr.request(withdraw(ann, "cash", 100)).answer.Code, OK)
+	tr.expectAsBefore(t, restored, map[string]int{})
+}
+
+// inRandomTrades runs a test on many, each with a restore of a random moment. It must come to need the remedies.
+func inRandomTrades(t *testing.T, test func(*testing.T, *trade, market, map[string]int), remedies ...string) {
+	t.Parallel()
+	const steps = 150
+	used := map[string]int{}
+	for seed := range long.Pick[uint64](60, 300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			tr := newTrade(t, seed)
+			var restored market
+			for i, cut := 0, tr.IntN(steps); i < steps; i++ {
+				if i == cut {
+					restored = tr.restored()
+				}
+				tr.step()
+			}
+			test(t, tr, restored, used)
+		})
+	}
+	t.Log(used)
+	for _, remedy := range remedies {
+		if used[remedy] == 0 {
+			t.Errorf("no trade needed the remedy for %q", remedy)
+		}
+	}
+}
+
+func TestTheStepsAfterARestoreBringEveryAccountBack(t *testing.T) {
+	inRandomTrades(t, func(t *testing.T, tr *trade, restored market, used map[string]int) {
+		tr.expectAsBefore(t, restored, used)
+		equal(t, used["advance"], 0)
+	}, "returned capture", "transfer now returned", "transfer now paid", "fee now returned", "fee now paid")
+}
+
+func TestAfterARestoreBalancesDifferOnlyByWhatCallersDoNotKnow(t *testing.T) {
+	inRandomTrades(t, func(t *testing.T, tr *trade, restored market, used map[string]int) {
+		tr.end()
+		var doubtful []*sale
+		for _, s := range tr.sales {
+			if n := tr.IntN(12); n < 3 && s.isPayment() {
+				s.unanswered, s.unsettled, s.unrecorded = n == 0, n == 1, n == 2
+				doubtful = append(doubtful, s)
+			}
+		}
+		differences := follow(restored, tr.sales, used).advances
+		for _, s := range doubtful {
+			now := restored.endingOf(s.Command)
+			if s.unsettled {
+				equal(t, now.applied, s.ended.applied)
+			}
+			now.addEffect(differences, s.Command, 1)
+			s.ended.addEffect(differences, s.Command, -1)
+		}
+		for _, id := range tr.ids {
+			equal(t, restored.account(id).Balance-tr.account(id).Balance, differences[id])
+		}
+		balanced(restored.homes...)
+	}, "advance")
+}
