@@ -31,6 +31,8 @@ type Stamp struct {
 	// while the cell has no home. A move may take it back, but never past an entry that set, cancelled or fired
 	// a timer. It is zero unless the machine is a TimedMachine.
 	Age time.Duration
+	// Rewound says that the cell has been forced or restored at some time. It may then lack writes of which other cells have heard.
+	Rewound bool
 }
 
 // ErrMachine means that a Machine could make no sense of a state that the disk

@@ -49,7 +49,10 @@ func (a *auditor) readAll(state kv.Reader) (Totals, error) {
 func (a *auditor) readAccountsAndKeys() {
 	t := &a.tables
 	n := t.naming()
-	a.DefaultCurrency, a.Notices = n.currency, n.notices
+	a.DefaultCurrency = n.currency
+	if n.proposed == "" {
+		a.Notices = n.notices.Mark()
+	}
 	t.ScanTable(tableAccount, a.account)
 	outbox.Audit(outboxConfig(a.regions), &t.State, a)
 	t.ScanTable(tableKey, a.outcome)
@@ -142,6 +145,9 @@ func (a *auditor) Handled(from cellgate.Cell, last outbox.ID) { slot(a.Received,
 func (a *auditor) Rejected(from cellgate.Cell, reason []byte) {
 	var r rejection
 	a.tables.Decode([]byte{tableRejected, byte(from)}, reason, r.code)
+	if r.amount == 0 && from == namingCell {
+		return
+	}
 	slot(a.Received, from).Rejected.note(r.amount)
 	slot(a.Currencies, r.currency).Returning.note(r.amount)
 }

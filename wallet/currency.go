@@ -14,6 +14,10 @@ import (
 // Accounts and messages keep the empty name, and only a receiver compares currencies. So
 // default accounts can pay each other throughout, whichever cells have heard. Money may
 // outrun the notice, so each batch also carries the name that its sender knows.
+//
+// A force can take the name from the deciding cell after others have heard it. So once that cell has been
+// rewound, it first asks each of the others, by a notice with no name, which one that has a name rejects.
+// A notice of the lost naming that comes after the question is passed over, so the answer stays true.
 
 // namingCell decides on the default currency's name.
 const namingCell cellgate.Cell = 0
@@ -21,13 +25,19 @@ const namingCell cellgate.Cell = 0
 // naming is a cell's record of the default currency.
 type naming struct {
 	currency string
-	// notices, in the naming cell, is the entry that last sent them.
-	notices cellgate.Mark
+	// notices, in the naming cell, is the first of those that it last sent.
+	notices outbox.ID
+	// proposed, unless it is empty, says that those are questions. It becomes the name if no cell has one.
+	proposed string
 }
 
 func (n *naming) code(k *codec.Coder) {
 	codec.String(k, &n.currency)
-	cellgate.CodeMark(k, &n.notices)
+	n.notices.CodeMark(k)
+	if k.More(n.notices.Index != 0 || n.proposed != "") {
+		codec.Uint(k, &n.notices.Index)
+		codec.String(k, &n.proposed)
+	}
 }
 
 func (t *tables) naming() (n naming) {
@@ -38,34 +48,54 @@ func (t *tables) naming() (n naming) {
 // resolve gives a write the name of a stored currency.
 func (m *Machine) resolve(currency string) string { return cmp.Or(currency, m.currency) }
 
-// appliedCurrency gives a query the default currency. It reads the state only while the name is in the log and not yet applied.
-func (m *Machine) appliedCurrency() string {
-	if m.currency != m.currencyApplied {
-		m.currencyApplied = m.tables.naming().currency
+// shownCurrency gives a query the default currency. It keeps no cache: some queries run on the end of the
+// log, and would pass the others a name that may yet be lost.
+func (m *Machine) shownCurrency(a *account) string {
+	if m.currency == "" || a.currency != "" {
+		return ""
 	}
-	return m.currencyApplied
+	return m.tables.naming().currency
 }
 
-// nameCurrency decides on the name. Once all notices are settled, a repeat sends
-// them again, for the sake of a cell that has lost its own to a forced promotion.
+// nameCurrency decides on the name, or begins to. Once all notices are settled, a repeat
+// sends them again, for the sake of a cell that has lost its own to a forced promotion.
 func (m *Machine) nameCurrency(c *Command, at cellgate.Stamp) Result {
-	t := &m.tables
-	if m.currency != "" && m.currency != c.Currency {
+	switch n := m.tables.naming(); {
+	case cmp.Or(n.currency, n.proposed, c.Currency) != c.Currency:
 		return Result{Code: CurrencyMismatch}
-	}
-	if m.currencyStatus().PendingCells == 0 {
-		n := naming{c.Currency, at.Mark}
-		for to := range cellgate.Cells {
-			if notice := (message{amount: int64(to), currency: c.Currency}); cellgate.Cell(to) != namingCell {
-				m.outbox.Send(at, notice.envelope(m.regions), t.Encode(notice.code))
-			}
-		}
-		t.Put(currencyKey(t.Key), n.code)
-		if m.currency == "" {
-			m.currency, m.namedAt = c.Currency, at.Mark.Position
-		}
+	case m.currencyStatus().PendingCells > 0:
+	case n.currency == "" && at.Rewound:
+		m.sendNotices(naming{proposed: c.Currency}, at)
+	default:
+		m.sendNotices(naming{currency: c.Currency}, at)
 	}
 	return m.currencyStatus()
+}
+
+// sendNotices stores n, and sends its name to every other cell.
+func (m *Machine) sendNotices(n naming, at cellgate.Stamp) {
+	t := &m.tables
+	for to := range cellgate.Cells {
+		if notice := (message{amount: int64(to), currency: n.currency}); cellgate.Cell(to) != namingCell {
+			n.notices = cmp.Or(n.notices, m.outbox.Send(at, notice.envelope(m.regions), t.Encode(notice.code)))
+		}
+	}
+	t.Put(currencyKey(t.Key), n.code)
+	m.asking = n.proposed != ""
+	if m.currency == "" {
+		m.currency, m.namedAt = n.currency, at.Mark.Position
+	}
+}
+
+// hearAnswers follows each settlement while a name is proposed, and decides on the name once it can.
+// unheard says that a cell has passed its question over, so that all must be asked again.
+func (m *Machine) hearAnswers(unheard bool, at cellgate.Stamp) {
+	switch n := m.tables.naming(); {
+	case unheard && n.currency == "":
+		m.sendNotices(naming{proposed: n.proposed}, at)
+	case n.currency != "" || m.currencyStatus().PendingCells == 0:
+		m.sendNotices(naming{currency: cmp.Or(n.currency, n.proposed)}, at)
+	}
 }
 
 // appendCurrency ends a batch with the name and its length. The naming cell keeps back a name that it may yet lose.
@@ -93,15 +123,16 @@ func cutCurrency(body []byte) (batch []byte, currency string) {
 // learnCurrency takes the name from another cell. A cell never changes the one that it has.
 func (m *Machine) learnCurrency(currency string) {
 	if m.currency == "" && currency != "" {
-		m.currency = currency
-		m.tables.Put(currencyKey(m.tables.Key), (&naming{currency: currency}).code)
+		n := m.tables.naming()
+		m.currency, n.currency = currency, currency
+		m.tables.Put(currencyKey(m.tables.Key), n.code)
 	}
 }
 
 func (m *Machine) currencyStatus() Result {
 	n := m.tables.naming()
 	r := Result{Currency: n.currency}
-	for id := (outbox.ID{Epoch: n.notices.Epoch, Position: n.notices.Position}); id.Index < cellgate.Cells-1; id.Index++ {
+	for id := n.notices; id.Index < n.notices.Index+cellgate.Cells-1; id.Index++ {
 		if m.outbox.Has(id) {
 			r.PendingCells++
 		}

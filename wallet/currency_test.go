@@ -139,3 +139,69 @@ func TestALostNameComesBackAndASecondConvertsNothing(t *testing.T) {
 	a.deliver(b)
 	equal(t, a.reason(ann, "dollars"), CurrencyMismatch)
 }
+
+// rewound returns every cell, of which the naming one has been forced.
+func rewound(t *testing.T) (homes []*home) {
+	for id := range cellgate.Cells {
+		homes = append(homes, newHome(t, cellgate.Cell(id)))
+	}
+	homes[namingCell].at.Rewound = true
+	homes[namingCell].failOver()
+	return homes
+}
+
+func expectOneName(t *testing.T, homes []*home, want string) {
+	t.Helper()
+	first := homes[namingCell]
+	for first.Pending() > 0 {
+		for _, h := range homes {
+			first.deliver(h)
+		}
+		balanced(homes...)
+		first.failOver()
+	}
+	equal(t, first.do(Command{Op: OpCurrency, Wait: true}, OK).Currency, want)
+	for _, h := range homes {
+		equal(t, h.audit().DefaultCurrency, want)
+	}
+}
+
+func TestTheDefaultCurrencyIsNamedOnceDespiteAForce(t *testing.T) {
+	homes := rewound(t)
+	first := homes[namingCell]
+	homes[cellgate.Cells-1] = named(t, cellgate.Cells-1, "KES") // Only the last to be asked has heard.
+	equal(t, first.do(nameCurrency("UGX"), OK).Currency, "")
+	first.do(nameCurrency("TZS"), CurrencyMismatch)
+	first.failOver()
+	expectOneName(t, homes, "KES")
+	first.do(nameCurrency("UGX"), CurrencyMismatch)
+}
+
+func TestALostNameThatNoCellHadHeardStaysLost(t *testing.T) {
+	homes, givenUp := rewound(t), newHome(t, namingCell)
+	givenUp.do(nameCurrency("KES"), OK)
+	homes[namingCell].do(nameCurrency("UGX"), OK)
+	homes[namingCell].deliver(homes[1])
+	givenUp.deliver(homes[1])
+	expectOneName(t, homes, "UGX")
+}
+
+// A second force brings back the home that had proposed the first name.
+func TestAQuestionThatWasPassedOverIsAskedAgain(t *testing.T) {
+	homes, later := rewound(t), newHome(t, namingCell)
+	first := homes[namingCell]
+	first.do(nameCurrency("UGX"), OK)
+	later.at.Mark.Epoch = first.at.Mark.Epoch + 1
+	later.do(nameCurrency("KES"), OK)
+	later.deliver(homes[9])
+	first.failOver()
+	expectOneName(t, homes, "KES")
+}
+
+func TestAQueryInTheLogShowsOthersNoUncommittedCurrency(t *testing.T) {
+	h := newHome(t, namingCell)
+	read := Command{Op: OpAccount, Account: h.fund(0, 0)}
+	h.start(nameCurrency("KES"))
+	equal(t, h.result(h.Query(h.end, read.Encode(nil))).Currency, "KES")
+	equal(t, h.start(read).Currency, "")
+}

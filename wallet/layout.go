@@ -46,8 +46,9 @@ var Schema = kv.Schema{
 	Counters:   versions{},
 }
 
-// AccessHints says that nearly every request reads an account, and that a standby reads a cursor for each batch of transfers.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor}), Keys: keyGuesser{}}
+// AccessHints says that nearly every request reads an account, and a balance the default currency.
+// A standby reads a cursor for each batch of transfers.
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency}), Keys: keyGuesser{}}
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{

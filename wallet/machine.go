@@ -19,11 +19,12 @@ type Machine struct {
 	tables  tables
 	// outbox and currency, the default one, follow the end of the log, not the
 	// applied state, so no query may answer from them.
-	outbox          *outbox.Outbox
-	currency        string
-	currencyApplied string
+	outbox   *outbox.Outbox
+	currency string
 	// namedAt, in the naming cell, is an entry that makes the name final once it is applied.
 	namedAt cellgate.Position
+	// asking says that a name is proposed.
+	asking bool
 	// These are reused from call to call.
 	endKey []byte
 	page   page
@@ -45,7 +46,7 @@ func OpenIn(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) (*Machi
 	t := &m.tables
 	t.Reading(state)
 	n := t.naming()
-	m.currency, m.namedAt = n.currency, n.notices.Position
+	m.currency, m.namedAt, m.asking = n.currency, n.notices.Position, n.proposed != ""
 	m.outbox = outbox.Open(outboxConfig(regions), id, &t.State)
 	if err := t.Err(); err != nil {
 		return nil, err
@@ -122,7 +123,7 @@ func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command) Re
 	case c.Op == OpHolds:
 		return t.listHolds(c, &a, age)
 	default:
-		return a.result(m.appliedCurrency())
+		return a.result(m.shownCurrency(&a))
 	}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // message is money on its way from one account to another. One with no sender is a notice, by which
-// the naming cell tells another the default currency. Its amount is the number of that cell.
+// the naming cell tells another the default currency, or asks for it. Its amount is the number of that cell.
 type message struct {
 	from, to, key string
 	amount        int64
@@ -61,7 +61,7 @@ func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
 		return false
 	}
 	if m.isNotice() {
-		return from == namingCell && CheckCurrency(m.currency) == nil
+		return from == namingCell && optional(m.currency, CheckCurrency) == nil
 	}
 	return regions.CellOf(m.from) == from && (m.feeOf == 0 || m.fee == Fee{}) &&
 		cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount),
@@ -70,6 +70,7 @@ func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
 
 // rejection is what a receiver keeps of a message that it sends back, and tells its sender.
 type rejection struct {
+	// amount is zero in the answer to a question about the default currency.
 	amount int64
 	// reason is OK in a row that has only the amount.
 	reason   Code

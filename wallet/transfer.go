@@ -154,6 +154,8 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 		switch {
 		case !t.Parse(payload, msg.code) || !msg.valid(m.regions, from, m.id):
 			v.Later = true
+		case msg.isNotice() && msg.currency == "" && m.currency != "":
+			v.Reason = t.Encode((&rejection{reason: CurrencyMismatch, currency: m.currency}).code)
 		case msg.isNotice():
 			m.learnCurrency(msg.currency)
 		default:
@@ -174,14 +176,21 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) error {
 	t := &m.tables
 	t.Writing(tx)
+	unheard := false
 	m.outbox.Settle(at, from, ack, func(payload, reason []byte) {
 		var msg message
 		var r rejection
 		t.Parse(payload, msg.code) // The outbox has read it before.
 		t.Parse(reason, r.code)    // With no reason, the money still comes back.
-		if !msg.isNotice() {
+		if msg.isNotice() {
+			unheard = unheard || r.currency == ""
+			m.learnCurrency(r.currency)
+		} else {
 			m.giveBack(msg.from, t.debitOf(&msg), r.reason, at)
 		}
 	})
+	if m.asking {
+		m.hearAnswers(unheard, at)
+	}
 	return t.Err()
 }

@@ -34,3 +34,6 @@ var declines = map[wallet.Code]*cellgate.Problem{
 func problem(status int, code wallet.Code, detail string) *cellgate.Problem {
 	return &cellgate.Problem{Status: status, Code: code.String(), Detail: detail}
 }
+
+var errUndecided = &cellgate.Problem{Status: 504, Code: "outcome_unknown",
+	Detail: "the name takes effect once every cell has said that it has no other; send it again"}

@@ -31,7 +31,12 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		if reply.Await != nil {
 			renderWait(&answer, r, reply.Awaited)
 		}
-		answer.Body = renderResult(buf, reply.Command, r)
+		if r.Op == wallet.OpNameCurrency {
+			answer.Problem = namingProblem(reply.Command, r.Currency)
+		}
+		if answer.Problem == nil {
+			answer.Body = renderResult(buf, reply.Command, r)
+		}
 	case r.Code == wallet.Invalid:
 		// The gateway found it valid, so the store is of another release. That one has not
 		// looked for the key, and an earlier attempt may have been applied.
@@ -56,8 +61,21 @@ func renderWait(answer *cellgate.Response, r *wallet.Result, awaited []byte) {
 	case r.Op == wallet.OpTransfer:
 		answer.Headers = []cellgate.Header{{Name: headerTransfer, Value: wallet.Pending.String()}}
 	case came:
-		r.PendingCells = later.PendingCells
+		r.Currency, r.PendingCells = later.Currency, later.PendingCells
 	}
+}
+
+// namingProblem is nil if the default currency has the name that a command gave it.
+func namingProblem(command []byte, name string) *cellgate.Problem {
+	var c wallet.Command
+	_ = c.Decode(command) // The gateway encoded it.
+	switch name {
+	case c.Currency:
+		return nil
+	case "":
+		return errUndecided
+	}
+	return declines[wallet.CurrencyMismatch]
 }
 
 // jsonText is JSON being written. Each method appends its first argument as it

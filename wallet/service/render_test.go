@@ -21,3 +21,20 @@ func TestADeclineThatAReleaseRecordedReplaysInItsWords(t *testing.T) {
 		}
 	}
 }
+
+func TestANamingSucceedsOnlyOnceItsNameIsTaken(t *testing.T) {
+	for name, want := range map[string]*cellgate.Problem{"UGX": nil, "KES": declines[wallet.CurrencyMismatch], "": errUndecided} {
+		reply := cellgate.Reply{
+			Command: (&wallet.Command{Op: wallet.OpNameCurrency, Currency: "UGX"}).Encode(nil),
+			Result:  (&wallet.Result{Op: wallet.OpNameCurrency, PendingCells: 255}).Encode(nil),
+			Await:   (&wallet.Command{Op: wallet.OpCurrency, Wait: true}).Encode(nil),
+		}
+		if name != "" {
+			reply.Awaited = (&wallet.Result{Op: wallet.OpCurrency, Currency: name}).Encode(nil)
+		}
+		got, err := render(nil, reply)
+		if err != nil || got.Problem != want || !got.Provisional {
+			t.Errorf("with the name %q, the answer is %+v, %v", name, got, err)
+		}
+	}
+}
