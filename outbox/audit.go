@@ -51,7 +51,7 @@ func (r rows) auditBacklogs(queues *[cellgate.Cells][]message, a Auditor) {
 	var all [cellgate.Cells]backlog
 	r.state.ScanTable(r.Tables.backlogs(), func(key, value []byte) {
 		to, b := r.storedBacklog(key, value)
-		all[to] = b
+		all[to] = b.backlog
 	})
 	lowWater, debts := r.lowWater(), map[string]int64{}
 	for to, b := range all {

@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"math"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv/record"
@@ -14,12 +16,22 @@ type backlog struct {
 	count, exempt int
 }
 
-func (b *backlog) code(k *codec.Coder) {
+// backlogRow is a stored backlog.
+type backlogRow struct {
+	backlog
+	// maker is soundMaker, unless the row is of a release that could leave flaws: see repair.go.
+	maker uint64
+}
+
+// soundMaker is too large for any number that an earlier release has stored in its place.
+const soundMaker = math.MaxUint64
+
+func (b *backlogRow) code(k *codec.Coder) {
 	b.first.CodeMark(k)
 	b.last.CodeMark(k)
 	codec.Int(k, &b.count)
-	var unused uint64 // A stored row may have any two numbers here.
-	codec.Uint(k, &unused)
+	codec.Uint(k, &b.maker)
+	var unused uint64 // A stored row may have any number here.
 	codec.Uint(k, &unused)
 	if k.More(true) {
 		codec.Uint(k, &b.first.Index)
@@ -93,14 +105,14 @@ func (b *backlog) save(r rows, to cellgate.Cell) {
 	if key := r.cellKey(r.Tables.backlogs(), to); b.count == 0 {
 		r.state.Delete(key)
 	} else {
-		r.state.Put(key, b.code)
+		r.state.Put(key, (&backlogRow{*b, soundMaker}).code)
 	}
 }
 
-func (r rows) storedBacklog(key, value []byte) (to cellgate.Cell, b backlog) {
+func (r rows) storedBacklog(key, value []byte) (to cellgate.Cell, b backlogRow) {
 	if len(key) != 2 || !r.state.Decode(key, value, b.code) || b.count <= 0 {
 		r.state.Fail(key, record.ErrMalformed)
-		return 0, backlog{}
+		return 0, backlogRow{}
 	}
 	return cellgate.Cell(key[1]), b
 }

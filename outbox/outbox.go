@@ -128,17 +128,21 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 		return o
 	}
 	var above []message
+	var doubtful []cellgate.Cell
 	state.Scan(appendID([]byte{o.Tables.Messages}, o.lowWater()), kv.TableEnd(o.Tables.backlogs()), func(key, value []byte) {
 		if key[0] == o.Tables.Messages {
 			above = append(above, o.storedMessage(key, value))
 			return
 		}
 		to, b := o.storedBacklog(key, value)
-		o.queues[to].backlog = b
+		if b.maker != soundMaker {
+			doubtful = append(doubtful, to)
+		}
+		o.queues[to].backlog = b.backlog
 		o.backlogged += b.count
 		o.resize(to, b.count)
 	})
-	o.repairBacklogs()
+	o.repairBacklogs(doubtful)
 	for _, m := range above {
 		if o.queues[m.To].backlog.last.Less(m.id) {
 			o.remember(m)

@@ -158,7 +158,7 @@ func TestABacklogThatNamesSettledMessagesOpens(t *testing.T) {
 		from.sendMany(RecentMessages, 3)
 		from.sendMany(1, 2)
 		key := []byte{testTables.backlogs(), 2}
-		stale := from.memory[string(key)]
+		stale := bytes.Clone(from.state.Encode((&backlogRow{backlog: from.queues[2].backlog}).code))
 		body, _ := from.Batch(2, cellgate.Position(settled), settled)
 		from.Settle(from.at, 2, to.Receive(1, body, func([]byte) Verdict { return Verdict{} }), nil)
 		from.memory.Put(key, stale)
@@ -211,7 +211,7 @@ func TestEmptyMessagesWithNoRowsArriveFromTheHeadOfABacklog(t *testing.T) {
 		from.sendMany(c.stored, 2)
 		from.sendMany(RecentMessages, 3)
 		key := []byte{testTables.backlogs(), 2}
-		stale := from.memory[string(key)]
+		stale := bytes.Clone(from.state.Encode((&backlogRow{backlog: from.queues[2].backlog}).code))
 		body, _ := from.Batch(2, cellgate.Position(c.settled), c.settled)
 		from.Settle(from.at, 2, to.Receive(1, body, func([]byte) Verdict { return Verdict{} }), nil)
 		from.memory.Put(key, stale)

@@ -1,17 +1,22 @@
 package outbox
 
-import "github.com/ferrowise/cellgate/kv/record"
+import (
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv/record"
+)
 
 // A state that was stored by a release up to 7952cbfe can have two flaws in a backlog. Its row may begin at
 // messages that have been settled, and it may list empty messages, which had no rows.
 
-// repairBacklogs has each backlog begin at its first unsettled message. Open cannot write, so the next write saves them.
-func (o *Outbox) repairBacklogs() {
-	for to, q := range o.busyQueues {
-		if o.Has(q.backlog.first) || o.state.Err() != nil {
+// repairBacklogs has these cells' backlogs begin at their first unsettled messages. Open cannot write, so the next write saves them.
+// It gets no message of a sound backlog: whatever Open gets must reach the standby before the cell can serve.
+func (o *Outbox) repairBacklogs(doubtful []cellgate.Cell) {
+	for _, to := range doubtful {
+		q := &o.queues[to]
+		before := q.backlog.count
+		if before > 1 && o.state.Has(o.idKey(o.Tables.Links, q.backlog.first)) || o.state.Err() != nil {
 			continue
 		}
-		before := q.backlog.count
 		q.backlog = o.unsettledPart(q.backlog)
 		o.backlogged += q.backlog.count - before
 		o.resize(to, q.backlog.count-before)
@@ -34,7 +39,7 @@ func (r rows) unsettledPart(b backlog) (part backlog) {
 	for before[first] != (ID{}) {
 		first = before[first]
 	}
-	if first == b.last && !r.state.Has(r.idKey(r.Tables.Messages, first)) {
+	if first == b.last && !r.scanFinds(first) {
 		return backlog{}
 	} else if first == b.first {
 		return b
@@ -44,6 +49,13 @@ func (r rows) unsettledPart(b backlog) (part backlog) {
 		part.add(r.listedMessage(r.listedAfter(part.last)))
 	}
 	return part
+}
+
+// scanFinds reports whether a message has a row. The standby is sent only a sum of a scan.
+func (r rows) scanFinds(id ID) (found bool) {
+	table := r.Tables.Messages
+	r.state.Scan(appendID([]byte{table}, id), append(appendID([]byte{table}, id), 0), func(_, _ []byte) { found = true })
+	return found
 }
 
 func (o *Outbox) saveRepairs() {
