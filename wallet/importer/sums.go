@@ -119,7 +119,6 @@ func (s *sums) add(r row) {
 }
 
 func (s *sums) refuse(bad *Problems, hasBadRows bool) {
-	const advice = "if it is a total, remove it, and if it is an account, pass --verbatim-ids"
 	found, verdict := s.found(), "is the sum of"
 	var counts []row
 	if len(found) == 0 {
@@ -137,9 +136,16 @@ func (s *sums) refuse(bad *Problems, hasBadRows bool) {
 		if i == len(found) {
 			verdict = "is the count of the"
 		}
-		if named := slices.ContainsFunc(bad.List, func(p Problem) bool { return p.Line == r.line }); !named && (!few || namesSum(r.ID)) {
-			bad.add(r.line, "id %s has balance %d, which %s other rows; %s", quote(r.ID), r.Balance, verdict, advice)
+		if !few || namesSum(r.ID) {
+			refuseSum(bad, r, verdict)
 		}
+	}
+}
+
+func refuseSum(bad *Problems, r row, verdict string) {
+	const advice = "if it is a total, remove it, and if it is an account, pass --verbatim-ids"
+	if !slices.ContainsFunc(bad.List, func(p Problem) bool { return p.Line == r.line }) {
+		bad.add(r.line, "id %s has balance %d, which %s other rows; %s", quote(r.ID), r.Balance, verdict, advice)
 	}
 }
 
