@@ -55,8 +55,8 @@ const MaxEntryBytes = 7 << 20
 // is dropped when the cell moves, so it may keep in memory anything that follows
 // from the state it was opened on and the writes it has run since.
 //
-// Bad input is answered in the result. An error is ErrMachine, or else comes
-// from reading the state and means that the copy is not sound. A panic or ErrMachine is logged, and
+// Bad input is answered in the result. An error that comes from reading the state means that
+// the copy is not sound, and any other counts as ErrMachine. That or a panic is logged, and
 // costs only its call: a write is undone and the Machine opened again, a request gets 503, and
 // anything else is tried again.
 //

@@ -11,3 +11,9 @@
 **Cost.** A deferred call for each call. A panic in `Open` still keeps its cell from serving.
 
 **Tests.** `TestAnErrorWhoseMethodsPanicFailsOnlyItsRequest`, `TestAMachinesPanicCostsOnlyItsCall`, `TestAPanicOutsideTheMachineIsAnError`.
+
+## The same slip in a bare Machine
+
+An independent tester of this fix returned a nil `*strconv.NumError` from `Execute`, and three of five stores died: the home called `errors.Is` outside the guard. A plain error, such as one of `strconv`, had every copy set aside as damaged in turn.
+
+The guard now replaces each error by its text and the causes that the home knows. It counts against the copy only if the state gave that call an error. The cost is two allocations for each error. `TestAMachinesOwnErrorNeitherStopsTheStoreNorCondemnsTheCopy` shows both.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"time"
 
@@ -40,7 +41,7 @@ func (h *home) openGuarded() (_ *guard, err error) {
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
 	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
-	return g, err
+	return g, g.plain(err)
 }
 
 // catch is deferred by each call. A panic of the store's own, beneath the application, still stops the store.
@@ -62,36 +63,61 @@ func (g *guard) catch(err *error, writes bool) {
 	}
 }
 
+// plain replaces an application's error, whose methods may panic, while the guard still stands.
+// Only an error that the state gave it can count against the copy.
+func (g *guard) plain(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case g.state.failure != nil:
+		return &plainError{err.Error(), []error{g.state.failure}}
+	case errors.Is(err, kv.ErrMissing):
+		return &plainError{err.Error(), []error{ErrMachine, kv.ErrMissing}}
+	}
+	return &plainError{err.Error(), []error{ErrMachine}}
+}
+
+// plainError has the words of an application's error, and the causes that a home tells apart.
+type plainError struct {
+	text   string
+	causes []error
+}
+
+func (e *plainError) Error() string   { return e.text }
+func (e *plainError) Unwrap() []error { return e.causes }
+
 func (g *guard) Execute(tx kv.Tx, at Stamp, command []byte) (_ []byte, err error) {
 	defer g.catch(&err, true)
 	result, err := g.machine.Execute(g.state.writing(tx), at, command)
-	return bytes.Clone(result), err
+	return bytes.Clone(result), g.plain(err)
 }
 
 func (g *guard) Receive(tx kv.Tx, at Stamp, from cell.ID, batch []byte) (_ []byte, err error) {
 	defer g.catch(&err, true)
 	ack, err := g.machine.Receive(g.state.writing(tx), at, from, batch)
-	return bytes.Clone(ack), err
+	return bytes.Clone(ack), g.plain(err)
 }
 
 func (g *guard) Settle(tx kv.Tx, at Stamp, from cell.ID, ack []byte) (err error) {
 	defer g.catch(&err, true)
-	return g.machine.Settle(g.state.writing(tx), at, from, ack)
+	return g.plain(g.machine.Settle(g.state.writing(tx), at, from, ack))
 }
 
 func (g *guard) Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) (err error) {
 	defer g.catch(&err, true)
-	return g.timed.Fire(g.state.writing(tx), at, due, bytes.Clone(name))
+	return g.plain(g.timed.Fire(g.state.writing(tx), at, due, bytes.Clone(name)))
 }
 
 func (g *guard) Query(state kv.Reader, query []byte) (_ []byte, err error) {
 	defer g.catch(&err, false)
-	return g.machine.Query(g.state.reading(state), query)
+	result, err := g.machine.Query(g.state.reading(state), query)
+	return result, g.plain(err)
 }
 
 func (g *guard) QueryAt(state kv.Reader, age time.Duration, query []byte) (_ []byte, err error) {
 	defer g.catch(&err, false)
-	return g.timed.QueryAt(g.state.reading(state), age, query)
+	result, err := g.timed.QueryAt(g.state.reading(state), age, query)
+	return result, g.plain(err)
 }
 
 func (g *guard) Preload(tx kv.Tx, at Stamp, command []byte) {
@@ -117,7 +143,7 @@ func (g *guard) PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte)
 func (g *guard) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (_ []byte, _ int, err error) {
 	defer g.catch(&err, false)
 	batch, read, err := g.machine.OutboxBatch(g.state.reading(state), to, applied, maxRead)
-	return bytes.Clone(batch), read, err
+	return bytes.Clone(batch), read, g.plain(err)
 }
 
 func (g *guard) NextBatch(to cell.ID, after, applied cell.Position) []byte {

@@ -1,6 +1,8 @@
 package replica_test
 
 import (
+	"errors"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/timer"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -89,6 +92,44 @@ func TestATimerThatWasUndoneIsTriedAgainUntilItIsCancelled(t *testing.T) {
 		}
 		if clock, _ := timer.ReadClock(a.state()); clock.Count != 0 || a.fires != 3 || a.state()[name] != nil {
 			t.Errorf("%s: %d timers are left after %d calls of Fire", name, clock.Count, a.fires)
+		}
+	}
+}
+
+// slipper is a store whose machine returns an error of its own.
+type slipper struct {
+	alarmStore
+	err error
+}
+
+func (s slipper) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return s, nil }
+
+func (s slipper) Execute(kv.Tx, replica.Stamp, []byte) ([]byte, error) { return nil, s.err }
+
+func (s slipper) QueryAt(kv.Reader, time.Duration, []byte) ([]byte, error) { return nil, s.err }
+
+func (s slipper) Damaged(_ cell.ID, cause error) {
+	if !errors.Is(cause, replica.ErrMachine) {
+		s.cell.Errorf("a sound copy was taken for damaged: %v", cause)
+	}
+}
+
+func TestAMachinesOwnErrorNeitherStopsTheStoreNorCondemnsTheCopy(t *testing.T) {
+	for _, err := range []error{strconv.ErrSyntax, (*strconv.NumError)(nil)} {
+		a := newAlarms(t)
+		s := a.home()
+		s.self.Boot++
+		s.disk = s.disk.Image()
+		s.group = replica.NewGroup(s.now, s.self, slipper{alarmStore{store: s, cell: a}, err}, []replica.Stored{s.disk.Stored(theCell)})
+		a.play("run 10s")
+		a.move("a", "b")
+		for _, write := range []bool{false, true} {
+			a.replies = nil
+			a.send(msg.Request{Write: write})
+			a.play("run 100ms")
+			if len(a.replies) != 1 || a.replies[0].Status != msg.Unavailable {
+				t.Errorf("the replies are %+v", a.replies)
+			}
 		}
 	}
 }
