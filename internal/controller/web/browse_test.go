@@ -193,6 +193,41 @@ func TestTheAdviceForTwoLostSitesWorksAndThePageOutlivesItsServer(t *testing.T) 
 	b.await(`/Cells taking writes\s+256 \/ 256/.test(text('#figures'))`)
 }
 
+// watchForStalls notes when the machine last held up the browser, or an answer to it, for half a second.
+const watchForStalls = `(() => {
+	const [calls, plainFetch] = [new Set(), fetch];
+	window.fetch = (...args) => {
+		const call = { began: Date.now() };
+		calls.add(call);
+		return plainFetch(...args).finally(() => calls.delete(call));
+	};
+	let ran = Date.now();
+	setInterval(() => {
+		const now = Date.now();
+		if (now - ran > 500) window.stall = { at: now, of: 'the browser' };
+		else if ([...calls].some(call => now - call.began > 500)) window.stall = { at: now, of: 'an answer' };
+		ran = now;
+	}, 50);
+})()`
+
+// view returns whose view the page shows, and its count of cells. A page that is not live just after a stall is right, and gets time to catch up.
+func (b tab) view() string {
+	const whose = `/view of [\w-]+/.exec(document.querySelector('#source').innerText)`
+	for {
+		view := b.text(whose + ` + document.querySelector('#figures b').innerText`)
+		if strings.HasPrefix(view, "view of") {
+			return view
+		}
+		time.Sleep(100 * time.Millisecond) // The stall may only just have ended.
+		stalled := b.text(`Date.now() - window.stall?.at < 4000 ? stall.of : ''`)
+		if stalled == "" {
+			b.Fatal("the page is not live, though nothing has held it up")
+		}
+		b.Log("the page is not live after a stall of", stalled)
+		b.await("%s", whose)
+	}
+}
+
 func TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver(t *testing.T) {
 	t.Parallel()
 	b, l := visit(t, "controller-c", lab.Options{})
@@ -206,14 +241,14 @@ func TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver(t *testing.T) {
 		}
 		return n
 	}
+	b.text(watchForStalls)
 	steady := func(writing int) {
 		t.Helper()
 		b.await(`/Cells taking writes\s+%[1]d \//.test(text('#figures')) && /\b%[1]d serving/.test(text('#legend'))`, writing)
-		const view = `/view of [\w-]+/.exec(document.querySelector('#source').innerText) + document.querySelector('#figures b').innerText`
-		first := b.text(view)
+		first := b.view()
 		for range 20 {
 			time.Sleep(100 * time.Millisecond)
-			if now := b.text(view); now != first {
+			if now := b.view(); now != first {
 				t.Fatalf("the page went from %q to %q", first, now)
 			}
 		}

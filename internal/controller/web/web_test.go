@@ -34,6 +34,8 @@ type tab struct {
 	ctx context.Context
 }
 
+var platformOptions []chromedp.ExecAllocatorOption
+
 func openBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) tab {
 	long.Processes(t)
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
@@ -43,7 +45,7 @@ func openBrowser(t *testing.T, more ...chromedp.ExecAllocatorOption) tab {
 	}
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(names[i]),
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, stop := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
+	ctx, stop := chromedp.NewExecAllocator(context.Background(), slices.Concat(options, platformOptions, more)...)
 	t.Cleanup(stop)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)
