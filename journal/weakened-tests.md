@@ -231,3 +231,34 @@ It [again has 30 s in all](bugs/callers-starve-transfers.md). That change has ha
 | The traces `trimmed`, `floor`, `pile_up` and `partial_cuts` | New outcomes | They follow the skipped log, the higher base and the spreading of homes |
 | `TestTrialOnManyHosts` | The run starts in 10 s, not 8 | That is no limit on the product, and it demands more of the report |
 | The wrong rows that the simulator excuses | Fewer | Stricter |
+
+## An eighth reading
+
+A model that had written none of them read what tests, traces, the simulator and the models lost or changed from 7952cbfe to 92a8e50d. These demand less than they did:
+
+| Test | What it lost | Verdict |
+|---|---|---|
+| `TestDamagedLogIsSetAside` | Deleted. Its successors cut no power after a start on a damaged log | Only its demand that sound entries go too was wrong. It is back, and demands that they stay; that has had no second reader. **Not restored, as it fails:** the file in `log.damaged/` must outlast a power cut. `setAside` does not sync that folder. No entry depends on the file |
+| `TestAReturnNeitherFetchesNorReadsWhatItHas`, renamed | A return may read its whole history once | **Weaker,** as the [cost of a fix](bugs/kept-state-unchecked.md). The bounds on fetching and on the source's reads stand |
+| `TestATransferThatHadCompletedIsPaidAfterARestore` | It was expected to fail, and passes as it now sends a correcting transfer itself | **Weaker.** It proves [the manual's new step](bugs/paid-transfer-now-returned.md). A restore still returns the transfer |
+| `TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver` | The page may stop being live after a stall of 0.5 s | **Weaker:** a member's own slow answer excuses it, as a starved browser does. A live view must still be steady |
+
+These are sound:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestDamageAtAStartIsCounted` | One copy, not two | A flipped byte no longer costs the whole log. The count is still exact |
+| `TestDamageToAKeptStatesSegmentIsFoundAsItIsReused` | Always found before the install | Stricter |
+| `held_test.go`; traces `early-writes`, `early-overtaken`, `joint-read-outlived` | A commit waits until the standby has the promotion | The old ones demanded [the bug](bugs/lost-promotion-loses-writes.md). They still catch `held-promoted`, `early-commit` and `stale-waiting-read`, which were run |
+| Trace `poison`, `TestAnAppendOnlyRowIsNeverChanged` | A failed call is undone, and the term goes on | Nothing of the write is kept, and a wrong copy must still stand down |
+| The model's `leap-waits` | Tried beside a bad disk | Without one, all 281,693 states are now sound with the rule removed. No search of all the rules was dropped |
+| The model's leaps and snapshots | A bad disk may meet a missing store; no snapshot from before a lost state | More is searched. What is left out, `MayHideRecord` or `install` refuses, or the guarantees' assumptions exclude |
+| `TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection`, `door_linux_test.go` | Answers are paced by the clock, and do not spin | The gateway still fell behind in ten runs of ten, and both passing tests pass with the spinning too. The expected failure has a heavier load, and its pattern demands that some caller is told |
+| `swamped_test.go`, and the full gateway's thinning | A skip is now a failure; callers with no declared time-out are added | Stricter |
+| `TestANodeThatStartsWithoutAStoreInUseTakesItBack` | Replaced by its opposite | It demanded [a bug](bugs/removed-store-let-back-in.md). But it also kept restarted nodes in agreement with running ones: at 664bbe2d, a store that was removed while down and came back closed cells once the others restarted |
+| `TestCutsGoOnWhileAClosedCellHasNoHome` | Replaced | [No truthful design passes it](bugs/backup-closed-cell.md) |
+| Forces in traces, `origin_test.go` and the simulator | They confirm that the pair has stopped | Only where it has. The refusals and the kept entries are as before |
+| Traces `all_restart`, `recover`, `stuck`, `lag`, `link_cut` | 30 ms more, new wording, other homes | They follow the fixes, and are still exact |
+| The expected failures of currencies, lost segments and two cut links | Moved, or unmarked | Each demands as much or more |
+
+The rest are new signatures, a step that founds the cluster, and rigs that can do more.

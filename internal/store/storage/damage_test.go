@@ -7,13 +7,52 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
+
+func TestDamagedLogIsSetAside(t *testing.T) { synctest.Test(t, damagedLogIsSetAside) }
+
+func damagedLogIsSetAside(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	e := open(t, Options{FS: fs})
+	c, _ := e.Copy(1)
+	flushed := write(t, e, 1, 5)
+	flush(t, e, 1)
+	last := write(t, e, 1, 5)
+	c.SaveRecord(cell.Record{Cell: 1, Epoch: 7})
+	must(t, e.log.Sync())
+	flip(t, fs, find(t, fs, dataDir, "0000000001.log")[0], int(c.index.chunks[0].at.Offset)+20)
+	if _, err := c.Entries(1, 2, 1000); !errors.Is(err, wal.ErrDamaged) {
+		t.Errorf("reading a damaged entry: %v", err)
+	}
+	must(t, e.Close())
+
+	// The power fails before the file has been set aside, and again afterwards.
+	for _, rounds := range []int{0, 3, 0} {
+		e = open(t, Options{FS: fs})
+		_, saved := e.Copy(1)
+		if saved.Record.Epoch != 7 || saved.Applied != flushed || saved.Log.Beneath != flushed || saved.Log.Last() != last {
+			t.Errorf("came up with %+v", saved)
+		}
+		for range rounds {
+			time.Sleep(collectInterval)
+			must(t, e.collectOnce())
+		}
+		if rounds > 0 && len(find(t, fs, fs.PathJoin(dataDir, damagedLogDir), ".log")) == 0 {
+			t.Error("the damaged log was not kept")
+		}
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+		must(t, e.Close())
+	}
+}
 
 // Whichever file is damaged, the copy gives the right answer, an error or an older
 // state, and the copy beside it is untouched.
