@@ -8,11 +8,15 @@ package main
 func (g *Gen) listForces(r *Slot) {
 	s, members := g.s, r.members()
 	for _, p := range members.all() {
-		if x := s.rep[p.id]; !s.heard.leaseOver && x.boot == twinBoot && g.fences(r, p, x) {
-			g.fork().heard.leaseOver = true
+		if x := s.rep[p.id]; !s.heard.leaseOver && x.boot == twinBoot && g.fences(p, x) {
+			t := g.fork()
+			if s.proc(int(p.id)) != p {
+				t.granted[p.id] = 0
+			}
+			t.heard.leaseOver = true
 			g.emit("s%d's new machine is the fence for a force in epoch %d", int(p.id), int(s.cur))
 		}
-		if !s.heard.leaseOver && s.st[p.id].epoch == s.cur && g.fences(r, p, g.report(s, int(p.id))) {
+		if !s.heard.leaseOver && s.st[p.id].epoch == s.cur {
 			t := g.fork()
 			if g.on(forceLease) {
 				g.waitOut(t, int(p.id))
@@ -32,9 +36,9 @@ func (g *Gen) listForces(r *Slot) {
 }
 
 // fences says whether a sealed report shows that a member's process acts no more. It must be from that
-// process, or from one that has its folder, as the pair's marker shows.
-func (g *Gen) fences(r *Slot, member Proc, x Report) bool {
-	return x.boot == member.boot || x.last >= r.pairMarker || !g.on(forceFence)
+// process, unless the operator gives a true word that the process has ended.
+func (g *Gen) fences(member Proc, x Report) bool {
+	return x.boot == member.boot || g.s.proc(int(member.id)) != member || !g.on(forceFence)
 }
 
 func (g *Gen) force(home int, standbys Procs) {

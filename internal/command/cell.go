@@ -133,22 +133,23 @@ It keeps all that the stores which are up hold between them, and stands until th
 cell opens or "cellgate stop" ends it.
 
 It is refused unless the old pair can no longer serve. Either one of the two is up
-and sealed with the pair's log, or both of the processes that were paired have ended
+and has sealed without restarting, or the processes that were paired have ended
 and you say so with --confirm-stopped. If they are only out of reach, that flag lets
 the cell have two homes, even if their stores have new machines.`,
 		Example: `  cellgate cell force 17 --dry-run --dir lab
-  cellgate cell force 17 --accept-loss --if-epoch 9 --dir lab`,
+  cellgate cell force 17 --accept-loss --keeps 5/7 --if-epoch 9 --dir lab`,
 		Args: cobra.ExactArgs(1),
 	}, req, func(args []string) (err error) {
-		if !acceptLoss && !req.DryRun {
-			return exitError{exitUsage, errors.New("forcing a cell can lose acknowledged writes: see which with --dry-run, then give --accept-loss")}
+		if (!acceptLoss || req.Keeps == "") && !req.DryRun {
+			return exitError{exitUsage, errors.New("forcing a cell can lose acknowledged writes: see which with --dry-run, then give --accept-loss, and --keeps with the entry at which its copy ends")}
 		}
 		req.Cell, err = parseCell(args[0])
 		return err
 	})
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "accept the loss that --dry-run shows")
+	cmd.Flags().StringVar(&req.Keeps, "keeps", "", "refuse to keep less than this `entry`, which --dry-run shows")
 	cmd.Flags().StringVar(&req.Store, "store", "", "use this `store`'s log, not the one that keeps the most")
-	cmd.Flags().BoolVar(&req.ConfirmStopped, "confirm-stopped", false, "give your word that the home's and the standby's processes are stopped")
+	cmd.Flags().BoolVar(&req.ConfirmStopped, "confirm-stopped", false, "give your word that the processes that were paired have ended")
 	ifEpochFlag(cmd, req)
 	return cmd
 }

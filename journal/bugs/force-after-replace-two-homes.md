@@ -12,23 +12,23 @@ Two sites were cut off together, and went on serving a cell. The operator gave o
 
 ## Fix
 
-`force-fence`: the report must come from the process that was paired, or have a log that reaches the pair's marker. A new machine gets such a log only from a plan, whose source has sealed. Anything else needs `--confirm-stopped`.
+`force-fence`: the report must come from the process that was paired. Anything else needs `--confirm-stopped`.
 `status` asks the same check, so its advice follows.
+
+**A wrong guess.** The first fix also took a restarted member with the pair's marker, as proof of the same folder, so that the usual force would need no flag. An independent tester of that fix started the new machine on a snapshot of the volume, and had two homes again.
 
 With `-twins`, the model lets a new machine report while the old one runs. Without the rule it gives a stale read in 6 steps. With it, `-forces 1 -disks 1 -twins` has no violation in 2,522,043 states.
 
 | Option, argued and not built | Why not |
 |---|---|
-| Only the paired process is a fence | The usual force, beside a restarted member with a whole disk, would always need the flag, and operators would stop reading it |
-| The folder lists its earlier boot ids | A new file and field, and an emptied disk has none either |
+| The folder lists its earlier boot ids | A copy of the folder lists them too |
 | Compare the store's address with that at the pairing | A new machine may have the old address |
 
 The same inference is made in two more places. The log source rule for two restarted members demands the marker already. A leap takes a restarted member to back no joint plan, but waits for every store beside a blank one.
-A new machine on a *copy* of the running store's folder still passes. The guarantees assume that no process runs twice on copies of a folder.
 
 ## Cost
 
-A force needs `--confirm-stopped` if every member that is up has lost the pair's log, also on its old machine. The simulator's operator and the trace `force_origin` now give that word, which is true there.
+A force needs `--confirm-stopped` if every member that is up has restarted, also on its old machine. The simulator's operator, the drill `force` and the traces of forces now give that word, which is true there.
 
 ## Tests
 

@@ -20,7 +20,7 @@ Asking the planner for an ordinary plan was argued, and not built. It would take
 ## Two leads of the same tester
 
 - **`--if-epoch` did not pin the loss.** A stuck cell's epoch stays when a store goes down, so a force could lose more than its dry run had shown. A plain force is now refused if a store that sealed in this epoch, and holds more, is no longer up.
-  A store that has lost its disk since the dry run is not covered, as nothing is left to wait for. The force's own warnings give the new loss.
+  That rests on the leader's memory, and an independent tester of the fix got past it with an emptied store, and with restarted members. So the command now needs `--keeps`, the dry run's last entry, and is refused if it would keep less.
 - **A force ignores a kept state.** That is so, by reading, and was left. A kept state is a copy that its store has deleted, and may drop at any moment; it only saves copying. It has no log, and is in no report.
 
 ## Cost

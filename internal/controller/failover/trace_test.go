@@ -394,6 +394,8 @@ func (s *script) ask(args []string) {
 			req.For = must(time.ParseDuration(value))
 		case "failover":
 			req.Failover = true
+		case "keeps":
+			req.Keeps = value
 		case "confirm-stopped":
 			req.ConfirmStopped = true
 		default:

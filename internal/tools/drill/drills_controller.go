@@ -155,7 +155,7 @@ var overrideDrills = []Drill{
 			r.refused(failover.CodeUnsafe, failover.Request{Op: failover.OpForce, Cell: &stuck[0].Cell})
 			r.start(store("b"))
 			for _, c := range r.waits(failover.WaitUnverified, "a", "b") {
-				r.begin(failover.Request{Op: failover.OpForce, Cell: &c.Cell, Store: store("b"), IfEpoch: c.Epoch})
+				r.begin(failover.Request{Op: failover.OpForce, Cell: &c.Cell, Store: store("b"), IfEpoch: c.Epoch, ConfirmStopped: true})
 			}
 			r.resumes()
 		},

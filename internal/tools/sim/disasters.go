@@ -115,9 +115,10 @@ func (w *world) startForcing() {
 	}
 }
 
-// pairHasEnded reports whether an operator could truthfully confirm that the processes which were paired are stopped.
+// pairHasEnded reports whether an operator could truthfully confirm that the pair is stopped: both processes have ended, or one has been restarted.
 func (w *world) pairHasEnded(r cell.Record) bool {
-	return !w.verified(r.Cell, r.Home) && !w.verified(r.Cell, r.Standby)
+	restarted := func(p cell.Proc) bool { return w.node(p.Store).up && !w.verified(r.Cell, p) }
+	return !w.verified(r.Cell, r.Home) && !w.verified(r.Cell, r.Standby) || restarted(r.Home) || restarted(r.Standby)
 }
 
 func (w *world) forceRequest(r cell.Record) failover.Request {

@@ -9,12 +9,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// beatFromNewMachine has the members hear an empty store of an old one's name, which knows a cell's latest record.
-func (w *world) beatFromNewMachine(old *storeHost, h *history) {
+// beatFromNewMachine has the members hear a store of an old one's name, whose log ends at last, and which knows a cell's latest record.
+func (w *world) beatFromNewMachine(old *storeHost, h *history, last cell.Mark) {
 	boot, seq := w.newBoot(), uint64(0)
 	w.repeat(20*time.Millisecond, func() bool {
 		seq++
-		sealed := msg.Report{Cell: h.id, Epoch: h.latest.Epoch, Complete: true, LeaseOver: true}
+		sealed := msg.Report{Cell: h.id, Epoch: h.latest.Epoch, Last: last, Complete: true, LeaseOver: true}
 		beat := &msg.Beat{Boot: boot, Seq: seq, Whole: true, Blank: true, Load: old.load(), Reports: []msg.Report{sealed}}
 		for _, m := range w.members {
 			m.later(0, func() { m.receive(msg.To(old.ID), beat) })
@@ -24,11 +24,20 @@ func (w *world) beatFromNewMachine(old *storeHost, h *history) {
 }
 
 func TestANewMachineIsNoFenceForAForce(t *testing.T) {
+	t.Run("on an empty disk", func(t *testing.T) { forceBesideNewMachine(t, false) })
+	t.Run("on a copy of the folder", func(t *testing.T) { forceBesideNewMachine(t, true) })
+}
+
+func forceBesideNewMachine(t *testing.T, copied bool) {
 	playOnOneCell(t, 5, func(w *world, h *history, home, standby, _ *storeHost) {
 		pair := []*node{home.node, standby.node}
 		w.cut(pair, except(w.nodes, pair...), bothWays)
 		w.await("a stuck cell", func() bool { return h.latest.Stuck })
-		w.beatFromNewMachine(home, h)
+		var last cell.Mark
+		if copied {
+			last = h.latest.Marker
+		}
+		w.beatFromNewMachine(home, h, last)
 		w.runFor(3 * time.Second)
 		w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpForce, Cell: &h.id} })
 		w.runFor(time.Second)
@@ -50,7 +59,7 @@ func TestAForceOntoANamedStoreGivesWayToAVerifiedHome(t *testing.T) {
 		w.await("a stuck cell", func() bool { return h.latest.Stuck })
 		w.runFor(time.Second)
 		w.ask(func(*failover.State) failover.Request {
-			return failover.Request{Op: failover.OpForce, Cell: &h.id, Store: spare.Name}
+			return failover.Request{Op: failover.OpForce, Cell: &h.id, Store: spare.Name, ConfirmStopped: w.pairHasEnded(h.latest)}
 		})
 		w.await("a forced plan", func() bool { return h.latest.ForcedPlan() })
 		resume()

@@ -37,6 +37,9 @@ func (d *draft) force() error {
 	if err != nil {
 		return err
 	}
+	if err := d.needKept(r, way); err != nil {
+		return err
+	}
 	next, ok := d.placement.ForcedPlan(r, way)
 	if d.Topology.Locality(r.Cell).Sites != 0 && !ok {
 		return refuse(CodeUnsafe, "going on from %s needs stores that are up at two sites of %s", way.Home.Name, d.placement.DescribeRegion(r.Cell))
@@ -61,6 +64,22 @@ func (d *draft) force() error {
 		d.summary += fmt.Sprint("; its pair had reached at least position ", floor)
 	}
 	d.warnOfLoss(r, way)
+	return nil
+}
+
+// needKept refuses a way that loses more than the operator has accepted.
+func (d *draft) needKept(r cell.Record, way rules.Salvage) error {
+	if d.Keeps == "" {
+		return nil
+	}
+	var least cell.Mark
+	_, _ = fmt.Sscanf(d.Keeps, "%d/%d", &least.Epoch, &least.Position) // What it has read must print as it was given.
+	if fmt.Sprint(least) != d.Keeps {
+		return refuse(CodeInvalid, "the entry to keep is written as the dry run shows it, such as 5/7")
+	}
+	if d.salvager.KeepsLess(r, way.Kept, least) {
+		return refuse(CodeUnsafe, "a force of cell %d would now end at entry %v, short of %v; bring back the store that had that, or make a new dry run", r.Cell, way.Kept, least)
+	}
 	return nil
 }
 
@@ -169,8 +188,8 @@ func (d *draft) needFence(r cell.Record) error {
 	case d.ConfirmStopped:
 		return nil
 	case unproven != nil:
-		return refuse(CodeUnsafe, "what now runs as %s lacks the pair's log, and may be on a new machine, so the earlier processes of %s may still be serving cell %d; "+
-			"make sure that both have ended, and confirm that they are stopped", d.Names(unproven...), pair, r.Cell)
+		return refuse(CodeUnsafe, "what now runs as %s is not the process that was paired, which may still be serving cell %d on another machine; "+
+			"make sure that it has ended, and confirm that it is stopped", d.Names(unproven...), r.Cell)
 	}
 	return refuse(CodeUnsafe, "%s may be serving cell %d out of the controller's reach; stop both, and confirm that they are stopped", pair, r.Cell)
 }

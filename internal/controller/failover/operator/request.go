@@ -25,7 +25,7 @@ const (
 	OpHold      Op = "hold"      // Cell or Site or neither; Reason, For, Failover.
 	OpRelease   Op = "release"   // Cell or Site, or neither for every hold.
 	OpStop      Op = "stop"      // Cell, or nothing for every cell.
-	OpForce     Op = "force"     // Cell; optionally Store and ConfirmStopped.
+	OpForce     Op = "force"     // Cell; optionally Store, Keeps and ConfirmStopped.
 	OpSignOff   Op = "sign_off"  // Cell and Reason.
 	OpRecover   Op = "recover"   // Nothing.
 	OpFound     Op = "found"     // Nothing.
@@ -49,6 +49,8 @@ type Request struct {
 	Reason   string        `json:"reason,omitempty"`
 	For      time.Duration `json:"for_ns,omitempty"`
 	Failover bool          `json:"failover,omitempty"`
+	// Keeps, such as "5/7", is an entry that a force must keep: the last that its dry run did.
+	Keeps string `json:"keeps,omitempty"`
 	// ConfirmStopped is the operator's word that the processes of both members
 	// of the pair are stopped, and not just out of reach.
 	ConfirmStopped bool         `json:"confirm_stopped,omitempty"`
@@ -69,6 +71,7 @@ func (r Request) unread() string {
 		{"home or standby", r.Home != "" || r.Standby != "", []Op{OpMove}},
 		{"reason", r.Reason != "", []Op{OpHold, OpSignOff}},
 		{"for_ns or failover", r.For != 0 || r.Failover, []Op{OpHold}},
+		{"keeps", r.Keeps != "", []Op{OpForce}},
 		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
 		{"backup", r.Backup != nil, []Op{OpBackup}},
 	} {

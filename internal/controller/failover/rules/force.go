@@ -12,11 +12,10 @@ import (
 // time is taken instead. A force may lose writes. It never allows a second home.
 
 // Fences reports whether a sealed report shows that a member of the pair can no longer act [force-fence]. It must come from
-// the process that was paired, or from one that has that process's folder, and so its lock. The pair's marker shows
-// that. The store's name does not: a new machine may have been given it while the old one runs on.
+// the process that was paired. Any other may be on a new machine, even with a copy of the folder, while the old one runs on.
 func Fences(m *facts.Moment, r cell.Record, member cell.Proc) bool {
 	report, sealed := m.Fresh(r, member.Store)
-	return sealed && (report.Boot == member.Boot || m.Store(member.Store).Life() == member || !report.Last.Less(r.Marker))
+	return sealed && (report.Boot == member.Boot || m.Store(member.Store).Life() == member)
 }
 
 // Salvager works out what a force could keep.
