@@ -17,3 +17,4 @@ A closed cell remembers where each of its plans stalled. Every such stall adds m
 ## Tests
 
 `TestTheSpareGetsATurnWhenEveryPlanLooksUnsound`.
+In the tester's script, every cell takes a write within 6 s, and within 4 s in the lasting case.

@@ -19,3 +19,4 @@ A verdict on the first of many stores that fall silent cannot be told from a rea
 ## Tests
 
 `TestCellsServeWhileNoStoreHearsTheMembers`.
+In the tester's script, no request fails, whether the members stay or are killed.

@@ -17,3 +17,4 @@ A member asks each store for direct beats, once a second, while the store's file
 ## Tests
 
 `TestRemovingAggregatorsKillsNoOtherStore`.
+In the tester's script, no cell closes and no request fails.

@@ -21,3 +21,4 @@ The cost: where no sound pair exists, a disk that really hangs is given up after
 ## Tests
 
 `TestACellReopensOnASurvivorWithSlowSyncs`, the drill `slow-survivor`, and [the simulator](../single-machines.md).
+In the tester's script, the longest gap is 14 s, and 6.7 s with two slow stores.
