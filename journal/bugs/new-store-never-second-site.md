@@ -10,12 +10,10 @@
 |---|---|
 | The new store counts for its own site | Unsound in `spec/founding/newstore.go`. If both lost stores return beside members on old folders and files, these leap past the new pair's writes. |
 | One site is enough in need | Unsound in the same way. |
-| A site also counts if all its older stores are retired | Sound: such members miss that site, and so must hear the informed one. Chosen. |
+| A site also counts if all its older stores are retired | Built, and undone: it [lost writes](retired-site-vouches-for-new-store.md). |
 
-So the cells cannot reopen safely without an operator's word that the old store is gone.
+**Still open.** The cells reopen once the new machine runs under a lost store's name, which restored members wait for. `status` says so, and no longer calls the new store retired.
 
-**Fix.** That rule. A dead store may be retired if a new one would make the second site. `status` says what the store waits for, and gives the command.
+**Next idea.** `init` could give a new host the name of a lost store of its site, unasked.
 
-**Left.** Restored members may be told again that the store is retired, while the informed site is out of reach too. That gives up a witness, as every retirement before a leap does.
-
-**Cost.** One command. **Tests.** `TestANewStoreReopensCellsThatHaveOneSiteLeft`, `TestNoLeapMissesANewStore`.
+**Tests.** `TestANewStoreReopensCellsThatHaveOneSiteLeft` is expected to fail. `TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft` has the way out, and `TestNoLeapMissesANewStore` the options.

@@ -71,9 +71,13 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 		rules growthRules
 		sound bool
 	}{
-		"every rule":                      {growthRules{true, 2}, true},
-		"the new store speaks for itself": {growthRules{false, 2}, false},
-		"one site is enough":              {growthRules{true, 1}, false},
+		"every rule":                                  {growthRules{sites: 4}, true},
+		"every rule, on three sites":                  {growthRules{sites: 3}, true},
+		"the new store speaks for itself":             {growthRules{sites: 3, newStoreCounts: true}, false},
+		"one site is enough":                          {growthRules{sites: 3, oneWitness: true}, false},
+		"a retired store's file counts":               {growthRules{sites: 4, retiredStayDown: true, retiredStoreCounts: true}, false},
+		"a retired site counts, and is retired again": {growthRules{sites: 4, retiredStayDown: true, retiredSiteCounts: true}, false},
+		"a retired site counts, and boots again":      {growthRules{sites: 3, retiredSiteCounts: true}, false},
 	} {
 		t.Run(name, func(t *testing.T) { checkSearch(t, growth{}, test.rules.steps, growth.sound, test.sound) })
 	}

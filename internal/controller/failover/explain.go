@@ -125,14 +125,8 @@ func (d *round) explainNewStore(s *facts.Store) wait.Wait {
 	if lags || 1+d.PeersUpToDate() < cell.Quorum {
 		return wait.For(wait.NoSecondSite, detail+"for the cluster.yaml that lists it to reach the others", "copy the newest cluster.yaml to every machine")
 	}
-	gone := "NAME"
-	for _, old := range d.Stores {
-		if old.Site == s.Site && !old.Up() && !d.State.Excused(old.ID) {
-			gone = old.Name
-		}
-	}
 	return wait.For(wait.NoSecondSite, detail+"while stores at two sites could come back without knowing of it",
-		"bring back a store at another site, or if all of a site's older stores are gone for good, retire each, as with `cellgate store retire "+gone+"`")
+		"bring back a store at another site, or start one under a lost store's name, as `{host: NEW, name: ITS-NAME}` in the file of sites")
 }
 
 // explainSealedPair says why two restarted members that have both reported give no log source.

@@ -282,8 +282,8 @@ func MayForce(c Cluster, id cell.ID, confirmStopped bool) bool {
 func (d *draft) store(id cell.NodeID) *facts.Store { return d.Heard.Store(id) }
 
 // needRollout refuses a change that gives stores their first copies, until rule 1 allows it.
-func (d *draft) needRollout() error {
-	if rules.RolledOut(d.Moment) {
+func (d *draft) needRollout(adding ...cell.NodeID) error {
+	if rules.RolledOut(d.Moment, adding...) {
 		return nil
 	}
 	return refuse(CodeNotNow, "revision %d of cluster.yaml must first reach three members, and the stores of two sites; copy it to every machine", d.Topology.Revision)

@@ -57,7 +57,7 @@ func (d *draft) add() error {
 		case !s.Up():
 			return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.Health)
 		case !rules.Admitted(d.Moment, s.ID) || d.State.Mode(s.ID) == meta.ModeRetired: // It may have been removed and restored since.
-			return d.needRollout()
+			return d.needRollout(added...)
 		}
 		return nil
 	})
@@ -119,7 +119,7 @@ func (d *draft) retire() error {
 }
 
 // givesWayToNewStores reports whether a change takes away no store that is up, and two sites have one if those
-// count that are not added yet. To add them, or to recover, may have to wait for just this retirement.
+// count that are not added yet. To recover may have to wait for just this retirement.
 func (d *draft) givesWayToNewStores() bool {
 	var sites cell.SiteSet
 	for _, s := range d.Stores {

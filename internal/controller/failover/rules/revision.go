@@ -11,8 +11,7 @@ import (
 // cluster's: it missed a rollout, or its machine came back from a backup. Four rules cover that.
 //
 //  1. A store gets its first copy only once three members, and stores at two sites, have a
-//     configuration that lists it. One of the two may be a site whose older stores are all gone for good:
-//     members on an older configuration miss that site, and so must hear the other.
+//     configuration that lists it.
 //  2. So any quorum has a member that lists every store in the state. A leader that does not
 //     leaves those stores' cells and the placement alone, and yields to one that does.
 //  3. And members on a backup hear of the later configuration from the stores outside any one
@@ -40,24 +39,18 @@ func Admitted(m *facts.Moment, store cell.NodeID) bool {
 	return false
 }
 
-// RolledOut is rule 1. The stores that count are those which an older configuration lists too.
-// The name in brackets is that of spec/founding/newstore.go.
-func RolledOut(m *facts.Moment) bool {
-	var current, lagging, retired, standing cell.SiteSet
+// RolledOut is rule 1. The stores that count are those which an older configuration lists too [newStoreCounts].
+// Members on a backup can be told not to wait for a retired one, so it counts only if it is being added
+// again [retiredStoreCounts, retiredSiteCounts]. The names in brackets are those of spec/founding/newstore.go.
+func RolledOut(m *facts.Moment, adding ...cell.NodeID) bool {
+	var current, lagging cell.SiteSet
 	for _, s := range m.Stores {
 		switch hasFile := s.Revision() >= m.Topology.Revision; {
 		case !hasFile && s.Up():
 			lagging.Add(s.Site)
-		case hasFile && Admitted(m, s.ID):
+		case hasFile && Admitted(m, s.ID) && (!m.State.Excused(s.ID) || slices.Contains(adding, s.ID)):
 			current.Add(s.Site)
-		case hasFile: // [newStoreIsNoWitness]
-		case m.State.Excused(s.ID) && m.State.Added(s.ID):
-			retired.Add(s.Site)
-		default:
-			standing.Add(s.Site)
 		}
 	}
-	current &^= lagging
-	silent := retired &^ standing &^ lagging
-	return 1+m.PeersUpToDate() >= cell.Quorum && current != 0 && (current|silent).Count() >= 2
+	return 1+m.PeersUpToDate() >= cell.Quorum && (current&^lagging).Count() >= 2
 }
