@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -193,22 +194,19 @@ func TestTheAdviceForTwoLostSitesWorksAndThePageOutlivesItsServer(t *testing.T) 
 	b.await(`/Cells taking writes\s+256 \/ 256/.test(text('#figures'))`)
 }
 
-// watchForStalls notes when the machine last held up the browser, or an answer to it, for half a second.
-const watchForStalls = `(() => {
-	const [calls, plainFetch] = [new Set(), fetch];
-	window.fetch = (...args) => {
-		const call = { began: Date.now() };
-		calls.add(call);
-		return plainFetch(...args).finally(() => calls.delete(call));
-	};
-	let ran = Date.now();
-	setInterval(() => {
-		const now = Date.now();
-		if (now - ran > 500) window.stall = { at: now, of: 'the browser' };
-		else if ([...calls].some(call => now - call.began > 500)) window.stall = { at: now, of: 'an answer' };
-		ran = now;
-	}, 50);
-})()`
+// watchForStalls has the browser note when the machine last held it up for half a second. No node has a part in that.
+func (b tab) watchForStalls() {
+	idle := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	b.Cleanup(idle.Close)
+	b.text(fmt.Sprintf(`(async () => {
+		for (;;) {
+			window.probedAt = Date.now();
+			await fetch(%q, { mode: 'no-cors' });
+			await new Promise(resolve => setTimeout(resolve, 50));
+			if (Date.now() - probedAt > 500) window.stalledAt = Date.now();
+		}
+	})()`, idle.URL))
+}
 
 // view returns whose view the page shows, and its count of cells. A page that is not live just after a stall is right, and gets time to catch up.
 func (b tab) view() string {
@@ -218,12 +216,9 @@ func (b tab) view() string {
 		if strings.HasPrefix(view, "view of") {
 			return view
 		}
-		time.Sleep(100 * time.Millisecond) // The stall may only just have ended.
-		stalled := b.text(`Date.now() - window.stall?.at < 4000 ? stall.of : ''`)
-		if stalled == "" {
-			b.Fatal("the page is not live, though nothing has held it up")
+		if b.text(`Date.now() - window.stalledAt < 4000 || Date.now() - probedAt > 500`) != "true" {
+			b.Fatal("the page is not live, though nothing has held the browser up")
 		}
-		b.Log("the page is not live after a stall of", stalled)
 		b.await("%s", whose)
 	}
 }
@@ -241,7 +236,8 @@ func TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver(t *testing.T) {
 		}
 		return n
 	}
-	b.text(watchForStalls)
+	b.watchForStalls()
+	b.await(`probedAt > %d`, time.Now().UnixMilli()+100)
 	steady := func(writing int) {
 		t.Helper()
 		b.await(`/Cells taking writes\s+%[1]d \//.test(text('#figures')) && /\b%[1]d serving/.test(text('#legend'))`, writing)
