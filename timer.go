@@ -24,7 +24,7 @@ type TimedMachine interface {
 	// returns ErrMachine, it is undone. The timer stays set as it was, and is tried again about every 5 s.
 	Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) error
 	// QueryAt is called in place of Query, with the cell's age now. That may be past a timer which has not fired,
-	// and a move may take it back. So use it to say how long is left, and never to say that time is up.
+	// and a move may take it back. So use it to say how long is left, and never to say that time is up: see [Overdue].
 	QueryAt(state kv.Reader, age time.Duration, query []byte) (result []byte, err error)
 }
 
@@ -41,6 +41,19 @@ func SetTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte) error {
 func CancelTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte) error {
 	_, err := timer.Cancel(tx, at.Age, due, name)
 	return timerError(err)
+}
+
+// Overdue returns an age that no move can take back, if timers that were due by then may have yet to fire, and otherwise zero.
+// Every later write has at least that age, so a query may say that their time is up. On a calm cell it is as punctual
+// as a lone timer, however many fall due together.
+func Overdue(state interface {
+	Get(key []byte) ([]byte, error)
+}) (time.Duration, error) {
+	clock, err := timer.ReadClock(state)
+	if clock.Count == 0 || clock.Age < clock.Next {
+		return 0, timerError(err)
+	}
+	return clock.Age, nil
 }
 
 // ScanTimers visits a state's timers, the earliest first, until visit returns false. The name is valid

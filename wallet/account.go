@@ -68,7 +68,7 @@ func (m *Machine) open(c *Command) Result {
 		if c.Key != "" && t.Get(nonceKey(t.Key, c.Account), codeNonce) && nonce == c.Key {
 			return created
 		}
-		return a.result(m.currency)
+		return t.describe(c.Account, &a, m.currency)
 	}
 	t.putAccount(c.Account, &account{currency: c.Currency})
 	if c.Key != "" {

@@ -11,8 +11,8 @@ import (
 )
 
 // A hold is made under an idempotency key, and is then in its account's row of tableHolds, with a timer.
-// It ends by leaving that row for one of tableHoldEnd. A query goes by these rows alone, and never by
-// the age: a move may take the age back, and a hold that was seen to have expired would then be open again.
+// It ends by leaving that row for one of tableHoldEnd. A query also takes it for expired once the log has recorded
+// an age past its deadline. It never goes by the present age: a move may take that back, and the hold would then be open again.
 
 // openHold is a hold that has not ended.
 type openHold struct {
@@ -187,17 +187,55 @@ func (t *tables) endedHold(c *Command) Result {
 	return Result{Hold: Hold{Key: c.Key, Amount: e.amount, Captured: e.captured, Status: e.status, Reference: e.reference}}
 }
 
+// overdue returns the age through which an account's holds have expired, though their timers may have yet to fire.
+func (t *tables) overdue(a *account) time.Duration {
+	if a.held == 0 {
+		return 0
+	}
+	age, err := cellgate.Overdue(rowGetter{t})
+	t.Fail(t.Key, err)
+	return age
+}
+
+// rowGetter reads the state of the present call, and leaves failures there.
+type rowGetter struct{ t *tables }
+
+func (g rowGetter) Get(key []byte) ([]byte, error) {
+	return g.t.Value(append(g.t.Key[:0], key...)), nil
+}
+
+// describe gives an account without its overdue holds.
+func (t *tables) describe(id string, a *account, currency string) Result {
+	r := a.result(currency)
+	if overdue := t.overdue(a); overdue != 0 {
+		for _, h := range t.openHolds(id, a) {
+			if h.deadline <= overdue {
+				r.Held -= h.amount
+			}
+		}
+	}
+	return r
+}
+
 func (t *tables) holdStatus(c *Command, a *account, age time.Duration) Result {
 	open := t.openHolds(c.Account, a)
-	if i := open.index(c.Key); i >= 0 {
-		return Result{Hold: open[i].at(age)}
+	i := open.index(c.Key)
+	if i < 0 {
+		return t.endedHold(c)
 	}
-	return t.endedHold(c)
+	h := open[i].at(age)
+	if open[i].deadline <= t.overdue(a) {
+		h.Status, h.SecondsLeft = HoldExpired, 0
+	}
+	return Result{Hold: h}
 }
 
 func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result) {
+	overdue := t.overdue(a)
 	for _, h := range t.openHolds(c.Account, a) {
-		r.Holds = append(r.Holds, h.at(age))
+		if h.deadline > overdue {
+			r.Holds = append(r.Holds, h.at(age))
+		}
 	}
 	return r
 }

@@ -104,3 +104,25 @@ func TestOpenHoldsAreLimitedAndCostAFailoverNothing(t *testing.T) {
 	equal(t, balanced(h).OnHold, Money{})
 	equal(t, h.applied[string(holdsKey(nil, ann))], nil)
 }
+
+func TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers(t *testing.T) {
+	h := newHome(t, 1)
+	ann, bob := h.fund(0, 100), h.fund(1, 100)
+	h.do(hold(ann, "due", 60, 10), OK)
+	h.do(hold(ann, "later", 30, 20), OK)
+	h.do(hold(bob, "due", 60, 10), OK)
+	status := Command{Op: OpHoldStatus, Account: ann, Key: "due"}
+	h.at.Age += 10 * time.Second
+	equal(t, h.account(ann).Held, 90) // A move could still take the age back.
+
+	h.do(release(bob, "due"), OK) // This records it.
+	expired := h.do(status, OK)
+	equal(t, expired.Hold.Status, HoldExpired)
+	equal(t, h.account(ann).Held, 30)
+	equal(t, h.do(Command{Op: OpOpen, Account: ann}, OK).Held, 30)
+	equal(t, len(h.do(Command{Op: OpHolds, Account: ann}, OK).Holds), 1)
+	h.fire()
+	h.commit()
+	equal(t, h.do(status, OK), expired)
+	equal(t, h.account(ann).Held, 30)
+}

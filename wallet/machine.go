@@ -123,7 +123,7 @@ func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command) Re
 	case c.Op == OpHolds:
 		return t.listHolds(c, &a, age)
 	default:
-		return a.result(m.shownCurrency(&a))
+		return t.describe(c.Account, &a, m.shownCurrency(&a))
 	}
 }
 
