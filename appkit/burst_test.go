@@ -3,14 +3,9 @@ package appkit
 import (
 	"strings"
 	"testing"
-
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestABurstOfMessagesIsSpreadOverCalls(t *testing.T) {
-	if knownbug.Shows(t, `one call decoded`) {
-		return
-	}
 	decoded := 0
 	c := newCluster(t, New("prices",
 		Write("order", "/v1/shops/{id}", func(tx *Tx, _ struct{}) (int, error) {
@@ -28,5 +23,9 @@ func TestABurstOfMessagesIsSpreadOverCalls(t *testing.T) {
 		})))
 	if c.expect("1", "order", "ann", "k", "{}"); decoded > 4*MaxReadBytes {
 		t.Errorf("one call decoded %d MiB of records", decoded>>20)
+	}
+	left := c.carry(10)
+	if left != 0 || decoded != 300*100<<10 {
+		t.Errorf("%d of 300 messages have run, and %d groups are left", decoded/(100<<10), left)
 	}
 }

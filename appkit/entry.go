@@ -16,12 +16,18 @@ const (
 	_ uint = cellgate.MaxEntryBytes - overfullBytes - MaxReadBytes - 4*MaxChangeBytes - spareBytes
 )
 
+// maxWorkBytes is the work past which an entry runs no further message. Its size alone
+// does not bound its time: a record counts once there, however many receivers decode it.
+const maxWorkBytes = MaxReadBytes
+
 // entry is the kv.Tx of one log entry. It adds up the entry's size, and gathers its messages.
 type entry struct {
 	*machine
 	kv.Tx
 	at    cellgate.Stamp
 	bytes int
+	// work adds up that of its receivers' drafts.
+	work int
 	// known has the keys that have been read or put, which a read adds no more.
 	known    map[string]bool
 	messages []call

@@ -62,9 +62,10 @@ func (e *entry) deliverGroup(from cellgate.Cell, g group, p *progress) bool {
 
 // deliver returns how many of the messages it has handled.
 func (e *entry) deliver(messages []call) (n int) {
-	for ; n < len(messages) && e.bytes <= overfullBytes; n++ {
+	for ; n < len(messages) && e.bytes <= overfullBytes && e.work <= maxWorkBytes; n++ {
 		d := e.newDraft(e.at)
 		_, err := d.run(messages[n])
+		e.work += d.work
 		if e.rows.Err() != nil {
 			break
 		}

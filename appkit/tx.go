@@ -46,6 +46,7 @@ func (tx *Tx) Now() time.Time {
 // Get reads a record into v, and reports whether there is one.
 func (tx *Tx) Get(name string, v any) bool {
 	text := tx.draft.get(keyOf(tableRecord, tx.id, name))
+	tx.draft.work += len(text)
 	if len(text) > 0 {
 		check(json.Unmarshal(text, v))
 	}
@@ -60,6 +61,7 @@ func (tx *Tx) Delete(name string) { tx.set(name, nil) }
 
 func (tx *Tx) set(name string, value []byte) {
 	tx.mustWrite()
+	tx.draft.work += len(value)
 	tx.draft.set(keyOf(tableRecord, tx.id, name), value)
 }
 
@@ -111,6 +113,8 @@ type draft struct {
 	// read has the keys that readBytes counts.
 	read      map[string]bool
 	readBytes int
+	// work adds up the records that are decoded or encoded, each time.
+	work int
 }
 
 func (d *draft) writes() bool { return d.at.Mark != cellgate.Mark{} }

@@ -60,6 +60,9 @@ type worker struct {
 	// These belong to the loop that has claimed it. usual is how long its turns have lately been, and more says that the last left work over.
 	usual time.Duration
 	more  bool
+	// turnBegan is when the present turn began, and turnNoted how far into it TurnTime last noted progress.
+	turnBegan time.Time
+	turnNoted time.Duration
 	// runsTask says that it has a task, and that the loop has claimed no other worker, which that could hold up.
 	runsTask bool
 	// spent says that it had neither cells nor requests when it last consulted the shedder.
@@ -115,7 +118,8 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	w.out = out
 	began := clock.Now()
 	w.busySince.Store(int64(began))
-	defer w.endWork(time.Now())
+	w.turnBegan, w.turnNoted = time.Now(), 0
+	defer w.endWork(w.turnBegan)
 	if !w.due.Swap(false) && !w.more && w.queue.Len() == 0 { // Only a sync has ended.
 		more = w.flush(began)
 		w.consult(began) // The answers make room in other workers too.
@@ -148,7 +152,8 @@ func (w *worker) putsOffChores(now time.Duration) bool {
 func (w *worker) choresAlone(out *wire.SendBuffer) (more bool) {
 	w.out = out
 	w.busySince.Store(int64(clock.Now()))
-	defer w.endWork(time.Now())
+	w.turnBegan, w.turnNoted = time.Now(), 0
+	defer w.endWork(w.turnBegan)
 	return w.doChores()
 }
 
@@ -221,6 +226,16 @@ func (w *worker) noteProgress() (now time.Duration) {
 	now = clock.Now()
 	w.movedAt.Store(int64(now))
 	return now
+}
+
+// TurnTime implements replica.Stopwatch. It seldom notes progress, whose clock needs a system call.
+func (w *worker) TurnTime() time.Duration {
+	took := time.Since(w.turnBegan)
+	if took-w.turnNoted > longestBatch {
+		w.turnNoted = took
+		w.noteProgress()
+	}
+	return took
 }
 
 // stall is how long the worker has been stuck. A long turn that keeps moving

@@ -239,7 +239,7 @@ func (c *Copy) flush() (more bool) {
 	if c.home != nil {
 		c.home.sendFresh()
 	}
-	more = c.seekOrigin() || more
+	more = c.seekOrigin() || more || c.arrivals.due
 	c.log.release(c.done())
 	if c.signal() != c.reported {
 		c.report()

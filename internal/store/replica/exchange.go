@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/ferrowise/cellgate/internal/protocol/msg"
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
 
 // Batches and acknowledgements from other cells are run as writes. Nearly all hold one message, so they share
 // log entries: a batch waits for the flush that ends its turn, and an acknowledgement for that of a batch or a pulse.
@@ -36,14 +40,18 @@ func (c *Copy) gathers(l envelope) bool {
 	return true
 }
 
+// runArrivals runs as many as fit in a stint. The rest are due at the next flush, but for those whose senders have given them up.
 func (c *Copy) runArrivals() {
-	a := &c.arrivals
-	a.running = true
-	for _, l := range a.envelopes {
-		c.fence(l)
+	a, n := &c.arrivals, 0
+	if len(a.envelopes) == 0 {
+		return
 	}
-	clear(a.envelopes)
-	*a = arrivals{envelopes: a.envelopes[:0]}
+	a.running = true
+	for end := c.turnTime() + maxStint; n < len(a.envelopes) && (n == 0 || c.turnTime() < end); n++ {
+		c.fence(a.envelopes[n])
+	}
+	left := slices.DeleteFunc(slices.Delete(a.envelopes, 0, n), func(l envelope) bool { return c.now >= l.until })
+	*a = arrivals{envelopes: left, due: len(left) > 0}
 	if c.home != nil {
 		c.home.endExchange()
 	}

@@ -12,10 +12,8 @@ import (
 )
 
 func TestThousandsOfTimersThatFallDueTogetherAreOnTime(t *testing.T) {
-	if knownbug.Shows(t, `it should fire between`) {
-		return
-	}
 	a := newAlarms(t)
+	a.idle = true
 	due := a.script.now + 3*time.Second
 	for i := range 3000 {
 		if a.write(fmt.Sprintf("x%04d %v", i, due-a.script.now)); i%500 == 0 {

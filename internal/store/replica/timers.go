@@ -18,7 +18,7 @@ import (
 const (
 	// timerInterval is how often a home looks for timers that are due.
 	timerInterval = 250 * time.Millisecond
-	// maxFires is how many timers a home fires in a pulse, so that many falling due together stall no store.
+	// maxFires is how many timers a home fires in a pulse of a busy store, so that many falling due together stall no store.
 	maxFires = 32
 	// timerRetry is how long a timer whose entry was undone is passed over.
 	timerRetry = 5 * time.Second
@@ -86,12 +86,19 @@ type dueTimer struct {
 
 // fireTimers fires some of the timers that are due, each in an entry of its own.
 func (h *home) fireTimers() {
+	for more := true; more; {
+		more = h.fireSome() && h.turnTime() < lightTurn
+	}
+}
+
+// fireSome fires up to maxFires, and reports whether more could follow at once.
+func (h *home) fireSome() (more bool) {
 	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.disputed() || !h.mayWrite() {
-		return
+		return false
 	}
 	most := h.preloadTimers()
 	if most == 0 {
-		return
+		return false
 	}
 	h.timers.cold.tries = 0
 	due, err := h.findDueTimers(most)
@@ -99,8 +106,9 @@ func (h *home) fireTimers() {
 	if caughtUp {
 		h.timers.lookAt = h.now + timerInterval
 	}
-	for ; err == nil && len(due) > 0 && h.home == h && h.mayWrite(); due = due[1:] {
+	for end, inTime := h.turnTime()+maxStint, true; err == nil && len(due) > 0 && inTime && h.home == h && h.mayWrite(); due = due[1:] {
 		err = h.fire(due[0])
+		inTime = h.turnTime() < end
 	}
 	if caughtUp && len(due) == 0 {
 		h.timers.failing = h.timers.undone != nil
@@ -111,6 +119,7 @@ func (h *home) fireTimers() {
 	if err != nil {
 		h.discard(timerError(err))
 	}
+	return !caughtUp && len(due) == 0 && h.home == h
 }
 
 // preloadTimers returns how many timers can fire without waiting for the disk. It has the rows of the next few fetched together.

@@ -25,6 +25,8 @@ type alarms struct {
 	queries, fires int
 	// cold has the timers whose rows are not in memory.
 	cold []string
+	// idle says that its stores have time to spare.
+	idle bool
 }
 
 // alarmStore is one of its stores, and that store's machine.
