@@ -17,3 +17,7 @@
 An independent tester of this fix returned a nil `*strconv.NumError` from `Execute`, and three of five stores died: the home called `errors.Is` outside the guard. A plain error, such as one of `strconv`, had every copy set aside as damaged in turn.
 
 The guard now replaces each error by its text and the causes that the home knows. It counts against the copy only if the state gave that call an error. The cost is two allocations for each error. `TestAMachinesOwnErrorNeitherStopsTheStoreNorCondemnsTheCopy` shows both.
+
+## A panic in Open
+
+The store lives, keeps its copy and stands down, so the cell goes to another store, which in an upgrade may run a program that opens it (`TestAPanicInOpenLeavesTheCellToAnotherStore`). If every store's program panics there is no Machine to answer with. The cell then stays closed, and is paired again and again; no pause between those tries was built.

@@ -11,3 +11,13 @@
 **Cost.** A copy for each row that is read, and an allocation for each write's result. It was not timed.
 
 **Tests.** `TestAMachineMayReuseTheBufferOfItsResult`, `TestAMachineMayChangeAValueThatItHasRead`, `TestAValueMayBeTheNextCallsArgument`.
+
+## Which loans the tests spoil
+
+| Loan | Ends | In tests |
+|---|---|---|
+| A Machine's result, acknowledgement or batch | At its next call | The simulator wipes it. |
+| A scan's key and value | With the visit | `kv.Memory` wipes them, and the simulator's disks are built on it. |
+| A value that a Machine gets | With its call | The simulator runs the home's own buffer, which the next call overwrites. `kv.Memory` cannot tell when a call ends, and gives a copy. |
+| A value that a disk gives the home | Never | It is never reused, as in the engine. |
+| A draft of a message | With the send | The simulator reuses the same drafts. |

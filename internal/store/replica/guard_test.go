@@ -133,3 +133,26 @@ func TestAMachinesOwnErrorNeitherStopsTheStoreNorCondemnsTheCopy(t *testing.T) {
 		}
 	}
 }
+
+// nonStarter is a store whose application panics as it opens a cell.
+type nonStarter struct{ slipper }
+
+func (nonStarter) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { panic("a bug") }
+
+func TestAPanicInOpenLeavesTheCellToAnotherStore(t *testing.T) {
+	a := newAlarms(t)
+	a.write("x 5s")
+	a.play("run 200ms")
+	s := a.home()
+	s.self.Boot++
+	s.disk = s.disk.Image()
+	s.group = replica.NewGroup(s.now, s.self, nonStarter{slipper{alarmStore: alarmStore{store: s, cell: a}}}, []replica.Stored{s.disk.Stored(theCell)})
+	a.play("run 10s")
+	a.move("a", "b")
+	a.play("run 10s")
+	if a.fires != 0 {
+		t.Fatal("the cell has served without a machine")
+	}
+	a.move("b", "a")
+	a.expectFires("x", 0, a.script.now+5*time.Second+calmDelay)
+}

@@ -347,6 +347,17 @@ func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch 
 	return m.lend(m.Machine.Receive(tx, at, from, batch))
 }
 
+func (m watchedMachine) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) ([]byte, int, error) {
+	batch, read, err := m.Machine.OutboxBatch(state, to, applied, maxRead)
+	batch, err = m.lend(batch, err)
+	return batch, read, err
+}
+
+func (m watchedMachine) NextBatch(to cell.ID, after, applied cell.Position) []byte {
+	batch, _ := m.lend(m.Machine.NextBatch(to, after, applied), nil)
+	return batch
+}
+
 func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, ack []byte) error {
 	m.at.history.write(m.at, at.Mark, 0)
 	return m.Machine.Settle(tx, at, from, ack)
