@@ -15,6 +15,8 @@ import (
 const (
 	// twiceLife is how long two processes of one name are reported after they last took turns.
 	twiceLife = 5 * time.Second
+	// stallLife is how long a stall is shown after its last report. By then a cell's next home has reported it.
+	stallLife = 4 * time.Second
 	// maxEarlier bounds the processes that are remembered for one name.
 	maxEarlier = 8
 )
@@ -23,6 +25,14 @@ const (
 type healthReports struct {
 	mu   sync.Mutex
 	byID map[cell.NodeID]healthReport
+	// stalls has the last report for each pair of cells.
+	stalls []stallReport
+}
+
+type stallReport struct {
+	msg.Stall
+	by cell.NodeID
+	at time.Time
 }
 
 type healthReport struct {
@@ -52,15 +62,28 @@ func (h *healthReports) hear(from cell.NodeID, m *msg.Health) {
 	r.Health, r.at = *m, time.Now()
 	r.Traces = traces
 	h.byID[from] = r
+	for _, s := range m.Stalls {
+		h.stalls = slices.DeleteFunc(h.stalls, func(old stallReport) bool {
+			return old.From == s.From && old.To == s.To || r.at.Sub(old.at) > stallLife
+		})
+		h.stalls = append(h.stalls, stallReport{s, from, r.at})
+	}
 }
 
 func (h *healthReports) of(id cell.NodeID, now time.Time) healthReport {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.byID[id]; now.Sub(r.at) <= node.ReportLife {
-		return r
+	r := h.byID[id]
+	if now.Sub(r.at) > node.ReportLife {
+		r = healthReport{}
 	}
-	return healthReport{}
+	r.Stalls = nil
+	for _, s := range h.stalls {
+		if s.by == id && now.Sub(s.at) <= stallLife {
+			r.Stalls = append(r.Stalls, s.Stall)
+		}
+	}
+	return r
 }
 
 // traces returns the last that a store has reported, however long ago.

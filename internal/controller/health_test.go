@@ -28,3 +28,18 @@ func TestTwoProcessesAreToldFromARestartWhateverTheirClocks(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallIsShownOnceWhileItsSenderMoves(t *testing.T) {
+	const old, next = cell.FirstStore, cell.FirstStore + 1
+	var h healthReports
+	stalled := &msg.Health{Stalls: []msg.Stall{{From: 1, To: 2}}}
+	shown := func(now time.Time) int { return len(h.of(old, now).Stalls) + len(h.of(next, now).Stalls) }
+	began := time.Now()
+	h.hear(old, stalled)
+	h.hear(old, &msg.Health{})
+	between := shown(began)
+	h.hear(next, stalled)
+	if after, later := shown(began), shown(time.Now().Add(2*stallLife)); between != 1 || after != 1 || later != 0 {
+		t.Errorf("%d are shown between the homes' reports, %d after them, and %d once they have ended", between, after, later)
+	}
+}

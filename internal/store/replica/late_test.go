@@ -24,9 +24,6 @@ func TestThousandsOfTimersThatFallDueTogetherAreOnTime(t *testing.T) {
 }
 
 func TestAStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
-	if knownbug.Shows(t, `1 stalls before the move, and 0 after`) {
-		return
-	}
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 	m, disk := &mirror{debtor: &debtor{store: s.stores[0], state: cell.Serving}}, &memdisk.Disk{}
 	m.disk, m.group = disk, replica.NewGroup(s.now, m.self, m, []replica.Stored{disk.Stored(theCell)})
@@ -37,6 +34,23 @@ func TestAStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
 		return len(m.group.Stalls(s.now))
 	}
 	if before, after := stallsAfter(10*time.Second), stallsAfter(2*time.Second); before != 1 || after != 1 {
+		t.Errorf("there were %d stalls before the move, and %d after", before, after)
+	}
+}
+
+func TestAnUnansweredStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
+	if knownbug.Shows(t, `20 stalls before the move, and 0 after`) {
+		return
+	}
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	d, disk := &debtor{store: s.stores[0], state: cell.Serving}, &memdisk.Disk{}
+	d.disk, d.group = disk, replica.NewGroup(s.now, d.self, d, []replica.Stored{disk.Stored(theCell)})
+	stallsAfter := func(term time.Duration) int {
+		s.play(t, "isolate\nplan a a b\ntell a b\nrun 500ms\nopen\ntell a b")
+		s.run(term)
+		return len(d.group.Stalls(s.now))
+	}
+	if before, after := stallsAfter(30*time.Second), stallsAfter(5*time.Second); before == 0 || after != before {
 		t.Errorf("there were %d stalls before the move, and %d after", before, after)
 	}
 }

@@ -36,6 +36,8 @@ type outboxSender struct {
 	// was settled meanwhile.
 	waiting      bool
 	waitingSince time.Duration
+	// inherited says that an earlier term left them, so that they may have waited for any time.
+	inherited bool
 	// stuckUntil, unless zero, says that the last batch could not be made, or changed nothing at either cell, and when to send the next.
 	stuckUntil time.Duration
 }
@@ -79,6 +81,8 @@ type backlogPace struct {
 	until time.Duration
 	// next is the destination at which the last pulse ran out, so that they take turns.
 	next int
+	// swept says that every destination has had a turn in this term.
+	swept bool
 	// outBytes is the sum of out.
 	out      []drain
 	outBytes int
@@ -168,6 +172,7 @@ func (h *home) sendOutbox() {
 			left, b.next = 0, int(to)+1
 		}
 	})
+	h.backlog.swept = true
 }
 
 // offer begins a run to a cell, if one is due. It returns the batch's size, and how many messages it has read from disk.
@@ -177,7 +182,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int) {
 	}
 	c, route := &h.outbox[to], h.host.Route(to)
 	if !c.waiting {
-		c.waiting, c.waitingSince = true, h.now
+		c.waiting, c.waitingSince, c.inherited = true, h.now, !h.backlog.swept && h.led.Position > 1
 	}
 	h.maybeAskRoute(c, to)
 	reachable := route.State.Active()
