@@ -14,3 +14,4 @@ A home leaves batches and timers for later after 50 ms of them, and each look at
 **Left.** A receiver that is slow while it touches few bytes is bounded only by the entry's size. The simulator's calls take no time, so it has no stopwatch.
 
 **Tests.** `TestABurstOfMessagesIsSpreadOverCalls`, `TestSlowBatchesOfManyCellsAreSpreadOverFlushes`.
+In 90 s of the tester's script no cell moved, and the longest gap between writes was 0.5 s. The 10,000 messages, over a minute of one core, had not all run by then.

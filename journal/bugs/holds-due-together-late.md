@@ -16,3 +16,4 @@ A home also goes on firing while its turn is under 10 ms old, so that other appl
 **Left.** An export shows a hold's end only once its timer has fired.
 
 **Tests.** `TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers`, `TestThousandsOfTimersThatFallDueTogetherAreOnTime`.
+In the tester's script the last of the 6,000 was not seen open after its deadline.

@@ -13,3 +13,4 @@
 **Left.** Batches that get no answer take 20 s to count, so that no failover does, and a move starts that again. Showing each stall for 30 s would cover it, but would fail `verify` for that long after each cure. The better way is for a new home to report which inherited messages have since been settled, which takes a new field on the wire. `TestAnUnansweredStallIsStillReportedAfterItsSenderMoves` is expected to fail.
 
 **Tests.** `TestAStallIsStillReportedAfterItsSenderMoves`, `TestAStallIsShownOnceWhileItsSenderMoves`.
+In the tester's script neither check passed after a move of either cell.
