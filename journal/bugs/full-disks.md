@@ -11,7 +11,7 @@
 - Free inodes are measured against a reserve of their own.
 - The log has the disk measured after each 32nd of the reserve that it writes, and not only four times a second.
 
-**Result.** In the script no store exits, all 256 cells answer reads, and writes resume 4 s after the disks grow. None of 4,719 deposits is lost.
+**Result.** In the script no store exits, all 256 cells answer reads, and writes resume 4 s after the disks grow. None of 4,719 deposits is lost. It also passes with all stores killed and started while they are full, and with inodes running out in place of bytes. In the merge's script the store no longer exits.
 
 **Cost.** One byte in each ack, reply and home's report. The last half of the reserve, at most 1 GiB, takes no writes. Beside an older home, a full standby is still written to.
 

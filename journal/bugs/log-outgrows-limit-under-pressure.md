@@ -6,6 +6,8 @@
 
 **Fix.** Flushes go in the order of asking. None waits over a minute for rests, and none waits at all while the log is a quarter, and at least 16 MiB, over its limit. Order alone would not do: 256 rests of 10 s on two flushers take 21 minutes.
 
-**Cost.** A busy store does the flushes that it used to leave out.
+**Result.** In three runs of the script on a loaded machine, the log peaked at 27 to 38 MiB and ended at 17 to 33. Without the fix it ended at 93, and was still growing. So under pressure it can pass its limit by somewhat more than that quarter or 16 MiB.
+
+**Cost.** A busy store does the flushes that it used to leave out. In one of the three runs, 2,575 of 473,611 requests failed. None did in the other two, or in the one without the fix. Whether a burst of flushes or the machine's other load caused that is not known. If it was the burst, spread the overdue flushes over their minute.
 
 **Tests.** `TestEveryCopyIsFlushedUnderPressure` and `TestNoFlushWaitsWhileTheLogIsOverItsLimit`.
