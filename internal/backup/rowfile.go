@@ -144,9 +144,14 @@ func (f *rowFile) checkInPlace(saved fileEnd) error {
 	if err != nil {
 		return err
 	}
+	moved := f.moved(info, f.path)
+	info, err = f.Stat() // Again, so that a removal just before that look does not pass for a rename.
+	if err != nil {
+		return err
+	}
 	if now := f.endAt(info); saved.Named && !now.Named && now.sameFile(saved) {
 		return errRemoved
-	} else if f.moved(info, f.path) {
+	} else if moved {
 		return errMoved
 	}
 	return nil

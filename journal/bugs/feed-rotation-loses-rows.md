@@ -36,3 +36,5 @@ An independent tester of that fix copied the file, removed it and restarted the 
 
 A run now ends with that look, and the cursor says whether it did. A new or emptied file is owed the recent rows, unless the feed saw the rename or finds the old file in its folder. So is any changed file after a kill.
 To stop the feed, move its file elsewhere and start it now repeats rows too. The test is `TestFeedLosesNoRowToAFileThatGoesAsTheFeedEnds`.
+
+On a loaded machine `TestFeedRepeatsOnlyItsRecentRowsAndDeletesAfterALoss` then failed once. A removal between the count of the file's links and the look at its path passed for a rename. The links are now counted last.
