@@ -13,3 +13,8 @@
 **Cost.** A few more calls as a member starts to lead.
 
 **Tests:** `TestANewLeadersFirstManifestNamesTheLastOne` and `TestTheCutBeforeALostOneIsNotTakenSilently`.
+
+## Several lost in a row
+
+An independent tester of that fix removed the manifests of cuts 17 and 18. `restore --at` the time of 17 took 16, and exited with 0. The links led to 18, whose loss was treated like a manifest that names none, and a folder's log gives no reason for doubt.
+Links that end in a lost manifest are now a doubt, unless that is of the very next cut. The test is `TestTheCutBeforeSeveralLostOnesIsNotTakenSilently`.

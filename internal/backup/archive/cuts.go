@@ -116,7 +116,7 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	}
 	found, next, err := a.search(ctx, announced, early)
 	_, ofPack := errors.AsType[lostPack](err)
-	unlinked := errors.Is(err, errUnlinked)
+	unlinked, nextLost := errors.Is(err, errUnlinked), errors.Is(err, errLinkLost)
 	if Unusable(err) && found != "" {
 		doubt, err = "those that follow are lost: "+err.Error(), nil
 	} else if unlinked || Unusable(err) && !ofPack { // With none found, it has most likely expired.
@@ -134,7 +134,8 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	if err != nil {
 		return nil, "", fmt.Errorf("the cut of %s: %w", a.timeInName(found), err)
 	}
-	if nextCut, _, _ := a.parseManifestName(next); next == "" && announced != "" || next != "" && (!unlinked || nextCut == m.Cut+1) {
+	nextCut, _, _ := a.parseManifestName(next)
+	if next == "" && announced != "" || next != "" && (!unlinked || nextCut == m.Cut+1) {
 		return m, doubt, nil
 	}
 	s, err := a.lastInLog(ctx, m, early)
@@ -143,6 +144,9 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	}
 	if next == "" || m.Place != "" { // One with no Place is of a release that linked none.
 		doubt = s.doubt()
+	}
+	if nextLost && nextCut != s.after.Cut+1 {
+		doubt = "a later one is lost, and others may be lost with it: " + next
 	}
 	return s.after, doubt, nil
 }
@@ -193,6 +197,9 @@ func (a *Archive) search(ctx context.Context, announced string, early func(cut u
 // errUnlinked means that a manifest does not tell which one it follows. That is no proof that it follows none.
 var errUnlinked = errors.New("it names no manifest before it")
 
+// errLinkLost is errUnlinked for a manifest that is itself missing or damaged.
+var errLinkLost = fmt.Errorf("%w, since it is lost", errUnlinked)
+
 // manifestBefore names the manifest that another follows, and fails if that one has expired or is lost.
 // The loss of its own pack is such a failure too, since a pack has minutes of cuts.
 func (a *Archive) manifestBefore(ctx context.Context, name string) (string, error) {
@@ -200,8 +207,10 @@ func (a *Archive) manifestBefore(ctx context.Context, name string) (string, erro
 	switch _, ofPack := errors.AsType[lostPack](err); {
 	case err == nil && m.Before != "":
 		return m.Before, a.find(ctx, m.Before)
-	case err == nil || Unusable(err) && !ofPack:
+	case err == nil:
 		return "", errUnlinked
+	case Unusable(err) && !ofPack:
+		return "", errLinkLost
 	}
 	return "", err
 }

@@ -174,3 +174,16 @@ func TestTheCutBeforeALostOneIsNotTakenSilently(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCutBeforeSeveralLostOnesIsNotTakenSilently(t *testing.T) {
+	ctx := t.Context()
+	a := must(Create(ctx, "file://"+t.TempDir(), "app"))
+	cuts := linkedCuts(t, a, 1, 6, func(uint64) uint64 { return 1 })
+	must(0, a.remove(ctx, []string{a.manifestName(cuts[3]), a.manifestName(cuts[4]), a.manifestName(cuts[5])}))
+	for _, cut := range []int64{3, 4, 5} {
+		if _, err := a.Newest(ctx, time.Unix(cut, 1000)); err == nil || !strings.HasSuffix(err.Error(), "--at 1970-01-01T00:00:02Z") {
+			t.Errorf("a time just after cut %d gives %v", cut, err)
+		}
+	}
+	must(a.Newest(ctx, time.Unix(2, 0)))
+}
