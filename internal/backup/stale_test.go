@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -23,14 +24,13 @@ func (w *world) staysFresh() {
 	}
 }
 
-// unmountAt takes the archive away from one store, and returns what gives it back.
-func (w *world) unmountAt(store int) (mount func()) {
+// unmount takes the archive away from one node, and returns what gives it back.
+func (w *world) unmount(p *place) (mount func()) {
 	mount = func() { must(0, os.Symlink(w.folder, w.folder+".mount")) }
 	mount()
-	j := w.uploaders[store].current()
-	j.opening.Lock()
-	j.archive = must(archive.Open(w.Context(), w.archive.URL+".mount"))
-	j.opening.Unlock()
+	p.opening.Lock()
+	p.archive = must(archive.Open(w.Context(), w.archive.URL+".mount"))
+	p.opening.Unlock()
 	must(0, os.Remove(w.folder+".mount"))
 	return mount
 }
@@ -39,7 +39,7 @@ func TestBackupGoesOnWhileOneStoreCannotUseTheArchive(t *testing.T) {
 	for _, closed := range []bool{false, true} {
 		t.Run(fmt.Sprint("with a closed cell: ", closed), func(t *testing.T) {
 			inWorld(t, time.Hour, func(w *world) {
-				mount := w.unmountAt(0)
+				mount := w.unmount(w.uploaders[0].current().place)
 				w.change(func() { w.closed[3] = closed })
 				if w.staysFresh(); len(w.status().Failures) != 1 {
 					w.Errorf("the status tells of %q", w.status().Failures)
@@ -60,7 +60,7 @@ func TestBackupGoesOnWhileOneStoreCannotUseTheArchive(t *testing.T) {
 func TestAStandbyMendsTheBackupOfAHomeThatCannotUseTheArchive(t *testing.T) {
 	long.Test(t)
 	inWorld(t, time.Hour, func(w *world) {
-		w.unmountAt(0)
+		w.unmount(w.uploaders[0].current().place)
 		lost := w.objects("snapshots/000/*/*")[0]
 		harm(lost, false)
 		w.run(listEvery + 20*time.Second)
@@ -83,4 +83,15 @@ func TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds(t *testing.T) {
 		next.ServeHTTP(out, r)
 	})
 	w.staysFresh()
+}
+
+func TestBackupGoesOnWhileTheLeaderCannotUseTheArchive(t *testing.T) {
+	if knownbug.Shows(t, `the backup is stale`) {
+		return
+	}
+	inWorld(t, time.Hour, func(w *world) {
+		p, _ := w.members[w.leader].current()
+		w.unmount(p.place)
+		w.staysFresh()
+	})
 }

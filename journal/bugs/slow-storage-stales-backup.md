@@ -10,7 +10,7 @@
 
 **Fix.** The leader hears of each bundle in a report, so it now reads them with no listing. And it checks the next cut while it writes the last one's manifest.
 That passed our test, and the tester's case still failed at 1 to 5 of 14 looks. A log of the calls showed a check that waited 10 s for a listing. To read on meanwhile did not help (2 and 4 of 14).
-A cell had moved, and its new home's snapshot sent the check many cuts back. So the leader keeps the names of the last 64 cuts.
+In another run's log, a cell's second snapshot, likely a new home's, sent the check many cuts back. So the leader keeps the names of the last 64 cuts.
 To leave out the look at the label would save a call, but a place that has been unmounted would then condemn a sound archive.
 
 ## One refused store
@@ -29,6 +29,11 @@ A head that it takes over can be lower than its own was, so each report compares
 
 **Cost.** One field in a report, which an earlier release ignores. For 3 s after a home's return, its log is uploaded twice.
 
-**Not covered.** A leader that cannot use the archive writes no manifest.
-
 **Tests:** `TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds`, `TestBackupGoesOnWhileOneStoreCannotUseTheArchive` and `TestAStandbyMendsTheBackupOfAHomeThatCannotUseTheArchive`.
+
+## Still open
+
+With calls of 2 s the age now settles at 14 to 23 s, and `backup stop` passes. But in two of four whole runs of the tester's case it reached 31 and 36 s in the first 35 s, for one and two looks. Five shorter runs with a log of the calls did not repeat that.
+The likely cause is still a check that goes far back, at two bundles of each store for each call. The next step is a window for those bundles that grows while the link has no queue, and to read them while a snapshot's parts are looked for.
+
+A leader that alone cannot use the archive writes no manifest. It would have to hand its lead on, which was not tried.

@@ -128,6 +128,20 @@ func TestACheckLeavesNoLongQueueOnANarrowLink(t *testing.T) {
 	})
 }
 
+// A new leader's first check goes that far back, and so does one after a new home's snapshot. The cut's age is about 20 s more.
+func TestACheckOfSixteenCutsTakesUnderTenSecondsOnSlowStorage(t *testing.T) {
+	if knownbug.Shows(t, `the check took`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		a, check := logOf(t, "file://"+t.TempDir(), 3, 16)
+		a.bucket = &countingBucket{bucket: a.bucket, latency: 2 * time.Second}
+		if took := check(); took >= 10*time.Second {
+			t.Errorf("the check took %v", took)
+		}
+	})
+}
+
 // logOf archives so many stores' bundles for so many cuts. check times a check of those.
 func logOf(t *testing.T, url string, stores cell.ID, cuts uint64) (a *Archive, check func() time.Duration) {
 	a = must(Create(t.Context(), url, "app"))
