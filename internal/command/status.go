@@ -62,7 +62,7 @@ func printStatus(w io.Writer, s *admin.Status) {
 		fmt.Fprintf(w, "Leader\t%s, which did not answer. This is the view of %s\n", s.Leader, s.Member)
 	}
 	fmt.Fprintf(w, "Cells\t%s\n", describeCells(s))
-	fmt.Fprintf(w, "Gateways\t%d of %d have the present routes", s.Gateways.Current, s.Gateways.Expected)
+	fmt.Fprintf(w, "Gateways\t%d of %d have the present routes", s.Gateways.Current, s.ExpectedGateways())
 	if s.Gateways.SpreadMillis > 0 {
 		fmt.Fprintf(w, "; the last change reached them in %.0f ms", s.Gateways.SpreadMillis)
 	}

@@ -32,7 +32,6 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			v := c.view(now)
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
-			s.Gateways.Expected = s.ExpectedGateways()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
 			c.describeRemains(v, s.Regions)
 			own := c.node.Incarnation().ID

@@ -99,7 +99,7 @@ func noGateway(s *Status) string {
 	return ""
 }
 
-// ExpectedGateways is the value of Gateways.Expected.
+// ExpectedGateways also counts the configured gateways that are down or cut off.
 func (s *Status) ExpectedGateways() int {
 	configured := 0
 	for _, n := range s.Nodes {

@@ -239,8 +239,6 @@ type Gateways struct {
 	// have confirmed the present table.
 	Count   int `json:"count"`
 	Current int `json:"current"`
-	// Expected also counts the configured gateways that are down or cut off.
-	Expected int `json:"expected"`
 	// SpreadMillis is the time from the latest change to its latest
 	// confirmation, counted from when the gateway's member learnt of the commit.
 	SpreadMillis float64 `json:"spread_ms"`

@@ -90,7 +90,9 @@ func (p *packet) code(c *codec.Coder) {
 	default:
 		c.Fail()
 	}
+	// The parts above have no lengths, so a new field of any of them must go below.
 	codec.Uint(c, &p.history)
+	codec.Bool(c, &p.status.syncing)
 }
 
 func codeAnswer(c *codec.Coder, a *answer, withLog bool) {
@@ -139,7 +141,6 @@ func codeStatus(c *codec.Coder, b *status) {
 	codec.Uint(c, &b.sight)
 	codec.Bool(c, &b.unfit)
 	codec.Bool(c, &b.outdated)
-	codec.Bool(c, &b.syncing)
 }
 
 func codePosition(c *codec.Coder, p *position) {

@@ -50,7 +50,7 @@ func fullSize() *admin.Status {
 			Work: uint64(500 + 4000/(1+id%100)), EntriesPerSecond: 120,
 		})
 	}
-	s.Waits, s.Findings, s.Gateways.Expected = s.GroupWaits(), s.Diagnose(), s.ExpectedGateways()
+	s.Waits, s.Findings = s.GroupWaits(), s.Diagnose()
 	return s
 }
 

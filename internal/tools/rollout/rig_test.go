@@ -225,6 +225,7 @@ func (c *cluster) start(n config.Node) {
 	p := &process{Node: n, exited: make(chan struct{})}
 	p.cmd = exec.CommandContext(c.Context(), c.binary, string(n.Role), "--config", filepath.Join(c.dir, n.Host(), config.FileName), "--name", n.Name)
 	p.cmd.Stderr, p.cmd.Env = log, append(os.Environ(), "GOMAXPROCS=2")
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // As in a lab. Linux may share its cores out by session.
 	c.must(p.cmd.Start())
 	go func() {
 		_ = p.cmd.Wait() // awaitExit reads the code.

@@ -61,7 +61,8 @@ export function showFigures(s, flow) {
   const worst = follower => Math.max(...s.cells.map(cell => cell[follower].ms));
   const [all, writing, spared] = [s.cells.length, count(cell => !cell.closed), count(cell => cell.protected && !cell.closed)];
   const reporting = `from ${Math.min(flow?.sites ?? 0, s.sites.length)} of ${s.sites.length} sites`;
-  const g = s.gateways;
+  const configured = s.nodes.filter(node => node.role === 'gateway').reduce((sum, node) => sum + node.configured, 0);
+  const g = { ...s.gateways, expected: Math.max(configured, s.gateways.count) };
   show($('#figures'),
     figure('Cells taking writes', `${writing} / ${all}`, `${count(cell => cell.stuck)} stuck`, writing < all && 'bad'),
     figure('Cells with a ready spare', `${spared} / ${all}`, `worst spare lag ${duration(worst('spare_lag'))}`, spared < all && 'warn'),
