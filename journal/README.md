@@ -166,7 +166,9 @@ Each feature was measured on the commit that brought it:
 - [Tests that had been loosened](weakened-tests.md)
 - [Which promises have had an independent tester](testers.md)
 - [Seeds, mutants and drills on the confirmed code](confirmation.md)
-- [What the fixes since 7952cbfe cost](cost-of-fixes.md)
+- [Who says that a cluster is new](founding.md)
+- [Faults of single machines in the simulator](single-machines.md)
+- [What the fixes since 7952cbfe cost](cost-of-fixes-since-7952cbfe.md)
 - [Failures that were never explained](unexplained.md)
 
 ## Reviews

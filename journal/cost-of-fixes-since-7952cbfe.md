@@ -1,0 +1,18 @@
+# What the fixes since 7952cbfe cost
+
+**The problem.** Several fixes add work to each request: a copy of every row that an application reads, a lock for each read of a segment, a check for a full disk, and the counting of HTTP/2's memory. The first write after a move also waits for [word from the standby](bugs/lost-promotion-loses-writes.md). Each stays whatever it costs, but we wanted to know.
+
+**Method.** The two builds ran in turn, four times, on 32 AMD EPYC vCPUs that ran nothing else. Each run was [the large machine's command](../docs/results.md#one-large-machine), and then the same with `--http2`. Every run passed the check, and no request failed at a surviving site.
+
+| | 7952cbfe | 92a8e50d |
+|---|---|---|
+| Outage, s | 0.397, 0.408, 0.407, 0.408 | **0.414, 0.443, 0.432, 0.450** |
+| Over HTTP/2 | 0.401, 0.402, 0.417, 0.400 | **0.440, 0.436, 0.417, 0.437** |
+| Server CPU per request, µs | 52.5, 55.1, 53.2, 54.5 | 53.3, 56.3, 55.3, 53.4 |
+| Over HTTP/2 | 33.9, 35.2, 34.7, 37.2 | 35.6, 34.2, 33.9, 34.8 |
+| Writes' p99 above the floor, ms | 31.9, 34.9, 33.5, 34.2 | **35.2, 35.2, 36.3, 38.2** |
+| Over HTTP/2 | 27.5, 27.5, 27.7, 28.9 | 28.0, 27.5, 26.9, 28.6 |
+| A gateway's peak memory over HTTP/2, MiB | 119, 115, 109, 132 | **135, 148, 134, 139** |
+
+The outage is about 30 ms longer, which fits that one more trip between sites. The CPU differs by less than its runs do. No fix was timed by itself, and the added memory was not traced.
+These runs neither flush nor read segments, so they say nothing of the fixes to those.
