@@ -71,13 +71,17 @@ func checkLastMoveEnded(folder *config.Cluster, s *Status) error {
 	return fmt.Errorf(tooFew+". %w", folder.LastMovedIn, folder.LastMoved, errUnheard)
 }
 
-// checkStoresMayLeave refuses to drop a running store that cells still use, since a node that restarted
-// could not reach it. One that is revoked is shut out everywhere at once, and its cells fail over.
+// checkStoresMayLeave refuses to drop a store that cells use, or would go back to once it is up, since a node that
+// restarted could not reach it. One that is revoked is shut out everywhere at once, and its cells fail over.
 func checkStoresMayLeave(changes config.Changes, s *Status) error {
+	const orRevoke = ", or pass --revoke %[1]s if you distrust its machine"
 	for _, store := range s.Stores {
-		leaves := slices.Contains(leavingUnrevoked(changes), store.Name)
-		if copies := store.Homes + store.Standbys + store.Spares; leaves && store.Alive && copies > 0 {
-			return fmt.Errorf("%s is up, and holds %d copies: run `cellgate store drain %[1]s` first, or pass --revoke %[1]s if you distrust its machine", store.Name, copies)
+		switch copies := store.Homes + store.Standbys + store.Spares; {
+		case !slices.Contains(leavingUnrevoked(changes), store.Name):
+		case store.Alive && copies > 0:
+			return fmt.Errorf("%s is up, and holds %d copies: run `cellgate store drain %[1]s` first"+orRevoke, store.Name, copies)
+		case store.Mode == failover.ModeActive && !store.Unused, store.Mode != failover.ModeRetired && copies > 0:
+			return fmt.Errorf("%s is given cells whenever it is up: run `cellgate store retire %[1]s` first"+orRevoke, store.Name)
 		}
 	}
 	return nil

@@ -82,13 +82,38 @@ func TestANewSiteGetsNoCellsWhileAGatewayCannotReachIt(t *testing.T) {
 }
 
 func TestARunningStoreWithCopiesLeavesOnlyIfItIsRevoked(t *testing.T) {
-	s := &Status{Stores: []Store{{Name: "busy", Alive: true, Load: Load{Spares: 1}}, {Name: "drained", Alive: true}, {Name: "dead", Load: Load{Homes: 1}}}}
+	s := &Status{Stores: []Store{{Name: "busy", Alive: true, Load: Load{Spares: 1}}, {Name: "drained", Alive: true}, {Name: "dead", Mode: failover.ModeRetired, Load: Load{Homes: 1}}}}
 	busy := []string{"busy"}
 	if err := checkStoresMayLeave(config.Changes{RemoveStores: busy}, s); err == nil {
 		t.Error("it may leave")
 	}
 	if err := checkStoresMayLeave(config.Changes{RemoveStores: []string{"busy", "drained", "dead"}, Revoke: busy}, s); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAStoreThatCellsWouldGoBackToDoesNotLeave(t *testing.T) {
+	for name, test := range map[string]struct {
+		store  Store
+		leaves bool
+	}{
+		"down":                         {Store{Mode: failover.ModeActive, Load: Load{Spares: 1}}, false},
+		"down, with its spares remade": {Store{Mode: failover.ModeActive}, false},
+		"just back":                    {Store{Mode: failover.ModeActive, Alive: true}, false},
+		"down in mid-drain":            {Store{Mode: failover.ModeDraining, Load: Load{Spares: 1}}, false},
+		"taken by a failover":          {Store{Mode: failover.ModeActive, Unused: true, Load: Load{Spares: 1}}, false},
+		"drained":                      {Store{Mode: failover.ModeDraining}, true},
+		"retired":                      {Store{Mode: failover.ModeRetired, Load: Load{Spares: 1}}, true},
+		"never added":                  {Store{Mode: failover.ModeActive, Unused: true}, true},
+	} {
+		test.store.Name = name
+		s, leaver := &Status{Stores: []Store{test.store}}, []string{name}
+		if err := checkStoresMayLeave(config.Changes{RemoveStores: leaver}, s); (err == nil) != test.leaves {
+			t.Errorf("%s: %v", name, err)
+		}
+		if err := checkStoresMayLeave(config.Changes{RemoveStores: leaver, Revoke: leaver}, s); err != nil {
+			t.Errorf("%s, and revoked: %v", name, err)
+		}
 	}
 }
 
