@@ -95,8 +95,9 @@ type puppet struct {
 	reserved  msg.Reservation
 	// wholeDue says that the next beat is whole, out of turn.
 	wholeDue bool
-	// revision is that of its configuration.
-	revision uint64
+	// revision and localities are those of its configuration.
+	revision   uint64
+	localities []cell.Locality
 }
 
 type puppetCopy struct {
@@ -267,7 +268,7 @@ func (c *cluster) runStore(s *puppet) {
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
 	beat.Load, beat.Reserved = s.load, s.reserved
-	beat.Unreadable, beat.Revision = s.blind, s.revision
+	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
 	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/controller/failover/detect"
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -29,8 +30,8 @@ type gossip struct {
 	wants []cell.NodeID
 	// relays has beats of those stores that the sender did hear.
 	relays []relay
-	// revision is that of the sender's configuration.
-	revision uint64
+	// file is the sender's configuration.
+	file facts.File
 	// reserve is what the leader asks of the stores.
 	reserve *msg.Reserve
 	// origin is the highest that the sender has heard.
@@ -68,7 +69,7 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 		return false
 	}
 	urgent = b.detector.HearMember(now, from, &g.view)
-	b.heard.HearRevision(from, g.revision)
+	b.heard.HearFile(from, g.file)
 	b.HearOrigin(g.origin)
 	if g.reserve != nil && !b.leading {
 		b.reserve, b.reserveAt = g.reserve, now
@@ -101,7 +102,8 @@ func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gos
 	if now-b.sent.Sent < gossipEvery && view.SameOpinion(&b.sent) && !b.hurry {
 		return nil
 	}
-	g := gossip{view: *view, relays: b.relays, revision: b.heard.Topology.Revision, origin: b.Origin()}
+	file := facts.File{Revision: b.heard.Topology.Revision, Localities: b.heard.Topology.NamedLocalities()}
+	g := gossip{view: *view, relays: b.relays, file: file, origin: b.Origin()}
 	if b.leading {
 		g.wants, g.reserve = b.monitor.Missing(now), b.reserve
 	}
@@ -118,9 +120,10 @@ func codeGossip(c *codec.Coder, g *gossip) {
 		codec.Uint(c, &r.store)
 		codec.Bytes(c, &r.beat)
 	})
-	codec.Uint(c, &g.revision)
+	codec.Uint(c, &g.file.Revision)
 	codec.Optional(c, &g.reserve, msg.CodeReserve)
 	codec.Uint(c, &g.origin)
+	msg.CodeLocalities(c, &g.file.Localities)
 }
 
 // relayed lists the stores whose beats the leader has asked the members for.

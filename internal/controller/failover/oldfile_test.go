@@ -24,7 +24,7 @@ func (c *cluster) revise(edit func(*cell.Topology)) *cell.Topology {
 	}
 	for _, s := range c.stores {
 		if !s.down {
-			s.revision, s.wholeDue = next.Revision, true
+			s.revision, s.localities, s.wholeDue = next.Revision, next.NamedLocalities(), true
 		}
 	}
 	return old
@@ -71,24 +71,61 @@ func notServing(r cell.Record) bool { return r.State != cell.Serving }
 
 func (s *puppet) isIn(r cell.Record) bool { return r.Names(s.ID) }
 
+const regionCells = 8
+
+// confinedTo makes a region of the first cells, with homes at a and copies at these sites.
+func confinedTo(sites string) func(*cell.Topology) {
+	var l cell.Locality
+	l.Home.Add(site("a"))
+	for _, name := range sites {
+		l.Sites.Add(site(string(name)))
+	}
+	return func(t *cell.Topology) {
+		t.Regions, t.Localities = cell.NewRegions(cell.Region{Name: "eu", Cells: regionCells}), map[string]cell.Locality{"eu": l}
+	}
+}
+
+func (s *puppet) holdsRegion(r cell.Record) bool { return r.Cell < regionCells && s.isIn(r) }
+
+func TestANewerFileAtALostSiteKeepsARegionOnlyFromSitesThatItBars(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	for name, sites := range map[string]string{"the same sites": "abcd", "one more": "abcde", "without c": "abd", "without d": "abc", "not told": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 1)
+			c.elect(site("a"))
+			c.revise(confinedTo("abcd"))
+			c.runUntilNo("unsettled", func(r cell.Record) bool { return notServing(r) || c.stores[4].holdsRegion(r) })
+			informed, d, later := c.stores[1], c.stores[3], &cell.Topology{}
+			if sites != "" {
+				confinedTo(sites)(later)
+			}
+			informed.revision, informed.localities, informed.wholeDue = c.topology.Revision+1, later.NamedLocalities(), true
+			c.run(time.Second)
+			before := slices.Clone(c.state.Records())
+			for _, lost := range c.stores[1:3] {
+				lost.down = true
+				c.run(3 * time.Second)
+			}
+			allowed := strings.Contains(sites, "d")
+			if copied := c.anyRecord(func(r cell.Record) bool { return d.holdsRegion(r) && !d.isIn(before[r.Cell]) }); copied != allowed {
+				t.Errorf("the region got new copies at d: %t", copied)
+			}
+			if allowed && c.anyRecord(notActive) {
+				t.Error("some cells are closed")
+			}
+		})
+	}
+}
+
 func TestALeaderOnAnOldFileCopiesNoRegionToASiteThatItHasLeft(t *testing.T) {
 	t.Parallel()
 	c := newClusterAt(t, "abcd", 1)
-	const cells = 8
-	confine := func(third string) *cell.Topology {
-		var l cell.Locality
-		l.Home.Add(site("a"))
-		for _, name := range []string{"a", "b", third} {
-			l.Sites.Add(site(name))
-		}
-		return c.revise(func(t *cell.Topology) {
-			t.Regions, t.Localities = cell.Regions{{Name: "eu", Cells: cells}, {First: cells, Cells: cell.Count - cells}}, map[string]cell.Locality{"eu": l}
-		})
-	}
-	atC := func(r cell.Record) bool { return r.Cell < cells && c.stores[2].isIn(r) }
-	confine("c")
+	atC := c.stores[2].holdsRegion
+	c.revise(confinedTo("abc"))
 	c.runUntilNo("not serving", notServing)
-	old := confine("d")
+	old := c.revise(confinedTo("abd"))
 	c.runUntilNo("at c", atC)
 
 	leader := c.coordinators[c.leader]

@@ -115,6 +115,14 @@ func (t *Topology) Cells() int { return Count - t.Idle }
 // Locality says where a cell's region wants it.
 func (t *Topology) Locality(id ID) Locality { return t.Localities[t.Regions.Holding(id).Name] }
 
+// NamedLocalities lists that of each region which has a name, in order.
+func (t *Topology) NamedLocalities() (localities []Locality) {
+	for _, r := range t.Regions.Named() {
+		localities = append(localities, t.Localities[r.Name])
+	}
+	return localities
+}
+
 // NamesOf lists some sites' names.
 func (t *Topology) NamesOf(sites SiteSet) []string {
 	names := []string{}

@@ -61,6 +61,8 @@ type Beat struct {
 	Unlinked []cell.NodeID
 	// Neglects says that Stall is not a wait for the disk or for a step, but the time for which some report is overdue.
 	Neglects bool
+	// Localities, which comes with Revision, has that configuration's cell.Topology.NamedLocalities.
+	Localities []cell.Locality
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -212,6 +214,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Blank)
 	codec.Slice(c, &m.Unlinked, int(cell.FirstRouter), codec.Uint[cell.NodeID])
 	codec.Bool(c, &m.Neglects)
+	CodeLocalities(c, &m.Localities)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

@@ -149,7 +149,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		beat.Reports = make([]msg.Report, 0, h.wholeReports)
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
-		beat.Unlinked = h.unlinked(v.Connected)
+		beat.Unlinked, beat.Localities = h.unlinked(v.Connected), h.topology.NamedLocalities()
 	}
 	if beat.Whole && v.Usage != h.usage {
 		beat.Usage, h.usage = v.Usage, v.Usage

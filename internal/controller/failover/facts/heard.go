@@ -18,9 +18,9 @@ type Heard struct {
 	Stores []*Store
 	byID   map[cell.NodeID]*Store
 	cells  [cell.Count]News
-	// revisions has that of each member's configuration, but for self.
-	self      cell.NodeID
-	revisions map[cell.NodeID]uint64
+	// files has each member's configuration, but for self.
+	self  cell.NodeID
+	files map[cell.NodeID]File
 	// origin is the highest heard, and heardHome says that even zero can be believed; see origin.go.
 	origin    cell.Epoch
 	heardHome bool
@@ -40,7 +40,7 @@ type News struct {
 
 // New returns the memory of a member that has heard nothing yet.
 func New(self cell.NodeID, t *cell.Topology) *Heard {
-	h := &Heard{self: self, revisions: make(map[cell.NodeID]uint64)}
+	h := &Heard{self: self, files: make(map[cell.NodeID]File)}
 	h.SetTopology(t)
 	return h
 }
@@ -162,13 +162,13 @@ func (h *Heard) Names(ids ...cell.NodeID) string {
 	return strings.Join(names[:last], ", ") + " and " + names[last]
 }
 
-// HearRevision takes the revision of another member's configuration.
-func (h *Heard) HearRevision(member cell.NodeID, revision uint64) { h.revisions[member] = revision }
+// HearFile takes what another member says of its configuration.
+func (h *Heard) HearFile(member cell.NodeID, f File) { h.files[member] = f }
 
 // PeersUpToDate counts the other members whose configuration is as new as this one's.
 func (h *Heard) PeersUpToDate() (n int) {
 	for _, member := range h.Topology.Members() {
-		if member.ID != h.self && h.revisions[member.ID] >= h.Topology.Revision {
+		if member.ID != h.self && h.files[member.ID].Revision >= h.Topology.Revision {
 			n++
 		}
 	}

@@ -91,20 +91,17 @@ func (m *Moment) LacksStores() bool {
 // HasOldFile reports whether any store or member has a newer configuration than this one.
 func (m *Moment) HasOldFile() bool {
 	for member := range cell.AllMembers {
-		if m.revisions[member] > m.Topology.Revision {
+		if m.files[member].Revision > m.Topology.Revision {
 			return true
 		}
 	}
-	return slices.ContainsFunc(m.Stores, func(s *Store) bool { return s.revision > m.Topology.Revision })
+	return slices.ContainsFunc(m.Stores, func(s *Store) bool { return s.Revision() > m.Topology.Revision })
 }
-
-// DoubtsRegions reports whether the regions may have other sites than this member knows.
-func (m *Moment) DoubtsRegions() bool { return len(m.Topology.Localities) > 0 && m.HasOldFile() }
 
 // LaterRevision lists the stores whose configuration is newer than this member's.
 func (m *Moment) LaterRevision() (stores []cell.NodeID) {
 	for _, s := range m.Stores {
-		if s.revision > m.Topology.Revision {
+		if s.Revision() > m.Topology.Revision {
 			stores = append(stores, s.ID)
 		}
 	}

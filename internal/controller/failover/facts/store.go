@@ -43,10 +43,10 @@ type Store struct {
 	// wholeSeq is the latest whole beat, if whole says that there has been one.
 	whole    bool
 	wholeSeq uint64
-	// reserved, blank and revision are from that beat.
+	// reserved, blank and file are from that beat.
 	reserved msg.Reservation
 	blank    bool
-	revision uint64
+	file     File
 	reports  [cell.Count]report
 	// copies is from the latest msg.Usage, if measured says that there has been one.
 	measured bool
@@ -119,7 +119,7 @@ func (s *Store) hear(now time.Duration, b *msg.Beat) (a Arrival) {
 	}
 	if b.Whole {
 		a.Whole = b.Seq > s.wholeSeq
-		s.whole, s.wholeSeq, s.reserved, s.blank, s.revision = true, b.Seq, b.Reserved, b.Blank, b.Revision
+		s.whole, s.wholeSeq, s.reserved, s.blank, s.file = true, b.Seq, b.Reserved, b.Blank, File{b.Revision, b.Localities}
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}
@@ -195,7 +195,7 @@ func (s *Store) Reserved() msg.Reservation { return s.reserved }
 func (s *Store) Blank() bool { return s.blank }
 
 // Revision returns that of the store's configuration.
-func (s *Store) Revision() uint64 { return s.revision }
+func (s *Store) Revision() uint64 { return s.file.Revision }
 
 // Measured reports whether the store has measured its copies in this life.
 func (s *Store) Measured() bool { return s.measured }

@@ -78,7 +78,7 @@ func (d *Round) AllUp(p place.Placement) bool {
 // MaybeReplan returns a new wanted placement, if the present one breaks a constraint that can
 // now be met, or leaves some store outside the dead band.
 func (d *Round) MaybeReplan() *meta.Replan {
-	if d.clock < d.nextSample || d.steps != nil || d.LacksStores() || d.doubtsRegions {
+	if d.clock < d.nextSample || d.steps != nil || d.LacksStores() || d.laterRegions != nil {
 		return nil
 	}
 	d.nextSample = d.clock + sampleEvery

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -19,12 +20,22 @@ func (d *Round) InRegion(id cell.ID, s *facts.Store) bool {
 	if !d.Topology.Locality(id).Allows(s.Site) {
 		return false
 	}
-	return !d.RegionInDoubt(id) || d.Records[id].Names(s.ID)
+	return !d.mayHaveLeft(id, s.Site) || d.Records[id].Names(s.ID)
 }
 
-// RegionInDoubt reports whether a cell is of a region whose sites may have changed without this member's knowing.
+// mayHaveLeft reports whether a later configuration than this member's may bar a cell's region from a site.
+func (d *Round) mayHaveLeft(id cell.ID, site cell.Site) bool {
+	return slices.ContainsFunc(d.laterRegions, func(f facts.File) bool {
+		name := d.Topology.Regions.Holding(id).Name
+		return name != "" && !f.Allows(d.Topology.Regions.Index(name), site)
+	})
+}
+
+// RegionInDoubt reports whether that is so of any of the region's sites.
 func (d *Round) RegionInDoubt(id cell.ID) bool {
-	return d.doubtsRegions && d.Topology.Regions.Holding(id).Name != ""
+	return d.laterRegions != nil && slices.ContainsFunc(d.Stores, func(s *facts.Store) bool {
+		return d.Topology.Locality(id).Allows(s.Site) && d.mayHaveLeft(id, s.Site)
+	})
 }
 
 // mayServe reports whether a cell's region lets a store be its next standby or spare.
@@ -64,5 +75,5 @@ func (d *Round) explainOutsider(id cell.ID, s *facts.Store) wait.Wait {
 
 // ExplainRegionInDoubt says why such a cell gets no new copy.
 func (*Round) ExplainRegionInDoubt() wait.Wait {
-	return wait.For(wait.OldConfig, "the cell gets no new copy, as a later cluster.yaml than this member's may give its region other sites", wait.CopyConfiguration)
+	return wait.For(wait.OldConfig, "the cell gets no new copy at a site that a later cluster.yaml than this member's may take from its region", wait.CopyConfiguration)
 }

@@ -71,8 +71,8 @@ type Round struct {
 	// clock is the attentive clock.
 	clock time.Duration
 	steps []meta.Step
-	// doubtsRegions saves asking the Moment for each cell and store.
-	doubtsRegions bool
+	// laterRegions saves asking the Moment for each cell and store.
+	laterRegions []facts.File
 	// insisting has soft obstacles ignored.
 	insisting bool
 	// These are worked out when first needed.
@@ -86,7 +86,7 @@ type memory = Memory
 
 // Round begins a round.
 func (m *Memory) Round(judge *health.Judge, leap *rules.Leap) *Round {
-	return &Round{Moment: judge.Moment, memory: m, health: judge, leap: leap, clock: judge.Clock(), doubtsRegions: judge.DoubtsRegions()}
+	return &Round{Moment: judge.Moment, memory: m, health: judge, leap: leap, clock: judge.Clock(), laterRegions: judge.LaterRegions()}
 }
 
 // Follow takes a record that the member has not seen before.
