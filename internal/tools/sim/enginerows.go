@@ -45,13 +45,16 @@ func (c *engineCopy) mayMisread(key, got []byte) bool {
 	}))
 }
 
-// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged or deleted in a write buffer.
+// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged or deleted in a write buffer,
+// or in the files of a table that is not loaded [audit-unproven].
 func (c *engineCopy) onlyAnAuditShows(key []byte) bool {
+	_, proven, err := c.real.Prove(key)
+	unloaded := !proven && err == nil
 	return slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
 		if wallet.Schema.IsAppendOnly(key[0]) {
 			return !r.Altered && bytes.Equal(r.Key, key) && r.OnDisk
 		}
-		return !r.Altered && bytes.Equal(r.Key, key) && !r.OnDisk && (r.Value != nil || r.buffered)
+		return !r.Altered && bytes.Equal(r.Key, key) && (r.OnDisk && unloaded || !r.OnDisk && (r.Value != nil || r.buffered))
 	})
 }
 
