@@ -18,3 +18,15 @@
 **Limits.** The log's own ENOSPC still ends a store, as when another program takes the last room. The backup's cuts, and reads that must pass through the log, still add a little to it. A state that cannot be flushed gives no snapshot, so `verify` and new snapshots of the backup fail until there is room.
 
 **Tests.** `TestAFullDiskDoesNotEndTheStore`, `TestAMergeWaitsForRoom`, `TestAFlushLeavesTheLastRoomToTheLog`, `TestACellOnlyReadsWhileEitherOfItsDisksIsFull` and `TestALackOfInodesCountsAsALackOfRoom`. The merge's test, and one case of `TestOnlyAPointOfTheSourcesOwnHistoryGetsADifference`, flushed on a disk with no room at all. They now leave it its reserve.
+
+## The fix left a full store its cells
+
+**Found by** an independent tester of 0a21bf2f, with one busy store full and four that had room. Under a plain hold, 103 cells took no write for the whole run. With another site killed, 124 were still closed after 93 s.
+
+**Cause.** Only the store's exit had ever failed its cells over. Once it stayed up they left by planned moves, which wait 10 s, are paced, and stop for any hold. The first script filled all disks, so it could not show that.
+
+**Fix.** A refusal for lack of disk is a fault of the pair, `store_full`. The cell fails over if the best plan is sound and has fewer stores that are into their reserve, so nothing moves when all are. Every plan also prefers a store with room and no copy to one of those.
+
+**Result.** The longest gap is 4.2 s in both cases, in one run each. The release had 3.6 and 4.2 s. `TestCellsFailOverFromStoresThatAreOutOfDisk` covers both.
+
+**Limits.** The controller cannot tell a store that is just into its reserve from one that refuses writes, so no cell fails over to the first. `status` can still call a full store `store_remote`, since it drops its spares' log.

@@ -70,6 +70,8 @@ type puppet struct {
 	starved, deaf bool
 	// crawls says that a starved store's snapshots are getting somewhere all the same.
 	crawls bool
+	// exhausted says that its disk is so full that its pairs refuse writes.
+	exhausted bool
 	// blind says that its disk reads nothing back.
 	blind bool
 	// seeking says that its copies have not read their logs for an origin yet.
@@ -265,7 +267,7 @@ func (c *cluster) runStore(s *puppet) {
 		informed = informed || !c.cut[site][s.Site] && !c.cut[c.siteOf(c.leader)][site]
 	}
 	s.seq++
-	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
+	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full || s.exhausted, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
 	beat.Load, beat.Reserved = s.load, s.reserved
 	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
@@ -324,6 +326,9 @@ func (c *cluster) usage(s *puppet) *msg.Usage {
 			cpu += rate * float64(requestCost)
 		}
 		u.Copies = append(u.Copies, used)
+	}
+	if s.exhausted {
+		u.FreeBytes = 0
 	}
 	if c.rates != [cell.Count]float64{} {
 		s.load.CPU = time.Duration(cpu / s.speed)
@@ -414,6 +419,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 	if id == 0 && r.Spare != 0 && c.store(r.Spare).trails > 0 {
 		report.Home.Spare.Current, report.Home.Spare.LagTime = false, c.store(r.Spare).trails
 	}
+	report.Home.DiskFull = s.exhausted || c.store(r.Standby.Store).exhausted
 	report.Home.Disputed = p.disputed
 	report.Home.Ready = report.Home.Standby.Current
 	return report

@@ -88,11 +88,21 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		}
 	}
 	for _, s := range [...]*store{home, standby} {
+		if s.overfull && j.refusesForDisk(r) {
+			return meta.CauseFull.At(s.ID), false
+		}
+	}
+	for _, s := range [...]*store{home, standby} {
 		if s.ailing {
 			return meta.CauseSlow.At(s.ID), false
 		}
 	}
 	return meta.Reason{}, false
+}
+
+func (j *Judge) refusesForDisk(r cell.Record) bool {
+	h := j.HomeReport(r)
+	return h != nil && h.DiskFull
 }
 
 // PlanDoubt says why a plan that has not failed yet is unlikely to finish soon.

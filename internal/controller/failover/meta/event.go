@@ -16,6 +16,7 @@ const (
 	CauseStoreDead  Cause = "store_dead"
 	CauseStalled    Cause = "store_stalled"
 	CauseSlow       Cause = "store_slow"
+	CauseFull       Cause = "store_full"
 	CauseRestarted  Cause = "store_restarted"
 	CauseLinkCut    Cause = "link_cut"
 	CauseLeaving    Cause = "store_leaving"

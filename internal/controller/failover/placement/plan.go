@@ -29,6 +29,8 @@ const (
 	costLongLog   cost = 75
 	// costRereads is for a source whose disk has failed, and a next home outside the pair, which needs more of its log.
 	costRereads cost = 100
+	// costOverfull is for a store that refuses writes for lack of disk, or soon may. One with room and no copy is better.
+	costOverfull cost = 150
 	// costUnfitHome is for a next home that keeps standing down. Any other whole copy is better, whatever its standby.
 	costUnfitHome cost = 200
 	// costRetired is for a next home, which may be a retired store if no other will do.
@@ -67,8 +69,12 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 	if cost >= costUnsound || plan == r.Plan || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
 		return
 	}
+	// A cell on a full disk still serves reads, which moves among full disks would only interrupt.
+	if why.Cause == meta.CauseFull && d.countOverfull(plan.Home, plan.Standby) >= d.countOverfull(r.Home, r.Standby) {
+		return
+	}
 	quicker := 2*d.health.Pace(plan.Home, plan.Standby) <= d.health.Pace(r.Home, r.Standby)
-	if why.Cause != meta.CauseLeaving && (d.health.Settling(r) || d.health.Plods(r) && !quicker) {
+	if why.Cause != meta.CauseLeaving && why.Cause != meta.CauseFull && (d.health.Settling(r) || d.health.Plods(r) && !quicker) {
 		return
 	}
 	d.Propose(r, why, sealed, rules.CatchingUp(sealed, plan))
@@ -302,6 +308,7 @@ func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
 		when(d.health.Cuts(s) > 1, costFraying) + // One cut blames neither end. With two, the site may be about to go.
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
+		when(d.overfull(s), costOverfull) +
 		when(!d.fits(r, s), costUnsound) +
 		when(verdict.Has(health.Remote), costCut) +
 		when(verdict.Unreliable(), costUnsound)

@@ -116,3 +116,12 @@ func (d *Round) limit(s *facts.Store) place.Limit {
 }
 
 func (d *Round) overfull(s *facts.Store) bool { return d.health.Of(s).Has(health.NoRoom) }
+
+func (d *Round) countOverfull(procs ...cell.Proc) (n int) {
+	for _, p := range procs {
+		if d.overfull(d.Store(p.Store)) {
+			n++
+		}
+	}
+	return n
+}

@@ -9,7 +9,7 @@ const [shownEpisodes, mostNamed] = [12, 2];
 const episodeGapMillis = 5000;
 const [width, ticks, leastWidth] = [1000, 4, 4];
 
-const faults = ['site_dead', 'link_cut', 'store_dead', 'store_stalled', 'store_slow', 'store_restarted'];
+const faults = ['site_dead', 'link_cut', 'store_dead', 'store_stalled', 'store_slow', 'store_full', 'store_restarted'];
 
 // nameFailover gives a failover its title, and the sites that were lost.
 function nameFailover({ passages }, siteOf) {

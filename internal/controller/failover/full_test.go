@@ -1,0 +1,41 @@
+package failover_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+func TestCellsFailOverFromStoresThatAreOutOfDisk(t *testing.T) {
+	for name, tc := range map[string]struct {
+		full, down string
+		stay       bool
+	}{
+		"one store":           {full: "a"},
+		"both of a pair":      {full: "ab"},
+		"beside a lost site":  {full: "a", down: "d"},
+		"with nowhere better": {full: "abcde", stay: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &script{t: t}
+			s.lines("new stores=1", "run 3s", "ask hold reason=work for=1h")
+			for _, p := range s.stores {
+				p.exhausted, p.down = strings.Contains(tc.full, siteNames[p.Site]), strings.Contains(tc.down, siteNames[p.Site])
+			}
+			var before [cell.Count]cell.Epoch
+			for id := range before {
+				before[id] = s.state.Record(cell.ID(id)).Epoch
+			}
+			s.run(6 * time.Second)
+			for id, was := range before {
+				r := s.state.Record(cell.ID(id))
+				refuses := s.store(r.Home.Store).exhausted || s.store(r.Standby.Store).exhausted
+				if !r.State.Active() || refuses != tc.stay || tc.stay && r.Epoch != was {
+					t.Fatalf("from epoch %d, the cell has come to %+v", was, r)
+				}
+			}
+		})
+	}
+}
