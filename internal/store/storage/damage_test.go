@@ -36,7 +36,7 @@ func damagedLogIsSetAside(t *testing.T) {
 	must(t, e.Close())
 
 	// The power fails before the file has been set aside, and again afterwards.
-	for _, rounds := range []int{0, 3, 0} {
+	for start, rounds := range []int{0, 3, 0} {
 		e = open(t, Options{FS: fs})
 		_, saved := e.Copy(1)
 		if saved.Record.Epoch != 7 || saved.Applied != flushed || saved.Log.Beneath != flushed || saved.Log.Last() != last {
@@ -46,7 +46,7 @@ func damagedLogIsSetAside(t *testing.T) {
 			time.Sleep(collectInterval)
 			must(t, e.collectOnce())
 		}
-		if rounds > 0 && len(find(t, fs, fs.PathJoin(dataDir, damagedLogDir), ".log")) == 0 {
+		if start > 0 && len(find(t, fs, fs.PathJoin(dataDir, damagedLogDir), ".log")) == 0 {
 			t.Error("the damaged log was not kept")
 		}
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})

@@ -100,5 +100,9 @@ func (l *Log) setAside(s *segment) error {
 	if err := errors.Join(s.file.Close(), l.FS.RemoveAll(l.AsideDir), l.FS.MkdirAll(l.AsideDir, 0o700)); err != nil {
 		return err
 	}
-	return l.rename(s.path, l.FS.PathJoin(l.AsideDir, l.FS.PathBase(s.path)))
+	if err := l.FS.Rename(s.path, l.FS.PathJoin(l.AsideDir, l.FS.PathBase(s.path))); err != nil {
+		return err
+	}
+	// The new name is made durable before the loss of the old one.
+	return errors.Join(files.SyncDir(l.FS, l.AsideDir), files.SyncDir(l.FS, l.FS.PathDir(l.AsideDir)), l.dir.Sync())
 }
