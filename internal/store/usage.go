@@ -28,7 +28,7 @@ func (s *store) reportUsage(ctx context.Context) {
 func (s *store) measureUsage(span time.Duration, load float64) *msg.Usage {
 	states := s.engine.States()
 	room, cold := s.engine.Room(), states.Cold()
-	u := &msg.Usage{Cores: uint32(threads.Most), FreeBytes: max(room.Free+room.Reclaimable, room.Reserve()) - room.Reserve()}
+	u := &msg.Usage{Cores: uint32(threads.Most), FreeBytes: room.ForCopies()}
 	u.BusyPercent = uint32(100 * load)
 	rate := func(work int64) uint64 { return uint64(math.Round(float64(work) / workUnit / span.Seconds())) }
 	for i := range cell.Count {

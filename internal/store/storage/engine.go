@@ -213,7 +213,7 @@ func (e *Engine) Stall() time.Duration { return e.log.Stall() }
 // Full reports whether the disk has too little room for more copies.
 func (e *Engine) Full() bool {
 	r := e.Room()
-	return r.Free < r.Reserve() || r.Refusing
+	return r.Free < r.Reserve() || r.Refusing || r.Unflushed
 }
 
 // Room returns the disk's space, as of a moment ago.

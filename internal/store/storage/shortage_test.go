@@ -33,6 +33,44 @@ func TestAMergeWaitsForRoom(t *testing.T) {
 	})
 }
 
+func TestAMergeUnderWayGivesItsRoomToAFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newSealer(t, Options{FanIn: 4})
+		var holdNext atomic.Bool
+		resume := make(chan struct{})
+		s.opts.FS = errorfs.Wrap(s.opts.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "draft-") && holdNext.Swap(false) {
+				<-resume
+			}
+			return nil
+		}))
+		s.restart()
+		s.fs.free.Store(s.Room().Reserve() + 1000)
+		s.pay(20000, 2000, 0)
+		holdNext.Store(true)
+		s.fs.free.Store(diskBytes)
+		time.Sleep(2 * time.Minute)
+		if holdNext.Swap(false) {
+			t.Fatal("no merge has begun")
+		}
+		s.fs.free.Store(s.Room().ForLog() + 100<<10)
+		s.pay(20001, 1, 0)
+		if flushed := s.copy().state().Flushed(); flushed.Position != 20001 {
+			t.Errorf("beside the merge, it has flushed only %v", flushed)
+		}
+		close(resume)
+		time.Sleep(time.Second)
+		if n := s.Stats().Merges; n > 0 || !s.copy().Sound() {
+			t.Errorf("%d merges went on in the reserve, and sound is %t", n, s.copy().Sound())
+		}
+		s.fs.free.Store(diskBytes)
+		time.Sleep(2 * time.Minute)
+		if s.Stats().Merges == 0 {
+			t.Error("no merge once there is room")
+		}
+	})
+}
+
 func TestAFlushLeavesTheLastRoomToTheLog(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := newSealer(t, Options{})
@@ -84,6 +122,10 @@ func TestAFullDiskDoesNotEndTheStore(t *testing.T) {
 				e.Flush()
 				if !e.States().Room().Exhausted() {
 					t.Error("it goes on taking writes")
+				}
+				e.checkRoom()
+				if !e.Full() || e.Room().ForCopies() > 0 {
+					t.Error("it tells the controller that it has room")
 				}
 				room.Store(true)
 				time.Sleep(5 * time.Second)

@@ -95,7 +95,7 @@ func (g *gate) compactInRoom(db pebble.DBForCompaction) error {
 	if at := g.noRoomAt.Load(); at != nil && time.Since(*at) < roomRetry {
 		return ErrNoRoom
 	}
-	return g.state.folder.withRoom(int64(g.state.hotSize.Load()), Room.ForLog, func() error {
+	return g.state.folder.withRoom(int64(g.state.hotSize.Load()), func() error {
 		g.compact(db)
 		return nil
 	})

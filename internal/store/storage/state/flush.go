@@ -191,7 +191,7 @@ func (s *State) flushOneLocked() error {
 			return put(key, stored)
 		})
 	}
-	err = s.folder.withRoom(b.bytes, Room.ForLog, func() error { return s.ingest(h, &b.trail, fill) })
+	err = s.folder.withRoom(b.bytes, func() error { return s.ingest(h, &b.trail, fill) })
 	if awaitsRoom(err) {
 		s.putOffFlush()
 		return err

@@ -85,8 +85,8 @@ type Folder struct {
 	reclaim  atomic.Bool
 	// refusedAt is when one last would not.
 	refusedAt atomic.Pointer[time.Time]
-	// claimed is the most that the flushes, compactions and merges under way will write.
-	claimed atomic.Int64
+	// claimed is the most that the flushes and compactions under way will write, and claimedSpare the merges, indexes and repairs.
+	claimed, claimedSpare atomic.Int64
 	// readFailed says that some read has failed since the disk was last probed, and unreadable that the probe failed too.
 	readFailed, unreadable atomic.Bool
 	// missedAt is when a copy's own read last needed the disk, unless that is long ago.

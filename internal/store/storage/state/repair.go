@@ -103,7 +103,7 @@ func (r *Repair) Add(n segment.Name, contents io.Reader) error {
 	file = files.WriteBack(file)
 	const stepBytes = 1 << 20
 	for err == nil {
-		err = f.withRoom(stepBytes, Room.Reserve, func() error {
+		err = f.withSpareRoom(stepBytes, func() error {
 			_, err := io.CopyN(file, contents, stepBytes)
 			return err
 		})
@@ -131,7 +131,7 @@ func (r *Repair) Finish() error {
 		return ErrReplaced
 	}
 	var g *segment.Segment
-	err := f.withRoom(r.sizeOf(r.scratch, r.fetched)+r.sizeOf(s.segmentDir(), r.sound), Room.Reserve, func() (err error) {
+	err := f.withSpareRoom(r.sizeOf(r.scratch, r.fetched)+r.sizeOf(s.segmentDir(), r.sound), func() (err error) {
 		g, err = s.segmentDir().Rebuild(r.Want, r.sound, r.scratch, r.fetched, s.pause)
 		return err
 	})

@@ -61,6 +61,14 @@ func (r Room) short() bool { return r.Free < shortFactor*r.Reserve() }
 // Exhausted reports whether the store must take no more writes.
 func (r Room) Exhausted() bool { return r.Free < r.Reserve()/2 || r.Unflushed }
 
+// ForCopies is what more copies may take.
+func (r Room) ForCopies() uint64 {
+	if r.Exhausted() {
+		return 0
+	}
+	return max(r.Free+r.Reclaimable, r.Reserve()) - r.Reserve()
+}
+
 // ForLog is the part of the reserve that only the log's new records may take.
 func (r Room) ForLog() uint64 { return r.Reserve() / 8 }
 
@@ -95,14 +103,33 @@ func (f *Folder) Room() Room {
 	return r
 }
 
-// withRoom runs work that writes up to so many bytes. It returns ErrNoRoom instead, if that and other such work would leave less than floor.
-func (f *Folder) withRoom(bytes int64, floor func(Room) uint64, work func() error) error {
-	need, r := uint64(f.claimed.Add(bytes)), f.space()
+// withRoom runs a flush or a compaction that writes up to so many bytes. It returns ErrNoRoom instead,
+// if that and the others under way would take the log's room.
+func (f *Folder) withRoom(bytes int64, work func() error) error {
 	defer f.claimed.Add(-bytes)
-	if need+floor(r) > r.Free {
-		return fmt.Errorf("%w: its next file waits for room, with %d MiB free", ErrNoRoom, r.Free>>20)
+	if err := f.checkFree(f.claimed.Add(bytes), Room.ForLog); err != nil {
+		return err
 	}
 	return work()
+}
+
+// withSpareRoom is like withRoom, for work that must leave the reserve. Its claim holds up no flush,
+// so if it is long it must call State.pause, which ends it once the room is needed.
+func (f *Folder) withSpareRoom(bytes int64, work func() error) error {
+	defer f.claimedSpare.Add(-bytes)
+	if err := f.checkFree(f.claimedSpare.Add(bytes)+f.claimed.Load(), Room.Reserve); err != nil {
+		return err
+	}
+	return work()
+}
+
+// checkFree returns ErrNoRoom if writing so many bytes would leave less than floor.
+func (f *Folder) checkFree(bytes int64, floor func(Room) uint64) error {
+	r := f.space()
+	if uint64(bytes)+floor(r) > r.Free {
+		return fmt.Errorf("%w: its next file waits for room, with %d MiB free", ErrNoRoom, r.Free>>20)
+	}
+	return nil
 }
 
 // awaitsRoom reports whether work has failed only for lack of room, and in files on which nothing relies.

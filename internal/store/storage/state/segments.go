@@ -55,7 +55,7 @@ func (s *State) maybeMerge() (merged bool) {
 		for _, g := range run {
 			bytes += g.Size()
 		}
-		return s.folder.withRoom(bytes, Room.Reserve, func() error {
+		return s.folder.withSpareRoom(bytes, func() error {
 			g, err := segments.Merge(run, s.pause)
 			if err == nil {
 				s.replaceSegments(run, g)
@@ -92,14 +92,14 @@ func (s *State) workOnSegments(work func(*segment.Set) error) bool {
 	return err == nil
 }
 
-// pause comes between the steps of a merge or of indexing, and ends that once it is of no more use.
+// pause comes between the steps of a merge or of indexing, and ends that once it is of no more use, or the disk is into its reserve.
 // It divides the work's pace by the folder's Slowdown. That is bounded, so the work goes on under any load.
 func (s *State) pause() error {
 	if rest := s.folder.giveWay(mergeStep) - mergeStep; rest > 0 {
 		s.folder.rest(rest, nil)
 	}
 	files.Rest(s.folder.FS)
-	return s.checkCurrent()
+	return cmp.Or(s.checkCurrent(), s.folder.checkFree(0, Room.Reserve))
 }
 
 // runIndexer sees to it that a lookup in the segments of any state reads at most one page of an index. Spares
@@ -145,7 +145,7 @@ func (f *Folder) indexNext() (worked bool) {
 		return toLoad.workOnSegments((*segment.Set).LoadFilters)
 	}
 	return toIndex != nil && toIndex.workOnSegments(func(segments *segment.Set) error {
-		return f.withRoom(segments.IndexBytes(), Room.Reserve, func() error { return toIndex.buildIndex(segments) })
+		return f.withSpareRoom(segments.IndexBytes(), func() error { return toIndex.buildIndex(segments) })
 	})
 }
 
