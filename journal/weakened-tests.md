@@ -238,7 +238,7 @@ A model that had written none of them read what tests, traces, the simulator and
 
 | Test | What it lost | Verdict |
 |---|---|---|
-| `TestDamagedLogIsSetAside` | Deleted. Its successors cut no power after a start on a damaged log | Only its demand that sound entries go too was wrong. It is back, and demands that they stay; that has had no second reader. **Not restored, as it fails:** the file in `log.damaged/` must outlast a power cut. `setAside` does not sync that folder. No entry depends on the file |
+| `TestDamagedLogIsSetAside` | Deleted. Its successors cut no power after a start on a damaged log | Only its demand that sound entries go too was wrong. It is back, and demands that they stay; that has had no second reader. So is its demand that the file in `log.damaged/` outlast a power cut, which failed until `setAside` synced that folder and its parent |
 | `TestAReturnNeitherFetchesNorReadsWhatItHas`, renamed | A return may read its whole history once | **Weaker,** as the [cost of a fix](bugs/kept-state-unchecked.md). The bounds on fetching and on the source's reads stand |
 | `TestATransferThatHadCompletedIsPaidAfterARestore` | It was expected to fail, and passes as it now sends a correcting transfer itself | **Weaker.** It proves [the manual's new step](bugs/paid-transfer-now-returned.md). A restore still returns the transfer |
 | `TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver` | The page may stop being live after a stall of 0.5 s | **Weaker:** a member's own slow answer excuses it, as a starved browser does. A live view must still be steady |

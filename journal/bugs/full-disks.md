@@ -30,3 +30,15 @@
 **Result.** The longest gap is 4.2 s in both cases, in one run each. The release had 3.6 and 4.2 s. `TestCellsFailOverFromStoresThatAreOutOfDisk` covers both.
 
 **Limits.** The controller cannot tell a store that is just into its reserve from one that refuses writes, so no cell fails over to the first. `status` can still call a full store `store_remote`, since it drops its spares' log.
+
+## The fix counted a merge twice
+
+**Found by** the same tester. With over 60 MiB free and a reserve of 33, a store refused writes for about a second in the middle of a merge.
+
+**Cause.** A merge kept its whole claim while what it had written had also left the free space. A flush then seemed not to fit.
+
+**Fix.** Flushes and compactions no longer count the claims of merges, indexes and repairs. Those measure the disk between their steps, and give up once it is into its reserve. Shrinking each claim as it is written would have needed a count from every writer. The cost is one measurement for each 256 KiB merged. `TestAMergeUnderWayGivesItsRoomToAFlush` covers both halves.
+
+A store whose flush waits, as under a quota, also told the controller that it had room, and so kept its cells. It now reports none, which `TestAFullDiskDoesNotEndTheStore` checks.
+
+**Limits.** Flushes and compactions still keep their whole claims while they write, and a compaction claims the cell's whole hot state. So a flush can wait with that much free, and if that lasts the store's cells fail over.
