@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -196,9 +197,23 @@ func (c *career) follow(remedy string) {
 		}
 	case strings.Contains(remedy, "bring up a store at another site"):
 		c.listAt(c.bareSite())
+	case strings.Contains(remedy, "under a lost store's name"):
+		c.replaceLostStore()
 	case strings.Contains(remedy, "add a store"):
 		c.operate(failover.OpAdd, c.listAt(c.bareSite()))
 	}
+}
+
+// replaceLostStore starts an empty store under the name of one that is down, and not retired.
+func (c *career) replaceLostStore() {
+	for _, n := range c.topology.Stores() {
+		if s := c.store(n.ID); s.down && !c.state.Excused(n.ID) {
+			s.cells, s.reserved, s.revision = [cell.Count]puppetCopy{}, msg.Reservation{}, c.topology.Revision
+			c.restart(s)
+			return
+		}
+	}
+	c.t.Fatal("a lost store's name is advised, and none is lost")
 }
 
 func (c *career) accept(req failover.Request) {
