@@ -262,3 +262,22 @@ These are sound:
 | The expected failures of currencies, lost segments and two cut links | Moved, or unmarked | Each demands as much or more |
 
 The rest are new signatures, a step that founds the cluster, and rigs that can do more.
+
+## A ninth reading
+
+A model that had written none of them read the same from 92a8e50d to 8635d2b7, and the restored test of 847f7afd. It judged from the code, and ran no mutant.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestANewStoreReopensCellsThatHaveOneSiteLeft` | Now expected to fail | **Weaker,** and listed: its fix [lost writes](bugs/retired-site-vouches-for-new-store.md). Its other demands are in a test that passes |
+| `TestNoLeapMissesANewStore` | Retired stores may boot or be retired again. None that knew of the new store is retired once that is in use | Stricter in the first, and both old refutations stand. **Weaker** in the second, which the controller does not enforce. With that step the model loses writes: it is now a case, and a known issue |
+| `TestDamagedLogIsSetAside` | Restored | Stricter about entries, which must outlast both power cuts. Still **weaker** than in 7952cbfe: it looks for the damaged file before a cut, and not after |
+| `TestThousandsOfTimersThatFallDueTogetherAreOnTime` | Unmarked. Its store's turns take no time | The same count and bound, but **narrower:** it says nothing of a busy store |
+| The simulator's `onlyAnAuditShows` | Also a wrong row in the files of a table that is not loaded | It asks less of `Reread`, and is sound: that is the model's `audit-unproven`. A loaded table or a bad checksum is not excused, and the audit must still fail |
+| `TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver` | Stalls are measured against an idle server | Stricter than at 92a8e50d: a slow member excuses nothing. A probe that fails after its first answer would end the loop, and count as a stall from then on |
+| Forces in traces, the drill `force` and `TestAForceOntoANamedStoreGivesWayToAVerifiedHome` | They confirm that the pair has stopped | Sound. The old ones demanded [the bug](bugs/force-after-replace-two-homes.md). No outcome changed but for its wording, and the trace and the drill still demand a refusal without that word |
+| The simulator's `pairHasEnded`, and the model's `force-fence` | One restarted member allows the word. The marker is no fence | Sound: it is the manual's condition, and no check of two homes changed |
+| `TestANewMachineIsNoFenceForAForce`, `force_shown`, the tests of bursts and of stalls | More cases, or unmarked | Stricter |
+| `TestARunningStoreWithCopiesLeavesOnlyIfItIsRevoked` | Its dead store is retired | Sound. The old case was [a bug](bugs/removed-store-returns-closes-cells.md), and a new test demands its refusal |
+
+The rest are helpers that were moved or can do more, a field that was removed, and the mutant `learn-quorum`, which follows its line.
