@@ -2,9 +2,12 @@ package appkit
 
 import (
 	"encoding/json"
+	"errors"
 	"math/big"
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 type laxItem struct{ Price int }
@@ -39,5 +42,26 @@ func TestAReceiverThatWouldDropALaterVersionsFieldIsRefused(t *testing.T) {
 	}
 	if refusesReceiver[order]() {
 		t.Error("a type that drops nothing is refused")
+	}
+}
+
+// pricedItem refuses an empty object, and drops unknown fields.
+type pricedItem struct{ Price int }
+
+func (i *pricedItem) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, (*laxItem)(i))
+	if err == nil && i.Price == 0 {
+		return errors.New("an item needs a price")
+	}
+	return err
+}
+
+func TestAReceiverThatDemandsOneFieldAndDropsOthersIsRefused(t *testing.T) {
+	if knownbug.Shows(t, `drops the discount`) {
+		return
+	}
+	err := unmarshalWhole([]byte(`{"Price":5,"Discount":1}`), new(pricedItem))
+	if err == nil && !refusesReceiver[pricedItem]() {
+		t.Error("the type is accepted, and drops the discount")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func (h *home) fundIn(n int, balance int64, currency string) string {
@@ -204,4 +205,26 @@ func TestAQueryInTheLogShowsOthersNoUncommittedCurrency(t *testing.T) {
 	h.start(nameCurrency("KES"))
 	equal(t, h.result(h.Query(h.end, read.Encode(nil))).Currency, "KES")
 	equal(t, h.start(read).Currency, "")
+}
+
+func TestTheDefaultCurrencyIsNamedOnceDespiteASecondForce(t *testing.T) {
+	if knownbug.Shows(t, `cell 0 has the name "UGX", and cell 1 "KES"`) {
+		return
+	}
+	const last = cellgate.Cells - 1
+	// The second force puts homes[last] in the place of the only home that had heard.
+	homes, givenUp := rewound(t), named(t, last, "KES")
+	first, asked := homes[namingCell], homes[1]
+	first.do(nameCurrency("UGX"), OK)
+	first.deliver(asked)
+	givenUp.do(transfer(givenUp.fund(0, 100), "k", asked.fund(0, 0), 10), OK)
+	givenUp.deliver(asked)
+	for first.Pending() > 0 {
+		for _, h := range homes {
+			first.deliver(h)
+		}
+	}
+	if decided, learnt := first.audit().DefaultCurrency, asked.audit().DefaultCurrency; decided != learnt {
+		t.Errorf("cell 0 has the name %q, and cell 1 %q", decided, learnt)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -200,4 +201,32 @@ func TestFeedLosesNoRowToAFileThatGoesAsTheFeedEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFeedLosesNoRowToAFileThatIsTruncatedHoursAfterItsCopy(t *testing.T) {
+	if knownbug.Shows(t, `row1 is in neither file`) {
+		return
+	}
+	inWorld(t, 24*time.Hour, func(w *world) {
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		follow := func() []byte {
+			must(0, w.followTable(path, tableWithDeletes(), time.Second))
+			return must(os.ReadFile(path))
+		}
+		copied := follow()
+		for _, row := range []string{"row1", "row2", "row3", "row4"} {
+			w.stop()
+			time.Sleep(copyTime)
+			w.start()
+			w.putRow(row, "a")
+			if !strings.Contains(string(follow()), row) {
+				w.Fatal("the feed has not given", row)
+			}
+		}
+		must(0, os.Truncate(path, 0))
+		both := slices.Concat(copied, follow())
+		if !strings.Contains(string(both), "row1") {
+			w.Errorf("row1 is in neither file: %q", both)
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -211,4 +212,20 @@ func TestEqualHeldWritesGiveOneResultAndReplays(t *testing.T) {
 	}
 	r.move(9, cell.Open, false)
 	wg.Wait()
+}
+
+func TestAnAnswerNamesTheSiteOfAHomeThatTheGatewaysFileLacks(t *testing.T) {
+	if knownbug.Shows(t, `Cellgate-Site is empty`) {
+		return
+	}
+	r := newRig(t, Options{})
+	stores := r.live.Load().Topology().Stores()
+	r.cluster.mu.Lock()
+	r.cluster.route.Home = stores[len(stores)-1].ID + 1
+	r.cluster.mu.Unlock()
+	r.move(9, cell.Serving, false)
+	answer := r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	if answer.Header.Get(headerSite) == "" && !t.Failed() {
+		t.Error("Cellgate-Site is empty")
+	}
 }

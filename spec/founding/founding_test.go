@@ -78,6 +78,7 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 		"a retired store's file counts":               {growthRules{sites: 4, retiredStayDown: true, retiredStoreCounts: true}, false},
 		"a retired site counts, and is retired again": {growthRules{sites: 4, retiredStayDown: true, retiredSiteCounts: true}, false},
 		"a retired site counts, and boots again":      {growthRules{sites: 3, retiredSiteCounts: true}, false},
+		"a store that knew is retired":                {growthRules{sites: 3, retiredStayDown: true, witnessRetires: true}, false},
 	} {
 		t.Run(name, func(t *testing.T) { checkSearch(t, growth{}, test.rules.steps, growth.sound, test.sound) })
 	}

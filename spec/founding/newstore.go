@@ -20,6 +20,8 @@ type growthRules struct {
 	oneWitness bool
 	// These count a site for the new store's own file, for a retired store's, and if all its older stores are retired.
 	newStoreCounts, retiredStoreCounts, retiredSiteCounts bool
+	// witnessRetires lets an informed store be retired once the new one is in use. The controller does not refuse that: see the known issues.
+	witnessRetires bool
 }
 
 func storesAt(site int) set { return (1<<storesAtSite - 1) << (site * storesAtSite) }
@@ -27,8 +29,7 @@ func storesAt(site int) set { return (1<<storesAtSite - 1) << (site * storesAtSi
 func (r growthRules) steps(g growth, visit func(growth)) {
 	for store := range r.sites * storesAtSite {
 		visit(growth{g.informed | 1<<store, g.retired, g.used, g.missed})
-		// No store is retired that holds something needed, as the word of a store in use may be.
-		if !g.used || g.informed&(1<<store) == 0 {
+		if !g.used || g.informed&(1<<store) == 0 || r.witnessRetires {
 			visit(growth{g.informed, g.retired | 1<<store, g.used, g.missed})
 		}
 	}

@@ -311,3 +311,28 @@ func TestMembersRecoverOnBackupsFromBeforeStoresWereExchanged(t *testing.T) {
 		})
 	}
 }
+
+// With one such site left, members on old folders and files can leap past the new store's writes. See TestNoLeapMissesANewStore.
+func TestARetirementLeavesTwoSitesThatKnowOfANewStore(t *testing.T) {
+	t.Parallel()
+	if knownbug.Shows(t, `only a1 can tell of b2`) {
+		return
+	}
+	c := newClusterAt(t, "abc", 1)
+	c.elect(site("a"))
+	c.runUntilNo("not serving", notServing)
+	informed, uninformed := c.stores[1], c.stores[2]
+	uninformed.down = true
+	c.run(2 * time.Second)
+	fresh := c.list("b2")
+	c.operate(failover.OpAdd, fresh)
+	informed.down = true
+	c.run(3 * time.Second)
+	if !c.anyRecord(fresh.isIn) {
+		t.Fatal("the new store is not in use, which is the case to be tested")
+	}
+	err := c.try(failover.Request{Op: failover.OpRetire, Store: informed.Name})
+	if err == nil {
+		t.Error("b1 is retired while c1 lacks the new file, so only a1 can tell of b2")
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -42,5 +43,17 @@ func TestACellLeavesAPairThatStandsDownInTurn(t *testing.T) {
 	times := c.runUnusable(30*time.Second, func(id cell.NodeID) bool { return id != spare })
 	if times > 20 {
 		t.Errorf("its homes stood down %d times in 30 s, though the spare could use it", times)
+	}
+}
+
+func TestACellThatNoStoreCanOpenIsNotPairedOverAndOver(t *testing.T) {
+	if knownbug.Shows(t, `stood down \d+ times in 10 s`) {
+		return
+	}
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	times := c.runUnusable(10*time.Second, func(cell.NodeID) bool { return true })
+	if times > 20 {
+		t.Errorf("its homes stood down %d times in 10 s", times)
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -239,5 +240,32 @@ func TestAViewReadsSegmentsThatWereClosedAndMergedAway(t *testing.T) {
 		if left := uint64(len(s.segmentFiles())); left != s.Stats().Segments {
 			t.Errorf("%d files are left for %d segments", left, s.Stats().Segments)
 		}
+	})
+}
+
+func TestALogThatMeetsAFullDiskDoesNotEndTheStore(t *testing.T) {
+	if knownbug.Shows(t, `the store stops: .*no space left`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var full atomic.Bool
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
+			if writes && full.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		e := open(t, Options{FS: disk, Schema: keySchema, Failed: func(err error) { t.Errorf("the store stops: %v", err) }})
+		defer e.Close()
+		write(t, e, 1, 1)
+		must(t, e.log.Sync())
+		synctest.Wait()
+		full.Store(true)
+		time.AfterFunc(time.Second, func() { full.Store(false) })
+		write(t, e, 1, 1)
+		err := e.log.Sync()
+		time.Sleep(5 * time.Second)
+		must(t, err)
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
@@ -98,6 +99,36 @@ func TestALogThatIsLongIsNotSentToAnEarlierStandbyIfAnotherStoreWillDo(t *testin
 		if r := h.latest; r.Standby.Store == first.ID || r.State != cell.Open {
 			w.fail("stuck", "the cell waited for %s:%s", first.Name, w.describeCells())
 		}
+	})
+	if result.Violation != nil {
+		t.Fatal(result.Violation)
+	}
+}
+
+// The first disk is lost long before the second, and the cell has a standby all that time.
+func TestASkippedLogOutlivesTheTwoDisksThatAcknowledgedIt(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `not enough for a write without the two disks`) {
+		return
+	}
+	result := run(1, Trace{}, func(w *world) {
+		w.startCalm(1, 2, 1)
+		h := w.histories[0]
+		lost := w.loseFillingStandbys(h, 1)
+		w.runFor(30 * time.Second)
+		home := w.store(h.latest.Home.Store)
+		home.stop()
+		for _, s := range []*storeHost{lost[0], home} {
+			w.expose(s, h)
+			s.disk = &memdisk.Disk{}
+		}
+		w.copyTime = time.Second
+		for _, s := range append(lost, home) {
+			s.start()
+		}
+		o := w.deposit()
+		w.await("a write without the two disks", func() bool { return o.acked })
+		w.closeBooks()
 	})
 	if result.Violation != nil {
 		t.Fatal(result.Violation)

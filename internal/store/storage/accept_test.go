@@ -1,0 +1,46 @@
+package storage
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/kv"
+)
+
+// oneCounter has the row c count the rows n1 to n9.
+type oneCounter struct{}
+
+func (oneCounter) Number(buf, key []byte) ([]byte, uint64) {
+	return append(buf, 'c'), uint64(key[1] - '0')
+}
+
+func (oneCounter) Count(_, value []byte) uint64 { return uint64(value[0] - '0') }
+
+// If every copy is like this one, nothing else but a restore reopens the cell.
+func TestACopyWhoseCountIsBehindIsAcceptedWithTheCountRaised(t *testing.T) {
+	if knownbug.Shows(t, `accept another copy, or restore`) {
+		return
+	}
+	fs, schema := vfs.NewMem(), kv.Schema{Numbered: "n", Counters: oneCounter{}}
+	path, err := makeDir(fs, dataDir, stateDir)
+	must(t, err)
+	must(t, state.Seed(fs, path, 1, schema, func(put func(key, value []byte) error) error {
+		return errors.Join(put([]byte("c"), []byte("2")), put([]byte("n1"), []byte("x")), put([]byte("n2"), []byte("y")))
+	}))
+	e := open(t, Options{FS: fs, Schema: schema})
+	must(t, e.States().Current(1).Plant(state.WrongRow{Key: []byte("c"), Value: []byte("1"), OnDisk: true}))
+	must(t, e.Close())
+
+	_, err = state.Accept(fs, path, 1, schema, false)
+	must(t, err)
+	e = open(t, Options{FS: fs, Schema: schema})
+	defer e.Close()
+	count, err := e.States().Current(1).Get([]byte("c"))
+	if string(count) != "2" {
+		t.Errorf("the count is %q: %v", count, err)
+	}
+}
