@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
 // playOnOneCell runs a script on a cluster whose only cell is at rest.
@@ -39,5 +40,35 @@ func TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby(t *testing.T) {
 		spare.stop()
 		o := w.deposit()
 		w.await("a write on the first standby", func() bool { return o.acked })
+	})
+}
+
+// None of the writes that the home lacks was answered, and its disk is whole.
+func TestARestartedLogSourceThatIsFarAheadAndCannotReadDoesNotHoldItsCell(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `not enough for a write on the restarted pair`) {
+		return
+	}
+	playOnOneCell(t, 5, func(w *world, h *history, home, standby, _ *storeHost) {
+		heal := w.cut([]*node{standby.node}, except(w.nodes, standby.node), outward)
+		for range 1500 {
+			w.deposit()
+		}
+		w.runFor(150 * time.Millisecond)
+		home.stop()
+		standby.stop()
+		heal()
+		standby.start()
+		h.unreadable = home.disk.Copy(h.id).Span.Last().Position + 1
+		if standby.disk.Copy(h.id).Span.Last().Position <= h.unreadable+1024 {
+			w.fail("stuck", "the standby is not far ahead, which is the case to be tested:%s", w.describeCells())
+		}
+		w.logsSurvive = true
+		w.damage(standby, h)
+		standby.run(event{call: func() { standby.group.Discard(standby.clock(), h.id, memdisk.ErrDamaged) }})
+		w.runFor(3 * time.Second)
+		home.start()
+		o := w.deposit()
+		w.await("a write on the restarted pair", func() bool { return o.acked })
 	})
 }
