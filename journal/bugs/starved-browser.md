@@ -16,4 +16,4 @@
 
 **Second reader.** It is as strict about the view and the count, which must still equal the first ones after any stall. It is looser in one way: an answer that takes over 0.5 s excuses "Not live", and a member could be that slow by its own fault while sites are lost. Excusing only the browser's own stalls would close that.
 
-Two readers found that a member's own slow answer was excused too. Stalls are now measured by calls to an idle server of the test's. That form has had no second reader.
+Two readers found that a member's own slow answer was excused too. Stalls are now measured by calls to an idle server of the test's.

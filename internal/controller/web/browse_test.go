@@ -201,7 +201,7 @@ func (b tab) watchForStalls() {
 	b.text(fmt.Sprintf(`(async () => {
 		for (;;) {
 			window.probedAt = Date.now();
-			await fetch(%q, { mode: 'no-cors' });
+			await fetch(%q, { mode: 'no-cors' }).catch(() => {});
 			await new Promise(resolve => setTimeout(resolve, 50));
 			if (Date.now() - probedAt > 500) window.stalledAt = Date.now();
 		}
