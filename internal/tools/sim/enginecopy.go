@@ -63,7 +63,7 @@ func (c *engineCopy) Prove(key []byte) ([]byte, bool, error) {
 func (c *engineCopy) Reread(key []byte) ([]byte, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, err := c.real.Reread(key)
-	if err == nil && !bytes.Equal(got, want) && c.onlyAnAuditShows(key) {
+	if err == nil && !bytes.Equal(got, want) && (c.onlyAnAuditShows(key) || c.awaitsAudit(key, got)) {
 		err = c.auditAll()
 	}
 	return got, c.compare("value when it is read again", bytes.Equal(got, want), errors.Join(modelErr, err))

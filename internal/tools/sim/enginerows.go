@@ -45,17 +45,27 @@ func (c *engineCopy) mayMisread(key, got []byte) bool {
 	}))
 }
 
-// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged or deleted in a write buffer,
-// or in the files of a table that is not loaded [audit-unproven].
+// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged or deleted in a write buffer.
 func (c *engineCopy) onlyAnAuditShows(key []byte) bool {
-	_, proven, err := c.real.Prove(key)
-	unloaded := !proven && err == nil
 	return slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
 		if wallet.Schema.IsAppendOnly(key[0]) {
 			return !r.Altered && bytes.Equal(r.Key, key) && r.OnDisk
 		}
-		return !r.Altered && bytes.Equal(r.Key, key) && (r.OnDisk && unloaded || !r.OnDisk && (r.Value != nil || r.buffered))
+		return !r.Altered && bytes.Equal(r.Key, key) && !r.OnDisk && (r.Value != nil || r.buffered)
 	})
+}
+
+// awaitsAudit reports whether an answer is a hot row just as it was planted in a sound table, which the engine does not
+// claim to have proven, in a copy that has saved its doubt. A second reading finds the same table, so an audit must show it.
+func (c *engineCopy) awaitsAudit(key, got []byte) bool {
+	planted := slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
+		return r.OnDisk && !r.Altered && bytes.Equal(r.Key, key) && bytes.Equal(r.Value, got)
+	})
+	if !planted || len(c.Doubts.Suspect) == 0 {
+		return false
+	}
+	_, proven, _ := c.real.Prove(key) // A read that fails proves nothing.
+	return !proven
 }
 
 func (c *engineCopy) auditAll() error {
