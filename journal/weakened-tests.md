@@ -274,7 +274,7 @@ A model that had written none of them read the same from 92a8e50d to 8635d2b7, a
 | `TestDamagedLogIsSetAside` | Restored | Stricter about entries, which must outlast both power cuts. Still **weaker** than in 7952cbfe: it looks for the damaged file before a cut, and not after |
 | `TestThousandsOfTimersThatFallDueTogetherAreOnTime` | Unmarked. Its store's turns take no time | The same count and bound, but **narrower:** it says nothing of a busy store |
 | The simulator's `onlyAnAuditShows` | Also a wrong row in the files of a table that is not loaded | It asks less of `Reread`, and is sound: that is the model's `audit-unproven`. A loaded table or a bad checksum is not excused, and the audit must still fail |
-| `TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver` | Stalls are measured against an idle server | Stricter than at 92a8e50d: a slow member excuses nothing. A probe that fails after its first answer would end the loop, and count as a stall from then on |
+| `TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver` | Stalls are measured against an idle server | Stricter than at 92a8e50d: a slow member excuses nothing. A probe that failed would have counted as a stall from then on, which is mended |
 | Forces in traces, the drill `force` and `TestAForceOntoANamedStoreGivesWayToAVerifiedHome` | They confirm that the pair has stopped | Sound. The old ones demanded [the bug](bugs/force-after-replace-two-homes.md). No outcome changed but for its wording, and the trace and the drill still demand a refusal without that word |
 | The simulator's `pairHasEnded`, and the model's `force-fence` | One restarted member allows the word. The marker is no fence | Sound: it is the manual's condition, and no check of two homes changed |
 | `TestANewMachineIsNoFenceForAForce`, `force_shown`, the tests of bursts and of stalls | More cases, or unmarked | Stricter |
