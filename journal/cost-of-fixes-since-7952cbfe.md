@@ -16,3 +16,15 @@
 
 The outage is about 30 ms longer, which fits that one more trip between sites. The CPU differs by less than its runs do. No fix was timed by itself, and the added memory was not traced.
 These runs neither flush nor read segments, so they say nothing of the fixes to those.
+
+## Again, on 16ea74f0
+
+Later fixes added a read for accounts with holds, and a look at the clock for each batch of messages. These three pairs ran on a slower host, and other tenants took CPU from the first two. Every run passed the check.
+
+| | 7952cbfe | 16ea74f0 |
+|---|---|---|
+| Outage, s | 0.545, 0.437, 0.465 | 0.499, 0.504, 0.459 |
+| Server CPU per request, µs | 101.7, 83.0, 69.1 | 81.7, 81.2, **73.6** |
+| Writes' p99 above the floor, ms | 112, 70, 48 | 54, 66, **51** |
+
+The one quiet pair has 6% more CPU, most of it in the stores. One pair cannot tell that from noise.
