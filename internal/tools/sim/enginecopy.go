@@ -49,9 +49,8 @@ func (c *engineCopy) compare(what string, same bool, err error) error {
 func (c *engineCopy) Sound() bool { return c.copyDisk.Sound() && c.real.Sound() }
 
 func (c *engineCopy) Get(key []byte) ([]byte, error) {
-	want, modelErr := c.copyDisk.Get(key)
-	got, err := c.real.Get(key)
-	return got, c.compare("value", bytes.Equal(got, want) || c.mayMisread(key, got), errors.Join(modelErr, err))
+	got, _, err := c.Prove(key)
+	return got, err
 }
 
 func (c *engineCopy) Prove(key []byte) ([]byte, bool, error) {

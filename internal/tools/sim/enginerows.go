@@ -41,7 +41,8 @@ func plantRow(w *world, n *node) (string, func()) {
 // mayMisread reports whether the engine cannot know that an answer which it has not proven is wrong. The protocol must then catch it.
 func (c *engineCopy) mayMisread(key, got []byte) bool {
 	return c.store.falsified && (got == nil || slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
-		return !r.Altered && bytes.Equal(r.Key, key) && bytes.Equal(r.Value, got)
+		uncovers := !r.OnDisk && len(r.Value) == 0 // A row that a write buffer loses uncovers its older self.
+		return !r.Altered && bytes.Equal(r.Key, key) && (uncovers || bytes.Equal(r.Value, got))
 	}))
 }
 
