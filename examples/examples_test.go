@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
@@ -111,46 +113,57 @@ func testMetrics(t *testing.T, info lab.Info) {
 	}
 }
 
-// startHAProxy also returns a function that updates the map and replaces the process, as the manual does.
-func startHAProxy(t *testing.T, info lab.Info) (base string, reload func()) {
-	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
-	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	defer listener.Close()
-	socket := must(listener.(*net.TCPListener).File())
-	t.Cleanup(func() { _ = socket.Close() })
-
-	cellMap := filepath.Join(t.TempDir(), "cells.map")
-	proxy := runHAProxy(t, haproxy, cellMap, socket, info, func() {})
-	return "http://" + listener.Addr().String(), func() {
-		if err := os.Remove(cellMap); err != nil { // The map then counts as changed.
-			t.Fatal(err)
-		}
-		proxy = runHAProxy(t, haproxy, cellMap, socket, info, func() { _, _ = proxy.Process.Kill(), proxy.Wait() })
-	}
+// labEdge is the example before a lab.
+type labEdge struct {
+	t             *testing.T
+	info          lab.Info
+	base, cellMap string
+	socket        *os.File
+	process       *exec.Cmd
 }
 
-func runHAProxy(t *testing.T, haproxy, cellMap string, socket *os.File, info lab.Info, stopOld func()) *exec.Cmd {
-	update, proxy := exec.Command("haproxy/update-map.sh", cellMap), exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
-	update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN="+info.AdminToken)
-	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
-	for _, n := range info.Nodes {
+func startHAProxy(t *testing.T, info lab.Info) *labEdge {
+	_, _ = tool(t, "haproxy"), tool(t, "curl")
+	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	// The listener's own File would make the socket block at each start of a process, and so hang the last one.
+	own := must(listener.(*net.TCPListener).File())
+	defer own.Close()
+	socket := os.NewFile(uintptr(must(unix.FcntlInt(own.Fd(), unix.F_DUPFD_CLOEXEC, 0))), "edge")
+	e := &labEdge{t: t, info: info, base: "http://" + listener.Addr().String(), cellMap: emptyMap(t), socket: socket}
+	t.Cleanup(func() { _ = e.socket.Close() })
+	if !e.follow() {
+		t.Fatal("no member gave a map")
+	}
+	return e
+}
+
+// follow updates the map, and replaces the process if that is called for, as the manual does.
+func (e *labEdge) follow() (reloaded bool) {
+	update, proxy := exec.Command("haproxy/update-map.sh", e.cellMap), exec.CommandContext(e.t.Context(), "haproxy", "-f", "haproxy/haproxy.cfg", "-n", "100")
+	update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN="+e.info.AdminToken)
+	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + e.cellMap}, []*os.File{e.socket}, e.t.Output()
+	for _, n := range e.info.Nodes {
 		if n.AdminURL != "" {
 			update.Args = append(update.Args, n.AdminURL)
 		} else if n.URL != "" {
 			proxy.Env = append(proxy.Env, "GATEWAY_"+strings.ToUpper(n.Site)+"="+must(url.Parse(n.URL)).Host)
 		}
 	}
-	run(t, update)
-	stopOld()
-	if err := proxy.Start(); err != nil {
-		t.Fatal(err)
+	if update.Run() != nil {
+		return false
 	}
-	t.Cleanup(func() { _ = proxy.Wait() })
-	return proxy
+	if e.process != nil {
+		proxy.Args = append(proxy.Args, "-sf", fmt.Sprint(e.process.Process.Pid))
+	}
+	e.process = must(proxy, proxy.Start())
+	e.t.Cleanup(func() { _ = proxy.Wait() })
+	return true
 }
 
 func testHAProxy(t *testing.T, l *lab.Lab, info lab.Info) {
-	base, reload := startHAProxy(t, info)
+	proxy := startHAProxy(t, info)
+	base := proxy.base
 	cells := must(l.Status(t.Context())).Cells
 	// await opens an account until that succeeds through a gateway in a fitting site.
 	await := func(id string, fits func(site string) bool) {
@@ -188,7 +201,12 @@ func testHAProxy(t *testing.T, l *lab.Lab, info lab.Info) {
 			break
 		}
 	}
-	reload()
+	old := proxy.process
+	must(0, os.Remove(proxy.cellMap)) // The map then counts as changed.
+	if !proxy.follow() {
+		t.Fatal("HAProxy was not reloaded")
+	}
+	_, _ = old.Process.Kill(), old.Wait() // So that the new one takes the next call.
 	if a := call(t, http.MethodGet, base+"/v1/accounts/"+url.PathEscape(inC), info.Token); a.status != http.StatusOK {
 		t.Errorf("just after a reload, with a dead gateway: %+v", a)
 	}

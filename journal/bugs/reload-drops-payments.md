@@ -11,3 +11,6 @@
 **Cost.** An old process lives until its idle connections are used or time out.
 
 **Tests.** `TestHAProxyServesARequestThatCrossesAReload`.
+`TestPlannedWorkFailsNoPaymentThroughTheEdge` evacuates a site and restarts each kind of node, while Go's, Node's and Java's own clients pay through the example. None of 21,113 payments failed. Without the option Node failed 9 and Java 5, and Go none, since it sends a keyed request again.
+
+That test at first made HAProxy hang and abort at a third of its reloads. We suspected the example's socket for states. It was the test: Go made the inherited listener blocking at each start of a process.
