@@ -26,7 +26,9 @@ And a feed that [takes a last row of an edited file for a torn one](feed-cuts-ed
 **Cost.** One to two hours of rows twice after each truncation, and all rows in a cursor's first hour. The cursor is three times as large. An `fstat` for each write.
 An application's feed exits with 1 if the log of that time has a gap or has expired, as it cannot repeat the deletes.
 
-**Not covered.** A copy that ends over an hour before its truncation.
+**Not covered, and why no feed can be.** A copy that ends over an hour before its truncation. Take two runs that differ only in when the copy was made: just before the truncation, or when the file was empty. The feed sees the same file in both, so it must act alike.
+To lose nothing in the second it must give all that the file had, and then no truncation ever frees a byte, and the disk fills. Any other rule has a longest time.
+To look for the copy fails once that is compressed or sent away, and to watch for readers cannot tell a copy from `tail`. A rename has no such gap, which is why the manual asks for one.
 
 **Tests:** `TestFeedLosesNoRowToAFileThatIsCopiedAndTruncated`, `TestFeedRepeatsOnlyItsRecentRowsAndDeletesAfterALoss`, `TestEveryRunRefusesARenamedFileThatALoopHoldsOpen`, `TestAWriteFindsATruncationThoughTheFileGrowsPastItsOldEnd` and `TestFeedGivesARowAgainThatItTookForATornOne`.
 
