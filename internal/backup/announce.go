@@ -163,7 +163,7 @@ func (c *Coordinator) publish(ctx context.Context, p *progress, t *tenure, a *ar
 	if now.written != nil {
 		a.Link(m, now.written)
 	}
-	if err := a.PutManifest(ctx, m); err != nil {
+	if err := c.noteWrite(p, a.PutManifest(ctx, m)); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -193,7 +193,7 @@ func (c *Coordinator) recordRetention(ctx context.Context, p *progress, a *archi
 	if done {
 		return nil
 	}
-	if err := a.PutRetention(ctx, r); err != nil {
+	if err := c.noteWrite(p, a.PutRetention(ctx, r)); err != nil {
 		return err
 	}
 	c.mu.Lock()
@@ -211,7 +211,7 @@ func (c *Coordinator) recordDamage(ctx context.Context, p *progress, a *archive.
 	if done {
 		return nil
 	}
-	if err := a.PutDamage(ctx, d); err != nil {
+	if err := c.noteWrite(p, a.PutDamage(ctx, d)); err != nil {
 		return err
 	}
 	c.mu.Lock()

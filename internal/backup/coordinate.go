@@ -82,11 +82,12 @@ type progress struct {
 	tenure *tenure
 	// failures has each store's, and at zero this member's own.
 	failures map[cell.NodeID]failure
+	access   access
 }
 
 func newProgress(id, url string) *progress {
 	now := time.Now()
-	return &progress{place: newPlace(id, url), run: rand.Uint64(), began: now, newsAt: now, failures: map[cell.NodeID]failure{}}
+	return &progress{place: newPlace(id, url), run: rand.Uint64(), began: now, newsAt: now, failures: map[cell.NodeID]failure{}, access: access{workedAt: now}}
 }
 
 func (p *progress) hear(news msg.BackupNews) {
@@ -118,6 +119,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	// The next cut has a pace of its own, so that it does not queue behind the reading of a whole archive.
 	share := min(max(threads.Most/2, 1), maxPaceThreads)
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
+	wg.Go(func() { c.tryAccess(ctx) })
 	upkeep := archive.Paced(ctx, share)
 	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
@@ -154,6 +156,9 @@ func (c *Coordinator) tick(cluster Cluster) {
 		c.progress = newProgress(cluster.Archive, cluster.URL)
 	}
 	p := c.progress
+	if !p.awaitsLeader() {
+		p.access.workedAt = time.Now()
+	}
 	if !cluster.Leading && p.tenure != nil {
 		p.tenure.resign()
 		p.tenure = nil

@@ -1,17 +1,19 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -86,12 +88,46 @@ func TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds(t *testing.T) {
 }
 
 func TestBackupGoesOnWhileTheLeaderCannotUseTheArchive(t *testing.T) {
-	if knownbug.Shows(t, `the backup is stale`) {
-		return
-	}
 	inWorld(t, time.Hour, func(w *world) {
 		p, _ := w.members[w.leader].current()
 		w.unmount(p.place)
+		w.staysFresh()
+	})
+}
+
+func TestAnOutageOfTheWholeArchiveShutsNoMemberOut(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		from, to := w.folder, w.folder+".away"
+		for range 2 {
+			must(0, os.Rename(from, to))
+			for range 100 {
+				if w.run(200 * time.Millisecond); slices.ContainsFunc(w.members[:], (*Coordinator).ShutOut) {
+					w.Fatal("a member is shut out")
+				}
+			}
+			from, to = to, from
+		}
+		w.healthy()
+	})
+}
+
+// No member can replace a folder with the pointer to the newest cut, though each can read the label.
+func TestRefusedWritesMoveTheLeadButNotRoundAndRound(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		pointer := filepath.Join(w.folder, w.archive.ID, "announced")
+		synctest.Wait()
+		must(0, errors.Join(os.Remove(pointer), os.MkdirAll(filepath.Join(pointer, "in"), 0o700)))
+		var leaders []int
+		for range 60 {
+			w.run(time.Second)
+			leaders = append(leaders, w.leader)
+		}
+		leaders = slices.Compact(leaders)
+		if len(leaders) < 2 || len(leaders) > worldMembers {
+			w.Error("the leaders were", leaders)
+		}
+		must(0, os.RemoveAll(pointer))
+		w.run(10 * time.Second)
 		w.staysFresh()
 	})
 }

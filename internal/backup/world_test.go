@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -200,6 +201,16 @@ func (w *world) depose() {
 	})
 }
 
+// elect replaces a leader that is shut out, if another member is not.
+func (w *world) elect() {
+	w.mu.Lock()
+	members, leader := w.members, w.leader
+	w.mu.Unlock()
+	if heir := slices.IndexFunc(members[:], func(c *Coordinator) bool { return !c.ShutOut() }); heir >= 0 && members[leader].ShutOut() {
+		w.change(func() { w.leader = heir })
+	}
+}
+
 // failOver moves a cell. It loses so many entries, as a force may.
 func (w *world) failOver(id cell.ID, lose int) {
 	w.change(func() {
@@ -235,6 +246,7 @@ func (w *world) run(d time.Duration) {
 				w.cells[id].put(fmt.Sprint("key", w.writes%50), fmt.Sprint(w.writes))
 			}
 		})
+		w.elect()
 		if s := w.status(); s.Cut != 0 {
 			w.announced[s.Cut] = s.Time
 			w.checkClaim(s)

@@ -16,7 +16,14 @@ import (
 )
 
 func (c *controller) runBackup(ctx context.Context) {
-	c.backup.Run(ctx, func() (backup.Cluster, error) { return inLoop(ctx, c, c.describeForBackup) }, c.confirmBackup)
+	look := func() (backup.Cluster, error) {
+		shutOut := c.backup.ShutOut()
+		return inLoop(ctx, c, func(now time.Duration) backup.Cluster {
+			c.member.SetHampered(shutOut)
+			return c.describeForBackup(now)
+		})
+	}
+	c.backup.Run(ctx, look, c.confirmBackup)
 }
 
 // confirmBackup is a backup.Confirm.

@@ -31,9 +31,30 @@ A head that it takes over can be lower than its own was, so each report compares
 
 **Tests:** `TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds`, `TestBackupGoesOnWhileOneStoreCannotUseTheArchive` and `TestAStandbyMendsTheBackupOfAHomeThatCannotUseTheArchive`.
 
-## Still open
+## A check that goes far back
 
-With calls of 2 s the age now settles at 14 to 23 s, and `backup stop` passes. But in two of four whole runs of the tester's case it reached 31 and 36 s in the first 35 s, for one and two looks. Five shorter runs with a log of the calls did not repeat that.
-The likely cause is still a check that goes far back, at two bundles of each store for each call. The next step is a window for those bundles that grows while the link has no queue, and to read them while a snapshot's parts are looked for.
+With calls of 2 s the age then settled at 14 to 23 s. But in two of four whole runs of the tester's case it reached 31 and 36 s in the first 35 s.
+A check read two bundles of each store at a time. With calls of 2 s that is as fast as the stores upload, so a check of sixteen cuts could hardly gain on them.
 
-A leader that alone cannot use the archive writes no manifest. It would have to hand its lead on, which was not tried.
+The width now grows with the quickest call of the check, by one share for each 250 ms, within 256 MB. The quickest call is taken since a queue of our own making lengthens the others.
+To pace reads by the log's own time was weighed: it would also have ended [the burst on a narrow link](../backup-reading.md#still-open), but would slow the reading of a whole archive to an eighth of its age.
+
+The tester's case then passed at all 14 looks in three runs of three. That is too few to prove that this was the peaks' cause. The test is `TestACheckOfSixteenCutsTakesUnderTenSecondsOnSlowStorage`.
+
+## A leader that alone cannot use the archive
+
+It wrote no manifest, for as long as it led.
+
+| Option | Verdict |
+|---|---|
+| Let another member write the manifests | Expiry and standstills rest on a majority confirming the writer |
+| Yield after any long failure | An outage of the storage would cause elections without end |
+| **Yield to a member that finds the archive** | Chosen. The election already prefers members whose configuration is current |
+
+After 2 s with no cut, while most stores upload, each member reads the label. One that has failed for 6 s says so in its status, and a leader yields after 2 s more if its heir has less of a handicap. An outdated file counts for more, since failovers come first.
+A follower cannot test a write, so a leader whose writes were refused keeps its handicap for ten minutes. If all members are refused, each leads once in that time.
+
+**Cost.** One flag in the members' status, which an earlier release ignores, and one election. While cuts come there is no extra call.
+
+**Tests:** `TestALeaderThatAloneLosesTheArchiveHandsItsLeadOn` on real processes, `TestAHamperedLeaderYieldsOnlyToAMemberWithNoHandicap`, `TestAnOutageOfTheWholeArchiveShutsNoMemberOut` and `TestRefusedWritesMoveTheLeadButNotRoundAndRound`.
+Under ten commits a second our first test saw no yield: the leader's log was always ahead of what it had heard of the others, so it was its own heir. A cluster at rest commits nothing, so that was left.

@@ -130,9 +130,6 @@ func TestACheckLeavesNoLongQueueOnANarrowLink(t *testing.T) {
 
 // A new leader's first check goes that far back, and so does one after a new home's snapshot. The cut's age is about 20 s more.
 func TestACheckOfSixteenCutsTakesUnderTenSecondsOnSlowStorage(t *testing.T) {
-	if knownbug.Shows(t, `the check took`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		a, check := logOf(t, "file://"+t.TempDir(), 3, 16)
 		a.bucket = &countingBucket{bucket: a.bucket, latency: 2 * time.Second}

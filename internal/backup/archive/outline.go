@@ -1,17 +1,23 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
-// listAhead is how many cuts' bundles are listed at a time.
-const listAhead = 64
+const (
+	// listAhead is how many cuts' bundles are listed at a time.
+	listAhead = 64
+	// A width suits calls of up to quickCall. Slower ones get as many times more, within maxAheadBytes.
+	quickCall, maxAheadBytes = 250 * time.Millisecond, 256 << 20
+)
 
 // outline is what a check needs of a Piece.
 type outline struct {
@@ -54,6 +60,7 @@ type outlined struct {
 	pieces map[cell.ID]*outline
 	// bytes counts their changes.
 	bytes int
+	took  time.Duration
 	err   error
 }
 
@@ -73,6 +80,9 @@ type outliner struct {
 	listing chan []string
 	// reported has the names that stand in for a listing, as far back as they go.
 	reported []string
+	// quickest is the least time that a bundle has taken, and largest the most bytes that one had.
+	quickest time.Duration
+	largest  int
 }
 
 // reportedBundles names the latest bundles, oldest first. fresh has those that no check has been told of.
@@ -106,7 +116,7 @@ func (o *outliner) fetch(ctx context.Context, names []string, width int, floor u
 	}
 	o.list(ctx, newest, floor)
 	for ; len(names) > 0; names = slices.DeleteFunc(names, o.has) {
-		for ; len(o.listed) > 0 && len(o.underWay) < width; o.listed = o.listed[:len(o.listed)-1] {
+		for ; len(o.listed) > 0 && len(o.underWay) < o.widened(width); o.listed = o.listed[:len(o.listed)-1] {
 			if name := o.listed[len(o.listed)-1]; name < newest {
 				o.begin(ctx, name)
 			}
@@ -115,12 +125,17 @@ func (o *outliner) fetch(ctx context.Context, names []string, width int, floor u
 		case o.listed = <-o.listing:
 		case b := <-o.arrivals:
 			delete(o.underWay, b.name)
-			o.read[b.name] = b
+			o.read[b.name], o.quickest, o.largest = b, min(cmp.Or(o.quickest, b.took), b.took), max(o.largest, b.bytes)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 	return nil
+}
+
+// widened keeps a check well ahead of the stores, which upload each second however long a call takes.
+func (o *outliner) widened(width int) int {
+	return max(width, min(width*int(o.quickest/quickCall), maxAheadBytes/max(o.largest, 1)))
 }
 
 // list goes on beneath the last listing, once the newest bundle that is wanted has. A listing takes several calls, so no read waits for it.
@@ -153,8 +168,11 @@ func (o *outliner) begin(ctx context.Context, name string) {
 	}
 	o.underWay[name] = true
 	go func() {
+		began := time.Now()
+		b := o.readBundle(ctx, name)
+		b.took = max(time.Since(began), 1)
 		select {
-		case o.arrivals <- o.readBundle(ctx, name):
+		case o.arrivals <- b:
 		case <-ctx.Done():
 		}
 	}()

@@ -39,9 +39,7 @@ const (
 	tripCreep = 50 * time.Microsecond
 	// tripUnknown stands in until a round trip has been measured.
 	tripUnknown = time.Second
-	// outdatedHandicap is longer than any round trip.
-	outdatedHandicap = time.Hour
-	unreachable      = time.Duration(math.MaxInt64)
+	unreachable = time.Duration(math.MaxInt64)
 )
 
 // stance is a member's attitude to the leadership of its term.
@@ -69,8 +67,8 @@ type status struct {
 	// status, plus the time for which the sender has held that.
 	sent, echo time.Duration
 	// These are from the sender's fitness.
-	sight           uint8
-	unfit, outdated bool
+	sight                     uint8
+	unfit, outdated, hampered bool
 	// syncing says that the sender's disk has writes to finish.
 	syncing bool
 }
@@ -213,7 +211,7 @@ func (n *Node) sendStatus(now time.Duration) {
 
 func (n *Node) ownStatus() status {
 	s := n.raft.BasicStatus()
-	b := status{term: s.GetTerm(), last: n.log.durable, syncing: n.log.syncing(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, outdated: n.fitness.outdated}
+	b := status{term: s.GetTerm(), last: n.log.durable, syncing: n.log.syncing(), sight: n.fitness.sight, unfit: n.fitness.unfit > 0, outdated: n.fitness.outdated, hampered: n.fitness.hampered}
 	switch {
 	case s.RaftState == raft.StateLeader:
 		b.stance = leading
@@ -303,7 +301,7 @@ func (n *Node) countOrphans(now time.Duration, own status) {
 }
 
 // heir returns who should stand: of the fit members that reach a quorum, the one
-// with the most advanced log, then one that is not outdated, and then the one with the nearest quorum.
+// with the most advanced log, then the least handicap, and then the one with the nearest quorum.
 func (n *Node) heir() cell.NodeID {
 	var (
 		best      cell.NodeID
@@ -312,8 +310,8 @@ func (n *Node) heir() cell.NodeID {
 	)
 	for id := cell.NodeID(1); id <= cell.Members; id++ {
 		last, reach := n.peers[id].status.last, n.reach(id)
-		if reach != unreachable && n.peers[id].status.outdated {
-			reach += outdatedHandicap
+		if reach != unreachable {
+			reach += n.peers[id].status.handicap()
 		}
 		if reach != unreachable && !n.peers[id].status.unfit && (bestLast.less(last) || bestLast == last && reach < bestReach) {
 			best, bestLast, bestReach = id, last, reach

@@ -93,6 +93,7 @@ func (p *packet) code(c *codec.Coder) {
 	// The parts above have no lengths, so a new field of any of them must go below.
 	codec.Uint(c, &p.history)
 	codec.Bool(c, &p.status.syncing)
+	codec.Bool(c, &p.status.hampered)
 }
 
 func codeAnswer(c *codec.Coder, a *answer, withLog bool) {

@@ -5,7 +5,7 @@ import "time"
 // Heartbeats are small and have a connection of their own, so a leader can keep its
 // quorum while it gets nothing done. It therefore judges itself by its work, and
 // yields if its entries do not commit, or if most members see more than it does. It also
-// yields if its configuration is outdated, and another member could lead.
+// yields if a member with less of a handicap could lead.
 
 const (
 	// yieldAfter is how long either must last. Time with enough sight counts
@@ -18,9 +18,9 @@ const (
 
 // fitness is a member's account of its own work as leader.
 type fitness struct {
-	sight    uint8
-	outdated bool
-	// blind is the evidence that a quorum has more sight.
+	sight              uint8
+	outdated, hampered bool
+	// blind is the evidence that a quorum has more sight, or that this member is hampered where its successor is not.
 	blind time.Duration
 	// The entry at index awaited has gone uncommitted for waited.
 	awaited uint64
@@ -35,6 +35,20 @@ func (n *Node) SetSight(sight uint8) { n.fitness.sight = sight }
 
 // SetOutdated says whether this member's configuration is too old for a leader's work.
 func (n *Node) SetOutdated(outdated bool) { n.fitness.outdated = outdated }
+
+// SetHampered says whether this member lacks something that a leader's other duties need, such as the backup's archive.
+func (n *Node) SetHampered(hampered bool) { n.fitness.hampered = hampered }
+
+// handicap is longer than any round trip, unless it is zero. Failovers come before a leader's other duties.
+func (b *status) handicap() (d time.Duration) {
+	if b.outdated {
+		d += 2 * time.Hour
+	}
+	if b.hampered {
+		d += time.Hour
+	}
+	return d
+}
 
 // maybeYield lets time pass, and steps down if this member leads and cannot do the work.
 func (n *Node) maybeYield(now, passed time.Duration) {
@@ -51,7 +65,7 @@ func (n *Node) maybeYield(now, passed time.Duration) {
 	if n.applied.index >= f.awaited {
 		f.awaited, f.waited = n.log.last().index, 0
 	}
-	if n.outseen() {
+	if n.outseen() || f.hampered && n.hasSuccessor() {
 		f.blind = min(f.blind+passed, yieldAfter)
 	} else {
 		f.blind = max(f.blind-passed/2, 0)
@@ -63,10 +77,11 @@ func (n *Node) maybeYield(now, passed time.Duration) {
 	}
 }
 
-// hasSuccessor reports whether a member that is not outdated could win an election now.
+// hasSuccessor reports whether a member with less of a handicap could win an election now.
 func (n *Node) hasSuccessor() bool {
 	n.peers[n.cfg.ID] = peer{alive: true, status: n.ownStatus()}
-	return !n.peers[n.heir()].status.outdated && n.heir() != 0
+	heir := n.heir()
+	return heir != 0 && n.peers[heir].status.handicap() < n.peers[n.cfg.ID].status.handicap()
 }
 
 // outseen reports whether a quorum has more sight. Fewer would not do: a member whose

@@ -45,6 +45,27 @@ func TestALeaderYieldsOnlyIfAQuorumSeesMore(t *testing.T) {
 	})
 }
 
+func TestAHamperedLeaderYieldsOnlyToAMemberWithNoHandicap(t *testing.T) {
+	eachSeed(t, 4, func(t *testing.T, g *group) {
+		g.load(time.Second)
+		g.mustProgress(everyone...)
+		others := except(g.leader().id)
+		for _, id := range everyone {
+			g.members[id].node.SetHampered(id != others[0])
+		}
+		g.members[others[0]].node.SetOutdated(true)
+		terms := len(g.leaders)
+		if g.run(2 * yieldAfter); len(g.leaders) != terms {
+			t.Fatal("the leader yielded to a member that is no better")
+		}
+		g.members[others[3]].node.SetHampered(false)
+		if g.run(2 * yieldAfter); g.leader() != g.members[others[3]] {
+			t.Fatal("the one member with no handicap does not lead")
+		}
+		g.mustProgress(everyone...)
+	})
+}
+
 // Each boot deposes the leader before it has led for yieldAfter.
 func TestADeafLeaderYieldsThoughAPeerKeepsBooting(t *testing.T) {
 	eachSeed(t, 8, func(t *testing.T, g *group) {

@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// Only the leader writes manifests, so one that alone cannot use the archive must hand its lead on. While no cut
+// comes, every member tries the place, so that the election can prefer one that finds the archive there.
+
+const (
+	// A member tries the place once no cut has come for tryAfter, and is shut out if that has not worked for shutOutAfter.
+	tryAfter, shutOutAfter = 2 * cutEvery, 6 * cutEvery
+	// Only a leader writes, so a member whose writes were refused is taken at that word for refusalLife.
+	refusalLife = 10 * time.Minute
+)
+
+// access is what a member knows of its own way to the archive.
+type access struct {
+	// workedAt is when it last had no cause for doubt.
+	workedAt time.Time
+	// refusedAt is when its last write failed, or zero if that worked.
+	refusedAt time.Time
+}
+
+// ShutOut reports whether this member cannot use an archive that the stores can.
+func (c *Coordinator) ShutOut() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.progress != nil && time.Since(c.progress.access.workedAt) > shutOutAfter
+}
+
+// awaitsLeader reports whether no cut comes, though most stores can upload.
+func (p *progress) awaitsLeader() bool {
+	majority := 0
+	for store, f := range p.failures {
+		switch {
+		case store == 0 || time.Since(f.at) >= failureLife:
+		case f.heldUp:
+			majority--
+		default:
+			majority++
+		}
+	}
+	return majority > 0 && time.Since(p.newsAt) > tryAfter
+}
+
+// tryAccess reads the archive's label while no cut comes. That may hang, so it has a goroutine of its own.
+func (c *Coordinator) tryAccess(ctx context.Context) {
+	for clock.Sleep(ctx, cutEvery) {
+		c.mu.Lock()
+		p := c.progress
+		due := p != nil && p.awaitsLeader() && time.Since(p.access.refusedAt) > refusalLife
+		c.mu.Unlock()
+		if !due {
+			continue
+		}
+		p.use(ctx, func(ctx context.Context) {
+			a, err := p.open(ctx)
+			if err == nil && a.Check(ctx) == nil {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				p.access.workedAt = time.Now()
+			}
+		})
+	}
+}
+
+// noteWrite takes the outcome of a leader's write, and returns it.
+func (c *Coordinator) noteWrite(p *progress, err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p.access.refusedAt = time.Time{}
+	if err != nil {
+		p.access.refusedAt = time.Now()
+	}
+	return err
+}
