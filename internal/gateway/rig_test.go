@@ -189,7 +189,7 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 	r.gateway = newGateway(environment{
 		config: r.presentConfig, log: log, metrics: prometheus.NewRegistry(),
 		links: shard.Config{
-			Log: log, Layout: func() route.Layout { return r.live.Load().Layout(config.Node{}) },
+			Log: log, Layout: func() (route.Layout, <-chan struct{}) { return r.live.Load().Layout(config.Node{}), nil },
 			Threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, NewPort: func(*eventloop.Loop) shard.Port { return fakePort{r} },
 		},
 	}, app, o)

@@ -53,7 +53,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 
 	var wg sync.WaitGroup
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
-	wg.Go(func() { g.shards.FollowLayout(serving, n) })
+	wg.Go(func() { g.shards.FollowLayout(serving) })
 	wg.Go(func() { g.reportTraffic(serving, n) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)

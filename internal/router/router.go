@@ -98,7 +98,7 @@ func (r *router) run(ctx context.Context) error {
 
 	var wg sync.WaitGroup
 	wg.Go(func() { r.window.Follow(ctx) })
-	wg.Go(func() { r.shards.FollowLayout(ctx, n) })
+	wg.Go(func() { r.shards.FollowLayout(ctx) })
 	wg.Go(func() { r.report(ctx) })
 	loops.Run(ctx)
 	wg.Wait()

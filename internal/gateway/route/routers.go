@@ -74,7 +74,7 @@ func followRouters(u *uplink) *routers {
 	}
 	if id := u.layout.FirstHop(); id != 0 {
 		r.first = keep(id)
-		if !r.first.up && old == nil {
+		if u.way == nil {
 			r.fallbackAt += firstHopGrace
 		}
 	}
@@ -211,6 +211,8 @@ func (r *routers) ask(cell.ID) {}
 func (r *routers) disconnected(id cell.NodeID) {
 	if h := r.find(id); h != nil {
 		r.giveUp(h)
+	} else {
+		r.owner.abandon(id) // It was a next hop of the last layout.
 	}
 }
 

@@ -3,6 +3,7 @@ package route
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/admission"
@@ -32,6 +33,8 @@ type Layout struct {
 	// HostRouter or Concentrator, if one is not zero, is used in their place for as long as it answers. A
 	// concentrator is to a dozen hosts what a host's router is to its gateways.
 	HostRouter, Concentrator cell.NodeID
+	// Awaited are routers that are to replace the node's own way to the stores, once one of them is ready.
+	Awaited []cell.NodeID
 	// Callers is how many nodes of the site share the same next hops. The fewer they are, the more
 	// often each may probe other sites.
 	Callers int
@@ -39,6 +42,15 @@ type Layout struct {
 
 // FirstHop returns the router that takes all of the node's requests, or zero if there is none.
 func (l Layout) FirstHop() cell.NodeID { return cmp.Or(l.HostRouter, l.Concentrator) }
+
+// Direct returns the layout of a node that has just been given routers, and goes on without them for now.
+func (l Layout) Direct() Layout {
+	awaited := l.SiteRouters
+	if l.HostRouter != 0 {
+		awaited = []cell.NodeID{l.HostRouter}
+	}
+	return Layout{Topology: l.Topology, Site: l.Site, Awaited: awaited, Callers: l.Callers}
+}
 
 // Network is what an uplink needs from its driver.
 type Network struct {
@@ -58,6 +70,8 @@ type Network struct {
 	// Learned, if set, is given the sum of the cells' epochs after each message
 	// that changes it. It must not call the core.
 	Learned func(epochSum uint64)
+	// RouterReady is called when one of Layout.Awaited says that it is. It must not call the core.
+	RouterReady func()
 	// Delay, if set, returns the longest that a message has lately waited for the driver, on its way in or out.
 	Delay func() time.Duration
 }
@@ -220,6 +234,12 @@ func (u *uplink) Disconnected(now time.Duration, node cell.NodeID) {
 // hear takes a message from further up. It calls onReply for a Reply, once its route is learnt.
 func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply func(cell.NodeID, *msg.Reply)) {
 	u.now = now
+	if slices.Contains(u.layout.Awaited, from.Node) {
+		if routes, ok := m.(*msg.Routes); ok && routes.Reach == msg.Ready {
+			u.net.RouterReady()
+		}
+		return
+	}
 	known := u.epochSum
 	switch m := m.(type) {
 	case *msg.Routes:
@@ -304,6 +324,9 @@ func (u *uplink) tick(now time.Duration, review func()) {
 	switch {
 	case now >= u.pulseAt:
 		u.way.pulse()
+		for _, router := range u.layout.Awaited {
+			u.net.Send(msg.To(router), &msg.Subscribe{Sum: u.epochSum})
+		}
 		u.pulseAt = now + u.pulsePeriod - u.pulsePeriod/8 + u.jitter(u.pulsePeriod/8)
 		u.pulsePeriod = min(2*u.pulsePeriod, pulsePeriod)
 	case now >= u.confirmAt:

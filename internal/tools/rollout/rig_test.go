@@ -132,11 +132,24 @@ func (c *cluster) reload(host string) {
 
 // rollOut follows the manual: certificates first, and then the configuration, to the hosts in a drawn order.
 func (c *cluster) rollOut(changes config.Changes) {
+	for _, host := range c.prepare(changes) {
+		time.Sleep(time.Duration(c.random.IntN(100)) * time.Millisecond)
+		c.configure(host)
+	}
+	c.settle()
+}
+
+func (c *cluster) configure(host string) {
+	c.put(host, filepath.Join(c.cfg.KeyDir, config.FileName))
+	c.reload(host)
+}
+
+// prepare runs init and copies the certificates. It returns the hosts in a drawn order.
+func (c *cluster) prepare(changes config.Changes) (hosts []string) {
 	plan, err := admin.PlanInit(c.Context(), c.spec, filepath.Join(c.dir, "prod"), changes)
 	c.must(err)
 	c.cfg, err = plan.Apply()
 	c.must(err)
-	var hosts []string
 	for _, n := range c.nodes() {
 		hosts = append(hosts, n.Host())
 		if news := []bool{c.put(n.Host(), c.cfg.CAFile()), c.put(n.Host(), c.cfg.CertFile(n))}; slices.Contains(news, true) {
@@ -148,12 +161,7 @@ func (c *cluster) rollOut(changes config.Changes) {
 	}
 	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
 	c.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	for _, host := range hosts {
-		time.Sleep(time.Duration(c.random.IntN(100)) * time.Millisecond)
-		c.put(host, filepath.Join(c.cfg.KeyDir, config.FileName))
-		c.reload(host)
-	}
-	c.settle()
+	return hosts
 }
 
 // settle waits for the processes that were removed to exit, starts the new ones, and waits until all have the files.
@@ -224,7 +232,7 @@ func (c *cluster) start(n config.Node) {
 	defer log.Close()
 	p := &process{Node: n, exited: make(chan struct{})}
 	p.cmd = exec.CommandContext(c.Context(), c.binary, string(n.Role), "--config", filepath.Join(c.dir, n.Host(), config.FileName), "--name", n.Name)
-	p.cmd.Stderr, p.cmd.Env = log, append(os.Environ(), "GOMAXPROCS=2")
+	p.cmd.Dir, p.cmd.Stderr, p.cmd.Env = filepath.Join(c.dir, n.Host()), log, append(os.Environ(), "GOMAXPROCS=2")
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // As in a lab. Linux may share its cores out by session.
 	c.must(p.cmd.Start())
 	go func() {

@@ -2,6 +2,7 @@ package rollout
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,14 +71,8 @@ func TestDrawnChangesFailNoRequest(t *testing.T) {
 	a.Gateways[0].Count = new(2) // So it has a router of its own.
 	c.rollOut(config.Changes{})
 
-	var callers sync.WaitGroup
-	var served atomic.Int64
-	ctx, stop := context.WithCancel(t.Context())
-	defer callers.Wait()
+	served, stop := c.startLoad()
 	defer stop()
-	for range 8 {
-		callers.Go(func() { c.load(ctx, &served) })
-	}
 	for _, i := range c.random.Perm(len(changes)) {
 		site, before := &c.spec.Sites[c.random.IntN(2)], served.Load()
 		t.Logf("%s (site %s)", changes[i].name, site.Name)
@@ -86,6 +82,68 @@ func TestDrawnChangesFailNoRequest(t *testing.T) {
 		}
 	}
 	t.Logf("%d requests were served", served.Load())
+}
+
+func TestRoutersAreAddedInTheWorstOrderWithNoFailedRequest(t *testing.T) {
+	c := newCluster(t)
+	c.addSites(1, 2, 2)
+	c.spec.Sites[1].Gateways, c.spec.Sites[2].Gateways = nil, nil
+	a := &c.spec.Sites[0]
+	a.Gateways = []config.Host{c.newHost(), c.newHost()}
+	a.Gateways[0].Count = new(2) // So it gets a router of its own.
+	c.rollOut(config.Changes{})
+	served, stop := c.startLoad()
+	defer stop()
+
+	a.Routers = []config.Host{c.newHost(), c.newHost()}
+	c.prepare(config.Changes{})
+	for _, nodes := range [][]config.Node{c.cfg.Gateways(), c.cfg.Routers(), c.nodes()} {
+		for _, n := range nodes {
+			if c.configure(n.Host()); c.running[keyOf(n)] == nil {
+				c.start(n)
+			}
+		}
+		time.Sleep(2 * time.Second)
+		c.awaitService(served)
+	}
+	c.settle()
+
+	// The gateways have left their own way to the stores.
+	stop()
+	routers := slices.DeleteFunc(c.processes(), func(p *process) bool { return p.Role != cell.RoleRouter })
+	for _, n := range c.cfg.Gateways() {
+		c.await(n.Name+" to depend on the routers", func() error {
+			c.signal(routers, syscall.SIGSTOP)
+			defer time.Sleep(time.Second)
+			defer c.signal(routers, syscall.SIGCONT)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if status, _ := c.call(ctx, c.running[keyOf(n)], http.MethodGet, "/v1/accounts/nobody"); status == http.StatusNotFound {
+				return errors.New("it reaches a store without them")
+			}
+			return nil
+		})
+	}
+}
+
+func (c *cluster) startLoad() (served *atomic.Int64, stop func()) {
+	var callers sync.WaitGroup
+	served = new(atomic.Int64)
+	ctx, cancel := context.WithCancel(c.Context())
+	for range 8 {
+		callers.Go(func() { c.load(ctx, served) })
+	}
+	return served, func() { cancel(); callers.Wait() }
+}
+
+func (c *cluster) awaitService(served *atomic.Int64) {
+	before := served.Load()
+	c.await("a request to be served", func() error {
+		if served.Load() == before {
+			return errors.New("no gateway is ready")
+		}
+		return nil
+	})
 }
 
 // load opens accounts, each through a gateway that has just said that it is ready. It retries nothing.

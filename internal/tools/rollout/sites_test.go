@@ -1,11 +1,8 @@
 package rollout
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
@@ -26,14 +23,8 @@ func TestASiteIsReplacedWithNoFailedRequest(t *testing.T) {
 	c.spec.Regions = []config.Region{{Name: "eu", Cells: 32, Home: []string{"a"}, Sites: []string{"a", "b", "c"}}}
 	c.rollOut(config.Changes{})
 
-	var callers sync.WaitGroup
-	var served atomic.Int64
-	ctx, stop := context.WithCancel(t.Context())
-	defer callers.Wait()
+	served, stop := c.startLoad()
 	defer stop()
-	for range 8 {
-		callers.Go(func() { c.load(ctx, &served) })
-	}
 	addSite("d")
 	c.rollOut(config.Changes{})
 	c.operate(failover.OpAdd, "d")
@@ -43,7 +34,7 @@ func TestASiteIsReplacedWithNoFailedRequest(t *testing.T) {
 	c.rollOut(config.Changes{})
 	c.operate(failover.OpDrain, "a")
 	c.spec.Sites = c.spec.Sites[1:]
-	if _, err := admin.PlanInit(ctx, c.spec, c.cfg.KeyDir, config.Changes{RemoveStores: []string{"a-store-1"}}); !errors.Is(err, admin.ErrTooSoon) {
+	if _, err := admin.PlanInit(t.Context(), c.spec, c.cfg.KeyDir, config.Changes{RemoveStores: []string{"a-store-1"}}); !errors.Is(err, admin.ErrTooSoon) {
 		t.Fatalf("the removal of a site with copies gave %v", err)
 	}
 	c.operate(failover.OpRetire, "a")

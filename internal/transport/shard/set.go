@@ -21,9 +21,11 @@ import (
 
 // Config is what the shards take from their process.
 type Config struct {
-	Log       *slog.Logger
-	Layout    func() route.Layout
-	Connected func(cell.NodeID) bool
+	Log *slog.Logger
+	// Layout and RouterReady are as wire.Net's Layout and TurnToRouters.
+	Layout      func() (route.Layout, <-chan struct{})
+	RouterReady func()
+	Connected   func(cell.NodeID) bool
 	// Threads returns how many the load needs.
 	Threads func() int
 	NewPort func(*eventloop.Loop) Port
@@ -34,7 +36,7 @@ func OnWire(n *node.Node, links *wire.Net, poller poll.Poller, round func() time
 	var pump *wire.SharedPump
 	return Config{
 		Log: n.Log, Connected: links.Connected, Threads: threads.Needed,
-		Layout: func() route.Layout { return n.Config().Layout(n.Self) },
+		Layout: links.Layout, RouterReady: links.TurnToRouters,
 		NewPort: func(loop *eventloop.Loop) Port {
 			if pump == nil {
 				pump = links.SharePump(poller, loop, round)
@@ -122,9 +124,9 @@ func (set *Set[C]) Disconnected(peer cell.NodeID) {
 }
 
 // FollowLayout keeps the cores in step with the node's configuration until ctx ends.
-func (set *Set[C]) FollowLayout(ctx context.Context, n *node.Node) {
+func (set *Set[C]) FollowLayout(ctx context.Context) {
 	for {
-		changed, layout := n.Changed(), set.cfg.Layout()
+		layout, changed := set.cfg.Layout()
 		set.Tell(func(core C, _ time.Duration) { core.SetLayout(layout) })
 		select {
 		case <-changed:

@@ -149,11 +149,12 @@ func (s *Shard[C]) guard(now time.Duration, f func(core C, now time.Duration)) (
 
 func (s *Shard[C]) renew(now time.Duration) {
 	cfg := &s.set.cfg
-	net := route.Network{Seed: rand.Uint64(), Loop: s.Loop.Index(), Agree: s.set.agree, Send: s.port.Send, Encodes: true, Connected: cfg.Connected, Delay: s.Loop.Delay}
+	net := route.Network{Seed: rand.Uint64(), Loop: s.Loop.Index(), Agree: s.set.agree, Send: s.port.Send, Encodes: true, Connected: cfg.Connected, RouterReady: cfg.RouterReady, Delay: s.Loop.Delay}
 	if net.Loop == 0 {
 		net.Learned = func(sum uint64) { cfg.Log.Debug("routes changed", "epoch_sum", sum) }
 	}
-	s.core.Renew(now, cfg.Layout(), net)
+	layout, _ := cfg.Layout()
+	s.core.Renew(now, layout, net)
 }
 
 // awaken is the only place where one loop waits for another's step.

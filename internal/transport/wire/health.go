@@ -126,8 +126,10 @@ func (w *Net) maintain(changed <-chan struct{}) {
 			return
 		case <-changed:
 			changed = w.node.Changed()
-			w.updatePeers()
+			w.updatePeers(false)
 			w.sweep(w.connections(nil), 0)
+		case <-w.routerReady:
+			w.updatePeers(true)
 		case <-ticker.C:
 			conns = w.connections(conns[:0])
 			// A handshake that began before a revocation may end after it, so one sweep would not do.

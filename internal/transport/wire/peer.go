@@ -16,6 +16,9 @@ import (
 type directory struct {
 	byID       map[cell.NodeID]*peer
 	byIdentity map[pki.Identity]*peer
+	// layout is the one in force, until replaced is closed.
+	layout   route.Layout
+	replaced chan struct{}
 }
 
 // peer is a member, a store or a router on one host.
@@ -82,16 +85,41 @@ func (p *peer) dropWaiting() {
 	}
 }
 
+// Layout returns the way that a gateway's or a router's requests take, and a channel that is closed when that may have
+// changed. A node that sends to the stores does so until TurnToRouters, since its new routers may not be running yet.
+func (w *Net) Layout() (route.Layout, <-chan struct{}) {
+	d := w.peers.Load()
+	if d.byID == nil {
+		return w.node.Config().Layout(w.node.Self), d.replaced
+	}
+	return d.layout, d.replaced
+}
+
+// TurnToRouters says that one of those which the layout awaits is ready.
+func (w *Net) TurnToRouters() {
+	select {
+	case w.routerReady <- struct{}{}:
+	default: // The router will say it again.
+	}
+}
+
 // updatePeers follows the configuration. A peer whose name and host are unchanged keeps
 // its connections, whatever has become of its port or the certificates.
-func (w *Net) updatePeers() {
+func (w *Net) updatePeers(routerReady bool) {
 	cfg, old := w.node.Config(), w.peers.Load()
-	next := &directory{make(map[cell.NodeID]*peer), make(map[pki.Identity]*peer)}
-	var layout route.Layout
+	var configured route.Layout
 	if !w.node.Self.Role.KeepsData() {
-		layout = cfg.Layout(w.node.Self)
+		configured = cfg.Layout(w.node.Self)
+	}
+	next := &directory{make(map[cell.NodeID]*peer), make(map[pki.Identity]*peer), configured, make(chan struct{})}
+	if wasDirect := old.byID != nil && len(old.layout.SiteRouters) == 0; wasDirect && len(configured.SiteRouters) > 0 && !routerReady {
+		next.layout = configured.Direct()
 	}
 	for _, n := range cfg.Nodes {
+		layout := configured
+		if n.Role.KeepsData() {
+			layout = next.layout
+		}
 		if !mayDial(layout, n) {
 			continue
 		}
@@ -104,6 +132,7 @@ func (w *Net) updatePeers() {
 		next.byID[p.id], next.byIdentity[p.identity] = p, p
 	}
 	w.peers.Store(next)
+	close(old.replaced)
 	for id, p := range old.byID {
 		if next.byID[id] != p {
 			p.close()

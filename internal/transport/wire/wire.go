@@ -56,8 +56,9 @@ type Net struct {
 	// pump is nil unless the node has a loop of its own.
 	pump *Pump
 
-	dialer dial.Dialer
-	peers  atomic.Pointer[directory]
+	dialer      dial.Dialer
+	peers       atomic.Pointer[directory]
+	routerReady chan struct{}
 
 	guestsMu sync.RWMutex
 	guests   map[cell.NodeID]*conn
@@ -94,7 +95,8 @@ func (w *Net) Connected(id cell.NodeID) bool {
 func New(n *node.Node) *Net {
 	w := &Net{node: n, tuning: tuningFor(n.Self.Role), guests: make(map[cell.NodeID]*conn), lastGuest: cell.NodeID(rand.Uint32())}
 	w.stats, w.born, w.guestLimiter = newStats(n), time.Now(), newHandshakeLimiter(maxGuestRest)
-	w.peers.Store(new(directory))
+	w.routerReady = make(chan struct{})
+	w.peers.Store(&directory{replaced: make(chan struct{})})
 	w.guestBudget.free.Store(guestBudgetBytes)
 	w.peerBudget.free.Store(peerBudgetBytes)
 	w.ctx, w.stop = context.WithCancel(context.Background())
@@ -119,7 +121,7 @@ func (w *Net) Serve(handle Handler) error {
 		}
 	}
 	changed := w.node.Changed()
-	w.updatePeers()
+	w.updatePeers(false)
 	w.wg.Go(func() { w.maintain(changed) })
 	if listener != nil {
 		w.wg.Go(func() { w.accept(listener) })
