@@ -33,6 +33,8 @@ type Stamp struct {
 	Age time.Duration
 	// Rewound says that the cell has been forced or restored at some time. It may then lack writes of which other cells have heard.
 	Rewound bool
+	// Restored is the position of the cut from which the cell was last restored, or zero. Entries up to there were made by the cluster before.
+	Restored Position
 }
 
 // ErrMachine means that a Machine could make no sense of a state that the disk

@@ -20,8 +20,10 @@ type account struct {
 	status AccountStatus
 	// statusChanges counts those that were applied, and so puts them in order.
 	statusChanges uint64
-	// lastReturned is the highest version in the account's rows of tableReturn.
+	// lastReturned is the highest version in the account's rows of tableReturn, or of a debit in tableDoubt.
 	lastReturned uint64
+	// inDoubt is the sum of its transfers in doubt.
+	inDoubt int64
 }
 
 func (a *account) codeHead(k *codec.Coder) {
@@ -38,6 +40,9 @@ func (a *account) code(k *codec.Coder) {
 		codec.Uint(k, &a.status)
 		codec.Uint(k, &a.statusChanges)
 		codec.Uint(k, &a.lastReturned)
+	}
+	if k.More(a.inDoubt != 0) {
+		codec.Int(k, &a.inDoubt)
 	}
 }
 
@@ -83,7 +88,7 @@ func (m *Machine) afford(id string, a *account, amount int64) Code {
 	switch {
 	case a.balance-a.held+amount < 0:
 		return InsufficientFunds
-	case amount > 0 && m.outbox.OwedAbove(id, MaxBalance-a.balance-amount):
+	case amount > 0 && m.outbox.OwedAbove(id, MaxBalance-a.balance-a.inDoubt-amount):
 		return BalanceLimit
 	}
 	return OK

@@ -40,6 +40,7 @@ func (a *auditor) readAll(state kv.Reader) (Totals, error) {
 	a.readAccountsAndKeys()
 	a.checkStatuses()
 	a.readHolds(state)
+	a.readDoubts()
 	a.readHistory()
 	a.finish()
 	a.shortenLists()

@@ -184,7 +184,7 @@ func (g *ledgerAudit) count(l *line) {
 	case KindWithdrawal:
 		sums.Out.note(-l.Amount)
 	case KindTransferOut:
-		g.debit(l, slot(g.Sent, other))
+		g.debit(g.id, l, slot(g.Sent, other))
 	case KindTransferIn:
 		slot(g.Received, other).Credited.note(l.Amount)
 	case KindTransferReturn:
@@ -201,13 +201,13 @@ func (g *ledgerAudit) count(l *line) {
 	}
 }
 
-func (g *ledgerAudit) debit(l *line, out *Outflow) {
+func (a *auditor) debit(id string, l *line, out *Outflow) {
 	out.Debited.note(-l.Amount)
 	if out.Last.Less(l.message) {
 		out.Last = l.message
 	}
-	if g.outbox[l.message] == messageOf(g.id, l.currency, &l.Entry) {
-		delete(g.outbox, l.message)
+	if a.outbox[l.message] == messageOf(id, l.currency, &l.Entry) {
+		delete(a.outbox, l.message)
 	} else if out.LastSettled.Less(l.message) {
 		out.LastSettled = l.message
 	}

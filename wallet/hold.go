@@ -240,11 +240,12 @@ func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result)
 	return r
 }
 
-// Fire implements cellgate.TimedMachine. Each timer is a hold's, which ends as its account is read.
+// Fire implements cellgate.TimedMachine. A timer is a doubt's, or else a hold's, which ends as its account is read.
 func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte) error {
 	t := &m.tables
 	t.Writing(tx)
-	id, _ := splitTimerName(name)
+	id, key := splitTimerName(name)
+	m.endDoubt(id, key, sendBack, at)
 	t.holdings(id, at)
 	return t.Err()
 }

@@ -95,7 +95,7 @@ func (t *tables) putOutcome(c *Command, o *outcome) {
 func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	t := &m.tables
 	if o, used := t.outcome(c.Account, c.Key); used {
-		return t.replay(c, &o)
+		return m.repeat(c, &o, at)
 	}
 	holds, exists := t.holdings(c.Account, at)
 	if !exists {
@@ -116,6 +116,15 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	}
 	if r.Code.Declined() {
 		t.putOutcome(c, &outcome{decline: r.Code, request: requestOf(c)})
+	}
+	return r
+}
+
+// repeat is replay, and also sends a transfer again that is in doubt.
+func (m *Machine) repeat(c *Command, o *outcome, at cellgate.Stamp) Result {
+	r := m.tables.replay(c, o)
+	if r.Replayed && c.Op == OpTransfer {
+		m.endDoubt(c.Account, c.Key, sendAgain, at)
 	}
 	return r
 }

@@ -13,11 +13,12 @@ import (
 // Any other change to the layout of a key or its value takes a new byte.
 type table = byte
 
-// The hot tables, which are bounded by the accounts and by what is open or pending.
+// The hot tables, which are bounded by the accounts and by what is open or pending, or was at a restore.
 const (
 	tableAccount     table = 'a' // id -> account
 	tableCurrency    table = 'd' //    -> naming
 	tableHolds       table = 'h' // id -> its open holds
+	tableDoubt       table = 'q' // id, 0, a transfer's key -> doubt
 	tableLink        table = 'b' // This and the rest are the outbox's.
 	tableCursor      table = 'c'
 	tableOldLowWater table = 'f'
@@ -83,6 +84,8 @@ func outcomeKey[T text](buf []byte, id, key T) []byte {
 func holdEndKey(buf []byte, id, key string) []byte {
 	return append(rowsKey(buf, tableHoldEnd, id), key...)
 }
+
+func doubtKey(buf []byte, id, key string) []byte { return append(rowsKey(buf, tableDoubt, id), key...) }
 
 // ledgerKey sorts newer entries first, so that any page is one forward scan.
 // No entry has version 0, so that key ends an account's ledger.

@@ -69,6 +69,7 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 		*r = m.open(c)
 	case c.Op == OpCancel:
 		*r = t.cancel(c)
+		m.endDoubt(c.Account, c.Key, sendBack, at)
 	case c.Op == OpRelease:
 		*r = t.release(c, at)
 	case c.Op == OpImport:

@@ -23,6 +23,7 @@ func (m market) restored() (r market) {
 	for _, h := range m.homes {
 		twin := *h
 		twin.applied, twin.born = maps.Clone(h.applied), maps.Clone(h.born)
+		twin.at.Restored = h.committed
 		twin.failOver()
 		r.homes = append(r.homes, &twin)
 	}
@@ -51,6 +52,14 @@ func (m market) settle() {
 				from.deliver(to)
 			}
 		}
+	}
+}
+
+func (m market) wait(d time.Duration) {
+	for _, h := range m.homes {
+		h.at.Age += d
+		h.fire()
+		h.commit()
 	}
 }
 
@@ -177,11 +186,7 @@ func (tr *trade) step() {
 	case n < 39:
 		tr.request(setStatus(id, key, StatusClosed))
 	case n < 42:
-		for _, h := range tr.homes {
-			h.at.Age += 20 * time.Second
-			h.fire()
-			h.commit()
-		}
+		tr.wait(20 * time.Second)
 	case n < 60:
 		from, to := tr.homes[cellgate.CellOf(id)], tr.homes[n%3]
 		if batch := from.batch(to); batch != nil && n%4 == 0 {

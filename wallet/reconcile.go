@@ -12,14 +12,17 @@ import (
 // Book is the money of many cells, added up.
 type Book struct {
 	Sums
-	// InFlight has been debited, and neither credited nor returned.
+	// InFlight has been debited, and neither credited nor returned, and is not in doubt.
 	InFlight Money `json:"in_flight"`
 }
+
+// Held is all the money in accounts and transfers.
+func (b *Book) Held() Money { return b.Balances.Add(b.InFlight).Add(b.InDoubt) }
 
 // Books has a Book for each currency, and one for all together.
 //
 // If there are no Problems and Skewed is zero, every transfer is accounted for
-// exactly, and in each Book, Balances + InFlight = In - Out.
+// exactly, and in each Book, Held = In - Out.
 type Books struct {
 	Book
 	// Currencies is nil if some cell has too many to list.
@@ -88,7 +91,7 @@ func (b *Books) addInFlight(currency string, sum Money) {
 func (b *Books) checkConserved() {
 	for _, currency := range slices.Sorted(maps.Keys(b.Currencies)) {
 		c := b.Currencies[currency]
-		if held, owed := c.Balances.Add(c.InFlight), c.In.Sub(c.Out); held != owed {
+		if held, owed := c.Held(), c.In.Sub(c.Out); held != owed {
 			b.Problems.add("in currency %q, accounts and transfers hold %v, but what was paid in and not out is %v", currency, held, owed)
 		}
 	}

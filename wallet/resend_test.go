@@ -71,8 +71,18 @@ func inRandomTrades(t *testing.T, test func(*testing.T, *trade, market, map[stri
 func TestTheStepsAfterARestoreBringEveryAccountBack(t *testing.T) {
 	inRandomTrades(t, func(t *testing.T, tr *trade, restored market, used map[string]int) {
 		tr.expectAsBefore(t, restored, used)
+		equal(t, used["advance"]+used["transfer now returned"], 0)
+	}, "returned capture", "transfer in doubt", "transfer now paid", "fee now returned", "fee now paid")
+}
+
+func TestStepsThatComeADayAfterARestoreBringEveryBalanceBack(t *testing.T) {
+	inRandomTrades(t, func(t *testing.T, tr *trade, restored market, used map[string]int) {
+		restored.settle()
+		restored.wait(doubtTime)
+		tr.wait(doubtTime)
+		tr.expectAsBefore(t, restored, used)
 		equal(t, used["advance"], 0)
-	}, "returned capture", "transfer now returned", "transfer now paid", "fee now returned", "fee now paid")
+	}, "transfer now returned")
 }
 
 func TestAfterARestoreBalancesDifferOnlyByWhatCallersDoNotKnow(t *testing.T) {

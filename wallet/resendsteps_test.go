@@ -16,7 +16,7 @@ type operator struct {
 
 func follow(restored market, sales []*sale, used map[string]int) *operator {
 	o := &operator{restored, slices.DeleteFunc(slices.Clone(sales), func(s *sale) bool { return s.unrecorded }), map[*sale]Command{}, map[string]int64{}, used}
-	for _, step := range []func(){o.open, o.free, o.correct, o.pay, o.restrict} {
+	for _, step := range []func(){o.open, o.free, func() { o.endDoubts(sales) }, o.correct, o.pay, o.restrict} {
 		o.settle()
 		step()
 	}
@@ -69,7 +69,24 @@ func (o *operator) free() {
 	}
 }
 
-// correct is step 4.
+// endDoubts begins step 4. An export of the cut shows even the transfers of which no caller has a record.
+func (o *operator) endDoubts(exported []*sale) {
+	for _, s := range exported {
+		if s.Op != OpTransfer {
+			continue
+		}
+		switch r := o.call(Command{Op: OpTransferStatus, Account: s.Account, Key: s.Key}); {
+		case r.Code != OK || r.Transfer.Status != Pending:
+		case s.unrecorded:
+			o.mustCall(cancelOf(s.Command))
+		default:
+			o.used["transfer in doubt"]++
+			o.mustCall(s.Command)
+		}
+	}
+}
+
+// correct ends step 4.
 func (o *operator) correct() {
 	for _, s := range o.sales {
 		if !s.isKnownTransfer() {

@@ -176,7 +176,7 @@ func balanced(homes ...*home) Books {
 		}
 	}
 	b := Reconcile(all)
-	if len(b.Problems) > 0 || b.Skewed > 0 || b.Balances.Add(b.InFlight) != b.In.Sub(b.Out) {
+	if len(b.Problems) > 0 || b.Skewed > 0 || b.Held() != b.In.Sub(b.Out) {
 		tb.Fatalf("the books do not balance: %+v", b)
 	}
 	return b

@@ -18,7 +18,7 @@ func (s AccountStatus) allows(evenIfFrozen bool) Code {
 func (m *Machine) setStatus(c *Command, a *account, at cellgate.Stamp) Result {
 	t := &m.tables
 	// With no balance there is no open hold.
-	if c.Status == StatusClosed && (a.balance != 0 || m.outbox.Owed(c.Account) != 0) {
+	if c.Status == StatusClosed && (a.balance != 0 || a.inDoubt != 0 || m.outbox.Owed(c.Account) != 0) {
 		return Result{Code: AccountNotEmpty}
 	}
 	a.status = c.Status

@@ -37,13 +37,16 @@ type Sums struct {
 	Balances Money `json:"balances"`
 	// OnHold is the part of Balances that open holds have set aside.
 	OnHold Money `json:"on_hold"`
+	// InDoubt is the transfers that wait for a caller's word after a restore. They are in no balance.
+	InDoubt Money `json:"in_doubt,omitzero"`
 	// In is openings and deposits, and Out is withdrawals.
 	In  Money `json:"in"`
 	Out Money `json:"out"`
 }
 
 func (s *Sums) add(o Sums) {
-	*s = Sums{s.Accounts + o.Accounts, s.Entries + o.Entries, s.Balances.Add(o.Balances), s.OnHold.Add(o.OnHold), s.In.Add(o.In), s.Out.Add(o.Out)}
+	*s = Sums{s.Accounts + o.Accounts, s.Entries + o.Entries, s.Balances.Add(o.Balances), s.OnHold.Add(o.OnHold), s.InDoubt.Add(o.InDoubt),
+		s.In.Add(o.In), s.Out.Add(o.Out)}
 }
 
 // CurrencyTotals sums up a cell's money of one currency.

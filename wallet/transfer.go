@@ -105,6 +105,7 @@ func (m *Machine) transferStatus(c *Command) Result {
 	// lastReturned spares most queries a search for an absent row, which the standby would have to confirm.
 	case o.returned, o.version <= a.lastReturned && t.Get(returnKey(t.Key, c.Account, o.version), codeReason):
 		sent.Status = Returned
+	case o.version <= a.lastReturned && m.pendingByDoubt(c.Account, c.Key):
 	default:
 		sent.Status = Completed
 	}
@@ -186,7 +187,7 @@ func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []
 			unheard = unheard || r.currency == ""
 			m.learnCurrency(r.currency)
 		} else {
-			m.giveBack(msg.from, t.debitOf(&msg), r.reason, at)
+			m.takeBack(&msg, r.reason, at)
 		}
 	})
 	if m.asking {

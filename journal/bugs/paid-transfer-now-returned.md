@@ -13,7 +13,7 @@ The manual admitted the opposite case, a returned transfer or fee that is now pa
 - Let an operator overrule an ending. The ledger is append-only, and callers may have read the return.
 - Correct by a further transfer, as a bookkeeper would. This needs only requests that exist, and leaves a trail. Chosen.
 
-## Fix
+## The first fix: a step
 
 A new step compares each transfer and fee with its first ending, and a table gives the correction for each of the four ways in which they can differ. The three exceptions are gone:
 
@@ -34,3 +34,32 @@ A new step compares each transfer and fee with its first ending, and a table giv
 
 All three fail without the new step. They do not reach the limit on a balance.
 The tester's script has the old steps written into it, and so still fails. With the correction added to it, it passes on real processes.
+
+## The second fix: the product does not decide
+
+With the step alone, the key of a completed transfer still read `returned`, and its payer could spend the money twice.
+
+Two histories share the cut: in one the payee opens and then the transfer lands, and in the other it lands first. The archive is the same, so a restored cluster that ends the transfer by itself is wrong in one of them. It can only wait for a caller.
+
+| Option | Verdict |
+|---|---|
+| The receiver leaves the message for later | It holds up every later transfer between the two cells, those of the steps too |
+| Try again every few seconds | Step 2 then pays the transfers that had been returned, which are more common |
+| **The sender keeps a rejected transfer in doubt, outside the outbox** | Built. A repeat of the request sends it again, and a cancel of its key returns it. Step 3 already cancels just the right keys |
+
+`Stamp.Restored` tells which messages are from before the cut. It began as an epoch, but a force raises a restored cell's origin, and would have put its ordinary transfers in doubt. Positions are not raised.
+A timer returns what nobody has spoken for in 24 hours, so that an operator who skips the steps strands no money.
+
+**Cost.** After a restore such a transfer is pending for up to a day. There is a new hot table, and an optional part of an account's row, which an earlier store refuses while it is there. A replayed transfer, a cancel and a timer each look one more row up.
+
+**Tests.** `TestARestoreDoesNotReturnATransferThatMayHaveCompleted` and four more in `doubt_test.go`. In the same 4,000 random trades no completed transfer is now returned, where 806 were. `TestStepsThatComeADayAfterARestoreBringEveryBalanceBack` keeps the correction tested.
+On real processes, the tester's script with the repeat added found 5 transfers in doubt. All completed under their old keys, and none of 600 balances differed. Without the repeat they stay pending, so the script as it was written still fails.
+
+## What is left
+
+A transfer that had been returned is paid if its payee was frozen or closed only after the cut. A fee can end otherwise in both ways.
+
+By the argument above, the only cure is to wait there too. But the cut does not show which payees were about to be frozen, so every transfer in flight would wait for a caller, against the promise that they land. No request names a fee, so nothing could end its wait.
+Step 4 corrects the balances, and `TestARestoreChangesNoEndingOfWhatWasInFlight` is expected to fail.
+
+A force of one cell returns nothing that had read `completed`. If it is the sender's, the payee's cell repeats its verdict. If it is the payee's, the sender has settled, and the credit is among the writes that `cell lost` lists.

@@ -11,3 +11,8 @@
 **Cost.** None.
 
 **Tests.** `TestTheHoldOfAReturnedCaptureIsReleasedAfterARestore`, and the [random trades](paid-transfer-now-returned.md).
+
+## Why the product cannot do it
+
+The capture came after the cut, so the restored cluster has never seen it, and a cancel names only a key. The same cut and the same cancel also come from a caller whose capture never arrived, and who will capture under a new key. That hold must stand.
+A capture that is itself sent again ends its hold, even if it is returned (`TestACaptureThatIsSentAgainAfterARestoreIsReturnedAtOnceAndLeavesNoHold`). So the fault was the manual's alone, and nothing is left of it. The tester's script passes.

@@ -68,7 +68,7 @@ func reconcile(summaries []cellgate.Summary) cellgate.Books {
 	b := wallet.Reconcile(cells)
 	b.Problems = append(problems, b.Problems...)
 	exact := len(cells) == cellgate.Cells && b.Skewed == 0
-	if held, owed := b.Balances.Add(b.InFlight), b.In.Sub(b.Out); exact && held != owed {
+	if held, owed := b.Held(), b.In.Sub(b.Out); exact && held != owed {
 		b.Problems = append(b.Problems, fmt.Sprintf("accounts and transfers hold %v, but what was paid in and not out is %v", held, owed))
 	}
 	return cellgate.Books{Problems: b.Problems, Exact: exact && b.Currencies != nil, Reread: b.Behind, Figures: b, Text: func(exact bool) []string { return describe(b, cells, exact) }}
@@ -101,7 +101,9 @@ func describeBook(currency string, b *wallet.Book) []string {
 	if currency != "" {
 		currency = " " + currency
 	}
-	return []string{
-		fmt.Sprintf("Held\t%v%s = %v in accounts + %v in transit", b.Balances.Add(b.InFlight), currency, b.Balances, b.InFlight),
-		fmt.Sprintf("Owed\t%v%s = %v paid in - %v paid out", b.In.Sub(b.Out), currency, b.In, b.Out)}
+	held := fmt.Sprintf("Held\t%v%s = %v in accounts + %v in transit", b.Held(), currency, b.Balances, b.InFlight)
+	if b.InDoubt != (wallet.Money{}) {
+		held += fmt.Sprintf(` + %v in doubt: see "Sending lost writes again" in docs/backup.md`, b.InDoubt)
+	}
+	return []string{held, fmt.Sprintf("Owed\t%v%s = %v paid in - %v paid out", b.In.Sub(b.Out), currency, b.In, b.Out)}
 }

@@ -1,0 +1,135 @@
+package wallet
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+)
+
+// inDoubt returns a restored market, and a capture of all of its payer's 100 whose payee was not open at the cut.
+func inDoubt(t *testing.T) (market, Command) {
+	m := newMarket(t)
+	ann := m.homes[0].fund(0, 100)
+	pay := with(transfer(ann, "pay", m.homes[1].name(0), 100), Terms{Hold: "auth"})
+	m.mustCall(hold(ann, "auth", 100, 3600))
+	m.mustCall(pay)
+	m = m.restored()
+	m.settle()
+	m.expect(pay, Pending, 0, 100)
+	return m, pay
+}
+
+func (m market) expect(pay Command, status Status, payersBalance, inDoubt int64) {
+	h := m.homes[0]
+	h.Helper()
+	equal(h, h.status(pay.Account, pay.Key), status)
+	equal(h, m.available(pay.Account), payersBalance)
+	equal(h, m.account(pay.Account).Held, 0)
+	equal(h, balanced(m.homes...).InDoubt, MoneyOf(inDoubt))
+}
+
+func cancelOf(c Command) Command { return Command{Op: OpCancel, Account: c.Account, Key: c.Key} }
+
+func TestARestoreDoesNotReturnATransferThatMayHaveCompleted(t *testing.T) {
+	m, pay := inDoubt(t)
+	m.mustCall(Command{Op: OpOpen, Account: pay.To})
+	equal(t, m.call(transfer(pay.Account, pay.Key, pay.To, 99)).Code, KeyReused)
+	m.expect(pay, Pending, 0, 100)
+	for _, c := range []Command{pay, pay, cancelOf(pay)} {
+		m.mustCall(c)
+		m.homes[0].failOver()
+		m.expect(pay, Pending, 0, 0)
+	}
+	for _, c := range []Command{pay, cancelOf(pay), pay} {
+		m.mustCall(c)
+		m.settle()
+		m.wait(doubtTime)
+		m.expect(pay, Completed, 0, 0)
+		equal(t, m.available(pay.To), 100)
+	}
+}
+
+func TestATransferInDoubtIsReturnedOnce(t *testing.T) {
+	ends := map[string]func(market, Command){
+		"cancelled":      func(m market, pay Command) { m.mustCall(cancelOf(pay)) },
+		"rejected again": func(m market, pay Command) { m.mustCall(pay); m.settle() },
+		"left for a day": func(m market, _ Command) { m.wait(time.Second) },
+	}
+	for name, first := range ends {
+		t.Run(name, func(t *testing.T) {
+			m, pay := inDoubt(t)
+			m.wait(doubtTime - time.Second)
+			m.expect(pay, Pending, 0, 100)
+			first(m, pay)
+			m.expect(pay, Returned, 100, 0)
+			m.mustCall(Command{Op: OpOpen, Account: pay.To})
+			for _, later := range ends {
+				later(m, pay)
+			}
+			m.expect(pay, Returned, 100, 0)
+			equal(t, m.homes[0].reason(pay.Account, pay.Key), AccountNotFound)
+		})
+	}
+}
+
+func TestADoubtOutlastsFurtherRestores(t *testing.T) {
+	m, pay := inDoubt(t)
+	for range 2 {
+		m = m.restored()
+		m.mustCall(pay)
+		m = m.restored()
+		m.settle()
+		m.expect(pay, Pending, 0, 100)
+	}
+	m.mustCall(Command{Op: OpOpen, Account: pay.To})
+	m.mustCall(pay)
+	m.settle()
+	m.expect(pay, Completed, 0, 0)
+}
+
+func TestAnAccountKeepsRoomForItsTransfersInDoubt(t *testing.T) {
+	m, pay := inDoubt(t)
+	equal(t, m.call(setStatus(pay.Account, "close", StatusClosed)).Code, AccountNotEmpty)
+	for room := int64(MaxBalance - 100); room > 0; room -= MaxAmount {
+		m.mustCall(deposit(pay.Account, MoneyOf(room).String(), min(room, MaxAmount)))
+	}
+	equal(t, m.call(deposit(pay.Account, "more", 1)).Code, BalanceLimit)
+	m.mustCall(cancelOf(pay))
+	m.expect(pay, Returned, MaxBalance, 0)
+}
+
+func TestACaptureThatIsSentAgainAfterARestoreIsReturnedAtOnceAndLeavesNoHold(t *testing.T) {
+	m := newMarket(t)
+	ann := m.homes[0].fund(0, 100)
+	m.mustCall(hold(ann, "auth", 100, 3600))
+	m = m.restored()
+	pay := with(transfer(ann, "pay", m.homes[1].name(0), 100), Terms{Hold: "auth"})
+	m.mustCall(pay)
+	m.settle()
+	m.expect(pay, Returned, 100, 0)
+}
+
+func TestARestoreChangesNoEndingOfWhatWasInFlight(t *testing.T) {
+	if knownbug.Shows(t, `(?s)"returned" now ends otherwise.*"with-fee" now ends otherwise`) {
+		return
+	}
+	tr := newTrade(t, 0)
+	ann, bob, platform := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0), tr.ids[2]
+	tr.request(transfer(ann, "returned", bob, 10))
+	tr.request(with(transfer(ann, "with-fee", tr.homes[1].fund(1, 0), 10), Terms{Fee: Fee{platform, 1}}))
+	restored := tr.restored()
+	tr.mustCall(setStatus(bob, "freeze", StatusFrozen))
+	tr.mustCall(Command{Op: OpOpen, Account: platform})
+	tr.end()
+	restored.settle()
+	restored.mustCall(Command{Op: OpOpen, Account: platform})
+	restored.mustCall(cancelOf(tr.sales[0].Command))
+	restored.mustCall(tr.sales[1].Command)
+	restored.settle()
+	for _, s := range tr.sales {
+		if restored.endingOf(s.Command) != s.ended {
+			t.Errorf("%q now ends otherwise", s.Key)
+		}
+	}
+}
