@@ -163,9 +163,14 @@ func (h *home) markCut(n uint64) {
 
 // markAnnounced marks the controller's latest cut, if the cell is taking writes.
 func (h *home) markAnnounced() {
-	if h.announced > h.meta.Cut && h.open && !h.meta.Closed && !h.disputed() && h.record.State.Active() && h.admit() == msg.Done {
+	if h.announced > h.meta.Cut && h.takesOwnEntry() {
 		h.markCut(h.announced)
 	}
+}
+
+// takesOwnEntry reports whether the home may append an entry that nobody has asked for.
+func (h *home) takesOwnEntry() bool {
+	return h.open && !h.meta.Closed && !h.disputed() && h.record.State.Active() && h.admit() == msg.Done
 }
 
 // machineMark is a mark of this cell's log as its Machine sees it.

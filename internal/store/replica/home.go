@@ -89,6 +89,7 @@ type home struct {
 	ripening ripening
 	exchange exchange
 	backlog  backlogPace
+	stalled  stalledCells
 	timers   timers
 	// outbox is large, and comes last so that all the rest can be prefetched.
 	outbox [cell.Count]outboxSender

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
 
@@ -39,9 +39,6 @@ func TestAStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
 }
 
 func TestAnUnansweredStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
-	if knownbug.Shows(t, `20 stalls before the move, and 0 after`) {
-		return
-	}
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 	d, disk := &debtor{store: s.stores[0], state: cell.Serving}, &memdisk.Disk{}
 	d.disk, d.group = disk, replica.NewGroup(s.now, d.self, d, []replica.Stored{disk.Stored(theCell)})
@@ -53,4 +50,40 @@ func TestAnUnansweredStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
 	if before, after := stallsAfter(30*time.Second), stallsAfter(5*time.Second); before == 0 || after != before {
 		t.Errorf("there were %d stalls before the move, and %d after", before, after)
 	}
+}
+
+// wanderer is a debtor whose receivers can move.
+type wanderer struct {
+	*debtor
+	epoch cell.Epoch
+}
+
+func (w *wanderer) Route(id cell.ID) cell.Route {
+	return cell.Route{Cell: id, Epoch: w.epoch, State: w.state}
+}
+
+func TestAStallOutlastsAMoveOfItsReceiverAndEndsForGoodWithAnAnswer(t *testing.T) {
+	const move = "isolate\nplan a a b\ntell a b\nrun 500ms\nopen\ntell a b"
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	w, disk := &wanderer{&debtor{store: s.stores[0], state: cell.Serving}, 1}, &memdisk.Disk{}
+	w.disk, w.group = disk, replica.NewGroup(s.now, w.self, w, []replica.Stored{disk.Stored(theCell)})
+	expectAfter := func(d time.Duration, want int) {
+		t.Helper()
+		s.run(d)
+		if got := len(w.group.Stalls(s.now)); got != want {
+			t.Errorf("there are %d stalls, want %d", got, want)
+		}
+	}
+	s.play(t, move)
+	expectAfter(30*time.Second, backlogs)
+	w.epoch, w.state = 2, cell.Isolated
+	expectAfter(time.Second, 0)
+	w.epoch, w.state = 5, cell.Serving
+	expectAfter(time.Second, backlogs)
+	for _, ack := range w.acks {
+		w.group.Step(s.now, msg.To(w.self.Store), ack)
+	}
+	expectAfter(time.Second, 0)
+	s.play(t, move)
+	expectAfter(time.Second, 0)
 }

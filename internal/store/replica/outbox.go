@@ -36,8 +36,6 @@ type outboxSender struct {
 	// was settled meanwhile.
 	waiting      bool
 	waitingSince time.Duration
-	// inherited says that an earlier term left them, so that they may have waited for any time.
-	inherited bool
 	// stuckUntil, unless zero, says that the last batch could not be made, or changed nothing at either cell, and when to send the next.
 	stuckUntil time.Duration
 }
@@ -81,8 +79,6 @@ type backlogPace struct {
 	until time.Duration
 	// next is the destination at which the last pulse ran out, so that they take turns.
 	next int
-	// swept says that every destination has had a turn in this term.
-	swept bool
 	// outBytes is the sum of out.
 	out      []drain
 	outBytes int
@@ -156,12 +152,14 @@ func (h *home) sendOutbox() {
 	} else {
 		left, h.backlog.until = 0, h.now+batchTimeout
 	}
+	var overdue cell.Set
 	h.machine.Destinations(h.sendable(), func(to cell.ID) {
 		maxRead := left
 		if int(to) < first {
 			maxRead = 0
 		}
 		bytes, read := h.offer(to, maxRead)
+		overdue.Put(to, h.outbox[to].overdue(h.now) && h.outbox[to].epoch == h.host.Route(to).Epoch)
 		if read == 0 {
 			return
 		}
@@ -172,7 +170,9 @@ func (h *home) sendOutbox() {
 			left, b.next = 0, int(to)+1
 		}
 	})
-	h.backlog.swept = true
+	if h.home == h {
+		h.noteStalls(overdue)
+	}
 }
 
 // offer begins a run to a cell, if one is due. It returns the batch's size, and how many messages it has read from disk.
@@ -182,7 +182,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int) {
 	}
 	c, route := &h.outbox[to], h.host.Route(to)
 	if !c.waiting {
-		c.waiting, c.waitingSince, c.inherited = true, h.now, !h.backlog.swept && h.led.Position > 1
+		c.waiting, c.waitingSince = true, h.now
 	}
 	h.maybeAskRoute(c, to)
 	reachable := route.State.Active()
@@ -295,6 +295,9 @@ func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
 	c, last := &h.outbox[r.From], h.log.last()
 	if settled {
 		c.waiting, c.stuckUntil, last = false, 0, last+1
+	}
+	if settled || !r.Idle {
+		h.stalled.Put(r.From, false)
 	}
 	if i := slices.IndexFunc(h.backlog.out, func(d drain) bool { return d.seq == r.Seq }); i >= 0 {
 		h.backlog.out[i].settled = last
