@@ -110,7 +110,7 @@ var decodingLong sync.Mutex
 // So does a message from another version of the application, with a field that In lacks.
 // It panics if it finds that an UnmarshalJSON within In would drop such a field.
 func Receive[In any](name string, run func(tx *Tx, in In) error) Op {
-	if t := lenientPart(reflect.TypeFor[In](), map[reflect.Type]bool{}); t != nil {
+	if t := lenientPart(reflect.TypeFor[In]()); t != nil {
 		panic(fmt.Sprintf("appkit: the receiver %s could lose a later version's fields: the UnmarshalJSON of %v must refuse those that it does not know", name, t))
 	}
 	return Op{name: name, run: decoding((*call).decodeMessage, func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }), fit: fit[In]}

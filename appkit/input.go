@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"reflect"
 	"slices"
 
 	"github.com/ferrowise/cellgate/codec/jsonbody"
@@ -15,7 +16,8 @@ import (
 var errOtherInput = errors.New("the input is for another version of the application")
 
 // fitted marks a message of which the sender's own version of the receiver takes every field.
-var fitted = param{}
+// probed marks one of which that holds for arrays and types that read themselves too. Release 7952cbfe did not look at those.
+var fitted, probed = param{}, param{name: "p"}
 
 // decodeBody reads a write's input into v, and drops none of it.
 func (c *call) decodeBody(v any) error {
@@ -24,13 +26,23 @@ func (c *call) decodeBody(v any) error {
 
 // decodeMessage reads a message's input into v, and drops none of one that was fitted.
 func (c *call) decodeMessage(v any) error {
-	if slices.Contains(c.params, fitted) {
+	switch {
+	case slices.Contains(c.params, probed):
 		return unmarshalWhole(c.input, v)
+	case slices.Contains(c.params, fitted):
+		return unmarshalKnown(c.input, v)
 	}
 	return json.Unmarshal(c.input, v)
 }
 
 func unmarshalWhole(text []byte, v any) error {
+	if err := unmarshalKnown(text, v); err != nil {
+		return err
+	}
+	return checkNothingDropped(text, reflect.TypeOf(v))
+}
+
+func unmarshalKnown(text []byte, v any) error {
 	d := json.NewDecoder(bytes.NewReader(text))
 	d.DisallowUnknownFields()
 	return d.Decode(v)
@@ -39,7 +51,7 @@ func unmarshalWhole(text []byte, v any) error {
 // fit leaves out of a message the fields that In lacks. A program may send more than its own receiver wants, and a field
 // that the receiver lacks all the same must then come from another version. The rest keeps its text: In may not encode what it reads.
 func fit[In any](c *call) error {
-	c.params = []param{fitted}
+	c.params = []param{fitted, probed}
 	if unmarshalWhole(c.input, new(In)) == nil {
 		return nil
 	}

@@ -2,31 +2,47 @@ package appkit
 
 import (
 	"encoding/json"
+	"fmt"
 	"reflect"
+	"slices"
+	"sync"
+	"time"
 )
 
 // A type with its own UnmarshalJSON is handed its text whole, so no decoder can tell that it has dropped a field.
-// Such types are tried out instead, when their receiver is defined.
+// Such types are tried out instead, when their receiver is defined. One that refuses an empty object can be tried only with a real message.
+
+// laterField is the quoted name of a field that no type has.
+const laterField = `"a field of a later version"`
 
 // lenientPart returns a type, t or one within it, whose UnmarshalJSON drops unknown fields without an error. It returns nil if it finds none.
-func lenientPart(t reflect.Type, seen map[reflect.Type]bool) reflect.Type {
+func lenientPart(t reflect.Type) reflect.Type {
+	// One that can hold nothing is there to ignore its value.
+	return findPart(t, map[reflect.Type]bool{}, func(t reflect.Type) bool { return readsItself(t) && t.Size() > 0 && dropsFields(t) })
+}
+
+func readsItself(t reflect.Type) bool {
+	return reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]())
+}
+
+// findPart returns a type that fits, t or one that encoding/json reads within it, or nil.
+func findPart(t reflect.Type, seen map[reflect.Type]bool, fits func(reflect.Type) bool) reflect.Type {
 	if seen[t] {
 		return nil
 	}
 	seen[t] = true
 	switch kind := t.Kind(); {
-	case reflect.PointerTo(t).Implements(reflect.TypeFor[json.Unmarshaler]()):
-		if t.Size() > 0 && dropsFields(t) { // One that can hold nothing is there to ignore its value.
-			return t
-		}
+	case fits(t):
+		return t
+	case readsItself(t):
 	case kind == reflect.Pointer || kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array:
-		return lenientPart(t.Elem(), seen)
+		return findPart(t.Elem(), seen, fits)
 	case kind == reflect.Struct:
 		for field := range t.Fields() {
 			if !field.IsExported() && !field.Anonymous || field.Tag.Get("json") == "-" {
 				continue
 			}
-			if found := lenientPart(field.Type, seen); found != nil {
+			if found := findPart(field.Type, seen, fits); found != nil {
 				return found
 			}
 		}
@@ -36,8 +52,135 @@ func lenientPart(t reflect.Type, seen map[reflect.Type]bool) reflect.Type {
 
 // dropsFields reports whether a type reads an object with an unknown field just as it does an empty one.
 func dropsFields(t reflect.Type) bool {
+	without := readAs(t, []byte(`{}`))
+	return without != nil && reflect.DeepEqual(without, readAs(t, []byte(`{`+laterField+`:1}`)))
+}
+
+// readAs returns nil if a type refuses a text.
+func readAs(t reflect.Type, text []byte) any {
 	defer func() { _ = recover() }() // A panic refuses the text too.
-	without, with := reflect.New(t).Interface(), reflect.New(t).Interface()
-	return json.Unmarshal([]byte(`{}`), without) == nil && json.Unmarshal([]byte(`{"a field of a later version":1}`), with) == nil &&
-		reflect.DeepEqual(without, with)
+	v := reflect.New(t).Interface()
+	if json.Unmarshal(text, v) != nil {
+		return nil
+	}
+	return v
+}
+
+// maxProbedBytes bounds the text that is decoded to try out the types in one message, since a store waits for that.
+const maxProbedBytes = 4 << 20
+
+// prober looks for a part of a message that encoding/json drops even if it refuses unknown fields.
+type prober struct {
+	// tried has the kinds of object that drop nothing, so that a long list of them costs no more than one.
+	tried       map[objectKind]bool
+	probedBytes int
+}
+
+type objectKind struct {
+	within reflect.Type
+	// names has the one under which the object stands, and those of its members.
+	names string
+}
+
+// checkNothingDropped takes a text that a type has read with no error.
+func checkNothingDropped(text []byte, into reflect.Type) error {
+	may, known := mayDrop.Load(into)
+	if !known {
+		may = findPart(into, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+			return t.Kind() == reflect.Array || readsItself(t) && t != reflect.TypeFor[time.Time]() && t != reflect.TypeFor[json.RawMessage]()
+		}) != nil
+		mayDrop.Store(into, may)
+	}
+	if !may.(bool) {
+		return nil
+	}
+	p := prober{tried: map[objectKind]bool{}}
+	return p.check(parseTree(text), into)
+}
+
+// mayDrop says of each type that has been read whether it needs a prober.
+var mayDrop sync.Map
+
+func (p *prober) check(t *tree, into reflect.Type) (err error) {
+	if len(t.children) == 0 {
+		return nil
+	}
+	into, opaque := target(into)
+	kind := into.Kind()
+	switch {
+	case opaque && into.Size() == 0:
+		return nil
+	case opaque:
+		return p.probe(t, t, nil, into)
+	case kind == reflect.Array && len(t.children) > into.Len():
+		return fmt.Errorf("%d items do not fit in %v", len(t.children), into)
+	}
+	for _, child := range t.children {
+		switch {
+		case err != nil || len(child.children) == 0:
+		case kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array:
+			err = p.check(child, into.Elem())
+		case kind == reflect.Struct:
+			if field, known := fieldType(into, child.name); known {
+				err = p.check(child, field)
+			}
+		}
+	}
+	return err
+}
+
+// probe tries out the objects at and beneath t. That stands under a name within whole, which a type reads by itself.
+func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
+	if t.text.Kind() == '{' && len(t.children) > 0 {
+		names := slices.Clone(name)
+		for _, member := range t.children {
+			names = append(names, member.name...)
+		}
+		if kind := (objectKind{into, string(names)}); !p.tried[kind] && p.probedBytes < maxProbedBytes {
+			p.tried[kind] = true
+			if member := p.ignoredMember(whole, t, into); member != nil {
+				return fmt.Errorf("the UnmarshalJSON of %v must refuse unknown fields, and may have dropped %s", into, member.name)
+			}
+		}
+	}
+	for _, child := range t.children {
+		if child.name != nil {
+			name = child.name
+		}
+		if err := p.probe(whole, child, name, into); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ignoredMember returns nil if a further member in an object changes how whole is read. Otherwise
+// it returns the first whose value makes no difference, or that it cannot afford to try.
+func (p *prober) ignoredMember(whole, object *tree, into reflect.Type) *tree {
+	members, plain := object.children, p.read(whole, into)
+	ignores := func(i int, name []byte) bool {
+		defer func() { object.children = members }()
+		for _, value := range []string{`1`, `"?"`} {
+			object.children = slices.Concat(members[:i], []*tree{{name: name, text: []byte(value)}}, members[min(i+1, len(members)):])
+			if !reflect.DeepEqual(p.read(whole, into), plain) {
+				return false
+			}
+		}
+		return true
+	}
+	if plain == nil || !ignores(len(members), []byte(laterField)) {
+		return nil
+	}
+	for i, member := range members {
+		if p.probedBytes >= maxProbedBytes || ignores(i, member.name) {
+			return member
+		}
+	}
+	return nil
+}
+
+func (p *prober) read(t *tree, into reflect.Type) any {
+	text := t.appendAs(nil, asWritten)
+	p.probedBytes += len(text)
+	return readAs(into, text)
 }

@@ -4,10 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"math/big"
+	"strings"
 	"testing"
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 type laxItem struct{ Price int }
@@ -57,11 +56,50 @@ func (i *pricedItem) UnmarshalJSON(text []byte) error {
 }
 
 func TestAReceiverThatDemandsOneFieldAndDropsOthersIsRefused(t *testing.T) {
-	if knownbug.Shows(t, `drops the discount`) {
-		return
-	}
 	err := unmarshalWhole([]byte(`{"Price":5,"Discount":1}`), new(pricedItem))
 	if err == nil && !refusesReceiver[pricedItem]() {
 		t.Error("the type is accepted, and drops the discount")
+	}
+}
+
+// basket refuses unknown fields of its own, and its items do not.
+type basket struct{ Items []pricedItem }
+
+func (b *basket) UnmarshalJSON(text []byte) error {
+	return unmarshalKnown(text, (*struct{ Items []pricedItem })(b))
+}
+
+// waits reports whether a receiver of one version leaves a message that was fitted to another.
+func waits[Sender, Receiver any](t *testing.T, text string) bool {
+	t.Helper()
+	c := call{input: []byte(text)}
+	if err := fit[Sender](&c); err != nil {
+		t.Fatal(err)
+	}
+	return c.decodeMessage(new(Receiver)) != nil
+}
+
+func TestAMessageWaitsOnlyIfItsReceiverWouldDropAPartOfIt(t *testing.T) {
+	type order struct {
+		Basket *basket
+		Split  [2]int
+	}
+	many := `{"Basket":{"Items":[` + strings.Repeat(`{"Price":1},`, 10_000)
+	for _, text := range []string{many + `{"price":5}]}}`, `{"Split":[1,2]}`} {
+		if waits[any, order](t, text) {
+			t.Errorf("%.40s waits", text)
+		}
+	}
+	for _, text := range []string{many + `{"Price":5,"Discount":1}]}}`, `{"Split":[1,2,3]}`} {
+		if !waits[any, order](t, text) {
+			t.Errorf("%.40s is taken in part", text)
+		}
+	}
+	if waits[order, order](t, `{"Split":[1,2,3]}`) {
+		t.Error("a message waits for an item that its sender's own receiver does not want")
+	}
+	released := call{params: []param{fitted}, input: []byte(`{"Split":[1,2,3]}`)}
+	if err := released.decodeMessage(new(order)); err != nil {
+		t.Error("a message that 7952cbfe has fitted waits:", err)
 	}
 }

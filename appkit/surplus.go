@@ -13,22 +13,31 @@ import (
 func withoutSurplus[In any](text []byte) []byte {
 	t := parseTree(text)
 	t.prune(reflect.TypeFor[*In]())
-	return t.appendAs(nil, func(members []*tree) []*tree { return members })
+	return t.appendAs(nil, asWritten)
 }
 
-// prune removes the members beneath t that have no place in a type.
-func (t *tree) prune(into reflect.Type) {
-	// This is how encoding/json looks for a type that reads itself, and so cannot be looked into.
+// target follows pointers as encoding/json does. opaque says that the type reads itself, and so cannot be looked into.
+func target(into reflect.Type) (_ reflect.Type, opaque bool) {
 	if into.Kind() != reflect.Pointer && into.Name() != "" {
 		into = reflect.PointerTo(into)
 	}
 	for ; into.Kind() == reflect.Pointer; into = into.Elem() {
 		if into.Implements(reflect.TypeFor[json.Unmarshaler]()) {
-			return
+			return into.Elem(), true
 		}
 	}
+	return into, false
+}
+
+// prune removes the members and items beneath t that have no place in a type.
+func (t *tree) prune(into reflect.Type) {
+	into, opaque := target(into)
 	switch kind := into.Kind(); {
+	case opaque:
 	case kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array:
+		if kind == reflect.Array {
+			t.children = t.children[:min(len(t.children), into.Len())]
+		}
 		for _, child := range t.children {
 			child.prune(into.Elem())
 		}

@@ -142,7 +142,7 @@ func TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks(t *testing.T) {
 	many := strings.Repeat(`,{"count":1}`, 640)
 	c := call{input: []byte(`{"sku":1,"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c","memo":2}` + many + `],"memo":"m"}`)}
 	want := `{"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c"}` + strings.Repeat(",{}", 640) + `],"memo":"m"}`
-	if err := fit[order](&c); err != nil || string(c.input) != want || len(c.params) != 1 {
+	if err := fit[order](&c); err != nil || string(c.input) != want || len(c.params) != 2 {
 		t.Errorf("got %s, with %v and %v", c.input, c.params, err)
 	}
 }

@@ -11,8 +11,20 @@ Recorded when [messages were fitted](fitting-a-map.md), and left to the applicat
 | Encode what was read, and compare | A type need not encode what it reads, and a new default would hold a message up for ever |
 | Try each message without each of its fields | Quadratic in a store's worker, which was the earlier bug |
 
-**What is left.** A type that refuses `{}`, and yet ignores unknown fields, passes.
+**Left by that.** A type that refuses `{}`, and yet ignores unknown fields, passed.
 
 **Cost.** A program with such a type must change it. None on a request's path.
 
 **Test.** `TestAReceiverThatWouldDropALaterVersionsFieldIsRefused`.
+
+## Trying a type with the message itself
+
+A real message is a text that such a type takes. So each object beneath an `UnmarshalJSON` gets a further member, and is read again. Only if that changes nothing is each of its own members given another value, and one that makes no difference has been dropped.
+Objects with the same names are tried once, which is what keeps it from being quadratic: a list of 10,000 items is read about ten times. Decoding stops at 4 MiB, so a lenient object can still hide behind very many others of different names, within one such type.
+
+A tester had noted the same loss in a Go array that has grown, whose further items `encoding/json` drops. The sender now cuts those that its own receiver lacks, and a receiver refuses any others.
+Messages that 7952cbfe has fitted lack a new mark, and are read as before, or one with such a surplus would wait for ever.
+
+**Cost.** Three bytes in each message. One whose type has an array or an `UnmarshalJSON`, other than a time's, is parsed once more, and those parts at least twice more.
+
+**Tests.** `TestAReceiverThatDemandsOneFieldAndDropsOthersIsRefused`, `TestAMessageWaitsOnlyIfItsReceiverWouldDropAPartOfIt`.
