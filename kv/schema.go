@@ -36,6 +36,12 @@ type Counters interface {
 	Count(key, value []byte) uint64
 }
 
+// Recounter is Counters that can mend a count which is lost or too low. `cell accept` otherwise refuses a copy with one.
+type Recounter interface {
+	// Recount returns the value that the row with the key counter should have, by the state's other rows. Those may be wrong too.
+	Recount(state Reader, counter []byte) ([]byte, error)
+}
+
 // IsAppendOnly reports whether a table is listed in either field.
 func (s Schema) IsAppendOnly(table byte) bool {
 	return strings.IndexByte(s.AppendOnly, table) >= 0 || s.IsNumbered(table)

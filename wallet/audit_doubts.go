@@ -21,7 +21,7 @@ func (a *auditor) readDoubts() {
 	})
 	for _, msg := range doubted {
 		d, _ := t.doubt(msg.from, msg.key)
-		debit := t.line(msg.from, t.debitOf(&msg))
+		debit := t.debitUnder(msg.from, msg.key)
 		debit.message = d.message
 		amount, rejections := -debit.Amount, d.resends
 		sums, out := slot(a.Currencies, debit.currency), slot(a.Sent, a.regions.CellOf(debit.Counterparty))

@@ -37,6 +37,11 @@ func (t *tables) doubt(id, key string) (d doubt, found bool) {
 	return d, found
 }
 
+// debitUnder reads the entry that a transfer's key has made.
+func (t *tables) debitUnder(id, key string) line {
+	return t.line(id, t.debitOf(&message{from: id, key: key}))
+}
+
 // takeBack ends a message that was rejected, or puts it in doubt.
 func (m *Machine) takeBack(msg *message, reason Code, at cellgate.Stamp) {
 	t := &m.tables
@@ -76,7 +81,7 @@ func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
 	if d.deadline == 0 {
 		return
 	}
-	debit := t.line(id, t.debitOf(&message{from: id, key: key}))
+	debit := t.debitUnder(id, key)
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, d.deadline, timerName(id, key)))
 	if t.Err() != nil {
 		return

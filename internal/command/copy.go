@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
@@ -24,7 +26,8 @@ func cellAcceptCommand(app cellgate.App) *cobra.Command {
 		Long: `Take a stopped store's wrong copy of a cell for the truth.
 
 It is for a cell whose copies have all failed their audits. The rows stay as they
-are, wrong ones too, and get new checksums and digests. Once the store runs again
+are, wrong ones too, and get new checksums and digests. Only a row that is behind
+the history it counts is worked out afresh. Once the store runs again
 the cell opens on that copy, and the others are refilled from it. Run it with
 --dry-run on each of the cell's stores first, and accept only one copy.`,
 		Example: "  cellgate cell accept 17 --name a-store-1 --dry-run --config /etc/cellgate/cluster.yaml",
@@ -45,6 +48,9 @@ the cell opens on that copy, and the others are refilled from it. Run it with
 		}
 		for _, key := range found.Keys {
 			fmt.Fprintf(w, "  %q\n", key)
+		}
+		for _, key := range slices.Sorted(maps.Keys(found.Recounted)) {
+			fmt.Fprintf(w, "The row %q is lost or behind its history. Accepting works it out from that.\n", key)
 		}
 		return nil
 	})

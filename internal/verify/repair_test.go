@@ -128,8 +128,8 @@ func TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded(t *testing.T) {
 	r.awaitEqualCopies()
 }
 
-// The account's next entry would replace its last, and every copy would then fail its audit again.
-func TestACopyWhoseAccountIsBehindItsLedgerIsNotAccepted(t *testing.T) {
+// The account's next entry would otherwise replace its last, and every copy would then fail its audit again.
+func TestACopyWhoseAccountIsBehindItsLedgerIsAcceptedWithTheAccountMended(t *testing.T) {
 	long.Test(t)
 	r := newRepair(t)
 	row := state.WrongRow{OnDisk: true}
@@ -141,9 +141,14 @@ func TestACopyWhoseAccountIsBehindItsLedgerIsNotAccepted(t *testing.T) {
 	}))
 	store, _ := must(r.Config()).Named(r.home)
 	engine := must(storage.Open(store.DataDir, storage.Options{}))
+	was := bytes.Clone(must(engine.States().Current(wrongCell).Get(row.Key)))
 	must(0, errors.Join(engine.States().Current(wrongCell).Plant(row), engine.Close()))
-	r.says("would overwrite history", "accept", r.home, "--confirm")
-	r.says("Done", "accept", r.standby, "--confirm")
+	r.says("is lost or behind its history", "accept", r.home, "--confirm")
+	engine = must(storage.Open(store.DataDir, storage.Options{}))
+	if got := must(engine.States().Current(wrongCell).Get(row.Key)); !bytes.Equal(got, was) {
+		t.Errorf("the account is %q, and was %q", got, was)
+	}
+	must(0, engine.Close())
 	r.startAll()
 	r.awaitEqualCopies()
 }

@@ -2,12 +2,12 @@ package storage
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -20,11 +20,13 @@ func (oneCounter) Number(buf, key []byte) ([]byte, uint64) {
 
 func (oneCounter) Count(_, value []byte) uint64 { return uint64(value[0] - '0') }
 
+func (oneCounter) Recount(state kv.Reader, _ []byte) (count []byte, err error) {
+	err = state.Scan([]byte("n"), kv.TableEnd('n'), func(key, _ []byte) bool { count = []byte{key[1]}; return true })
+	return count, err
+}
+
 // If every copy is like this one, nothing else but a restore reopens the cell.
 func TestACopyWhoseCountIsBehindIsAcceptedWithTheCountRaised(t *testing.T) {
-	if knownbug.Shows(t, `accept another copy, or restore`) {
-		return
-	}
 	fs, schema := vfs.NewMem(), kv.Schema{Numbered: "n", Counters: oneCounter{}}
 	path, err := makeDir(fs, dataDir, stateDir)
 	must(t, err)
@@ -35,6 +37,10 @@ func TestACopyWhoseCountIsBehindIsAcceptedWithTheCountRaised(t *testing.T) {
 	must(t, e.States().Current(1).Plant(state.WrongRow{Key: []byte("c"), Value: []byte("1"), OnDisk: true}))
 	must(t, e.Close())
 
+	cannotMend := kv.Schema{Numbered: "n", Counters: struct{ kv.Counters }{oneCounter{}}}
+	if _, err := state.Accept(fs, path, 1, cannotMend, false); err == nil || !strings.Contains(err.Error(), "would overwrite history") {
+		t.Fatal("with a count that stays behind:", err)
+	}
 	_, err = state.Accept(fs, path, 1, schema, false)
 	must(t, err)
 	e = open(t, Options{FS: fs, Schema: schema})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,8 +27,8 @@ type Findings struct {
 	// Altered counts the rows that fail their checksums, and Keys has the first of them.
 	Altered int
 	Keys    []string
-	// Uncounted, if set, is a numbered row above its count. Writes would use its number again, so the state cannot be accepted.
-	Uncounted string
+	// Recounted has new values for the rows whose counts are lost or too low. Writes would use their numbers again.
+	Recounted map[string][]byte
 }
 
 // Accept takes a wrong state's rows for the truth, in a folder that is not open: they get new checksums, and
@@ -46,10 +48,8 @@ func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, dryRun bool) (F
 	case err != nil:
 	case !findings.Marked && findings.Altered+len(findings.Tables) == 0:
 		err = errors.New("the copy passes its audit, so there is nothing to accept")
-	case findings.Uncounted != "":
-		err = fmt.Errorf("the row that counts %q is lost or too low, so new writes would overwrite history: accept another copy, or restore", findings.Uncounted)
 	case !dryRun:
-		_, err = f.rewrite(n, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
+		_, err = f.rewrite(n, findings.Recounted, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
 	}
 	return findings, err
 }
@@ -69,7 +69,7 @@ func (f *Folder) examine(n name, schema kv.Schema) (Findings, error) {
 		if err := findings.gather(rows); err != nil || schema.Counters == nil {
 			return err
 		}
-		return findings.checkCounts(rows, schema)
+		return findings.recount(rows, schema)
 	})
 	return findings, err
 }
@@ -99,27 +99,64 @@ func (findings *Findings) gather(rows flushedRows) error {
 	return err
 }
 
-// checkCounts looks for a breach of the rule of kv.Counters.
-func (findings *Findings) checkCounts(rows flushedRows, schema kv.Schema) (failure error) {
+// recount has the application mend each breach of the rule of kv.Counters.
+func (findings *Findings) recount(rows flushedRows, schema kv.Schema) error {
+	state := uncheckedRows{rows}
+	behind, err := countsBehind(state, schema)
+	if err != nil {
+		return err
+	}
+	findings.Recounted = map[string][]byte{}
+	for _, counter := range slices.Sorted(maps.Keys(behind)) {
+		var value []byte
+		if r, ok := schema.Counters.(kv.Recounter); ok {
+			value, err = r.Recount(state, []byte(counter))
+		}
+		if err == nil && (len(value) == 0 || schema.Counters.Count([]byte(counter), value) != behind[counter]) {
+			err = errors.New("the application cannot mend it")
+		}
+		if err != nil {
+			return fmt.Errorf("the count in %q is lost or too low, so new writes would overwrite history, and %w: accept another copy, or restore", counter, err)
+		}
+		findings.Recounted[counter] = bytes.Clone(value)
+	}
+	return nil
+}
+
+// countsBehind returns the highest number of each count that is beneath it.
+func countsBehind(state kv.Reader, schema kv.Schema) (behind map[string]uint64, failure error) {
+	behind = map[string]uint64{}
 	var counter []byte
 	var count uint64
-	err := rows.scanStored(firstKey, nil, func(key, _ []byte) bool {
+	err := state.Scan(firstKey, nil, func(key, _ []byte) bool {
 		if !schema.IsNumbered(key[0]) {
 			return true
 		}
 		its, n := schema.Counters.Number(nil, key)
 		if !bytes.Equal(its, counter) {
-			var stored []byte
-			stored, failure = rows.getStored(its)
+			var value []byte
+			value, failure = state.Get(its)
 			counter, count = its, 0
-			if value := uncheckedValue(stored); len(value) > 0 {
+			if len(value) > 0 {
 				count = schema.Counters.Count(counter, value)
 			}
 		}
 		if n > count {
-			findings.Uncounted = string(key)
+			behind[string(counter)] = max(behind[string(counter)], n)
 		}
-		return failure == nil && n <= count
+		return failure == nil
 	})
-	return errors.Join(err, failure)
+	return behind, errors.Join(err, failure)
+}
+
+// uncheckedRows is a kv.Reader that gives even the rows which fail their checksums.
+type uncheckedRows struct{ rows flushedRows }
+
+func (u uncheckedRows) Get(key []byte) ([]byte, error) {
+	stored, err := u.rows.getStored(key)
+	return uncheckedValue(stored), err
+}
+
+func (u uncheckedRows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return u.rows.scanStored(from, to, func(key, stored []byte) bool { return visit(key, uncheckedValue(stored)) })
 }

@@ -101,7 +101,7 @@ func (m *migration) tell() {
 
 func (m *migration) migrateOne(n name, size int64) error {
 	var rows int64
-	next, err := m.rewrite(n, func(_, value []byte) ([]byte, error) {
+	next, err := m.rewrite(n, nil, func(_, value []byte) ([]byte, error) {
 		rows++
 		if rows < progressRows {
 			return value, nil

@@ -4,21 +4,24 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // rewrite replaces a live state that is not open with one whose checksums and digests are made afresh, and
-// returns that one's name. valueOf takes each row as it is stored. The digests are provisional.
-func (f *Folder) rewrite(n name, valueOf func(key, stored []byte) ([]byte, error)) (name, error) {
+// returns that one's name. valueOf takes each row as it is stored, but for those that mended replaces or adds. The digests are provisional.
+func (f *Folder) rewrite(n name, mended map[string][]byte, valueOf func(key, stored []byte) ([]byte, error)) (name, error) {
 	old, least, err := f.liveState(n)
 	if err != nil {
 		return n, err
 	}
 	next := f.newState(n.cell)
-	err = old.readClosed(least, func(rows flushedRows) error { return next.buildFrom(rows, valueOf) })
+	err = old.readClosed(least, func(rows flushedRows) error { return next.buildFrom(rows, mended, valueOf) })
 	next.segments().Release()
 	if built := next.database(); built != nil {
 		err = errors.Join(err, built.Close())
@@ -33,7 +36,7 @@ func (f *Folder) rewrite(n name, valueOf func(key, stored []byte) ([]byte, error
 }
 
 // buildFrom audits what it has built, since the rows that it was made from are about to be deleted.
-func (s *State) buildFrom(from flushedRows, valueOf func(key, stored []byte) ([]byte, error)) error {
+func (s *State) buildFrom(from flushedRows, mended map[string][]byte, valueOf func(key, stored []byte) ([]byte, error)) error {
 	if from.segments != nil {
 		s.changeSegments(func(*segment.Set) *segment.Set { return s.segmentDir().Empty(from.segments.Schema()) })
 	}
@@ -41,7 +44,17 @@ func (s *State) buildFrom(from flushedRows, valueOf func(key, stored []byte) ([]
 	h.digests.Provisional = true
 	var failure, unread error
 	err := s.build(h, func(put func(key, value []byte) error) error {
+		left := slices.Sorted(maps.Keys(mended))
+		putMendedThrough := func(key []byte) {
+			for ; len(left) > 0 && left[0] <= string(key) && failure == nil; left = left[1:] {
+				failure = put([]byte(left[0]), mended[left[0]])
+			}
+		}
 		unread = from.scanStored(firstKey, nil, func(key, stored []byte) bool {
+			putMendedThrough(key)
+			if failure != nil || mended[string(key)] != nil {
+				return failure == nil
+			}
 			var value []byte
 			value, failure = valueOf(key, stored)
 			if failure == nil && len(value) > 0 {
@@ -49,6 +62,7 @@ func (s *State) buildFrom(from flushedRows, valueOf func(key, stored []byte) ([]
 			}
 			return failure == nil
 		})
+		putMendedThrough(kv.TableEnd(integrity.LastTable))
 		return cmp.Or(failure, unread)
 	})
 	if unread != nil {
