@@ -17,12 +17,13 @@ import (
 //
 // A force can take the name from the deciding cell after others have heard it. So once that cell has been
 // rewound, it first asks each of the others, by a notice with no name, which one that has a name rejects.
-// A notice of the lost naming that comes after the question is passed over, so the answer stays true.
+// A notice of the lost naming that comes after the question is passed over, and a cell that has answered takes
+// no name from a batch, so the answer stays true. Should further forces undo even that, a notice overrules any other name.
 
 // namingCell decides on the default currency's name.
 const namingCell cellgate.Cell = 0
 
-// naming is a cell's record of the default currency.
+// naming is a cell's record of the default currency. An empty one says that the cell has answered that it has no name.
 type naming struct {
 	currency string
 	// notices, in the naming cell, is the first of those that it last sent.
@@ -120,13 +121,39 @@ func cutCurrency(body []byte) (batch []byte, currency string) {
 	return body[:start], currency
 }
 
-// learnCurrency takes the name from another cell. A cell never changes the one that it has.
-func (m *Machine) learnCurrency(currency string) {
-	if m.currency == "" && currency != "" {
-		n := m.tables.naming()
-		m.currency, n.currency = currency, currency
-		m.tables.Put(currencyKey(m.tables.Key), n.code)
+// hearNotice takes the naming cell's name, or answers its question.
+func (m *Machine) hearNotice(currency string) (v outbox.Verdict) {
+	if currency == "" && m.currency != "" {
+		v.Reason = m.tables.Encode((&rejection{reason: CurrencyMismatch, currency: m.currency}).code)
+	} else {
+		m.setCurrency(currency)
 	}
+	return v
+}
+
+// learnCurrency takes the name from another cell, unless this one has a name or waits for the naming cell's.
+func (m *Machine) learnCurrency(currency string) {
+	if m.currency == "" && currency != "" && (m.id == namingCell || !m.tables.Has(currencyKey(m.tables.Key))) {
+		m.setCurrency(currency)
+	}
+}
+
+func (m *Machine) setCurrency(currency string) {
+	n := m.tables.naming()
+	m.currency, n.currency = currency, currency
+	m.tables.Put(currencyKey(m.tables.Key), n.code)
+}
+
+// nameMessage gives a message its sender's name for the default currency. A cell that waits for the naming cell's
+// cannot, and reports false if that name will decide whether the payee has the message's currency.
+func (m *Machine) nameMessage(msg *message, sendersDefault string) bool {
+	m.learnCurrency(sendersDefault)
+	if m.currency != "" || sendersDefault == "" {
+		msg.currency = cmp.Or(msg.currency, sendersDefault)
+		return true
+	}
+	payee, _ := m.tables.account(msg.to)
+	return payee.currency == msg.currency || cmp.Or(payee.currency, sendersDefault) != cmp.Or(msg.currency, sendersDefault)
 }
 
 func (m *Machine) currencyStatus() Result {

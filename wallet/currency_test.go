@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func (h *home) fundIn(n int, balance int64, currency string) string {
@@ -208,9 +207,6 @@ func TestAQueryInTheLogShowsOthersNoUncommittedCurrency(t *testing.T) {
 }
 
 func TestTheDefaultCurrencyIsNamedOnceDespiteASecondForce(t *testing.T) {
-	if knownbug.Shows(t, `cell 0 has the name "UGX", and cell 1 "KES"`) {
-		return
-	}
 	const last = cellgate.Cells - 1
 	// The second force puts homes[last] in the place of the only home that had heard.
 	homes, givenUp := rewound(t), named(t, last, "KES")
@@ -227,4 +223,34 @@ func TestTheDefaultCurrencyIsNamedOnceDespiteASecondForce(t *testing.T) {
 	if decided, learnt := first.audit().DefaultCurrency, asked.audit().DefaultCurrency; decided != learnt {
 		t.Errorf("cell 0 has the name %q, and cell 1 %q", decided, learnt)
 	}
+}
+
+func TestMoneyThatOutrunsTheNameWaitsAtACellThatWasAsked(t *testing.T) {
+	homes := rewound(t)
+	first, a, b := homes[namingCell], homes[1], homes[2]
+	ann, plain, stated := a.fund(0, 100), b.fund(0, 0), b.fundIn(1, 0, "KES")
+	first.do(nameCurrency("KES"), OK)
+	for _, h := range homes {
+		first.deliver(h)
+	}
+	first.deliver(a)
+	a.do(transfer(ann, "plain", plain, 10), OK)
+	a.do(transfer(ann, "stated", stated, 10), OK)
+	a.settle(b, b.receive(a, a.batch(b)))
+	a.commit()
+	equal(t, [...]Status{a.status(ann, "plain"), a.status(ann, "stated")}, [...]Status{Completed, Pending})
+	expectOneName(t, homes, "KES")
+	a.deliver(b)
+	equal(t, a.status(ann, "stated"), Completed)
+}
+
+// A third force brings back a copy that has the lost name, after its cell has answered that it has none.
+func TestANoticeOverrulesANameThatAForceHasBroughtBack(t *testing.T) {
+	homes := rewound(t)
+	homes[namingCell].do(nameCurrency("UGX"), OK)
+	for _, h := range homes {
+		homes[namingCell].deliver(h)
+	}
+	homes[1] = named(t, 1, "KES")
+	expectOneName(t, homes, "UGX")
 }

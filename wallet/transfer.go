@@ -2,7 +2,6 @@ package wallet
 
 import (
 	"bytes"
-	"cmp"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
@@ -155,14 +154,13 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 		switch {
 		case !t.Parse(payload, msg.code) || !msg.valid(m.regions, from, m.id):
 			v.Later = true
-		case msg.isNotice() && msg.currency == "" && m.currency != "":
-			v.Reason = t.Encode((&rejection{reason: CurrencyMismatch, currency: m.currency}).code)
 		case msg.isNotice():
-			m.learnCurrency(msg.currency)
+			v = m.hearNotice(msg.currency)
 		default:
-			m.learnCurrency(sendersDefault)
 			r := rejection{amount: msg.amount, currency: msg.currency}
-			msg.currency = cmp.Or(msg.currency, sendersDefault)
+			if !m.nameMessage(&msg, sendersDefault) {
+				return outbox.Verdict{Later: true}
+			}
 			r.reason = m.credit(&msg, at)
 			if r.reason != OK {
 				v.Reason = bytes.Clone(t.Encode(r.code))

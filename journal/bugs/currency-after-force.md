@@ -20,6 +20,17 @@ The gateway answers 409 if another name came back, and 504 while that is undecid
 
 **Cost.** Such a naming takes one more round, and needs every cell. A store of the release before leaves a question waiting, and cannot open cell 0 while a name is proposed, so the changelog says to finish the upgrade first.
 
-**Left.** Until a naming or a transfer reaches it, cell 0 shows no name, as it shows none of the other writes that the force lost. A name is missed if a second force takes it from the only cell that had it, after that has passed it to one that has already answered.
+**Left.** Until a naming or a transfer reaches it, cell 0 shows no name, as it shows none of the other writes that the force lost.
 
 **Tests.** `TestTheDefaultCurrencyIsNamedOnceDespiteAForce`, `TestALostNameThatNoCellHadHeardStaysLost`, `TestAQuestionThatWasPassedOverIsAskedAgain`, `TestANamingSucceedsOnlyOnceItsNameIsTaken`, and the tester's script.
+
+## A second force
+
+A cell could answer that it had no name, and then learn the lost one from a transfer, whose sender a second force gave up before it was asked. Cell 0 took the new name, and the two stayed apart for good.
+
+An answer is now a promise, as in Paxos: the cell stores an empty record, which an earlier store reads as no name, and then takes a name only from a notice. Meanwhile default accounts pay each other as ever. A transfer whose ending turns on the name waits for the notice.
+A further force can lose the promise too, and no stored rule outlasts that. So a notice also overrules any other name, and a repeat of the naming always brings the cells together, even those that 7952cbfe has left apart.
+
+**Cost.** If a force loses that notice, such a transfer holds up its two cells' messages, as `messages_stalled` shows, until the naming is repeated.
+
+**Tests.** `TestTheDefaultCurrencyIsNamedOnceDespiteASecondForce`, `TestMoneyThatOutrunsTheNameWaitsAtACellThatWasAsked`, `TestANoticeOverrulesANameThatAForceHasBroughtBack`.
