@@ -225,9 +225,17 @@ func alike(a, b string) bool {
 	if !strings.ContainsAny(a, "0123456789") || !strings.ContainsAny(b, "0123456789") {
 		return false
 	}
+	if isTrailer(a, b) {
+		return false
+	}
 	if len(a) == len(b) && !strings.Contains(a, " ") {
 		return true
 	}
 	shape := digits.ReplaceAllString(a, "0")
 	return shape != "0" && shape == digits.ReplaceAllString(b, "0")
+}
+
+// isTrailer reports whether an id is all nines, as a bank numbers a file's last record, and far from the one beside it.
+func isTrailer(id, beside string) bool {
+	return len(id) > 1 && strings.Trim(id, "9") == "" && !strings.HasPrefix(beside, "9")
 }

@@ -3,6 +3,7 @@ package service
 import (
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -135,9 +136,22 @@ func page(r cellgate.Request, cmd *wallet.Command) {
 // unixMicro reads a parameter that is a time. It rounds up, since an entry dated in the same microsecond is earlier.
 func unixMicro(r cellgate.Request, name string) int64 {
 	text, _ := r.Query(name)
-	t, err := time.Parse(time.RFC3339, strings.ToUpper(string(text))) // The RFC allows a small t and z.
-	if err != nil {
+	t, ok := parseTime(strings.ToUpper(string(text))) // The RFC allows a small t and z.
+	if !ok {
 		r.Fail("%s must be a time in RFC 3339, such as 2027-01-31T00:00:00Z, with any + written as %%2B", name)
 	}
 	return t.Add(time.Microsecond - 1).UnixMicro()
+}
+
+// Package time refuses the first, which RFC 3339 allows, and takes the second, which it does not.
+var leapSecond, wrongOffset = regexp.MustCompile(`(T\d\d:\d\d):60(\.\d+)?`), regexp.MustCompile(`[+-](24:\d\d|\d\d:60)$`)
+
+// parseTime takes a leap second for the moment at which it ends, since no entry is dated within one.
+func parseTime(text string) (time.Time, bool) {
+	plain := leapSecond.ReplaceAllString(text, "$1:59")
+	t, err := time.Parse(time.RFC3339, plain)
+	if plain != text {
+		t = t.Add(time.Second)
+	}
+	return t, err == nil && !wrongOffset.MatchString(text)
 }
