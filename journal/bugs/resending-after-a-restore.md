@@ -35,3 +35,7 @@ Pausing a restored cluster's timers would keep captures as they were. But an ope
 Its first run had 937 requests, of which at least 348 were applied and then lost, and every balance ended as it had been.
 `TestLostHoldsRefundsAndClosingsAreSentAgainAsTheManualSays` has those five cases, a fee and a refund.
 `TestCutBesideAClosedCellVouchesForNoWriteDatedAfterItClosed` has the date.
+
+**The second of those once missed its deadline,** beside CI and four labs on four cores. After the brief hold has expired, 59 s are left for the steps, and they run `verify` five times.
+In six calm runs the steps took 21 to 23 s, of which `verify` had 14 to 17. Beside 24 busy loops on three cores the same line failed: the first two waits for `verify` took 54 and 20 s, both ended `sound` with nothing in flight, and the next request found the time gone.
+So no payment was held up. Audits give way on a starved store, as they should. The limit is unchanged.

@@ -44,25 +44,32 @@ func (w *Net) SharePump(poller poll.Poller, first Waiter, round func() time.Dura
 // Flush writes what has been sent outside any loop.
 func (s *SharedPump) Flush() { s.pump.Flush() }
 
-// Lull is called by the first loop before it waits, and returns for how long it may, or poll.Forever.
-func (s *SharedPump) Lull() time.Duration {
-	s.pump.waiting.Store(true)
-	return s.pump.leisure()
-}
-
 // Port is one loop's use of a SharedPump. One goroutine at a time calls Read, and one Send and Commit.
 type Port struct {
 	*SharedPump
 	buffer *SendBuffer
 	// hasRead says that it has read something in this turn.
 	hasRead bool
+	// lulled says that it is the first loop's, and has not read since that waited.
+	lulled bool
 }
 
 // NewPort returns a Port for one more loop.
 func (s *SharedPump) NewPort() *Port { return &Port{SharedPump: s, buffer: s.pump.net.NewSendBuffer()} }
 
+// Lull is called by the first loop before it waits, and returns for how long it may, or poll.Forever.
+func (p *Port) Lull() time.Duration {
+	p.lulled = true
+	p.pump.waiting.Store(true)
+	return p.pump.leisure()
+}
+
 // Read passes what has arrived to the handler. EndTurn must follow.
 func (p *Port) Read() {
+	if p.lulled {
+		p.lulled = false
+		setFlag(&p.pump.waiting, false)
+	}
 	p.polling.Lock()
 	if len(p.unread) == 0 {
 		p.unread = p.pump.look()

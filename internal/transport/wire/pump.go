@@ -94,7 +94,6 @@ func (p *Pump) Poll(idle func() bool, limit time.Duration) (reads []Job, began t
 
 // look is Poll for a loop that waits elsewhere.
 func (p *Pump) look() []Job {
-	setFlag(&p.waiting, false)
 	p.release()
 	p.events = p.poller.Wait(0, p.events[:0])
 	return p.claimAll()
