@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"bytes"
+	"io"
+	"net"
 	"runtime"
 	"runtime/metrics"
 	"slices"
@@ -9,6 +12,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -86,4 +91,53 @@ func TestConnectionsInOneTurnCannotEachTakeTheMemoryOfAll(t *testing.T) {
 			payer.wants(payer.body(payment, true, five), "4")
 		})
 	}
+}
+
+// FuzzHTTP2Cost looks for input that expands. It opens a stream with one block of headers, and then as many with
+// another as fit in a read, each followed by any frame. It reads no answer meanwhile.
+func FuzzHTTP2Cost(f *testing.F) {
+	const inputBytes, mostBytes, mostTime = 64 << 10, 24 << 20, 10 * time.Second
+	if testing.Short() {
+		f.Skip("the race detector makes pools drop their buffers")
+	}
+	r := newRig(f, Options{})
+	token := strings.Repeat("~", len(r.wallet)) // As in FuzzHTTP2.
+	for _, fields := range [][]string{
+		append([]string{":method: POST", ":path: /"}, slices.Repeat([]string{"baggage: " + strings.Repeat("x", 3800)}, 4)...),
+		{":method: GET", ":path: /v1/cells", "authorization: Bearer " + token},
+		{":method: PUT", ":path: /v1/accounts/ada", "authorization: Bearer " + token, "content-length: 60000"},
+	} {
+		c := newFramed(f, r, nil)
+		block := func() []byte {
+			c.fields(1, false, append([]string{":scheme: http"}, fields...)...)
+			return slices.Clone(c.out.Next(c.out.Len())[9:])
+		}
+		first, again := block(), block()
+		f.Add(first, again, uint8(http2.FrameData), uint8(0), []byte("{"))
+		f.Add(first, again, uint8(http2.FrameData), uint8(http2.FlagDataEndStream), []byte{})
+		f.Add(first, again, uint8(http2.FrameRSTStream), uint8(0), []byte{0, 0, 0, 8})
+	}
+	f.Fuzz(func(t *testing.T, first, again []byte, kind, flags uint8, payload []byte) {
+		c := r.dialHTTP2(t)
+		defer c.Close()
+		c.mute = true
+		for id, block := uint32(1), first; c.out.Len() < inputBytes; id, block = id+2, again {
+			_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: bytes.ReplaceAll(block, []byte(token), []byte(r.wallet)), EndHeaders: true})
+			_ = c.WriteRawFrame(http2.FrameType(kind&0x7f), http2.Flags(flags), id*uint32(1-kind>>7), payload)
+		}
+		began, before := time.Now(), allocated()
+		_, _ = c.out.WriteTo(c.Conn) // The gateway may close first.
+		_ = c.Conn.(*net.TCPConn).CloseWrite()
+		_, _ = io.Copy(io.Discard, c.Conn)
+		eventually(t, "nothing is kept", func() bool { return r.large.Load() == 0 && r.multiplexed.Load() == 0 })
+		if spent, took := allocated()-before, time.Since(began); spent > mostBytes || took > mostTime {
+			t.Fatalf("it took %d MiB and %v", spent>>20, took)
+		}
+	})
+}
+
+func allocated() uint64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
 }

@@ -11,3 +11,4 @@
 **Cost.** A few additions for each request. The process can still be well over 64 MiB larger for a moment, since freed memory waits for the collector.
 
 **Tests.** `TestConnectionsInOneTurnCannotEachTakeTheMemoryOfAll`, `TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed`.
+`FuzzHTTP2Cost` repeats any block of headers and any frame to 64 kB, and allows 24 MiB of allocation. Its seeds take up to 11 MiB, and 41 without the bound on expanded headers. Our first limit of 64 MiB passed that too.

@@ -31,8 +31,12 @@ var directed = []string{
 	"./internal/controller/consensus", "./internal/controller/member",
 }
 
-// families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
-const families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*)$"
+const (
+	// families matches TestSeeds, and the simulator's other drawn tests, which reach code that it does not, or only rarely.
+	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Regions)$"
+	// scenarios matches some directed ones, and longLogs others, whose logs are sized by the product's limits.
+	scenarios, longLogs = "^Test(ACellOutlasts|ALeap)", "^TestA(Restarted)?Log"
+)
 
 var (
 	seedFailed = regexp.MustCompile(`replay with .*-seed=(\d+): (\S+) at`)
@@ -115,7 +119,10 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		bySeed, err = tryRule(overlay, rule, seeds)
 		return bySeed, "", err
 	}
-	test, count, packages := families, "-seeds", directed
+	test, count, packages := families+"|"+scenarios, "-seeds", directed
+	if !m.harmless {
+		test += "|" + longLogs
+	}
 	if strings.HasPrefix(m.edits[0].file, "store/storage/") {
 		test, count, packages = "TestRealEngine", "-engine-seeds", []string{"./internal/store/storage/..."}
 	}
