@@ -652,7 +652,7 @@ components:
   headers:
     Cell: {required: true, description: The account's cell., schema: {type: integer, minimum: 0, maximum: 255}}
     ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
-    Site: {required: true, description: That store's site. Empty if the gateway's configuration is too old to list it., schema: {type: string}}
+    Site: {required: true, description: That store's site. It is unlisted-N if the gateway's configuration lacks the site., schema: {type: string}}
     Region: {description: "The account's region, if the cluster has regions.", schema: {type: string}}
     GatewaySite: {description: The gateway's own site. Every answer has it., schema: {type: string}}
     Ready: {description: This gateway is cut off or full or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}

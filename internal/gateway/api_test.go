@@ -10,7 +10,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -215,17 +214,15 @@ func TestEqualHeldWritesGiveOneResultAndReplays(t *testing.T) {
 }
 
 func TestAnAnswerNamesTheSiteOfAHomeThatTheGatewaysFileLacks(t *testing.T) {
-	if knownbug.Shows(t, `Cellgate-Site is empty`) {
-		return
-	}
 	r := newRig(t, Options{})
 	stores := r.live.Load().Topology().Stores()
 	r.cluster.mu.Lock()
 	r.cluster.route.Home = stores[len(stores)-1].ID + 1
+	r.cluster.spoil = func(m *msg.Reply) bool { m.SiteNumber = 2; return true }
 	r.cluster.mu.Unlock()
 	r.move(9, cell.Serving, false)
 	answer := r.do(t, "PUT /v1/accounts/ada", "").is(201)
-	if answer.Header.Get(headerSite) == "" && !t.Failed() {
-		t.Error("Cellgate-Site is empty")
+	if got := answer.Header.Get(headerSite); got != "b" {
+		t.Errorf("Cellgate-Site is %q", got)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
@@ -191,8 +192,15 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	if a.Outcome != route.Served {
 		return refusals[a.Outcome]
 	}
-	h.header(headerSite, g.config().Topology().SiteNameOf(a.Store))
+	h.header(headerSite, g.siteOf(a))
 	return g.render(x, a, nil)
+}
+
+func (g *gateway) siteOf(a *route.Answer) string {
+	if a.SiteNumber == 0 {
+		return g.config().Topology().SiteNameOf(a.Store)
+	}
+	return g.config().Topology().SiteName(cell.Site(a.SiteNumber - 1))
 }
 
 // render has the application make the answer to a request that was served.

@@ -43,6 +43,7 @@ type store struct {
 	node     *node.Node
 	app      cellgate.App
 	self     cell.Proc
+	site     cell.Site
 	engine   *storage.Engine
 	backfill *backfill.Service
 	auditor  *audit.Auditor
@@ -101,7 +102,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 }
 
 func newStore(n *node.Node, app cellgate.App) *store {
-	s := &store{node: n, app: guardApp(app), self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, net: wire.New(n), pacer: newPacer()}
+	s := &store{node: n, app: guardApp(app), self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, site: n.Self.Site, net: wire.New(n), pacer: newPacer()}
 	s.memoryBytes = node.MemoryBytes()
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))

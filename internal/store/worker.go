@@ -286,6 +286,7 @@ func workOf(m msg.Message) int32 {
 func (w *worker) Send(to msg.Addr, m msg.Message) {
 	if r, ok := m.(*msg.Reply); ok {
 		w.queue.Stamp(r)
+		r.SiteNumber = uint8(w.site) + 1
 	}
 	w.tally.sent(&w.meter, m)
 	if to.Node == w.self.Store {

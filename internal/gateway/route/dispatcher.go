@@ -67,9 +67,10 @@ type Answer struct {
 	Outcome Outcome
 	// Epoch is that of the attempt served, or else the newest one known.
 	Epoch cell.Epoch
-	// Store and Body are the home that served the request, and what it said.
-	Store cell.NodeID
-	Body  []byte
+	// Store, SiteNumber and Body are the home that served the request, and what it said in its msg.Reply.
+	Store      cell.NodeID
+	SiteNumber uint8
+	Body       []byte
 	// Shared says that the result is that of an earlier, equal write, so to this caller it is a replay.
 	Shared bool
 	Trace  Trace

@@ -83,7 +83,7 @@ func refusal(s msg.Status) bool {
 }
 
 func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
-	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, Body: m.Body}
+	answer := Answer{Outcome: Served, Epoch: a.epoch, Store: a.store, SiteNumber: m.SiteNumber, Body: m.Body}
 	if m.Route != nil {
 		// The cell serves jointly, and may never open in the epoch that was predicted.
 		answer.Epoch = min(a.epoch, max(a.known, m.Route.Epoch))
@@ -96,6 +96,9 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 			answer = d.refuse(j, StaleEpoch)
 		case m.Predates && !original.mayBeOvertaken(m.Route):
 			answer.Epoch, answer.Store = original.epoch, original.store
+			if original.store != a.store {
+				answer.SiteNumber = 0
+			}
 		default:
 			// Another call with the same key may have made this result, in a later epoch.
 			// Only the stamped attempt's own reply can now tell.

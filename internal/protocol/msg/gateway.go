@@ -87,6 +87,8 @@ type Reply struct {
 	Band   Band
 	// DiskFull goes with Overloaded, and says that one of the cell's pair is out of disk.
 	DiskFull bool
+	// SiteNumber is one more than the store's site, or zero. A gateway's file may not list the store yet.
+	SiteNumber uint8
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -192,6 +194,7 @@ func (m *Reply) code(c *codec.Coder) {
 	codec.Bool(c, &m.Banded)
 	codeBand(c, &m.Band)
 	codec.Bool(c, &m.DiskFull)
+	codec.Uint(c, &m.SiteNumber)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {
