@@ -1,7 +1,7 @@
 # Storms that outlast their surge
 
 **The problem.** Failures should end within 3 s of a surge. With the reference mix they sometimes last 5 to 7 s. And with callers of 0.5 s, behind routers, only 46 to 64% of what starved stores answered reached a caller.
-These have two causes, and neither is gone. A third bug showed on the way.
+These have two causes, and a third bug showed on the way. [Later work](bugs/storm-sustains-itself.md) mended the first and the third.
 
 **Method.** A trial build [traced each store](surges.md). The machine's speed swung twofold within a run, so the runs here show mechanisms and do not compare builds. Only the tests checked the answers.
 

@@ -5,13 +5,13 @@ import "time"
 const (
 	// A store may have as many writes unanswered as it answers in answerWithin. So it may reads.
 	answerWithin = 500 * time.Millisecond
-	// In an overload its writes get less, so that leases last and repeats are answered at once.
-	overloadedWithin = 400 * time.Millisecond
 	// rushTime is how far back a gate looks for its usual rate.
 	rushTime = 8 * time.Second
 	// It may have leastUnanswered in any case, and as many for each queue. One whose turns are short may have
 	// calmFactor times that, so that a sudden load which fits need not wait for the bound to grow.
 	leastUnanswered, calmFactor = 48, 8
+	// A starved store leaves most of its queues unused. Past idleQueues, only those in use count for its writes.
+	idleQueues = 12
 )
 
 // Unanswered counts the requests that have been taken from a Queue, and wait for a standby.
@@ -26,13 +26,15 @@ type Unanswered struct {
 // gate bounds the writes, or the reads, that have been taken and not answered. Most of their cost is yet to come,
 // so without this a backlog would stand where none of it can be refused. The bound is loose,
 // since a full store's capacity rests on large batches.
+//
+// The bound must not tighten in an overload. Fewer writes would then pass than the usual load has, and
+// the overload would be its own cause.
 type gate struct {
 	// open requests were taken from so many queues.
 	open, queues int
 	// repeats lower the bound, until commits are quick enough to keep leases alive.
-	repeats    int
-	least      int
-	overloaded bool
+	repeats int
+	least   int
 	// usual looks further back than answered.
 	answered, usual meter
 }
@@ -49,9 +51,6 @@ func (g *gate) update(had, took, has int) (room int) {
 	g.answered.count += float64(max(had+took-has, 0))
 	g.open, g.queues = g.open+has-had, g.queues+min(has, 1)-min(had, 1)
 	worth := g.answered.rate * answerWithin.Seconds()
-	if g.overloaded {
-		worth = g.answered.rate * overloadedWithin.Seconds()
-	}
 	limit := max(int(worth)-g.repeats, g.least)
 	return max(limit-g.open, limit/(g.queues+1-min(has, 1))-has)
 }

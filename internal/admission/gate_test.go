@@ -59,3 +59,35 @@ func TestWritesThatALateStandbyHoldsCountInThePace(t *testing.T) {
 		t.Errorf("a write seems to take %v, want %v", got, answerWithin)
 	}
 }
+
+// The gate once tightened in an overload, until it passed fewer of such slow writes than the usual load has.
+func TestSlowCommitsDoNotKeepAnOverloadGoing(t *testing.T) {
+	const commitTurns, usual = 45, 5
+	w := newTestWorker(20 * usual)
+	idle := make([]Queue, idleQueues-1)
+	uncommitted := make([]int, commitTurns)
+	run := func(d time.Duration, writes int) (taken int) {
+		for range d / testTurn {
+			w.at -= 2 * BusyWait
+			w.offer(writes, true, 10)
+			w.at, w.served = w.at+2*BusyWait, byClass{}
+			for i := range idle {
+				w.shedder.Consult(w.at, &idle[i], Unanswered{})
+			}
+			w.turn()
+			n := int(w.served[msg.ClassWrite]) / 10
+			w.open.Writes, taken = w.open.Writes+n-uncommitted[0], taken+n
+			uncommitted = append(uncommitted[1:], n)
+		}
+		return taken
+	}
+	run(3*time.Second, usual)
+	run(8*time.Second, 4*usual)
+	if w.shedder.Admitted() == 1 {
+		t.Fatal("none of the surge was shed")
+	}
+	run(3*time.Second, usual)
+	if got, want := run(time.Second, usual), usual*int(time.Second/testTurn); got != want {
+		t.Errorf("3 s after the surge, %d of %d writes were taken", got, want)
+	}
+}

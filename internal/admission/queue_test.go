@@ -7,7 +7,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -206,9 +205,6 @@ func TestAnotherCellsReplyLeavesAHotCellsBand(t *testing.T) {
 // A starved store's turn lasts as long as its work takes, and a commit takes four. Reads that get more than their share
 // so slow the commits, and the gate then lets fewer writes in.
 func TestPaymentsComeFirstOnAStarvedStore(t *testing.T) {
-	if knownbug.Shows(t, `writes had [1-5]\d% of the store`) {
-		return
-	}
 	const fixedTime, readTime, writeTime = 40 * time.Millisecond, 50 * time.Microsecond, 500 * time.Microsecond
 	const readRate, writeRate, writeCost = 8000, 2000, 10
 	w := newTestWorker(1 << 20)

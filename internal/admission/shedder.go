@@ -108,11 +108,7 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	least := leastUnanswered * (len(s.queues) + 1)
 	s.writes.least, s.reads.least = least*calmFactor, least*calmFactor
 	if now < s.busyUntil {
-		s.writes.least, s.reads.least = least, least
-	}
-	s.writes.overloaded = now < s.overloadedUntil
-	if s.writes.overloaded && now < s.busyUntil { // A starved store leaves most of its queues unused.
-		s.writes.least = leastUnanswered * (max(s.writes.queues, 1) + 1)
+		s.writes.least, s.reads.least = min(least, leastUnanswered*(max(s.writes.queues, idleQueues)+1)), least
 	}
 	s.writes.repeats += open.Repeats - known.open.Repeats
 	q.room = s.writes.update(known.open.Writes, q.writes, open.Writes)
@@ -196,12 +192,35 @@ func (s *Shedder) setBand(p *plan, hot []cell.ID) {
 	var passed [lanes]float64
 	for i := range s.valves {
 		passed[i], p.full[i] = s.valves[i].steer(asked[i])
+	}
+	if s.steppedAt < s.busyUntil {
+		yieldToWrites(&asked, &passed)
+	}
+	for i := range asked {
 		s.excess += asked[i] * (1 - passed[i])
 	}
 	for class := range msg.Classes {
 		p.all[class] = widthFor(passed[laneOf(class, false)])
 		if i := laneOf(class, true); passed[i] < 1 {
 			s.shareAmong(hot, class, asked[i]*passed[i], p)
+		}
+	}
+}
+
+// yieldToWrites has reads give up as much cost as is being shed of writes, down to their weights' share.
+//
+// While turns are long, the queues cannot do that. Writes wait at their gate, reads take the rest of each turn, and
+// the longer turns slow the commits that would open the gate. Reads never queue, so their own valves see nothing.
+func yieldToWrites(asked, passed *[lanes]float64) {
+	var admitted, lacking float64
+	for _, class := range [...]msg.Class{msg.ClassWrite, msg.ClassPatientWrite} {
+		i := laneOf(class, false)
+		admitted, lacking = admitted+asked[i]*passed[i], lacking+asked[i]*(1-passed[i])
+	}
+	for _, class := range [...]msg.Class{msg.ClassPage, msg.ClassRead} {
+		i, share := laneOf(class, false), admitted*weights[class]/weights[msg.ClassWrite]
+		if given := min(asked[i]*passed[i]-share, lacking); given > 0 {
+			passed[i], lacking = passed[i]-given/asked[i], lacking-given
 		}
 	}
 }
@@ -244,7 +263,7 @@ func (s *Shedder) Pace() Pace {
 	for _, q := range s.queues {
 		open += q.open.AllWrites
 	}
-	return Pace{g.timeFor(max(open, g.open)), g.answered.rate / max(g.usual.rate, 1), g.overloaded}
+	return Pace{g.timeFor(max(open, g.open)), g.answered.rate / max(g.usual.rate, 1), s.steppedAt < s.overloadedUntil}
 }
 
 // Admitted is the part of the work that callers ask for which is let in.

@@ -10,13 +10,16 @@ type Standbys struct{ all, prompt int }
 
 const promptShare = 3
 
+// A standby is late from lateStandby, and prompt within half of that.
+const lateStandby = 400 * time.Millisecond
+
 // Note counts a standby that is taking so long, and reports whether it is late.
 func (s *Standbys) Note(wait time.Duration) (late bool) {
 	s.all++
-	if wait < overloadedWithin/2 {
+	if wait < lateStandby/2 {
 		s.prompt++
 	}
-	return wait > overloadedWithin
+	return wait > lateStandby
 }
 
 // update replaces one queue's part of the counts, and reports whether enough are prompt to blame the others.

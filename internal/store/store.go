@@ -257,7 +257,8 @@ func (s *store) handOver() {
 		}
 	}
 	// Gateways that still route here learn better from a refusal than from silence.
-	time.Sleep(replica.MaxLease)
+	const lastRefusals = 400 * time.Millisecond
+	time.Sleep(lastRefusals)
 }
 
 func (s *store) onSynced(t replica.Ticket) {

@@ -12,7 +12,7 @@ type progress struct {
 	// heard is when it last answered, and seen the highest Seq that it has.
 	heard time.Duration
 	seen  uint64
-	// roundTrip rises at once with a slow answer, up to MaxLease, and falls gradually. lastTrip is the latest
+	// roundTrip rises at once with a slow answer, up to longestTrip, and falls gradually. lastTrip is the latest
 	// sample.
 	roundTrip, lastTrip time.Duration
 
@@ -34,8 +34,16 @@ func (p *progress) note(now time.Duration, m *msg.Ack) {
 	}
 	p.seen, p.theirApplied, p.theirsComplete = m.Seq, m.Applied, m.Complete && m.Rejected == nil
 	p.lastTrip, p.cannotCheck, p.theirDiskFull = now-m.Sent, m.CannotCheck, m.DiskFull
-	p.roundTrip = max(min(p.lastTrip, MaxLease), p.roundTrip-p.roundTrip/16)
+	p.roundTrip = max(min(p.lastTrip, longestTrip), p.roundTrip-p.roundTrip/16)
 	p.caughtUp = p.unapplied.reach(m.Applied) || p.caughtUp
+}
+
+// leaseFor returns the promise that leaves a lease unbroken, if probes are so far apart.
+//
+// That matters most in an overload. Without a lease each read and each repeat waits for the standby, so callers
+// give up on those too and send them again, which keeps the round trip long after the overload's cause has gone.
+func (p *progress) leaseFor(probeGap time.Duration) time.Duration {
+	return min(p.roundTrip+waitFactor*max(p.roundTrip-wayTrip, 0)+probeGap+leaseSlack, MaxLease)
 }
 
 func (p *progress) sample(now time.Duration, commit cell.Position) {

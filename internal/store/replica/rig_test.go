@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,6 +49,8 @@ type store struct {
 	report       msg.Report
 	source       cell.NodeID
 	cut, stalled bool
+	// lag is added to the way of all that it sends.
+	lag time.Duration
 	// detained has messages from this store that were taken out of the network.
 	detained []flight
 	// reads has those of the disk that are under way.
@@ -115,7 +118,8 @@ func (s *store) release() {
 func (s *store) Send(to msg.Addr, m msg.Message) {
 	reply, ok := m.(*msg.Reply)
 	if !ok {
-		s.flying = append(s.flying, flight{s.now + oneWay, s, s.stores[to.Node-cell.FirstStore], m})
+		s.flying = append(s.flying, flight{s.now + oneWay + s.lag, s, s.stores[to.Node-cell.FirstStore], m})
+		slices.SortStableFunc(s.flying, func(a, b flight) int { return cmp.Compare(a.at, b.at) })
 		return
 	}
 	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown"}[reply.Status]

@@ -152,9 +152,9 @@ func (s *sender) draftAppend(from cell.Position, entries []cell.Entry) *msg.Appe
 func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	m := s.draftAppend(s.next, entries)
 	if s.part == asStandby {
-		m.Lease, s.restUntil = min(MaxLease, s.roundTrip+pulseInterval+leaseSlack), 0
+		m.Lease, s.restUntil = s.leaseFor(pulseInterval), 0
 	}
-	if long := s.roundTrip + idleProbeInterval + leaseSlack; s.idle && long <= MaxLease {
+	if long := s.leaseFor(idleProbeInterval); s.idle && long <= maxIdleLease {
 		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
 	}
 	s.next += cell.Position(len(entries))

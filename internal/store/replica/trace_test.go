@@ -22,6 +22,7 @@ import (
 //	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
 //	run DURATION | report STORE...
 //	cut | heal | stall | unstall | crash | wipe | damage | recover | falsify | unload | trickle | trim | fetch STORE
+//	starve STORE                         delay all that it sends by half a second
 //	detain | release STORE               hold back what it has in flight, and deliver that
 //
 // Regenerate with -rewrite, and read the diff.
@@ -132,6 +133,8 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		st.cut = verb == "cut"
 	case "stall", "unstall":
 		st.stalled = verb == "stall"
+	case "starve":
+		st.lag = 500 * time.Millisecond
 	case "detain":
 		st.detain()
 	case "release":

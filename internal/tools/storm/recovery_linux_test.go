@@ -10,18 +10,28 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-const outlasted = `after the surge, and every answer was right`
+const outlasted = `(after the|with no) surge, and every answer was right`
 
+// expectStormToEndWithItsSurge first sends the usual load alone. If that fails too, the surge is not the only cause.
 func expectStormToEndWithItsSurge(t *testing.T, where shape, s storm) {
-	got := newRig(t, where).measure(s)
-	t.Logf("%.0f%% of %.0f a second were served", 100*got.share, got.capacity)
-	if got.recovery > served.within && !t.Failed() {
-		t.Errorf("failures went on for %v %s", got.recovery, outlasted)
+	r := newRig(t, where)
+	control := r.measure(storm{usual: s.usual, peak: s.usual, hangUp: s.hangUp})
+	got := r.send(s, control.capacity)
+	if t.Failed() {
+		return
+	}
+	t.Logf("%.0f%% of %.0f a second were served. In the last 5 s, %d attempts failed, and %d in the control",
+		100*got.share, got.capacity, got.failedAfter(served.within), control.failedAfter(served.within))
+	if got.recovery > served.within {
+		t.Errorf("failures went on for %v after the surge, and every answer was right", got.recovery)
+	}
+	if control.recovery > served.within {
+		t.Error("attempts failed with no surge, and every answer was right")
 	}
 }
 
 // With so little of a core, a store's fixed costs make some commits outlast these callers even at the usual
-// load. No queue grows, so nothing is shed. See journal/slow-recovery.md.
+// load. See journal/bugs/storm-sustains-itself.md.
 func TestAStormOfHurriedCallersEndsOnStarvedStores(t *testing.T) {
 	long.Test(t)
 	if knownbug.Shows(t, outlasted) {

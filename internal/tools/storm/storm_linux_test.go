@@ -157,8 +157,11 @@ func (o outcome) verdict(a aim) string {
 }
 
 // measure finds the capacity, sends a storm, and checks every answer.
-func (r *rig) measure(s storm) outcome {
-	capacity, ended := r.capacity(), lead+s.lasts
+func (r *rig) measure(s storm) outcome { return r.send(s, r.capacity()) }
+
+// send is measure for a capacity that is known.
+func (r *rig) send(s storm, capacity float64) outcome {
+	ended := lead + s.lasts
 	if s.cut != "" {
 		r.callFrom("a", "b", "c", "d")
 	}
