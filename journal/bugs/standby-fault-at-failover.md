@@ -26,7 +26,7 @@ In the model, a damaged store may now stand down and keep its boot id.
 
 If the source had restarted as well, and its reads failed after the start, the cell still waited. Those entries are then all that could show the partner's disk to be an old one, so going on without them is a force, and that was taken for the end of the matter.
 But a store cannot start without reading its whole log. So each copy that its record names now keeps its last 1,024 unapplied entries in memory from the start, and a tail keeps them too. That costs a start after a crash up to 1,024 reads a copy from the page cache,
-which its replay is then spared. A partner that lacks more than those, of a log that cannot be read, still needs a force.
+which its replay is then spared. A partner that lacks more than those, of a log that cannot be read, still needed a force, [until that bound was tied to the home's](far-ahead-log-source.md).
 
 **Cost.** One field in each report. Nothing on a request's path.
 

@@ -101,12 +101,21 @@ func (g *Group) open(now time.Duration, self cell.Proc, s Stored) *Copy {
 	c.meetState()
 	if c.record.Names(self.Store) {
 		// It may be the only log source, and the disk, which has just read these, may not do so again.
-		c.log.preload(c.applied.Position)
+		c.log.preload(c.applied.Position, c.mayLeadBy())
 	}
 	c.host.Learned(c.record)
 	c.takeRoles()
 	c.report()
 	return c
+}
+
+// mayLeadBy is how many bytes of this copy's log a partner may lack. Entries reach a standby's disk first, so that can be ahead
+// by all that a home keeps in memory, as can any member in a move. An active cell's other copies lead only an old disk.
+func (c *Copy) mayLeadBy() int {
+	if c.record.State.Active() && c.record.Standby.Store != c.self.Store {
+		return nearBytes
+	}
+	return maxCacheBytes
 }
 
 // joined reports whether the log carries on from the state without a gap.

@@ -94,6 +94,9 @@ const (
 	maxLagSamples = 256
 )
 
+// A cache has room for all that a home may have sent and not written; see mayLeadBy.
+const _ uint = maxCacheBytes - maxSettlingBytes
+
 // Messages between cells.
 const (
 	// MaxOutboxDelay is how long a batch or an acknowledgement may be kept on its way, to share packets.

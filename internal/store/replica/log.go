@@ -142,21 +142,18 @@ func (l *log) read(from, to cell.Position, maxBytes int) ([]cell.Entry, error) {
 	return leading(l.cache[from-cached-1:to-cached], maxBytes), nil
 }
 
-// preloadedEntries is several times what a home appends, at the reference load, before it finds its standby gone.
-const preloadedEntries = 1024
-
-// preload reads the log's last entries above a position into an empty cache. If a read fails it
-// keeps none, and whoever needs them meets the error again.
-func (l *log) preload(above cell.Position) {
+// preload reads the log's last entries above a position into an empty cache, as many as have maxBytes. If a
+// read fails it keeps none, and whoever needs them meets the error again.
+func (l *log) preload(above cell.Position, maxBytes int) {
 	var entries []cell.Entry
-	bytes := 0
-	for p := max(above, l.span.Beneath.Position, l.last()-min(l.last(), preloadedEntries)); p < l.last(); {
+	bytes, most := 0, cell.Position(maxBytes/itemOverheadBytes)
+	for p := max(above, l.span.Beneath.Position, l.last()-min(l.last(), most)); p < l.last(); {
 		more, err := l.read(p+1, l.last(), maxAppendBytes)
 		if err != nil {
 			return
 		}
 		entries, p, bytes = append(entries, more...), p+cell.Position(len(more)), bytes+sizeOf(more)
-		for ; bytes > maxCacheBytes; entries[0], entries = (cell.Entry{}), entries[1:] {
+		for ; bytes > maxBytes; entries[0], entries = (cell.Entry{}), entries[1:] {
 			bytes -= sizeOf(entries[:1])
 		}
 	}

@@ -46,9 +46,6 @@ func TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby(t *testing.T) {
 // None of the writes that the home lacks was answered, and its disk is whole.
 func TestARestartedLogSourceThatIsFarAheadAndCannotReadDoesNotHoldItsCell(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `not enough for a write on the restarted pair`) {
-		return
-	}
 	playOnOneCell(t, 5, func(w *world, h *history, home, standby, _ *storeHost) {
 		heal := w.cut([]*node{standby.node}, except(w.nodes, standby.node), outward)
 		for range 1500 {
