@@ -56,7 +56,7 @@ func (s *Service) CarriesParcel(id cell.ID) bool { return s.deliveries[id].Load(
 func (s *Service) deliverParcel(ctx context.Context, path *path, p replica.Parcel) error {
 	var last uint64
 	for _, chunk := range chunksOf(p) {
-		if !p.Earned {
+		if !p.Earned && !p.Urgent {
 			if err := s.paceParcel(ctx, path, len(chunk.Data)); err != nil {
 				return err
 			}

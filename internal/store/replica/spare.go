@@ -27,6 +27,8 @@ type Parcel struct {
 	Appends []*msg.Append
 	// Earned says that it is no more than the spare needs to outrun the cell's writes, and so must not wait for a pace.
 	Earned bool
+	// Urgent says that the standby may have skipped it, which leaves it on the home's disk alone. It must not wait either.
+	Urgent bool
 }
 
 // catchUp is a sender's account of its latest parcel.
@@ -85,10 +87,16 @@ func (s *sender) wantsParcel() bool {
 	return s.heard-s.lastTrip > s.parcel.due
 }
 
+// standbyMayLack reports whether an entry may lie in the stretch that the standby skipped.
+func (h *home) standbyMayLack(p cell.Position) bool {
+	r := &h.record
+	return r.State == cell.Open && !h.standby.theirsComplete && r.Base < p && p < r.Marker.Position
+}
+
 // sendParcel sends earnedBytes at least, if the spare lacks as much.
 func (s *sender) sendParcel(earnedBytes int) {
 	size := min(max(2*s.parcel.bytes, firstParcelBytes), fullParcelBytes)
-	p, from := Parcel{Cell: s.id, To: s.to, Earned: earnedBytes >= size}, s.next
+	p, from := Parcel{Cell: s.id, To: s.to, Earned: earnedBytes >= size, Urgent: s.home.standbyMayLack(s.next)}, s.next
 	for left := max(size, earnedBytes); left > 0 && from <= s.end(); {
 		entries, ok := s.readFrom(from, left)
 		if !ok {

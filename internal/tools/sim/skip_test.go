@@ -108,11 +108,21 @@ func TestALogThatIsLongIsNotSentToAnEarlierStandbyIfAnotherStoreWillDo(t *testin
 // The first disk is lost long before the second, and the cell has a standby all that time.
 func TestASkippedLogOutlivesTheTwoDisksThatAcknowledgedIt(t *testing.T) {
 	long.Test(t)
+	loseBothDisksOfASkippedLog(t, func(w *world) { w.startCalm(1, 2, 1) })
+}
+
+// Each site has one store, so none is left to be the spare.
+func TestASkippedLogOutlivesThoseDisksWithNoThirdSiteUp(t *testing.T) {
+	long.Test(t)
 	if knownbug.Shows(t, `not enough for a write without the two disks`) {
 		return
 	}
+	loseBothDisksOfASkippedLog(t, func(w *world) { w.startCalm(1, 1, 1) })
+}
+
+func loseBothDisksOfASkippedLog(t *testing.T, start func(*world)) {
 	result := run(1, Trace{}, func(w *world) {
-		w.startCalm(1, 2, 1)
+		start(w)
 		h := w.histories[0]
 		lost := w.loseFillingStandbys(h, 1)
 		w.runFor(30 * time.Second)

@@ -286,7 +286,11 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 
 // SendParcel holds a parcel back for a while, so that probes overtake it.
 func (s *storeHost) SendParcel(p replica.Parcel) {
-	s.later(s.w.upTo(s.w.copyTime/16), func() {
+	wait := s.w.upTo(s.w.copyTime / 16)
+	if p.Urgent { // It waits for no pace, but still for its link.
+		wait = min(wait, 500*time.Millisecond)
+	}
+	s.later(wait, func() {
 		for _, m := range p.Appends {
 			s.Send(msg.To(p.To), m)
 		}
