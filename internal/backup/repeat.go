@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"syscall"
 	"time"
@@ -71,7 +72,14 @@ func (f *feed) mayHaveLost() (bool, error) {
 		return false, err
 	}
 	known, err := f.file.has(f.Output)
-	return !known && (end.Size == 0 || f.Watching || !f.AtRest), err
+	return !known && (end.Size == 0 || f.Watching || !f.AtRest || f.hasNoRow()), err
+}
+
+// hasNoRow reports whether the file is blank or has only its header, however that was saved. In doubt, it has none.
+func (f *feed) hasNoRow() bool {
+	text, _ := f.file.tailFrom(0)
+	words := regexp.MustCompile(`\w+`).FindAllString(string(text), len(f.Table.Columns)+1)
+	return len(words) == 0 || slices.Equal(words, f.Table.Columns)
 }
 
 // isInItsFolder reports whether the file is still there, under any name and no shorter.

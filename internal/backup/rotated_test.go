@@ -167,15 +167,21 @@ func TestAWriteFindsATruncationThoughTheFileGrowsPastItsOldEnd(t *testing.T) {
 }
 
 func TestFeedLosesNoRowToAFileThatGoesAsTheFeedEnds(t *testing.T) {
-	rewrite := func(path string) error { return os.WriteFile(path, []byte("\n"), 0o600) }
+	saveAs := func(text string) func(string) error {
+		return func(path string) error { return os.WriteFile(path, []byte(text), 0o600) }
+	}
+	rewrite := saveAs(`"row0","other"` + "\n")
 	for name, c := range map[string]struct {
 		lose           func(string) error
 		before, killed bool
 	}{
-		"removed before a stop":   {lose: os.Remove, before: true},
-		"removed after a stop":    {lose: os.Remove},
-		"rewritten before a stop": {lose: rewrite, before: true},
-		"rewritten at a kill":     {lose: rewrite, killed: true},
+		"removed before a stop":    {lose: os.Remove, before: true},
+		"removed after a stop":     {lose: os.Remove},
+		"rewritten before a stop":  {lose: rewrite, before: true},
+		"cut to its header":        {lose: saveAs(`"key","value"` + "\n")},
+		"emptied in a spreadsheet": {lose: saveAs("\ufeffkey;value\r\n")},
+		"emptied by echo":          {lose: saveAs("\n")},
+		"rewritten at a kill":      {lose: rewrite, killed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, time.Hour, func(w *world) {
