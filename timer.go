@@ -44,8 +44,7 @@ func CancelTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte) error {
 }
 
 // Overdue returns an age that no move can take back, if timers that were due by then may have yet to fire, and otherwise zero.
-// Every later write has at least that age, so a query may say that their time is up. On a calm cell it is as punctual
-// as a lone timer, however many fall due together.
+// On a calm cell it is as punctual as a lone timer, however many fall due together. A query that depends on such timers returns them as [Unfired].
 func Overdue(state interface {
 	Get(key []byte) ([]byte, error)
 }) (time.Duration, error) {
@@ -55,6 +54,18 @@ func Overdue(state interface {
 	}
 	return clock.Age, nil
 }
+
+// Timer names a timer.
+type Timer struct {
+	Due  time.Duration
+	Name []byte
+}
+
+// Unfired is the error by which a query has overdue timers fired ahead of their turn. It is then run again,
+// or gets 503 if the cell can take no write. It is not for a Command.Await.
+type Unfired []Timer
+
+func (Unfired) Error() string { return "the query depends on timers that have yet to fire" }
 
 // ScanTimers visits a state's timers, the earliest first, until visit returns false. The name is valid
 // only during the call. It is for audits and tests.

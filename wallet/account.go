@@ -3,6 +3,7 @@ package wallet
 import (
 	"cmp"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 )
 
@@ -60,7 +61,7 @@ func (a *account) result(currency string) Result {
 
 // open makes an empty account. The nonce has a record of its own, so that it is
 // not written again with each balance.
-func (m *Machine) open(c *Command) Result {
+func (m *Machine) open(c *Command, at cellgate.Stamp) Result {
 	t := &m.tables
 	nonce := c.Key
 	codeNonce := func(k *codec.Coder) { codec.String(k, &nonce) }
@@ -73,7 +74,8 @@ func (m *Machine) open(c *Command) Result {
 		if c.Key != "" && t.Get(nonceKey(t.Key, c.Account), codeNonce) && nonce == c.Key {
 			return created
 		}
-		return t.describe(c.Account, &a, m.currency)
+		now, _ := t.holdings(c.Account, at)
+		return now.account.result(m.currency)
 	}
 	t.putAccount(c.Account, &account{currency: c.Currency})
 	if c.Key != "" {

@@ -11,8 +11,8 @@ import (
 )
 
 // A hold is made under an idempotency key, and is then in its account's row of tableHolds, with a timer.
-// It ends by leaving that row for one of tableHoldEnd. A query also takes it for expired once the log has recorded
-// an age past its deadline. It never goes by the present age: a move may take that back, and the hold would then be open again.
+// It ends by leaving that row for one of tableHoldEnd. A query goes by those rows alone, so that no store, of
+// any release, shows an expired hold as open again. It first has the account's overdue timers fired.
 
 // openHold is a hold that has not ended.
 type openHold struct {
@@ -187,14 +187,22 @@ func (t *tables) endedHold(c *Command) Result {
 	return Result{Hold: Hold{Key: c.Key, Amount: e.amount, Captured: e.captured, Status: e.status, Reference: e.reference}}
 }
 
-// overdue returns the age through which an account's holds have expired, though their timers may have yet to fire.
-func (t *tables) overdue(a *account) time.Duration {
+// overdue returns the timers of an account's holds that have expired, and are still in its row.
+func (t *tables) overdue(id string, a *account) (timers cellgate.Unfired) {
 	if a.held == 0 {
-		return 0
+		return nil
 	}
 	age, err := cellgate.Overdue(rowGetter{t})
 	t.Fail(t.Key, err)
-	return age
+	if age == 0 {
+		return nil
+	}
+	for _, h := range t.openHolds(id, a) {
+		if h.deadline <= age {
+			timers = append(timers, cellgate.Timer{Due: h.deadline, Name: timerName(id, h.key)})
+		}
+	}
+	return timers
 }
 
 // rowGetter reads the state of the present call, and leaves failures there.
@@ -204,38 +212,18 @@ func (g rowGetter) Get(key []byte) ([]byte, error) {
 	return g.t.Value(append(g.t.Key[:0], key...)), nil
 }
 
-// describe gives an account without its overdue holds.
-func (t *tables) describe(id string, a *account, currency string) Result {
-	r := a.result(currency)
-	if overdue := t.overdue(a); overdue != 0 {
-		for _, h := range t.openHolds(id, a) {
-			if h.deadline <= overdue {
-				r.Held -= h.amount
-			}
-		}
-	}
-	return r
-}
-
 func (t *tables) holdStatus(c *Command, a *account, age time.Duration) Result {
 	open := t.openHolds(c.Account, a)
 	i := open.index(c.Key)
 	if i < 0 {
 		return t.endedHold(c)
 	}
-	h := open[i].at(age)
-	if open[i].deadline <= t.overdue(a) {
-		h.Status, h.SecondsLeft = HoldExpired, 0
-	}
-	return Result{Hold: h}
+	return Result{Hold: open[i].at(age)}
 }
 
 func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result) {
-	overdue := t.overdue(a)
 	for _, h := range t.openHolds(c.Account, a) {
-		if h.deadline > overdue {
-			r.Holds = append(r.Holds, h.at(age))
-		}
+		r.Holds = append(r.Holds, h.at(age))
 	}
 	return r
 }

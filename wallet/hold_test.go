@@ -118,6 +118,7 @@ func TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers(t *testing.T) {
 	h.do(release(bob, "due"), OK) // This records it.
 	expired := h.do(status, OK)
 	equal(t, expired.Hold.Status, HoldExpired)
+	equal(t, h.audit().OnHold, MoneyOf(30)) // The rows say so too, and a store of 7952cbfe reads only those.
 	equal(t, h.account(ann).Held, 30)
 	equal(t, h.do(Command{Op: OpOpen, Account: ann}, OK).Held, 30)
 	equal(t, len(h.do(Command{Op: OpHolds, Account: ann}, OK).Holds), 1)

@@ -66,7 +66,7 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 	case c.Op.Keyed():
 		*r = m.once(c, at)
 	case c.Op == OpOpen:
-		*r = m.open(c)
+		*r = m.open(c, at)
 	case c.Op == OpCancel:
 		*r = t.cancel(c)
 		m.endDoubt(c.Account, c.Key, sendBack, at)
@@ -101,7 +101,11 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	case c.Op == OpKeyStatus:
 		*r = t.keyStatus(c)
 	default:
-		*r = m.readAccount(state, age, c)
+		a, exists := t.account(c.Account)
+		if timers := t.overdue(c.Account, &a); timers != nil {
+			return nil, timers
+		}
+		*r = m.readAccount(state, age, c, &a, exists)
 	}
 	if pending && c.Wait {
 		return nil, t.Err()
@@ -110,21 +114,21 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 }
 
 // readAccount runs the queries that begin with the account's own row.
-func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command) Result {
+func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command, a *account, exists bool) Result {
 	t := &m.tables
-	switch a, exists := t.account(c.Account); {
+	switch {
 	case !exists:
 		return Result{Code: AccountNotFound}
 	case c.Op == OpEntries:
-		return m.entries(state, c, &a)
+		return m.entries(state, c, a)
 	case c.Op == OpStatement:
-		return Result{Statement: Statement{t.boundary(c.Account, &a, c.From), t.boundary(c.Account, &a, c.Until)}}
+		return Result{Statement: Statement{t.boundary(c.Account, a, c.From), t.boundary(c.Account, a, c.Until)}}
 	case c.Op == OpHoldStatus:
-		return t.holdStatus(c, &a, age)
+		return t.holdStatus(c, a, age)
 	case c.Op == OpHolds:
-		return t.listHolds(c, &a, age)
+		return t.listHolds(c, a, age)
 	default:
-		return t.describe(c.Account, &a, m.shownCurrency(&a))
+		return a.result(m.shownCurrency(a))
 	}
 }
 

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -81,7 +82,16 @@ func (h *home) start(c Command) Result {
 		at, body := h.stamp(), c.Encode(nil)
 		return h.result(h.Execute(h.preloaded(func(tx kv.Tx) { h.Preload(tx, at, body) }), at, body))
 	}
-	return h.result(h.QueryAt(h.applied, h.at.Age, c.Encode(nil)))
+	result, err := h.QueryAt(h.applied, h.at.Age, c.Encode(nil))
+	timers, unfired := errors.AsType[cellgate.Unfired](err)
+	if !unfired {
+		return h.result(result, err)
+	}
+	for _, t := range timers {
+		h.fireOne(t.Due, t.Name)
+	}
+	h.commit()
+	return h.start(c)
 }
 
 func (h *home) result(buf []byte, err error) (r Result) {
@@ -237,10 +247,14 @@ func (h *home) fire() {
 		if name == nil || due > h.at.Age {
 			return
 		}
-		at := h.stamp()
-		must(h, cellgate.CancelTimer(h.end, at, due, name))
-		must(h, h.Fire(h.preloaded(func(tx kv.Tx) { h.PreloadTimer(tx, at, due, name) }), at, due, name))
+		h.fireOne(due, name)
 	}
+}
+
+func (h *home) fireOne(due time.Duration, name []byte) {
+	at := h.stamp()
+	must(h, cellgate.CancelTimer(h.end, at, due, name))
+	must(h, h.Fire(h.preloaded(func(tx kv.Tx) { h.PreloadTimer(tx, at, due, name) }), at, due, name))
 }
 
 // drain delivers messages among the homes until none is left.

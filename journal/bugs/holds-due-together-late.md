@@ -17,3 +17,16 @@ A home also goes on firing while its turn is under 10 ms old, so that other appl
 
 **Tests.** `TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers`, `TestThousandsOfTimersThatFallDueTogetherAreOnTime`.
 In the tester's script the last of the 6,000 was not seen open after its deadline.
+
+## In an upgrade, an expired hold opened again
+
+**Found by** an independent tester of the upgrade. It was never released.
+
+A hold read `expired` by the recorded age, and its cell then failed over to a store of 7952cbfe. That goes by the rows, and showed it `open`, with `available` back at 0, for up to 8.9 s.
+
+A home cannot know which release its successor runs, so an answer must rest on the rows. To make the read wait for the timer's turn would refuse it for as long as the burst lasts.
+So a query now returns the account's overdue timers as `cellgate.Unfired`. The home fires them out of turn, runs the query again at the end of the log, and answers once that has committed. The wallet's three special cases for such holds are gone.
+
+**Cost.** Such a read waits for a commit, and gets 503 if the cell can take no write.
+
+**Tests.** `TestAQueryHasItsTimerFiredOnceAndOutOfTurnButNeverEarly`. `TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers` now checks the rows too.

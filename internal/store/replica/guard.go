@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -73,6 +74,13 @@ func (g *guard) plain(err error) error {
 		return &plainError{err.Error(), []error{g.state.failure}}
 	case errors.Is(err, kv.ErrMissing):
 		return &plainError{err.Error(), []error{ErrMachine, kv.ErrMissing}}
+	}
+	if timers, ok := errors.AsType[cellgate.Unfired](err); ok {
+		timers = slices.Clone(timers)
+		for i := range timers {
+			timers[i].Name = bytes.Clone(timers[i].Name)
+		}
+		return &plainError{err.Error(), []error{ErrMachine, timers}}
 	}
 	return &plainError{err.Error(), []error{ErrMachine}}
 }

@@ -23,6 +23,38 @@ func TestThousandsOfTimersThatFallDueTogetherAreOnTime(t *testing.T) {
 	a.expectFires("x2999", due, due+2*time.Second)
 }
 
+func TestAQueryHasItsTimerFiredOnceAndOutOfTurnButNeverEarly(t *testing.T) {
+	a := newAlarms(t)
+	for i := range 500 {
+		a.write(fmt.Sprintf("a%03d 1s", i))
+	}
+	a.write("panic 1s")
+	a.write("last 1s")
+	expect := func(name, want string) {
+		t.Helper()
+		a.replies = nil
+		a.send(msg.Request{Body: []byte("await " + name)})
+		a.send(msg.Request{Body: []byte("await " + name)})
+		if want != "" && len(a.replies) > 0 {
+			t.Error("the answer did not wait for the timer's entry")
+		}
+		a.play("run 100ms")
+		if len(a.replies) != 2 || string(a.replies[1].Body) != want || string(a.state()[name]) != want {
+			t.Errorf("%s has %q, and the answers are %+v", name, a.state()[name], a.replies)
+		}
+	}
+	a.play("run 500ms")
+	expect("last", "")
+	a.play("run 500ms")
+	expect("last", "!")
+	if a.state()["a499"] != nil {
+		t.Error("it waited for its turn")
+	}
+	expect("panic", "")
+	a.expectFires("a499", 0, a.script.now+7*time.Second)
+	a.expectFires("last", 0, a.script.now)
+}
+
 func TestAStallIsStillReportedAfterItsSenderMoves(t *testing.T) {
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 	m, disk := &mirror{debtor: &debtor{store: s.stores[0], state: cell.Serving}}, &memdisk.Disk{}

@@ -53,7 +53,7 @@ func (h *home) query(l envelope, r *msg.Request) {
 	if !h.warm(l, false, func() { result, err = h.machine.Query(&h.witness, r.Body) }) {
 		return
 	}
-	if h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
+	if len(unfiredIn(err)) > 0 || h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
 		h.queryInLog(from, r)
 	} else if h.succeeded(from, r, result, err) {
 		h.drafts.reply, h.drafts.answered = msg.Reply{ID: r.ID, Cell: h.id, Body: result}, r
@@ -69,6 +69,16 @@ func (h *home) queryInLog(from msg.Addr, r *msg.Request) {
 	}
 	h.begin()
 	result, err := h.machine.Query(&h.tx, r.Body)
+	// The first timers that fire record the present age, by which more may be overdue.
+	for round := 0; round < 2 && len(unfiredIn(err)) > 0; round++ {
+		h.tx.end()
+		if !h.fireOutOfTurn(unfiredIn(err)) {
+			h.fail(from, r.ID, msg.Unavailable)
+			return
+		}
+		h.begin()
+		result, err = h.machine.Query(&h.tx, r.Body)
+	}
 	if reads := h.tx.end().Reads; err == nil || errors.Is(err, ErrMachine) { // A wrong row may be what it could not use.
 		h.appendReads(reads)
 	}

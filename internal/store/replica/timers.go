@@ -93,7 +93,7 @@ func (h *home) fireTimers() {
 
 // fireSome fires up to maxFires, and reports whether more could follow at once.
 func (h *home) fireSome() (more bool) {
-	if h.timers.machine == nil || h.now < h.timers.lookAt || !h.open || h.disputed() || !h.mayWrite() {
+	if h.now < h.timers.lookAt || !h.mayFire() {
 		return false
 	}
 	most := h.preloadTimers()
@@ -225,6 +225,30 @@ func (h *home) fire(t dueTimer) error {
 	}
 	h.timers.undone, h.timers.failing = &t, true
 	return nil
+}
+
+// unfiredIn returns the timers for which a query has asked by its error.
+func unfiredIn(err error) cellgate.Unfired {
+	timers, _ := errors.AsType[cellgate.Unfired](err)
+	return timers
+}
+
+// fireOutOfTurn reports whether it could run them all, and the term goes on.
+func (h *home) fireOutOfTurn(timers cellgate.Unfired) bool {
+	for _, t := range timers {
+		if h.home != h || !h.mayFire() || t.Due > h.age() {
+			return false
+		}
+		if err := h.fire(dueTimer{t.Due, t.Name}); err != nil {
+			h.discard(timerError(err))
+			return false
+		}
+	}
+	return h.home == h
+}
+
+func (h *home) mayFire() bool {
+	return h.timers.machine != nil && h.open && !h.disputed() && h.mayWrite()
 }
 
 func timerError(err error) error {

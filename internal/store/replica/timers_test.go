@@ -16,7 +16,7 @@ import (
 )
 
 // alarms is a cell whose write "NAME DURATION" sets a timer, or with "cancel" cancels it. A timer adds
-// a bang to the key NAME, which is what the query "NAME" reads. The query "age" gives the cell's.
+// a bang to the key NAME, which is what the query "NAME" reads. The query "age" gives the cell's, and "await NAME" asks for that timer.
 type alarms struct {
 	*testing.T
 	script  *script
@@ -137,6 +137,14 @@ func (s alarmStore) QueryAt(state kv.Reader, age time.Duration, query []byte) ([
 		var keys []byte
 		err := state.Scan(nil, []byte("z"), func(key, _ []byte) bool { keys = append(keys, key...); return true })
 		return keys, err
+	}
+	if name, ok := strings.CutPrefix(string(query), "await "); ok {
+		text, _ := state.Get([]byte("due " + name))
+		due, _ := time.ParseDuration(string(text))
+		if value, err := state.Get([]byte(name)); value != nil || err != nil {
+			return value, err
+		}
+		return nil, cellgate.Unfired{{Due: due, Name: []byte(name)}}
 	}
 	return state.Get(query)
 }
