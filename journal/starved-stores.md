@@ -73,7 +73,7 @@ These are from a 32-core EPYC, with four rigs at once. Three runs are of the las
 The last code ended every surge's failures within 2.4 s. Its loads were mostly higher, since each follows its run's capacity. Before a burst's allowance counted the commit, three bursts on a quiet host had no failure, so that rule may be what fails them now.
 
 An earlier sitting, on a quiet host, had seven cores for each rig and one loop in the generator, which left 63,000 to 303,000 requests unsent. It served 49 to 71% of a surge, 50 to 76% through routers, 57 to 133% of the reference mix, and **54 to 67% at a full router,** where nothing was unsent.
-Every answer was right. 37f6551 served 78% of a surge and 80 to 97% of the reference mix, at a lower capacity. It has no HTTP/2, which the full router needs. Six of its other rows were cut short by the check, which found debits without their credits; we took those for transfers still under way, and did not confirm it.
+Every answer was right. 37f6551 served 78% of a surge and 80 to 97% of the reference mix, at a lower capacity. It has no HTTP/2, which the full router needs. Six of its other rows were cut short by the check, which found debits without their credits; we took those for transfers still under way, and [confirmed it only later](bugs/debits-without-credits.md).
 
 A gate of 425 or 450 ms in an overload may serve callers of 1 s better. Two runs disagreed, and in one the callers were full.
 

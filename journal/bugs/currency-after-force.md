@@ -34,3 +34,15 @@ A further force can lose the promise too, and no stored rule outlasts that. So a
 **Cost.** If a force loses that notice, such a transfer holds up its two cells' messages, as `messages_stalled` shows, until the naming is repeated.
 
 **Tests.** `TestTheDefaultCurrencyIsNamedOnceDespiteASecondForce`, `TestMoneyThatOutrunsTheNameWaitsAtACellThatWasAsked`, `TestANoticeOverrulesANameThatAForceHasBroughtBack`.
+
+## A read shows no name
+
+That is still so until a transfer or a naming reaches the forced cell. The name is one of the writes that the operator gave up, and no second one can follow from it. These cures were worked through in the code, and not built:
+
+| Option | Why not |
+|---|---|
+| The `GET`, or the forced cell by itself, asks the others by a message | A store of 7952cbfe leaves a question waiting, with every transfer behind it. In an upgrade, a read or a force would stop payments, in every cluster that has no name |
+| Ask by a batch that has no message | The store tells progress by the rows that an acknowledgement changes, so it would report a stall. A stored answer would make an empty cell unfit for a restore |
+| Refuse the read in a forced cell with no name | Most clusters never give one, and would be refused for ever |
+
+The first becomes safe once no supported release lacks the question. `TestAForcedCellGetsTheDefaultCurrencysNameBackByItself` is expected to fail.
