@@ -18,7 +18,7 @@ import (
 // A force can take the name from the deciding cell after others have heard it. So once that cell has been
 // rewound, it first asks each of the others, by a notice with no name, which one that has a name rejects.
 // A notice of the lost naming that comes after the question is passed over, and a cell that has answered takes
-// no name from a batch, so the answer stays true. Should further forces undo even that, a notice overrules any other name.
+// no name from a third cell, so the answer stays true. Should further forces undo even that, a notice overrules any other name.
 
 // namingCell decides on the default currency's name.
 const namingCell cellgate.Cell = 0
@@ -62,7 +62,7 @@ func (m *Machine) shownCurrency(a *account) string {
 // sends them again, for the sake of a cell that has lost its own to a forced promotion.
 func (m *Machine) nameCurrency(c *Command, at cellgate.Stamp) Result {
 	switch n := m.tables.naming(); {
-	case cmp.Or(n.currency, n.proposed, c.Currency) != c.Currency:
+	case cmp.Or(n.currency, c.Currency) != c.Currency:
 		return Result{Code: CurrencyMismatch}
 	case m.currencyStatus().PendingCells > 0:
 	case n.currency == "" && at.Rewound:
@@ -146,7 +146,10 @@ func (m *Machine) setCurrency(currency string) {
 
 // nameMessage gives a message its sender's name for the default currency. A cell that waits for the naming cell's
 // cannot, and reports false if that name will decide whether the payee has the message's currency.
-func (m *Machine) nameMessage(msg *message, sendersDefault string) bool {
+func (m *Machine) nameMessage(msg *message, from cellgate.Cell, sendersDefault string) bool {
+	if from == namingCell && m.currency == "" && sendersDefault != "" { // Its notice says no more, and may be queued behind this message.
+		m.setCurrency(sendersDefault)
+	}
 	m.learnCurrency(sendersDefault)
 	if m.currency != "" || sendersDefault == "" {
 		msg.currency = cmp.Or(msg.currency, sendersDefault)

@@ -172,7 +172,7 @@ func TestTheDefaultCurrencyIsNamedOnceDespiteAForce(t *testing.T) {
 	first := homes[namingCell]
 	homes[cellgate.Cells-1] = named(t, cellgate.Cells-1, "KES") // Only the last to be asked has heard.
 	equal(t, first.do(nameCurrency("UGX"), OK).Currency, "")
-	first.do(nameCurrency("TZS"), CurrencyMismatch)
+	equal(t, first.do(nameCurrency("KES"), OK), Result{Op: OpNameCurrency, PendingCells: cellgate.Cells - 1}) // It may yet be the name.
 	first.failOver()
 	expectOneName(t, homes, "KES")
 	first.do(nameCurrency("UGX"), CurrencyMismatch)
@@ -243,6 +243,21 @@ func TestMoneyThatOutrunsTheNameWaitsAtACellThatWasAsked(t *testing.T) {
 	expectOneName(t, homes, "KES")
 	a.deliver(b)
 	equal(t, a.status(ann, "stated"), Completed)
+}
+
+func TestMoneyFromTheNamingCellDoesNotWaitForTheNoticeBehindIt(t *testing.T) {
+	homes := rewound(t)
+	first, b := homes[namingCell], homes[1]
+	ann := first.fund(0, 100)
+	first.do(nameCurrency("KES"), OK)
+	first.deliver(b)
+	first.do(transfer(ann, "k", b.fundIn(0, 0, "KES"), 10), OK)
+	for _, h := range homes[2:] {
+		first.deliver(h)
+	}
+	first.settle(b, b.receive(first, first.batch(b)))
+	first.commit()
+	equal(t, first.status(ann, "k"), Completed)
 }
 
 // A third force brings back a copy that has the lost name, after its cell has answered that it has none.

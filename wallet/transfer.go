@@ -158,7 +158,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 			v = m.hearNotice(msg.currency)
 		default:
 			r := rejection{amount: msg.amount, currency: msg.currency}
-			if !m.nameMessage(&msg, sendersDefault) {
+			if !m.nameMessage(&msg, from, sendersDefault) {
 				return outbox.Verdict{Later: true}
 			}
 			r.reason = m.credit(&msg, at)

@@ -35,6 +35,13 @@ A further force can lose the promise too, and no stored rule outlasts that. So a
 
 **Tests.** `TestTheDefaultCurrencyIsNamedOnceDespiteASecondForce`, `TestMoneyThatOutrunsTheNameWaitsAtACellThatWasAsked`, `TestANoticeOverrulesANameThatAForceHasBroughtBack`.
 
+### That fix could stop cell 0's transfers
+
+**Found by** an independent tester of the fix, who killed a store during a restored cluster's first naming: 157 of 2,007 transfers stayed pending for good. It was never released.
+A transfer from cell 0 waited for the notice that was behind it in the same queue. I had thought only of third cells. A cell now takes the name from any new message of cell 0's, so nothing in that queue ever waits, and every notice arrives (`TestMoneyFromTheNamingCellDoesNotWaitForTheNoticeBehindIt`).
+
+Another tester read that the true name got 409 while a wrong one was only proposed. Such a naming now waits for the decision.
+
 ## A read shows no name
 
 That is still so until a transfer or a naming reaches the forced cell. The name is one of the writes that the operator gave up, and no second one can follow from it. These cures were worked through in the code, and not built:
