@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -77,12 +76,9 @@ func TestAFullGatewayLetsInPatientCallersWhomItCouldServeInTime(t *testing.T) {
 	}
 }
 
-// Those who are in already wait 4 s. journal/bugs/full-gateway-ignores-callers.md says what has been tried.
+// Those who are in already wait 4 s.
 func TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `it ignored \d+ callers, and told [1-9]`) {
-		return
-	}
 	if unanswered, sentAway := joinFullGateway(t, 4*time.Millisecond); unanswered > 0 || sentAway == 0 {
 		t.Errorf("it ignored %d callers, and told %d that it is full", unanswered, sentAway)
 	}

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -81,7 +82,8 @@ type gateway struct {
 	large, multiplexed atomic.Int64
 	// fullUntil is the time.Duration until which it counts as full.
 	fullUntil atomic.Int64
-	haste     *haste
+	haste     haste
+	strays    *rate.Limiter
 	// thinned counts the connections that it has closed for being full.
 	thinned atomic.Uint64
 	// draining is set once the gateway has been told to stop.
@@ -93,7 +95,7 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 		o.MaxConns = eventloop.MostConns()
 	}
 	o.Idle, o.Slow = cmp.Or(o.Idle, DefaultIdle), cmp.Or(o.Slow, DefaultSlow)
-	g := &gateway{haste: newHaste(), environment: env, app: app, api: newAPI(app), options: o}
+	g := &gateway{strays: newStrayHangUps(), environment: env, app: app, api: newAPI(app), options: o}
 	g.shards, g.meters = shard.NewSet[*dispatcher](env.links), newMeters(env.metrics)
 	g.requests = newRequestLog(g.meters)
 	return g

@@ -99,7 +99,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	x.endpoint = g.api.find(&r.path, method)
 	if x.socket.Surplus() {
 		x.last = true
-		return errOverloaded.because("this gateway has too many connections")
+		return errSurplus
 	}
 	if x.endpoint == nil {
 		methods := g.api.methods(&r.path)
@@ -149,7 +149,7 @@ func (x *exchange) respond(p *problem) {
 		p.write(a)
 	}
 	a.header(headerGatewaySite, g.self.SiteName)
-	if p == errFull || a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
+	if p == errFull || p == errSurplus || a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
 		a.header(headerReady, "false")
 	}
 	now := time.Now()

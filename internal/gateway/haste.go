@@ -13,30 +13,42 @@ import (
 // strayHangUps is how many callers may give up in a second without showing that the wait is too long.
 const strayHangUps = 10
 
-// haste tells whether callers are giving up on a gateway that is behind.
+// hastyFor is how long a hang-up is remembered.
+const hastyFor = 5 * time.Second
+
+// haste remembers that callers have given up: those of the whole gateway, or of one HTTP/2 connection.
 type haste struct {
-	stray *rate.Limiter
 	// until is the time.Duration until which they count as hurried.
 	until atomic.Int64
 }
 
-func newHaste() *haste { return &haste{stray: rate.NewLimiter(strayHangUps, strayHangUps)} }
+func (h *haste) note(now time.Duration)         { h.until.Store(int64(now + hastyFor)) }
+func (h *haste) hurried(now time.Duration) bool { return now < time.Duration(h.until.Load()) }
+
+// prolong is for while callers are being kept out. Hurried ones would give up, but for that.
+func (h *haste) prolong(now time.Duration) {
+	if h.hurried(now) {
+		h.note(now)
+	}
+}
+
+func newStrayHangUps() *rate.Limiter { return rate.NewLimiter(strayHangUps, strayHangUps) }
 
 // noteGaveUp is told of a caller for whom the gateway was too slow.
 func (g *gateway) noteGaveUp() {
-	if !g.haste.stray.Allow() {
-		g.haste.until.Store(int64(g.shards.Now() + hastyFor))
+	if !g.strays.Allow() {
+		g.haste.note(g.shards.Now())
 	}
 }
 
 // leeway is how long a request may wait for its turn.
 func (g *gateway) leeway() time.Duration {
 	now := g.shards.Now()
-	if now >= time.Duration(g.haste.until.Load()) {
-		return defaultTimeout / thinFrom
-	}
 	if g.clients.Crowded() {
-		g.haste.until.Store(int64(now + hastyFor)) // They would give up, but for the ration.
+		g.haste.prolong(now)
 	}
-	return 0
+	if g.haste.hurried(now) {
+		return 0
+	}
+	return defaultTimeout / thinFrom
 }

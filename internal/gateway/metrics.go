@@ -124,7 +124,7 @@ func (m *meters) watch(g *gateway) {
 	read.Gauge("connections", "Client connections that are open.", func() float64 { return float64(g.clients.Conns()) })
 	read.Gauge("http2_connections", "Those of them that speak HTTP/2.", func() float64 { return float64(g.multiplexed.Load()) })
 	read.Gauge("loops", "Event loops that serve them: one for each core that the load needs.", func() float64 { return float64(g.clients.Loops()) })
-	read.Counter("crowded", "Times that it began to ignore new connections, for want of time.", g.clients.Crowds)
+	read.Counter("crowded", "Times that it began to keep new connections out, for want of time.", g.clients.Crowds)
 	read.Counter("thinned", "Connections closed after an answer, because requests waited too long to be read.", g.thinned.Load)
 
 	counter := func(name, help string, count func(route.Stats) uint64) {

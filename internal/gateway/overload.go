@@ -17,9 +17,14 @@ const (
 	thinFrom, refuseFrom = 3, 2
 	// fullFor is how long after that the gateway says that it has no room.
 	fullFor = time.Second
+	// It turns new callers away once they have waited lobbyTime. To do that for lobbyRoom of them in that time takes a few percent of a core.
+	lobbyRoom, lobbyTime = 1024, time.Second
 )
 
-var errFull = errOverloaded.because("this gateway is full")
+var (
+	errFull    = errOverloaded.because("this gateway is full")
+	errSurplus = errOverloaded.because("this gateway has too many connections")
+)
 
 // patience is how long the request's caller is counted on to wait.
 func (x *exchange) patience() time.Duration {

@@ -39,6 +39,8 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		Start:        g.startDriver,
 		HostFull:     g.hostFull,
 		Leeway:       g.leeway,
+		LobbyRoom:    lobbyRoom,
+		LobbyTime:    lobbyTime,
 	})
 	if err != nil {
 		return fmt.Errorf("listen for clients: %w", err)

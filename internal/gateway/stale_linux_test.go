@@ -351,6 +351,17 @@ func TestAPauseIsHeldOnlyAgainstThePartOfAPipelineThatHadCome(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatUsedUpARequestsTimeSendsItsCallerElsewhere(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Options{})
+	c := r.kept(t)
+	r.pause(t, func() {
+		c.send(strings.Replace(r.head(len(five)), "60000", "300", 1) + five)
+		time.Sleep(500 * time.Millisecond)
+	})
+	c.answer().is(http.StatusTooManyRequests).has("Cellgate-Ready", "false")
+}
+
 // slowly makes each request cost the gateway so much time.
 func slowly(cost time.Duration) cellgate.App {
 	return beforeEachAnswer(func() {

@@ -71,7 +71,7 @@ func (s *stream) deserted() bool { return s.gone.Load() || s.request.Write && s.
 // Reset implements h2.Receiver.
 func (s *stream) Reset(http2.ErrCode) {
 	s.gone.Store(true)
-	s.conn.hungUp = s.conn.now
+	s.conn.haste.note(s.conn.readAt)
 	if driverOf(s.conn.socket).Loop.Behind() {
 		s.conn.gateway.noteGaveUp()
 	}

@@ -57,10 +57,13 @@ func (d *driver) submit(batch ...*exchange) {
 			d.fetchCell(x.request.Cell)
 		}
 		for _, x := range batch {
-			if x.wantsLongPage() {
+			switch {
+			case d.waited(now, x) >= max(x.request.Timeout, staleAfter): // This gateway is at fault, and not the cell.
+				d.queue(ending{exchange: x, failure: errFull})
+			case x.wantsLongPage():
 				d.pages.sort(d.Dispatcher, now, x.request.Cell)
 				d.pages.push(now, x)
-			} else {
+			default:
 				d.hand(now, x, x.request)
 			}
 		}
@@ -76,10 +79,14 @@ func (d *dispatcher) hand(now time.Duration, x *exchange, request route.Request)
 		d.owed = append(d.owed, x)
 		x.place = len(d.owed)
 	}
-	request.Waited = max(now-x.arrived.Sub(d.gateway.shards.Origin), 0)
+	request.Waited = d.waited(now, x)
 	if p := x.safely(func() *problem { d.Submit(now, request, x); return nil }); p != nil {
 		d.end(ending{exchange: x, failure: p})
 	}
+}
+
+func (d *dispatcher) waited(now time.Duration, x *exchange) time.Duration {
+	return max(now-x.arrived.Sub(d.gateway.shards.Origin), 0)
 }
 
 func (d *dispatcher) owing() int { return len(d.owed) - len(d.vacant) }

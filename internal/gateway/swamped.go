@@ -22,7 +22,7 @@ const crowd, crowdBytes = 256, 4 << 10
 // up, the limit is hastyQueue, and a loop that is behind takes their requests only in the first hastyTurn of a turn.
 const (
 	patientQueue, hastyQueue = 500 * time.Millisecond, 150 * time.Millisecond
-	hastyTurn, hastyFor      = 50 * time.Millisecond, 5 * time.Second
+	hastyTurn                = 50 * time.Millisecond
 )
 
 // swamp is what a connection knows of the queue at its caller. It is the h2.Receiver of the streams that are refused.
@@ -37,8 +37,9 @@ type swamp struct {
 	// path is the part of a round trip that is no queue: the shortest seen, from that of the settings sent at greeted.
 	path    time.Duration
 	greeted time.Time
-	// hungUp is when a caller last did.
-	hungUp time.Time
+	haste   haste
+	// readAt is when the present read began, by the gateway's clock.
+	readAt time.Duration
 }
 
 type refusedStream struct {
@@ -48,19 +49,20 @@ type refusedStream struct {
 
 // judgeInputLocked comes before a read of so many bytes is parsed.
 func (c *multiplex) judgeInputLocked(bytes int) {
+	c.readAt = c.now.Sub(c.gateway.shards.Origin)
 	tooLong := c.awaitsLocked(c.sounding) && c.soundedQueue() >= c.longestQueue()
 	c.queued = c.opened >= crowd && bytes >= crowdBytes && (c.queued || tooLong)
 	d := driverOf(c.socket)
 	late := d.Loop.Behind() && (d.sought() || bytes >= crowdBytes) && (c.waited >= staleAfter || c.hasty() && c.socket.TurnTime() >= hastyTurn)
 	c.swamped, c.opened = c.queued || late, 0
-	if c.swamped && c.hasty() {
-		c.hungUp = c.now // They would, but for the refusals.
+	if c.swamped {
+		c.haste.prolong(c.readAt)
 	}
 }
 
 func (c *multiplex) soundedQueue() time.Duration { return c.now.Sub(c.sounding.at) - c.path }
 
-func (c *multiplex) hasty() bool { return c.now.Sub(c.hungUp) < hastyFor }
+func (c *multiplex) hasty() bool { return c.haste.hurried(c.readAt) }
 
 func (c *multiplex) longestQueue() time.Duration {
 	if c.hasty() {
@@ -98,7 +100,7 @@ func (s *swamp) Headers(fields []hpack.HeaderField, _ bool) {
 }
 
 func (*swamp) Data([]byte, bool)     {}
-func (s *swamp) Reset(http2.ErrCode) { s.hungUp = time.Now() }
+func (s *swamp) Reset(http2.ErrCode) { s.haste.note(s.readAt) }
 
 // answerRefusedLocked makes one answer for all of a read's.
 func (c *multiplex) answerRefusedLocked() {

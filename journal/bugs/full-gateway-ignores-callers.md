@@ -21,4 +21,19 @@ A newcomer also needed three passes through the ready sockets: to be accepted, t
 
 **Cost.** A plain gateway serves less of a surge of hurried callers, since it lets too many in before the first hang up. Those storms still ended, 0.9 and 1.8 s after their surges. The patient ones outlast theirs by 6 to 8 s under every rule, as each caller tries three times for up to 6 s.
 
-**Tests.** `TestAFullGatewayLetsInPatientCallersWhomItCouldServeInTime`. `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere` is expected to fail for what is left.
+**Tests.** `TestAFullGatewayLetsInPatientCallersWhomItCouldServeInTime`.
+
+## Turning callers away
+
+Past the third rule, callers hung in four places: the listener's event and their own first each waited behind those of all other connections, the lobby had no end, and the narrowed queue ignored the rest.
+
+Now the listener is read in each turn, and a caller who has spoken goes straight to the lobby. After a second there it gets 429, or with TLS is closed. The wait paces callers who retry at once.
+The queue is narrowed only once the lobby holds 1,024, or the host is full. So refusals are at most about a thousand a second, and **a larger flood is still ignored:** to accept and close a connection costs more than to serve a request.
+Having the kernel refuse them, by ceasing to listen, would cost the gateway nothing. It was not tried: it resets those already queued, and frees the port.
+
+**Test.** `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere`.
+
+## A 429 that blamed the cell
+
+`TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe` now and then got a 429 without `Cellgate-Ready: false`. The gateway spares the first few requests of a turn from its own refusal.
+If the whole time-out of one had passed, the dispatcher refused it as it would for a full store. The gateway now does that itself, and `TestAGatewayThatUsedUpARequestsTimeSendsItsCallerElsewhere` shows it.

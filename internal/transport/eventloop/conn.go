@@ -70,13 +70,18 @@ func (s *Server) openConn(fd int, surplus bool) {
 	c.handler = s.cfg.Open(c)
 	s.open.Add(1)
 	s.first.add(c)
+	// Where events wait long, a client that has already spoken goes to the lobby without one.
+	spoken := !c.established && s.Behind() && rawio.Ready(fd, unix.POLLIN)
 	c.rest(poll.Readable)
+	if spoken {
+		c.stir(s.first)
+	}
 }
 
 // Worker returns that of the connection's present loop.
 func (c *Conn) Worker() Worker { return c.loop.worker }
 
-// Surplus reports whether the connection came past Config.MaxConns, and so is
+// Surplus reports whether the connection came past Config.MaxConns or has outstayed Config.LobbyTime, and so is
 // only to be told that and closed.
 func (c *Conn) Surplus() bool { return c.surplus }
 

@@ -21,6 +21,9 @@ import (
 // So a loop serves the connections that it has first. A new client that has spoken waits
 // in the lobby, where it costs nothing. Each turn lets in a few, the newest first, and
 // passes over those that have gone. Without TLS, the lobby is used only under overload.
+//
+// Those for whom no room comes are turned away, but only after a wait, or they would be back at once.
+// A crowd that is too large even for that is left to the kernel, which ignores most of it.
 
 const (
 	// fullTurn is the most connections that a turn accepts.
@@ -48,9 +51,9 @@ type door struct {
 	// queue is the length of the listener's queue, and shut says that it is not watched.
 	queue int
 	shut  bool
-	// crowded says, to any goroutine, that the queue is short.
+	// crowded says, to any goroutine, that most new clients are being kept out.
 	crowded atomic.Bool
-	// crowds counts the times that it was shortened.
+	// crowds counts the times that this began.
 	crowds atomic.Uint64
 	// queued says that the last turn to accept may have left some in the queue, and leftOver that it may
 	// have left any number, from before the queue was shortened.
@@ -76,6 +79,7 @@ func (s *Server) tend(events []poll.Event) (backlog bool) {
 		s.acceptSome()
 	}
 	backlog = s.greetSome()
+	s.turnSomeAway()
 	s.fitDoor()
 	return backlog || s.narrow()
 }
@@ -85,7 +89,7 @@ func (s *Server) acceptsAfter(events []poll.Event) bool {
 	switch {
 	case s.shut && (s.allowance() > 0 || s.now()-s.acceptedAt >= freshFor):
 		return true
-	case len(events) >= poll.MaxEvents && s.listener >= 0 && !s.rationed():
+	case len(events) >= poll.MaxEvents && s.listener >= 0 && (!s.rationed() || !s.narrow()):
 		return true // The listener's event would wait behind those of all the connections.
 	}
 	return slices.ContainsFunc(events, func(e poll.Event) bool { return e.FD == s.listener })
@@ -146,10 +150,10 @@ func (s *Server) allowance() int {
 
 func (s *Server) narrow() bool { return s.queue < longestQueue }
 
-// Crowded reports whether most new clients are being ignored.
+// Crowded reports whether most new clients are being kept out.
 func (s *Server) Crowded() bool { return s.crowded.Load() }
 
-// Crowds counts the times that the server has begun to ignore new clients.
+// Crowds counts the times that the server has begun to keep new clients out.
 func (s *Server) Crowds() uint64 { return s.crowds.Load() }
 
 // hasCrowd is false for a line that moves, since each client that the kernel ignores loses a second.
@@ -161,7 +165,7 @@ func (s *Server) hasCrowd() bool {
 	if waiting+s.accepted >= max(rushOf, admitted+1) && s.rationed() {
 		return true
 	}
-	return waiting > admitted && (s.narrow() || s.now()-s.lobby.Front().Value.(*Conn).entered > crowdedAfter)
+	return waiting > admitted && (s.Crowded() || s.now()-s.lobby.Front().Value.(*Conn).entered > crowdedAfter)
 }
 
 func (s *Server) latelyAdmitted() float64 {
@@ -172,7 +176,7 @@ func (s *Server) noteAdmitted() {
 	s.admitted, s.admittedAt, s.served = s.latelyAdmitted()+1, s.now(), 0
 }
 
-// fitDoor has the kernel ignore most of a crowd, until it has gone. Merely
+// fitDoor has the kernel ignore most of a crowd that overflows the lobby, until it has gone. Merely
 // to accept and close them all can take the whole processor, and the listener's
 // queue, which is served in order, would then hold only clients that have left.
 func (s *Server) fitDoor() {
@@ -181,7 +185,7 @@ func (s *Server) fitDoor() {
 		s.crowds.Add(1)
 	}
 	queue := longestQueue
-	if crowded {
+	if crowded && (s.narrow() || s.first.lag.hostFull || s.lobbySize()+s.accepted > s.cfg.LobbyRoom) {
 		queue = s.allowance()
 	}
 	if s.listener < 0 {
@@ -244,9 +248,7 @@ func (s *Server) greetSome() (backlog bool) {
 		case s.cfg.TLS == nil:
 			room--
 			s.noteAdmitted()
-			c.established = true
-			c.empty -= s.now() - c.entered // To this client the loop was absent.
-			c.rest(poll.Readable)
+			c.servePlain()
 		default:
 			room--
 			s.noteAdmitted()
@@ -258,10 +260,45 @@ func (s *Server) greetSome() (backlog bool) {
 	return true
 }
 
-func (s *Server) lobbyEmpty() bool {
+// turnSomeAway ends the wait of those who have had Config.LobbyTime. With TLS a refusal
+// would cost a handshake, so they are only closed.
+func (s *Server) turnSomeAway() {
+	if s.cfg.LobbyTime == 0 || !s.rationed() {
+		return
+	}
+	overdue := func(lobby *list.List) *list.Element {
+		if first := lobby.Front(); first != nil && s.now()-first.Value.(*Conn).active >= s.cfg.LobbyTime {
+			return first
+		}
+		return nil
+	}
+	for range s.cfg.LobbyRoom {
+		switch c, none := s.leaveLobby(overdue); {
+		case none:
+			return
+		case c == nil:
+		case s.cfg.TLS != nil || poll.HungUp(c.fd):
+			c.free()
+		default:
+			c.surplus = true
+			c.servePlain()
+		}
+	}
+}
+
+// servePlain hands a client from the lobby to its handler. Another event for it would wait behind those of all the connections.
+func (c *Conn) servePlain() {
+	c.empty -= c.server.now() - c.entered // To this client the loop was absent.
+	c.established, c.since = true, c.empty
+	c.Go(func() { c.handler.Ready(false) })
+}
+
+func (s *Server) lobbyEmpty() bool { return s.lobbySize() == 0 }
+
+func (s *Server) lobbySize() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.lobby.Len() == 0
+	return s.lobby.Len()
 }
 
 func (c *Conn) handshake() {

@@ -78,6 +78,10 @@ type Config struct {
 	HostFull func() bool
 	// Leeway, if set, returns how long the clients will wait for their turns. New ones are not rationed while all fit in that.
 	Leeway func() time.Duration
+	// While they are rationed, LobbyRoom of them may wait to be let in, and each is turned away after LobbyTime, unless
+	// that is zero. Once there are more, the kernel ignores most.
+	LobbyRoom int
+	LobbyTime time.Duration
 }
 
 // MostConns is the highest MaxConns that the limit on open files allows, up to 65,536.
