@@ -31,6 +31,9 @@ const (
 // dry, so it is served in order.
 const shortWait = 70 * time.Millisecond
 
+// While writes are shed, that of a cell which has had none for longestNeglect goes ahead of all.
+const longestNeglect = 5 * time.Second
+
 // weights has each class's share of a full store.
 var weights = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.2, msg.ClassWrite: 0.75, msg.ClassPatientWrite: 0.75}
 
@@ -82,6 +85,9 @@ type Queue struct {
 	retries retries
 	// turnedAway has the retries for the next Sweep to refuse.
 	turnedAway []Arrival
+	// wroteAt is when each cell last had a write taken. neglected has those that are to go first, one for a cell at most.
+	wroteAt   [cell.Count]time.Duration
+	neglected []Arrival
 
 	// These are counted for the next Consult.
 	pushed        []Arrival
@@ -116,12 +122,17 @@ func (q *Queue) Len() (n int) {
 	for class := range q.lanes {
 		n += q.lanes[class].size
 	}
-	return n
+	return n + len(q.neglected)
 }
 
 // Push adds a request, and reports whether there was room.
 func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r.Class(), r.Cell)]
+	if r.Write && q.sheds(r.Class(), r.Cell) && at-q.wroteAt[r.Cell] >= longestNeglect {
+		q.wroteAt[r.Cell], q.neglected = at, append(q.neglected, a)
+		q.pushed, l.served = append(q.pushed, a), l.served+charge(r.Cost)
+		return true
+	}
 	if r.MayShare && q.plan != nil && q.plan.standing && q.retries.cameBack(at, r) {
 		if q.sheds(r.Class(), r.Cell) {
 			q.turnedAway = append(q.turnedAway, a)
@@ -202,11 +213,15 @@ func (q *Queue) holdsReadsBack(lane int) bool {
 // Ready reports whether Pop would return a request.
 func (q *Queue) Ready() bool {
 	_, ok := q.next()
-	return ok
+	return ok || len(q.neglected) > 0
 }
 
 // Pop takes the next request to serve. Writes wait while too many are uncommitted.
 func (q *Queue) Pop() (Arrival, bool) {
+	if len(q.neglected) > 0 {
+		q.writes++
+		return shift(&q.neglected, OldestFirst), true
+	}
 	next, ok := q.next()
 	if !ok {
 		return Arrival{}, false
@@ -225,7 +240,7 @@ func (q *Queue) Pop() (Arrival, bool) {
 	q.clock, q.bytes = l.clock, q.bytes-a.bytes()
 	l.clock, l.served, l.popped = l.clock+float64(cost)/share, l.served+cost, l.popped+cost
 	if a.Request.Write {
-		q.writes++
+		q.writes, q.wroteAt[a.Request.Cell] = q.writes+1, q.now
 	} else {
 		q.reads++
 	}

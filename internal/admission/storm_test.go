@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -94,9 +95,12 @@ func TestACallerWhoStaysIsNotRefusedForOthersWhoLeft(t *testing.T) {
 }
 
 // longestWaitOfPoliteCallers has one caller for each cell write again a second after each answer, for 40 s beside a load.
-func (m *model) longestWaitOfPoliteCallers(load float64) (longest time.Duration) {
+func (m *model) longestWaitOfPoliteCallers(load float64, except func(cell.ID) bool) (longest time.Duration) {
 	var servedAt [cell.Count]time.Duration
 	for id := range servedAt {
+		if except(cell.ID(id)) {
+			continue
+		}
 		servedAt[id] = m.now
 		var write func()
 		body := m.newBody()
@@ -118,8 +122,50 @@ func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	for _, load := range []float64{0.5, 4} {
-		if wait := warmModel(direct.at(200), 1).longestWaitOfPoliteCallers(load); wait > 30*second {
+		if wait := warmModel(direct.at(200), 1).longestWaitOfPoliteCallers(load, func(cell.ID) bool { return false }); wait > 30*second {
 			t.Fatalf("at %v times the capacity, a caller had no write for %v", load, wait)
 		}
 	}
+}
+
+// Half of the store's cells have a storm, and the others one caller each, whom a band that wide would seldom let in.
+func TestNoCellGoes30sWithoutAWriteBesideAStarvedStore(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		m.run(time.Duration(len(m.gateways))*second, 1e-9, 0) // New gateways take so long to give every cell its turns.
+		m.hangUp, m.tries, m.stores[0].slowdown = 500*ms, 3, 20
+		stormy := func(id cell.ID) bool { return int(id)%(2*len(m.stores)) == 0 }
+		for i := range cell.Count {
+			if id := cell.ID(i); stormy(id) {
+				m.every(8*ms, func() { m.call(route.Request{Cell: id, Write: true, Keyed: true, Cost: 1, Body: m.newBody()}, m.tries) })
+			}
+		}
+		wait := m.longestWaitOfPoliteCallers(0.01, stormy)
+		if t.Logf("a cell had no write for %v", wait); wait > 30*second {
+			t.Error("that is over 30 s")
+		}
+	}, direct, routed, wide)
+}
+
+// init accepts no more gateways without routers. These are the cases of known_test.go that 2,000 of them fail.
+func TestNoLayoutThatInitAcceptsBuriesAStore(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	accepted := func(s shape) []shape {
+		few, bySite, byHost := s, s, s
+		few.name, few.gateways = "no routers", route.MaxUnrouted/celltest.Sites
+		bySite.name, bySite.siteOnly = "sites' routers", true
+		byHost.name, byHost.hosts = "hosts' routers", 5
+		return []shape{few, bySite, byHost}
+	}
+	t.Run("full hosts", func(t *testing.T) {
+		atLoads(t, []float64{1.15, 2}, expectNoCreep, accepted(throng.at(500).behindFullHosts())...)
+	})
+	t.Run("an ill host", func(t *testing.T) { inShapes(t, expectIllHostToServeProbes, accepted(vast)...) })
+	t.Run("a cut", func(t *testing.T) {
+		inShapes(t, func(t *testing.T, m *model) {
+			m.declared = true
+			expectStormToEnd(t, m, 250*ms)
+		}, accepted(vast)...)
+	})
 }

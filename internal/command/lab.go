@@ -132,7 +132,7 @@ func (c *labCommands) up() *cobra.Command {
 		Short: "Start the lab, or start it again from its data",
 		Long: "Starts whatever is down, wakes whatever is paused and heals the network. Returns when every cell serves,\n" +
 			"and leaves the lab running. A flag that is left out keeps the value that the lab has.",
-		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab up --dir /tmp/big --stores 2 --gateways 400 --delay-scale 2",
+		Example: "  cellgate lab up --dir /tmp/lab\n  cellgate lab up --dir /tmp/big --stores 2 --gateways 400 --routers 2 --delay-scale 2",
 		Args:    cobra.NoArgs,
 	}
 	shape := AddLabShape(cmd)

@@ -24,6 +24,10 @@ const (
 	never = time.Duration(1<<63 - 1)
 )
 
+// MaxUnrouted is the most gateways that should send straight to the stores. With more, each sends a store too
+// little to measure the queue in its host, and together they can fill that for as long as a storm lasts.
+const MaxUnrouted = 60
+
 // Layout is a node's place in its cluster.
 type Layout struct {
 	Topology *cell.Topology

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -80,7 +81,7 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 			return nil, err
 		}
 	}
-	if err := c.checkRollout(base); err != nil {
+	if err := cmp.Or(c.checkRollout(base), c.checkUnrouted(base)); err != nil {
 		return nil, err
 	}
 	for _, name := range c.movedMembers(base) {

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
@@ -52,6 +53,29 @@ func (c *Cluster) Layout(self Node) route.Layout {
 		layout.Callers = gateways
 	}
 	return layout
+}
+
+// unrouted counts the gateways of the sites that have no routers.
+func (c *Cluster) unrouted() (gateways int) {
+	routed := map[string]bool{}
+	for _, site := range c.Sites {
+		routed[site] = len(c.siteRouters(site)) > 0
+	}
+	for _, n := range c.Nodes {
+		if n.Role == cell.RoleGateway && !routed[n.SiteName] {
+			gateways += n.processes()
+		}
+	}
+	return gateways
+}
+
+// checkUnrouted lets a cluster that has too many such gateways keep them, so that its keys can still be renewed, and routers added site by site.
+func (c *Cluster) checkUnrouted(old *Cluster) error {
+	if n := c.unrouted(); n > max(route.MaxUnrouted, old.unrouted()) {
+		return fmt.Errorf("%d gateways are in sites without routers, and over %d could bury a store in a storm: "+
+			"give those sites routers, or run fewer gateways", n, route.MaxUnrouted)
+	}
+	return nil
 }
 
 // GatewaysOnHost counts those of a gateway's own entry, and of those that share its router.

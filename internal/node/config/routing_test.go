@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -99,5 +100,20 @@ func TestALargeSiteTakesConcentratorsFromItsRouters(t *testing.T) {
 	}
 	if got := slices.Sorted(maps.Values(shares)); !slices.Equal(got, []int{10, 11, 11}) {
 		t.Errorf("the concentrators have %v senders", got)
+	}
+}
+
+func TestInitRefusesACrowdOfGatewaysWithoutRouters(t *testing.T) {
+	crowd := edited(t, sample, "count: 4", "count: 70")
+	if _, err := Init(must(specOf(crowd)), t.TempDir(), Changes{}); err == nil || !strings.Contains(err.Error(), "without routers") {
+		t.Errorf("got %v", err)
+	}
+	routed := must(Init(must(specOf(edited(t, crowd, "    gateways:\n", "    routers: [10.0.1.6]\n    gateways:\n"))), t.TempDir(), Changes{}))
+	earlier := must(layOut(must(specOf(crowd)), routed))
+	if earlier.checkUnrouted(routed) == nil {
+		t.Error("their routers can be removed")
+	}
+	if err := earlier.checkUnrouted(earlier); err != nil {
+		t.Errorf("a cluster that has them already cannot be renewed: %v", err)
 	}
 }

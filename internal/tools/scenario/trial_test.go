@@ -151,8 +151,8 @@ func TestAWrongTrialIsRefusedAndWritesNothing(t *testing.T) {
 
 func TestTheShippedPlansAreValid(t *testing.T) {
 	_, list := listHosts()
-	// The full-size plan keeps two load hosts for probes, and kills routers.
-	list += "127.0.9.1 - load\n127.0.9.2 b router\n"
+	// The full-size plan keeps two load hosts for probes, and its gateways need routers.
+	list += "127.0.9.1 - load\n127.0.9.2 a router\n127.0.9.3 b router\n127.0.9.4 c router\n127.0.9.5 d router\n127.0.9.6 e router\n"
 	plans, _ := filepath.Glob("../../../scripts/plans/*.json")
 	if len(plans) == 0 {
 		t.Fatal("there are no plans")
