@@ -36,7 +36,7 @@ func (a *auditor) readDoubts() {
 			sums.Returning.note(-amount)
 		}
 		for range d.resends {
-			a.debit(msg.from, &debit, out)
+			a.debit(msg.from, &debit, true, out)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(unexplained)) {

@@ -32,6 +32,19 @@ func (d *doubt) code(k *codec.Coder) {
 	codec.Uint(k, &d.resends)
 }
 
+// resending moves money and makes no entry, so it has a row for `cell lost` to list.
+type resending struct {
+	key, to, currency string
+	unixMicro         int64
+}
+
+func (r *resending) code(k *codec.Coder) {
+	codec.String(k, &r.key)
+	codec.String(k, &r.to)
+	codec.String(k, &r.currency)
+	codec.Int(k, &r.unixMicro)
+}
+
 func (t *tables) doubt(id, key string) (d doubt, found bool) {
 	found = t.Get(doubtKey(t.Key, id, key), d.code)
 	return d, found
@@ -86,9 +99,10 @@ func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
 	if t.Err() != nil {
 		return
 	}
-	msg := messageOf(id, debit.currency, &debit.Entry)
+	msg := messageOf(id, debit.currency, &debit.Entry, true)
 	if again {
 		d.message, d.resends = m.outbox.Send(at, msg.envelope(m.regions), t.Encode(msg.code)), d.resends+1
+		t.Put(resentKey(t.Key, id, key, d.resends), (&resending{key, msg.to, msg.currency, at.UnixMicro}).code)
 	} else {
 		m.giveBack(id, debit.Version, d.reason, at)
 	}
@@ -100,4 +114,18 @@ func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
 func (m *Machine) pendingByDoubt(id, key string) bool {
 	d, found := m.tables.doubt(id, key)
 	return found && (d.deadline != 0 || m.outbox.Has(d.message))
+}
+
+// creditOnce is credit for a message from another cell. If a force loses a resending, the next one is a new
+// message for the same debit, so the payee's cell remembers those that it has paid.
+func (m *Machine) creditOnce(msg *message, at cellgate.Stamp) Code {
+	t := &m.tables
+	if msg.resent && t.Has(resentPaidKey(t.Key, msg.from, msg.key)) {
+		return OK
+	}
+	code := m.credit(msg, at)
+	if msg.resent && code == OK {
+		t.PutValue(resentPaidKey(t.Key, msg.from, msg.key), []byte{1})
+	}
+	return code
 }

@@ -88,6 +88,38 @@ func TestADoubtOutlastsFurtherRestores(t *testing.T) {
 	m.expect(pay, Completed, 0, 0)
 }
 
+func TestAResendingThatAForceHasLostIsNotPaidTwice(t *testing.T) {
+	m, pay := inDoubt(t)
+	m.mustCall(Command{Op: OpOpen, Account: pay.To})
+	h := m.homes[0]
+	spare, position := h.applied, h.committed
+	m.mustCall(pay)
+	m.settle()
+	h.applied, h.committed = spare, position
+	h.failOver()
+	m.mustCall(pay)
+	m.settle()
+	equal(t, m.available(pay.To), 100)
+	m.expect(pay, Completed, 0, 0)
+}
+
+// If a force loses it, it must be repeated, so `cell lost` has to list it.
+func TestAResendingShowsAsActivity(t *testing.T) {
+	m, pay := inDoubt(t)
+	before := m.homes[0].applied
+	m.mustCall(pay)
+	var rows [][]any
+	for key, value := range m.homes[0].applied {
+		row, err := Tables[0].Row([]byte(key), value)
+		must(t, err)
+		if row != nil && before[key] == nil {
+			equal(t, len(row), len(Tables[0].Columns))
+			rows = append(rows, row[:7])
+		}
+	}
+	equal(t, rows, [][]any{{pay.Account, int64(0), "transfer_resent", int64(0), int64(0), pay.Key, pay.To}})
+}
+
 func TestAnAccountKeepsRoomForItsTransfersInDoubt(t *testing.T) {
 	m, pay := inDoubt(t)
 	equal(t, m.call(setStatus(pay.Account, "close", StatusClosed)).Code, AccountNotEmpty)

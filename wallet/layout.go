@@ -19,6 +19,8 @@ const (
 	tableCurrency    table = 'd' //    -> naming
 	tableHolds       table = 'h' // id -> its open holds
 	tableDoubt       table = 'q' // id, 0, a transfer's key -> doubt
+	tableResent      table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
+	tableResentPaid  table = 'v' // a payer's id, 0, its key -> 1, in the payee's cell
 	tableLink        table = 'b' // This and the rest are the outbox's.
 	tableCursor      table = 'c'
 	tableOldLowWater table = 'f'
@@ -86,6 +88,14 @@ func holdEndKey(buf []byte, id, key string) []byte {
 }
 
 func doubtKey(buf []byte, id, key string) []byte { return append(rowsKey(buf, tableDoubt, id), key...) }
+
+func resentKey(buf []byte, id, key string, n uint64) []byte {
+	return record.Ascending.Append(append(append(rowsKey(buf, tableResent, id), key...), 0), n)
+}
+
+func resentPaidKey(buf []byte, payer, key string) []byte {
+	return append(rowsKey(buf, tableResentPaid, payer), key...)
+}
 
 // ledgerKey sorts newer entries first, so that any page is one forward scan.
 // No entry has version 0, so that key ends an account's ledger.

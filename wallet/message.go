@@ -18,6 +18,8 @@ type message struct {
 	fee                 Fee
 	// feeOf is as in an Entry.
 	feeOf uint64
+	// resent says that the transfer has been in doubt.
+	resent bool
 }
 
 func (m *message) code(k *codec.Coder) {
@@ -25,17 +27,20 @@ func (m *message) code(k *codec.Coder) {
 	codec.String(k, &m.to)
 	codec.String(k, &m.key)
 	codec.Int(k, &m.amount)
-	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0) {
+	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.resent) {
 		codec.String(k, &m.currency)
 		codec.String(k, &m.reference)
 		m.fee.code(k)
 		codec.Uint(k, &m.feeOf)
 	}
+	if k.More(m.resent) {
+		codec.Bool(k, &m.resent)
+	}
 }
 
 // messageOf returns the message that a debit sends.
-func messageOf(from, currency string, debit *Entry) message {
-	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf}
+func messageOf(from, currency string, debit *Entry, resent bool) message {
+	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, resent}
 }
 
 func (m *message) isNotice() bool { return m.from == "" }

@@ -59,7 +59,7 @@ func (l *line) row(key []byte, kind string) []any {
 		l.currency, l.Reference, reason, l.Hold, override, l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf)}
 }
 
-// activityRow shows an entry, the making or the end of a hold, or a change of status. Only an entry has an amount.
+// activityRow shows an entry, the making or the end of a hold, a resending, or a change of status. Only an entry has an amount.
 func activityRow(key, value []byte) (row []any, err error) {
 	var t tables
 	_, name := splitKey(key)
@@ -76,6 +76,11 @@ func activityRow(key, value []byte) (row []any, err error) {
 		} else if o.applied(kindStatus) {
 			row = append(l.row(key, "account_"+o.request.status.String()), int64(0), int64(0), int64(o.account.statusChanges))
 		}
+	case tableResent:
+		var r resending
+		t.Decode(key, value, r.code)
+		l := line{Entry: Entry{Key: r.key, Counterparty: r.to, UnixMicro: r.unixMicro}, currency: r.currency}
+		row = append(l.row(key, "transfer_resent"), int64(0), int64(0), int64(0))
 	case tableHoldEnd:
 		var e holdEnd
 		t.Decode(key, value, e.code)
