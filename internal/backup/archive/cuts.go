@@ -145,6 +145,14 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	if next == "" || m.Place != "" { // One with no Place is of a release that linked none.
 		doubt = s.doubt()
 	}
+	if next == "" && s.lastCut > s.after.Cut {
+		// A release that points to its retention also points to its last cut.
+		if retention, err := a.getPointer(ctx, a.retained()); err != nil {
+			return nil, "", err
+		} else if retention != "" {
+			doubt = "the log goes on, and the pointer to the last cut is lost: " + a.announced()
+		}
+	}
 	if nextLost && nextCut != s.after.Cut+1 {
 		doubt = "a later one is lost, and others may be lost with it: " + next
 	}

@@ -103,3 +103,20 @@ func TestAListingThatIsSeenToBeShortEndsNoReleasedArchive(t *testing.T) {
 		t.Errorf("the newest cut gives %v", err)
 	}
 }
+
+func TestTheLossOfThePointerWithTheNewestManifestIsNotPassedOver(t *testing.T) {
+	ctx := t.Context()
+	a, m := smallArchive(t, "file://"+t.TempDir())
+	must(0, a.PutRetention(ctx, Retention{time.Hour, time.Unix(1, 0)}))
+	must(0, a.remove(ctx, []string{a.announced()}))
+	if got := must(a.Newest(ctx, time.Time{})).Cut; got != m.Cut {
+		t.Errorf("without the pointer alone, the newest cut is %d", got)
+	}
+	must(0, a.remove(ctx, []string{a.manifestName(m)}))
+	if _, err := a.Newest(ctx, time.Time{}); err == nil || !strings.Contains(err.Error(), a.announced()) {
+		t.Errorf("the newest cut gives %v", err)
+	}
+	if got := must(a.Newest(ctx, time.UnixMicro(1))).Cut; got != 1 {
+		t.Errorf("the earlier one's time gives cut %d", got)
+	}
+}
