@@ -13,7 +13,7 @@ import (
 const (
 	// A member tries the place once no cut has come for tryAfter, and is shut out if that has not worked for shutOutAfter.
 	tryAfter, shutOutAfter = 2 * cutEvery, 6 * cutEvery
-	// Only a leader writes, so a member whose writes were refused is taken at that word for refusalLife.
+	// Only a leader writes, and reads the log. So one that failed at that is not tried again for refusalLife.
 	refusalLife = 10 * time.Minute
 )
 
@@ -47,12 +47,18 @@ func (p *progress) awaitsLeader() bool {
 	return majority > 0 && time.Since(p.newsAt) > tryAfter
 }
 
+// failedAsLeader reports whether its last write failed, or its last round of work.
+func (p *progress) failedAsLeader() bool {
+	own := p.failures[0]
+	return time.Since(p.access.refusedAt) < refusalLife || own.text != "" && time.Since(own.at) < refusalLife
+}
+
 // tryAccess reads the archive's label while no cut comes. That may hang, so it has a goroutine of its own.
 func (c *Coordinator) tryAccess(ctx context.Context) {
 	for clock.Sleep(ctx, cutEvery) {
 		c.mu.Lock()
 		p := c.progress
-		due := p != nil && p.awaitsLeader() && time.Since(p.access.refusedAt) > refusalLife
+		due := p != nil && p.awaitsLeader() && !p.failedAsLeader()
 		c.mu.Unlock()
 		if !due {
 			continue

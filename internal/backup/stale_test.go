@@ -131,3 +131,15 @@ func TestRefusedWritesMoveTheLeadButNotRoundAndRound(t *testing.T) {
 		w.staysFresh()
 	})
 }
+
+func TestBackupGoesOnWhileTheLeaderCanReadOnlyTheLabel(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		p, _ := w.members[1].current()
+		w.unmount(p.place)
+		own := w.folder + ".mount"
+		must(0, errors.Join(os.Mkdir(own, 0o700), os.Link(filepath.Join(w.folder, "label"), filepath.Join(own, "label"))))
+		must(0, os.Symlink(w.archive.ID, filepath.Join(own, w.archive.ID))) // It leads to itself.
+		w.change(func() { w.leader = 1 })
+		w.staysFresh()
+	})
+}

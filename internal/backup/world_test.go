@@ -41,6 +41,8 @@ type world struct {
 	homes     [cell.Count]cell.NodeID
 	setting   failover.Backup
 	leader    int
+	// fitAt is when no member was last better placed to lead.
+	fitAt time.Time
 	// believes has what a member that is out of touch still takes to be so.
 	believes map[int]Cluster
 	// deaf has the stores that the leader does not hear.
@@ -201,14 +203,20 @@ func (w *world) depose() {
 	})
 }
 
-// elect replaces a leader that is shut out, if another member is not.
+// elect replaces a leader that has been shut out for 2 s while another member was not, as the members' election does.
 func (w *world) elect() {
 	w.mu.Lock()
 	members, leader := w.members, w.leader
 	w.mu.Unlock()
-	if heir := slices.IndexFunc(members[:], func(c *Coordinator) bool { return !c.ShutOut() }); heir >= 0 && members[leader].ShutOut() {
-		w.change(func() { w.leader = heir })
-	}
+	heir := slices.IndexFunc(members[:], func(c *Coordinator) bool { return !c.ShutOut() })
+	outdone := heir >= 0 && members[leader].ShutOut()
+	w.change(func() {
+		if !outdone {
+			w.fitAt = time.Now()
+		} else if time.Since(w.fitAt) >= 2*time.Second {
+			w.leader = heir
+		}
+	})
 }
 
 // failOver moves a cell. It loses so many entries, as a force may.
