@@ -281,3 +281,8 @@ A model that had written none of them read the same from 92a8e50d to 8635d2b7, a
 | `TestARunningStoreWithCopiesLeavesOnlyIfItIsRevoked` | Its dead store is retired | Sound. The old case was [a bug](bugs/removed-store-returns-closes-cells.md), and a new test demands its refusal |
 
 The rest are helpers that were moved or can do more, a field that was removed, and the mutant `learn-quorum`, which follows its line.
+
+## A dispute that the spare had joined
+
+`TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded` failed once on a busy machine. After the home's copy was discarded, the standby and the former spare were in dispute. We infer that the spare had been filled from the home, which starts first; the logs were not kept.
+The runbook says to discard such a spare too, and the test now does so, in that one state alone.

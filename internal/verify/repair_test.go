@@ -122,9 +122,21 @@ func TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded(t *testing.T) {
 	if out := r.command("lab", "up"); !strings.Contains(out, "cell 17 is disputed") || !strings.Contains(out, "cell discard") || !r.Running() {
 		t.Fatalf("`lab up` should name the dispute and its remedy, and leave the lab up: %s", out)
 	}
-	must(0, r.Kill(r.home))
-	r.says("Done", "discard", r.home, "--confirm")
-	must(0, r.Start(r.home))
+	discard := func(store string) {
+		must(0, r.Kill(store))
+		r.says("Done", "discard", store, "--confirm")
+		must(0, r.Start(store))
+	}
+	discard(r.home)
+	// The spare may have been filled from the home before the dispute began. The runbook then has it discarded too.
+	var spareDiffers bool
+	r.awaitCell("open, or disputed by the spare", func(c admin.Cell) bool {
+		spareDiffers = c.Wait == wait.Disputed && c.HomeStore != r.home && c.StandbyStore == r.spare
+		return !c.Closed || spareDiffers
+	})
+	if spareDiffers {
+		discard(r.spare)
+	}
 	r.awaitEqualCopies()
 }
 

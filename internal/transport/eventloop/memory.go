@@ -3,6 +3,7 @@ package eventloop
 import (
 	"container/heap"
 	"errors"
+	"math/bits"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -20,6 +21,8 @@ type budget struct {
 	holders holders
 	// live is what the holders keep. dying is what evicted connections keep, until their loops get to them.
 	live, dying int
+	// begun counts the times that a connection has begun to keep something.
+	begun uint64
 	// short says that the two together are over the limit.
 	short atomic.Bool
 }
@@ -28,15 +31,21 @@ type budget struct {
 type share struct {
 	fd, bytes int
 	// index is its place among the holders, if it has bytes and is not evicted.
-	index   int
+	index int
+	// since is what budget.begun was as it began.
+	since   uint64
 	evicted atomic.Bool
 }
 
-// holders is a heap, with the largest first.
+// holders is a heap, with the largest first. Among those of one power of two, it is the one that has held the longest.
 type holders []*share
 
-func (h holders) Len() int           { return len(h) }
-func (h holders) Less(i, j int) bool { return h[i].bytes > h[j].bytes }
+func (h holders) Len() int { return len(h) }
+
+func (h holders) Less(i, j int) bool {
+	a, b := bits.Len(uint(h[i].bytes-1)), bits.Len(uint(h[j].bytes-1))
+	return a > b || a == b && h[i].since < h[j].since
+}
 
 func (h holders) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
@@ -65,6 +74,9 @@ func (b *budget) resize(s *share, bytes int) {
 		b.live += bytes - before
 		if before > 0 {
 			heap.Remove(&b.holders, s.index)
+		} else {
+			b.begun++
+			s.since = b.begun
 		}
 		if bytes > 0 {
 			heap.Push(&b.holders, s)

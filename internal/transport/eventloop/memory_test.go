@@ -9,9 +9,9 @@ func TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed(t *testing.T) {
 	b.resize(payer, 2000)
 	for i := range readers {
 		readers[i].fd = noSocket
-		b.resize(&readers[i], each-1000)
+		b.resize(&readers[i], each/2)
 	}
-	b.resize(&readers[3], each+5000)
+	b.resize(&readers[3], maxKeptBytes-9*(each/2)-4000)
 	if b.short.Load() {
 		t.Fatal("it is short within the limit")
 	}
@@ -33,5 +33,17 @@ func TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed(t *testing.T) {
 	}
 	if b.live != 0 || b.dying != 0 || len(b.holders) != 0 {
 		t.Errorf("%d and %d bytes are left, of %d holders", b.live, b.dying, len(b.holders))
+	}
+}
+
+func TestOfHoldersThatAreAboutAsLargeTheOldestIsEvicted(t *testing.T) {
+	var b budget
+	readers := make([]share, 5)
+	for i := range readers {
+		readers[i].fd = -1
+		b.resize(&readers[i], maxKeptBytes/5+1000*i)
+	}
+	if first, last := readers[0].evicted.Load(), readers[4].evicted.Load(); !first || last {
+		t.Errorf("the first's evicted is %v, and the last's %v", first, last)
 	}
 }
