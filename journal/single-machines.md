@@ -20,6 +20,8 @@ The last step at first held back `serving` for over 30 s after one stall that ha
 
 ## What is left
 
+Most of this [was fixed later](bugs/slow-syncs-close-cells.md).
+
 All five have syncs of 2.6 s or more. Nothing goes in circles there: the steps are too many. The plan is committed, each store saves it, the marker is written at both, the promotion is committed and saved, and then the write. Each of those can wait for a sync that is under way as well as for its own.
 A home also refuses writes while one has been uncommitted for 2 s, so such a pair admits them only in bursts, and one gateway can miss several. In 400 seeds, four had a cell with no write through any gateway for 30 s, and the longest wait of one gateway was 57 s.
 

@@ -286,3 +286,16 @@ The rest are helpers that were moved or can do more, a field that was removed, a
 
 `TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded` failed once on a busy machine. After the home's copy was discarded, the standby and the former spare were in dispute. We infer that the spare had been filled from the home, which starts first; the logs were not kept.
 The runbook says to discard such a spare too, and the test now does so, in that one state alone.
+
+## The engine's excuses
+
+A model that had written none of them read the three excuses of `TestRealEngine`, with ce2b7819 and 9fc52413. It judged from the code, and ran no mutant.
+
+| Excuse | Verdict |
+|---|---|
+| `mayMisread`, as of 9fc52413 | **Weaker than it need be.** Once a write buffer has lost a row, any unproven value passes for that key, and not only one that the row once had. A proven value is still not excused |
+| `mayMisread`, from before | Any unproven "no such row" passes on a store that has any planted row. Planted rows are matched in every cell, and also after their state was replaced |
+| `awaitsAudit`, ce2b7819 | **Weaker,** and sound as far as it goes: only the planted value passes, and only if an audit then fails. But the copy is handed that audit's error, which the real `Reread` would not give. So this test no longer shows what a copy does with that answer |
+| `onlyAnAuditShows` | It hides the same, and took any value for a planted key |
+
+They are now one rule, `mustShow`, which names the first check that has to show a wrong answer. It is stricter in the last row, where the planted row must now explain the value, and otherwise the same. The first three weaknesses remain, and the test is still not deterministic.

@@ -9,7 +9,7 @@ func (g *Gen) restart(t *State, i int, disk *Log) {
 	me.log.applied = min(me.log.applied, me.dur)
 	t.truncate(i, me.dur)
 	me.boot, me.promise, me.stoodDown = me.boot+1, 0, 0
-	me.disputed, me.disputedEntry = 0, 0
+	me.disputed, me.disputedEntry, me.unsaved, me.saved = 0, 0, false, 0
 	me.haltedUntil, me.backed, me.heardCut, me.reached = 0, 0, false, 0
 	if !g.on(durableRecord) {
 		me.epoch = 0
@@ -39,6 +39,7 @@ func (g *Gen) faults() {
 			t.crashes++
 			g.restart(t, i, nil)
 			g.emit("s%d crashes, keeping %d entries", i, int(me.dur))
+			g.crashUnsaved(i)
 			g.suspend(i)
 		}
 		if !g.maySpoil(i) {

@@ -18,7 +18,7 @@ import (
 type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
 	standbys, moves, leaps, forces                                                      int
-	old, first, filling, refill, joint, held, narrow, skip                              bool
+	old, first, filling, refill, joint, held, narrow, skip, eager                       bool
 	rivals, cuts, jointTrims, twins, holes, thin                                        bool
 	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
@@ -84,6 +84,7 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.joint, "joint", false, "let plans serve before they are promoted")
 	f.BoolVar(&c.held, "held", false, "have a home sync a write only once its standby has it")
 	f.BoolVar(&c.skip, "skip", false, "let a next standby start its tail above the base")
+	f.BoolVar(&c.eager, "eager", false, "let a next pair act on its plan before that is durable")
 	f.IntVar(&c.leaps, "leaps", 0, "times that the controller loses its latest records")
 	f.BoolVar(&c.thin, "thin", false, "it loses them with emptied disks, and knows that")
 	f.BoolVar(&c.rivals, "rivals", false, "it may then have a proposal that was never committed")

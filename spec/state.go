@@ -78,6 +78,9 @@ type Store struct {
 	// With -cuts, backed is the last epoch in which this process backed a next home.
 	backed   uint8
 	heardCut bool
+	// With -eager, unsaved says that a crash may take it back to the record of the epoch saved.
+	unsaved bool
+	saved   uint8
 }
 
 // Report is what a sealed member of the pair has told the controller.

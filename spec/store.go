@@ -22,6 +22,7 @@ func (g *Gen) learn(i int, e uint8) {
 	if keepsPair && !g.on(promiseSurvives) {
 		me.promise = 0
 	}
+	g.noteUnsaved(t, i, r)
 	me.epoch, me.haltedUntil = e, 0
 	g.dropHeld(t, i)
 	g.enter(t, i)

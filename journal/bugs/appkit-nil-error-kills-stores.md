@@ -20,4 +20,4 @@ The guard now replaces each error by its text and the causes that the home knows
 
 ## A panic in Open
 
-The store lives, keeps its copy and stands down, so the cell goes to another store, which in an upgrade may run a program that opens it (`TestAPanicInOpenLeavesTheCellToAnotherStore`). If every store's program panics there is no Machine to answer with. The cell then stays closed, and is paired again and again; no pause between those tries was built.
+The store lives, keeps its copy and stands down, so the cell goes to another store, which in an upgrade may run a program that opens it (`TestAPanicInOpenLeavesTheCellToAnotherStore`). If every store's program panics there is no Machine to answer with. The cell then stays closed, and was paired again and again with no pause. A plan whose next home has stood down twice now waits a second, as one does for a missing report (`TestACellThatNoStoreCanOpenIsNotPairedOverAndOver`). While that store's probation lasts, a failover that has no other next home takes that second too.

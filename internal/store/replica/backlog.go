@@ -45,10 +45,25 @@ func (b backlog) age(now time.Duration) time.Duration {
 // timeCommits is called at each pulse. Probes are small, and can be answered on a path
 // that no entry gets across, so the controller goes by the age of the oldest write.
 func (h *home) timeCommits() {
-	h.uncommitted.reach(h.commit)
+	received := max(h.commit, h.standby.theirReceived)
+	waited := h.uncommitted.age(h.now)
+	if committed := h.uncommitted.reach(h.commit); committed {
+		h.commitTime = waited
+	} else if h.commit < h.led.Position {
+		h.commitTime = h.now - h.began
+	}
+	h.undelivered.reach(received)
 	if h.record.State.Active() && h.log.last() > h.commit {
 		h.uncommitted.add(h.now, h.log.last())
 	}
+	if h.record.State.Active() && h.log.last() > received {
+		h.undelivered.add(h.now, h.log.last())
+	}
+}
+
+// overdue reports whether a write has waited so long that no more should join it.
+func (h *home) overdue() bool {
+	return h.undelivered.age(h.now) > maxDeliveryAge || h.uncommitted.age(h.now) > min(max(maxDeliveryAge, 2*h.commitTime), maxCommitAge)
 }
 
 func (h *home) describeUncommitted() msg.Uncommitted {

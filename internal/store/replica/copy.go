@@ -29,9 +29,13 @@ type Copy struct {
 
 	record cell.Record
 	// saving is the ticket of the record until that is durable. Meanwhile the
-	// copy takes no message and sends nothing in the record's epoch.
+	// copy reports nothing. It takes no message and sends nothing either, unless one of the next two is set.
 	saving Ticket
-	log    log
+	// eager says that it took its roles as it learned the record; see mayJoinEagerly.
+	eager bool
+	// opening is the record being saved, if that opens the copy's plan. The copy stays in the plan until then.
+	opening *cell.Record
+	log     log
 	// applied is the state's last entry, and commit how far this log is known
 	// to be committed.
 	applied cell.Mark
@@ -143,10 +147,47 @@ func (c *Copy) resetLog(beneath cell.Mark) {
 
 // learn takes a record, from whichever node brought it.
 func (c *Copy) learn(r cell.Record) {
-	if r.Epoch <= c.record.Epoch || r.Epoch < c.haltedUntil {
+	if r.Epoch <= c.latestEpoch() || r.Epoch < c.haltedUntil {
 		return
 	}
-	c.haltedUntil, c.askAroundAt = 0, 0
+	c.haltedUntil = 0
+	c.maybeEnterOpening()
+	if c.mayStayInPlan(r) {
+		c.opening, c.eager = new(r), false
+		if c.home != nil {
+			c.home.hearOpening()
+		}
+	} else {
+		c.enter(r)
+		c.eager = c.mayJoinEagerly()
+	}
+	// The disk makes writes durable in order. So once the record that ends a term is durable, every entry of
+	// the log is too.
+	c.log.write()
+	c.saving = c.disk.SaveRecord(r)
+	c.host.Learned(r)
+	if c.eager {
+		c.takeRoles()
+	}
+}
+
+// latestEpoch is that of the latest record that the copy has learned.
+func (c *Copy) latestEpoch() cell.Epoch {
+	if c.opening != nil {
+		return c.opening.Epoch
+	}
+	return c.record.Epoch
+}
+
+func (c *Copy) maybeEnterOpening() {
+	if r := c.opening; r != nil {
+		c.opening = nil
+		c.enter(*r)
+	}
+}
+
+// enter makes a record the copy's own, and ends the roles that do not go on under it.
+func (c *Copy) enter(r cell.Record) {
 	c.maybeDropHeld(r)
 	c.maybeUnmark(r)
 	c.maybeSetAside(r)
@@ -155,19 +196,17 @@ func (c *Copy) learn(r cell.Record) {
 	if opens {
 		c.home.hearOpening()
 	}
-	c.record = r
+	c.record, c.askAroundAt = r, 0
 	if !keepsPair && !opens {
 		c.keepOwedAck()
 		c.seal()
 	} else if c.home != nil {
 		c.home.turnAwayStaleReads()
 	}
-	// The disk makes writes durable in order. So once the record that ends a term is durable, every entry of
-	// the log is too.
-	c.log.write()
-	c.saving = c.disk.SaveRecord(r)
-	c.host.Learned(r)
 }
+
+// awaitsRecord reports whether the copy may do nothing until its record is durable.
+func (c *Copy) awaitsRecord() bool { return c.saving != 0 && !c.eager && c.opening == nil }
 
 // seal ends every role. Stopping is always safe, so it need not wait for the disk.
 func (c *Copy) seal() {
@@ -213,7 +252,10 @@ func (c *Copy) synced(ticket Ticket) {
 	c.log.synced(ticket)
 	if c.saving != 0 && c.saving <= ticket {
 		c.saving = 0
-		c.takeRoles()
+		c.maybeEnterOpening()
+		if !c.eager {
+			c.takeRoles()
+		}
 		c.unpark()
 	}
 }
@@ -229,7 +271,7 @@ func (c *Copy) flush() (more bool) {
 	if c.arrivals.due {
 		c.runArrivals()
 	}
-	if c.saving != 0 {
+	if c.awaitsRecord() {
 		return false
 	}
 	if c.home != nil {
@@ -250,7 +292,7 @@ func (c *Copy) flush() (more bool) {
 	}
 	more = c.seekOrigin() || more || c.arrivals.due
 	c.log.release(c.done())
-	if c.signal() != c.reported {
+	if c.saving == 0 && c.signal() != c.reported {
 		c.report()
 	}
 	return more
@@ -317,7 +359,7 @@ func (c *Copy) pulse() {
 	if err := c.pollAudits(); err != nil {
 		c.discard(err)
 	}
-	if c.saving != 0 {
+	if c.awaitsRecord() {
 		return
 	}
 	// After any of these the copy may have stood down.
@@ -332,8 +374,10 @@ func (c *Copy) pulse() {
 	if c.follower != nil {
 		c.follower.pulse()
 	}
-	c.log.trim(c.trimLimit())
-	c.report()
+	if c.saving == 0 {
+		c.log.trim(c.trimLimit())
+		c.report()
+	}
 }
 
 // trimLimit keeps what is not applied, and what a tail may be asked for.

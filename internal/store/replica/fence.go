@@ -65,7 +65,7 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 }
 
 // fence is the one epoch check. Nothing reaches a role except through here, in
-// the epoch of a durable record or, for an early write, in another of the same term.
+// the epoch of a durable record or of a plan joined eagerly or, for an early write, in another of the same term.
 func (c *Copy) fence(l envelope) {
 	epoch, forHome := c.stamp(l.m)
 	if r, ok := l.m.(*msg.Request); ok && r.Opened && c.home != nil && epoch == c.home.term+planToOpen {
@@ -82,7 +82,7 @@ func (c *Copy) fence(l envelope) {
 			c.home.ackedEarlier(l.from.Node, ack)
 		}
 		c.turnAway(l, msg.Stale)
-	case epoch > c.record.Epoch && !forHome:
+	case epoch > c.latestEpoch() && !forHome:
 		c.notify(l.from) // the sender answers with its record
 	case forHome && c.home != nil && c.home.disputed():
 		c.turnAway(l, msg.Unavailable)
@@ -90,7 +90,7 @@ func (c *Copy) fence(l envelope) {
 		c.turnAway(l, msg.Unavailable)
 	case c.record.State == cell.CatchingUp && c.home != nil && (c.home.runsEarly(l.m) || c.home.takesJointly(l.m)):
 		c.deliver(l)
-	case epoch > c.record.Epoch, c.saving != 0:
+	case epoch > c.record.Epoch, c.awaitsRecord(), forHome && c.saving != 0:
 		c.park(l)
 	case forHome && (c.home == nil || !c.record.State.Active()):
 		c.turnAway(l, msg.Unavailable)
@@ -219,7 +219,7 @@ func (c *Copy) expireParked() {
 		switch epoch, _ := c.stamp(l.m); {
 		case c.now < l.until:
 			c.park(l)
-		case epoch > c.record.Epoch:
+		case epoch > c.latestEpoch():
 			c.turnAway(l, msg.Behind)
 			c.maybeAskAround()
 		default:

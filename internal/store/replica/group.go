@@ -133,7 +133,7 @@ func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 		}
 	} else if reserve, ok := m.(*msg.Reserve); ok {
 		for _, h := range reserve.Halts {
-			if c := g.copies[h.Cell]; c != nil && c.record.Epoch == h.Epoch && c.record.State == cell.CatchingUp {
+			if c := g.copies[h.Cell]; c != nil && c.record.Epoch == h.Epoch && c.record.State == cell.CatchingUp && c.opening == nil {
 				g.touch(now, h.Cell).haltedUntil = max(c.haltedUntil, reserve.Epoch) // [halt-lasts]
 			}
 		}

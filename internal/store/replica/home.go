@@ -51,8 +51,11 @@ type home struct {
 	waitingRoom    room[waiter]
 	unappliedBytes int
 	uncommitted    backlog
+	undelivered    backlog
 	recent         recentWrites
 	writes         openWrites
+	// commitTime is how long the latest commit took. The first is that of the marker.
+	commitTime time.Duration
 	// freshBytes is what the standby has taken since the spare was last fed.
 	freshBytes int
 	ageing     ageing

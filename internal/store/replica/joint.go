@@ -30,7 +30,7 @@ func (c *Copy) mayBack() bool {
 
 // maybeServeJointly turns to the pair for their answers, once the promotion is overdue.
 func (h *home) maybeServeJointly() {
-	if h.joint != nil || h.now-h.began < jointAfter || !h.mayBack() || h.standby.theirDurable < h.led.Position {
+	if h.joint != nil || h.saving != 0 || h.now-h.began < jointAfter || !h.mayBack() || h.standby.theirDurable < h.led.Position {
 		return
 	}
 	plan, senders := h.record.Plan, []*sender{h.standby}

@@ -63,9 +63,12 @@ const (
 	// bounds the work left at a promotion.
 	maxApplyLag        = 300 * time.Millisecond
 	maxApplyLagEntries = 4096
-	// Writes also stop while one has waited maxCommitAge to commit. That keeps a thin link well short of the age
+	// Writes also stop while one has waited maxDeliveryAge to reach the standby. That keeps a thin link well short of the age
 	// at which its pair is given up. Two lost packets can take as long, so gateways are told to try again, and not to shed.
-	maxCommitAge = 2 * time.Second
+	maxDeliveryAge = 2 * time.Second
+	// One that has arrived waits only for syncs, which later writes would share. It may take twice as long as the
+	// last, up to maxCommitAge, which is over two syncs of 3 s at each of the pair.
+	maxCommitAge = 13 * time.Second
 	// maxQuiet is how long a follower may be silent before it is sent only probes. If it is the standby, the
 	// home then refuses writes, rather than append them with an unknown outcome.
 	maxQuiet        = 1500 * time.Millisecond

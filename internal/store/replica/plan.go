@@ -2,6 +2,24 @@ package replica
 
 import "github.com/ferrowise/cellgate/internal/protocol/cell"
 
+// mayJoinEagerly reports whether the copy may take up its part in a new plan before that record is durable, so that one sync
+// serves for the record and the marker [eager]. The disk writes them in order, and nothing counts until the marker is durable.
+// A crash may undo the seal, but it also ends the process that the earlier record names.
+//
+// That is only for the usual plan, whose next home is a verified member and its own log source.
+func (c *Copy) mayJoinEagerly() bool {
+	r, plan := &c.record, &c.record.Plan
+	usual := r.State == cell.CatchingUp && !r.Forcing() && plan.Source == plan.Home && (plan.Home == r.Home || plan.Home == r.Standby)
+	return usual && c.saving == 0 && (c.self == plan.Home || c.self == plan.Standby)
+}
+
+// mayStayInPlan reports whether a record opens the plan in which this copy is one of the next pair. It then goes on
+// with early writes while it saves the record, just as if that had yet to arrive. A force may have entries to set aside first.
+func (c *Copy) mayStayInPlan(r cell.Record) bool {
+	opens := c.record.State == cell.CatchingUp && r.State.Active() && r.Marker.Epoch == c.record.Epoch
+	return opens && c.saving == 0 && !c.record.Forcing() && (r.Home == c.self || r.Standby == c.self)
+}
+
 // joinPlan takes up this copy's parts in a plan. It may be the log source as well
 // as one of the next pair.
 func (c *Copy) joinPlan() {

@@ -16,6 +16,7 @@ type progress struct {
 	// sample.
 	roundTrip, lastTrip time.Duration
 
+	theirReceived               cell.Position
 	theirDurable, theirApplied  cell.Position
 	theirsComplete, cannotCheck bool
 	theirDiskFull               bool

@@ -3,6 +3,7 @@ package replica
 import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
 // signal is the part of a report that a move may be waiting for.
@@ -25,6 +26,7 @@ func (c *Copy) signal() signal {
 // report describes the copy to the controller. It is called only while the
 // record is durable: a report from a sealed copy is a promise to stay sealed.
 func (c *Copy) report() {
+	invariant.Check(c.saving == 0, "a copy reports only a durable record")
 	c.reported, c.lastReported = c.signal(), c.applied
 	beneath := c.log.span.Beneath
 	r := msg.Report{

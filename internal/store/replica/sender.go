@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sort"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -44,6 +45,7 @@ type sender struct {
 type batch struct {
 	through cell.Position
 	bytes   int
+	seq     uint64
 }
 
 // sendFrom starts a sender that guesses the follower to hold the log through p.
@@ -161,7 +163,7 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	m.Final = s.part == asNextHome && s.next > s.log.last()
 	bytes = sizeOf(entries)
 	if bytes > 0 {
-		s.window = s.room.append(s.window, batch{s.next - 1, bytes})
+		s.window = s.room.append(s.window, batch{s.next - 1, bytes, m.Seq})
 		s.windowBytes += bytes
 	}
 	s.start, s.probeDue, s.sentAt = msg.StartNone, false, s.now
@@ -194,10 +196,20 @@ func (s *sender) acked(m *msg.Ack) {
 		s.windowBytes -= s.window[0].bytes
 		s.window = s.room.drop(s.window, 1)
 	}
+	s.noteReceived(m)
 	if m.Rejected == nil {
 		s.next = max(s.next, min(m.Durable, s.parcel.through)+1)
 	} else if m.Seq > s.rewound {
 		s.rewind(*m.Rejected)
+	}
+}
+
+// noteReceived finds how much the follower has, if only in memory. It answers no Append without all that came before.
+func (s *sender) noteReceived(m *msg.Ack) {
+	s.theirReceived = max(s.theirReceived, m.Durable)
+	n := sort.Search(len(s.window), func(i int) bool { return s.window[i].seq > m.Seq })
+	if n > 0 && m.Rejected == nil && m.Refusal == nil {
+		s.theirReceived = max(s.theirReceived, s.window[n-1].through)
 	}
 }
 

@@ -62,7 +62,7 @@ func (h *home) admit() msg.Status {
 func (h *home) admitWithin(bytes, answers int) msg.Status {
 	v := h.standby.view(h.now, h.commit)
 	switch {
-	case v.Quiet > maxQuiet, h.uncommitted.age(h.now) > maxCommitAge, h.open && h.joint != nil && h.joint.quiet(h.now):
+	case v.Quiet > maxQuiet, h.overdue(), h.open && h.joint != nil && h.joint.quiet(h.now):
 		return msg.Unavailable
 	case h.unappliedBytes > bytes || len(h.waiters) >= answers,
 		h.record.State == cell.Serving && v.LagTime > maxApplyLag+v.Quiet && v.Lag > maxApplyLagEntries:

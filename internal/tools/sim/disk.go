@@ -125,6 +125,18 @@ func (c *copyDisk) acts(epoch cell.Epoch) {
 	}
 }
 
+// replicates is like acts, for an Append or an Ack. A next pair whose home is a verified member and its
+// own log source need not wait for the record, unless the message asks for a promise or gives one [eager].
+func (c *copyDisk) replicates(epoch cell.Epoch, to cell.NodeID, binds bool) {
+	r := c.history.records[epoch]
+	home, standby := r.Plan.Home, r.Plan.Standby
+	usual := r.State == cell.CatchingUp && !r.Forcing() && r.Plan.Source == home && (home == r.Home || home == r.Standby)
+	inPair := c.self == home && to == standby.Store || c.self == standby && to == home.Store
+	if !usual || !inPair || binds {
+		c.acts(epoch)
+	}
+}
+
 // scrub has the storage engine come upon damage, unless the copy does so first.
 func (c *copyDisk) scrub() {
 	s := c.store

@@ -69,3 +69,15 @@ func TestARestartedLogSourceThatIsFarAheadAndCannotReadDoesNotHoldItsCell(t *tes
 		w.await("a write on the restarted pair", func() bool { return o.acked })
 	})
 }
+
+func TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `take no write for 30s`) {
+		return
+	}
+	for _, seed := range []uint64{430, 574, 662, 795, 882} {
+		if v := runMachines(seed, Trace{}, 0).Violation; v != nil {
+			t.Fatalf("seed %d: %v", seed, v)
+		}
+	}
+}

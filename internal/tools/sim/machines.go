@@ -13,13 +13,11 @@ import (
 // The syncs of a slow disk take between these times.
 const quickestSlowSync, slowestSync = 100 * time.Millisecond, 3 * time.Second
 
-const (
-	// slowWait is a caller's patience with such disks. A write can wait for two syncs at each of its stores.
-	slowWait = 5 * slowestSync
-	// With syncs of over timelySync a cell can miss the promised time, which is a known issue.
-	// It must still reopen, within lateLimit.
-	timelySync, lateLimit = 1500 * time.Millisecond, 3 * reopenLimit
-)
+// slowWait is a caller's patience with such disks. A write can wait for two syncs at each of its stores.
+const slowWait = 5 * slowestSync
+
+// lateSyncs is how many of the slowest syncs a cell may take to reopen, if that is over the promised time. The excess is a known issue.
+const lateSyncs = 20
 
 // ailments is what has been done to the machines.
 type ailments struct {
@@ -29,7 +27,9 @@ type ailments struct {
 }
 
 // RunMachines runs a cluster under the faults that a seed draws. The result is as for RunLasting.
-func RunMachines(seed uint64, trace Trace) Result {
+func RunMachines(seed uint64, trace Trace) Result { return runMachines(seed, trace, lateSyncs) }
+
+func runMachines(seed uint64, trace Trace, syncs int) Result {
 	return run(seed, trace, func(w *world) {
 		w.sites, w.withRouters = pick(w, 3, 3, 4, 5, 5), w.chance(0.3)
 		w.withRegions = w.sites > cell.MinSites && w.chance(0.3)
@@ -46,7 +46,7 @@ func RunMachines(seed uint64, trace Trace) Result {
 			lost = w.loseSite(pick(w, w.leader().Site, cell.Site(w.rand.IntN(w.sites))))
 		}
 		if w.chance(0.6) {
-			callers = a.slowDisks()
+			callers = a.slowDisks(syncs)
 		}
 		if w.chance(0.3) {
 			a.hinderLoop()
@@ -67,8 +67,8 @@ func (w *world) loseSite(site cell.Site) (cuts Cuts) {
 }
 
 // slowDisks returns what callers may expect of them.
-func (a ailments) slowDisks() Lasting {
-	callers := Lasting{Wait: slowWait}
+func (a ailments) slowDisks(syncs int) Lasting {
+	callers := Lasting{Wait: slowWait, Limit: reopenLimit}
 	share := pick(a.world, 0.15, 0.4, 1)
 	draw := func(n *node) time.Duration {
 		if !a.chance(share) {
@@ -76,9 +76,7 @@ func (a ailments) slowDisks() Lasting {
 		}
 		each := quickestSlowSync + a.upTo(slowestSync-quickestSlowSync)
 		a.logf("FAULT slow disk: each sync of %s takes %v", n.Name, each)
-		if each > timelySync {
-			callers.Limit = lateLimit
-		}
+		callers.Limit = max(callers.Limit, time.Duration(syncs)*each)
 		return each
 	}
 	for _, m := range a.members {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // These tests hold the fourth promise against nodes that are only slow, or only partly cut off.
@@ -127,9 +126,6 @@ func TestARouterGoesRoundACutToOneStoreWithoutAThirdSite(t *testing.T) {
 }
 
 func TestACellReopensInTimeThoughEverySyncTakesThreeSeconds(t *testing.T) {
-	if knownbug.Shows(t, `take no write for 30s`) {
-		return
-	}
 	mustKeepPromises(t, func(w *world) {
 		w.settleCalm(20)
 		for i := range w.members {

@@ -32,7 +32,7 @@
 // # Checks
 //
 //	not-durable         an entry is applied before both sites have synced it
-//	record-not-durable  a copy speaks in an epoch that is not on its disk
+//	record-not-durable  a copy speaks in an epoch that is not on its disk, but to copy the log within a next pair
 //	lost-write          an applied entry or acknowledged write is missing
 //	doubled             one key makes two lines
 //	refused-applied     a refused or cancelled write is applied

@@ -190,9 +190,9 @@ func (s *storeHost) Send(to msg.Addr, m msg.Message) {
 			return
 		}
 	case *msg.Append:
-		s.copies[v.Cell].acts(v.Epoch)
+		s.copies[v.Cell].replicates(v.Epoch, to.Node, v.Lease != 0 || v.Joint)
 	case *msg.Ack:
-		s.copies[v.Cell].acts(v.Epoch)
+		s.copies[v.Cell].replicates(v.Epoch, to.Node, v.Lease != 0 || v.Joint || v.Opened)
 	}
 	s.send(to, m)
 }

@@ -1,0 +1,40 @@
+# Slow syncs kept a cell closed for up to a minute
+
+**Found by** the simulator's [faults of single machines](../single-machines.md#what-is-left).
+
+**How it showed.** With every sync at 3 s, a site's loss closed cells for over 30 s. Five steps came in a row, and each waited for the sync under way and then for its own: the plan's commit, its saving, the marker, the promotion's commit and its saving. Only then did a write begin its four syncs.
+
+## Causes and fixes
+
+| Cause | Fix |
+|---|---|
+| The next pair saved the plan before it wrote the marker | In the usual plan both act at once. The disk writes in order, so one sync covers both. They still report nothing before it |
+| The pair did nothing while it saved the opening, so early writes stood still | It stays in the plan until the opening is durable, as if that had yet to arrive |
+| A home refused writes while one had waited 2 s, a limit meant for thin links | That limit is now on the time to reach the standby. The wait for disks may be twice the last, up to 13 s. A sudden stall still stops writes after 2 s |
+| A store with a slow disk is silent after each write. A router on a detour probed it only by other paths, took the first that answered, and so gave the write up, for ever | While the direct path is shunned, the detour is probed too, and kept until it misses a probe |
+
+These are failures with the limit at 30 s for all.
+
+| After | Seeds of `TestFaultsOfSingleMachines` | Every sync at 3 s |
+|---|---|---|
+| The first fix | 11 of 300 | fails |
+| The third, with a fixed 13 s for disks | 5 of 300 | fails |
+| The second, and the third as it is now | 3 of 300 | passes |
+| The fourth | none of those, and 5 of 1,000 | passes |
+
+The fixed 13 s broke the trace `stalled-commit`, and rightly: writes to a disk that had stopped were left in doubt, where they had been refused.
+The earlier guess, to serve while saving any record that keeps the pair, was not built. The controller already holds such a record back from a slow pair.
+
+## Safety
+
+Only the first fix changes a rule. A crash can now undo the seal of a next home whose marker has left. But it also ends the process that the old record names, so the old pair commits nothing.
+The model's `-eager` adds that crash. The search with a write and a crash passes in 1,454,316 states, as do 40,000 walks with leaps, forces, damage and skipped logs.
+The simulator's `record-not-durable` now lets such a pair send each other entries and answers that carry no promise. A report or a write before the record is durable still fails it.
+
+**Cost.** A write that arrives while the opening is being saved gets an entry of the plan's epoch, like any early write, which changed six traces. A shunned link leaves a failed detour one probe later. Each answer of a follower costs a search of the sender's window.
+
+**Tests.** `TestACellReopensInTimeThoughEverySyncTakesThreeSeconds`, and the traces `eager-plan`, `slow-opening` and `slow-commits`. The drawn test's limit is back from 90 s to 20 syncs.
+
+## Still open
+
+Five seeds of 1,000 miss 30 s for at least one gateway (`TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults`). Only one was read. It has a lost site, a starved store and a flapping link, so the cell fails over twice on disks of 2.3 and 2.9 s.
