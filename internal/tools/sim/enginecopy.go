@@ -56,13 +56,13 @@ func (c *engineCopy) Get(key []byte) ([]byte, error) {
 func (c *engineCopy) Prove(key []byte) ([]byte, bool, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, proven, err := c.real.Prove(key)
-	return got, proven, c.compare("proven value", bytes.Equal(got, want) || !proven && c.mayMisread(key, got), errors.Join(modelErr, err))
+	return got, proven, c.compare("proven value", bytes.Equal(got, want) || !proven && c.mustShow(key, got) > byReading, errors.Join(modelErr, err))
 }
 
 func (c *engineCopy) Reread(key []byte) ([]byte, error) {
 	want, modelErr := c.copyDisk.Get(key)
 	got, err := c.real.Reread(key)
-	if err == nil && !bytes.Equal(got, want) && (c.onlyAnAuditShows(key) || c.awaitsAudit(key, got)) {
+	if err == nil && !bytes.Equal(got, want) && c.mustShow(key, got) == byAudit {
 		err = c.auditAll()
 	}
 	return got, c.compare("value when it is read again", bytes.Equal(got, want), errors.Join(modelErr, err))

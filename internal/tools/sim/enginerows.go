@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -38,34 +37,49 @@ func plantRow(w *world, n *node) (string, func()) {
 	return fmt.Sprintf("%q of cell %d on %s is %s", key, h.id, s.Name, kind), nil
 }
 
-// mayMisread reports whether the engine cannot know that an answer which it has not proven is wrong. The protocol must then catch it.
-func (c *engineCopy) mayMisread(key, got []byte) bool {
-	return c.store.falsified && (got == nil || slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
-		uncovers := !r.OnDisk && len(r.Value) == 0 // A row that a write buffer loses uncovers its older self.
-		return !r.Altered && bytes.Equal(r.Key, key) && (uncovers || bytes.Equal(r.Value, got))
-	}))
-}
+// rowCheck is a way for the engine to find a row wrong. Each finds all that the one before does.
+type rowCheck int
 
-// onlyAnAuditShows reports whether a row is of the kind that wrongrows.go calls unseen, or is a hot one that was forged or deleted in a write buffer.
-func (c *engineCopy) onlyAnAuditShows(key []byte) bool {
-	return slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
-		if wallet.Schema.IsAppendOnly(key[0]) {
-			return !r.Altered && bytes.Equal(r.Key, key) && r.OnDisk
+const (
+	byReading rowCheck = iota
+	byRereading
+	byAudit
+)
+
+// mustShow returns the first check that has to show a wrong answer. Until that is made, the protocol must catch it.
+func (c *engineCopy) mustShow(key, got []byte) rowCheck {
+	first := byReading
+	if got == nil && c.store.falsified {
+		first = byRereading
+	}
+	for _, r := range c.host.planted {
+		if !r.explains(key, got) {
+			continue
+		} else if c.survivesRereading(r) {
+			return byAudit
 		}
-		return !r.Altered && bytes.Equal(r.Key, key) && !r.OnDisk && (r.Value != nil || r.buffered)
-	})
+		first = byRereading
+	}
+	return first
 }
 
-// awaitsAudit reports whether an answer is a hot row just as it was planted in a sound table, which the engine does not
-// claim to have proven, in a copy that has saved its doubt. A second reading finds the same table, so an audit must show it.
-func (c *engineCopy) awaitsAudit(key, got []byte) bool {
-	planted := slices.ContainsFunc(c.host.planted, func(r plantedRow) bool {
-		return r.OnDisk && !r.Altered && bytes.Equal(r.Key, key) && bytes.Equal(r.Value, got)
-	})
-	if !planted || len(c.Doubts.Suspect) == 0 {
+// explains reports whether the row passes its checksum, and could lead to an answer.
+func (r plantedRow) explains(key, got []byte) bool {
+	uncovers := !r.OnDisk && len(r.Value) == 0 // A row that a write buffer loses uncovers its older self.
+	return !r.Altered && bytes.Equal(r.Key, key) && (uncovers || bytes.Equal(r.Value, got))
+}
+
+// survivesRereading reports whether a second reading has nothing better to go by than the first.
+func (c *engineCopy) survivesRereading(r plantedRow) bool {
+	switch {
+	case wallet.Schema.IsAppendOnly(r.Key[0]):
+		return r.OnDisk // wrongrows.go calls it unseen.
+	case !r.OnDisk:
+		return r.Value != nil || r.buffered
+	case len(c.Doubts.Suspect) == 0: // Only a saved doubt makes sure of the audit.
 		return false
 	}
-	_, proven, _ := c.real.Prove(key) // A read that fails proves nothing.
+	_, proven, _ := c.real.Prove(r.Key) // A read that fails proves nothing.
 	return !proven
 }
 

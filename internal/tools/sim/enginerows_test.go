@@ -29,7 +29,7 @@ func TestAHotRowLostOnDiskIsLeftToAnAuditOnlyInACopyThatDoubts(t *testing.T) {
 
 		key, value, mark := []byte("au7"), []byte("balance"), cell.Mark{Epoch: 1, Position: 1}
 		lost := state.WrongRow{Key: key, OnDisk: true}
-		c := &engineCopy{copyDisk: &copyDisk{Copy: new(memdisk.Disk).Copy(1)}, host: &engineHost{planted: []plantedRow{{WrongRow: lost}}}}
+		c := &engineCopy{copyDisk: &copyDisk{Copy: new(memdisk.Disk).Copy(1), store: &storeHost{}}, host: &engineHost{planted: []plantedRow{{WrongRow: lost}}}}
 		c.real, _ = engine.Copy(1) // Like a spare's, it has no index of checksums.
 		var tally integrity.Tally
 		tally.Change(key, nil, value)
@@ -38,14 +38,15 @@ func TestAHotRowLostOnDiskIsLeftToAnAuditOnlyInACopyThatDoubts(t *testing.T) {
 		engine.Flush()
 		must(engine.States().Current(1).Plant(lost))
 
-		if c.awaitsAudit(key, nil) {
+		awaitsAudit := func(key, got []byte) bool { return c.mustShow(key, got) == byAudit }
+		if awaitsAudit(key, nil) {
 			t.Error("a copy with no doubt is excused")
 		}
 		c.Doubts.Suspect = key
-		if c.awaitsAudit(key, []byte("other")) || c.awaitsAudit([]byte("au8"), nil) {
+		if awaitsAudit(key, []byte("other")) || awaitsAudit([]byte("au8"), nil) {
 			t.Error("an answer that was never planted is excused")
 		}
-		if !c.awaitsAudit(key, nil) {
+		if !awaitsAudit(key, nil) {
 			t.Fatal("the planted row is not left to an audit")
 		}
 		if got, err := c.Reread(key); !errors.Is(err, integrity.ErrWrong) {
