@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -47,9 +46,6 @@ func TestACellLeavesAPairThatStandsDownInTurn(t *testing.T) {
 }
 
 func TestACellThatNoStoreCanOpenIsNotPairedOverAndOver(t *testing.T) {
-	if knownbug.Shows(t, `stood down \d+ times in 10 s`) {
-		return
-	}
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	times := c.runUnusable(10*time.Second, func(cell.NodeID) bool { return true })

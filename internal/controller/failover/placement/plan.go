@@ -51,14 +51,15 @@ type Choice struct {
 	// Plan is set if Found.
 	Plan  cell.Plan
 	Found bool
-	// MayImprove says that a report which has yet to come may allow a better one.
+	// MayImprove says that waiting may allow a better one: a report has yet to come, or its next home keeps standing down.
 	MayImprove bool
 }
 
 // Choose returns the best plan for an isolated cell.
 func (d *Round) Choose(r cell.Record) Choice {
 	plan, least := d.bestPlan(r)
-	return Choice{plan, least < costImpossible, d.mayImprove(r, least)}
+	unfit := d.health.UnfitHome(r.Cell, d.Store(plan.Home.Store))
+	return Choice{plan, least < costImpossible, unfit || d.mayImprove(r, least)}
 }
 
 // MaybeReplace gives up a pair or a plan that may yet be working, but only for a sound one.
