@@ -72,6 +72,8 @@ type puppet struct {
 	crawls bool
 	// exhausted says that its disk is so full that its pairs refuse writes.
 	exhausted bool
+	// inReserve says that it has no room either, but takes writes.
+	inReserve bool
 	// blind says that its disk reads nothing back.
 	blind bool
 	// seeking says that its copies have not read their logs for an origin yet.
@@ -267,7 +269,7 @@ func (c *cluster) runStore(s *puppet) {
 		informed = informed || !c.cut[site][s.Site] && !c.cut[c.siteOf(c.leader)][site]
 	}
 	s.seq++
-	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full || s.exhausted, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
+	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full || s.exhausted || s.inReserve, Exhausted: s.exhausted, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
 	beat.Load, beat.Reserved = s.load, s.reserved
 	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
@@ -327,7 +329,7 @@ func (c *cluster) usage(s *puppet) *msg.Usage {
 		}
 		u.Copies = append(u.Copies, used)
 	}
-	if s.exhausted {
+	if s.exhausted || s.inReserve {
 		u.FreeBytes = 0
 	}
 	if c.rates != [cell.Count]float64{} {
@@ -420,6 +422,9 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		report.Home.Spare.Current, report.Home.Spare.LagTime = false, c.store(r.Spare).trails
 	}
 	report.Home.DiskFull = s.exhausted || c.store(r.Standby.Store).exhausted
+	if r.Spare != 0 && c.store(r.Spare).exhausted { // It drops all that its homes send.
+		report.Home.Spare = msg.Follower{Quiet: 3 * time.Second}
+	}
 	report.Home.Disputed = p.disputed
 	report.Home.Ready = report.Home.Standby.Current
 	return report

@@ -39,3 +39,35 @@ func TestCellsFailOverFromStoresThatAreOutOfDisk(t *testing.T) {
 		})
 	}
 }
+
+// mustTakeWrites demands that no cell is closed, or paired on a store that is out of disk.
+func (c *cluster) mustTakeWrites() {
+	c.tb.Helper()
+	for id := range cell.Count {
+		if r := c.state.Record(cell.ID(id)); !r.State.Active() || c.store(r.Home.Store).exhausted || c.store(r.Standby.Store).exhausted {
+			c.tb.Fatalf("this cell takes no writes: %+v", r)
+		}
+	}
+}
+
+func TestCellsLeaveAStoreThatIsOutOfDiskForOnesInTheirReserve(t *testing.T) {
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	for i, s := range c.stores {
+		s.exhausted, s.inReserve = i == 0, i > 0
+	}
+	c.run(4 * time.Second)
+	c.mustTakeWrites()
+}
+
+func TestAStoreThatWasOutOfDiskTakesOverAsSoonAsItHasRoom(t *testing.T) {
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	c.stores[0].exhausted = true
+	c.run(9 * time.Second)
+	for i, s := range c.stores {
+		s.exhausted = i > 1
+	}
+	c.run(6 * time.Second)
+	c.mustTakeWrites()
+}

@@ -63,6 +63,8 @@ type Beat struct {
 	Neglects bool
 	// Localities, which comes with Revision, has that configuration's cell.Topology.NamedLocalities.
 	Localities []cell.Locality
+	// Exhausted says that the disk is so full that the store's pairs refuse writes.
+	Exhausted bool
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -215,6 +217,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Slice(c, &m.Unlinked, int(cell.FirstRouter), codec.Uint[cell.NodeID])
 	codec.Bool(c, &m.Neglects)
 	CodeLocalities(c, &m.Localities)
+	codec.Bool(c, &m.Exhausted)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

@@ -21,10 +21,10 @@ const (
 
 // Vitals is what a store's driver knows of its own health.
 type Vitals struct {
-	Stall                 time.Duration
-	Full, Leaving         bool
-	DiskFault, Unreadable bool
-	Load                  msg.Load
+	Stall                    time.Duration
+	Full, Exhausted, Leaving bool
+	DiskFault, Unreadable    bool
+	Load                     msg.Load
 	// Handshakes counts the handshakes that gateways have begun.
 	Handshakes uint64
 	// Connected reports whether the store has a connection to a node.
@@ -138,7 +138,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		return
 	}
 	h.seq++
-	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Leaving: v.Leaving, Crowded: h.crowded}
+	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Exhausted: v.Exhausted, Leaving: v.Leaving, Crowded: h.crowded}
 	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
 	beat.Unreadable = v.Unreadable
 	if neglect := h.neglect(); neglect > v.Stall {

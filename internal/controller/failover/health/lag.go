@@ -153,8 +153,8 @@ func (j *Judge) latePaths() map[nodePair]time.Duration {
 				late[pairOf(home.ID, standby.ID)] = fullPatience
 			}
 		}
-		// One that has just come back has not had time to answer, and a full one may be catching up.
-		if spareLate && j.linked(home, spare) && !j.penalties.inForce(offenceDown.by(spare)) && !j.full(home) && !j.full(spare) {
+		// One that has just come back has not had time to answer, and a full one may be catching up. One that is out of disk does not answer.
+		if spareLate && !spare.beat.Full && j.linked(home, spare) && !j.penalties.inForce(offenceDown.by(spare)) && !j.full(home) && !j.full(spare) {
 			late[pairOf(home.ID, spare.ID)] = 1
 		}
 	}

@@ -100,6 +100,9 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 	return meta.Reason{}, false
 }
 
+// Exhausted reports whether a store is so far into its reserve of disk that its pairs refuse writes.
+func (j *Judge) Exhausted(s *facts.Store) bool { return j.store(s.ID).beat.Exhausted }
+
 func (j *Judge) refusesForDisk(r cell.Record) bool {
 	h := j.HomeReport(r)
 	return h != nil && h.DiskFull

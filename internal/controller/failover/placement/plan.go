@@ -31,6 +31,8 @@ const (
 	costRereads cost = 100
 	// costOverfull is for a store that refuses writes for lack of disk, or soon may. One with room and no copy is better.
 	costOverfull cost = 150
+	// costExhausted is added if it does refuse them, which is worse than two that soon may.
+	costExhausted cost = 180
 	// costUnfitHome is for a next home that keeps standing down. Any other whole copy is better, whatever its standby.
 	costUnfitHome cost = 200
 	// costRetired is for a next home, which may be a retired store if no other will do.
@@ -71,7 +73,7 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 		return
 	}
 	// A cell on a full disk still serves reads, which moves among full disks would only interrupt.
-	if why.Cause == meta.CauseFull && d.countOverfull(plan.Home, plan.Standby) >= d.countOverfull(r.Home, r.Standby) {
+	if why.Cause == meta.CauseFull && d.diskCost(plan.Home.Store, plan.Standby.Store) >= d.diskCost(r.Home.Store, r.Standby.Store) {
 		return
 	}
 	quicker := 2*d.health.Pace(plan.Home, plan.Standby) <= d.health.Pace(r.Home, r.Standby)
@@ -309,7 +311,7 @@ func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
 		when(d.health.Cuts(s) > 1, costFraying) + // One cut blames neither end. With two, the site may be about to go.
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
-		when(d.overfull(s), costOverfull) +
+		d.diskCost(s.ID) +
 		when(!d.fits(r, s), costUnsound) +
 		when(verdict.Has(health.Remote), costCut) +
 		when(verdict.Unreliable(), costUnsound)

@@ -117,11 +117,10 @@ func (d *Round) limit(s *facts.Store) place.Limit {
 
 func (d *Round) overfull(s *facts.Store) bool { return d.health.Of(s).Has(health.NoRoom) }
 
-func (d *Round) countOverfull(procs ...cell.Proc) (n int) {
-	for _, p := range procs {
-		if d.overfull(d.Store(p.Store)) {
-			n++
-		}
+// diskCost is what some stores' lack of disk holds against a pair.
+func (d *Round) diskCost(stores ...cell.NodeID) (c cost) {
+	for _, id := range stores {
+		c += when(d.overfull(d.Store(id)), costOverfull) + when(d.health.Exhausted(d.Store(id)), costExhausted)
 	}
-	return n
+	return c
 }
