@@ -31,9 +31,22 @@ Now the listener is read in each turn, and a caller who has spoken goes straight
 The queue is narrowed only once the lobby holds 1,024, or the host is full. So refusals are at most about a thousand a second, and **a larger flood is still ignored:** to accept and close a connection costs more than to serve a request.
 Having the kernel refuse them, by ceasing to listen, would cost the gateway nothing. It was not tried: it resets those already queued, and frees the port.
 
-**Test.** `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere`.
+**The first version (f47ba8d0) made a starved gateway collapse.** A flood leaves the kernel's whole queue in the lobby, and refusing those thousands pushed the waits of the others past their limit. These are shares of the capacity in `patient-full-gateway`, on a crowded machine.
+
+| Variant | Served, % |
+|---|---|
+| Before | 71, 57, 62, 53 |
+| f47ba8d0 | 1, 7, 2 |
+| Recent refusals count against the lobby's room | 8, 15 |
+| The queue narrows once accepting takes a sixth of a turn | 65 (of a low capacity), 0 |
+| That, and one refusal a turn while it is narrow | 78, 74, 71 |
+| **Only one refusal a turn while it is narrow** (kept) | 106, 99, of capacities a third lower |
+
+**Tests.** `TestAFloodIsTurnedAwayOneAtATime` and `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere`.
 
 ## A 429 that blamed the cell
 
 `TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe` now and then got a 429 without `Cellgate-Ready: false`. The gateway spares the first few requests of a turn from its own refusal.
-If the whole time-out of one had passed, the dispatcher refused it as it would for a full store. The gateway now does that itself, and `TestAGatewayThatUsedUpARequestsTimeSendsItsCallerElsewhere` shows it.
+If the whole time-out of one had passed, the dispatcher refused it as it would for a full store. The gateway now does that itself, and `TestAGatewayThatUsedUpARequestsTimeSendsItsCallerElsewhere` shows it. That cause is from reading: the flake itself was not caught.
+
+`TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection` has failed now and then too. It passed four times on a ninth of a core. A stop of the machine for over a second would rightly fail it, but that is a guess.

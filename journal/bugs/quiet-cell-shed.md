@@ -10,6 +10,8 @@
 
 Over three layouts and three seeds, the longest gaps were 9 to 29 s with the first rule, and 8 to 25 s with both. Eight of those nine were under 15 s.
 
+On processes, with a site cut off and one store beside 20 busy loops, the longest gap was 18 s before [the fixes for storms](storm-sustains-itself.md) and this one, and 4 s after. With 50 loops it was 17 s after. Each is one run. In a second run of the old program the gap was 10 s, but one site could not write to a cell for 48 s. Both old runs failed the check, and both new ones passed.
+
 **Cost.** A store that sheds is sent up to one more write a second for each cell.
 
 **What is left.** This is a likelihood, and no bound. Gateways give all their turns only once they have run for a second for each of them, and a cell's lone caller who keeps to one of many gateways gets few.

@@ -25,9 +25,10 @@ In the seconds of a storm that were traced, almost no attempt got 429, and two t
 | None | 63, 70% | 387, 333 |
 | 1 | 73, 86% | 399, 51 |
 | 1 and 3 | 84, 72, 74, 74% | 14, 11, 91, 364 |
-| **All three** | 78, 77% | 12, 24 |
+| **All three** | 78, 77, 78, 81% | 12, 24, 11, 102 |
 
 The first two runs of the third row measured a low capacity, and so had a lighter load. They nearly made us stop there.
+With all three, the storm ended 2, 2, 3 and 7 s after its surge, and some 1,000 attempts a second went on failing. **The script's bound, about 17,000, was met in two runs of four.** It is meant for six cores: here the callers shared the gateways' three.
 
 **Cost.** A failover waits out the standby's promise, so that of a full pair can take 0.8 s longer. So can one within 1.2 s of the log source's start, since a new process assumes the longest promise.
 An earlier release assumes 400 ms, so it must not replace a killed store within a second. Mixed pairs are safe: a home uses what its standby grants.
@@ -36,7 +37,7 @@ An earlier release assumes 400 ms, so it must not replace a killed store within 
 
 ## Still open
 
-Both tests on processes now send their usual load alone first. **Each failed with no surge at all,** in every such run before the fix.
+Both tests on processes now send their usual load alone first. **Each failed with no surge at all,** in its one such run before the fix. After it the first still did, while the second had 85 failures in the control, and 112,000 after the surge.
 
 - `TestAStormOfHurriedCallersEndsOnStarvedStores`. Its stores have 6% of a core each, and at the usual load a write's median is 0.3 to 0.4 s. A tenth to a half of the writes' attempts outlast their callers, and are answered at the repeat. Only quicker commits can mend that.
 - `TestAStormEndsThoughGatewaysAreFullToo`. No store refuses anything: the gateways' doors keep the excess out. But 1,000 to 3,000 callers a second hang up and dial again, and the gateways then take 40% of the shared core for less goodput than 30% gave.

@@ -65,7 +65,7 @@ type Conn struct {
 func (s *Server) openConn(fd int, surplus bool) {
 	c := &Conn{server: s, loop: s.first, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: s.now()}
 	c.empty, c.share.fd = s.first.absence.doorEmpty, fd
-	c.established = s.cfg.TLS == nil && (!s.Behind() || !s.rationed()) && !s.narrow()
+	c.established = s.cfg.TLS == nil && (!s.Behind() || !s.rationed()) && !s.Crowded()
 	c.timer = time.AfterFunc(never, c.review)
 	c.handler = s.cfg.Open(c)
 	s.open.Add(1)

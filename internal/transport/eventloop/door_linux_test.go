@@ -59,3 +59,19 @@ func TestARushIsACrowdBeforeAnyOfItReachesTheLobby(t *testing.T) {
 		c.free()
 	}
 }
+
+// A starved gateway once spent so long on turning a flood away that it served nobody for seconds.
+func TestAFloodIsTurnedAwayOneAtATime(t *testing.T) {
+	for queue, want := range map[int]int{longestQueue: 0, 1: 9} {
+		s := &Server{origin: time.Now().Add(-time.Hour), first: new(Loop), cfg: Config{LobbyRoom: 100, LobbyTime: time.Second}}
+		s.queue, s.first.lag.wait = queue, longTurn
+		s.deal.Store(&deal{loops: []*Loop{s.first}})
+		for range 10 {
+			s.lobby.PushBack(new(Conn))
+		}
+		s.turnSomeAway()
+		if left := s.lobbySize(); left != want {
+			t.Errorf("with a queue of %d, a turn left %d of 10 clients, want %d", queue, left, want)
+		}
+	}
+}

@@ -272,7 +272,11 @@ func (s *Server) turnSomeAway() {
 		}
 		return nil
 	}
-	for range s.cfg.LobbyRoom {
+	most := s.cfg.LobbyRoom
+	if s.narrow() {
+		most = 1 // A flood leaves thousands in the lobby, whose refusals would take the time of those who are in.
+	}
+	for range most {
 		switch c, none := s.leaveLobby(overdue); {
 		case none:
 			return
