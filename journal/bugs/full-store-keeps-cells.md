@@ -12,3 +12,5 @@
 **Tests.** `TestCellsLeaveAStoreThatIsOutOfDiskForOnesInTheirReserve` and `TestAStoreThatWasOutOfDiskTakesOverAsSoonAsItHasRoom`.
 
 **Not changed.** By the code, a store that is on probation for a true fault still relieves no full one until that ends. This was not run.
+
+**The tester's scripts.** The second passes, with a longest gap of 4.2 s. In the first the cells move within 4.2 s, but it still fails: the store in its reserve then fills within 20 s, which leaves no pair. With a fifth of the load it ends before that, and passes, yet the store filled about as fast. What takes that room was not traced.

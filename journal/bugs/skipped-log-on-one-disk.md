@@ -23,3 +23,7 @@ The simulator gave every parcel the pace of a snapshot, and now gives an urgent 
 ## Still open
 
 With no store up at a third site there is no spare (`TestASkippedLogOutlivesThoseDisksWithNoThirdSiteUp`). The standby itself would have to extend its log downwards.
+
+The storage's second log, which `opMove` builds and `opMoved` puts in place, could carry that with no new format. It was not built.
+
+On three sites the next standby is a holder, which may not skip (`TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby`). A log in two runs would cure both: the holder keeps its old run, starts a tail, and fills the gap once the cell is open. That changes the format, the reports and the chain rule, and was not attempted.
