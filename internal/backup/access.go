@@ -21,8 +21,8 @@ const (
 type access struct {
 	// workedAt is when it last had no cause for doubt.
 	workedAt time.Time
-	// refusedAt is when its last write failed, or zero if that worked.
-	refusedAt time.Time
+	// refusedAt is when its last write failed, and failedAt its last round of work as leader. Each is zero if that worked.
+	refusedAt, failedAt time.Time
 }
 
 // ShutOut reports whether this member cannot use an archive that the stores can.
@@ -47,10 +47,8 @@ func (p *progress) awaitsLeader() bool {
 	return majority > 0 && time.Since(p.newsAt) > tryAfter
 }
 
-// failedAsLeader reports whether its last write failed, or its last round of work.
 func (p *progress) failedAsLeader() bool {
-	own := p.failures[0]
-	return time.Since(p.access.refusedAt) < refusalLife || own.text != "" && time.Since(own.at) < refusalLife
+	return min(time.Since(p.access.refusedAt), time.Since(p.access.failedAt)) < refusalLife
 }
 
 // tryAccess reads the archive's label while no cut comes. That may hang, so it has a goroutine of its own.
@@ -78,9 +76,13 @@ func (c *Coordinator) tryAccess(ctx context.Context) {
 func (c *Coordinator) noteWrite(p *progress, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.access.refusedAt = time.Time{}
-	if err != nil {
-		p.access.refusedAt = time.Now()
-	}
+	p.access.refusedAt = nowIf(err)
 	return err
+}
+
+func nowIf(err error) time.Time {
+	if err == nil {
+		return time.Time{}
+	}
+	return time.Now()
 }

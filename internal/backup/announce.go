@@ -81,6 +81,9 @@ func (c *Coordinator) noteFailure(ctx context.Context, p *progress, err error) {
 		c.log.Warn("cannot use the backup's archive, and will keep trying", "error", err)
 	}
 	p.failures[0] = failure{text: textOf(err), at: time.Now()}
+	if p.tenure != nil {
+		p.access.failedAt = nowIf(err)
+	}
 	c.mu.Unlock()
 	if err != nil {
 		clock.Sleep(ctx, cutEvery)

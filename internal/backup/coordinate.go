@@ -156,7 +156,7 @@ func (c *Coordinator) tick(cluster Cluster) {
 		c.progress = newProgress(cluster.Archive, cluster.URL)
 	}
 	p := c.progress
-	if !p.awaitsLeader() {
+	if !p.awaitsLeader() && (cluster.Leading || !p.failedAsLeader()) { // Another leader's cut says nothing of this member.
 		p.access.workedAt = time.Now()
 	}
 	if !cluster.Leading && p.tenure != nil {

@@ -60,3 +60,4 @@ A follower cannot test a write, so a leader whose writes were refused keeps its 
 Under ten commits a second our first test saw no yield: the leader's log was always ahead of what it had heard of the others, so it was its own heir. A cluster at rest commits nothing, so that was left.
 
 An independent tester of this fix gave the leader a key that may not list, and a path that loses large packets. It could read the label and never came to write, so it kept its lead. Any failure of its work now counts (`TestBackupGoesOnWhileTheLeaderCanReadOnlyTheLabel`). A call that hangs counts only once it times out, after a minute.
+The test of refused writes then failed in half of its runs, with the lead going round. We first blamed the news of each new leader's cut, which cleared every handicap, and mended that to no effect. A deposed leader's last, empty round had passed for a success.
