@@ -32,10 +32,10 @@ var directed = []string{
 }
 
 const (
-	// families matches TestSeeds, and the simulator's other drawn tests, which reach code that it does not, or only rarely.
-	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Regions)$"
-	// scenarios matches some directed ones, and longLogs others, whose logs are sized by the product's limits.
-	scenarios, longLogs = "^Test(ACellOutlasts|ALeap)", "^TestA(Restarted)?Log"
+	// families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
+	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*)$"
+	// longLogs matches those that must send more log in time than smaller limits allow.
+	longLogs = "^TestA(LogThatStandbysSkipped|LogThatIsLong|RestartedLogSourceThatIsFarAhead)"
 )
 
 var (
@@ -119,14 +119,15 @@ func try(m *mutant, seeds int) (bySeed, byTest string, err error) {
 		bySeed, err = tryRule(overlay, rule, seeds)
 		return bySeed, "", err
 	}
-	test, count, packages := families+"|"+scenarios, "-seeds", directed
-	if !m.harmless {
-		test += "|" + longLogs
+	test, count, packages := families, "-seeds", directed
+	var skip string
+	if m.harmless {
+		skip = longLogs
 	}
 	if strings.HasPrefix(m.edits[0].file, "store/storage/") {
 		test, count, packages = "TestRealEngine", "-engine-seeds", []string{"./internal/store/storage/..."}
 	}
-	out, failed := goTest("-overlay", overlay, "./internal/tools/sim", "-run", test, "-failfast", "-failures=1", count, strconv.Itoa(seeds))
+	out, failed := goTest("-overlay", overlay, "./internal/tools/sim", "-run", test, "-skip="+skip, "-failfast", "-failures=1", count, strconv.Itoa(seeds))
 	if match := seedFailed.FindStringSubmatch(out); match != nil {
 		bySeed = fmt.Sprintf("%s, seed %s", match[2], match[1])
 	} else if match := testFailed.FindStringSubmatch(out); match != nil {
