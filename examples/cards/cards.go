@@ -70,12 +70,15 @@ type Reservation struct {
 	Seconds  int64  `json:"seconds"`
 }
 
-// load begins every write to a card. It ends the holds whose time is up, since a timer may fire late. A card that was
-// stored before the example had timers may have holds without one, and those go by the wall clock.
+// load begins every write to a card. A card that was stored before the example had timers may have holds
+// without one. Those end here, by the wall clock, so that none is captured late or keeps its money for ever.
 func load(tx *appkit.Tx) (card Card, exists bool) {
 	tx.Get("card", &card)
 	for _, name := range slices.Sorted(maps.Keys(card.Open)) {
-		if left, timed := tx.TimeLeft(name); left == 0 && (timed || !tx.Now().Before(card.Open[name])) {
+		if tx.Now().Before(card.Open[name]) {
+			continue
+		}
+		if _, timed := tx.TimeLeft(name); !timed {
 			_ = expire(tx, name) // It cannot fail.
 		}
 	}

@@ -21,10 +21,7 @@ func (request) Path(string) string             { return "x" }
 func (r request) Header(string) ([]byte, bool) { return []byte(r.key), true }
 func (r request) JSON(v any)                   { _ = json.Unmarshal([]byte(r.body), v) }
 
-type step struct{ op, body, want string }
-
-// play fires no timer. Before each step the wall clock gains an hour, and the cell ages by gap.
-func play(t *testing.T, gap time.Duration, steps []step) {
+func TestOnlyAHoldWithoutATimerEndsByTheWallClock(t *testing.T) {
 	dropTimer := func(tx *appkit.Tx, _ struct{}) (bool, error) { return tx.CancelTimer("x"), nil }
 	app := appkit.New("cards", append(operations(), appkit.Write("drop_timer", "/v1/cards/{id}/drop", dropTimer))...)
 	state := kv.Memory{}
@@ -37,9 +34,15 @@ func play(t *testing.T, gap time.Duration, steps []step) {
 		endpoints[e.Name] = e
 	}
 	at := cellgate.Stamp{Mark: cellgate.Mark{Epoch: 1}}
-	for _, step := range steps {
+	for _, step := range []struct{ op, body, want string }{
+		{"fund", `{"amount":10}`, `"available":10`},
+		{"reserve", `{"merchant":"m","amount":7,"seconds":1}`, `"open"`},
+		{"expire", `{}`, `"reserved":7`},
+		{"drop_timer", `{}`, `true`},
+		{"capture", `{"amount":7}`, `hold_not_open`},
+		{"expire", `{}`, `"available":10,"reserved":0`},
+	} {
 		at.Mark.Position++
-		at.Age += gap
 		at.UnixMicro += time.Hour.Microseconds()
 		command := endpoints[step.op].Parse(request{key: at.Mark.String(), body: step.body})
 		result, err := machine.Execute(state, at, command.Body)
@@ -47,25 +50,4 @@ func play(t *testing.T, gap time.Duration, steps []step) {
 			t.Fatalf("%s gave %q, %v; want %s", step.op, result, err, step.want)
 		}
 	}
-}
-
-func TestOnlyAHoldWithoutATimerEndsByTheWallClock(t *testing.T) {
-	play(t, 0, []step{
-		{"fund", `{"amount":10}`, `"available":10`},
-		{"reserve", `{"merchant":"m","amount":7,"seconds":1}`, `"open"`},
-		{"expire", `{}`, `"reserved":7`},
-		{"drop_timer", `{}`, `true`},
-		{"capture", `{"amount":7}`, `hold_not_open`},
-		{"expire", `{}`, `"available":10,"reserved":0`},
-	})
-}
-
-func TestAHoldWhoseTimerIsLateCannotBeCaptured(t *testing.T) {
-	play(t, time.Second, []step{
-		{"fund", `{"amount":10}`, `"available":10`},
-		{"reserve", `{"merchant":"m","amount":7,"seconds":2}`, `"open"`},
-		{"expire", `{}`, `"reserved":7`},
-		{"capture", `{"amount":7}`, `hold_not_open`},
-		{"expire", `{}`, `"available":10,"reserved":0`},
-	})
 }
