@@ -299,3 +299,33 @@ A model that had written none of them read the three excuses of `TestRealEngine`
 | `onlyAnAuditShows` | It hides the same, and took any value for a planted key |
 
 They are now one rule, `mustShow`, which names the first check that has to show a wrong answer. It is stricter in the last row, where the planted row must now explain the value, and otherwise the same. The first three weaknesses remain, and the test is still not deterministic.
+
+## A tenth reading
+
+A model that had written none of them read the changes from 6b007398 to c50ab04d. These demand less than they did:
+
+| Test | What it lost | Verdict |
+|---|---|---|
+| The drills' `refuses` | It sleeps for `MaxLease`, so a home that is cut off may now answer reads for 1.2 s, not 0.4 | **Weaker,** with no edit. Only a full pair asks for over 400 ms, so the drill should wait that long. The traces still catch a home that always asks for the most |
+| `TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded` | It may discard the spare too | **Weaker:** a spare that differs for any reason passes. It should show that the spare had the discarded home's digests |
+| The simulator's `SendParcel` | An urgent parcel takes at most 0.5 s | **Easier,** and the test of a skipped log passes only by it. It mirrors the real store, but the tests of `backfill` and `replica` pass if that paces such parcels |
+| The simulator's `record-not-durable` | A usual next pair may copy its log before its record is durable | **Weaker,** by [the new rule](bugs/slow-syncs-close-cells.md#safety) alone. It caught two planted bugs: every plan joined eagerly, and no wait for a record |
+| `small-limits` | Three tests of long logs are skipped | Two fail under it. `TestALogThatIsLong…` passed at 3bac94b6, and could come back. The mutant did not compile from 80784a9a until 83899cec |
+| `TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed` | The largest leads elevenfold, not by 6 kB | **Weaker than it need be:** size classes of 256-fold pass. Just over twofold would do |
+| `TestAHoldWhoseTimerIsLateCannotBeCaptured` | Deleted with [its fix](bugs/cards-capture-late.md) | The behaviour remains, so it should be an expected failure |
+| The two expected failures of storms that outlast a surge | A failure with no surge also counts | The tests are stricter, but a fix of the surge alone would go unnoticed. The control needs a test of its own |
+| The rollout's nodes, since ddbd75eb | Each starts with `Setsid` | Sound: no demand or limit changed, and a lab does the same. It does give them more of a busy machine, and its commit does not say why |
+
+These are as strict, or stricter:
+
+| Test | Why |
+|---|---|
+| Traces `promise`, `forced-tail` and `forced-abandoned` | They follow `MaxLease`. `promise` fails if a start assumes 400 ms |
+| Six traces with an entry of the plan's epoch | The answers and states are the same. `early-abandoned` still catches `early-commit` |
+| `TestFaultsOfSingleMachines` | At most 60 s, where it had 90 |
+| The steps after a restore | The old remedy has a test of its own. They fail if no transfer is kept in doubt |
+| The tests of `cell accept` | The mended row must be exact, and one that cannot be mended is still refused |
+| `TestTheDefaultCurrencyIsNamedOnceDespiteAForce` | It demanded a refusal that the true name also got. There must still be one name |
+| The tests that lost their marks | The same demands. That of a log source far ahead catches the old 1,024 entries, but not a preload of 2 MiB in place of 12 |
+
+The rest are new cases, rigs that can do more, and mutants that follow their lines.
