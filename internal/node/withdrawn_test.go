@@ -300,3 +300,14 @@ func TestAnOldKeyInTheFolderIsNeverTakenForTheNewestCA(t *testing.T) {
 		t.Error("after the remedy, a certificate of the first CA is let in")
 	}
 }
+
+func TestALaterListMarksTheTopologyAsSuperseded(t *testing.T) {
+	x := newTheft(t)
+	old, later := x.init(x.old, config.Changes{}), x.withdraw(config.Changes{})
+	if !old.Restrict(later.RevocationList()).Topology().Superseded {
+		t.Error("a member would not know that its list of stores may be short")
+	}
+	if old.Topology().Superseded || later.Restrict(old.RevocationList()).Topology().Superseded {
+		t.Error("a topology is marked without a later list")
+	}
+}

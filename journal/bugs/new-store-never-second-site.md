@@ -12,8 +12,10 @@
 | One site is enough in need | Unsound in the same way. |
 | A site also counts if all its older stores are retired | Built, and undone: it [lost writes](retired-site-vouches-for-new-store.md). |
 
-**Still open.** The cells reopen once the new machine runs under a lost store's name, which restored members wait for. `status` says so, and no longer calls the new store retired.
+**Fix.** The rule now [counts the sites that lack the file](retired-site-vouches-for-new-store.md#a-witness-is-retired-afterwards), and allows one. So the new store is used once the operator retires b's lost store, or c's, and `status` says so. The fix that was undone let a site retired long before stand in, while b and c could both return.
 
-**Next idea.** `init` could give a new host the name of a lost store of its site, unasked.
+It cannot be automatic. Without the operator's word both lost stores may return, and restored members then see just what they would if a alone were lost.
 
-**Tests.** `TestANewStoreReopensCellsThatHaveOneSiteLeft` is expected to fail. `TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft` has the way out, and `TestNoLeapMissesANewStore` the options.
+**Limit.** The word is false if the retired machine returns on its old file. That loses writes only if the members are on old folders and files too, both of the new pair are away, and no node in reach has heard of the later file. The earlier way out, a new machine under the lost store's name, has the same limit, which the guarantees did not state.
+
+**Tests.** `TestANewStoreReopensCellsThatHaveOneSiteLeft`, `TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft` and `TestNoLeapMissesANewStore`.

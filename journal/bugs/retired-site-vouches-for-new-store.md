@@ -15,6 +15,20 @@
 
 **Fix.** Two sites must have an older store with the new file. With the new steps the model also refutes an older part of the rule: a retired store that had the file counted. Now it counts only as it is added again.
 
-**Left.** The model assumes that a store which knew of the new one is not retired afterwards, while the other sites still lack the file. No guard refuses that.
+**Cost.** The stop was back. **Test.** `TestARetiredSiteVouchesForNoNewStore`.
 
-**Cost.** The stop is back. **Tests.** `TestARetiredSiteVouchesForNoNewStore`, `TestNoLeapMissesANewStore`.
+## A witness is retired afterwards
+
+That rule assumed that both witnesses last. The model showed a loss once one is retired while other sites lack the file.
+
+| Option | Verdict |
+|---|---|
+| Refuse such a retirement, as the expected failure demanded | No cure. The witness may die after the last current member, and restored members know no reason to refuse. That test's own case, on three sites, lost nothing. |
+| Stores save a list of stores that the controller sends | Not built. A store that is cut off gets that no sooner than the file. |
+| Count the sites that lack the file, and allow one | Chosen. Every leap hears two sites, so one of them has the file, whichever stores are retired. |
+
+A retired store that is down does not count as lacking it. If it boots on its old file, the model refutes the old rule and the new one alike, unless some node in reach has heard of the later file. Every node already passes on and keeps each revision's signed list of revocations. So a member that holds a later list now leaps only if no listed store is silent. An earlier table dismissed that as a rule on its own; here it only backs up the operator's word.
+
+**Cost.** `store add` is refused while stores at two sites are down, not retired and not known to have the file. That includes new ones that have never started. A founding with a silent store waits for the newest file, even if only a gateway had it.
+
+**Tests.** `TestNoRetirementHidesANewStoreFromRestoredMembers` replaces the expected failure, and plays the loss to its end. Also `TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore` and `TestNoLeapMissesANewStore`.

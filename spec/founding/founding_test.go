@@ -71,14 +71,15 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 		rules growthRules
 		sound bool
 	}{
-		"every rule":                                  {growthRules{sites: 4}, true},
-		"every rule, on three sites":                  {growthRules{sites: 3}, true},
-		"the new store speaks for itself":             {growthRules{sites: 3, newStoreCounts: true}, false},
-		"one site is enough":                          {growthRules{sites: 3, oneWitness: true}, false},
-		"a retired store's file counts":               {growthRules{sites: 4, retiredStayDown: true, retiredStoreCounts: true}, false},
-		"a retired site counts, and is retired again": {growthRules{sites: 4, retiredStayDown: true, retiredSiteCounts: true}, false},
-		"a retired site counts, and boots again":      {growthRules{sites: 3, retiredSiteCounts: true}, false},
-		"a store that knew is retired":                {growthRules{sites: 3, retiredStayDown: true, witnessRetires: true}, false},
+		"every rule":                                   {growthRules{sites: 4}, true},
+		"every rule, on three sites":                   {growthRules{sites: 3}, true},
+		"retired stores return, and a node has heard":  {growthRules{sites: 4, retiredReturn: true, rumoured: true}, true},
+		"retired stores return, and no node has heard": {growthRules{sites: 3, retiredReturn: true}, false},
+		"the same, though two sites have the file":     {growthRules{sites: 3, retiredReturn: true, twoWitnesses: true}, false},
+		"a retired store's silence is overlooked":      {growthRules{sites: 3, retiredReturn: true, rumoured: true, retiredAreHeard: true}, false},
+		"two sites may lack the file":                  {growthRules{sites: 3, twoMayLag: true}, false},
+		"two sites that have the file are enough":      {growthRules{sites: 4, twoWitnesses: true}, false},
+		"members leap on the word of one site":         {growthRules{sites: 3, oneSiteLeaps: true}, false},
 	} {
 		t.Run(name, func(t *testing.T) { checkSearch(t, growth{}, test.rules.steps, growth.sound, test.sound) })
 	}

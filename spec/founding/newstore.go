@@ -2,6 +2,8 @@ package founding
 
 // growth is a state of some sites with two older stores each, and a new store at the first. Once the new one has
 // a copy, members on a backup of their folders and their file must not leap: they would not wait for its records.
+//
+// Any store may be retired at any time. Restored members accept that too, so no guard on it could help.
 type growth struct {
 	// informed has the older stores with the file that lists the new one.
 	informed, retired set
@@ -11,60 +13,60 @@ type growth struct {
 
 const storesAtSite = 2
 
-// growthRules give the cluster, and the ways in which the rule can be weakened.
+// growthRules give the cluster, and the ways in which the rules can be weakened.
 type growthRules struct {
 	sites int
-	// retiredStayDown assumes that no retired store's machine ever boots again.
-	retiredStayDown bool
-	// oneWitness is content with one site, of the two that must have an informed store.
-	oneWitness bool
-	// These count a site for the new store's own file, for a retired store's, and if all its older stores are retired.
-	newStoreCounts, retiredStoreCounts, retiredSiteCounts bool
-	// witnessRetires lets an informed store be retired once the new one is in use. The controller does not refuse that: see the known issues.
-	witnessRetires bool
+	// retiredReturn lets a retired store's machine boot again, on the file that it had.
+	retiredReturn bool
+	// rumoured says that some node in the members' reach, of any role, has heard that there is a later file.
+	rumoured bool
+	// twoMayLag lets two sites lack the file, and not one. twoWitnesses is content if two have it.
+	twoMayLag, twoWitnesses bool
+	// oneSiteLeaps lets members leap on the word of one site, and not two.
+	oneSiteLeaps bool
+	// retiredAreHeard has members that know of a later file overlook the silence of retired stores.
+	retiredAreHeard bool
 }
 
 func storesAt(site int) set { return (1<<storesAtSite - 1) << (site * storesAtSite) }
 
+// sitesOf counts the sites that have any of the stores.
+func (r growthRules) sitesOf(stores set) (n int) {
+	for site := range r.sites {
+		if stores&storesAt(site) != 0 {
+			n++
+		}
+	}
+	return n
+}
+
 func (r growthRules) steps(g growth, visit func(growth)) {
 	for store := range r.sites * storesAtSite {
 		visit(growth{g.informed | 1<<store, g.retired, g.used, g.missed})
-		if !g.used || g.informed&(1<<store) == 0 || r.witnessRetires {
-			visit(growth{g.informed, g.retired | 1<<store, g.used, g.missed})
-		}
+		visit(growth{g.informed, g.retired | 1<<store, g.used, g.missed})
 	}
 	visit(growth{g.informed, g.retired, g.used || r.mayUse(g), g.missed || g.used && r.mayLeapUninformed(g)})
 }
 
-// mayLeapUninformed has the members hear just the stores that would not tell them of the later file.
-// They miss no retired store, since an operator retires it again.
+// mayLeapUninformed has the members hear just the stores that do not have the later file.
 func (r growthRules) mayLeapUninformed(g growth) bool {
-	silent, missing, heard := g.informed, 0, 0
-	if r.retiredStayDown {
+	silent, missing := g.informed, g.informed&^g.retired
+	if !r.retiredReturn {
 		silent |= g.retired
 	}
-	for site := range r.sites {
-		if g.informed&^g.retired&storesAt(site) != 0 {
-			missing++
-		}
-		if storesAt(site)&^silent != 0 {
-			heard++
-		}
+	if r.rumoured && (missing != 0 || silent != 0 && !r.retiredAreHeard) {
+		return false
 	}
-	return missing <= 1 && heard >= 2
+	heard := r.sitesOf(^silent)
+	return r.sitesOf(missing) <= 1 && (heard >= 2 || heard == 1 && r.oneSiteLeaps)
 }
 
 func (r growthRules) mayUse(g growth) bool {
-	counted, witnesses := g.informed&^g.retired, 0
-	if r.retiredStoreCounts {
-		counted = g.informed
+	if r.twoWitnesses {
+		return r.sitesOf(g.informed&^g.retired) >= 2
 	}
-	for site := range r.sites {
-		if counted&storesAt(site) != 0 || r.newStoreCounts && site == 0 || r.retiredSiteCounts && storesAt(site)&^g.retired == 0 {
-			witnesses++
-		}
-	}
-	return counted != 0 && (witnesses >= 2 || r.oneWitness)
+	lagging := r.sitesOf(^(g.informed | g.retired))
+	return g.informed != 0 && (lagging <= 1 || lagging == 2 && r.twoMayLag)
 }
 
 func (g growth) sound() bool { return !g.missed }

@@ -44,11 +44,14 @@ func (d *round) explain(r cell.Record) wait.Wait {
 // recoverAdvice gives the step that a recovery would be refused without, or else the command.
 func (d *round) recoverAdvice() string {
 	const then = ", and then recover"
-	if d.LaterRevision() != nil {
+	if d.MayLackStores() {
 		return wait.CopyConfiguration + then
 	}
 	if down := d.leap.AwaitedAndDown(); len(down) > 0 {
 		return "start " + d.Names(down...) + ", or run `cellgate store retire NAME` for each that is gone for good" + then
+	}
+	if !rules.RolledOut(d.Moment) {
+		return wait.RollOut + then
 	}
 	return "run `cellgate recover`"
 }
@@ -121,12 +124,11 @@ func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
 // explainNewStore says what rules.RolledOut lacks.
 func (d *round) explainNewStore(s *facts.Store) wait.Wait {
 	detail := "no store at a second site is up and in use; " + s.Name + " is new, and waits "
-	lags := slices.ContainsFunc(d.Stores, func(s *facts.Store) bool { return s.Up() && s.Revision() < d.Topology.Revision })
-	if lags || 1+d.PeersUpToDate() < cell.Quorum {
-		return wait.For(wait.NoSecondSite, detail+"for the cluster.yaml that lists it to reach the others", "copy the newest cluster.yaml to every machine")
+	down := rules.RolloutAwaits(d.Moment)
+	if down == nil {
+		return wait.For(wait.NoSecondSite, detail+"for the cluster.yaml that lists it to reach the others", wait.RollOut)
 	}
-	return wait.For(wait.NoSecondSite, detail+"while stores at two sites could come back without knowing of it",
-		"bring back a store at another site, or start one under a lost store's name, as `{host: NEW, name: ITS-NAME}` in the file of sites")
+	return wait.For(wait.NoSecondSite, detail+"while "+d.Names(down...)+" could come back without knowing of it", wait.StartOrRetire)
 }
 
 // explainSealedPair says why two restarted members that have both reported give no log source.
@@ -184,8 +186,8 @@ func (d *round) forceAdvice(r cell.Record) string {
 
 func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 	const cause = "most members have restarted, so the cell cannot move until "
-	if later := d.LaterRevision(); later != nil {
-		return wait.For(wait.Unconfirmed, cause+"the leader has a cluster.yaml as new as that of "+d.Names(later...), wait.CopyConfiguration)
+	if d.MayLackStores() {
+		return wait.For(wait.Unconfirmed, cause+"the leader has a cluster.yaml as new as that of "+d.NewerFileAt(), wait.CopyConfiguration)
 	}
 	if missing := d.leap.MissingFor(r.Cell); d.leap.MayHideRecord(r, missing) {
 		if missing != nil && !slices.ContainsFunc(missing, func(id cell.NodeID) bool { return !d.Store(id).Up() }) {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -239,9 +239,6 @@ func TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft(t *testing.T) {
 		c := newClusterAt(t, "abc", 1)
 		c.loseAllButA()
 		lost, fresh := c.stores[1], c.list("b2")
-		if retired {
-			c.operate(failover.OpRetire, lost)
-		}
 		c.run(3 * time.Second)
 		if c.anyRecord(fresh.isIn) {
 			t.Fatal("the store is used while the two that never heard of it may return")
@@ -249,6 +246,9 @@ func TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft(t *testing.T) {
 		w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait
 		if !strings.Contains(w.Remedy, "under a lost store's name") {
 			t.Errorf("the cell waits with %+v", w)
+		}
+		if retired {
+			c.operate(failover.OpRetire, lost)
 		}
 		c.restart(lost)
 		lost.revision = c.topology.Revision
@@ -261,12 +261,8 @@ func TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft(t *testing.T) {
 	}
 }
 
-// journal/bugs/new-store-never-second-site.md says what has been tried.
 func TestANewStoreReopensCellsThatHaveOneSiteLeft(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, `some cells are still closed`) {
-		return
-	}
 	c := newClusterAt(t, "abc", 1)
 	c.loseAllButA()
 	fresh := c.list("b2")
@@ -312,27 +308,70 @@ func TestMembersRecoverOnBackupsFromBeforeStoresWereExchanged(t *testing.T) {
 	}
 }
 
-// With one such site left, members on old folders and files can leap past the new store's writes. See TestNoLeapMissesANewStore.
-func TestARetirementLeavesTwoSitesThatKnowOfANewStore(t *testing.T) {
+// restoreMembers puts every member back on a backup of its folder and its file.
+func (c *script) restoreMembers(backup []byte, file *cell.Topology) {
+	c.restartController(backup)
+	for _, b := range c.coordinators {
+		b.SetTopology(c.now, file)
+	}
+}
+
+func hasLeapt(r cell.Record) bool { return r.Epoch >= msg.LeapSpan }
+
+// The stores of a and b get the file that lists b2, and b1 is then lost for good. Restored members hear c and d alone.
+func TestNoRetirementHidesANewStoreFromRestoredMembers(t *testing.T) {
 	t.Parallel()
-	if knownbug.Shows(t, `only a1 can tell of b2`) {
-		return
+	for name, away := range map[string]int{"d misses the file": 1, "c and d miss it": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := &script{cluster: newClusterAt(t, "abcd", 1), t: t}
+			c.runUntilNo("not serving", notServing)
+			backup, file, uninformed := c.state.Snapshot(), c.topology, c.stores[4-away:4]
+			for _, s := range uninformed {
+				s.down = true
+				c.run(2 * time.Second)
+				c.runUntilNo("not serving", notServing)
+			}
+			fresh := c.list("b2")
+			refusal := c.try(failover.Request{Op: failover.OpAdd, Store: fresh.Name})
+			c.stores[1].down = true
+			c.run(3 * time.Second)
+			used := c.anyRecord(fresh.isIn)
+			if away == 1 && !used {
+				t.Fatal("one site that is away keeps the new store from use: ", refusal)
+			}
+
+			c.stores[0].down, fresh.down = true, true
+			c.restoreMembers(backup, file)
+			for _, s := range uninformed {
+				c.restart(s)
+			}
+			c.run(10 * time.Second)
+			c.operate(failover.OpRetire, c.stores[1])
+			c.run(4 * time.Second)
+			if used && c.anyRecord(hasLeapt) {
+				t.Error("the members have leapt past the records of a1 and b2")
+			}
+		})
 	}
-	c := newClusterAt(t, "abc", 1)
-	c.elect(site("a"))
+}
+
+func TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore(t *testing.T) {
+	t.Parallel()
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
 	c.runUntilNo("not serving", notServing)
-	informed, uninformed := c.stores[1], c.stores[2]
-	uninformed.down = true
-	c.run(2 * time.Second)
-	fresh := c.list("b2")
-	c.operate(failover.OpAdd, fresh)
-	informed.down = true
-	c.run(3 * time.Second)
-	if !c.anyRecord(fresh.isIn) {
-		t.Fatal("the new store is not in use, which is the case to be tested")
+	file, silent := *c.topology, c.stores[0]
+	file.Superseded, silent.down = true, true
+	c.restoreMembers(c.state.Snapshot(), &file)
+	c.run(4 * time.Second)
+	c.operate(failover.OpRetire, silent)
+	c.run(time.Second)
+	if c.anyRecord(hasLeapt) {
+		t.Fatal("the members have leapt, though a1 may have paired with a store that they lack")
 	}
-	err := c.try(failover.Request{Op: failover.OpRetire, Store: informed.Name})
-	if err == nil {
-		t.Error("b1 is retired while c1 lacks the new file, so only a1 can tell of b2")
+	if w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait; !strings.Contains(w.Remedy, "copy the newest cluster.yaml") {
+		t.Errorf("the cell waits with %+v", w)
 	}
+	c.restart(silent)
+	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 }

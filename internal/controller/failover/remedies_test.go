@@ -87,10 +87,7 @@ var careerLosses = []struct {
 	{"the members lose their disks", func(c *career) { c.newController() }},
 	{"the members go back with their files", func(c *career) {
 		i := c.IntN(len(c.backups))
-		c.restartController(c.backups[i])
-		for _, b := range c.coordinators {
-			b.SetTopology(c.now, c.files[i])
-		}
+		c.restoreMembers(c.backups[i], c.files[i])
 	}},
 	{"a store is lost while the leader has an old file", func(c *career) {
 		c.coordinators[c.leader].SetTopology(c.now, c.files[c.IntN(len(c.files))])

@@ -78,8 +78,8 @@ func (b *Coordinator) storesGathered(d *round) bool {
 
 // explainGathering says what a cluster with no records waits for.
 func (d *round) explainGathering() wait.Wait {
-	if later := d.LaterRevision(); later != nil {
-		return wait.For(wait.FirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of "+d.Names(later...), wait.CopyConfiguration)
+	if d.MayLackStores() {
+		return wait.For(wait.FirstBoot, "the cluster starts once the leader has a cluster.yaml as new as that of "+d.NewerFileAt(), wait.CopyConfiguration)
 	}
 	if awaited := d.leap.AwaitedStores(); awaited != nil {
 		return wait.For(wait.FirstBoot, "the cluster starts once its stores are up; not up: "+d.Names(awaited...), "start the stores")

@@ -8,11 +8,16 @@ import (
 )
 
 // Restrict returns the configuration without what a list refuses. A list never lets anyone in.
+// One that comes from the configuration also marks the topology as superseded.
 func (c *Cluster) Restrict(l *RevocationList) *Cluster {
 	if c.lineage().follows(l.lineage) {
 		return c
 	}
 	c = c.Clone()
+	if !l.Forks(c) {
+		c.topology = new(*c.topology)
+		c.topology.Superseded = true
+	}
 	c.withdraw(l.Withdrawn, nil)
 	if !l.Forks(c) { // A fork lacks what was added since, and has not withdrawn it.
 		c.withdraw(slices.Concat(c.WalletTokens, c.AdminTokens), l.Valid)

@@ -1,6 +1,7 @@
 package facts
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -98,8 +99,8 @@ func (m *Moment) HasOldFile() bool {
 	return slices.ContainsFunc(m.Stores, func(s *Store) bool { return s.Revision() > m.Topology.Revision })
 }
 
-// LaterRevision lists the stores whose configuration is newer than this member's.
-func (m *Moment) LaterRevision() (stores []cell.NodeID) {
+// laterRevision lists the stores whose configuration is newer than this member's.
+func (m *Moment) laterRevision() (stores []cell.NodeID) {
 	for _, s := range m.Stores {
 		if s.Revision() > m.Topology.Revision {
 			stores = append(stores, s.ID)
@@ -107,3 +108,12 @@ func (m *Moment) LaterRevision() (stores []cell.NodeID) {
 	}
 	return stores
 }
+
+// MayLackStores reports whether a store that this member's configuration lacks may have had a copy. If only other nodes have
+// told of a later one, that takes a silent store to pair with, retired or not. See spec/founding/newstore.go [rumoured, retiredAreHeard].
+func (m *Moment) MayLackStores() bool {
+	return m.laterRevision() != nil || m.Topology.Superseded && slices.ContainsFunc(m.Stores, func(s *Store) bool { return !s.Whole() })
+}
+
+// NewerFileAt says, for a person to read, where the later configuration is.
+func (m *Moment) NewerFileAt() string { return cmp.Or(m.Names(m.laterRevision()...), "another node") }

@@ -282,9 +282,13 @@ func MayForce(c Cluster, id cell.ID, confirmStopped bool) bool {
 func (d *draft) store(id cell.NodeID) *facts.Store { return d.Heard.Store(id) }
 
 // needRollout refuses a change that gives stores their first copies, until rule 1 allows it.
-func (d *draft) needRollout(adding ...cell.NodeID) error {
-	if rules.RolledOut(d.Moment, adding...) {
+func (d *draft) needRollout() error {
+	if rules.RolledOut(d.Moment) {
 		return nil
 	}
-	return refuse(CodeNotNow, "revision %d of cluster.yaml must first reach three members, and the stores of two sites; copy it to every machine", d.Topology.Revision)
+	const must = "revision %d of cluster.yaml must first reach three members, and the stores of all sites but one; "
+	if down := rules.RolloutAwaits(d.Moment); down != nil {
+		return refuse(CodeNotNow, must+"not known to have it are %s: "+wait.StartOrRetire, d.Topology.Revision, d.Names(down...))
+	}
+	return refuse(CodeNotNow, must+"copy it to every machine", d.Topology.Revision)
 }

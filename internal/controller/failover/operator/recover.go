@@ -35,11 +35,11 @@ func (d *draft) recoverRecords() error {
 // needEveryStore refuses a recovery that is not needed, or that a store's records may be missing from.
 func (d *draft) needEveryStore() error {
 	awaited, down := d.leap.AwaitedStores(), d.leap.AwaitedAndDown()
-	switch later := d.LaterRevision(); {
+	switch {
 	case d.CellsBehind() == 0:
 		return refuse(CodeNotNow, "nothing to recover: no store knows a later record than the controller")
-	case later != nil:
-		return refuse(CodeUnsafe, "the leader's cluster.yaml is older than that of %s, and may lack stores; "+wait.CopyConfiguration, d.Names(later...))
+	case d.MayLackStores():
+		return refuse(CodeUnsafe, "the leader's cluster.yaml is older than that of %s, and may lack stores; "+wait.CopyConfiguration, d.NewerFileAt())
 	case len(down) > 0:
 		return refuse(CodeUnsafe, "a store that is not up may hold later records; start or retire %s", d.Names(down...))
 	case awaited != nil:

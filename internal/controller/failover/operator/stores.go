@@ -57,7 +57,7 @@ func (d *draft) add() error {
 		case !s.Up():
 			return refuse(CodeNotNow, "%s is %s; start it first", s.Name, s.Health)
 		case !rules.Admitted(d.Moment, s.ID) || d.State.Mode(s.ID) == meta.ModeRetired: // It may have been removed and restored since.
-			return d.needRollout(added...)
+			return d.needRollout()
 		}
 		return nil
 	})

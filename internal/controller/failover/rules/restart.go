@@ -120,7 +120,7 @@ func (l *Leap) MayHideLeap(missing []cell.NodeID) bool {
 			heard.Add(s.Site)
 		}
 	}
-	return away.Count() > 1 || heard.Count() < 2 || l.LaterRevision() != nil
+	return away.Count() > 1 || heard.Count() < 2 || l.MayLackStores()
 }
 
 // MayHideRecord reports whether the missing stores could hold a successor or a rival of r that

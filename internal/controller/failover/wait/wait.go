@@ -42,6 +42,13 @@ const (
 // CopyConfiguration is the remedy for a member whose list of nodes is out of date.
 const CopyConfiguration = "copy the newest cluster.yaml to every member"
 
+// RollOut is the remedy for a new store that too few running nodes know of, and StartOrRetire that for one which waits for stores that are down.
+const (
+	RollOut       = "copy the newest cluster.yaml to every machine"
+	StartOrRetire = "start them on the newest cluster.yaml, or a new machine under a lost store's name, " +
+		"or run `cellgate store retire NAME` for each that is gone for good"
+)
+
 // FoundIfNew is the remedy for nodes that all have empty folders.
 const FoundIfNew = "if the cluster has run before, stop every member, and only then start its nodes on their data folders, checking the mounts and data_dir; " +
 	"only if it is to begin empty, run `cellgate found`"
