@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,6 +35,8 @@ type diskReaders struct {
 	lately float64
 	// movedAt is when a read last ended, or the first began.
 	movedAt time.Duration
+	// atDisk has the time at which each read that is under way began, oldest first.
+	atDisk []time.Duration
 }
 
 type diskRead struct {
@@ -101,6 +104,8 @@ func (d *diskReaders) read() {
 			query = 1
 		}
 		d.queries += query
+		began := clock.Now()
+		d.atDisk = append(d.atDisk, began)
 		d.mu.Unlock()
 		r.err = replica.ErrDiskBusy
 		if !late {
@@ -110,6 +115,8 @@ func (d *diskReaders) read() {
 		r.worker.poke()
 		d.mu.Lock()
 		d.queries -= query
+		i := slices.Index(d.atDisk, began)
+		d.atDisk = slices.Delete(d.atDisk, i, i+1)
 		d.moveLocked(clock.Now())
 		if !late {
 			d.lately++
@@ -118,14 +125,14 @@ func (d *diskReaders) read() {
 	d.readers--
 }
 
-// stall is how long reads have been under way with none ending.
+// stall is the age of the oldest read under way. That others end proves nothing: a few that hang hold all the queries' readers.
 func (d *diskReaders) stall(now time.Duration) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.readers == 0 {
+	if len(d.atDisk) == 0 {
 		return 0
 	}
-	return now - d.movedAt
+	return now - d.atDisk[0]
 }
 
 // doneReads has those that a worker has yet to hear of.

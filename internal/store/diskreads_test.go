@@ -56,3 +56,27 @@ func TestQueriesLeaveASlowDisksQueueShortForWrites(t *testing.T) {
 		t.Errorf("%d reads ended", ended)
 	}
 }
+
+func TestOneHungReadShowsAsAStallThoughOthersEnd(t *testing.T) {
+	w, hung, quick := newWorker(&store{pump: new(wire.Pump)}), make(heldMiss), make(heldMiss)
+	w.StartRead(replica.DiskRead{Miss: twiceHeldMiss{hung}, Urgent: true, Query: true})
+	hung <- struct{}{}
+	began := clock.Now()
+	for range 3 { // Only one of them at a time is at the disk, so the first has ended by the last.
+		w.StartRead(replica.DiskRead{Miss: quick, Urgent: true, Query: true})
+		quick <- struct{}{}
+	}
+	if stall := w.readers.stall(began + time.Minute); stall < time.Minute {
+		t.Errorf("after a minute, the stall is %v", stall)
+	}
+	close(hung)
+	w.readers.running.Wait()
+	if stall := w.readers.stall(clock.Now()); stall != 0 {
+		t.Errorf("once it has ended, the stall is %v", stall)
+	}
+}
+
+// twiceHeldMiss lets a test see that its fetch has begun.
+type twiceHeldMiss struct{ held heldMiss }
+
+func (m twiceHeldMiss) Fetch() error { return errors.Join(m.held.Fetch(), m.held.Fetch()) }
