@@ -302,10 +302,11 @@ They are now one rule, `mustShow`, which names the first check that has to show 
 
 ## A tenth reading
 
-A model that had written none of them read the changes from 6b007398 to c50ab04d. These demand less than they did:
+A model that had written none of them read the changes from 6b007398 to d3c26b4d. These demand less than they did:
 
 | Test | What it lost | Verdict |
 |---|---|---|
+| `TestNoLeapMissesANewStore`, `TestAStoreUnderALostOnesName…` | A retired store stays down, unless some node has heard of the later file. A retirement may let a new store in | Stricter in that any store may be retired. **Weaker** in the rest, by [a new assumption](bugs/new-store-never-second-site.md): where the old rule kept cells closed, a retired store that returns can now lose writes |
 | The drills' `refuses` | It sleeps for `MaxLease`, so a home that is cut off may now answer reads for 1.2 s, not 0.4 | **Weaker,** with no edit. Only a full pair asks for over 400 ms, so the drill should wait that long. The traces still catch a home that always asks for the most |
 | `TestADisputeBetweenProvisionalCopiesEndsWhenOneIsDiscarded` | It may discard the spare too | **Weaker:** a spare that differs for any reason passes. It should show that the spare had the discarded home's digests |
 | The simulator's `SendParcel` | An urgent parcel takes at most 0.5 s | **Easier,** and the test of a skipped log passes only by it. It mirrors the real store, but the tests of `backfill` and `replica` pass if that paces such parcels |
