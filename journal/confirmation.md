@@ -22,7 +22,7 @@ The first two rows took under five minutes. The last mutant loses a write and wo
 
 **The variant `small-limits`, which must pass, does not,** so `mutate` ends with an error. With `-seeds 200`, three tests ran out of their 30 s. Two send a log of 16,000 entries through its window of 4 kB, and fail at 42abda16 too. The third is seed 48 of `TestWrongRows`.
 With twenty times the wait they pass, so they are slow and not stuck. We changed no limit.
-Later, seed 48 passed. Three tests of long logs are now left out of this variant, as the traces are: they write as many entries as exceed the product's limits, and no window of 4 kB carries those in 30 s. Every other mutant still runs them.
+Later, seed 48 passed. Two tests of long logs are now left out of this variant, as the traces are: they write as many entries as exceed the product's limits, and no window of 4 kB carries those in 30 s. Every other mutant still runs them.
 
 ## Drills
 

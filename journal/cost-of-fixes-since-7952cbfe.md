@@ -28,3 +28,22 @@ Later fixes added a read for accounts with holds, and a look at the clock for ea
 | Writes' p99 above the floor, ms | 112, 70, 48 | 54, 66, **51** |
 
 The one quiet pair has 6% more CPU, most of it in the stores. One pair cannot tell that from noise.
+
+## On c50ab04d
+
+This adds longer leases for full pairs, a byte in each reply, and a failover with fewer syncs. Every run passed the check, on a quiet host.
+
+| | 7952cbfe | c50ab04d |
+|---|---|---|
+| Outage, s | 0.399, 0.416, 0.424 | **0.419, 0.443, 0.458** |
+| Server CPU per request, µs | 55.2, 54.8, 52.4 | 53.7, 53.9, 54.7 |
+
+Three earlier pairs, of 4492af6f, met a host where the vCPUs waited for about 40% of their time, and the generator was late with most attempts.
+
+| | 7952cbfe | 4492af6f |
+|---|---|---|
+| Outage, s | 3.3, 2.1, 4.7 | **6.1, 7.7, 3.3** |
+| Failed requests at surviving sites | 11,756, 3,597, 3,283 | 331, 488, 724 |
+| Server CPU per request, µs | 118, 95, 84 | 94, 100, 99 |
+
+So on starved machines the outage may be longer. The lease explains 0.8 s of that at most, and the rest was not traced.

@@ -116,6 +116,8 @@ func TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers(t *testing.T) {
 	equal(t, h.account(ann).Held, 90) // A move could still take the age back.
 
 	h.do(release(bob, "due"), OK) // This records it.
+	h.do(Command{Op: OpEntries, Account: ann, Limit: 1}, OK)
+	equal(t, h.audit().OnHold, MoneyOf(90)) // A ledger is read with no write, so also on a full disk.
 	expired := h.do(status, OK)
 	equal(t, expired.Hold.Status, HoldExpired)
 	equal(t, h.audit().OnHold, MoneyOf(30)) // The rows say so too, and a store of 7952cbfe reads only those.

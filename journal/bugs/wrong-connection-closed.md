@@ -17,4 +17,4 @@
 ## Holders of nearly one size
 
 On a busy machine `TestTheLongestStalledMakeRoomForOtherAnswers` then failed once. Eight equal answers differ by what the kernel has taken of each, so the newest could be the largest, and was closed before readers that had long stalled.
-Sizes now count by their power of two, and the oldest of a size goes first (`TestOfHoldersThatAreAboutAsLargeTheOldestIsEvicted`). The test above had its largest holder 6 kB ahead, and now has it several times as large.
+Sizes now count by their power of two, and the oldest of a size goes first (`TestOfHoldersThatAreAboutAsLargeTheOldestIsEvicted`). The test above had its largest holder 6 kB ahead, and now has it just over twice as large.

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -374,4 +375,40 @@ func TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore(t *testing.T) {
 	}
 	c.restart(silent)
 	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
+}
+
+// The later file lists the same stores, which the members cannot tell.
+func TestARolloutOfNoNewStoreHoldsUpNoFounding(t *testing.T) {
+	if knownbug.Shows(t, `the members have not leapt`) {
+		return
+	}
+	c := &script{cluster: newCluster(t, 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	file := *c.topology
+	file.Superseded, c.stores[4].down = true, true
+	c.restoreMembers(c.state.Snapshot(), &file)
+	if c.run(10 * time.Second); !c.anyRecord(hasLeapt) {
+		t.Error("the members have not leapt")
+	}
+}
+
+func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
+	if knownbug.Shows(t, `the members have leapt`) {
+		return
+	}
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	backup, file := c.state.Snapshot(), c.topology
+	c.loseAllButA()
+	fresh := c.list("b2")
+	c.operate(failover.OpRetire, c.stores[1])
+	c.runUntilNo("closed", notActive)
+
+	c.stores[0].down, fresh.down = true, true
+	c.restoreMembers(backup, file)
+	c.restart(c.stores[1])
+	c.restart(c.stores[2])
+	if c.run(10 * time.Second); c.anyRecord(hasLeapt) {
+		t.Error("the members have leapt past the records of a1 and b2")
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestACellOnlyReadsWhileEitherOfItsDisksIsFull(t *testing.T) {
@@ -27,5 +28,20 @@ func TestACellOnlyReadsWhileEitherOfItsDisksIsFull(t *testing.T) {
 		if r := home.ask(t, s, write("count")); string(r.Body) != "+" {
 			t.Errorf("with room on %s again, the first write got %+v", full, r)
 		}
+	}
+}
+
+func TestAQueryThatAwaitsATimerIsAnsweredOnAFullDisk(t *testing.T) {
+	if knownbug.Shows(t, `the query was not served`) {
+		return
+	}
+	a := newAlarms(t)
+	a.write("last 1s")
+	a.script.named("a").group.SetDiskFull(true)
+	a.play("run 2s")
+	a.replies = nil
+	a.send(msg.Request{Body: []byte("await last")})
+	if a.play("run 1s"); len(a.replies) != 1 || a.replies[0].Status != msg.Done {
+		t.Errorf("the query was not served: %+v", a.replies)
 	}
 }

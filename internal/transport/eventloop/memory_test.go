@@ -9,9 +9,9 @@ func TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed(t *testing.T) {
 	b.resize(payer, 2000)
 	for i := range readers {
 		readers[i].fd = noSocket
-		b.resize(&readers[i], each/2)
+		b.resize(&readers[i], each*7/8)
 	}
-	b.resize(&readers[3], maxKeptBytes-9*(each/2)-4000)
+	b.resize(&readers[3], maxKeptBytes-9*(each*7/8)-4000)
 	if b.short.Load() {
 		t.Fatal("it is short within the limit")
 	}
