@@ -42,3 +42,8 @@
 A store whose flush waits, as under a quota, also told the controller that it had room, and so kept its cells. It now reports none, which `TestAFullDiskDoesNotEndTheStore` checks.
 
 **Limits.** Flushes and compactions still keep their whole claims while they write, and a compaction claims the cell's whole hot state. So a flush can wait with that much free, and if that lasts the store's cells fail over.
+
+## The log's own write
+
+A store still exits if another program takes the last room. A trial build wrapped the file system, so that writes to the log, the markers and Pebble's manifest wait for room, and first free a ballast file of up to 16 MiB. It never repeated a sync.
+Under it an independent tester filled two disks six times with no exit, where the product had three. But its own test, which fills the disk at each step in turn, hung at one step. That was not traced, so the build was not kept.
