@@ -330,3 +330,8 @@ These are as strict, or stricter:
 | The tests that lost their marks | The same demands. That of a log source far ahead catches the old 1,024 entries, but not a preload of 2 MiB in place of 12 |
 
 The rest are new cases, rigs that can do more, and mutants that follow their lines.
+
+## Restores with transfers in doubt
+
+Since c0e17d23, a transfer in flight whose payee is missing [stays pending after a restore](bugs/paid-transfer-now-returned.md). `TestDisasters` and `TestArchiveOf37f6551Restores` demanded that it is returned by itself, and failed.
+They, and two more that restore such a load, now repeat those transfers alone, as the manual says, and then demand the same sums and endings. Nobody else has read this change.

@@ -35,6 +35,7 @@ func TestWritesBesideAClosedCellAreRestored(t *testing.T) {
 	}
 	c = newCluster(t, lab.Options{Stores: 1})
 	c.run("restore", "--from", url)
+	c.repeatPending(url)
 	// New transfers of the closed cell must not be taken for ones that the recipients have already had.
 	stop = c.transferAtRandom(*callers)
 	time.Sleep(2 * time.Second)

@@ -67,6 +67,7 @@ func TestDisasters(t *testing.T) {
 		}
 		c = newCluster(t, lab.Options{Stores: 2 - round%2})
 		c.run("restore", "--from", url)
+		c.repeatPending(url)
 		c.checkBooks()
 		c.checkReplays(kept[max(0, len(kept)-200):])
 		c.refuses("not this cluster's", "backup", "start", "--to", url)

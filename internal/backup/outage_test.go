@@ -40,6 +40,7 @@ func TestBackupAndRestoreThroughAFaultyProxy(t *testing.T) {
 	c.destroy()
 	c = newCluster(t, lab.Options{Stores: 1})
 	c.run("restore", "--from", url)
+	c.repeatPending(url)
 	c.checkBooks()
 	c.checkReplays(done[max(0, len(done)-100):])
 }

@@ -49,6 +49,7 @@ func TestArchiveOf37f6551Restores(t *testing.T) {
 	long.Test(t)
 	ctx, url, c := t.Context(), unpack(t, "37f6551"), newCluster(t, lab.Options{Stores: 1})
 	c.run("restore", "--from", url)
+	c.repeatPending(url)
 	for _, tr := range []struct{ from, key, status string }{
 		{"ann", "paid-1", "completed"},
 		{"ann", "returned-1", "returned"},

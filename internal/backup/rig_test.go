@@ -163,6 +163,28 @@ func (c *cluster) transferAtRandom(callers int) (stop func() (done []transfer, f
 	return func() ([]transfer, int) { cancel(); wg.Wait(); return done, failed }
 }
 
+// repeatPending follows the manual for the transfers that were in flight at an archive's last cut: it repeats
+// those with no payee, which are in doubt. The others must land by themselves.
+func (c *cluster) repeatPending(url string) {
+	c.t.Helper()
+	ctx, rows, ended := c.t.Context(), exportEntries(c.t, url), map[string]bool{}
+	for _, r := range rows {
+		ended[r.Key] = ended[r.Key] || r.Amount > 0
+	}
+	for _, r := range rows {
+		if r.Kind != client.KindTransferOut || ended[r.Key] {
+			continue
+		}
+		if _, err := c.wallet.Account(ctx, r.Counterparty); !errors.Is(err, client.ErrAccountNotFound) {
+			continue
+		}
+		await(c.t, r.Key+" to be returned", func() bool {
+			must(c.wallet.Transfer(ctx, r.Account, r.Counterparty, -r.Amount, client.WithKey(r.Key)))
+			return must(c.wallet.TransferStatus(ctx, r.Account, r.Key)).Status == "returned"
+		})
+	}
+}
+
 // checkBooks waits for the transfers in flight to land, and demands that all the money is there.
 func (c *cluster) checkBooks() {
 	c.t.Helper()
