@@ -102,8 +102,10 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 		*r = t.keyStatus(c)
 	default:
 		a, exists := t.account(c.Account)
-		if timers := t.overdue(c.Account, &a); timers != nil && c.Op != OpEntries && c.Op != OpStatement { // A ledger shows no holds.
-			return nil, timers
+		if c.Op != OpEntries && c.Op != OpStatement { // A ledger shows no holds.
+			if timers := t.overdue(c.Account, &a); timers != nil {
+				return nil, timers
+			}
 		}
 		*r = m.readAccount(state, age, c, &a, exists)
 	}

@@ -14,12 +14,13 @@ func (c *Cluster) Restrict(l *RevocationList) *Cluster {
 		return c
 	}
 	c = c.Clone()
-	if !l.Forks(c) {
+	forks := l.Forks(c)
+	if !forks {
 		c.topology = new(*c.topology)
 		c.topology.Superseded = true
 	}
 	c.withdraw(l.Withdrawn, nil)
-	if !l.Forks(c) { // A fork lacks what was added since, and has not withdrawn it.
+	if !forks { // A fork lacks what was added since, and has not withdrawn it.
 		c.withdraw(slices.Concat(c.WalletTokens, c.AdminTokens), l.Valid)
 		for _, t := range c.NamedTokens { // An earlier list may have left several of one name.
 			c.withdraw(t.Hashes, l.Valid)
