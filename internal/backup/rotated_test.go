@@ -181,6 +181,8 @@ func TestFeedLosesNoRowToAFileThatGoesAsTheFeedEnds(t *testing.T) {
 		"cut to its header":        {lose: saveAs(`"key","value"` + "\n")},
 		"emptied in a spreadsheet": {lose: saveAs("\ufeffkey;value\r\n")},
 		"emptied by echo":          {lose: saveAs("\n")},
+		"blanked before a stop":    {lose: saveAs("\n"), before: true},
+		"blanked at a kill":        {lose: saveAs("\n"), killed: true},
 		"rewritten at a kill":      {lose: rewrite, killed: true},
 	} {
 		t.Run(name, func(t *testing.T) {
