@@ -27,3 +27,5 @@ With no store up at a third site there is no spare (`TestASkippedLogOutlivesThos
 The storage's second log, which `opMove` builds and `opMoved` puts in place, could carry that with no new format. It was not built.
 
 On three sites the next standby is a holder, which may not skip (`TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby`). A log in two runs would cure both: the holder keeps its old run, starts a tail, and fills the gap once the cell is open. That changes the format, the reports and the chain rule, and was not attempted.
+
+An independent tester of the fix found that a plain `hold` also keeps the skipped log on one disk, in two runs of two. `openChore` returns before it names a spare. By the code, so does a home that is draining, evacuated or full. Nothing was tried, and there is no test.
