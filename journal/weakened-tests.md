@@ -335,3 +335,8 @@ The rest are new cases, rigs that can do more, and mutants that follow their lin
 
 Since c0e17d23, a transfer in flight whose payee is missing [stays pending after a restore](bugs/paid-transfer-now-returned.md). `TestDisasters` and `TestArchiveOf37f6551Restores` demanded that it is returned by itself, and failed.
 They, and two more that restore such a load, now repeat those transfers alone, as the manual says, and then demand the same sums and endings. Nobody else has read this change.
+
+## A race in the test of a renamed folder
+
+`TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed` failed once. It renames the folder and then links the old name, at the instant of the feed's poll. A feed that looks in between rightly stops.
+With that gap widened it failed 12 times of 12, and never once it first let the poll end. It now does so, with the same demands. Nobody else has read this change.

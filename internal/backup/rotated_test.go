@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
@@ -59,6 +60,7 @@ func TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed(t *testing.T) {
 		w.putRow("row1", "a")
 		go func() { ended <- w.followTable(path, tableWithDeletes(), 10*time.Second) }()
 		time.Sleep(time.Second)
+		synctest.Wait() // The feed polls at this instant, and would rightly stop between the next two steps.
 		must(0, os.Rename(folder, folder+".moved"))
 		must(0, os.Symlink(folder+".moved", folder))
 		w.putRow("row2", "b")
