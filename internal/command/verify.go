@@ -70,7 +70,7 @@ or a force has not been signed off; and with 4 if it could not check everything,
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&all, "all", false, "read all of history again")
+	cmd.Flags().BoolVar(&all, "all", false, "read all of history again, and all that the nodes' next start needs")
 	cmd.Flags().UintVar(&percent, "cpu", 25, "the `percent` of one core that each store may spend on it; unless this is given, an idle store uses more")
 	return cmd
 }
@@ -135,6 +135,14 @@ func printVerified(w io.Writer, r *verify.Result) {
 	}
 	for _, why := range slices.Sorted(maps.Keys(skipped)) {
 		fmt.Fprintf(w, "Skipped\t%s on %s\n", listCells(skipped[why]), why)
+	}
+	for _, m := range r.Members {
+		for damage := range strings.Lines(m.Damage) {
+			fmt.Fprintf(w, "DAMAGED\t%s: %s\n", m.Name, strings.TrimSpace(damage))
+		}
+		if m.Skipped != "" {
+			fmt.Fprintf(w, "Skipped\tthe files of %s: %s\n", m.Name, m.Skipped)
+		}
 	}
 	fmt.Fprintf(w, "Verdict\t%s\n", r.Verdict)
 	for _, c := range r.Differing {

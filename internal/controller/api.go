@@ -51,6 +51,7 @@ func (c *controller) routes() *http.ServeMux {
 		"GET /v1/locate":                  c.getLocate,
 		"GET /v1/members":                 c.getMembers,
 		"POST /v1/changes":                c.postChange,
+		"POST /v1/verify":                 c.postCheckFolder,
 		"POST /v1/stores/{store}/verify":  c.postVerify,
 		"POST /v1/stores/{store}/restore": c.postRestore,
 	} {
@@ -145,6 +146,17 @@ func (c *controller) getMembers(w http.ResponseWriter, _ *http.Request) error {
 		writeJSON(w, admin.MembersOf(c.node.Config(), path))
 	}
 	return err
+}
+
+// postCheckFolder reads from the disk all that this member's next start needs, and mends it.
+func (c *controller) postCheckFolder(w http.ResponseWriter, _ *http.Request) error {
+	var check admin.FolderCheck
+	fault := errors.Join(c.node.MendFiles(), c.disk.mend())
+	if fault != nil {
+		check.Damage = fault.Error()
+	}
+	writeJSON(w, check)
+	return nil
 }
 
 // table refuses on a member without a leader. One in a site that is cut off

@@ -44,6 +44,7 @@ type controller struct {
 	node    *node.Node
 	net     *wire.Net
 	pump    *wire.Pump
+	disk    *logWriter
 	metrics *metrics
 	member  *member.Member
 	recent  recentStatus
@@ -70,14 +71,14 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	c := &controller{
 		node:         n,
 		net:          wire.New(n),
+		disk:         newLogWriter(newFileDisk(n.Self.DataDir, n.Log)),
 		fromNodes:    make(chan envelope, maxQueuedMessages),
 		fromGateways: make(chan envelope, maxQueuedMessages),
 		pushes:       make(chan push, maxQueuedPushes),
 		calls:        make(chan func(time.Duration)),
 		stopped:      make(chan struct{}),
 	}
-	disk := newLogWriter(newFileDisk(n.Self.DataDir, n.Log))
-	defer func() { err = errors.Join(err, disk.Close()) }()
+	defer func() { err = errors.Join(err, c.disk.Close()) }()
 	originFile := originIn(n.Self.DataDir)
 	saveOrigin := func(e cell.Epoch) error { return n.UseFile(originName, func() error { return originFile.save(e) }) }
 	var origin cell.Epoch
@@ -92,7 +93,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	c.member, err = member.New(clock.Now(), member.Config{
 		ID: n.Self.ID, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: saveOrigin,
-		Rand: rand.New(rand.NewChaCha8(seed)), Disk: disk, Folder: n, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
+		Rand: rand.New(rand.NewChaCha8(seed)), Disk: c.disk, Folder: n, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
 	})
 	if err != nil {
 		return err
@@ -122,7 +123,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return route
 	})
 	n.ReportReadiness(func() bool { return c.ready(ctx) })
-	group.Go(func() error { return c.loop(ctx, disk) })
+	group.Go(func() error { return c.loop(ctx) })
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })

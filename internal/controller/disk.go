@@ -99,16 +99,17 @@ func (d *fileDisk) Replace(records ...[]byte) error {
 }
 
 // mend writes the file again if the disk does not give it back. A running member never reads it otherwise.
-func (d *fileDisk) mend() error {
+// It returns what was wrong with the file, and an error if the member cannot go on.
+func (d *fileDisk) mend() (fault, err error) {
 	if d.file == nil {
-		return nil
+		return nil, nil
 	}
-	fault := files.CheckContents(d.path, d.written)
+	fault = files.CheckContents(d.path, d.written)
 	if err := d.checkPlace(); err != nil || fault == nil {
-		return err
+		return fault, err
 	}
 	d.log.Error("the Raft log is damaged on the disk, and is being replaced", "error", fault)
-	return d.rewrite()
+	return fault, d.rewrite()
 }
 
 func (d *fileDisk) rewrite() error {

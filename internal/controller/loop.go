@@ -20,7 +20,7 @@ const (
 	maxCallRest = 500 * time.Millisecond
 )
 
-func (c *controller) loop(ctx context.Context, disk *logWriter) error {
+func (c *controller) loop(ctx context.Context) error {
 	defer close(c.stopped)
 	look, watch := time.NewTimer(0), time.NewTicker(watchInterval)
 	defer look.Stop()
@@ -39,7 +39,7 @@ func (c *controller) loop(ctx context.Context, disk *logWriter) error {
 			c.drain(c.fromNodes)
 		case <-look.C:
 			c.look()
-		case <-disk.news:
+		case <-c.disk.news:
 		case <-watch.C:
 			c.returns.note(c.view(clock.Now()))
 		case call := <-calls:

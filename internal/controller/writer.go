@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -65,6 +66,8 @@ func (w *logWriter) Pending() (int, error) {
 func (w *logWriter) Close() error {
 	close(w.work)
 	w.running.Wait()
+	w.fileMu.Lock()
+	defer w.fileMu.Unlock()
 	return w.file.Close()
 }
 
@@ -88,7 +91,7 @@ func (w *logWriter) run() {
 		case _, open = <-w.work:
 		case <-watch.C:
 		case <-mend.C:
-			w.mend()
+			_ = w.mend() // A fault has been logged, and Pending reports a failure.
 		}
 		w.fileMu.Lock()
 		_ = w.writeLocked() // Pending reports it.
@@ -97,16 +100,18 @@ func (w *logWriter) run() {
 	}
 }
 
-func (w *logWriter) mend() {
+// mend reads the log from the disk, and writes it again if it is damaged. It returns what was wrong.
+func (w *logWriter) mend() error {
 	w.fileMu.Lock()
 	defer w.fileMu.Unlock()
 	if _, failed := w.Pending(); failed != nil {
-		return
+		return failed
 	}
-	err := w.file.mend()
+	fault, err := w.file.mend()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.failed = err
+	return errors.Join(fault, err)
 }
 
 // writeLocked writes what is queued, or else checks that the file is still in its place. The caller holds fileMu.

@@ -153,3 +153,33 @@ func TestDamageBeneathTheCacheIsFound(t *testing.T) {
 		t.Errorf("after damage on %s: %+v", store.Name, r)
 	}
 }
+
+// A member also mends its files by itself, so a run may find them whole. It must not leave one damaged and say sound.
+func TestAFullRunLeavesNoFileOfAMemberDamaged(t *testing.T) {
+	l := must(lab.Up(t.Context(), labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true}))
+	client, members := must(l.Admin()), must(l.Config()).Members()
+	defer client.Close()
+	path := func(i int) string { return filepath.Join(members[i].DataDir, []string{"raft.log", "node.json"}[i%2]) }
+	damaged := false
+	options := verify.Options{Share: 1, All: true, Progress: func(stage string, done, total int) {
+		if stage != "reading copies" || done < total || damaged {
+			return
+		}
+		for i := range members {
+			file := must(os.OpenFile(path(i), os.O_WRONLY, 0))
+			must(file.WriteString("junk"))
+			file.Close()
+		}
+		damaged = true
+	}}
+	r := must(verify.Run(t.Context(), client, service.App, options))
+	found := slices.ContainsFunc(r.Members, func(m verify.Member) bool { return m.Damage != "" })
+	if !damaged || len(r.Members) != len(members) || found != (r.Verdict == verify.Faulty) {
+		t.Errorf("the verdict is %s, and the members found %+v", r.Verdict, r.Members)
+	}
+	for i := range members {
+		if strings.HasPrefix(string(must(os.ReadFile(path(i)))), "junk") {
+			t.Errorf("the verdict is %s, and %s is still damaged", r.Verdict, path(i))
+		}
+	}
+}

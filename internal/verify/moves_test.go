@@ -24,6 +24,10 @@ type fillingCluster struct {
 
 func (*fillingCluster) MemberAt(string) string { return "" }
 
+func (*fillingCluster) CheckFolder(context.Context, string) (admin.FolderCheck, error) {
+	return admin.FolderCheck{}, nil
+}
+
 func (f *fillingCluster) Status(context.Context) (*admin.Status, error) {
 	s := &admin.Status{Stores: []admin.Store{{Name: "a", Alive: true}, {Name: "b", Alive: true}, {Name: "c", Alive: true}}}
 	for id := range cell.Count {

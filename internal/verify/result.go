@@ -27,7 +27,7 @@ const (
 	Forced Verdict = "forced"
 	// Stalled means that the data has no fault, but that a cell takes none of another's messages.
 	Stalled Verdict = "stalled"
-	// Faulty means that copies differ or cannot be read, or the application's audit finds a problem.
+	// Faulty means that copies differ or cannot be read, a member's file is damaged, or the application's audit finds a problem.
 	Faulty Verdict = "faulty"
 )
 
@@ -53,6 +53,8 @@ type Result struct {
 	// Moving has the copies that a move was filling or dropping, and that were not
 	// compared either, because that move did not end in time.
 	Moving []Copy `json:"moving"`
+	// Members has the controller's members, if their folders were to be read.
+	Members []Member `json:"members,omitempty"`
 	// Forces has those that may have lost writes, until they are signed off.
 	Forces []Unsigned `json:"unsigned_forces"`
 	// Stalls has the messages that were held up at the end.
@@ -140,13 +142,13 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 
 func (r *Result) verdict() Verdict {
 	switch {
-	case len(r.Differing) > 0 || len(r.Books.Problems) > 0:
+	case len(r.Differing) > 0 || len(r.Books.Problems) > 0 || slices.ContainsFunc(r.Members, Member.damaged):
 		return Faulty
 	case len(r.Forces) > 0:
 		return Forced
 	case len(r.Stalls) > 0:
 		return Stalled
-	case len(r.Skipped) > 0 || len(r.Moving) > 0 || !r.complete():
+	case len(r.Skipped) > 0 || len(r.Moving) > 0 || !r.complete() || slices.ContainsFunc(r.Members, Member.skipped):
 		return Partial
 	}
 	return Sound

@@ -33,6 +33,7 @@ const (
 type Cluster interface {
 	Status(ctx context.Context) (*admin.Status, error)
 	AskStore(ctx context.Context, member, store string, order, report any) error
+	CheckFolder(ctx context.Context, member string) (admin.FolderCheck, error)
 	MemberAt(site string) string
 }
 
@@ -43,6 +44,7 @@ type Options struct {
 	// UseIdle lets a store that has next to no callers use its other cores too, without rests.
 	UseIdle bool
 	// All has every row read, and not only the hot state and what is new to each store since the last run.
+	// Unless Only is set, the members read their files too.
 	All bool
 	// Only, if set, is the one cell to check. Its transfers with others are then left out.
 	Only *cell.ID
@@ -99,7 +101,11 @@ func Run(ctx context.Context, cluster Cluster, app cellgate.App, options Options
 			if err := r.rereadLaggards(ctx, result); err != nil {
 				return nil, err
 			}
-			return result, r.followMoves(ctx, result)
+			if err := r.followMoves(ctx, result); err != nil {
+				return nil, err
+			}
+			r.checkMembers(ctx, result)
+			return result, ctx.Err()
 		}
 	}
 }

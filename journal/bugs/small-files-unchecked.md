@@ -10,6 +10,6 @@ It writes only in the folder that it started in. Otherwise an unmounted volume's
 
 **Cost.** Three or four small direct reads every 10 s, and about a MiB of a member's memory.
 
-**Limits.** `verify` does not ask the members, so their files may have been damaged for up to 10 s when it says `sound`. A member only logs what it has mended.
+**The members.** At first `verify` did not ask them, so it could say `sound` for up to 10 s after their files were damaged. `--all` now ends by asking each. Damage makes the verdict `faulty`, as at a store, and a member that does not answer in 10 s makes it `partial`. Waiting out the background check would have needed no call, but would not show that it ran, or tell anyone of a failing disk.
 
-**Tests.** `TestACheckOfTheFolderMendsTheSmallFilesThatAStartReads`, `TestARunningMemberMendsItsLog` and `TestAMirrorMendsItsFileOnlyInItsOwnFolder`.
+**Tests.** `TestACheckOfTheFolderMendsTheSmallFilesThatAStartReads`, `TestARunningMemberMendsItsLog`, `TestAFullRunLeavesNoFileOfAMemberDamaged`, `TestAFullRunIsSoundOnlyIfEveryMemberFindsItsFilesWhole` and `TestAMirrorMendsItsFileOnlyInItsOwnFolder`.

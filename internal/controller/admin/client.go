@@ -181,6 +181,18 @@ func (c *Client) AskStore(ctx context.Context, member, store string, order, repo
 	return c.call(ctx, member, http.MethodPost, "/v1/stores/"+url.PathEscape(store)+"/verify", order, report)
 }
 
+// FolderCheck is what a member found on reading its files from the disk.
+type FolderCheck struct {
+	// Damage is empty if they were whole. The member writes a damaged file again.
+	Damage string `json:"damage,omitempty"`
+}
+
+// CheckFolder has a member read all that its next start needs.
+func (c *Client) CheckFolder(ctx context.Context, member string) (check FolderCheck, err error) {
+	err = c.call(ctx, member, http.MethodPost, "/v1/verify", nil, &check)
+	return check, err
+}
+
 // call makes one request of one member, and decodes the answer into out.
 func (c *Client) call(ctx context.Context, member, method, path string, in, out any) error {
 	var body bytes.Buffer
