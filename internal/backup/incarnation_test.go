@@ -95,7 +95,7 @@ func TestAFolderFromBeforeAnEarlierReleasesRestoreIsShutOut(t *testing.T) {
 	c.run("found")
 	await(t, "the new cluster", func() bool { _, err := c.try("status", "--check"); return err == nil })
 	c.swapFolders(c.keepersExcept(), present, "")
-	stamped := regexp.MustCompile(`"format":2(.*),"incarnation".*`)
+	stamped := regexp.MustCompile(`"format":[23](.*),"incarnation".*`)
 	for _, place := range []string{old, present} {
 		for _, path := range must(filepath.Glob(filepath.Join(place, "*", node.StampFile))) {
 			must(0, os.WriteFile(path, stamped.ReplaceAll(must(os.ReadFile(path)), []byte(`"format":1$1}`)), 0o600))

@@ -25,8 +25,8 @@ const StampFile = "node.json"
 // AdmitFile is the empty file by which an operator vouches for a data folder of an earlier release. It goes once the folder is let in.
 const AdmitFile = "admit"
 
-// Format 1 had no incarnation and no checksum.
-const stampFormat = 2
+// Format 1 had no incarnation and no checksum. Format 3 has the fields of 2; see MarkLongLeases.
+const stampFormat, longLeaseFormat = 2, 3
 
 // The reasons for which Claim refuses a folder.
 var (
@@ -41,6 +41,12 @@ type folderStamp struct {
 	Incarnation incarnation.Stamp `json:"incarnation"`
 	// Checksum covers Incarnation. One that damage had made later would supersede the whole cluster.
 	Checksum uint32 `json:"crc32"`
+}
+
+// standing is what a stamp says besides its owner.
+type standing struct {
+	incarnation.Stamp
+	longLeases bool
 }
 
 func checksum(s incarnation.Stamp) uint32 {
@@ -71,7 +77,7 @@ func Claim(dir, cluster string, self config.Node) (io.Closer, error) {
 	return folder, err
 }
 
-func claim(dir string, o owner) (_ io.Closer, stamp incarnation.Stamp, _ error) {
+func claim(dir string, o owner) (_ io.Closer, stamp standing, _ error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, stamp, fmt.Errorf("data folder: %w", err)
 	}
@@ -96,7 +102,7 @@ func claim(dir string, o owner) (_ io.Closer, stamp incarnation.Stamp, _ error) 
 	return folder, stamp, nil
 }
 
-func readStamp(dir string, want owner) (none incarnation.Stamp, _ error) {
+func readStamp(dir string, want owner) (none standing, _ error) {
 	text, err := os.ReadFile(filepath.Join(dir, StampFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return none, adopt(dir, want)
@@ -108,21 +114,25 @@ func readStamp(dir string, want owner) (none incarnation.Stamp, _ error) {
 	switch err := json.Unmarshal(text, &got); {
 	case err != nil:
 		return none, fmt.Errorf("%s is damaged: %w", StampFile, err)
-	case got.Format < 1 || got.Format > stampFormat:
-		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, stampFormat)
+	case got.Format < 1 || got.Format > longLeaseFormat:
+		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, longLeaseFormat)
 	case got.owner != want:
 		return none, fmt.Errorf("%w: it belongs to %s %q (id %d) of cluster %q, and this is %s %q (id %d) of cluster %q",
 			ErrForeign, got.Role, got.Name, got.ID, got.Cluster, want.Role, want.Name, want.ID, want.Cluster)
 	case got.Format == 1 && got.Checksum == 0:
-		return incarnation.Stamp{ID: incarnation.Unstamped}, nil
+		return standing{Stamp: incarnation.Stamp{ID: incarnation.Unstamped}}, nil
 	case got.Checksum != checksum(got.Incarnation):
 		return none, fmt.Errorf("%s is damaged: it fails its checksum", StampFile)
 	}
-	return got.Incarnation, nil
+	return standing{got.Incarnation, got.Format == longLeaseFormat}, nil
 }
 
-func writeStamp(dir string, o owner, s incarnation.Stamp) error {
-	text, err := json.Marshal(folderStamp{stampFormat, o, s, checksum(s)})
+func writeStamp(dir string, o owner, s standing) error {
+	format := stampFormat
+	if s.longLeases {
+		format = longLeaseFormat
+	}
+	text, err := json.Marshal(folderStamp{format, o, s.Stamp, checksum(s.Stamp)})
 	if err != nil {
 		return err
 	}
@@ -141,7 +151,7 @@ func adopt(dir string, o owner) error {
 			return fmt.Errorf("%w: it holds %q but no %s; use an empty folder", ErrForeign, e.Name(), StampFile)
 		}
 	}
-	if err := writeStamp(dir, o, incarnation.Stamp{}); err != nil {
+	if err := writeStamp(dir, o, standing{}); err != nil {
 		return err
 	}
 	// The folder and its parent may both be new, and all that the node later

@@ -24,8 +24,9 @@ type membership struct {
 	// claim is that of stamp. It changes only once the data folder has the stamp.
 	claim atomic.Pointer[incarnation.Claim]
 
-	// stamping is held while the stamp is written.
-	stamping sync.Mutex
+	// stamping is held while the stamp is written, and guards longLeases.
+	stamping   sync.Mutex
+	longLeases bool
 
 	mu    sync.Mutex
 	stamp incarnation.Stamp
@@ -116,6 +117,32 @@ func (n *Node) forgetDeparted() error {
 	})
 }
 
+// MarkLongLeases durably records whether a lease that this store granted may outlast what earlier releases
+// wait out as they start. They refuse a folder with that mark.
+func (n *Node) MarkLongLeases(out bool) error {
+	m := &n.membership
+	m.stamping.Lock()
+	defer m.stamping.Unlock()
+	err := n.saveStamp(standing{m.stamp, out})
+	m.longLeases = out || err != nil // A write that fails may leave either.
+	return err
+}
+
+// LongLeasesMarked reports whether the data folder may have that mark, perhaps from an earlier process.
+func (n *Node) LongLeasesMarked() bool {
+	n.membership.stamping.Lock()
+	defer n.membership.stamping.Unlock()
+	return n.membership.longLeases
+}
+
+func (n *Node) saveStamp(s standing) error {
+	err := n.UseFile(StampFile, func() error { return writeStamp(n.Self.DataDir, ownerOf(n.Config().ID, n.Self), s) })
+	if err != nil {
+		return fmt.Errorf("stamp the data folder: %w", err)
+	}
+	return nil
+}
+
 func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
 	m := &n.membership
 	m.stamping.Lock()
@@ -125,9 +152,8 @@ func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
 		return nil
 	}
 	if n.Self.Role.KeepsData() {
-		err := n.UseFile(StampFile, func() error { return writeStamp(n.Self.DataDir, ownerOf(n.Config().ID, n.Self), next) })
-		if err != nil {
-			return fmt.Errorf("stamp the data folder: %w", err)
+		if err := n.saveStamp(standing{next, m.longLeases}); err != nil {
+			return err
 		}
 	}
 	m.set(next)

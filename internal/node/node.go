@@ -21,7 +21,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
@@ -113,7 +112,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 // open claims the data folder, settles what the node runs on, and serves its metrics.
 func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err error) {
 	var dir string
-	var stamp incarnation.Stamp
+	var stamp standing
 	if n.Self.Role.KeepsData() {
 		dir = n.Self.DataDir
 		err = n.UseFile(StampFile, func() (err error) {
@@ -125,7 +124,8 @@ func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err e
 		}
 		n.wg.Go(func() { n.keepMending(ctx) })
 	}
-	n.membership.set(stamp)
+	n.membership.set(stamp.Stamp)
+	n.membership.longLeases = stamp.longLeases
 	n.begin(file, dir)
 	cfg := n.sources.file
 	n.configured, err = findSelf(cfg, n.path, n.Self.Name, n.Self.Role)

@@ -70,6 +70,7 @@ type store struct {
 	controlPlane controlPlane
 	metrics      metrics
 	faults       diskFaults
+	longLeases   longLeases
 	// reserves has the reservation that waits to be saved, if any.
 	reserves chan *msg.Reserve
 
@@ -98,7 +99,11 @@ type Limits struct {
 
 // Run runs a store until ctx ends, when it first hands its cells over.
 func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) error {
-	return newStore(n, app).run(ctx, limits)
+	s := newStore(n, app)
+	endLongLeases := s.longLeases.start(n, n.Log)
+	err := s.run(ctx, limits)
+	endLongLeases()
+	return err
 }
 
 func newStore(n *node.Node, app cellgate.App) *store {

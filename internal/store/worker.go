@@ -373,5 +373,7 @@ func (w *worker) SendParcel(p replica.Parcel) {
 // CarriesParcel implements replica.Host.
 func (w *worker) CarriesParcel(id cell.ID) bool { return w.backfill.CarriesParcel(id) }
 
+func (w *worker) MayPromiseLong() bool { return w.longLeases.ask() }
+
 // newBootID draws from the runtime's generator, which the system seeds.
 func newBootID() cell.BootID { return cell.BootID(rand.Uint64() | 1) }

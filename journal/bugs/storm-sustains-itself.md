@@ -31,7 +31,7 @@ The first two runs of the third row measured a low capacity, and so had a lighte
 With all three, the storm ended 2, 2, 3 and 7 s after its surge, and some 1,000 attempts a second went on failing. **The script's bound, about 17,000, was met in two runs of four.** It is meant for six cores: here the callers shared the gateways' three.
 
 **Cost.** A failover waits out the standby's promise, so that of a full pair can take 0.8 s longer. So can one within 1.2 s of the log source's start, since a new process assumes the longest promise.
-An earlier release assumes 400 ms, so it must not replace a killed store within a second. Mixed pairs are safe: a home uses what its standby grants.
+An earlier release assumes 400 ms, and is [kept off the folder](going-back-outruns-a-lease.md) while a longer one may be out. Mixed pairs are safe: a home uses what its standby grants.
 
 **Tests.** The trace `lease-starved`, `TestSlowCommitsDoNotKeepAnOverloadGoing` and `TestPaymentsComeFirstOnAStarvedStore`, one for each loop.
 

@@ -159,6 +159,8 @@ type Host interface {
 	SendParcel(p Parcel)
 	// CarriesParcel reports whether a cell's latest parcel is known to be still on its way.
 	CarriesParcel(id cell.ID) bool
+	// MayPromiseLong reports whether a standby may now grant a lease of over ShortLease, which its home has asked for.
+	MayPromiseLong() bool
 	// Damaged tells of a copy that stands down after an error.
 	Damaged(id cell.ID, cause error)
 	// Panicked tells of a panic in the machine, whose call has no effect. The stack is still that of the panic.

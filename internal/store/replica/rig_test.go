@@ -41,6 +41,9 @@ type flight struct {
 
 type store struct {
 	*rig
+	// unmarked says that its folder allows no long lease.
+	unmarked bool
+
 	name  string
 	self  cell.Proc
 	disk  *memdisk.Disk
@@ -132,6 +135,7 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 func (s *store) Learned(cell.Record)           {}
 func (s *store) Report(r msg.Report)           { s.report = r }
 func (s *store) Route(cell.ID) cell.Route      { return cell.Route{} }
+func (s *store) MayPromiseLong() bool          { return !s.unmarked }
 func (s *store) CarriesParcel(cell.ID) bool    { return false }
 func (s *store) Relay(cell.NodeID) cell.NodeID { return 0 }
 func (s *store) UnixMicro(time.Duration) int64 { return 0 }

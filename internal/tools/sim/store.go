@@ -308,6 +308,9 @@ func (s *storeHost) Relay(to cell.NodeID) cell.NodeID {
 // CarriesParcel never knows, so that a slow parcel may come twice.
 func (s *storeHost) CarriesParcel(cell.ID) bool { return false }
 
+// MayPromiseLong always agrees, since every store here is of one release.
+func (s *storeHost) MayPromiseLong() bool { return true }
+
 func (c *copyDisk) fetched() uint64 {
 	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)
 }
