@@ -131,6 +131,7 @@ func (a *auditor) Unsettled(id outbox.ID, to cellgate.Cell, payload []byte) {
 	if m.isNotice() {
 		return
 	}
+	m.appeal = appeal{} // Its debit says nothing of that.
 	a.outbox[id] = m
 	out := slot(a.Sent, to)
 	out.Unsettled = append(out.Unsettled, Unsettled{id, m.amount, m.currency})
@@ -146,7 +147,7 @@ func (a *auditor) Handled(from cellgate.Cell, last outbox.ID) { slot(a.Received,
 func (a *auditor) Rejected(from cellgate.Cell, reason []byte) {
 	var r rejection
 	a.tables.Decode([]byte{tableRejected, byte(from)}, reason, r.code)
-	if r.amount == 0 && from == namingCell {
+	if r.amount == 0 {
 		return
 	}
 	slot(a.Received, from).Rejected.note(r.amount)

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// readDoubts counts each rejection that put a transfer in doubt as a return, and each resending as a debit, since that is
+// readDoubts counts each rejection that put a transfer in doubt as a return, and each appeal as a debit, since that is
 // how the payee's cell has seen them. It checks that each account's inDoubt is the sum of its transfers in doubt.
 func (a *auditor) readDoubts() {
 	t, unexplained := &a.tables, map[string]int64{}
@@ -23,7 +23,7 @@ func (a *auditor) readDoubts() {
 		d, _ := t.doubt(msg.from, msg.key)
 		debit := t.debitUnder(msg.from, msg.key)
 		debit.message = d.message
-		amount, rejections := -debit.Amount, d.resends
+		amount, rejections := -debit.Amount, d.appeals
 		sums, out := slot(a.Currencies, debit.currency), slot(a.Sent, a.regions.CellOf(debit.Counterparty))
 		if d.deadline != 0 {
 			rejections++
@@ -35,8 +35,11 @@ func (a *auditor) readDoubts() {
 			out.Returned.note(amount)
 			sums.Returning.note(-amount)
 		}
-		for range d.resends {
-			a.debit(msg.from, &debit, true, out)
+		for round := uint64(1); round < d.appeals; round++ {
+			out.Debited.note(amount)
+		}
+		if d.appeals > 0 {
+			a.debit(msg.from, &debit, out)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(unexplained)) {

@@ -184,7 +184,7 @@ func (g *ledgerAudit) count(l *line) {
 	case KindWithdrawal:
 		sums.Out.note(-l.Amount)
 	case KindTransferOut:
-		g.debit(g.id, l, false, slot(g.Sent, other))
+		g.debit(g.id, l, slot(g.Sent, other))
 	case KindTransferIn:
 		slot(g.Received, other).Credited.note(l.Amount)
 	case KindTransferReturn:
@@ -201,12 +201,12 @@ func (g *ledgerAudit) count(l *line) {
 	}
 }
 
-func (a *auditor) debit(id string, l *line, resent bool, out *Outflow) {
+func (a *auditor) debit(id string, l *line, out *Outflow) {
 	out.Debited.note(-l.Amount)
 	if out.Last.Less(l.message) {
 		out.Last = l.message
 	}
-	if a.outbox[l.message] == messageOf(id, l.currency, &l.Entry, resent) {
+	if a.outbox[l.message] == messageOf(id, l.currency, &l.Entry) {
 		delete(a.outbox, l.message)
 	} else if out.LastSettled.Less(l.message) {
 		out.LastSettled = l.message

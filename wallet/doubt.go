@@ -10,26 +10,59 @@ import (
 
 // A transfer that a restore finds in flight meets its payee as that was at the cut. If the payee rejects it, it may
 // have completed all the same, after an opening or a reopening that the restore has lost. Only callers know.
-// So it is not returned, but stays pending, in doubt. A repeat of its request sends it again, and a cancel of its key returns it.
+// So it is not returned, but stays pending, in doubt. A repeat of its request sends it again, and a cancel of its key recalls it.
+//
+// A force can take either from the payer's cell, which then has the transfer in doubt once more. So that cell never decides:
+// both are appeals to the payee's cell, which keeps its ruling, and gives the same one to whatever takes a lost appeal's place.
 
-// doubtTime is how long a transfer stays in doubt before it is returned, if nobody speaks for it.
+// doubtTime is how long a transfer stays in doubt before it is recalled, if nobody speaks for it.
 const doubtTime = 24 * time.Hour
 
 // doubt is kept for each transfer that has ever been in doubt.
 type doubt struct {
-	// deadline is the cell's age at which it is returned, or zero if it is in doubt no longer.
+	// deadline is the cell's age at which it is recalled, or zero if it is in doubt no longer.
 	deadline time.Duration
 	reason   Code
-	// message is its latest, and resends counts those after the first.
+	// message is its latest, and appeals counts those after the first.
 	message outbox.ID
-	resends uint64
+	appeals uint64
 }
 
 func (d *doubt) code(k *codec.Coder) {
 	codec.Int(k, &d.deadline)
 	codec.Uint(k, &d.reason)
 	d.message.Code(k)
-	codec.Uint(k, &d.resends)
+	codec.Uint(k, &d.appeals)
+}
+
+// appeal is the part of a message that ends a doubt. It is zero in a transfer's first message.
+type appeal struct {
+	// round counts from 1. Only a further restore leads to another.
+	round uint64
+	// debited is the entry that made the transfer. A key cannot name it, since a force can free a key.
+	debited cellgate.Mark
+	// recall, unless it is OK, has the transfer rejected for this reason, if it has not been paid.
+	recall Code
+}
+
+func (a *appeal) code(k *codec.Coder) {
+	codec.Uint(k, &a.round)
+	if k.More(true) {
+		cellgate.CodeMark(k, &a.debited)
+		codec.Uint(k, &a.recall)
+	}
+}
+
+// ruling is what the payee's cell made of a transfer's latest appeal.
+type ruling struct {
+	round uint64
+	// reason is OK if the transfer was paid.
+	reason Code
+}
+
+func (r *ruling) code(k *codec.Coder) {
+	codec.Uint(k, &r.round)
+	codec.Uint(k, &r.reason)
 }
 
 // resending moves money and makes no entry, so it has a row for `cell lost` to list.
@@ -59,8 +92,14 @@ func (t *tables) debitUnder(id, key string) line {
 func (m *Machine) takeBack(msg *message, reason Code, at cellgate.Stamp) {
 	t := &m.tables
 	version := t.debitOf(msg)
-	// No request could speak for a fee. A closing is final, and a message with no reason was never judged.
-	if at.Restored != 0 && msg.feeOf == 0 && reason != AccountClosed && reason != OK {
+	if msg.round != 0 && reason == OK { // It was passed over, for a forced home's appeal that may have been paid.
+		d, _ := t.doubt(msg.from, msg.key)
+		d.message = m.outbox.Send(at, msg.envelope(m.regions), t.Encode(msg.code))
+		t.putDoubt(msg, version, &d, 0)
+		return
+	}
+	// No request could speak for a fee. A closing or a recall is final, and a message with no reason was never judged.
+	if at.Restored != 0 && msg.feeOf == 0 && reason != AccountClosed && msg.recall == OK && reason != OK {
 		d, found := t.doubt(msg.from, msg.key)
 		if !found {
 			d.message = t.line(msg.from, version).message
@@ -99,33 +138,38 @@ func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
 	if t.Err() != nil {
 		return
 	}
-	msg := messageOf(id, debit.currency, &debit.Entry, true)
+	d.deadline, d.appeals = 0, d.appeals+1
+	msg := messageOf(id, debit.currency, &debit.Entry)
+	msg.appeal = appeal{round: d.appeals, debited: debit.message.Mark()}
 	if again {
-		d.message, d.resends = m.outbox.Send(at, msg.envelope(m.regions), t.Encode(msg.code)), d.resends+1
-		t.Put(resentKey(t.Key, id, key, d.resends), (&resending{key, msg.to, msg.currency, at.UnixMicro}).code)
+		t.Put(resentKey(t.Key, id, key, d.appeals), (&resending{key, msg.to, msg.currency, at.UnixMicro}).code)
 	} else {
-		m.giveBack(id, debit.Version, d.reason, at)
+		msg.recall = d.reason
 	}
-	d.deadline = 0
+	d.message = m.outbox.Send(at, msg.envelope(m.regions), t.Encode(msg.code))
 	t.putDoubt(&msg, debit.Version, &d, -msg.amount)
 }
 
-// pendingByDoubt reports whether a transfer is in doubt, or is on its way again after one.
+// pendingByDoubt reports whether a transfer is in doubt, or has an appeal on its way.
 func (m *Machine) pendingByDoubt(id, key string) bool {
 	d, found := m.tables.doubt(id, key)
 	return found && (d.deadline != 0 || m.outbox.Has(d.message))
 }
 
-// creditOnce is credit for a message from another cell. If a force loses a resending, the next one is a new
-// message for the same debit, so the payee's cell remembers those that it has paid.
-func (m *Machine) creditOnce(msg *message, at cellgate.Stamp) Code {
+// judge pays a message from another cell, or returns a rejection with a reason.
+func (m *Machine) judge(msg *message, at cellgate.Stamp) rejection {
 	t := &m.tables
-	if msg.resent && t.Has(resentPaidKey(t.Key, msg.from, msg.key)) {
-		return OK
+	if msg.round == 0 {
+		return rejection{amount: msg.amount, reason: m.credit(msg, at)}
 	}
-	code := m.credit(msg, at)
-	if msg.resent && code == OK {
-		t.PutValue(resentPaidKey(t.Key, msg.from, msg.key), []byte{1})
+	var r ruling
+	if t.Get(rulingKey(t.Key, msg), r.code) && (r.reason == OK || msg.round <= r.round) {
+		return rejection{reason: r.reason}
 	}
-	return code
+	r = ruling{msg.round, msg.recall}
+	if r.reason == OK {
+		r.reason = m.credit(msg, at)
+	}
+	t.Put(rulingKey(t.Key, msg), r.code)
+	return rejection{amount: msg.amount, reason: r.reason}
 }

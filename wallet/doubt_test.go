@@ -51,21 +51,19 @@ func TestARestoreDoesNotReturnATransferThatMayHaveCompleted(t *testing.T) {
 }
 
 func TestATransferInDoubtIsReturnedOnce(t *testing.T) {
-	ends := map[string]func(market, Command){
-		"cancelled":      func(m market, pay Command) { m.mustCall(cancelOf(pay)) },
-		"rejected again": func(m market, pay Command) { m.mustCall(pay); m.settle() },
-		"left for a day": func(m market, _ Command) { m.wait(time.Second) },
-	}
-	for name, first := range ends {
+	for name, first := range doubtEnds {
 		t.Run(name, func(t *testing.T) {
 			m, pay := inDoubt(t)
 			m.wait(doubtTime - time.Second)
 			m.expect(pay, Pending, 0, 100)
 			first(m, pay)
+			m.expect(pay, Pending, 0, 0)
+			m.settle()
 			m.expect(pay, Returned, 100, 0)
 			m.mustCall(Command{Op: OpOpen, Account: pay.To})
-			for _, later := range ends {
+			for _, later := range doubtEnds {
 				later(m, pay)
+				m.settle()
 			}
 			m.expect(pay, Returned, 100, 0)
 			equal(t, m.homes[0].reason(pay.Account, pay.Key), AccountNotFound)
@@ -78,6 +76,7 @@ func TestADoubtOutlastsFurtherRestores(t *testing.T) {
 	for range 2 {
 		m = m.restored()
 		m.mustCall(pay)
+		m.expect(pay, Pending, 0, 0)
 		m = m.restored()
 		m.settle()
 		m.expect(pay, Pending, 0, 100)
@@ -88,19 +87,102 @@ func TestADoubtOutlastsFurtherRestores(t *testing.T) {
 	m.expect(pay, Completed, 0, 0)
 }
 
-func TestAResendingThatAForceHasLostIsNotPaidTwice(t *testing.T) {
+func TestARecallOutlastsAFurtherRestore(t *testing.T) {
 	m, pay := inDoubt(t)
 	m.mustCall(Command{Op: OpOpen, Account: pay.To})
-	h := m.homes[0]
-	spare, position := h.applied, h.committed
+	m.mustCall(cancelOf(pay))
+	m = m.restored()
 	m.mustCall(pay)
 	m.settle()
-	h.applied, h.committed = spare, position
-	h.failOver()
-	m.mustCall(pay)
-	m.settle()
-	equal(t, m.available(pay.To), 100)
-	m.expect(pay, Completed, 0, 0)
+	m.expectEnded(pay, false)
+}
+
+// doubtEnds has each way to speak for a transfer in doubt.
+var doubtEnds = map[string]func(market, Command){
+	"repeat": func(m market, pay Command) { m.mustCall(pay) },
+	"cancel": func(m market, pay Command) { m.mustCall(cancelOf(pay)) },
+	"timer":  func(m market, _ Command) { m.wait(doubtTime) },
+}
+
+func forEachTwoEnds(t *testing.T, test func(t *testing.T, first, second string)) {
+	for first := range doubtEnds {
+		for second := range doubtEnds {
+			t.Run(first+" then "+second, func(t *testing.T) { test(t, first, second) })
+		}
+	}
+}
+
+// spare returns a function that forces the cell onto a copy of its present state.
+func (h *home) spare() (force func()) {
+	state, position, at := h.applied, h.committed, h.appliedAt
+	return func() {
+		h.applied, h.committed, h.appliedAt, h.at.Rewound = state, position, at, true
+		h.failOver()
+	}
+}
+
+func (m market) expectEnded(pay Command, paid bool) {
+	m.homes[0].Helper()
+	if paid {
+		m.expect(pay, Completed, 0, 0)
+	} else {
+		m.expect(pay, Returned, pay.Amount, 0)
+	}
+	equal(m.homes[0], m.available(pay.Account)+m.available(pay.To), pay.Amount)
+}
+
+func TestAForceThatLosesTheEndOfADoubtDoesNotChangeIt(t *testing.T) {
+	forEachTwoEnds(t, func(t *testing.T, first, second string) {
+		for _, opened := range []bool{true, false} {
+			m, pay := inDoubt(t)
+			if opened {
+				m.mustCall(Command{Op: OpOpen, Account: pay.To})
+			}
+			force := m.homes[0].spare()
+			doubtEnds[first](m, pay)
+			m.settle()
+			force()
+			m.mustCall(Command{Op: OpOpen, Account: pay.To})
+			doubtEnds[second](m, pay)
+			m.settle()
+			m.expectEnded(pay, opened && first == "repeat")
+		}
+	})
+}
+
+func TestASecondForceThatBringsAnUnsentEndBackMakesNoMoney(t *testing.T) {
+	forEachTwoEnds(t, func(t *testing.T, first, second string) {
+		m, pay := inDoubt(t)
+		m.mustCall(Command{Op: OpOpen, Account: pay.To})
+		force := m.homes[0].spare()
+		doubtEnds[first](m, pay)
+		forceBack := m.homes[0].spare()
+		force()
+		doubtEnds[second](m, pay)
+		m.settle()
+		forceBack()
+		m.settle()
+		m.expectEnded(pay, second == "repeat")
+	})
+}
+
+// Keys never expire, so only a force that loses the debit can free one.
+func TestAKeyThatIsUsedAgainIsNotTakenForPaid(t *testing.T) {
+	m := newMarket(t)
+	ann := m.homes[0].fund(0, 100)
+	unspent, position := m.homes[0].applied, m.homes[0].committed
+	for i := range 2 {
+		pay := transfer(ann, "pay", m.homes[1].name(i), 100)
+		m.mustCall(pay)
+		m = m.restored()
+		m.settle()
+		m.mustCall(Command{Op: OpOpen, Account: pay.To})
+		m.mustCall(pay)
+		m.settle()
+		equal(t, m.available(pay.To), 100)
+		m.homes[0].applied, m.homes[0].committed = unspent, position
+		m.homes[0].failOver()
+	}
 }
 
 // If a force loses it, it must be repeated, so `cell lost` has to list it.
@@ -128,6 +210,8 @@ func TestAnAccountKeepsRoomForItsTransfersInDoubt(t *testing.T) {
 	}
 	equal(t, m.call(deposit(pay.Account, "more", 1)).Code, BalanceLimit)
 	m.mustCall(cancelOf(pay))
+	equal(t, m.call(deposit(pay.Account, "still more", 1)).Code, BalanceLimit)
+	m.settle()
 	m.expect(pay, Returned, MaxBalance, 0)
 }
 

@@ -20,7 +20,7 @@ const (
 	tableHolds       table = 'h' // id -> its open holds
 	tableDoubt       table = 'q' // id, 0, a transfer's key -> doubt
 	tableResent      table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
-	tableResentPaid  table = 'v' // a payer's id, 0, its key -> 1, in the payee's cell
+	tableRuling      table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
 	tableLink        table = 'b' // This and the rest are the outbox's.
 	tableCursor      table = 'c'
 	tableOldLowWater table = 'f'
@@ -93,8 +93,9 @@ func resentKey(buf []byte, id, key string, n uint64) []byte {
 	return record.Ascending.Append(append(append(rowsKey(buf, tableResent, id), key...), 0), n)
 }
 
-func resentPaidKey(buf []byte, payer, key string) []byte {
-	return append(rowsKey(buf, tableResentPaid, payer), key...)
+func rulingKey(buf []byte, m *message) []byte {
+	buf = append(append(rowsKey(buf, tableRuling, m.from), m.key...), 0)
+	return record.Ascending.Append(record.Ascending.Append(buf, uint64(m.debited.Epoch)), uint64(m.debited.Position))
 }
 
 // ledgerKey sorts newer entries first, so that any page is one forward scan.

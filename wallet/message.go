@@ -18,8 +18,7 @@ type message struct {
 	fee                 Fee
 	// feeOf is as in an Entry.
 	feeOf uint64
-	// resent says that the transfer has been in doubt.
-	resent bool
+	appeal
 }
 
 func (m *message) code(k *codec.Coder) {
@@ -27,20 +26,20 @@ func (m *message) code(k *codec.Coder) {
 	codec.String(k, &m.to)
 	codec.String(k, &m.key)
 	codec.Int(k, &m.amount)
-	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.resent) {
+	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0) {
 		codec.String(k, &m.currency)
 		codec.String(k, &m.reference)
 		m.fee.code(k)
 		codec.Uint(k, &m.feeOf)
 	}
-	if k.More(m.resent) {
-		codec.Bool(k, &m.resent)
+	if k.More(m.round != 0) {
+		m.appeal.code(k)
 	}
 }
 
 // messageOf returns the message that a debit sends.
-func messageOf(from, currency string, debit *Entry, resent bool) message {
-	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, resent}
+func messageOf(from, currency string, debit *Entry) message {
+	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, appeal{}}
 }
 
 func (m *message) isNotice() bool { return m.from == "" }
@@ -75,7 +74,7 @@ func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
 
 // rejection is what a receiver keeps of a message that it sends back, and tells its sender.
 type rejection struct {
-	// amount is zero in the answer to a question about the default currency.
+	// amount is zero in the answer to a question about the default currency, and in a ruling that is given again.
 	amount int64
 	// reason is OK in a row that has only the amount.
 	reason   Code

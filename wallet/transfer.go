@@ -14,7 +14,7 @@ var _ cellgate.StreamingOutbox = (*Machine)(nil)
 // send posts a debit, and starts its money on the way. Within the cell the transfer also ends here,
 // which may change the account again and so leave a out of date.
 func (m *Machine) send(id string, a *account, debit *line, at cellgate.Stamp) {
-	t, msg := &m.tables, messageOf(id, a.currency, &debit.Entry, false)
+	t, msg := &m.tables, messageOf(id, a.currency, &debit.Entry)
 	envelope := msg.envelope(m.regions)
 	if envelope.To != m.id {
 		debit.message = m.outbox.Send(at, envelope, t.Encode(msg.code))
@@ -157,12 +157,13 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 		case msg.isNotice():
 			v = m.hearNotice(msg.currency)
 		default:
-			r := rejection{amount: msg.amount, currency: msg.currency}
+			stored := msg.currency
 			if !m.nameMessage(&msg, from, sendersDefault) {
 				return outbox.Verdict{Later: true}
 			}
-			r.reason = m.creditOnce(&msg, at)
+			r := m.judge(&msg, at)
 			if r.reason != OK {
+				r.currency = stored
 				v.Reason = bytes.Clone(t.Encode(r.code))
 			}
 		}

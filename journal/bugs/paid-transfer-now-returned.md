@@ -64,6 +64,4 @@ Step 4 corrects the balances, and `TestARestoreChangesNoEndingOfWhatWasInFlight`
 
 A force of one cell returns nothing that had read `completed`. If it is the sender's, the payee's cell repeats its verdict. If it is the payee's, the sender has settled, and the credit is among the writes that `cell lost` lists.
 
-A tester of this fix found an exception. If a force loses a resending, the transfer is in doubt again though its payee has the money, and 22 of 22 were then paid twice. A force that loses any debit does the same, but `cell lost` lists those, and listed none of these.
-The payee's cell now remembers the resent transfers that it has paid, so a repeat mends the books (`TestAResendingThatAForceHasLostIsNotPaidTwice`).
-A cancel or the timer would still return the money, since the payer's cell has no trace of the resending. So each has a row in `activity`, which `cell lost` lists (`TestAResendingShowsAsActivity`).
+A tester of this fix found an exception: [a force that loses a resending](doubt-returned-though-paid.md).
