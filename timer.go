@@ -61,11 +61,12 @@ type Timer struct {
 	Name []byte
 }
 
-// Unfired is the error by which a query has overdue timers fired ahead of their turn. It is then run again,
-// or gets 503 if the cell can take no write. It is not for a Command.Await.
+// Unfired is the error by which QueryAt, or an Execute that has changed nothing, has due timers fired ahead of their turn. It is
+// then run again. If they cannot fire, as on a full disk, the result that a query has returned with the error is its answer, so
+// that should show the state as it is. A write, or a query with no result, then gets 503. It is not for a Command.Await.
 type Unfired []Timer
 
-func (Unfired) Error() string { return "the query depends on timers that have yet to fire" }
+func (Unfired) Error() string { return "the request depends on timers that have yet to fire" }
 
 // ScanTimers visits a state's timers, the earliest first, until visit returns false. The name is valid
 // only during the call. It is for audits and tests.

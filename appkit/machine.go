@@ -2,8 +2,10 @@ package appkit
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -120,11 +122,16 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 		return refusal(unrecorded, errCommand), nil
 	}
 	e := m.newEntry(tx, at)
-	return e.execute(c), e.finish()
+	answer := e.answerWithoutRunning(&c)
+	if answer != nil {
+		return answer, e.finish()
+	}
+	return e.write(c)
 }
 
-func (e *entry) execute(c command) []byte {
-	o, match := e.lookUp(&c)
+// answerWithoutRunning returns nil if the command's key is unused, and this version can run it.
+func (e *entry) answerWithoutRunning(c *command) []byte {
+	o, match := e.lookUp(c)
 	switch {
 	case match == sameRequest:
 		return result(replayed, o.answer)
@@ -137,26 +144,30 @@ func (e *entry) execute(c command) []byte {
 	case !e.serves(c.call, cellgate.KeyedWrite):
 		return refusal(unrecorded, errVersion)
 	}
-	return e.write(c)
+	return nil
 }
 
-// write runs a command whose key is unused.
-func (e *entry) write(c command) []byte {
+// write runs a command, and finishes the entry.
+func (e *entry) write(c command) ([]byte, error) {
 	d := e.newDraft(e.at)
 	out, declined := d.run(c.call)
+	if len(d.late) > 0 && e.rows.Err() == nil {
+		slices.SortFunc(d.late, func(a, b cellgate.Timer) int { return cmp.Or(cmp.Compare(a.Due, b.Due), bytes.Compare(a.Name, b.Name)) })
+		return nil, d.late
+	}
 	a := e.answerOf(c.op, out, declined)
 	switch {
 	case a.asksForRetry():
 		// The key stays unused, so that the retry can succeed.
-		return result(unrecorded, a)
+		return result(unrecorded, a), e.finish()
 	case declined != nil:
 	case e.wouldOverfill(d.messages):
-		return refusal(unrecorded, cellgate.Overloaded)
+		return refusal(unrecorded, cellgate.Overloaded), e.finish()
 	default:
 		e.keep(d)
 	}
 	o := outcome{c.digest(), a}
 	e.rows.Put(keyOf(tableKey, c.id, c.key), o.code)
 	e.rows.Put(keyOf(tableFingerprint, c.id, c.key), c.fingerprint.code)
-	return result(recorded, a)
+	return result(recorded, a), e.finish()
 }

@@ -3,6 +3,7 @@ package appkit
 import (
 	"compress/gzip"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -132,9 +133,7 @@ func (c *cluster) call(op, id, key, body string) string {
 	if e.Kind == cellgate.Read {
 		result = must(c.home(cmd.Cell).(cellgate.TimedMachine).QueryAt(c.states[cmd.Cell], c.age, cmd.Body))
 	} else {
-		result = c.entry(cmd.Cell, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
-			return m.Execute(tx, at, cmd.Body)
-		})
+		result = c.execute(cmd)
 	}
 	answer := must(e.Render(nil, cellgate.Reply{Command: cmd.Body, Result: result}))
 	text := string(answer.Body)
@@ -148,6 +147,33 @@ func (c *cluster) call(op, id, key, body string) string {
 		return "again " + text
 	}
 	return text
+}
+
+// execute runs a write, after the timers for which it asks.
+func (c *cluster) execute(cmd cellgate.Command) []byte {
+	for {
+		var late cellgate.Unfired
+		result := c.entry(cmd.Cell, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
+			result, err := m.Execute(tx, at, cmd.Body)
+			if errors.As(err, &late) {
+				return nil, nil
+			}
+			return result, err
+		})
+		if late == nil {
+			return result
+		}
+		for _, t := range late {
+			c.fire(cmd.Cell, t.Due, t.Name)
+		}
+	}
+}
+
+func (c *cluster) fire(id cellgate.Cell, due time.Duration, name []byte) {
+	c.entry(id, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
+		check(cellgate.CancelTimer(tx, at, due, name))
+		return nil, m.(cellgate.TimedMachine).Fire(tx, at, due, slices.Clone(name))
+	})
 }
 
 func (c *cluster) expect(want, op, id, key, body string) {

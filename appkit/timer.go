@@ -49,20 +49,32 @@ func (tx *Tx) CancelTimer(name string) bool {
 
 // TimeLeft returns how long a timer has to run, and whether it is set. A read may call it too.
 // When the cell moves, the time left may grow by a few seconds.
+//
+// A Write cannot overtake a timer that is late. If it names one here, or to SetTimer or CancelTimer, that run of
+// it is dropped, the timer fires, and it runs again. A read or a receiver sees such a timer as set, with no time left.
 func (tx *Tx) TimeLeft(name string) (left time.Duration, set bool) {
-	value := tx.draft.get(keyOf(tableTimer, tx.id, name))
+	t, set := tx.draft.timer(keyOf(tableTimer, tx.id, name))
+	return max(t.due-tx.draft.at.Age, 0), set
+}
+
+// timer reads one, and notes it if it is late. One that is set at this very age is not, or it could fire for ever.
+func (d *draft) timer(key []byte) (t timer, set bool) {
+	seen := d.read[string(key)]
+	value := d.get(key)
 	if len(value) == 0 {
-		return 0, false
+		return t, false
 	}
-	var t timer
 	check(decode(value, t.code))
-	return max(t.due-tx.draft.at.Age, 0), true
+	if t.due < d.at.Age && !seen {
+		d.late = append(d.late, cellgate.Timer{Due: t.due, Name: key})
+	}
+	return t, true
 }
 
 // changeTimer also counts, towards the function's limits, all that moveTimer will read and write.
 func (tx *Tx) changeTimer(name string, value []byte) {
 	key := keyOf(tableTimer, tx.id, name)
-	tx.draft.get(key)
+	tx.draft.timer(key)
 	tx.draft.grow(2*len(key) + timerBytes)
 	tx.draft.set(key, value)
 }

@@ -1,13 +1,11 @@
 package appkit
 
 import (
-	"bytes"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // reminder sets the timer Name, or cancels it if there is no Text.
@@ -48,10 +46,7 @@ func (c *cluster) reach(age time.Duration) (left int) {
 	c.age = age
 	check(cellgate.ScanTimers(c.states[id], func(due time.Duration, name []byte) bool {
 		if due <= age {
-			c.entry(id, func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
-				check(cellgate.CancelTimer(tx, at, due, name))
-				return nil, m.(cellgate.TimedMachine).Fire(tx, at, due, bytes.Clone(name))
-			})
+			c.fire(id, due, name)
 		}
 		return true
 	}))
@@ -95,4 +90,20 @@ func TestATimerWhoseReceiverFailsWaitsAsAMessage(t *testing.T) {
 	}
 	c.carry(2)
 	c.expect(`"x"`, "rung", "ada", "", "")
+}
+
+func TestAWriteCannotOvertakeALateTimer(t *testing.T) {
+	for body, want := range map[string]string{
+		`{"Name":"a"}`:                           "false",
+		`{"Name":"a","Text":"y","After":10}`:     "true",
+		`{"Name":"a","Text":"y","Decline":true}`: "400",
+	} {
+		c := newCluster(t, reminders)
+		c.expect("true", "remind", "ada", "1", `{"Name":"a","Text":"x","After":10}`)
+		c.age = 11
+		c.expect("[0,true]", "left", "ada", "", "")
+		c.expect(want, "remind", "ada", "2", body)
+		c.age = 0
+		c.expect(`"x"`, "rung", "ada", "", "")
+	}
 }

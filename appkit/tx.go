@@ -115,6 +115,8 @@ type draft struct {
 	readBytes int
 	// work adds up the records that are decoded or encoded, each time.
 	work int
+	// late has the timers that the call has named, and that should have fired by now.
+	late cellgate.Unfired
 }
 
 func (d *draft) writes() bool { return d.at.Mark != cellgate.Mark{} }

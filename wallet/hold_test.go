@@ -118,6 +118,12 @@ func TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers(t *testing.T) {
 	h.do(release(bob, "due"), OK) // This records it.
 	h.do(Command{Op: OpEntries, Account: ann, Limit: 1}, OK)
 	equal(t, h.audit().OnHold, MoneyOf(90)) // A ledger is read with no write, so also on a full disk.
+	meanwhile := func(c Command) Result {   // It stands if no timer can fire.
+		result, _ := h.QueryAt(h.applied, h.at.Age, c.Encode(nil))
+		return h.result(result, nil)
+	}
+	equal(t, meanwhile(status).Hold, Hold{Key: "due", Amount: 60})
+	equal(t, meanwhile(Command{Op: OpAccount, Account: ann}).Held, 90)
 	expired := h.do(status, OK)
 	equal(t, expired.Hold.Status, HoldExpired)
 	equal(t, h.audit().OnHold, MoneyOf(30)) // The rows say so too, and a store of 7952cbfe reads only those.

@@ -90,6 +90,7 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	t, c, r := &m.tables, new(Command), new(Result)
 	t.Reading(state)
 	pending := false
+	var overdue cellgate.Unfired
 	switch {
 	case !m.admit(c, r, query, false):
 	case c.Op == OpTransferStatus:
@@ -103,16 +104,18 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	default:
 		a, exists := t.account(c.Account)
 		if c.Op != OpEntries && c.Op != OpStatement { // A ledger shows no holds.
-			if timers := t.overdue(c.Account, &a); timers != nil {
-				return nil, timers
-			}
+			overdue = t.overdue(c.Account, &a)
 		}
 		*r = m.readAccount(state, age, c, &a, exists)
 	}
 	if pending && c.Wait {
 		return nil, t.Err()
 	}
-	return m.answer(c, r)
+	result, err := m.answer(c, r)
+	if err == nil && overdue != nil {
+		err = overdue
+	}
+	return result, err
 }
 
 // readAccount runs the queries that begin with the account's own row.

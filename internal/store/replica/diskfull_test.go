@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestACellOnlyReadsWhileEitherOfItsDisksIsFull(t *testing.T) {
@@ -32,16 +31,18 @@ func TestACellOnlyReadsWhileEitherOfItsDisksIsFull(t *testing.T) {
 }
 
 func TestAQueryThatAwaitsATimerIsAnsweredOnAFullDisk(t *testing.T) {
-	if knownbug.Shows(t, `the query was not served`) {
-		return
-	}
-	a := newAlarms(t)
-	a.write("last 1s")
-	a.script.named("a").group.SetDiskFull(true)
-	a.play("run 2s")
-	a.replies = nil
-	a.send(msg.Request{Body: []byte("await last")})
-	if a.play("run 1s"); len(a.replies) != 1 || a.replies[0].Status != msg.Done {
-		t.Errorf("the query was not served: %+v", a.replies)
+	for _, full := range []string{"a", "b"} {
+		a := newAlarms(t)
+		a.write("last 5s")
+		a.script.named(full).group.SetDiskFull(true)
+		for _, want := range []string{"unfired", "!"} {
+			a.play("run 6s")
+			a.replies = nil
+			a.send(msg.Request{Body: []byte("prefer last")})
+			if a.play("run 1s"); len(a.replies) != 1 || a.replies[0].Status != msg.Done || string(a.replies[0].Body) != want {
+				t.Errorf("the query was not served %q: %+v", want, a.replies)
+			}
+			a.script.named(full).group.SetDiskFull(false)
+		}
 	}
 }

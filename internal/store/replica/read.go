@@ -53,6 +53,9 @@ func (h *home) query(l envelope, r *msg.Request) {
 	if !h.warm(l, false, func() { result, err = h.machine.Query(&h.witness, r.Body) }) {
 		return
 	}
+	if err != nil && !h.mayFire() {
+		err = withoutTimers(result, err)
+	}
 	if len(unfiredIn(err)) > 0 || h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
 		h.queryInLog(from, r)
 	} else if h.succeeded(from, r, result, err) {
@@ -67,18 +70,12 @@ func (h *home) queryInLog(from msg.Addr, r *msg.Request) {
 		h.fail(from, r.ID, status)
 		return
 	}
-	h.begin()
-	result, err := h.machine.Query(&h.tx, r.Body)
-	// The first timers that fire record the present age, by which more may be overdue.
-	for round := 0; round < 2 && len(unfiredIn(err)) > 0; round++ {
-		h.tx.end()
-		if !h.fireOutOfTurn(unfiredIn(err)) {
-			h.fail(from, r.ID, msg.Unavailable)
-			return
-		}
-		h.begin()
-		result, err = h.machine.Query(&h.tx, r.Body)
+	result, err := h.callAfterTimers(func(Stamp) ([]byte, error) { return h.machine.Query(&h.tx, r.Body) })
+	if h.home != h {
+		h.fail(from, r.ID, msg.Unavailable)
+		return
 	}
+	err = withoutTimers(result, err)
 	if reads := h.tx.end().Reads; err == nil || errors.Is(err, ErrMachine) { // A wrong row may be what it could not use.
 		h.appendReads(reads)
 	}

@@ -227,26 +227,6 @@ func (h *home) fire(t dueTimer) error {
 	return nil
 }
 
-// unfiredIn returns the timers for which a query has asked by its error.
-func unfiredIn(err error) cellgate.Unfired {
-	timers, _ := errors.AsType[cellgate.Unfired](err)
-	return timers
-}
-
-// fireOutOfTurn reports whether it could run them all, and the term goes on.
-func (h *home) fireOutOfTurn(timers cellgate.Unfired) bool {
-	for _, t := range timers {
-		if h.home != h || !h.mayFire() || t.Due > h.age() {
-			return false
-		}
-		if err := h.fire(dueTimer{t.Due, t.Name}); err != nil {
-			h.discard(timerError(err))
-			return false
-		}
-	}
-	return h.home == h
-}
-
 func (h *home) mayFire() bool {
 	return h.timers.machine != nil && h.open && !h.disputed() && h.mayWrite()
 }

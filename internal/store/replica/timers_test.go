@@ -16,7 +16,8 @@ import (
 )
 
 // alarms is a cell whose write "NAME DURATION" sets a timer, or with "cancel" cancels it. A timer adds
-// a bang to the key NAME, which is what the query "NAME" reads. The query "age" gives the cell's, and "await NAME" asks for that timer.
+// a bang to the key NAME, which is what the query "NAME" reads. The query "age" gives the cell's, and "await NAME", as a query
+// or a write, asks for that timer. So does the query "prefer NAME", whose result without it is "unfired".
 type alarms struct {
 	*testing.T
 	script  *script
@@ -99,6 +100,9 @@ func (s alarmStore) Send(to msg.Addr, m msg.Message) {
 
 func (alarmStore) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, error) {
 	name, after, _ := strings.Cut(string(command), " ")
+	if name == "await" {
+		return awaitAlarm(tx, after, nil)
+	}
 	if after == "cancel" {
 		text, _ := tx.Get([]byte("due " + name))
 		due, _ := time.ParseDuration(string(text))
@@ -138,15 +142,22 @@ func (s alarmStore) QueryAt(state kv.Reader, age time.Duration, query []byte) ([
 		err := state.Scan(nil, []byte("z"), func(key, _ []byte) bool { keys = append(keys, key...); return true })
 		return keys, err
 	}
-	if name, ok := strings.CutPrefix(string(query), "await "); ok {
-		text, _ := state.Get([]byte("due " + name))
-		due, _ := time.ParseDuration(string(text))
-		if value, err := state.Get([]byte(name)); value != nil || err != nil {
-			return value, err
-		}
-		return nil, cellgate.Unfired{{Due: due, Name: []byte(name)}}
+	switch verb, name, _ := strings.Cut(string(query), " "); verb {
+	case "await":
+		return awaitAlarm(state, name, nil)
+	case "prefer":
+		return awaitAlarm(state, name, []byte("unfired"))
 	}
 	return state.Get(query)
+}
+
+func awaitAlarm(state timer.Getter, name string, meanwhile []byte) ([]byte, error) {
+	text, _ := state.Get([]byte("due " + name))
+	due, _ := time.ParseDuration(string(text))
+	if value, err := state.Get([]byte(name)); value != nil || err != nil {
+		return value, err
+	}
+	return meanwhile, cellgate.Unfired{{Due: due, Name: []byte(name)}}
 }
 
 // calmDelay covers the wait for the next look, and a commit.

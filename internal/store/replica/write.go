@@ -29,8 +29,8 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		inquiry = &inquiryTx{Tx: tx, keys: map[string]bool{}}
 		tx = inquiry
 	}
-	result, err := h.machine.Execute(tx, h.begin(), r.Body)
-	if h.callFailed(err) {
+	result, err := h.callAfterTimers(func(at Stamp) ([]byte, error) { return h.machine.Execute(tx, at, r.Body) })
+	if h.home != h || h.stillAsks(err) || h.callFailed(err) {
 		h.fail(from, r.ID, msg.Unavailable)
 		return
 	}
