@@ -29,3 +29,4 @@ The example is unchanged, since its capture cancels the hold's timer. A timer is
 **Left.** A write that never names the timer can still come before it, as can a receiver, which sees that it has no time left. Timers are documented to be late, and neither contradicts an answer.
 
 **Tests.** `TestAHoldWhoseTimerIsLateCannotBeCaptured`, `TestAHoldStaysExpiredThoughAMoveTakesTheAgeBack`, `TestAWriteCannotOvertakeALateTimer`, `TestAWriteHasItsTimerFiredFirstButNeverEarly`.
+In the second tester's script, 0 of 5 holds are captured.

@@ -17,7 +17,7 @@ The first fix had the payee's cell remember what it had paid. A cancel, or the t
 
 ## Fix
 
-A cancel or the timer now sends a message too. The payee's cell keeps its ruling on each round of appeals, and repeats it, so a force of the payer's cell changes the ending in neither direction. A repeated rejection counts for no money, so `verify` is `sound` again once the transfer has ended.
+A cancel or the timer now sends a message too. The payee's cell keeps its ruling on each round of appeals, and repeats it, so a force of the payer's cell changes the ending in neither direction. A repeated rejection counts for no money, so the books balance again once the transfer has ended.
 
 The tests found three more faults on the way:
 
@@ -28,3 +28,4 @@ The tests found three more faults on the way:
 **Cost.** A cancelled transfer comes back a round trip later, and not while its payee's cell is closed. The rulings have a new table, and an appeal is a few bytes longer. Other transfers are as they were.
 
 **Tests.** `TestAForceThatLosesTheEndOfADoubtDoesNotChangeIt` and `TestASecondForceThatBringsAnUnsentEndBackMakesNoMoney` each try nine pairs of endings, of which five failed. `TestAKeyThatIsUsedAgainIsNotTakenForPaid` and `TestADoubtOutlastsFurtherRestores` have the last two faults.
+On real processes, the tester's script was made to cancel every other transfer after the force. Before, those 10 were returned and `verify` said `faulty`. Now all 23 complete, and the accounts add up to what was paid in.

@@ -20,3 +20,4 @@ No answer is contradicted: whatever calls a hold expired, even a declined write,
 **Cost.** Such a query is worked out once more.
 
 **Tests.** `TestAQueryThatAwaitsATimerIsAnsweredOnAFullDisk`, whose machine had to be given a result to return; it now also fills the standby's disk, and checks the answers. `TestATimerThatFailsRefusesOnlyWhatCannotDoWithoutIt`, and for the wallet `TestAHoldReadsAsExpiredWhileItsTimerWaitsBehindOthers`.
+In the tester's script over four cells, all 2,000 accounts are read.
