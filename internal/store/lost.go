@@ -18,7 +18,11 @@ func (s *store) openLosses() *audit.Losses {
 
 // SetAside implements replica.Host.
 func (w *worker) SetAside(lost replica.Lost) {
-	loss, err := w.losses.Keep(lost)
+	var loss audit.Loss
+	err := w.engine.AwaitRoom(func() (err error) {
+		loss, err = w.losses.Keep(lost) // Each attempt writes a new file.
+		return err
+	})
 	if err != nil {
 		w.onFailed(fmt.Errorf("set aside the lost writes of cell %d: %w", lost.Cell, err))
 		return

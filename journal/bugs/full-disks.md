@@ -15,7 +15,7 @@
 
 **Cost.** One byte in each ack, reply and home's report. The last half of the reserve, at most 1 GiB, takes no writes. Beside an older home, a full standby is still written to.
 
-**Limits.** The log's own ENOSPC still ends a store, as when another program takes the last room. The backup's cuts, and reads that must pass through the log, still add a little to it. A state that cannot be flushed gives no snapshot, so `verify` and new snapshots of the backup fail until there is room.
+**Limits.** The backup's cuts, and reads that must pass through the log, still add a little to it. A state that cannot be flushed gives no snapshot, so `verify` and new snapshots of the backup fail until there is room.
 
 **Tests.** `TestAFullDiskDoesNotEndTheStore`, `TestAMergeWaitsForRoom`, `TestAFlushLeavesTheLastRoomToTheLog`, `TestACellOnlyReadsWhileEitherOfItsDisksIsFull` and `TestALackOfInodesCountsAsALackOfRoom`. The merge's test, and one case of `TestOnlyAPointOfTheSourcesOwnHistoryGetsADifference`, flushed on a disk with no room at all. They now leave it its reserve.
 
@@ -45,5 +45,14 @@ A store whose flush waits, as under a quota, also told the controller that it ha
 
 ## The log's own write
 
-A store still exits if another program takes the last room. A trial build wrapped the file system, so that writes to the log, the markers and Pebble's manifest wait for room, and first free a ballast file of up to 16 MiB. It never repeated a sync.
-Under it an independent tester filled two disks six times with no exit, where the product had three. But its own test, which fills the disk at each step in turn, hung at one step. That was not traced, so the build was not kept.
+**Cause.** The reserve holds only against the store itself. When another program took the last room, a write to the log, a marker, a manifest or a list of lost writes met ENOSPC, and that ended the store.
+
+**Fix.** Those writes go through a file system that repeats them, from where they stopped, until they fit. The first one frees a ballast of up to 16 MiB, so that what is under way ends and the reads behind it are answered. Callers' writes are refused until 2 s after the last refusal by the disk. A sync is never repeated, since the kernel may have dropped its pages.
+
+**A false alarm.** An independent tester filled two disks six times under this fix with no exit, where the product had three. It was still held back once, because its own test hung at step 27. The fault was the test's: it stops the log collector, which is what measures the disk again, and then waited for a new measurement. Step 27 is the one that fills the disk during a start, whose measurement then stood for ever. The hang hid a second one: a write was repeated with no pause whenever the ballast's removal succeeded, which on the tests' file system it does with no such file. Only the first repeat is now immediate. And a third: Pebble's unused log also ends in `.log`, so a state that was to be deleted waited for room to close, and kept the room that it would have freed.
+
+**Cost.** Up to 16 MiB of each disk, a rename for each prepared file of the log, and one indirect call for each write to it.
+
+**Limits.** A file system that reports a lack of room only at the sync, as NFS can, still ends the store. So does a SIGTERM while a write waits, with no handover.
+
+**Tests.** `TestALogThatMeetsAFullDiskDoesNotEndTheStore`, `TestADiskThatFillsAtAnyStepEndsNoStoreAndLosesNothing` and `TestTheBallastLetsWritesUnderWayEndOnAFullDisk`.

@@ -42,6 +42,7 @@ func (e *Engine) collectOnce() error {
 		return err
 	}
 	e.checkRoom()
+	e.holdBallast()
 	// Copies that are overdue catch up at twice the usual pace, and not all at once.
 	flushes := 1 + 2*cell.Count*flushAfterShare*collectInterval/e.opts.LogAge
 	dueBy := time.Now()

@@ -19,7 +19,8 @@ import (
 // A copy's replica.Doubts are a file of their own, after their CRC-32. They seldom change,
 // and must outlast both its log and its state.
 const (
-	doubtsPattern = "doubts-%03d"
+	doubtsPrefix  = "doubts-"
+	doubtsPattern = doubtsPrefix + "%03d"
 	doubtsVersion = 1
 )
 

@@ -16,6 +16,7 @@
 //	verified/007       what verify has read, in JSON, and its SHA-256
 //	scrub              cell[1] table[8]: the scrubber's place
 //	traces             crc32[4] cell.Set: the cells whose entries the log's files may hold
+//	ballast            empty, with blocks allotted that a full disk gets back
 //	probe              written and read back, after a read has failed
 //	lost/007-9.aside   in JSON, the writes that the forced plan of epoch 9 gave up
 //
@@ -43,6 +44,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/store/storage/wal"
 	"github.com/ferrowise/cellgate/kv"
@@ -95,7 +97,7 @@ type Options struct {
 	Schema kv.Schema
 	// FanIn is the fewest segments that are merged into one. Tests set it beneath the default of 16.
 	FanIn int
-	// Closing Interrupt makes Open give up a migration. The next one goes on with it.
+	// Closing Interrupt makes Open give up a migration. The next one goes on with it. It also fails a write that waits for room.
 	Interrupt <-chan struct{}
 	// Entries may be trimmed once they are LogAge old (default 5 minutes), or
 	// the log is above LogBytes (default 1 GiB).
@@ -156,6 +158,7 @@ type Engine struct {
 	// logWasDamaged says that Open found it so.
 	logWasDamaged bool
 	traces        traces
+	lastRoom      lastRoom
 }
 
 // Open opens or creates the data in dir, which the caller has locked. Damage is
@@ -163,6 +166,7 @@ type Engine struct {
 // the rest. After ErrUnreadable nothing has been given up for it.
 func Open(dir string, opts Options) (*Engine, error) {
 	e := &Engine{opts: opts.withDefaults(), dir: dir, opened: time.Now()}
+	e.opts.FS = files.Patient(e.opts.FS, isVital, e.AwaitRoom)
 	e.opts.BadSectors = opts.BadSectors && state.Probe(e.opts.FS, dir) == nil
 	for id := range e.copies {
 		e.copies[id].engine, e.copies[id].id = e, cell.ID(id)
@@ -221,6 +225,9 @@ func (e *Engine) Room() state.Room { return *e.room.Load() }
 
 func (e *Engine) checkRoom() {
 	r := e.states.Room()
+	if e.lastRoom.starved() {
+		r.Free = 0
+	}
 	e.checkRoomAt.Store(e.log.Written() + r.Reserve()/checksInReserve)
 	switch old := e.room.Swap(&r); {
 	case r.Exhausted() == (old != nil && old.Exhausted()):

@@ -14,7 +14,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -244,9 +243,6 @@ func TestAViewReadsSegmentsThatWereClosedAndMergedAway(t *testing.T) {
 }
 
 func TestALogThatMeetsAFullDiskDoesNotEndTheStore(t *testing.T) {
-	if knownbug.Shows(t, `the store stops: .*no space left`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var full atomic.Bool
 		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {

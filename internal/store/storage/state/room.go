@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -134,6 +136,15 @@ func (f *Folder) checkFree(bytes int64, floor func(Room) uint64) error {
 
 // awaitsRoom reports whether work has failed only for lack of room, and in files on which nothing relies.
 func awaitsRoom(err error) bool { return IsNoRoom(err) && !errors.Is(err, files.ErrUncertain) }
+
+// IsVital reports whether a file is a marker, or one in which Pebble keeps its own records. Those are small, and cannot be put off.
+func IsVital(file string) bool {
+	switch filepath.Ext(file) {
+	case liveSuffix, asideSuffix, keptSuffix, wrongSuffix:
+		return true
+	}
+	return strings.HasPrefix(file, manifestPrefix) || strings.HasPrefix(file, manifestMarkerPrefix)
+}
 
 // putOffFlush has a flush that did not fit tried again. Its changes stay in memory, and in the log.
 func (s *State) putOffFlush() {

@@ -3,15 +3,19 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
-	segmentPattern = "%010d.log"
+	segmentSuffix  = ".log"
+	segmentPattern = "%010d" + segmentSuffix
 	spareSuffix    = ".spare"
 	maxSpares      = 4
+	// draftSuffix ends the name of a spare that Prepare is still filling.
+	draftSuffix = ".draft" + spareSuffix
 	// fillBytes is how much of a new spare is synced at a time, so that the
 	// log's own syncs never queue behind much.
 	fillBytes = 1 << 20
@@ -30,6 +34,11 @@ func writeZeros(file vfs.File, from, to int) (err error) {
 		_, err = file.WriteAt(zeros[:min(pieceBytes, to-from)], int64(from))
 	}
 	return err
+}
+
+// IsVital reports whether a file is one that the log must write, or else stop.
+func IsVital(file string) bool {
+	return strings.HasSuffix(file, segmentSuffix) || strings.HasSuffix(file, spareSuffix) && !strings.HasSuffix(file, draftSuffix)
 }
 
 func (l *Log) path(number uint32) string {
@@ -182,16 +191,21 @@ func (l *Log) Prepare() error {
 	if p.path == "" {
 		// No name is used twice: the writer may have taken the last spare, and be filling it.
 		p.files++
-		p.path = fmt.Sprintf("%s.next%d%s", tail.path, p.files, spareSuffix)
+		p.path = fmt.Sprintf("%s.next%d%s", tail.path, p.files, draftSuffix)
 	}
 	if err := l.fill(p.path, p.filled, due); err != nil {
 		return fmt.Errorf("prepare a log segment: %w", err)
 	}
-	p.filled = due
-	if due == l.SegmentBytes {
-		l.spares <- p.path
-		p.path, p.filled = "", 0
+	if due < l.SegmentBytes {
+		p.filled = due
+		return nil
 	}
+	spare := strings.TrimSuffix(p.path, draftSuffix) + spareSuffix
+	if err := l.FS.Rename(p.path, spare); err != nil {
+		return fmt.Errorf("prepare a log segment: %w", err)
+	}
+	l.spares <- spare
+	p.path, p.filled = "", 0
 	return nil
 }
 
