@@ -14,11 +14,16 @@ const bandLife = 3 * time.Second
 // refused askRefusals, lets a request through to ask.
 const askAfter, askRefusals = 500 * time.Millisecond, 8
 
+// turnGap lies between a sender's turns for a neglected cell, since replies go on naming it until the first has arrived.
+const turnGap = 2 * time.Second
+
 // Bands is what a sender has heard of the stores' bands. The zero value refuses nothing.
 type Bands struct {
 	// stores has the latest band of each, and cells the one that came with each one's last reply.
 	stores map[cell.NodeID]*storeBand
 	cells  [cell.Count]HeardBand
+	// turnAt is when each cell may next have its turn.
+	turnAt [cell.Count]time.Duration
 }
 
 // HeardBand is a band that a store has told of.
@@ -33,6 +38,8 @@ type storeBand struct {
 	HeardBand
 	refusals int
 	askAt    time.Duration
+	// neglected has the cells whose next write passes. A wide band could otherwise leave one with few callers without any.
+	neglected cell.Set
 }
 
 // asks reports whether a request that lies in the band is to go all the same.
@@ -62,7 +69,7 @@ func (b *Bands) Hear(now time.Duration, store cell.NodeID, m *msg.Reply) {
 	if b.stores[store] == nil {
 		b.stores[store] = new(storeBand)
 	}
-	*b.stores[store] = storeBand{HeardBand: heard, askAt: now + askAfter}
+	*b.stores[store] = storeBand{HeardBand: heard, askAt: now + askAfter, neglected: m.Neglected}
 }
 
 // MemoryOf returns what Hear and Judge need for a cell, so that it can be prefetched.
@@ -90,8 +97,23 @@ func (b *Bands) Judge(now time.Duration, store cell.NodeID, id cell.ID, class ms
 		own.until = now + LongWait + step // This request asks whether the cell is still hot.
 	}
 	refused = width > 0 && band.Covers(hash(false), width)
-	if refused && band.asks(now) {
+	if refused && (class >= msg.ClassWrite && b.owes(now, store, id) || band.asks(now)) {
 		return 0, false // It stands for no others.
 	}
 	return width, refused
+}
+
+// owes reports whether a store has named a cell as neglected, and this sender has not just acted on that.
+func (b *Bands) owes(now time.Duration, store cell.NodeID, id cell.ID) bool {
+	band := b.stores[store]
+	return band != nil && now < band.until && band.neglected.Has(id) && now >= b.turnAt[id]
+}
+
+// TakeTurn reports whether a request is the write that a neglected cell is owed. No band stops that one, and no Path may.
+func (b *Bands) TakeTurn(now time.Duration, store cell.NodeID, r *msg.Request) bool {
+	if !r.Write || !b.owes(now, store, r.Cell) {
+		return false
+	}
+	b.turnAt[r.Cell] = now + turnGap
+	return true
 }

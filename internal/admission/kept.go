@@ -55,6 +55,9 @@ func (p *Path) Offer(now time.Duration, r *msg.Request) bool {
 	return false
 }
 
+// Bypass counts a request that is sent whatever the room.
+func (p *Path) Bypass() { p.sent++ }
+
 // Next returns a request that was kept back and is to be sent now, or nil.
 func (p *Path) Next(now time.Duration) *msg.Request {
 	if p.size == 0 || !p.hasRoom(now) {

@@ -80,6 +80,8 @@ type model struct {
 	tries  int
 	// declared says that they give hangUp as their timeout.
 	declared bool
+	// loyal says that the patient callers of a cell keep to one gateway.
+	loyal bool
 	// hotCost is that of a request to hotCell.
 	hotCost uint32
 	// acked is when each cell last acknowledged a probe.
@@ -258,6 +260,9 @@ func (c *caller) leave(served bool) {
 
 func (m *model) submit(req route.Request, hangUp time.Duration, end func(served bool)) {
 	g := m.gateways[m.rand.IntN(len(m.gateways))]
+	if m.loyal && hangUp == patient {
+		g = m.gateways[int(req.Cell)%len(m.gateways)]
+	}
 	for g.site == m.lost {
 		g = m.gateways[m.rand.IntN(len(m.gateways))]
 	}

@@ -31,7 +31,7 @@ const (
 // dry, so it is served in order.
 const shortWait = 70 * time.Millisecond
 
-// While writes are shed, that of a cell which has had none for longestNeglect goes ahead of all.
+// While writes are shed, that of a cell which has had none for longestNeglect passes the band, and goes ahead of all.
 const longestNeglect = 5 * time.Second
 
 // weights has each class's share of a full store.
@@ -303,7 +303,7 @@ func (q *Queue) Stamp(r *msg.Reply) {
 	if q.plan == nil {
 		return
 	}
-	r.Band.All, r.Band.Hot = q.plan.all, q.plan.own[r.Cell]
+	r.Band.All, r.Band.Hot, r.Neglected = q.plan.all, q.plan.own[r.Cell], q.plan.neglected
 	if r.Band != (msg.Band{}) {
 		r.Band.Start = uint8(q.now / (bandTurn / 256))
 	}

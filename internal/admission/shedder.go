@@ -34,6 +34,8 @@ type Shedder struct {
 	excess float64
 	plan   *plan
 	echo   Echo
+	// wroteAt is when each cell had last had a write taken, as its latest arrived.
+	wroteAt [cell.Count]time.Duration
 	// busyUntil is a while after a request last waited long for any turn to begin.
 	busyUntil time.Duration
 	// An overload is over at overloadedUntil if no more is shed.
@@ -46,6 +48,8 @@ type plan struct {
 	all [msg.Classes]msg.Width
 	own [cell.Count][msg.Classes]msg.Width
 	hot [cell.Count]bool
+	// neglected has the cells whose next write is exempt from all.
+	neglected cell.Set
 	// hotShare is the weight of the hot cells' lanes.
 	hotShare float64
 	// full marks the lanes to which more comes than is served.
@@ -82,6 +86,7 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 		s.backlog.arrived(a.Request)
 		if a.Request.Write {
 			s.writeBacklog.arrived(a.Request)
+			s.wroteAt[a.Request.Cell] = q.wroteAt[a.Request.Cell]
 		}
 	}
 	if len(q.pushed) > 0 && now-q.pushed[0].At > BusyWait {
@@ -203,6 +208,11 @@ func (s *Shedder) setBand(p *plan, hot []cell.ID) {
 		p.all[class] = widthFor(passed[laneOf(class, false)])
 		if i := laneOf(class, true); passed[i] < 1 {
 			s.shareAmong(hot, class, asked[i]*passed[i], p)
+		}
+	}
+	if band := (msg.Band{All: p.all}); band.ShedsWrites() {
+		for id, at := range &s.wroteAt {
+			p.neglected.Put(cell.ID(id), s.steppedAt-at >= longestNeglect)
 		}
 	}
 }

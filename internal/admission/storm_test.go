@@ -131,20 +131,29 @@ func TestEveryCallerIsServedWithin30sOfALastingOverload(t *testing.T) {
 // Half of the store's cells have a storm, and the others one caller each, whom a band that wide would seldom let in.
 func TestNoCellGoes30sWithoutAWriteBesideAStarvedStore(t *testing.T) {
 	long.Test(t)
-	inShapes(t, func(t *testing.T, m *model) {
-		m.run(time.Duration(len(m.gateways))*second, 1e-9, 0) // New gateways take so long to give every cell its turns.
-		m.hangUp, m.tries, m.stores[0].slowdown = 500*ms, 3, 20
-		stormy := func(id cell.ID) bool { return int(id)%(2*len(m.stores)) == 0 }
-		for i := range cell.Count {
-			if id := cell.ID(i); stormy(id) {
-				m.every(8*ms, func() { m.call(route.Request{Cell: id, Write: true, Keyed: true, Cost: 1, Body: m.newBody()}, m.tries) })
-			}
+	t.Parallel()
+	for name, loyal := range map[string]bool{"any gateway": false, "one gateway": true} {
+		t.Run(name, func(t *testing.T) {
+			inShapes(t, func(t *testing.T, m *model) {
+				m.loyal = loyal
+				expectQuietCellsToTakeWrites(t, m)
+			}, direct, routed, wide)
+		})
+	}
+}
+
+func expectQuietCellsToTakeWrites(t *testing.T, m *model) {
+	m.hangUp, m.tries, m.stores[0].slowdown = 500*ms, 3, 20
+	stormy := func(id cell.ID) bool { return int(id)%(2*len(m.stores)) == 0 }
+	for i := range cell.Count {
+		if id := cell.ID(i); stormy(id) {
+			m.every(8*ms, func() { m.call(route.Request{Cell: id, Write: true, Keyed: true, Cost: 1, Body: m.newBody()}, m.tries) })
 		}
-		wait := m.longestWaitOfPoliteCallers(0.01, stormy)
-		if t.Logf("a cell had no write for %v", wait); wait > 30*second {
-			t.Error("that is over 30 s")
-		}
-	}, direct, routed, wide)
+	}
+	wait := m.longestWaitOfPoliteCallers(0.01, stormy)
+	if t.Logf("a cell had no write for %v", wait); wait > 30*second {
+		t.Error("that is over 30 s")
+	}
 }
 
 // init accepts no more gateways without routers. These are the cases of known_test.go that 2,000 of them fail.

@@ -6,15 +6,29 @@
 
 **Cause.** The band sheds the same part of every cell's writes, and at this load lets a key in for under a second in 26. The store's queue then refuses its surplus without regard to cells.
 
-**Fix.** Gateways exempt one write for each cell in a period that grows with their number, which makes about one a second in all. A store takes first the write of a cell that has had none for 5 s.
+**The first fix.** Gateways exempt one write for each cell in a period that grows with their number, which makes about one a second in all. A store takes first the write of a cell that has had none for 5 s.
 
 Over three layouts and three seeds, the longest gaps were 9 to 29 s with the first rule, and 8 to 25 s with both. Eight of those nine were under 15 s.
 
 On processes, with a site cut off and one store beside 20 busy loops, the longest gap was 18 s before [the fixes for storms](storm-sustains-itself.md) and this one, and 4 s after. With 50 loops it was 17 s after. Each is one run. In a second run of the old program the gap was 10 s, but one site could not write to a cell for 48 s. Both old runs failed the check, and both new ones passed.
 
-**Cost.** A store that sheds is sent up to one more write a second for each cell.
+## The store names them
 
-**What is left.** This is a likelihood, and no bound. Gateways give all their turns only once they have run for a second for each of them, and a cell's lone caller who keeps to one of many gateways gets few.
-A store could name its neglected cells in each reply, but that would change the wire. One key can still be refused for long in a cell that takes other writes.
+That was a likelihood, and no bound. With new gateways, or callers who keep to one gateway, three of the model's six cases still had a cell with no write in all 40 s.
+A gateway cannot know whether a cell is served through others, so any period is either too long for a lone caller or too short for a crowd.
 
-**Test.** `TestNoCellGoes30sWithoutAWriteBesideAStarvedStore`.
+The gateways' periods are gone. While a store sheds writes, each reply has the set of cells that have had none taken for 5 s, and the next write of such a cell passes.
+
+| Passes | Longest gaps of the six cases, s |
+|---|---|
+| By each gateway's period | 11, 16, 18, **40, 40, 40** |
+| The band, if the store names the cell | 12, 12, 13, 13, 14, **35** |
+| **And the queues of full paths** | 12, 12, 13, 13, 13, 15 |
+
+We had not expected the second row. With 175 hosts the site's router was keeping requests back too, and refused most of those that the gateways had spared.
+
+**Cost.** Such a reply is up to 40 bytes longer. Each sender lets through one write in 2 s for a named cell, until the store has taken one. Earlier releases skip the field.
+
+**What is left.** One key can still be refused for over 30 s in a cell that takes other writes, for as long as its store is overloaded.
+
+**Test.** `TestNoCellGoes30sWithoutAWriteBesideAStarvedStore`, which no longer warms its gateways up first.

@@ -112,8 +112,6 @@ type cellState struct {
 	waiting int
 	// reviewAt is no later than the first time at which one of them is due, or has a caller's deadline.
 	reviewAt time.Duration
-	// turnAt is when the next of its writes is exempt from shedding, or zero before the first.
-	turnAt time.Duration
 	// pairAskAt is when its pair may next be asked about a stamp. homeSaid and
 	// standbySaid are when the latest question that each has answered was asked.
 	pairAskAt, homeSaid, standbySaid time.Duration

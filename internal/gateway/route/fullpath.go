@@ -17,7 +17,11 @@ func (n *Network) ownDelay() time.Duration {
 
 // transmit sends an attempt, unless its path is to keep it back.
 func (u *uplink) transmit(l *link, m *msg.Request) {
-	if p := u.pathOf(l); p.Offer(u.now, m) {
+	p, owed := u.pathOf(l), u.bands.TakeTurn(u.now, l.store, m)
+	if owed {
+		p.Bypass()
+	}
+	if owed || p.Offer(u.now, m) {
 		u.net.Send(l.addr, m)
 	} else if p.Kept() == 1 && !slices.Contains(u.keeping, l.addr) {
 		u.keeping = append(u.keeping, l.addr)

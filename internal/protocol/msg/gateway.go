@@ -89,6 +89,8 @@ type Reply struct {
 	DiskFull bool
 	// SiteNumber is one more than the store's site, or zero. A gateway's file may not list the store yet.
 	SiteNumber uint8
+	// Neglected goes with a Band for writes. It has the cells that have long taken none, whose next is to pass.
+	Neglected cell.Set
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -195,6 +197,9 @@ func (m *Reply) code(c *codec.Coder) {
 	codeBand(c, &m.Band)
 	codec.Bool(c, &m.DiskFull)
 	codec.Uint(c, &m.SiteNumber)
+	if m.Band.ShedsWrites() {
+		cell.CodeSet(c, &m.Neglected)
+	}
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

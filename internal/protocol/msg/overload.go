@@ -53,6 +53,9 @@ type Band struct {
 // Covers reports whether a hash lies within a width of the band's start.
 func (b *Band) Covers(hash uint8, w Width) bool { return Width(hash-b.Start) < w }
 
+// ShedsWrites reports whether some writes of every cell lie in the band.
+func (b *Band) ShedsWrites() bool { return b.All[ClassWrite] > 0 || b.All[ClassPatientWrite] > 0 }
+
 func codeBand(c *codec.Coder, b *Band) {
 	some := *b != Band{}
 	codec.Bool(c, &some)
