@@ -48,7 +48,7 @@ Then the home's folder was deleted. The cell waited until both lost standbys wer
 The skipped log is on the home and the lost standby until the snapshot ends, or a spare has caught up. If that standby's disk is gone for good and the home's then goes too, it is lost. That is two bad disks of one pair, which was never covered, but the window was
 only as long as sending the log took. And while the home is merely away, the cell now needs the lost standby back as well as a complete copy.
 
-A spare now [takes that log at once](bugs/skipped-log-on-one-disk.md), where a third site is up.
+The standby now [takes that log](bugs/skipped-log-on-one-disk.md) as soon as the cell is open.
 
 With three sites of one store each, the only next standby is often a holder, and the cell waits as before.
 

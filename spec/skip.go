@@ -5,6 +5,7 @@ import "slices"
 // While a cell does not serve, its base stays put, and a next standby that began there would need all the log since.
 // With -skip it may begin at any committed position instead. What it skips is then on earlier pairs' disks alone. So
 // their members, the holders, never skip, and if the home is lost the last tail is passed down them to a complete copy.
+// Once the cell is open, the standby takes what it has skipped, from the top down.
 
 // notePair adds the pair that a promotion replaces to the holders.
 func (g *Gen) notePair(next, old *Slot) {
@@ -24,6 +25,21 @@ func (g *Gen) skipAhead(i int, r *Slot) {
 	for p := r.base + 1; p <= r.pub.applied; p++ {
 		g.startTail(i, &r.pub, p)
 	}
+}
+
+// fillGap has store i take the entry just beneath its log from src, if that lies above both its state and a floor.
+func (g *Gen) fillGap(i int, src *Log, floor uint8) {
+	l := &g.s.st[i].log
+	p := l.beneath
+	if !g.skip || p <= max(l.applied, floor) || !src.has(p) || !l.same(src, p) {
+		return
+	}
+	t := &g.fork().st[i].log
+	t.e[p], t.beneath = src.e[p], p-1
+	if t.beneath > t.applied {
+		t.e[p-1] = src.e[p-1] &^ 7
+	}
+	g.emit("s%d takes entry %d beneath its log", i, int(p))
 }
 
 // reportEnd has store i, a member that has reported, say where its sealed log ends, and that its promise has run out.

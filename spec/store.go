@@ -139,6 +139,7 @@ func (g *Gen) act(i int, r *Slot, member bool) {
 		g.home(i, r)
 	case r.active() && r.pubSent && g.follows(s, i, r):
 		g.follow(i, &r.pub)
+		g.fillGap(i, &r.pub, r.base)
 	case (r.active() || g.settled(r)) && r.pubSent && !member:
 		g.spare(i, r)
 	}

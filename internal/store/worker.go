@@ -371,7 +371,9 @@ func (w *worker) SendParcel(p replica.Parcel) {
 }
 
 // CarriesParcel implements replica.Host.
-func (w *worker) CarriesParcel(id cell.ID) bool { return w.backfill.CarriesParcel(id) }
+func (w *worker) CarriesParcel(id cell.ID, urgent bool) bool {
+	return w.backfill.CarriesParcel(id, urgent)
+}
 
 func (w *worker) MayPromiseLong() bool { return w.longLeases.ask() }
 

@@ -65,6 +65,32 @@ func (s *Span) Append(e Epoch) {
 	s.Ends = append(s.Ends, next)
 }
 
+// Lowered returns the span that begins above prev, if the entries after prev lead up to this span's Beneath. Any above that are ignored.
+func (s Span) Lowered(prev Mark, entries []Entry) (Span, bool) {
+	if prev.Position >= s.Beneath.Position || s.Beneath.Position-prev.Position > Position(len(entries)) {
+		return s, false
+	}
+	lower := Span{Beneath: prev}
+	for _, e := range entries[:s.Beneath.Position-prev.Position] {
+		lower.Append(e.Epoch)
+	}
+	return s.Above(lower)
+}
+
+// Above joins the span to a lower one, if that holds its Beneath. The result shares no memory with either.
+func (s Span) Above(lower Span) (Span, bool) {
+	if !lower.Contains(s.Beneath) {
+		return s, false
+	}
+	joined := lower.Clone()
+	joined.Truncate(s.Beneath.Position)
+	if n := len(joined.Ends); n > 0 && len(s.Ends) > 0 && s.Ends[0].Epoch == s.Beneath.Epoch {
+		joined.Ends = joined.Ends[:n-1]
+	}
+	joined.Ends = append(joined.Ends, s.Ends...)
+	return joined, true
+}
+
 // Truncate drops the entries above p, which must not be below Beneath.
 func (s *Span) Truncate(p Position) {
 	last, ok := s.At(p)

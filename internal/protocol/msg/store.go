@@ -55,7 +55,12 @@ type Append struct {
 	Upheld bool
 	// Joint asks, from a next home, that it may commit what both the pair and the next pair have.
 	Joint bool
+	// Beneath says that Entries are from the follower's Gap, and end where its log begins. Such an Append is not answered.
+	Beneath bool
 }
+
+// Gap is the log above one position, through another. The zero Gap is none.
+type Gap struct{ Above, Through cell.Position }
 
 // Refusal names an entry that a standby does not take, and the one of its reads in which the standby's state differs.
 type Refusal struct {
@@ -92,6 +97,8 @@ type Ack struct {
 	Opened bool
 	// DiskFull asks the home to take no more writes. The follower still takes every entry.
 	DiskFull bool
+	// Gap is what the follower asks for of the log beneath its own.
+	Gap Gap
 }
 
 // OutboxHopDelay is how long an OutboxBatch or an OutboxAck may wait for others to share its packet, on each of two hops.
@@ -159,6 +166,7 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Uint(c, &m.Checked)
 	codec.Bool(c, &m.Upheld)
 	codec.Bool(c, &m.Joint)
+	codec.Bool(c, &m.Beneath)
 }
 
 func codeRefusal(c *codec.Coder, r *Refusal) {
@@ -186,6 +194,8 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 	codec.Bool(c, &m.Opened)
 	codec.Bool(c, &m.DiskFull)
+	codec.Uint(c, &m.Gap.Above)
+	codec.Uint(c, &m.Gap.Through)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

@@ -59,8 +59,8 @@ type Service struct {
 	fetched [cell.Count]atomic.Uint64
 	pace    *pace
 	// busyUntil is in Unix nanoseconds.
-	busyUntil  atomic.Int64
-	deliveries [cell.Count]atomic.Pointer[delivery]
+	busyUntil                    atomic.Int64
+	deliveries, urgentDeliveries [cell.Count]atomic.Pointer[delivery]
 	// refusedAt has when each cell's copy was last found not to fit, unless it has fitted since.
 	refusedAt [cell.Count]atomic.Pointer[time.Time]
 	// exporting counts the bytes of the states whose snapshots are being taken.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,7 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// This file carries the log that a spare has missed. Each Append travels encoded, in the chunks and pieces of a snapshot,
+// This file carries the log that a spare has missed, or a standby has skipped. Each Append travels encoded, in the chunks and pieces of a snapshot,
 // under the same pace and on the same path. Nothing is repeated here: the home sends a lost parcel again.
 
 // parcelPatience is how long a store may acknowledge nothing before the parcels for it are dropped.
@@ -30,7 +31,7 @@ type partAppend struct {
 	data []byte
 }
 
-// SendParcel starts to send a parcel, in place of any other of its cell. It does not wait.
+// SendParcel starts to send a parcel, in place of any other of its cell that is as urgent. It does not wait.
 func (s *Service) SendParcel(p replica.Parcel) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -39,18 +40,27 @@ func (s *Service) SendParcel(p replica.Parcel) {
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	d, path := &delivery{cancel}, s.pathLocked(p.To)
-	if earlier := s.deliveries[p.Cell].Swap(d); earlier != nil {
+	if earlier := s.deliveryOf(p.Cell, p.Urgent).Swap(d); earlier != nil {
 		earlier.cancel()
 	}
 	s.workers.Go(func() {
 		defer cancel()
 		_ = s.deliverParcel(ctx, path, p) // The home sees for itself whether it has arrived.
-		s.deliveries[p.Cell].CompareAndSwap(d, nil)
+		s.deliveryOf(p.Cell, p.Urgent).CompareAndSwap(d, nil)
 	})
 }
 
-// CarriesParcel reports whether a cell's latest parcel is still on its way.
-func (s *Service) CarriesParcel(id cell.ID) bool { return s.deliveries[id].Load() != nil }
+// CarriesParcel reports whether a cell's latest urgent parcel, or its latest other one, is still on its way.
+func (s *Service) CarriesParcel(id cell.ID, urgent bool) bool {
+	return s.deliveryOf(id, urgent).Load() != nil
+}
+
+func (s *Service) deliveryOf(id cell.ID, urgent bool) *atomic.Pointer[delivery] {
+	if urgent {
+		return &s.urgentDeliveries[id]
+	}
+	return &s.deliveries[id]
+}
 
 // deliverParcel returns once every piece is settled.
 func (s *Service) deliverParcel(ctx context.Context, path *path, p replica.Parcel) error {
@@ -139,10 +149,10 @@ func (s *Service) gatherLocked(from cell.NodeID, p *msg.SnapshotPart) []byte {
 	return whole
 }
 
-// decodeAppend returns nil for anything but an Append to a spare.
+// decodeAppend returns nil for anything but an Append to a spare, or for a gap.
 func decodeAppend(encoded []byte) *msg.Append {
 	m, _ := msg.Decode(encoded) // What fails to decode is nil.
-	if a, ok := m.(*msg.Append); ok && a.ToSpare {
+	if a, ok := m.(*msg.Append); ok && (a.ToSpare || a.Beneath) {
 		return a
 	}
 	return nil

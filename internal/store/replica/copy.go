@@ -261,7 +261,7 @@ func (c *Copy) synced(ticket Ticket) {
 }
 
 // waiting reports whether the copy has a disk write under way.
-func (c *Copy) waiting() bool { return c.saving != 0 || len(c.log.writes) > 0 }
+func (c *Copy) waiting() bool { return c.saving != 0 || len(c.log.writes) > 0 || c.log.lowering != 0 }
 
 // flush does the work that the last events made due, and reports whether more is left.
 func (c *Copy) flush() (more bool) {

@@ -140,8 +140,12 @@ func (c *Copy) deliver(l envelope) {
 		if m.Joint {
 			c.maybeFollowNextHome(l.from.Node)
 		}
-		if c.follower != nil && l.from.Node == c.follower.source && c.follower.preloaded(l, m) {
-			c.follower.take(m)
+		switch f := c.follower; {
+		case f == nil || l.from.Node != f.source:
+		case m.Beneath:
+			f.takeBeneath(m)
+		case f.preloaded(l, m):
+			f.take(m)
 		}
 	case *msg.Ack:
 		if err := c.log.mend(m.Garbled); err != nil {

@@ -237,6 +237,7 @@ func (h *home) pulse() {
 	}
 	h.standby.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
 	h.standby.pulse()
+	h.standby.feedGap()
 	h.expireReads()
 	h.recent.expire(h.now)
 	h.ripen()

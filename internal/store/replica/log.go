@@ -29,6 +29,9 @@ type log struct {
 	// durable is how far this log, as it now stands, is on disk.
 	durable cell.Position
 	writes  []write
+	// lowered is the span with the entries that are being prepended. They count once the ticket lowering is durable.
+	lowered  cell.Span
+	lowering Ticket
 }
 
 // write is a disk write under way, and how far it makes the log durable.
@@ -64,6 +67,13 @@ func (l *log) append(entries ...cell.Entry) {
 	l.cache = l.room.append(l.cache, entries...)
 	l.cacheBytes += sizeOf(entries)
 	l.unwritten += len(entries)
+}
+
+// prepend extends the log downwards, if the entries end where it begins and the disk takes them.
+func (l *log) prepend(prev cell.Mark, entries []cell.Entry) {
+	if span, meets := l.span.Lowered(prev, entries); meets && l.lowering == 0 {
+		l.lowered, l.lowering = span, l.disk.Prepend(prev, entries[:l.span.Beneath.Position-prev.Position])
+	}
 }
 
 // hold appends entries that are not to be written until the standby has them [standby-first].
@@ -127,6 +137,10 @@ func (l *log) synced(ticket Ticket) {
 		l.durable = l.writes[n].through
 	}
 	l.writes = slices.Delete(l.writes, 0, n)
+	if l.lowering != 0 && l.lowering <= ticket {
+		l.span, _ = l.span.Above(l.lowered) // It stays as it is if it has been trimmed past those.
+		l.lowered, l.lowering = cell.Span{}, 0
+	}
 }
 
 // settled reports whether the disk has all of the log.

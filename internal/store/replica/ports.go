@@ -62,6 +62,9 @@ type Disk interface {
 	// Append replaces the log from position first on, as one step. first is
 	// above the log's Beneath, and at most one above its last entry. With no entries it cuts the log back.
 	Append(first cell.Position, entries []cell.Entry) Ticket
+	// Prepend extends the log downwards, with entries that follow prev and end at its Beneath.
+	// It returns zero, and does nothing, if the disk cannot take them at present.
+	Prepend(prev cell.Mark, entries []cell.Entry) Ticket
 	// Reset drops every entry. The log goes on above beneath.
 	Reset(beneath cell.Mark) Ticket
 	// Entries reads durable entries from position from: at least one, none
@@ -157,10 +160,10 @@ type Host interface {
 	StartRead(DiskRead) bool
 	// SendParcel sends a parcel's Appends in order, at a pace of its own, or loses any of them.
 	SendParcel(p Parcel)
-	// CarriesParcel reports whether a cell's latest parcel is known to be still on its way.
-	CarriesParcel(id cell.ID) bool
 	// MayPromiseLong reports whether a standby may now grant a lease of over ShortLease, which its home has asked for.
 	MayPromiseLong() bool
+	// CarriesParcel reports whether a cell's latest urgent parcel, or its latest other one, is known to be still on its way.
+	CarriesParcel(id cell.ID, urgent bool) bool
 	// Damaged tells of a copy that stands down after an error.
 	Damaged(id cell.ID, cause error)
 	// Panicked tells of a panic in the machine, whose call has no effect. The stack is still that of the panic.

@@ -33,6 +33,7 @@ type sender struct {
 	windowBytes int
 	room        room[batch]
 	parcel      catchUp
+	gap         gapFeed
 	coldLog     coldWork
 
 	// answered says that the follower has this epoch's record.
@@ -192,6 +193,9 @@ func (s *sender) level() bool { return s.theirsComplete && s.theirApplied == s.l
 func (s *sender) acked(m *msg.Ack) {
 	s.answered = true
 	s.note(s.now, m)
+	if m.Seq == s.seen {
+		s.gap.wanted = m.Gap
+	}
 	for len(s.window) > 0 && s.window[0].through <= m.Durable {
 		s.windowBytes -= s.window[0].bytes
 		s.window = s.room.drop(s.window, 1)

@@ -10,7 +10,7 @@ import (
 // A spare is sent new entries as a standby is. Those that it has missed are bulk, like a snapshot, and a returning
 // site has many such spares at once. So the host carries them, in parcels, as fast as the link and both stores can bear.
 //
-// A cell has one parcel on its way at a time, and its sender's next position moves only with the spare's answers.
+// A spare has one parcel on its way at a time, and its sender's next position moves only with the spare's answers.
 // Probes can therefore overtake a parcel: they go on from what the spare has, and keep showing that it is there.
 
 const (
@@ -20,14 +20,14 @@ const (
 	firstParcelBytes, fullParcelBytes = 8 << 10, 256 << 10
 )
 
-// Parcel is a stretch of old log for a spare.
+// Parcel is a stretch of old log.
 type Parcel struct {
 	Cell    cell.ID
 	To      cell.NodeID
 	Appends []*msg.Append
 	// Earned says that it is no more than the spare needs to outrun the cell's writes, and so must not wait for a pace.
 	Earned bool
-	// Urgent says that the standby may have skipped it, which leaves it on the home's disk alone. It must not wait either.
+	// Urgent says that it is for the gap in a member's log; see gap.go. It must not wait either.
 	Urgent bool
 }
 
@@ -35,7 +35,7 @@ type Parcel struct {
 type catchUp struct {
 	through cell.Position
 	bytes   int
-	// The parcel is lost if the spare still lacks it when it answers a probe that was sent after due.
+	// The parcel is lost if the follower still lacks it when it answers a probe that was sent after due.
 	due time.Duration
 }
 
@@ -81,22 +81,23 @@ func (s *sender) wantsParcel() bool {
 	if s.next > s.parcel.through {
 		return s.answered && s.seen > s.rewound && s.flowing()
 	}
-	if s.host.CarriesParcel(s.id) {
-		s.parcel.due = s.now + maxQuiet
-	}
-	return s.heard-s.lastTrip > s.parcel.due
+	return s.isLost(&s.parcel)
 }
 
-// standbyMayLack reports whether an entry may lie in the stretch that the standby skipped.
-func (h *home) standbyMayLack(p cell.Position) bool {
-	r := &h.record
-	return r.State == cell.Open && !h.standby.theirsComplete && r.Base < p && p < r.Marker.Position
+// isLost reports whether a parcel that the follower still lacks is to be sent again.
+func (s *sender) isLost(p *catchUp) bool {
+	if s.host.CarriesParcel(s.id, s.part != asSpare) {
+		p.due = s.now + maxQuiet
+	}
+	return s.heard-s.lastTrip > p.due
 }
+
+func (p *catchUp) nextBytes() int { return min(max(2*p.bytes, firstParcelBytes), fullParcelBytes) }
 
 // sendParcel sends earnedBytes at least, if the spare lacks as much.
 func (s *sender) sendParcel(earnedBytes int) {
-	size := min(max(2*s.parcel.bytes, firstParcelBytes), fullParcelBytes)
-	p, from := Parcel{Cell: s.id, To: s.to, Earned: earnedBytes >= size, Urgent: s.home.standbyMayLack(s.next)}, s.next
+	size := s.parcel.nextBytes()
+	p, from := Parcel{Cell: s.id, To: s.to, Earned: earnedBytes >= size}, s.next
 	for left := max(size, earnedBytes); left > 0 && from <= s.end(); {
 		entries, ok := s.readFrom(from, left)
 		if !ok {

@@ -68,8 +68,8 @@ func (s sharingStore) Send(to msg.Addr, m msg.Message) {
 
 func (s sharingStore) SendParcel(p replica.Parcel) { s.cells.services[s.store].SendParcel(p) }
 
-func (s sharingStore) CarriesParcel(id cell.ID) bool {
-	return s.cells.services[s.store].CarriesParcel(id)
+func (s sharingStore) CarriesParcel(id cell.ID, urgent bool) bool {
+	return s.cells.services[s.store].CarriesParcel(id, urgent)
 }
 
 func (c *sharedSpare) launch(flying []flight, f flight) []flight {

@@ -160,7 +160,7 @@ func (c *Copy) trim(due uint32, urgent bool) (pinned uint32, overdue bool) {
 	case urgent || time.Since(c.pinnedSince) >= c.engine.opts.LogAge/moveAfterShare:
 		overdue = true
 	}
-	return c.index.chunks[0].at.Segment, overdue
+	return c.index.needs(0), overdue
 }
 
 // carryOver writes again what only the segments through free say about a copy:

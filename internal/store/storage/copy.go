@@ -36,7 +36,9 @@ type Copy struct {
 	index  index
 	// moving is the second log of opMove.
 	moving index
-	limit  cell.Position
+	// beingMoved says that a mover is building it.
+	beingMoved bool
+	limit      cell.Position
 	// recordIn and logIn are the segments of the latest op that set the record,
 	// and that changed the log. Zero is none.
 	recordIn, logIn uint32
@@ -98,6 +100,7 @@ func (c *Copy) replay(o *op, at wal.Addr) {
 			c.moving = index{}
 		}
 		c.moving.put(o.prev, o.entries, at)
+		c.index.putBeneath(o.prev, o.entries, at, c.logIn)
 		return
 	case opMoved:
 		c.moving.put(o.prev, nil, at)
@@ -128,6 +131,16 @@ func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket 
 	prev, ok := c.index.span.At(first - 1)
 	invariant.Check(ok, "an append meets the log")
 	return c.writeLocked(op{kind: opAppend, prev: prev, entries: entries})
+}
+
+// Prepend implements replica.Disk.
+func (c *Copy) Prepend(prev cell.Mark, entries []cell.Entry) replica.Ticket {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, meets := c.index.span.Lowered(prev, entries); !meets || c.beingMoved || !c.engine.hasRoomToMove() {
+		return 0
+	}
+	return c.writeLocked(op{kind: opMove, prev: prev, entries: entries})
 }
 
 // Reset implements replica.Disk.

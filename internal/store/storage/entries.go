@@ -72,7 +72,7 @@ func (e *Engine) ReadBetween(id cell.ID, after, last cell.Mark) []cell.Entry {
 	first := x.find(after.Position + 1)
 	end := min(x.find(last.Position)+1, first+maxBetweenChunks)
 	// Of the span, only its end is needed.
-	x = index{cell.Span{Beneath: cell.Mark{Position: x.last(end - 1)}}, slices.Clone(x.chunks[first:end])}
+	x = index{span: cell.Span{Beneath: cell.Mark{Position: x.last(end - 1)}}, chunks: slices.Clone(x.chunks[first:end])}
 	c.mu.Unlock()
 	entries, _ := c.readEntries(&x, e.log.Read, after.Position+1, min(last.Position, x.span.Last().Position), maxBetweenBytes)
 	return entries

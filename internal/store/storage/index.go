@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -15,10 +16,14 @@ type chunk struct {
 }
 
 // index finds a copy's entries in the shared log, at 16 bytes for each append.
-// Its chunks cover the span exactly, and their addresses rise.
+// Its chunks cover the span exactly, and their addresses rise, but for those that were prepended.
 type index struct {
 	span   cell.Span
 	chunks []chunk
+	// The first chunks, so many, were prepended. Recovery finds them only if it has first met the log that they
+	// went beneath, so they keep that log's oldest segment, which is anchor.
+	prepended int
+	anchor    uint32
 }
 
 // put replaces the log above prev. If the log does not hold prev, which happens
@@ -29,6 +34,7 @@ func (x *index) put(prev cell.Mark, entries []cell.Entry, at wal.Addr) {
 	case x.span.Contains(prev):
 		x.span.Truncate(prev.Position)
 		x.chunks = x.chunks[:x.find(prev.Position)+1]
+		x.prepended = min(x.prepended, len(x.chunks))
 	default:
 		*x = index{span: cell.Span{Beneath: prev}}
 	}
@@ -38,6 +44,26 @@ func (x *index) put(prev cell.Mark, entries []cell.Entry, at wal.Addr) {
 	for i := range entries {
 		x.span.Append(entries[i].Epoch)
 	}
+}
+
+// putBeneath extends the log downwards, if the entries lead up to it. setIn is the segment of the latest op on the log.
+func (x *index) putBeneath(prev cell.Mark, entries []cell.Entry, at wal.Addr, setIn uint32) {
+	span, meets := x.span.Lowered(prev, entries)
+	if !meets {
+		return
+	}
+	if len(x.chunks) > 0 {
+		setIn = x.needs(0)
+	}
+	*x = index{span, slices.Insert(x.chunks, 0, chunk{first: prev.Position + 1, at: at}), x.prepended + 1, setIn}
+}
+
+// needs returns the oldest segment that a chunk cannot do without. That rises along the log.
+func (x *index) needs(i int) uint32 {
+	if i < x.prepended {
+		return x.anchor
+	}
+	return x.chunks[i].at.Segment
 }
 
 // find returns the chunk that holds p, or -1 if p is beneath them all.
@@ -53,18 +79,18 @@ func (x *index) last(i int) cell.Position {
 	return x.span.Last().Position
 }
 
-// pins reports whether any entry lies in a segment up to the given one.
+// pins reports whether any entry needs a segment up to the given one.
 func (x *index) pins(segment uint32) bool {
-	return len(x.chunks) > 0 && x.chunks[0].at.Segment <= segment
+	return len(x.chunks) > 0 && x.needs(0) <= segment
 }
 
 // trim drops the chunks that end by limit and lie in a segment up to the given one.
 func (x *index) trim(limit cell.Position, segment uint32) {
 	n := sort.Search(len(x.chunks), func(i int) bool {
-		return x.last(i) > limit || x.chunks[i].at.Segment > segment
+		return x.last(i) > limit || x.needs(i) > segment
 	})
 	if n > 0 {
 		x.span.Trim(x.last(n - 1))
-		x.chunks = x.chunks[n:]
+		x.chunks, x.prepended = x.chunks[n:], max(x.prepended-n, 0)
 	}
 }

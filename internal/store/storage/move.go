@@ -61,6 +61,7 @@ type mover struct {
 
 func (m *mover) run() (err error) {
 	m.start()
+	defer m.end()
 	for near := false; !near && err == nil; {
 		err = m.engine.log.Sync()
 		if err == nil {
@@ -81,7 +82,14 @@ func (m *mover) start() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.began, m.seen, m.pinnedSince = m.rewrites, m.index.span.Last().Position, time.Time{}
+	m.beingMoved = true
 	m.writeLocked(op{kind: opMove, prev: m.index.span.Beneath})
+}
+
+func (m *mover) end() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.beingMoved = false
 }
 
 // preload brings the next step's entries into memory, since the copy's worker may have to wait for that step.

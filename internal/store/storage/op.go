@@ -24,6 +24,7 @@ const (
 	opAppend
 	// opMove is like opAppend, on a second log that is being built from the
 	// first so that old segments can go. One with no entries starts it afresh.
+	// Entries that lead up to the start of the copy's own log also extend that downwards.
 	opMove
 )
 

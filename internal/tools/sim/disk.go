@@ -183,6 +183,19 @@ func (c *copyDisk) Append(first cell.Position, entries []cell.Entry) replica.Tic
 	return ticket
 }
 
+func (c *copyDisk) Prepend(prev cell.Mark, entries []cell.Entry) replica.Ticket {
+	c.store.effect()
+	c.store.w.logf("%s extends the log of cell %d down to %v", c.store.Name, c.history.id, prev)
+	c.store.w.count("logs extended downwards")
+	ticket := c.Copy.Prepend(prev, entries)
+	c.span, _ = c.span.Lowered(prev, entries) // The disk checks that they meet.
+	for _, e := range entries {
+		known := c.history.appended(c, prev, e)
+		c.store.unsynced, prev = append(c.store.unsynced, unsynced{ticket, known}), known.Mark
+	}
+	return ticket
+}
+
 func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 	c.store.effect()
 	c.store.w.logf("%s restarts the log of cell %d above %v", c.store.Name, c.history.id, beneath)

@@ -124,6 +124,14 @@ func (c *engineCopy) Append(first cell.Position, entries []cell.Entry) replica.T
 	return ticket
 }
 
+func (c *engineCopy) Prepend(prev cell.Mark, entries []cell.Entry) replica.Ticket {
+	if c.real.Prepend(prev, entries) == 0 {
+		return 0
+	}
+	c.trimmed = prev.Position
+	return c.copyDisk.Prepend(prev, entries)
+}
+
 func (c *engineCopy) Reset(beneath cell.Mark) replica.Ticket {
 	ticket := c.copyDisk.Reset(beneath)
 	c.wrote()

@@ -56,6 +56,8 @@ type scenario struct {
 	emptiesStores bool
 	// logsSurvive says that damage spoils only a copy's state, and not its log too.
 	logsSurvive bool
+	// gapsStay loses all the log that is sent for the gap in a standby's.
+	gapsStay bool
 	// loadTime is the longest that a hot state takes to load, and auditPolls how long an audit takes.
 	loadTime   time.Duration
 	auditPolls int

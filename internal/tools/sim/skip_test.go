@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 )
@@ -57,6 +57,7 @@ func TestALogThatStandbysSkippedIsPassedDownWhenTheHomesDiskIsLost(t *testing.T)
 				result := run(1, Trace{}, func(w *world) {
 					w.startCalm(1, 2, 1)
 					h := w.histories[0]
+					w.gapsStay = true
 					lost := w.loseFillingStandbys(h, standbys)
 					home, standby := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
 					home.stop()
@@ -114,10 +115,20 @@ func TestASkippedLogOutlivesTheTwoDisksThatAcknowledgedIt(t *testing.T) {
 // Each site has one store, so none is left to be the spare.
 func TestASkippedLogOutlivesThoseDisksWithNoThirdSiteUp(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `not enough for a write without the two disks`) {
-		return
-	}
 	loseBothDisksOfASkippedLog(t, func(w *world) { w.startCalm(1, 1, 1) })
+}
+
+// A hold allows no new spare.
+func TestASkippedLogOutlivesThoseDisksUnderAHold(t *testing.T) {
+	long.Test(t)
+	loseBothDisksOfASkippedLog(t, func(w *world) {
+		w.startCalm(1, 2, 1)
+		w.reopen(w.gateways)
+		w.ask(func(*failover.State) failover.Request {
+			return failover.Request{Op: failover.OpHold, Reason: "test", For: time.Hour}
+		})
+		w.await("the hold", func() bool { return len(w.leader().core.State().Holds(time.Time{})) > 0 })
+	})
 }
 
 func loseBothDisksOfASkippedLog(t *testing.T, start func(*world)) {

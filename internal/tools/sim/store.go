@@ -286,6 +286,9 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 
 // SendParcel holds a parcel back for a while, so that probes overtake it.
 func (s *storeHost) SendParcel(p replica.Parcel) {
+	if p.Urgent && s.w.gapsStay {
+ return
+}
 	wait := s.w.upTo(s.w.copyTime / 16)
 	if p.Urgent { // It waits for no pace, but still for its link.
 		wait = min(wait, 500*time.Millisecond)
@@ -306,7 +309,7 @@ func (s *storeHost) Relay(to cell.NodeID) cell.NodeID {
 }
 
 // CarriesParcel never knows, so that a slow parcel may come twice.
-func (s *storeHost) CarriesParcel(cell.ID) bool { return false }
+func (s *storeHost) CarriesParcel(cell.ID, bool) bool { return false }
 
 // MayPromiseLong always agrees, since every store here is of one release.
 func (s *storeHost) MayPromiseLong() bool { return true }

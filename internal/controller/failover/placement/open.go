@@ -2,9 +2,7 @@ package placement
 
 import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
-	"github.com/ferrowise/cellgate/internal/controller/failover/health"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
-	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -25,8 +23,6 @@ func (d *Round) openChore(r cell.Record) chore {
 	}
 	// A standby that gets nowhere is about to be replaced, and would then take the spare's place.
 	lost := d.spareLost(r) && d.health.FillMoves(r) && d.clock-d.health.Since(r.Cell) >= swapAfter
-	// What the standby has skipped may be on no live disk but the home's, so a spare that is away is not waited for.
-	lost = lost || rules.Skipped(r, report) && d.spareAway(r)
 	if !lost && (r.Spare == 0 || d.Store(r.Spare).HasCopy(r.Cell)) {
 		return c
 	}
@@ -36,11 +32,6 @@ func (d *Round) openChore(r cell.Record) chore {
 		c.spare = s
 	}
 	return c
-}
-
-// spareAway reports whether an open cell has no spare that answers its home.
-func (d *Round) spareAway(r cell.Record) bool {
-	return !d.Store(r.Spare).Up() || d.HomeReport(r).Spare.Quiet >= health.QuietAlone
 }
 
 // bestOpenSpare prefers a store that can catch up from the log. Any other takes only the tail until the cell serves.

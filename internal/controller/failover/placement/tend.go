@@ -173,8 +173,7 @@ func (d *Round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 	d.promise(r, c.spare)
 	builds[r.Home.Store]++
 	builds[c.spare.ID]++
-	outOfReach := d.HomeReport(r).Spare.Quiet >= spareGrace || r.State == cell.Open && c.why.Cause == meta.CauseSpareLost && d.spareAway(r)
-	if (outOfReach || d.health.SpareStalled(r)) && d.Store(r.Spare).Up() {
+	if h := d.HomeReport(r); (h.Spare.Quiet >= spareGrace || d.health.SpareStalled(r)) && d.Store(r.Spare).Up() {
 		d.health.NoteSetback(r.Home.Store, r.Spare)
 	}
 	next := rules.Successor(r, r.State)

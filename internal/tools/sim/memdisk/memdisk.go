@@ -103,7 +103,7 @@ type Copy struct {
 	disk           *Disk
 	state, flushed State
 	trimLimit      cell.Position
-	// restarts counts the pending writes that drop the whole log.
+	// restarts counts the pending writes that move the log's start.
 	restarts int
 }
 
@@ -138,10 +138,7 @@ func (c *Copy) SaveDoubts(d replica.Doubts) { c.Doubts = d }
 
 // Append implements replica.Disk.
 func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
-	entries = slices.Clone(entries)
-	for i := range entries {
-		entries[i].Changes, entries[i].Reads = slices.Clone(entries[i].Changes), nil // A real log has no reads.
-	}
+	entries = asLogged(entries)
 	return c.disk.write(func() {
 		_, held := c.Span.At(first - 1)
 		invariant.Check(held, "an append meets the log")
@@ -151,6 +148,25 @@ func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket 
 			c.Span.Append(e.Epoch)
 		}
 	})
+}
+
+// Prepend implements replica.Disk.
+func (c *Copy) Prepend(prev cell.Mark, entries []cell.Entry) replica.Ticket {
+	entries = asLogged(entries)
+	c.restarts++
+	return c.disk.write(func() {
+		span, meets := c.Span.Lowered(prev, entries)
+		invariant.Check(meets, "prepended entries meet the log")
+		c.Span, c.Log, c.restarts = span, append(entries, c.Log...), c.restarts-1
+	})
+}
+
+func asLogged(entries []cell.Entry) []cell.Entry {
+	entries = slices.Clone(entries)
+	for i := range entries {
+		entries[i].Changes, entries[i].Reads = slices.Clone(entries[i].Changes), nil // A real log has no reads.
+	}
+	return entries
 }
 
 // Reset implements replica.Disk.
