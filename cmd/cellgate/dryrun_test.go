@@ -27,7 +27,8 @@ var (
 	}
 	localDryRuns = map[string]int{
 		"cell accept 17 --name HOME --dir LAB": 1, "cell discard 17 --name HOME --dir LAB": 0, "import LAB/accounts.csv": 0,
-		"init LAB/sites.yaml --out LAB/first": 0, "init LAB/sites.yaml --out LAB/prod --new-ca --rotate-token wallet --revoke a-store-1": 0,
+		"cell revive 17 --name HOME --dir LAB": 1,
+		"init LAB/sites.yaml --out LAB/first":  0, "init LAB/sites.yaml --out LAB/prod --new-ca --rotate-token wallet --revoke a-store-1": 0,
 	}
 )
 

@@ -17,7 +17,7 @@ import (
 
 func cellCommand(app cellgate.App) *cobra.Command {
 	return commandGroup("cell", "Show, move or repair one cell",
-		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(app), cellSignOffCommand(), cellAcceptCommand(app), cellDiscardCommand())
+		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(app), cellSignOffCommand(), cellAcceptCommand(app), cellDiscardCommand(), cellReviveCommand())
 }
 
 func cellShowCommand() *cobra.Command {

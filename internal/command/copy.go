@@ -75,6 +75,26 @@ while another store has the cell's writes.`,
 	})
 }
 
+func cellReviveCommand() *cobra.Command {
+	return copyCommand(&cobra.Command{
+		Use:   "revive CELL",
+		Short: "Put a state that a stopped store has erased, or set aside, back in use",
+		Long: `Put a state that a stopped store has erased, or set aside, back in use.
+
+It is for a stuck cell, when "cell force" says that this would lose less. The state
+is audited first. Any that the store had in its place is set aside, and its log stays.
+A state that was set aside may be one that a dispute or an earlier force gave up:
+the store's log says why, under "copy set aside".`,
+		Example: "  cellgate cell revive 17 --name a-store-1 --confirm --config /etc/cellgate/cluster.yaml",
+	}, func(w io.Writer, dir string, id cell.ID, dryRun bool) error {
+		last, err := storage.Revive(dir, id, dryRun)
+		if err == nil {
+			fmt.Fprintf(w, "The former state of cell %d is at entry %v, and passes its audit.\n", id, last)
+		}
+		return err
+	})
+}
+
 // copyCommand makes cmd change one copy in the data folder of a stopped store.
 func copyCommand(cmd *cobra.Command, change func(w io.Writer, dir string, id cell.ID, dryRun bool) error) *cobra.Command {
 	var name, dir string

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,13 +33,18 @@ type repair struct {
 	home, standby, spare string
 }
 
-// newRepair leaves the cell's three stores stopped, and gives each another wrong balance.
-func newRepair(t *testing.T) *repair {
+func startRepair(t *testing.T) *repair {
 	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true, DelayScale: lab.NoDelay}
 	must(0, lab.Seed(t.Context(), dir, options, history, nil))
 	r := &repair{T: t, Lab: must(lab.Up(t.Context(), dir, options))}
 	c := must(r.Status(t.Context())).Cells[wrongCell]
 	r.home, r.standby, r.spare = c.HomeStore, c.StandbyStore, c.SpareStore
+	return r
+}
+
+// newRepair leaves the cell's three stores stopped, and gives each another wrong balance.
+func newRepair(t *testing.T) *repair {
+	r := startRepair(t)
 	r.says("another process is using it", "accept", r.home, "--dry-run")
 	r.command("hold", "--failover", "--reason", "a test")
 	for i, name := range []string{r.home, r.standby, r.spare} {
@@ -163,4 +170,54 @@ func TestACopyWhoseAccountIsBehindItsLedgerIsAcceptedWithTheAccountMended(t *tes
 	must(0, engine.Close())
 	r.startAll()
 	r.awaitEqualCopies()
+}
+
+// The cell moves to the other two of five stores. All three of its stores are then lost, and the two that it left have erased it.
+func TestAForceLosesNoStateThatAStoreHasErasedAndKept(t *testing.T) {
+	long.Test(t)
+	r, id := startRepair(t), fmt.Sprint(wrongCell)
+	left := []string{r.home, r.standby, r.spare}
+	var others []string
+	for _, site := range r.SiteNames() {
+		if name := "store-" + site + "1"; !slices.Contains(left, name) {
+			others = append(others, name)
+		}
+	}
+	r.command("cell", "move", id, "--home", others[0], "--standby", others[1])
+	r.awaitCell("moved", func(c admin.Cell) bool {
+		r.spare = c.SpareStore
+		return c.HomeStore == others[0] && c.StandbyStore == others[1] && c.Settled
+	})
+	left = slices.DeleteFunc(left, func(name string) bool { return name == r.spare })
+	r.command("hold", "--failover", "--reason", "a test")
+	must(0, errors.Join(r.Kill(others[0]), r.Kill(others[1]), r.Kill(r.spare)))
+	r.command("release")
+	r.awaitCell("stuck, with the advice to revive", func(c admin.Cell) bool { return c.Stuck && strings.Contains(c.Remedy, "cell revive") })
+
+	force := []string{"cell", "force", id, "--confirm-stopped"}
+	if out := r.command(append(force, "--dry-run")...); !strings.Contains(out, "cell revive") {
+		t.Fatalf("the dry run does not know of the kept states: %s", out)
+	}
+	must(0, r.Kill(left[0]))
+	r.says("passes its audit", "revive", left[0], "--confirm")
+	r.says("no former state", "revive", left[0], "--confirm")
+	must(0, r.Start(left[0]))
+	var keeps []string
+	r.awaitCell("fit to be forced", func(admin.Cell) bool {
+		keeps = regexp.MustCompile(`which ends at entry (\d+/\d+)`).FindStringSubmatch(r.command(append(force, "--dry-run")...))
+		return keeps != nil
+	})
+	t.Log(r.command(append(force, "--accept-loss", "--keeps", keeps[1])...))
+	r.awaitCell("serving", func(c admin.Cell) bool { return c.State == cell.Serving })
+
+	must(0, r.Kill(left[1]))
+	store, _ := must(r.Config()).Named(left[1])
+	engine := must(storage.Open(store.DataDir, storage.Options{}))
+	defer engine.Close()
+	must(0, must(wallet.NewSeeder(history)).Seed(wrongCell, func(key, value []byte) error {
+		if got := must(engine.States().Current(wrongCell).Get(key)); !bytes.Equal(got, value) {
+			return fmt.Errorf("the new standby has %q for the row %q, which was %q", got, key, value)
+		}
+		return nil
+	}))
 }

@@ -181,6 +181,9 @@ func (d *round) forceAdvice(r cell.Record) string {
 	case operator.MayForce(d.cluster(), r.Cell, true):
 		return fmt.Sprintf(advice, r.Cell, " --confirm-stopped") + "; a real force needs both of the processes that were paired stopped, and not only out of reach"
 	}
+	if revival := operator.Revival(d.cluster(), r.Cell); revival != "" {
+		return ". If that cannot be done, a force may be needed. " + revival
+	}
 	return ""
 }
 

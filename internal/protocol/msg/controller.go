@@ -65,6 +65,14 @@ type Beat struct {
 	Localities []cell.Locality
 	// Exhausted says that the disk is so full that the store's pairs refuse writes.
 	Exhausted bool
+	// Former, which comes with each whole beat, has those of the cells that are closed.
+	Former []FormerState
+}
+
+// FormerState is one that a store has erased or set aside, and still has on its disk.
+type FormerState struct {
+	Cell    cell.ID
+	Applied cell.Mark
 }
 
 // Load says how hard a store finds its work, and how much it gets done.
@@ -218,6 +226,10 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.Neglects)
 	CodeLocalities(c, &m.Localities)
 	codec.Bool(c, &m.Exhausted)
+	codec.Slice(c, &m.Former, cell.Count, func(c *codec.Coder, s *FormerState) {
+		codec.Uint(c, &s.Cell)
+		cell.CodeMark(c, &s.Applied)
+	})
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

@@ -31,6 +31,8 @@ type Vitals struct {
 	Connected func(cell.NodeID) bool
 	// Fetched returns the snapshot bytes received for a cell.
 	Fetched func(cell.ID) uint64
+	// Former, if set, returns the last entry of the state of a cell that the store has erased or set aside, or the zero Mark.
+	Former func(cell.ID) cell.Mark
 	// Usage is the latest measured, or nil. Each is sent once.
 	Usage *msg.Usage
 }
@@ -150,6 +152,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
 		beat.Unlinked, beat.Localities = h.unlinked(v.Connected), h.topology.NamedLocalities()
+		beat.Former = h.formerStates(v.Former)
 	}
 	if beat.Whole && v.Usage != h.usage {
 		beat.Usage, h.usage = v.Usage, v.Usage
@@ -177,6 +180,16 @@ func (h *Heartbeater) unlinked(connected func(cell.NodeID) bool) (stores []cell.
 		}
 	}
 	return stores
+}
+
+// formerStates leaves out the open cells, for which no force can be asked.
+func (h *Heartbeater) formerStates(former func(cell.ID) cell.Mark) (states []msg.FormerState) {
+	for i := 0; i < h.cells && former != nil; i++ {
+		if id := cell.ID(i); !h.record(id).State.Active() && former(id).Position > 0 {
+			states = append(states, msg.FormerState{Cell: id, Applied: former(id)})
+		}
+	}
+	return states
 }
 
 // neglect is how long some copy with a duty has gone without renewing its report, beyond reportLife. A driver sees

@@ -44,6 +44,27 @@ func Accept(dir string, id cell.ID, schema kv.Schema, dryRun bool) (state.Findin
 	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, schema, dryRun)
 }
 
+// Revive is state.Revive, for a cell that the store knows to be closed. It refuses a state for which the copy would drop a later log.
+func Revive(dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
+	opts := Options{BadSectors: true}.withDefaults()
+	states, r := opts.FS.PathJoin(dir, stateDir), &recovery{Engine: &Engine{opts: opts, dir: dir}}
+	if err := wal.Inspect(r.config(), r.visit); err != nil {
+		return cell.Mark{}, err
+	}
+	if r.copies[id].record.State.Active() {
+		return cell.Mark{}, errors.New("the cell was open when this store last ran, so the store would give the state up again; if it is stuck now, start the store and stop it again")
+	}
+	applied, err := state.Revive(opts.FS, states, id, true)
+	switch log := r.copies[id].index.span; {
+	case err != nil:
+	case applied.Less(log.Last()) && log.Beneath.Position <= applied.Position && !log.Contains(applied):
+		err = fmt.Errorf("the former state, at entry %v, is not of the same history as the store's log, which ends later, at %v", applied, log.Last())
+	case !dryRun:
+		return state.Revive(opts.FS, states, id, false)
+	}
+	return applied, err
+}
+
 // Discard empties one copy, and returns its last entry. Its state is set aside, and no other is opened. A dry run only looks.
 func Discard(dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
 	var failure error

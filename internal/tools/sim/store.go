@@ -287,8 +287,8 @@ func (s *storeHost) Fetch(id cell.ID, from cell.NodeID, least cell.Position, _ b
 // SendParcel holds a parcel back for a while, so that probes overtake it.
 func (s *storeHost) SendParcel(p replica.Parcel) {
 	if p.Urgent && s.w.gapsStay {
- return
-}
+		return
+	}
 	wait := s.w.upTo(s.w.copyTime / 16)
 	if p.Urgent { // It waits for no pace, but still for its link.
 		wait = min(wait, 500*time.Millisecond)

@@ -43,11 +43,12 @@ type Store struct {
 	// wholeSeq is the latest whole beat, if whole says that there has been one.
 	whole    bool
 	wholeSeq uint64
-	// reserved, blank and file are from that beat.
-	reserved msg.Reservation
-	blank    bool
-	file     File
-	reports  [cell.Count]report
+	// reserved, blank, file and formerStates are from that beat.
+	reserved     msg.Reservation
+	blank        bool
+	file         File
+	formerStates []msg.FormerState
+	reports      [cell.Count]report
 	// copies is from the latest msg.Usage, if measured says that there has been one.
 	measured bool
 	copies   [cell.Count]msg.CopyUsage
@@ -120,6 +121,7 @@ func (s *Store) hear(now time.Duration, b *msg.Beat) (a Arrival) {
 	if b.Whole {
 		a.Whole = b.Seq > s.wholeSeq
 		s.whole, s.wholeSeq, s.reserved, s.blank, s.file = true, b.Seq, b.Reserved, b.Blank, File{b.Revision, b.Localities}
+		s.formerStates = b.Former
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}
@@ -182,7 +184,17 @@ func (s *Store) HasCopy(id cell.ID) bool {
 // Report returns the store's latest word on a cell, which may be of any epoch. Its Boot is zero if there is none.
 func (s *Store) Report(id cell.ID) *msg.Report { return &s.reports[id].Report }
 
-// ReportedAt returns when that arrived.
+// FormerState returns the last entry of a closed cell's state that the store has erased or set aside, or the zero Mark.
+func (s *Store) FormerState(id cell.ID) cell.Mark {
+	for _, state := range s.formerStates {
+		if state.Cell == id {
+			return state.Applied
+		}
+	}
+	return cell.Mark{}
+}
+
+// ReportedAt returns when the report on a cell arrived.
 func (s *Store) ReportedAt(id cell.ID) time.Duration { return s.reports[id].at }
 
 // Whole reports whether the store has listed all its copies in this life.

@@ -98,6 +98,36 @@ func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
 	for _, s := range d.holdingMore(r, kept) {
 		d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, rules.DataEnd(d.Moment, r, s.Report(r.Cell)))
 	}
+	if s := d.revivable(r, kept); s != facts.Nobody {
+		d.warn("%s", adviseRevival(r.Cell, s))
+	}
+}
+
+// revivable returns the store with the latest former state that goes on past an entry, and which no force has given up, or nobody.
+func (d *draft) revivable(r cell.Record, kept cell.Mark) *facts.Store {
+	best := facts.Nobody
+	for _, s := range d.Stores {
+		last := s.FormerState(r.Cell)
+		_, gone := r.LostTo(last)
+		if d.salvager.KeepsLess(r, kept, last) && !gone && !r.MayHaveLost(last) && (s.Up() || d.State.Mode(s.ID) != meta.ModeRetired) {
+			best, kept = s, last
+		}
+	}
+	return best
+}
+
+// Revival returns advice on a former state with which a force of a cell would lose less, or nothing.
+func Revival(c Cluster, id cell.ID) string {
+	d := c.draft(Request{Op: OpForce, Cell: &id})
+	if s := d.revivable(d.record(), d.bestWay(d.record()).Kept); s != facts.Nobody {
+		return adviseRevival(id, s)
+	}
+	return ""
+}
+
+func adviseRevival(id cell.ID, s *facts.Store) string {
+	return fmt.Sprintf("%s has erased or set aside a later state of cell %d, at entry %v; "+
+		"to use that, stop the store, run `cellgate cell revive %[2]d --name %[1]s --confirm` on its machine, and start it", s.Name, id, s.FormerState(id))
 }
 
 // holdingMore lists the stores that last reported a log which goes on past an entry, and which no force has given up.
@@ -111,10 +141,17 @@ func (d *draft) holdingMore(r cell.Record, kept cell.Mark) (stores []*facts.Stor
 	return stores
 }
 
+func (d *draft) bestWay(r cell.Record) rules.Salvage {
+	return d.salvager.Best(r, func(w rules.Salvage) bool { return w.Kept.Position > 0 })
+}
+
 // mostKept returns the way that keeps the most. An empty copy must be asked for by
 // name, and so must one that brings back what an earlier force gave up.
 func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
-	way := d.salvager.Best(r, func(w rules.Salvage) bool { return w.Kept.Position > 0 })
+	way := d.bestWay(r)
+	if s := d.revivable(r, way.Kept); s != facts.Nobody {
+		return way, refuse(CodeUnsafe, "%s; or name a store to go on without it", adviseRevival(r.Cell, s))
+	}
 	if way.Source == facts.Nobody {
 		return way, refuse(CodeUnsafe, "no store that is up has any sound data of cell %d; naming a store would reopen the cell empty", r.Cell)
 	}

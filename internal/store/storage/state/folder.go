@@ -124,6 +124,8 @@ type Folder struct {
 		sync.Mutex
 		of map[cell.ID]name
 	}
+	// asideThrough has the last entry of each of those, if that is known.
+	asideThrough [cell.Count]atomic.Pointer[cell.Mark]
 }
 
 func newFolder(cfg Config) *Folder {
@@ -198,6 +200,9 @@ func (f *Folder) reopenAll() error {
 		if n != live[id] {
 			opening.Go(func() error { f.reopenKept(n); return nil })
 		}
+	}
+	for _, n := range f.asides.of {
+		opening.Go(func() error { f.recallAside(n); return nil })
 	}
 	if err := errors.Join(err, opening.Wait()); err != nil {
 		return err
@@ -287,6 +292,9 @@ func (f *Folder) Erase(id cell.ID, aside bool) error {
 		old.retire(keepFiles)
 		return fmt.Errorf("erase the state of cell %d: %w", id, err)
 	case aside:
+		if applied := old.Applied(); applied != (cell.Mark{}) {
+			f.asideThrough[id].Store(&applied)
+		}
 		old.retire(setAside)
 		f.dropKept(f.kept[id].Load()) // It may be wrong in the same way.
 	case !keep:

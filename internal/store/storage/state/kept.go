@@ -10,7 +10,7 @@ import (
 
 // A store that returns after its cells were given to others erases its copies, and is
 // often given the same cells a moment later. So an erased state is kept for a time.
-// Nothing reads it but a difference, as its base.
+// Nothing reads it but a difference, as its base, unless an operator revives it (former.go).
 
 // Kept returns the size of the erased state that is kept of a cell, or zero. A store
 // that has one most likely needs only a difference to hold the cell again.
@@ -53,7 +53,7 @@ func (f *Folder) keep(s *State) error {
 }
 
 func (f *Folder) noteKept(s *State) {
-	s.keptAt = time.Now()
+	s.keptAt, s.keptThrough = time.Now(), s.Applied()
 	if older := f.kept[s.name.cell].Swap(s); older != nil {
 		older.retire(deleteFiles)
 	}

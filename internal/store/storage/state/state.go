@@ -98,9 +98,10 @@ type State struct {
 	// doubts counts the audits that were asked for, and have not passed.
 	doubts   atomic.Int64
 	rewrites rewrites
-	// keptAt is when the state was erased, if it is a kept one.
-	keptAt  time.Time
-	history struct {
+	// keptAt is when the state was erased, if it is a kept one, and keptThrough its last entry.
+	keptAt      time.Time
+	keptThrough cell.Mark
+	history     struct {
 		sync.Mutex
 		listed bool
 		// tables is in the order of their deltas.
