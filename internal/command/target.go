@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"sync"
 
 	"github.com/coreos/go-systemd/v22/daemon"
 	"github.com/spf13/cobra"
@@ -63,6 +64,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 	var (
 		name    string
 		options node.Options
+		tune    sync.Once
 	)
 	cluster, flags := AddTarget(cmd), cmd.Flags()
 	flags.StringVar(&name, "name", "", "this node's `name` in the configuration")
@@ -78,6 +80,23 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		flags.StringVar(&options.HTTPListen, "http", "", "serve HTTP on this `address`, not the configured one")
 	}
 	cmd.Args, cmd.Annotations = cobra.NoArgs, map[string]string{roleKey: string(role)}
+	runOnce := func(path string) (again bool, err error) {
+		ctx, stop := context.WithCancelCause(cmd.Context())
+		defer stop(nil)
+		options.Removed, options.Up, options.Application = stop, tellSystemd, application(cmd)
+		n, err := node.Start(ctx, path, name, role, options)
+		if err != nil {
+			return false, err
+		}
+		if err := checkRegions(cmd, len(n.Config().Regions) > 0); err != nil {
+			return false, errors.Join(err, n.Close())
+		}
+		slog.SetDefault(n.Log) // An application's own lines then share the format, and never wait.
+		tune.Do(func() { tuneRuntime(role) })
+		// A node that was removed has logged that. It does not fail, or its unit would restart it for ever.
+		err = errors.Join(run(ctx, n), n.Close())
+		return errors.Is(context.Cause(ctx), node.ErrRenumbered) && cmd.Context().Err() == nil, err
+	}
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := outlastSideChannels(cmd); err != nil {
 			return err
@@ -89,20 +108,10 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		if name == "" {
 			return exitError{exitUsage, errors.New("say which node this is with --name NAME")}
 		}
-		ctx, stop := context.WithCancelCause(cmd.Context())
-		defer stop(nil)
-		options.Removed, options.Up, options.Application = stop, tellSystemd, application(cmd)
-		n, err := node.Start(ctx, path, name, role, options)
-		if err != nil {
-			return err
+		for again := true; again && err == nil; {
+			again, err = runOnce(path)
 		}
-		if err := checkRegions(cmd, len(n.Config().Regions) > 0); err != nil {
-			return errors.Join(err, n.Close())
-		}
-		slog.SetDefault(n.Log) // An application's own lines then share the format, and never wait.
-		tuneRuntime(role)
-		// A node that was removed has logged that. It does not fail, or its unit would restart it for ever.
-		return errors.Join(run(ctx, n), n.Close())
+		return err
 	}
 	return cmd
 }

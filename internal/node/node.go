@@ -35,7 +35,7 @@ type Options struct {
 	// Log receives JSON lines. The default is standard error.
 	Log      io.Writer
 	LogLevel slog.Level
-	// Removed, if set, is called when a gateway finds that it has left the configuration.
+	// Removed, if set, is called when a gateway or a router must stop, with ErrRemoved or ErrRenumbered.
 	Removed func(cause error)
 	// Up, if set, is called once the node has opened its data and listens on its ports.
 	Up func()

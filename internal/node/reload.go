@@ -22,6 +22,10 @@ const pollInterval = 2 * time.Second
 // if it went on it would serve for ever with the tokens of its last configuration.
 var ErrRemoved = errors.New("this node is no longer in the configuration")
 
+// ErrRenumbered is why a router stops, to be started again: it was removed and then added under its old name,
+// and has seen only the second file. Its part in its site follows from its id, which a running node cannot change.
+var ErrRenumbered = errors.New("this node has a new id in the configuration, and starts again")
+
 // reloads is the state of a node's reloading.
 type reloads struct {
 	removed func(cause error)
@@ -54,7 +58,7 @@ func (n *Node) Reload() error {
 		err = ErrRemoved
 		n.ignore(err)
 	}
-	if errors.Is(err, ErrRemoved) && n.reloads.removed != nil {
+	if (errors.Is(err, ErrRemoved) || errors.Is(err, ErrRenumbered)) && n.reloads.removed != nil {
 		n.reloads.removed(err)
 	}
 	n.saveLocked()
@@ -80,6 +84,9 @@ func (n *Node) readNext() (*config.Cluster, *pki.Credentials, error) {
 	credentials, err := cfg.Credentials(self)
 	if errors.Is(err, pki.ErrRevoked) && self.Host() != n.Self.Host() && !n.Self.Role.KeepsData() {
 		err = ErrRemoved // Its name has passed to another machine.
+	}
+	if err == nil && self.Role == cell.RoleRouter && self.ID != n.Self.ID {
+		err = ErrRenumbered
 	}
 	return cfg, credentials, err
 }
