@@ -120,9 +120,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		c.Force = new(r.LastForce())
 	}
 	c.Forces, c.Forcing, c.GivenUp = r.Forces(), r.Forcing(), v.member.State().GivenUp(id)
-	pairDown := v.down(r.Home.Store) || v.down(r.Standby.Store) || known.PairBroken
-	c.Moving = known.Moving && !pairDown
-	c.Closed = pairDown || known.Disputed() || known.Stopped() || !r.State.Active() && !c.Moving
+	c.Moving, c.Closed = known.Moving, known.Closed
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy
 		if c.Remedy != "" && r.Epoch != 0 && v.member.Raft().Leader == 0 {

@@ -8,7 +8,7 @@
 
 **Fix.** The cell is closed, as `not_committing`, once its home has gone on reporting an earlier epoch for 2 s. A home that reports a later epoch is left out: its cell serves, and the members are behind.
 
-The other way to that remark is by design: a planned move is not called closed in its first 3 s, and a store that shuts down moves all its cells at once.
+The other way to that remark is by design: a planned move is not called closed in its first 3 s, and a store that shuts down moves all its cells at once. The simulator later found [four more](status-calls-closed-cells-open.md).
 
 **Cost.** None on the request path. A home whose reports miss the leader for 2 s after a new record is called closed, though it may be serving.
 

@@ -21,6 +21,8 @@ type CellStatus struct {
 	Settled bool
 	// Moving says that the cell is in a planned move that is keeping to time.
 	Moving bool
+	// Closed says that the cell takes no writes, unless that is only the pause of such a move.
+	Closed bool
 	// PairBroken says that the cell is active by its record, but its pair can commit nothing.
 	PairBroken bool
 	// FillingSpare says that a planned move has named a spare that is not current yet.
@@ -53,9 +55,12 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	if home := d.Store(r.Home.Store); home.Up() {
 		status.Usage = *home.Usage(id)
 	}
+	down := func(p cell.Proc) bool { return b.Store(now, p.Store).Health != HealthUp }
+	pairDown := down(r.Home) || down(r.Standby) || status.PairBroken
 	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
-		status.Moving, status.FillingSpare = d.moving(id), d.fillingSpare(r)
+		status.Moving, status.FillingSpare = d.moving(id) && !pairDown, d.fillingSpare(r)
 	}
+	status.Closed = pairDown || status.Disputed() || status.Stopped() || !d.committing(r) && !status.Moving
 	if !status.Settled || d.Behind(r) {
 		status.Wait = new(d.explain(r))
 	}
@@ -65,10 +70,27 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 			status.Wait = new(d.placement.ExplainHold(h))
 		}
 	}
+	for _, store := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+		if r.State.Active() && !status.Closed && d.health.Halted(store, stoppedAfter) {
+			status.Closed, status.Settled = true, false
+			status.Wait = new(wait.For(wait.NotCommitting, "work has come to a halt on "+d.Names(store), "check its disk and processors"))
+		}
+	}
 	if status.Disputed() {
 		status.Settled, status.Wait = false, new(d.explainDispute(r))
 	}
 	return status
+}
+
+// committing reports whether a cell's pair commits writes, by the last that its stores have said in this term.
+// An open record does not show that, as the two may never reach each other.
+func (d *round) committing(r cell.Record) bool {
+	report := d.Store(r.Home.Store).Report(r.Cell)
+	if report.Epoch < r.Term() || report.Home == nil {
+		return r.State == cell.Serving
+	}
+	began := r.State == cell.Serving || r.State == cell.Open && report.Home.Base >= r.Marker.Position
+	return began && health.PairDelay(report.Home) < stoppedAfter
 }
 
 // Disputed reports whether the cell is closed because its home's state is in question.
@@ -78,18 +100,24 @@ func (s CellStatus) Disputed() bool { return s.Home != nil && s.Home.Disputed }
 // current again, before it counts as trouble. It usually takes about a second.
 const moveTime = 3 * time.Second
 
-// moving reports whether a cell was last isolated by choice, and only just now.
-// A move that meets a fault is isolated again, for that cause.
-func (d *round) moving(id cell.ID) bool {
+// moving reports whether a cell that served was isolated by choice, and only just now.
+// A move that meets a fault is isolated again.
+func (d *round) moving(id cell.ID) (chosen bool) {
 	for e := range d.State.LatestEvents {
 		switch {
+		case chosen && e.Cell == id && e.Epoch != 0:
+			return e.State == cell.Serving
+		case chosen:
 		case d.Wall.Sub(e.Time).Abs() > moveTime:
 			return false
 		case e.Cell == id && e.State == cell.Isolated:
-			return e.Cause.Routine() || e.Cause == meta.CauseOperator || e.Cause == meta.CauseLeaving
+			chosen = e.Cause.Routine() || e.Cause == meta.CauseOperator || e.Cause == meta.CauseLeaving
+			if !chosen {
+				return false
+			}
 		}
 	}
-	return false
+	return chosen
 }
 
 // fillingSpare reports whether a cell's last change was the choice of a spare that shows no fault.

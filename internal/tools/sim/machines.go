@@ -31,31 +31,39 @@ func RunMachines(seed uint64, trace Trace) Result { return runMachines(seed, tra
 
 func runMachines(seed uint64, trace Trace, syncs int) Result {
 	return run(seed, trace, func(w *world) {
-		w.sites, w.withRouters = pick(w, 3, 3, 4, 5, 5), w.chance(0.3)
-		w.withRegions = w.sites > cell.MinSites && w.chance(0.3)
-		storesPerSite := pick(w, 1, 1, 1, 2, aggregatedSite)
-		w.logf("seed %d: %d sites of %d stores", seed, w.sites, storesPerSite)
-		w.startCalm(w.sites*(w.sites-1), storesPerSite, 1)
-		w.awaitAggregation()
-		w.runFor(time.Second + w.upTo(time.Second))
-
-		a := ailments{w, map[*link]bool{}}
-		var lost Cuts
-		var callers Lasting
-		if w.chance(0.5) {
-			lost = w.loseSite(pick(w, w.leader().Site, cell.Site(w.rand.IntN(w.sites))))
-		}
-		if w.chance(0.6) {
-			callers = a.slowDisks(syncs)
-		}
-		if w.chance(0.3) {
-			a.hinderLoop()
-		}
-		if w.chance(0.6) {
-			a.cutMachines()
-		}
+		a := w.startMachines(seed)
+		callers, lost := a.draw(syncs)
 		w.keepWritingTo(slices.DeleteFunc(slices.Clone(w.histories), func(h *history) bool { return !a.promised(h) }), callers, lost)
 	})
+}
+
+// startMachines starts a calm cluster of a random layout.
+func (w *world) startMachines(seed uint64) ailments {
+	w.sites, w.withRouters = pick(w, 3, 3, 4, 5, 5), w.chance(0.3)
+	w.withRegions = w.sites > cell.MinSites && w.chance(0.3)
+	storesPerSite := pick(w, 1, 1, 1, 2, aggregatedSite)
+	w.logf("seed %d: %d sites of %d stores", seed, w.sites, storesPerSite)
+	w.startCalm(w.sites*(w.sites-1), storesPerSite, 1)
+	w.awaitAggregation()
+	w.runFor(time.Second + w.upTo(time.Second))
+	return ailments{w, map[*link]bool{}}
+}
+
+// draw begins the faults. It returns what callers may expect, and the cuts of a site that is lost.
+func (a ailments) draw(syncs int) (callers Lasting, lost Cuts) {
+	if a.chance(0.5) {
+		lost = a.loseSite(pick(a.world, a.leader().Site, cell.Site(a.rand.IntN(a.sites))))
+	}
+	if a.chance(0.6) {
+		callers = a.slowDisks(syncs)
+	}
+	if a.chance(0.3) {
+		a.hinderLoop()
+	}
+	if a.chance(0.6) {
+		a.cutMachines()
+	}
+	return callers, lost
 }
 
 func (w *world) loseSite(site cell.Site) (cuts Cuts) {

@@ -14,3 +14,11 @@ func TestFaultsOfSingleMachines(t *testing.T) {
 		t.Fatal(v)
 	}
 }
+
+func TestStatusCallsNoCellOpenThatTakesNoWrites(t *testing.T) {
+	if *seed == 0 {
+		runSeedsOf(t, sim.RunStatus, *first, *seeds/3)
+	} else if v := sim.RunStatus(*seed, sim.Trace{To: os.Stdout, Messages: *messages}).Violation; v != nil {
+		t.Fatal(v)
+	}
+}

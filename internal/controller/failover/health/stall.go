@@ -57,3 +57,9 @@ func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 	slices.Sort(waits)
 	return s.beat.Neglects || s.beat.Stall >= min(stallFactor*waits[len(waits)/2], maxStall)
 }
+
+// Halted reports whether a store has work that it does not begin, or that has waited so long. It does not ask how the others fare.
+func (j *Judge) Halted(id cell.NodeID, wait time.Duration) bool {
+	s := j.store(id)
+	return s.Up() && (s.beat.Stall >= wait || s.beat.Neglects && s.beat.Stall >= minStall)
+}
