@@ -15,6 +15,6 @@
 
 **Cost.** Two kinds of message, which an older store ignores. A loan moves 128 KiB in each round trip, so the largest segment takes about 200 s at 50 ms.
 
-**Limits.** It mends only segments. A cell whose hot tables or manifests are damaged on every copy still needs a restore. So does one whose only other segment has rows that the borrower has not flushed, unless another copy can mend itself first.
+**Limits.** Hot tables and manifests have [a fix of their own](copies-each-lost-hot-rows.md). A cell still needs a restore if its only other segment has rows that the borrower has not flushed, unless another copy can mend itself first.
 
 **Tests.** `TestCopiesThatEachLostASegmentSupplyEachOther` asked only for a snapshot of some copy. It is now in package `backfill`, and asks that all three become whole. `TestNoSegmentIsRebuiltFromAnotherHistoryOrFromTooFewRows` is its opposite.

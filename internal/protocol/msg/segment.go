@@ -5,13 +5,14 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// SegmentQuery asks another copy of a cell, which need not be sound, for help with a segment that the asker has lost.
+// SegmentQuery asks another copy of a cell, which need not be sound, for help with files that the asker has lost.
 type SegmentQuery struct {
 	Cell cell.ID
 	// ID is repeated in the SegmentPart.
 	ID uint64
 	// File is the name of a segment's file. If List is set, it asks for the names of those that may have
-	// that one's rows, a line for each. Otherwise it asks for its contents.
+	// that one's rows, a line for each. Otherwise it asks for its contents, or for a hot table's.
+	// Package backfill has further names, which list the hot tables and entries of the log.
 	File   string
 	List   bool
 	Offset uint64

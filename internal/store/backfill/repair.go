@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// A damaged copy that gets no snapshot borrows the segments that it lacks, since the others may be damaged too.
+// A damaged copy that gets no snapshot borrows the segments that it lacks, and the others' hot tables (salvage.go), since the others may be damaged too.
 // That is rare, so it takes one cell at a time, and one chunk in each round trip.
 
 const (
@@ -48,26 +49,29 @@ func (s *Service) runRepairs() {
 			c.waited += repairPoll
 			if c.waited >= max(c.wait, repairAfter) {
 				c.waited, c.wait = 0, min(2*c.waited, maxRepairWait)
-				s.repair(id)
+				s.repairSegments(id)
+				s.salvageHot(id)
 			}
 		}
 	}
 }
 
-func (s *Service) repair(id cell.ID) {
+// lenders returns the other stores that hold a cell.
+func (s *Service) lenders(id cell.ID) []cell.NodeID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	others := s.mu.others[id]
+	return slices.DeleteFunc(others[:], func(store cell.NodeID) bool { return store == 0 })
+}
+
+func (s *Service) repairSegments(id cell.ID) {
 	r := s.engine.States().Repair(id)
 	if r == nil {
 		return
 	}
 	defer r.Close()
-	s.mu.Lock()
-	others := s.mu.others[id]
-	s.mu.Unlock()
 	var failures error
-	for _, from := range others {
-		if from == 0 {
-			continue
-		}
+	for _, from := range s.lenders(id) {
 		errBorrow, err := s.borrowAll(r, id, from), r.Finish()
 		if err == nil {
 			s.log.Info("rebuilt a lost segment from other copies", "cell", id, "segment", r.Want.String())
@@ -82,10 +86,20 @@ func (s *Service) repair(id cell.ID) {
 
 // borrowAll adds what it can of the segments that a store lends.
 func (s *Service) borrowAll(r *state.Repair, id cell.ID, from cell.NodeID) error {
-	list, err := io.ReadAll(&loan{service: s, from: from, query: msg.SegmentQuery{Cell: id, File: r.Want.String(), List: true}})
+	return s.borrowEach(from, msg.SegmentQuery{Cell: id, File: r.Want.String(), List: true}, func(file string, contents io.Reader) error {
+		if n, ok := segment.ParseName(file); ok {
+			return r.Add(n, contents)
+		}
+		return nil
+	})
+}
+
+// borrowEach gives add each of the files that a query lists, until the store falls silent.
+func (s *Service) borrowEach(from cell.NodeID, q msg.SegmentQuery, add func(file string, contents io.Reader) error) error {
+	list, err := io.ReadAll(&loan{service: s, from: from, query: q})
 	for file := range strings.FieldsSeq(string(list)) {
-		if n, ok := segment.ParseName(file); ok && !errors.Is(err, errSilent) {
-			err = errors.Join(err, r.Add(n, &loan{service: s, from: from, query: msg.SegmentQuery{Cell: id, File: file}}))
+		if !errors.Is(err, errSilent) {
+			err = errors.Join(err, add(file, &loan{service: s, from: from, query: msg.SegmentQuery{Cell: q.Cell, File: file}}))
 		}
 	}
 	return err
@@ -138,8 +152,7 @@ func (l *loan) ask() ([]byte, error) {
 
 // lendLocked answers a query in the background, or drops it.
 func (s *Service) lendLocked(to msg.Addr, q *msg.SegmentQuery) {
-	n, ok := segment.ParseName(q.File)
-	if !ok || q.Offset > math.MaxInt64 || s.ctx.Err() != nil {
+	if q.Offset > math.MaxInt64 || s.ctx.Err() != nil {
 		return
 	}
 	select {
@@ -149,17 +162,24 @@ func (s *Service) lendLocked(to msg.Addr, q *msg.SegmentQuery) {
 	}
 	s.workers.Go(func() {
 		defer func() { <-s.lending }()
-		s.send(to, &msg.SegmentPart{ID: q.ID, Data: s.readLent(n, q)})
+		s.send(to, &msg.SegmentPart{ID: q.ID, Data: s.readLent(q)})
 	})
 }
 
-func (s *Service) readLent(n segment.Name, q *msg.SegmentQuery) (data []byte) {
-	if !q.List {
-		data, _ = s.engine.States().ReadLent(q.Cell, n, make([]byte, chunkBytes), int64(q.Offset)) // The borrower finds it cut short.
+func (s *Service) readLent(q *msg.SegmentQuery) (data []byte) {
+	states := s.engine.States()
+	switch n, isSegment := segment.ParseName(q.File); {
+	case !q.List:
+		data, _ = states.ReadLent(q.Cell, q.File, make([]byte, chunkBytes), int64(q.Offset)) // The borrower finds it cut short.
 		return data
-	}
-	for _, lent := range s.engine.States().Lend(q.Cell, n) {
-		data = fmt.Appendln(data, lent)
+	case isSegment:
+		for _, lent := range states.Lend(q.Cell, n) {
+			data = fmt.Appendln(data, lent)
+		}
+	case q.File == lentTables:
+		data = []byte(strings.Join(states.LendTables(q.Cell), "\n"))
+	default:
+		data = s.lendLog(q)
 	}
 	data = data[min(q.Offset, uint64(len(data))):]
 	return data[:min(len(data), chunkBytes)]

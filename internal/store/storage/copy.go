@@ -2,6 +2,7 @@ package storage
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -27,6 +28,8 @@ type Copy struct {
 	missed replica.Miss
 	// savingDoubts is held to write the doubts' file, and with mu to change them.
 	savingDoubts sync.Mutex
+	// salvaged waits to be installed.
+	salvaged atomic.Pointer[state.Snapshot]
 
 	// mu guards the rest against the engine's log collector. It is held from queueing
 	// an op until it is indexed, so memory and log agree on the order.

@@ -15,7 +15,10 @@ import (
 var ErrUnreadable = files.ErrUnreadable
 
 // Sound implements replica.Disk.
-func (c *Copy) Sound() bool { return !c.logIsBad() && c.state().Sound() && c.flushBeneathLog() }
+func (c *Copy) Sound() bool {
+	c.installSalvaged()
+	return !c.logIsBad() && c.state().Sound() && c.flushBeneathLog()
+}
 
 // flushBeneathLog reports whether all that is applied and no longer in the log has been flushed, and
 // asks for that if not. Until then a crash would leave a gap, so the copy must not pass for complete.

@@ -97,6 +97,13 @@ func (s *State) changedAt() int64 {
 
 // checkNames makes sure that a restart would find every file. It reads none.
 func (s *State) checkNames() error {
+	if err := s.checkHotNames(); err != nil {
+		return err
+	}
+	return s.segments().CheckPlaces()
+}
+
+func (s *State) checkHotNames() error {
 	err := files.CheckPlace(s.fs, s.path(), s.place)
 	if errors.Is(err, files.ErrDisplaced) {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -116,7 +123,7 @@ func (s *State) checkNames() error {
 			return fmt.Errorf("%w: %s has lost its file %s", ErrDamaged, s.path(), prefix)
 		}
 	}
-	return s.segments().CheckPlaces()
+	return nil
 }
 
 // checkOwnManifest makes sure that a restart would find on the disk the state as it was last flushed.
@@ -161,6 +168,20 @@ func (s *State) checkFiles(all bool) error {
 	if err := errors.Join(s.checkNames(), s.checkOwnManifest(), s.checkSuspectSegmentsLocked()); err != nil {
 		return err
 	}
+	if err := s.checkTables(all); err != nil {
+		return err
+	}
+	s.suspects.Clear()
+	// SyncLoaded may have passed over it.
+	err := s.syncManifestsLocked()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.report(err)
+	}
+	return err
+}
+
+// checkTables reads the hot tables that have failed before, and perhaps all.
+func (s *State) checkTables(all bool) error {
 	var suspects, others []string
 	for _, t := range s.listTables() {
 		path := s.tablePath(t)
@@ -175,11 +196,5 @@ func (s *State) checkFiles(all bool) error {
 			return err
 		}
 	}
-	s.suspects.Clear()
-	// SyncLoaded may have passed over it.
-	err := s.syncManifestsLocked()
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		s.report(err)
-	}
-	return err
+	return nil
 }

@@ -53,19 +53,31 @@ func (h *header) encode() []byte {
 }
 
 func readHeader(r pebble.Reader) (*header, error) {
-	h := new(header)
-	value, err := get(r, headerKey)
-	switch {
-	case err != nil:
-	case value == nil:
-		h.plain = true
-		value, err = get(r, plainMarkKey)
-	default:
-		value, _, err = integrity.CheckRow(headerKey, value)
-	}
+	stored, err := get(r, headerKey)
 	if err != nil {
 		return nil, err
 	}
+	if stored != nil {
+		return decodeHeader(stored)
+	}
+	value, err := get(r, plainMarkKey)
+	if err != nil {
+		return nil, err
+	}
+	return parseHeader(value, true)
+}
+
+// decodeHeader undoes encode.
+func decodeHeader(stored []byte) (*header, error) {
+	value, _, err := integrity.CheckRow(headerKey, stored)
+	if err != nil {
+		return nil, err
+	}
+	return parseHeader(value, false)
+}
+
+func parseHeader(value []byte, plain bool) (*header, error) {
+	h := &header{plain: plain}
 	c := codec.Reader(value)
 	h.code(&c)
 	if c.Done() != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,17 +22,51 @@ func (f *Folder) Lend(id cell.ID, want segment.Name) []segment.Name {
 	return slices.DeleteFunc(f.Current(id).segmentNames(), func(n segment.Name) bool { return !n.Overlaps(want) })
 }
 
-// ReadLent reads a part of such a segment, or what there is before its end. The borrower checks it.
-func (f *Folder) ReadLent(id cell.ID, n segment.Name, buf []byte, offset int64) ([]byte, error) {
-	file, err := f.FS.Open(f.Current(id).segmentDir().PathOf(n))
+// ReadLent reads a part of a segment or a hot table, or what there is before its end. It gives zeros for a page
+// that cannot be read, since the borrower checks it all, and may have a use for the rest.
+func (f *Folder) ReadLent(id cell.ID, name string, buf []byte, offset int64) ([]byte, error) {
+	if _, isSegment := segment.ParseName(name); !isSegment && !isHotTable(name) {
+		return nil, fs.ErrNotExist
+	}
+	file, err := f.FS.Open(f.FS.PathJoin(f.Current(id).path(), name))
 	if err != nil {
 		return nil, err
 	}
-	read, err := file.ReadAt(buf, offset)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	buf = buf[:max(0, min(int64(len(buf)), info.Size()-offset))]
+	const diskPageBytes = 4 << 10
+	for page := range slices.Chunk(buf, diskPageBytes) {
+		read, _ := file.ReadAt(page, offset)
+		clear(page[read:])
+		offset += diskPageBytes
+	}
+	return buf, file.Close()
+}
+
+// saveLoan writes a borrowed file, if that leaves the disk its reserve.
+func (f *Folder) saveLoan(path string, contents io.Reader) error {
+	if err := f.FS.MkdirAll(f.FS.PathDir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := f.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = files.WriteBack(file)
+	const stepBytes = 1 << 20
+	for err == nil {
+		err = f.withSpareRoom(stepBytes, func() error {
+			_, err := io.CopyN(file, contents, stepBytes)
+			return err
+		})
+	}
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return buf[:read], errors.Join(err, file.Close())
+	return errors.Join(err, file.Close())
 }
 
 // Repair makes a state's damaged and missing segments again. It is for one goroutine, which closes it.
@@ -49,7 +84,7 @@ type Repair struct {
 // Repair returns nil unless a cell's state has a fault that other copies' segments could end.
 func (f *Folder) Repair(id cell.ID) *Repair {
 	s := f.Current(id)
-	if fault := s.fault.Load(); fault == nil || isSpoilt(*fault) || !s.use() {
+	if !s.isMendable() || !s.use() {
 		return nil
 	}
 	r := &Repair{state: s, scratch: segment.Dir{FS: f.FS, Path: f.path(f.newName(id), "")}}
@@ -65,15 +100,15 @@ func (r *Repair) survey() (lacking bool) {
 	s := r.state
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
-	if s.database() == nil {
-		return false
+	flushed := s.Flushed().Position
+	r.listed = s.segmentsThrough(flushed)
+	// Without a header, only the damaged ones can be told, and not the missing.
+	total := segment.Total(r.listed)
+	if db := s.database(); db != nil {
+		if h, err := readHeader(db); err == nil {
+			flushed, total, r.listed = h.applied.Position, h.sealed, s.segmentsThrough(h.applied.Position)
+		}
 	}
-	h, err := readHeader(s.database())
-	if err != nil {
-		return false
-	}
-	// A flush that failed may have added some beyond the header.
-	r.listed = slices.DeleteFunc(s.segmentNames(), func(n segment.Name) bool { return n.To > h.applied.Position })
 	var bad []segment.Name
 	disk := segment.Dir{FS: files.FromDisk(s.fs), Path: s.path()}
 	for _, n := range r.listed {
@@ -83,8 +118,13 @@ func (r *Repair) survey() (lacking bool) {
 			r.sound = append(r.sound, n)
 		}
 	}
-	r.Want, lacking = segment.Lacking(r.listed, bad, h.applied.Position, h.sealed)
+	r.Want, lacking = segment.Lacking(r.listed, bad, flushed, total)
 	return lacking
+}
+
+// segmentsThrough leaves out those that a flush has added before it failed.
+func (s *State) segmentsThrough(flushed cell.Position) []segment.Name {
+	return slices.DeleteFunc(s.segmentNames(), func(n segment.Name) bool { return n.To > flushed })
 }
 
 // Add takes one of the segments that another copy lends, unless it has that one.
@@ -92,26 +132,10 @@ func (r *Repair) Add(n segment.Name, contents io.Reader) error {
 	if slices.Contains(r.fetched, n) {
 		return nil
 	}
-	f := r.state.folder
-	if err := f.FS.MkdirAll(r.scratch.Path, 0o700); err != nil {
+	if err := r.state.folder.saveLoan(r.scratch.PathOf(n), contents); err != nil {
 		return err
 	}
-	file, err := f.FS.Create(r.scratch.PathOf(n), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	file = files.WriteBack(file)
-	const stepBytes = 1 << 20
-	for err == nil {
-		err = f.withSpareRoom(stepBytes, func() error {
-			_, err := io.CopyN(file, contents, stepBytes)
-			return err
-		})
-	}
-	if errors.Is(err, io.EOF) {
-		err = r.scratch.CheckBlocks(n)
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
+	if err := r.scratch.CheckBlocks(n); err != nil {
 		return err
 	}
 	r.fetched = append(r.fetched, n)

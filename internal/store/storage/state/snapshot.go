@@ -21,7 +21,7 @@ import (
 // and then installed or discarded. It implements replica.Snapshot.
 type Snapshot struct {
 	state *State
-	// base is what a difference would be applied to, or nil.
+	// base is what a difference would be applied to, or what the snapshot was salvaged from. It may be nil.
 	base *State
 	// head gathers the listing. Then files are those still to come, and the
 	// first one's size is what it still lacks.
@@ -333,6 +333,11 @@ func (s *Snapshot) Open() error {
 		return s.failed(err)
 	}
 	s.applied = s.state.Flushed()
+	s.planAudits()
+	return nil
+}
+
+func (s *Snapshot) planAudits() {
 	rows := flushedRows{s.state.database(), s.state.segments(), &header{digests: s.state.Digests()}}
 	hot := newHotAudit(rows, integrity.FirstTable, integrity.LastTable)
 	s.audits = append(s.audits, func() (bool, error) {
@@ -340,7 +345,6 @@ func (s *Snapshot) Open() error {
 		return more, files.AsDamage(err)
 	})
 	s.planSegmentChecks(rows.segments)
-	return nil
 }
 
 // Applied is the last entry whose changes are in a finished snapshot.
