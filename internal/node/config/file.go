@@ -47,6 +47,9 @@ func parseCluster(src *source) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, n := range c.Nodes {
+		c.Nodes[i].relativeDataDir = n.DataDir != "" && !filepath.IsAbs(n.DataDir)
+	}
 	c.mapPaths(func(path string) string { return absolute(dir, path) })
 	c.index()
 	return c, nil
@@ -59,9 +62,10 @@ func absolute(dir, path string) string {
 	return filepath.Join(dir, path)
 }
 
+// mapPaths changes the paths that move with the file.
 func (c *Cluster) mapPaths(change func(string) string) {
 	for i, n := range c.Nodes {
-		if n.DataDir != "" {
+		if n.relativeDataDir {
 			c.Nodes[i].DataDir = change(n.DataDir)
 		}
 	}

@@ -38,7 +38,8 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 			s.Router = s.router.Name
 		}
 		if s.Role.KeepsData() {
-			s.DataDir = filepath.Join(absolute(c.KeyDir, cmp.Or(spec.DataDir, DefaultDataDir)), s.Name)
+			dir := cmp.Or(spec.DataDir, DefaultDataDir)
+			s.DataDir, s.relativeDataDir = filepath.Join(absolute(c.KeyDir, dir), s.Name), !filepath.IsAbs(dir)
 		}
 		c.Nodes = append(c.Nodes, s.Node)
 	}
