@@ -279,3 +279,27 @@ func TestCutsGoOnWhileACellIsClosed(t *testing.T) {
 		w.healthy()
 	})
 }
+
+func TestASettingThatGoesBackToAnEndedArchiveDeletesNothingAndSaysSo(t *testing.T) {
+	long.Test(t)
+	inWorld(t, 10*time.Second, func(w *world) {
+		w.stop()
+		if err := w.archive.KeepForGood(w.Context(), w.setting.Since); err != nil {
+			w.Fatal(err)
+		}
+		w.start()
+		w.run(25 * time.Second)
+		if why := w.status().ExpiryFailure; !strings.Contains(why, "has ended it") {
+			w.Errorf("the status does not tell of the old setting: %q", why)
+		}
+		w.change(func() { w.setting.Retain = time.Hour })
+		w.restoreAll()
+
+		first := w.status().Cut
+		w.change(func() { w.setting.Retain, w.setting.Since = 10*time.Second, time.Now() })
+		w.run(30 * time.Second)
+		if why := w.status().ExpiryFailure; why != "" || w.restore(first) == nil {
+			w.Errorf("cut %d does not expire after a new start: %q", first, why)
+		}
+	})
+}

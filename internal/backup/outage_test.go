@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -78,4 +79,26 @@ func TestCommandsThatFailLeaveTheBackupAsItWas(t *testing.T) {
 	if out := c.run("backup", "stop", "--force"); !strings.Contains(out, "no last cut") || must(c.Status(t.Context())).Backup.On {
 		t.Errorf("a forced stop says %q", out)
 	}
+}
+
+func TestCommandsMarkTheArchiveThatTheyEnd(t *testing.T) {
+	long.Test(t)
+	first, second, c := "file://"+t.TempDir(), "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1})
+	ends := func(command ...string) {
+		t.Helper()
+		was := must(c.Status(t.Context())).Backup
+		c.run(command...)
+		a := must(archive.Open(t.Context(), was.URL))
+		err := a.NewExpirer().Expire(t.Context(), archive.Retention{Period: time.Hour, Since: was.Since},
+			must(a.Newest(t.Context(), time.Time{})), time.Now(), func() error { return nil })
+		if err == nil || !strings.Contains(err.Error(), "has ended it") {
+			t.Errorf("after %q, an expiry under the old setting gives %v", command, err)
+		}
+	}
+	c.run("backup", "start", "--to", first, "--retain", "1h")
+	ends("backup", "start", "--to", second)
+	ends("backup", "start", "--to", first, "--retain", "1h")
+	c.refuses("give --retain", "backup", "start", "--to", second)
+	ends("backup", "start", "--to", second, "--retain", "1h")
+	ends("backup", "stop")
 }

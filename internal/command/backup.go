@@ -80,26 +80,49 @@ If the nodes cannot use a new place, the last setting is put back.`,
 			}
 		}
 		setting.Archive = a.ID
-		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
+		err = c.startBackup(ctx, a, setting, s.Backup, noWait)
+		c.keepIfEnded(ctx, s.Backup)
+		if err != nil {
 			return err
 		}
 		if last := s.Backup; last != nil && last.On && a.Follows == last.Archive {
-			fmt.Fprintf(c.progress, "this is a new archive, and that at %s has ended; to go back to it, run `backup start` with its URL and its --retain\n", last.URL)
+			fmt.Fprintf(c.progress, "this is another archive, and that at %s has ended; to go back to it, run `backup start` with its URL and its --retain\n", last.URL)
 		}
 		_, err = c.showBackup(ctx)
 		return err
 	})
 }
 
+// keepIfEnded marks the place that the backup was in, if it has left, so that members which go back to that setting delete nothing there.
+// It does so after an interrupt too. The place may have been left because it is gone, so a failure is only reported.
+func (c *console) keepIfEnded(ctx context.Context, was *admin.Backup) {
+	if was == nil || !was.On {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*backupPatience)
+	defer cancel()
+	s, err := c.LeaderStatus(ctx)
+	if err == nil && s.Backup != nil && s.Backup.On && s.Backup.URL == was.URL {
+		return
+	}
+	var a *archive.Archive
+	if err == nil {
+		a, err = archive.OpenOwn(ctx, was.URL, was.Archive)
+	}
+	if err == nil {
+		err = a.KeepForGood(ctx, was.Since)
+	}
+	if err != nil {
+		fmt.Fprintf(c.progress, "warning: %s is not marked as ended, so members that start on older folders would take it up again: %v\n", was.URL, err)
+	}
+}
+
 // mayKeepRetention fails if the last setting's retention is that of another archive or of a copy, and could delete this one's history.
 func mayKeepRetention(ctx context.Context, a *archive.Archive, last *admin.Backup) error {
-	if last.Archive != a.ID {
-		if a.Follows == last.Archive {
-			return nil
-		}
-		return exitError{exitRefused, errors.New("refused: to go back to an earlier archive, give --retain; its older cuts are then deleted")}
-	}
 	recorded, err := a.LastRetention(ctx)
+	if err == nil && last.Archive != a.ID && (a.Follows != last.Archive || recorded != 0) {
+		return exitError{exitRefused, errors.New("refused: to go back to another archive, give --retain; its older cuts are then deleted")}
+	}
 	if err == nil && recorded.Round(time.Second) > retention(last).Round(time.Second) {
 		return exitError{exitRefused, fmt.Errorf("refused: this place was to keep %v, and the last setting keeps %v; give --retain, and older cuts are then deleted", recorded, retention(last))}
 	}
@@ -117,7 +140,7 @@ func archiveURL(flag, given string) (string, error) {
 	return url, nil
 }
 
-// chooseArchive returns the archive at url: the cluster's last, the one before, or a new one. A cluster so never writes to another's.
+// chooseArchive returns the archive at url: the cluster's last, one just before or after it, or a new one. A cluster so never writes to another's.
 func chooseArchive(ctx context.Context, app cellgate.App, regions cell.Regions, url string, last *admin.Backup) (*archive.Archive, error) {
 	a, err := archive.Open(ctx, url)
 	switch missing := errors.Is(err, archive.ErrMissing); {
@@ -127,10 +150,10 @@ func chooseArchive(ctx context.Context, app cellgate.App, regions cell.Regions, 
 		return archive.CreateAfter(ctx, url, app.Name, regions, last.Archive)
 	case missing:
 		return archive.CreateAfter(ctx, url, app.Name, regions, "")
-	case err != nil || last != nil && last.Archive == a.ID:
+	case err != nil || last != nil && (last.Archive == a.ID || last.Archive == a.Follows):
 		return a, err
 	}
-	refusal := fmt.Errorf("%s holds an archive that is not this cluster's last, nor known to be the one before; a new archive needs a place of its own", url)
+	refusal := fmt.Errorf("%s holds an archive that is not this cluster's last, nor known to be the one before or after; a new archive needs a place of its own", url)
 	if last == nil {
 		return nil, exitError{exitRefused, refusal}
 	}
@@ -326,10 +349,15 @@ If no such cut comes, the command fails and the backup stays on.`,
 		if lacking != nil && !force {
 			return fmt.Errorf("%w\nthe backup is still on; run the command again once that is mended, or add --force to stop without those writes", lacking)
 		}
+		before, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
 		outcome, err := c.Change(ctx, *req)
 		if err != nil {
 			return changeError(err)
 		}
+		c.keepIfEnded(ctx, before.Backup)
 		if lacking != nil {
 			outcome.Warnings = append(outcome.Warnings, lacking.Error())
 		}
