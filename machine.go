@@ -87,6 +87,12 @@ type Preloader interface {
 	PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte)
 }
 
+// ForceAware is a Machine that can get back from other cells some of what a force has lost.
+type ForceAware interface {
+	// Forced follows each opening of the Machine in a cell that has ever been forced.
+	Forced()
+}
+
 // Outbox is how a Machine exchanges messages with other cells. A write stores a
 // message with its other changes. Cellgate then carries a batch of messages
 // to the other cell's home and its acknowledgement back, until none is left.

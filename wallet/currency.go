@@ -76,15 +76,27 @@ func (m *Machine) nameCurrency(c *Command, at cellgate.Stamp) Result {
 // sendNotices stores n, and sends its name to every other cell.
 func (m *Machine) sendNotices(n naming, at cellgate.Stamp) {
 	t := &m.tables
-	for to := range cellgate.Cells {
-		if notice := (message{amount: int64(to), currency: n.currency}); cellgate.Cell(to) != namingCell {
-			n.notices = cmp.Or(n.notices, m.outbox.Send(at, notice.envelope(m.regions), t.Encode(notice.code)))
-		}
+	for to := range otherCells {
+		n.notices = cmp.Or(n.notices, m.sendNotice(to, n.currency, at))
 	}
 	t.Put(currencyKey(t.Key), n.code)
 	m.asking = n.proposed != ""
 	if m.currency == "" {
 		m.currency, m.namedAt = n.currency, at.Mark.Position
+	}
+}
+
+func (m *Machine) sendNotice(to cellgate.Cell, currency string, at cellgate.Stamp) outbox.ID {
+	notice := message{amount: int64(to), currency: currency}
+	return m.outbox.Send(at, notice.envelope(m.regions), m.tables.Encode(notice.code))
+}
+
+// otherCells yields all but the naming cell.
+func otherCells(yield func(cellgate.Cell) bool) {
+	for id := range cellgate.Cells {
+		if cellgate.Cell(id) != namingCell && !yield(cellgate.Cell(id)) {
+			return
+		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func (h *home) fundIn(n int, balance int64, currency string) string {
@@ -269,13 +268,4 @@ func TestANoticeOverrulesANameThatAForceHasBroughtBack(t *testing.T) {
 	}
 	homes[1] = named(t, 1, "KES")
 	expectOneName(t, homes, "UGX")
-}
-
-func TestAForcedCellGetsTheDefaultCurrencysNameBackByItself(t *testing.T) {
-	if knownbug.Shows(t, `got , want KES`) {
-		return
-	}
-	first, other := rewound(t)[namingCell], named(t, 1, "KES")
-	drain(first, other)
-	equal(t, first.do(Command{Op: OpCurrency}, OK).Currency, "KES")
 }

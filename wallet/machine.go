@@ -25,6 +25,8 @@ type Machine struct {
 	namedAt cellgate.Position
 	// asking says that a name is proposed.
 	asking bool
+	// unprobed has the cells that have yet to answer a probe. It is never changed in place, for the sake of dry runs.
+	unprobed []cellgate.Cell
 	// These are reused from call to call.
 	endKey []byte
 	page   page

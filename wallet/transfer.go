@@ -112,15 +112,25 @@ func (m *Machine) transferStatus(c *Command) Result {
 }
 
 // Pending implements cellgate.Machine.
-func (m *Machine) Pending() int { return m.outbox.Pending() }
+func (m *Machine) Pending() int { return m.outbox.Pending() + len(m.unprobed) }
 
 // Destinations implements cellgate.Machine.
 func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
-	m.outbox.Destinations(applied, visit)
+	for _, to := range m.unprobed {
+		visit(to)
+	}
+	m.outbox.Destinations(applied, func(to cellgate.Cell) {
+		if !m.probes(to) {
+			visit(to)
+		}
+	})
 }
 
 // OutboxBatch implements cellgate.Machine.
 func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, err error) {
+	if m.probes(to) {
+		return []byte(probe), 0, nil
+	}
 	m.tables.Reading(state)
 	body, read = m.outbox.Batch(to, applied, maxRead)
 	if body != nil {
@@ -136,6 +146,9 @@ func (m *Machine) NewDestinations(after, applied cellgate.Position, visit func(t
 
 // NextBatch implements cellgate.StreamingOutbox.
 func (m *Machine) NextBatch(to cellgate.Cell, after, applied cellgate.Position) []byte {
+	if m.probes(to) {
+		return nil
+	}
 	m.tables.Reading(nil)
 	if body := m.outbox.NextBatch(to, after, applied); body != nil {
 		return m.appendCurrency(body, applied)
@@ -148,6 +161,9 @@ func (m *Machine) NextBatch(to cellgate.Cell, after, applied cellgate.Position) 
 func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch []byte) ([]byte, error) {
 	t := &m.tables
 	t.Writing(tx)
+	if string(batch) == probe {
+		return m.answerProbe(from, at), t.Err()
+	}
 	batch, sendersDefault := cutCurrency(batch)
 	ack := m.outbox.Receive(from, batch, func(payload []byte) (v outbox.Verdict) {
 		var msg message
@@ -176,6 +192,9 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) error {
 	t := &m.tables
 	t.Writing(tx)
+	if m.probes(from) {
+		m.settleProbe(from, ack, at)
+	}
 	unheard := false
 	m.outbox.Settle(at, from, ack, func(payload, reason []byte) {
 		var msg message

@@ -87,9 +87,11 @@ func (h *home) settle(l envelope, r *msg.OutboxAck) {
 	if h.unappliedBytes > maxSettlingBytes || !h.joinExchange(r.Cut) {
 		return
 	}
-	before := len(h.tx.changes)
+	before, pending := len(h.tx.changes), h.machine.Pending()
 	if h.exchangeHolds(l, nil, h.machine.Settle(&h.tx, h.exchange.at, r.From, r.Body)) {
-		h.noteAck(r, len(h.tx.changes) > before)
+		changed := len(h.tx.changes) > before
+		h.noteAck(r, changed || h.machine.Pending() < pending) // A message need not be stored.
+		h.maybeEndStall(r, changed)
 		h.leaveExchange()
 	}
 }

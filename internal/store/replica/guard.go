@@ -42,6 +42,9 @@ func (h *home) openGuarded() (_ *guard, err error) {
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
 	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
+	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && h.record.Forced != 0 {
+		aware.Forced()
+	}
 	return g, g.plain(err)
 }
 

@@ -296,9 +296,6 @@ func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
 	if settled {
 		c.waiting, c.stuckUntil, last = false, 0, last+1
 	}
-	if settled || !r.Idle {
-		h.stalled.Put(r.From, false)
-	}
 	if i := slices.IndexFunc(h.backlog.out, func(d drain) bool { return d.seq == r.Seq }); i >= 0 {
 		h.backlog.out[i].settled = last
 	}

@@ -27,6 +27,15 @@ func (s *outboxSender) overdue(now time.Duration) bool {
 	return s.waiting && (s.stuckUntil != 0 && now-s.waitingSince >= stalledAfter || s.seq != 0 && s.tries >= stalledTries)
 }
 
+// maybeEndStall takes an acknowledgement that the machine has run. One that changed neither cell says nothing of the messages that are left.
+func (h *home) maybeEndStall(r *msg.OutboxAck, changed bool) {
+	stalled := false
+	if !changed && r.Idle && h.stalled.Has(r.From) {
+		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) { stalled = stalled || to == r.From })
+	}
+	h.stalled.Put(r.From, stalled)
+}
+
 // noteStalls adds the messages that have become stalled, and logs any change of the set.
 func (h *home) noteStalls(overdue cell.Set) {
 	s := &h.stalled
