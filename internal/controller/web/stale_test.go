@@ -63,8 +63,10 @@ func TestAnAnswerThatWasLongOnItsWayIsNotLive(t *testing.T) {
 			link.slow.Store(true)
 			b.await(`text('#source') == 'Not live'`)
 			b.text(`window.misled = new Set(), setInterval(() => /view of|No controller member answers/.exec(document.body.innerText)?.forEach(words => misled.add(words)), 50)`)
+			b.await(`(window.figuresBefore = text('#figures')) != ''`)
 			s.move(2, meta.CauseSiteDead, "madrid", cell.Isolated)
 			b.await(`all('#rows .isolated').length == 1`)
+			b.await(`text('#figures') != figuresBefore`) // All that is shown is of the answer whose age is given.
 			time.Sleep(time.Second)
 			if misled := b.text(`[...misled]`); misled != "" {
 				t.Errorf("over a link that takes many seconds for each answer, the page said %q", misled)

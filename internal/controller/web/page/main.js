@@ -42,11 +42,12 @@ function draw() {
   if (!s) return;
   showCells(s, picked);
   showDetail(s, source.events);
-  if (stale) return;
+  if (!stale) {
+    setText($('#source'), `${moment(source.askedAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
+    showHeadline(verdict(s));
+  }
   const present = flows.present(s.member);
   const sample = flows.seconds.get(present) ?? flows.seconds.get(present + 1);
-  setText($('#source'), `${moment(source.askedAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
-  showHeadline(verdict(s));
   showFigures(s, total(sample));
   showSites(s, sample, source.members);
   showControls(s, source.controls);
