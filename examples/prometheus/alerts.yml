@@ -42,7 +42,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The backup's archive has lost an object, so some cuts cannot be restored"}
       - alert: CellgateBackupOff
-        expr: max(cellgate_controller_backup_on) < max(max_over_time(cellgate_controller_backup_on[1d]))
+        expr: (max(cellgate_controller_backup_on and on (instance) cellgate_controller_leading == 1) or max(cellgate_controller_backup_on)) < max(max_over_time(cellgate_controller_backup_on[1d]))
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The cluster is no longer being backed up"}
@@ -62,7 +62,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A site has lost routers: `cellgate status` names them"}
       - alert: CellgateStoreDown
-        expr: min by (site, store) (cellgate_controller_store_up and on (instance) cellgate_controller_leading == 1) == 0
+        expr: min by (site, store) ((cellgate_controller_store_up unless cellgate_controller_store_retired == 1) and on (instance) cellgate_controller_leading == 1) == 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.store }} is down or stalled"}
@@ -123,8 +123,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The store at {{ $labels.instance }} has gateways turn requests away"}
+      # A store that is cut off goes on counting for the cells that it has lost.
       - alert: CellgateTransfersStalled
-        expr: max(cellgate_store_transfers_stalled_seconds) > 60
+        expr: |
+          max(cellgate_store_transfers_stalled_seconds unless on (instance) (cellgate_build_info and on (node) label_replace(
+            cellgate_controller_store_homes == 0 and on (instance) cellgate_controller_leading == 1, "node", "$1", "store", "(.*)"))) > 60
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Transfers have waited {{ $value | humanizeDuration }} for a recipient's cell"}

@@ -16,6 +16,35 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, site: c}
             exp_annotations: {summary: Site c is down or cut off}
+  - name: a site that is cut off neither hides a stopped backup nor pages for the cells that it has lost
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1x10}
+      - {series: 'cellgate_controller_backup_on{instance="a"}', values: 1 0x9}
+      - {series: 'cellgate_controller_backup_on{instance="c"}', values: 1x10}
+      - {series: 'cellgate_controller_store_homes{instance="a",site="c",store="c-store-1"}', values: 0x10}
+      - {series: 'cellgate_build_info{instance="c1",node="c-store-1"}', values: 1x10}
+      - {series: 'cellgate_store_transfers_stalled_seconds{instance="c1"}', values: 0+60x10}
+    alert_rule_test:
+      - {eval_time: 8m, alertname: CellgateTransfersStalled}
+      - eval_time: 8m
+        alertname: CellgateBackupOff
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: The cluster is no longer being backed up}
+  - name: retiring a store ends its ticket
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1x10}
+      - {series: 'cellgate_controller_store_up{instance="a",site="c",store="c-store-1"}', values: 0x10}
+      - {series: 'cellgate_controller_store_retired{instance="a",site="c",store="c-store-1"}', values: 0x7 1 1 1}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CellgateStoreDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, site: c, store: c-store-1}
+            exp_annotations: {summary: c-store-1 is down or stalled}
+      - {eval_time: 9m, alertname: CellgateStoreDown}
   - name: three members are a page only if that lasts
     interval: 1m
     input_series:

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -111,6 +112,7 @@ func (g gauges) nodes(s *admin.Status) {
 	for _, store := range s.Stores {
 		labels := prometheus.Labels{"site": store.Site, "store": store.Name}
 		g.set("store_up", "0 if the store is dead, stalled or unheard of.", one(store.Alive), labels)
+		g.set("store_retired", "1 if the store is gone for good.", one(store.Mode == failover.ModeRetired), labels)
 		g.set("store_full", "1 if the store's disk has no room for more copies.", one(store.Full), labels)
 		g.set("store_slow", "1 while the store is kept from cells for being slow.", one(store.Slow), labels)
 		g.set("store_homes", "Cells whose home the store is.", float64(store.Homes), labels)
