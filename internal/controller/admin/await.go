@@ -66,6 +66,8 @@ func progress(req failover.Request, cells []int, first, now *Status) (Progress, 
 			return p, fmt.Errorf("the force of cell %d has ended, and the cell is stuck: see `cellgate events`", id)
 		case c.Settled || override && c.State.Active() || hasLeft(req, c):
 			p.Done++
+		case !override && c.Wait == failover.WaitRecordsLost:
+			return p, fmt.Errorf("the change is recorded, but cell %d cannot move: %s; %s", id, c.Reason, c.Remedy)
 		case p.Waiting == "" || c.Remedy != "":
 			p.Waiting = fmt.Sprintf("cell %d: %s", id, c.Reason)
 		}

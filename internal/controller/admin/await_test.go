@@ -19,3 +19,13 @@ func TestACellThatHasLeftNeedNotWaitForAnotherStore(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARecoveryWaitsForACellWhoseRecordIsLost(t *testing.T) {
+	s := soundStatus()
+	s.Cells[0].Settled, s.Cells[0].Wait = false, failover.WaitRecordsLost
+	for op, waits := range map[failover.Op]bool{failover.OpRecover: true, failover.OpDrain: false, failover.OpRetire: false} {
+		if _, err := progress(failover.Request{Op: op}, []int{0}, s, s); (err == nil) != waits {
+			t.Errorf("%s: %v", op, err)
+		}
+	}
+}

@@ -136,6 +136,10 @@ func (d *draft) redirected() []cell.ID {
 	if d.steps != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup {
 		return nil
 	}
+	// A retirement is a step towards `recover`, before which no cell moves.
+	if d.Op == OpRetire && slices.ContainsFunc(d.Records[:], func(r cell.Record) bool { return d.Behind(r) || d.Rivalled(r) }) {
+		return nil
+	}
 	var ids []cell.ID
 	for _, r := range d.Records {
 		target, stops := d.next.Target(d.Topology, r.Cell), d.placement.Itinerary(r)
