@@ -6,10 +6,20 @@
 
 **Cause.** The loss of two disks is beyond the guarantees, but they promise a stop if any running node knows better. Only stores are asked. And `BlankBeside` counts no blank store while none is missing.
 
-**Options.** Members that have lost too many disks could leap only by `recover` while the stores of two sites are blank. That needs no word from gateways. It changes a safety rule, and has not been modelled or tried.
+The cell's model spoils one disk at a time, so it could not show this. `spec/founding/witness.go` empties any number, and refutes the old rule.
 
-**Fix.** **None yet.**
+| Option | Verdict |
+|---|---|
+| Ask the gateways for their epochs | Not built. They may have restarted too, and nothing says how long to wait for them. |
+| Wait beside two blank sites, if the members have lost too many disks | Too narrow. Members that were put on backups look whole, and lose the same writes. |
+| Wait only in cells whose record names a blank store | Not built. The record is the thing in doubt, and other cells would pair on the two unmounted folders. |
+| Wait beside two blank sites after any founding | Built, and it left 30 of the simulator's seeds stuck. A store stays blank until a leader vouches for it, which faults can put off long after its disk is whole, or from the first boot on. |
+| The second, and after any other founding if both stores are also seen to have lost a log | Chosen. |
 
-**Cost.** None.
+**Fix.** While such stores are at two sites, no unconfirmed cell leaps by itself (`Leap.Forgetful`). One true folder ends the wait. So does `recover`, which now warns of what it may lose.
 
-**Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird` is expected to fail.
+**Cost.** If most members restart while two sites' stores are empty, every cell waits for an operator. Those that had a whole copy used to reopen, and rightly if the members were on their true folders, which they cannot know. So the simulator's operator, who forces a wiped pair's cells, now first follows that remedy if `status` gives it.
+
+**Limit.** Two sites on *old* folders, beside a third that died before them, look like a power cut to every store and member. Nor do members on backups suspect an empty store that their records have in no pair. Gateways may hold later routes, but are not asked.
+
+**Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird`, `TestMembersBesideTwoEmptySitesAwaitATrueFolder`, `TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss`, `TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair`, `TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding` and `TestNoEmptyDisksHideARecordFromALeap`.

@@ -85,6 +85,20 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 	}
 }
 
+func TestNoEmptyDisksHideARecordFromALeap(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules witnessRules
+		sound bool
+	}{
+		"every rule":                                {witnessRules{4, true, true}, true},
+		"every rule, on three sites":                {witnessRules{3, true, true}, true},
+		"a blank store counts beside a missing one": {witnessRules{3, false, true}, false},
+		"two blank stores count if none is missing": {witnessRules{3, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, trail{}, test.rules.steps, trail.sound, test.sound) })
+	}
+}
+
 func TestEachLeapPassesEveryEarlierOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules leapRules

@@ -53,6 +53,9 @@ func (d *round) recoverAdvice() string {
 	if !rules.RolledOut(d.Moment) {
 		return wait.RollOut + then
 	}
+	if blank := d.leap.Forgetful(); blank != nil {
+		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, `cellgate recover` goes on without any writes that only they had"
+	}
 	return "run `cellgate recover`"
 }
 
@@ -203,6 +206,10 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 		}
 		return wait.For(wait.Unconfirmed, cause+detail,
 			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before")
+	}
+	if blank := d.leap.Forgetful(); blank != nil {
+		return wait.For(wait.Unconfirmed, cause+"its record is known to be the latest; "+d.Names(blank...)+" are on empty or damaged disks, and may have forgotten a later one",
+			d.recoverAdvice())
 	}
 	if h := d.Hold(r); h != nil && h.Failover {
 		return d.placement.ExplainHold(h)

@@ -12,15 +12,11 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 func TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird(t *testing.T) {
 	long.Processes(t)
-	if knownbug.Shows(t, `was opened, and now gets 404`) {
-		return
-	}
 	c := newCluster(t)
 	c.addSites(2, 2, 1)
 	c.rollOut(config.Changes{})

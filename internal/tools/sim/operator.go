@@ -2,6 +2,8 @@ package sim
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -71,12 +73,28 @@ func (w *world) startDisaster() {
 	w.repeat(time.Second, func() bool {
 		switch {
 		case w.mode == modeRecover || w.mode == modeRestore:
-			w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} })
-		case w.mode == modeForce || !w.faults.on:
+			w.ask(recovery)
+		case w.mode == modeForce:
+			w.forceStuckCells()
+		case !w.faults.on:
+			w.recoverBesideWipedPair()
 			w.forceStuckCells()
 		}
 		return true
 	})
+}
+
+func recovery(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} }
+
+// recoverBesideWipedPair gives the two folders up if members that have restarted wait for them, and for no other reason.
+func (w *world) recoverBesideWipedPair() {
+	m := w.leader()
+	if m != nil && slices.ContainsFunc(w.histories, func(h *history) bool {
+		wait := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait
+		return wait != nil && strings.Contains(wait.Detail, "may have forgotten a later one")
+	}) {
+		w.ask(recovery)
+	}
 }
 
 func (w *world) anyPair() []*node {

@@ -29,6 +29,9 @@ func (d *draft) recoverRecords() error {
 	d.next.Respread(d.Topology)
 	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.leap.Reservation().Epoch)
 	d.warn("every cell pauses while it pairs again; holds, drains, evacuations and the backup's setting were lost with the records")
+	if blank := d.leap.Forgetful(); blank != nil {
+		d.warn("%s are on empty or damaged disks: a cell that had moved to two of them goes back to an earlier copy, and loses its writes since", d.Names(blank...))
+	}
 	return nil
 }
 
@@ -36,7 +39,7 @@ func (d *draft) recoverRecords() error {
 func (d *draft) needEveryStore() error {
 	awaited, down := d.leap.AwaitedStores(), d.leap.AwaitedAndDown()
 	switch {
-	case d.CellsBehind() == 0:
+	case !d.leap.AwaitsRecovery():
 		return refuse(CodeNotNow, "nothing to recover: no store knows a later record than the controller")
 	case d.MayLackStores():
 		return refuse(CodeUnsafe, "the leader's cluster.yaml is older than that of %s, and may lack stores; "+wait.CopyConfiguration, d.NewerFileAt())

@@ -13,7 +13,7 @@ import (
 // which carries the last leap across a change of sites. Names in brackets are those of spec/founding/sites.go.
 
 // BlankBeside lists the stores that count as missing too [blankIsMissing]. There are none if no store is really
-// missing, as waiting would bring no more news, nor in a new cluster, where every disk is empty.
+// missing, which is left to Forgetful, nor in a new cluster, where every disk is empty.
 //
 // Members that have lost too many disks cannot tell an old folder from a whole one, so any store that has restarted is among them [restarted-is-missing].
 func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
@@ -23,6 +23,38 @@ func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
 		}
 	}
 	return ids
+}
+
+// Forgetful lists the blank stores that may have lost records, if they are at two sites. They may have been a pair, and the only
+// ones to know of its writes. Their true folders may yet come back, so only an operator's recovery leaps meanwhile.
+// See spec/founding/witness.go [twoBlankWait].
+func (l *Leap) Forgetful() []cell.NodeID {
+	if l.forgetful == nil {
+		l.forgetful = new(l.findForgetful())
+	}
+	return *l.forgetful
+}
+
+func (l *Leap) findForgetful() (ids []cell.NodeID) {
+	var sites cell.SiteSet
+	for _, s := range l.Stores {
+		if s.Blank() && !l.State.Excused(s.ID) && (!l.State.Started() || l.State.MayHaveForgotten(s.Life().Boot) || l.hasLostALog(s)) {
+			ids = append(ids, s.ID)
+			sites.Add(s.Site)
+		}
+	}
+	if sites.Count() < 2 {
+		return nil
+	}
+	return ids
+}
+
+// hasLostALog reports whether a store lacks the marker of a pair that a doubted record has it in. Members that kept
+// their disks need that sign, since a store stays blank for as long as faults keep a leader from vouching for it.
+func (l *Leap) hasLostALog(s *facts.Store) bool {
+	return slices.ContainsFunc(l.Records, func(r cell.Record) bool {
+		return l.State.Unconfirmed(r.Cell) && (r.Home.Store == s.ID || r.Standby.Store == s.ID) && s.Report(r.Cell).Last.Less(r.Marker)
+	})
 }
 
 // Last returns the reservation that the records' epochs come from.

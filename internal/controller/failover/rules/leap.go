@@ -36,8 +36,9 @@ type Leap struct {
 	History uint64
 	// MayTrail says that records which the stores know of, and the state lacks, may yet come from that log.
 	MayTrail bool
-	// reserving is worked out when first needed.
+	// reserving and forgetful are worked out when first needed.
 	reserving *msg.Reservation
+	forgetful *[]cell.NodeID
 }
 
 // Reservation returns what the next leap needs. It follows from the beats, so a new leader carries on.
@@ -78,7 +79,7 @@ func (l *Leap) highestToPass() cell.Epoch {
 		known := max(r.Epoch, l.News(r.Cell).Epoch)
 		highest = max(highest, known)
 		if l.MayBeOutdated(*r) {
-			doubted, recovers = max(doubted, known), recovers || l.Behind(*r) || l.Rivalled(*r)
+			doubted, recovers = max(doubted, known), recovers || l.seemsLost(*r)
 		}
 	}
 	if recovers {

@@ -50,11 +50,19 @@ func (l *Leap) AwaitedAndDown() []cell.NodeID {
 	return slices.DeleteFunc(l.AwaitedStores(), func(id cell.NodeID) bool { return l.Store(id).Up() })
 }
 
-// needsRecover reports whether only an operator's recovery may leap a cell: a store
-// holds a successor or a rival of its record, or its failovers are held.
+// seemsLost reports whether a store holds a successor or a rival of a record, or the only two that did may have forgotten it.
+func (l *Leap) seemsLost(r cell.Record) bool {
+	return l.Behind(r) || l.Rivalled(r) || l.State.Unconfirmed(r.Cell) && l.Forgetful() != nil
+}
+
+// AwaitsRecovery reports whether an operator has anything to recover.
+func (l *Leap) AwaitsRecovery() bool { return slices.ContainsFunc(l.Records, l.seemsLost) }
+
+// needsRecover reports whether only an operator's recovery may leap a cell: its
+// latest record seems lost, or its failovers are held.
 func (l *Leap) needsRecover(r cell.Record) bool {
 	h := l.Hold(r)
-	return l.Behind(r) || l.Rivalled(r) || h != nil && h.Failover
+	return l.seemsLost(r) || h != nil && h.Failover
 }
 
 // leapsOnceHalted reports whether nothing but a plan under way keeps a cell from its leap.
@@ -65,7 +73,7 @@ func (l *Leap) leapsOnceHalted(r cell.Record) bool {
 	case l.MayHideRecord(r, missing):
 		return false
 	case l.needsRecover(r):
-		return missing == nil && still && l.CellsBehind() > 0
+		return missing == nil && still && l.AwaitsRecovery()
 	}
 	// A site that is only slow to report should not lose its cells.
 	return r.Epoch != 0 && (missing == nil || still)
