@@ -302,12 +302,34 @@ func TestAnOldKeyInTheFolderIsNeverTakenForTheNewestCA(t *testing.T) {
 }
 
 func TestALaterListMarksTheTopologyAsSuperseded(t *testing.T) {
-	x := newTheft(t)
-	old, later := x.init(x.old, config.Changes{}), x.withdraw(config.Changes{})
-	if !old.Restrict(later.RevocationList()).Topology().Superseded {
-		t.Error("a member would not know that its list of stores may be short")
+	for name, test := range map[string]struct {
+		added  []config.Host
+		revoke []string
+	}{
+		"a store is added":          {added: []config.Host{{Host: "new-store"}}},
+		"a store has a new machine": {revoke: []string{"a-store-1"}},
+	} {
+		x := newTheft(t)
+		old := x.init(x.old, config.Changes{})
+		x.spec.Sites[0].Stores = append(x.spec.Sites[0].Stores, test.added...)
+		x.init(x.folder, config.Changes{Revoke: test.revoke})
+		later := x.withdraw(config.Changes{})
+		if !old.Restrict(later.RevocationList()).Topology().Superseded {
+			t.Errorf("%s, and a member would not know that its list of stores may be short", name)
+		}
+		if old.Topology().Superseded || later.Restrict(old.RevocationList()).Topology().Superseded {
+			t.Error("a topology is marked without a later list")
+		}
 	}
-	if old.Topology().Superseded || later.Restrict(old.RevocationList()).Topology().Superseded {
-		t.Error("a topology is marked without a later list")
+}
+
+func TestARolloutOfNoNewStoreHoldsUpNoFounding(t *testing.T) {
+	x := newTheft(t)
+	old := x.init(x.old, config.Changes{})
+	x.withdraw(config.Changes{})
+	x.spec.Sites[0].Gateways = append(x.spec.Sites[0].Gateways, config.Host{Host: "new-gateway"})
+	later := x.init(x.folder, config.Changes{})
+	if old.Restrict(later.RevocationList()).Topology().Superseded {
+		t.Error("members would leap only with every store")
 	}
 }

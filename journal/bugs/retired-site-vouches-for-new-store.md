@@ -29,6 +29,6 @@ That rule assumed that both witnesses last. The model showed a loss once one is 
 
 A retired store that is down does not count as lacking it. If it boots on its old file, the model refutes the old rule and the new one alike, unless some node in reach has heard of the later file. Every node already passes on and keeps each revision's signed list of revocations. So a member that holds a later list now leaps only if no listed store is silent. An earlier table dismissed that as a rule on its own; here it only backs up the operator's word.
 
-**Cost.** `store add` is refused while stores at two sites are down, not retired and not known to have the file. That includes new ones that have never started. A founding with a silent store waits for the newest file, even if only a gateway had it.
+**Cost.** `store add` is refused while stores at two sites are down, not retired and not known to have the file. That includes new ones that have never started. A founding with a silent store waits for a file that adds a store, even if only a gateway had it. At first [any later file counted](rumour-of-file-stops-failover.md).
 
 **Tests.** `TestNoRetirementHidesANewStoreFromRestoredMembers` replaces the expected failure, and plays the loss to its end. Also `TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore` and `TestNoLeapMissesANewStore`.

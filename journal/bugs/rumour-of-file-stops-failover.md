@@ -6,10 +6,15 @@
 
 **Cause.** Members that have heard of a later file leap only with every store. What they hear does not say whether it lists other stores.
 
-**Options.** To undo the fix would bring back a loss of writes, which is worse. The signed list of revocations could carry the revision at which the stores last changed. That has not been built.
+| Option | Verdict |
+|---|---|
+| Undo that fix | It would bring back a loss of writes, which is worse. |
+| A new field in the signed list of revocations | Not built. Nodes of the last release must go on reading that list. |
+| Mark the id of a revision that adds a store | Built first. An earlier release's `init` marks nothing, so its new stores would have gone unheeded. So would a store's new machine. |
+| Mark the id of one that does not | Chosen. What is not known counts as a new store. |
 
-**Fix.** **None yet.** `status` says to copy the file.
+**Fix.** `init` ends a revision's id with `-0` if every store was listed before, and none is moved or revoked. Members wait only if they have heard of a later revision without that mark.
 
-**Cost.** None.
+**Cost.** None. A file that does add a store still holds a founding up while a store is silent, until one member has it. The guarantees now say so.
 
-**Tests.** `TestARolloutOfNoNewStoreHoldsUpNoFounding` is expected to fail.
+**Tests.** `TestARolloutOfNoNewStoreHoldsUpNoFounding`. As an expected failure it set `Topology.Superseded` by hand, and so contradicted `TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore`. It now checks that flag after real runs of `init`.

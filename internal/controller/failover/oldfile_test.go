@@ -377,21 +377,6 @@ func TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore(t *testing.T) {
 	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 }
 
-// The later file lists the same stores, which the members cannot tell.
-func TestARolloutOfNoNewStoreHoldsUpNoFounding(t *testing.T) {
-	if knownbug.Shows(t, `the members have not leapt`) {
-		return
-	}
-	c := &script{cluster: newCluster(t, 1), t: t}
-	c.runUntilNo("not serving", notServing)
-	file := *c.topology
-	file.Superseded, c.stores[4].down = true, true
-	c.restoreMembers(c.state.Snapshot(), &file)
-	if c.run(10 * time.Second); !c.anyRecord(hasLeapt) {
-		t.Error("the members have not leapt")
-	}
-}
-
 func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
 	if knownbug.Shows(t, `the members have leapt`) {
 		return

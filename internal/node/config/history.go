@@ -10,7 +10,29 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-func newRevisionID() string { return strings.ToLower(rand.Text()[:10]) }
+// noNewStoreMark ends the id of a revision that neither adds a store nor gives one another machine.
+// Members learn of it from the signed RevocationList, which has the ids, and whose fields cannot change.
+const noNewStoreMark = "-0"
+
+func (c *Cluster) newRevisionID(old *Cluster) string {
+	id := strings.ToLower(rand.Text()[:10])
+	for _, store := range c.Stores() {
+		if _, listed := old.Node(store.ID); !listed || c.shutsOut(old, store) {
+			return id
+		}
+	}
+	return id + noNewStoreMark
+}
+
+// mayAddStoresAfter reports whether any revision after this one lacks the mark, as all of an earlier release do.
+func (l lineage) mayAddStoresAfter(revision uint64) bool {
+	for later := revision + 1; later <= l.Revision; later++ {
+		if !strings.HasSuffix(l.idAt(later), noNewStoreMark) {
+			return true
+		}
+	}
+	return false
+}
 
 // lineage is a configuration's revision, and the ids of the revisions that led to it.
 type lineage struct {

@@ -114,7 +114,7 @@ func (p *Plan) planConfiguration() error {
 		return err
 	}
 	c.withdraw(p.old.tokenHashes(), c.tokenHashes())
-	c.Revision, c.History = c.Revision+1, append(c.History, newRevisionID())
+	c.Revision, c.History = c.Revision+1, append(c.History, c.newRevisionID(p.old))
 	if err := c.sign(p.signer); err != nil {
 		return err
 	}

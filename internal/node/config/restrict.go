@@ -8,14 +8,14 @@ import (
 )
 
 // Restrict returns the configuration without what a list refuses. A list never lets anyone in.
-// One that comes from the configuration also marks the topology as superseded.
+// One that tells of new stores also marks the topology as superseded.
 func (c *Cluster) Restrict(l *RevocationList) *Cluster {
 	if c.lineage().follows(l.lineage) {
 		return c
 	}
 	c = c.Clone()
 	forks := l.Forks(c)
-	if !forks {
+	if !forks && l.mayAddStoresAfter(c.Revision) {
 		c.topology = new(*c.topology)
 		c.topology.Superseded = true
 	}

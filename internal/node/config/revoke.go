@@ -93,6 +93,12 @@ func (c *Cluster) raiseGeneration(id pki.Identity, drains bool) {
 	c.addRevoked(Revoked{id.Role, id.Name, c.revocationOf(id.Role, id.Name).Before + 1, drains})
 }
 
+// shutsOut reports whether c refuses a certificate of the node that old took. Either its host
+// has changed, or it was revoked by name, as for a new machine behind the same host.
+func (c *Cluster) shutsOut(old *Cluster, n Node) bool {
+	return c.revocationOf(n.Role, n.Name).Before > old.revocationOf(n.Role, n.Name).Before
+}
+
 // revocationOf returns the zero Revoked for a holder that has none.
 func (c *Cluster) revocationOf(role cell.Role, name string) Revoked {
 	if i := slices.IndexFunc(c.Revoked, func(r Revoked) bool { return r.Role == role && r.Name == name }); i >= 0 {

@@ -101,7 +101,7 @@ type Topology struct {
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
 	Revision    uint64
 	LastRemoved NodeID
-	// Superseded says that a peer has shown that there is a later revision.
+	// Superseded says that a peer has shown that a later revision may list new stores.
 	Superseded bool
 	// Idle is how many of the highest cells never get a record. It is zero in a
 	// real cluster. The simulator runs a few cells, for many more seeds an hour.
