@@ -53,6 +53,27 @@ func TestOneLostDiskHidesNoCommittedEntryFromAFounder(t *testing.T) {
 	}
 }
 
+func TestNoBarrenHistoryErasesATrueFolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules barrenRules
+		sound bool
+	}{
+		"every rule":                   {barrenRules{true, true}, true},
+		"any history is joined":        {barrenRules{false, true}, false},
+		"a barren log can be the best": {barrenRules{true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checkSearch(t, homecoming{barren: everyMember}, test.rules.steps, homecoming.sound, test.sound)
+		})
+	}
+}
+
+func TestNoOldLogSeedsAFoundingAsTrueFoldersReturn(t *testing.T) {
+	for _, awaitsFifth := range []bool{true, false} {
+		checkSearch(t, remounting{}, remountRules{awaitsFifth}.steps, remounting.sound, awaitsFifth)
+	}
+}
+
 func TestAMembersOldMachineIsInNoSecondQuorum(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules moveRules

@@ -98,9 +98,10 @@ func (n *Node) maybeSayHello(now time.Duration) {
 }
 
 // sayHello names the answer that is held, so that another is sent only when the peer's phase changes.
+// A barren log can gain a command within one phase.
 func (n *Node) sayHello(now time.Duration, to cell.NodeID, brief bool) {
 	hello := hello{brief: brief}
-	if a := n.boot.answers[to]; a != nil {
+	if a := n.boot.answers[to]; a != nil && !n.shuns(a) {
 		hello.held = a.phase
 	}
 	if now < n.boot.offeredUntil {
@@ -142,7 +143,7 @@ func (n *Node) sendAnswer(to cell.NodeID, nonce uint64, brief bool) {
 func (n *Node) takeAnswer(now time.Duration, from cell.NodeID, p *packet) {
 	b := &n.boot
 	samePhase := b.answers[from] != nil && b.answers[from].phase == p.answer.phase
-	if n.raft != nil || p.nonce != b.nonce || samePhase && p.answer.log == nil {
+	if n.raft != nil || p.nonce != b.nonce || samePhase && p.answer.log == nil && (p.answer.barren || !b.answers[from].barren) {
 		return
 	}
 	b.answers[from], b.enough = &p.answer, b.enough && samePhase
@@ -162,7 +163,7 @@ func (n *Node) maybeJoin(now time.Duration) {
 	var sources []cell.NodeID
 	for id := range n.others {
 		a := b.answers[id]
-		if a == nil || !a.running {
+		if a == nil || !a.running || n.shuns(a) {
 			continue
 		}
 		fellows, newcomer := b.runningIn(a.lineage.history()), b.offered != 0 && a.lineage.history() == b.offered || a.succeeds(n.left)

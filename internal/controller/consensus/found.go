@@ -69,7 +69,7 @@ func (n *Node) maybeOffer(now time.Duration) {
 	if !b.enough {
 		b.enoughSince = now
 	}
-	b.enough = len(all) >= founders && 1+len(takers) >= quorum
+	b.enough = len(all) >= founders && 1+len(takers) >= quorum && !awaitsTrueLog(all)
 	if !b.enough || now < b.offeredUntil {
 		return
 	}
@@ -153,7 +153,7 @@ func (b *boot) mayDoWithout(better, takers []cell.NodeID, own, seed extent) bool
 	for _, id := range takers {
 		logs = append(logs, b.answers[id].extent)
 	}
-	written := slices.DeleteFunc(logs, func(e extent) bool { return e.last == origin })
+	written, _ := sift(logs)
 	return len(written) >= quorum && !slices.ContainsFunc(better, func(id cell.NodeID) bool { return !seed.covers(b.answers[id].extent) })
 }
 

@@ -18,7 +18,7 @@ const thinTag, thinTagShift = 0x7417ab, 40
 
 // newHistory returns the id of a history, given random bits and the founders' logs.
 func newHistory(random uint64, all []extent) uint64 {
-	written := slices.DeleteFunc(slices.Clone(all), func(e extent) bool { return e.last == origin })
+	written, _ := sift(all)
 	if len(written) == 0 || len(slices.DeleteFunc(written, extent.isThinSeed)) >= quorum {
 		return random
 	}
@@ -76,6 +76,8 @@ type extent struct {
 	term         uint64
 	commit, last position
 	lineage      lineage
+	// barren says that the log has never held a command; see barren.go.
+	barren bool
 }
 
 // extent describes a whole image.
@@ -84,7 +86,7 @@ func (im *image) extent() extent {
 	if im.commit > commit.index {
 		commit = position{im.entries[im.commit-commit.index-1].GetTerm(), im.commit}
 	}
-	return extent{im.term, commit, im.last(), im.lineage}
+	return extent{im.term, commit, im.last(), im.lineage, !im.hasCommandThrough(im.last().index)}
 }
 
 // maker returns the history that made the entry at an index.
@@ -106,11 +108,11 @@ func (e extent) support(all []extent) (n int) {
 	return n
 }
 
-// compareSeeds orders two logs by their support, and then as Raft does.
+// compareSeeds puts a barren log last, and orders others by their support, and then as Raft does.
 //
 // If no disk is spoilt that is just Raft's order, so nothing committed is lost. The support
 // is for a disk from an abandoned history, whose terms may be the highest. A wrong
 // choice loses operators' settings, and no write.
 func compareSeeds(a, b extent, all []extent) int {
-	return cmp.Or(a.support(all)-b.support(all), cmp.Compare(a.last.term, b.last.term), cmp.Compare(a.last.index, b.last.index))
+	return cmp.Or(a.fertility()-b.fertility(), a.support(all)-b.support(all), cmp.Compare(a.last.term, b.last.term), cmp.Compare(a.last.index, b.last.index))
 }

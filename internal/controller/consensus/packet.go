@@ -94,6 +94,7 @@ func (p *packet) code(c *codec.Coder) {
 	codec.Uint(c, &p.history)
 	codec.Bool(c, &p.status.syncing)
 	codec.Bool(c, &p.status.hampered)
+	codec.Bool(c, &p.answer.barren)
 }
 
 func codeAnswer(c *codec.Coder, a *answer, withLog bool) {

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // emptyAll restarts every member and store on an empty folder.
@@ -58,22 +57,81 @@ func TestEmptyFoldersServeNothingWithoutAnOperatorsWord(t *testing.T) {
 	c.await("every cell serves", c.serving)
 }
 
-func TestTrueFoldersThatReturnOneByOneKeepTheirRecords(t *testing.T) {
-	if knownbug.Shows(t, `no member has the records`) {
-		return
-	}
-	c := newCluster(t)
+// unmountAll is emptyAll, and returns what restarts a site on its true folders.
+func (c *cluster) unmountAll() (mount func(cell.Site)) {
 	disks, folders, stores, reserved := c.disks, c.folders, c.stores, c.reserved
 	c.emptyAll()
-	for site := range cell.Site(celltest.Sites) {
-		c.run(6 * time.Second)
+	return func(site cell.Site) {
 		c.disks[site], c.folders[site], c.stores[site], c.reserved[site] = disks[site], folders[site], stores[site], reserved[site]
 		c.restart(site)
 	}
-	c.run(10 * time.Second)
-	if !slices.ContainsFunc(c.members[:], func(m *Member) bool { return m.state.Started() }) {
-		t.Error("no member has the records, though each is on its whole folder")
+}
+
+func (c *cluster) allHaveRecords() bool {
+	return !slices.ContainsFunc(c.members[:], func(m *Member) bool { return !m.state.Started() })
+}
+
+func TestTrueFoldersThatReturnOneByOneKeepTheirRecords(t *testing.T) {
+	c := newCluster(t)
+	mount := c.unmountAll()
+	for site := range cell.Site(celltest.Sites) {
+		c.run(6 * time.Second)
+		mount(site)
 	}
+	c.run(10 * time.Second)
+	if !c.allHaveRecords() {
+		t.Fatal("a member lacks the records, though each is on its whole folder")
+	}
+	c.await("every cell serves", c.serving)
+}
+
+func TestTwoOldFoldersSeedNoFoundingWhileAThirdIsPutBack(t *testing.T) {
+	c := newCluster(t)
+	disks := c.disks
+	for site := range disks {
+		disks[site] = slices.Clone(disks[site])
+	}
+	c.must(hold)
+	c.run(time.Second)
+	c.disks[0], c.disks[1] = disks[0], disks[1]
+	mount := c.unmountAll()
+	for site := range cell.Site(celltest.Sites) {
+		c.run(2 * time.Second)
+		c.cut[site] = true
+		c.run(6 * time.Second)
+		mount(site)
+		c.cut[site] = false
+	}
+	c.await("every cell serves", c.serving)
+	if m := c.leader(); len(m.state.Holds(m.cfg.Wall())) != 1 {
+		t.Error("the hold is lost, though three true folders had it")
+	}
+}
+
+func TestOneTrueFolderSeedsAFoundingAmongFourEmptyOnes(t *testing.T) {
+	c := newCluster(t)
+	mount := c.unmountAll()
+	c.run(3 * time.Second)
+	mount(0)
+	c.restart(1, 2)
+	c.await("every member has the records", c.allHaveRecords)
+}
+
+func TestAMemberThatStayedOutOfAnEmptyHistoryJoinsItAfterARecovery(t *testing.T) {
+	c := newCluster(t)
+	disk, folder := c.disks[0], c.folders[0]
+	c.startMembers()
+	c.run(3 * time.Second)
+	c.disks[0], c.folders[0] = disk, folder
+	c.restart(0)
+	c.run(3 * time.Second)
+	if !c.members[0].Raft().Booting {
+		t.Fatal("the member has given up its log")
+	}
+	c.await("a recovery", func() bool {
+		return c.leader() != nil && c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false) == nil
+	})
+	c.await("every member has the records", c.allHaveRecords)
 }
 
 func (c *cluster) stampAll(id incarnation.ID) {
