@@ -19,3 +19,21 @@ It cannot be automatic. Without the operator's word both lost stores may return,
 **Limit.** The word is false if the retired machine returns on its old file. That loses writes only if the members are on old folders and files too, both of the new pair are away, and no node in reach has heard of the later file. The earlier way out, a new machine under the lost store's name, has the same limit, which the guarantees did not state.
 
 **Tests.** `TestANewStoreReopensCellsThatHaveOneSiteLeft`, `TestAStoreUnderALostOnesNameReopensCellsThatHaveOneSiteLeft` and `TestNoLeapMissesANewStore`.
+
+## No rule can lift that limit
+
+Take two runs. In both, sites c and b go down, and later return beside members on backups, while a is lost. In the first, a meanwhile went on with a new store. In the second, nothing happened.
+The members' state and file, and the running stores, are equal in both, field for field (`TestNoRunningNodeCanTellAHiddenStoreFromALostSite`). The fourth promise demands that the first use the new store, and that the second reopen its cells. So the first reopens them too.
+
+`TestNoRuleThatKeepsTheFourthPromiseSurvivesARetiredStoresReturn` searches a model that takes only the steps which that promise demands. It is sound if retired stores stay down, and unsound if they return.
+
+| Option | Verdict |
+|---|---|
+| Use a new store only once two older sites have its file | The first rule. Cells stay closed for good after two sites are lost, and the model refutes it too once a witness is retired. |
+| Never leap while a site is missing | Every power cut beside a lost site would wait for an operator, who would retire that site and lose the same writes. |
+| Demand that both lost sites be retired | That is the model above. Both can still return. |
+| Revoke the retired store's certificate | Members on old files have not heard of that either. |
+| A store that has been down for long is no witness | Not built. The new store would have to wait as long, and safety would rest on wall clocks. |
+| Members tell a restored folder by its inodes | Not built. A disk's snapshot keeps them. |
+
+So the assumption stays. `store retire` now states it when the store is down, since that is where the operator gives the word.

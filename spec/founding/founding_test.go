@@ -106,6 +106,13 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 	}
 }
 
+func TestNoRuleThatKeepsTheFourthPromiseSurvivesARetiredStoresReturn(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		rules := growthRules{sites: 3, onlyAsPromised: true, retiredReturn: returns}
+		checkSearch(t, growth{}, rules.steps, growth.sound, !returns)
+	}
+}
+
 func TestNoEmptyDisksHideARecordFromALeap(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules witnessRules

@@ -26,6 +26,8 @@ type growthRules struct {
 	oneSiteLeaps bool
 	// retiredAreHeard has members that know of a later file overlook the silence of retired stores.
 	retiredAreHeard bool
+	// onlyAsPromised replaces the rules by the most cautious that keep the fourth promise. Any others allow each of their steps.
+	onlyAsPromised bool
 }
 
 func storesAt(site int) set { return (1<<storesAtSite - 1) << (site * storesAtSite) }
@@ -54,6 +56,9 @@ func (r growthRules) mayLeapUninformed(g growth) bool {
 	if !r.retiredReturn {
 		silent |= g.retired
 	}
+	if r.onlyAsPromised { // The members see just what they would after a power cut and the loss of one site, with no new store.
+		return r.sitesOf(silent) <= 1 && !r.rumoured
+	}
 	if r.rumoured && (missing != 0 || silent != 0 && !r.retiredAreHeard) {
 		return false
 	}
@@ -62,6 +67,9 @@ func (r growthRules) mayLeapUninformed(g growth) bool {
 }
 
 func (r growthRules) mayUse(g growth) bool {
+	if r.onlyAsPromised { // One site is left, which has the file, and the operator has given up every other older store.
+		return g.informed == storesAt(1) && r.sitesOf(^(g.informed|g.retired)) == 0
+	}
 	if r.twoWitnesses {
 		return r.sitesOf(g.informed&^g.retired) >= 2
 	}

@@ -2,6 +2,7 @@ package failover_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -377,23 +378,49 @@ func TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore(t *testing.T) {
 	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 }
 
-func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
-	if knownbug.Shows(t, `the members have leapt`) {
-		return
-	}
+// afterTwoSitesReturn loses sites c and b, and lets a go on with a new store or not. Then a is lost, and
+// the first two return, beside members on backups.
+func afterTwoSitesReturn(t *testing.T, newStore bool) *script {
 	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
 	c.runUntilNo("not serving", notServing)
 	backup, file := c.state.Snapshot(), c.topology
 	c.loseAllButA()
-	fresh := c.list("b2")
-	c.operate(failover.OpRetire, c.stores[1])
-	c.runUntilNo("closed", notActive)
+	returnAt, boots := c.now+4*time.Second, c.boots+1
+	if newStore {
+		fresh := c.list("b2")
+		c.operate(failover.OpRetire, c.stores[1])
+		c.runUntilNo("closed", notActive)
+		fresh.down = true
+	}
+	c.run(returnAt - c.now)
 
-	c.stores[0].down, fresh.down = true, true
+	c.stores[0].down, c.boots, c.topology = true, boots, file
 	c.restoreMembers(backup, file)
 	c.restart(c.stores[1])
 	c.restart(c.stores[2])
+	return c
+}
+
+func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
+	if knownbug.Shows(t, `the members have leapt`) {
+		return
+	}
+	c := afterTwoSitesReturn(t, true)
 	if c.run(10 * time.Second); c.anyRecord(hasLeapt) {
 		t.Error("the members have leapt past the records of a1 and b2")
+	}
+}
+
+// So the test above can pass only if the fourth promise is broken.
+func TestNoRunningNodeCanTellAHiddenStoreFromALostSite(t *testing.T) {
+	t.Parallel()
+	hidden, plain := afterTwoSitesReturn(t, true), afterTwoSitesReturn(t, false)
+	running := func(c *script) []any { return []any{c.now, c.state, c.topology, c.stores[1:3]} }
+	if !reflect.DeepEqual(running(hidden), running(plain)) {
+		t.Error("some running node differs, so a rule could use that")
+	}
+	plain.run(10 * time.Second)
+	if !plain.anyRecord(hasLeapt) {
+		t.Error("the members wait, though every store outside one site has reported")
 	}
 }

@@ -146,6 +146,9 @@ func (d *draft) mayRetire(s *facts.Store) error {
 	if paired > 0 {
 		d.warn("%d cells still have %s in their pair, and may need its data folder: keep it until they serve", paired, s.Name)
 	}
+	if !s.Up() {
+		d.warn("never start %s again on its present cluster.yaml: new stores will be used without its knowing", s.Name)
+	}
 	return nil
 }
 
