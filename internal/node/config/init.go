@@ -30,7 +30,8 @@ type Changes struct {
 	RemoveStores []string
 	// RestoreStores names removed stores that come back, with their ids.
 	RestoreStores []string
-	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so.
+	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so,
+	// and that the processes of the members in Revoke have ended.
 	Unchecked bool
 }
 
@@ -81,12 +82,10 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(c.checkRollout(base), c.checkUnrouted(base)); err != nil {
+	if err := cmp.Or(c.checkRollout(base, changes), c.checkUnrouted(base)); err != nil {
 		return nil, err
 	}
-	for _, name := range c.movedMembers(base) {
-		c.LastMoved, c.LastMovedIn = name, c.Revision+1
-	}
+	p.noteMovedMembers(changes)
 	if err := p.planCertificates(spec.PublicNames, changes); err != nil {
 		return nil, err
 	}

@@ -49,22 +49,48 @@ func sameMachine(was, is Node) bool { return was.Host() == is.Host() && was.Site
 // checkOneMemberMoves refuses new machines for two members. The old two may only be cut off. With one more
 // member that lacks the new file they would be a quorum, while the new two founded a history with the rest.
 // One alone is safe: it takes part only once three others have answered it, which leaves the old machine one.
-func (c *Cluster) checkOneMemberMoves(old *Cluster) error {
-	if moved := c.movedMembers(old); len(moved) > 1 {
-		return fmt.Errorf("this moves the members %s at once, and their old machines could then form a second controller: "+
-			"move one in each run, and wait until `status` hears it before the next", strings.Join(moved, " and "))
+//
+// A member that is revoked may have a new machine behind its old host. Stolen keys cannot wait, so there the operator's word is enough.
+func (c *Cluster) checkOneMemberMoves(old *Cluster, changes Changes) error {
+	const refusal = "this %s the members %s at once, and their old machines could then form a second controller: " +
+		"change one in each run, and wait until `status` hears it before the next"
+	if rehosted := c.rehostedMembers(old); len(rehosted) > 1 {
+		return fmt.Errorf(refusal, "moves", strings.Join(rehosted, " and "))
+	}
+	if moved := c.movedMembers(old); len(moved) > 1 && !changes.Unchecked {
+		return fmt.Errorf(refusal+". If the processes that you revoke have ended, pass --unchecked", "shuts out", strings.Join(moved, " and "))
 	}
 	return nil
 }
 
-func (c *Cluster) movedMembers(old *Cluster) (moved []string) {
+func (c *Cluster) rehostedMembers(old *Cluster) (names []string) {
 	for _, was := range old.Members() {
 		if is, _ := c.Node(was.ID); !sameMachine(was, is) {
-			moved = append(moved, was.Name)
+			names = append(names, was.Name)
 		}
 	}
-	return moved
+	return names
 }
 
-// MovesMember reports whether the plan gives a member another machine.
-func (p *Plan) MovesMember() bool { return p.Cluster.movedMembers(p.old) != nil }
+// movedMembers names those that are rehosted or revoked.
+func (c *Cluster) movedMembers(old *Cluster) (names []string) {
+	for _, was := range old.Members() {
+		if c.shutsOut(old, was) {
+			names = append(names, was.Name)
+		}
+	}
+	return names
+}
+
+// noteMovedMembers holds no revocation up unless another member has moved before.
+func (p *Plan) noteMovedMembers(changes Changes) {
+	c := p.Cluster
+	p.movesMember = c.rehostedMembers(p.old) != nil
+	for _, name := range c.movedMembers(p.old) {
+		p.movesMember = p.movesMember || !changes.Unchecked && c.LastMoved != "" && c.LastMoved != name
+		c.LastMoved, c.LastMovedIn = name, c.Revision+1
+	}
+}
+
+// MovesMember reports whether the plan may give a member another machine, and so must wait until the last such move has ended.
+func (p *Plan) MovesMember() bool { return p.movesMember }

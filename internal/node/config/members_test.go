@@ -88,3 +88,24 @@ func TestOneMemberAtATimeMovesToAnotherSite(t *testing.T) {
 		t.Errorf("a running node refuses the move: %v", err)
 	}
 }
+
+// A new machine behind an unchanged host is told from the old one only by its certificate.
+func TestARevokedMemberCountsAsMoved(t *testing.T) {
+	dir := t.TempDir()
+	must(initSites(dir, twoAtA, twoAtB, oneAtC))
+	same, moved := must(specOf(sitesWith(twoAtA, twoAtB, oneAtC))), must(specOf(sitesWith(twoAtA, twoAtB, "controller: c2")))
+	both := []string{"a-controller", "a-controller-2"}
+	for spec, revoked := range map[*Spec][]string{same: both, moved: both[:1]} {
+		_, err := NewPlan(spec, dir, Changes{Revoke: revoked})
+		expectError(t, err, "could then form a second controller")
+		if _, err := NewPlan(spec, dir, Changes{Revoke: revoked, Unchecked: true}); err != nil {
+			t.Errorf("stolen keys cannot be withdrawn at once: %v", err)
+		}
+	}
+	if c := must(Init(same, dir, Changes{Revoke: both[:1]})); c.LastMoved != both[0] || c.LastMovedIn != c.Revision {
+		t.Errorf("the last to move is %q, in revision %d", c.LastMoved, c.LastMovedIn)
+	}
+	if !must(NewPlan(same, dir, Changes{Revoke: both[1:]})).MovesMember() {
+		t.Error("the second would not wait until the first has reached the members")
+	}
+}

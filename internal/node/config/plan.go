@@ -27,8 +27,9 @@ type Plan struct {
 	// Cluster is the configuration as it will be.
 	Cluster *Cluster
 
-	path string
-	old  *Cluster
+	path        string
+	old         *Cluster
+	movesMember bool
 	// signer is the CA that was the newest before this run, which every node trusts already.
 	signer pki.Pair
 	// The files to write. Those of authorities depend on their order.

@@ -10,11 +10,11 @@ import (
 )
 
 // checkRollout refuses a change that could not be made one node at a time.
-func (c *Cluster) checkRollout(old *Cluster) error {
+func (c *Cluster) checkRollout(old *Cluster, changes Changes) error {
 	if err := c.checkPortsAreFree(old); err != nil {
 		return err
 	}
-	if err := cmp.Or(c.checkOneSiteMoves(old.Stores()), c.checkOneMemberMoves(old)); err != nil {
+	if err := cmp.Or(c.checkOneSiteMoves(old.Stores()), c.checkOneMemberMoves(old, changes)); err != nil {
 		return err
 	}
 	for _, site := range c.Sites {
