@@ -10,6 +10,8 @@
 
 The third showed only once the others were mended. Now 100 seeds pass.
 
+An independent tester of the operator's tools then found a fourth, on processes. On three sites, a store was retired, mended and started. Every cell advised `stop`, which ends only drains. They now advise `store add`. The drawn test had missed it because its operator always ran that unasked.
+
 The test has the real coordinators, on puppet stores. It draws no regions, no moves of members and no `init`, and follows cells' remedies, not the findings of the whole cluster.
 
-**Cost.** None. **Test.** `TestDrawnChangesAndThenALossAreMendedAsStatusSays`.
+**Cost.** None. **Tests.** `TestDrawnChangesAndThenALossAreMendedAsStatusSays` and `TestARetiredStoreThatIsMendedComesBackAsStatusSays`.

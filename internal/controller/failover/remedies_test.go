@@ -130,6 +130,20 @@ func TestDrawnChangesAndThenALossAreMendedAsStatusSays(t *testing.T) {
 	}
 }
 
+func TestARetiredStoreThatIsMendedComesBackAsStatusSays(t *testing.T) {
+	t.Parallel()
+	c := &career{script: &script{cluster: newClusterAt(t, "abc", 1), t: t}}
+	c.revise(func(t *cell.Topology) { t.Idle = cell.Count - careerCells })
+	c.followStatus()
+	s := c.stores[2]
+	s.down = true
+	c.run(10 * time.Second)
+	c.operate(failover.OpRetire, s)
+	c.run(10 * time.Second)
+	c.restart(s)
+	c.followStatus()
+}
+
 func (*career) inUse(such func(cell.Record) bool) func(cell.Record) bool {
 	return func(r cell.Record) bool { return r.Cell < careerCells && such(r) }
 }

@@ -110,10 +110,15 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 // explainUnwelcome says why a cell stays on a store that is not to have it.
 func (d *Round) explainUnwelcome(id cell.NodeID) wait.Wait {
 	detail := "no other store can take over from " + d.Names(id)
-	if s := d.Store(id); s.Up() && !d.State.Added(id) && d.State.Mode(id) == meta.ModeActive {
+	switch s, mode := d.Store(id), d.State.Mode(id); {
+	case s.Up() && !d.State.Added(id) && mode == meta.ModeActive:
 		return wait.For(wait.Blocked, detail+", which a failover took before it was added", "run `cellgate store add "+s.Name+"`")
+	case s.Up() && mode == meta.ModeRetired:
+		return wait.For(wait.Blocked, detail+", which is up, but retired", "run `cellgate store add "+s.Name+"`, or add a store or disk space elsewhere")
+	case mode == meta.ModeRetired:
+		return wait.For(wait.Blocked, detail+", which is retired", "add a store or disk space in its place, or restore an evacuated site")
 	}
-	return wait.For(wait.Blocked, detail+", which is drained, retired or evacuated", remedyBlocked)
+	return wait.For(wait.Blocked, detail+", which is drained or evacuated", remedyBlocked)
 }
 
 const remedyBlocked = "add a store or disk space at another site, restore an evacuated site, or run `cellgate stop`"
