@@ -55,6 +55,10 @@ func (c *Cluster) revokeDeparted(old *Cluster) {
 
 // revoke withdraws every certificate so far of a node, or of SITE.gateways.
 func (c *Cluster) revoke(name string, old *Cluster) error {
+	entries := old.entries() // Those that are leaving must not drain.
+	maps.Copy(entries, c.entries())
+	entry, _, _ := strings.Cut(name, ".") // A host's second gateway is NAME.2.
+	c.revokeHostRouter(entries[entry])
 	if n, known := c.Named(name); known {
 		c.revokeNode(n, false)
 		return nil
@@ -72,14 +76,21 @@ func (c *Cluster) revoke(name string, old *Cluster) error {
 		return fmt.Errorf("cannot revoke %q: give the name of a node, or SITE%s", name, gatewaysSuffix)
 	}
 	c.raiseGeneration(c.sharedIdentity(site), false)
-	entries := old.entries() // Those that are leaving must not drain.
-	maps.Copy(entries, c.entries())
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
 		if n := entries[name]; n.Role == cell.RoleGateway && n.SiteName == site {
 			c.raiseGeneration(c.Identity(n), false)
+			c.revokeHostRouter(n)
 		}
 	}
 	return nil
+}
+
+// revokeHostRouter withdraws the other key on a gateway's machine, which can write any account too.
+// The file of sites does not list that router, so an operator would not think to name it.
+func (c *Cluster) revokeHostRouter(gateway Node) {
+	if gateway.Router != "" {
+		c.raiseGeneration(c.Identity(Node{Name: gateway.Router, Role: cell.RoleRouter}), false)
+	}
 }
 
 func (c *Cluster) revokeNode(n Node, drains bool) {
