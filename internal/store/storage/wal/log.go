@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,6 +69,8 @@ type segment struct {
 	filled int
 	// readers counts the reads of file that began before the segment was dropped.
 	readers sync.WaitGroup
+	// scrubbers counts those who read it through a file of their own. Nothing waits for them.
+	scrubbers atomic.Int32
 }
 
 // batch is one write and one sync.

@@ -24,7 +24,7 @@ func (l *Log) Scrub(rest func() error) error {
 		if err != nil {
 			err = l.scrubSegment(number, &buf) // Reading twice tells a wrong file from a wrong read.
 		}
-		if err != nil {
+		if err != nil && number >= l.Oldest() { // The file of one that has been dropped may be gone.
 			fault = fmt.Errorf("%s: %w", l.path(number), err)
 			l.condemn(number, fault)
 		}
@@ -50,7 +50,9 @@ func (l *Log) scrubSegment(number uint32, buf *[]byte) error {
 	if s == nil {
 		return nil
 	}
-	defer s.readers.Done()
+	s.scrubbers.Add(1)
+	defer s.scrubbers.Add(-1)
+	s.readers.Done()
 	l.mu.Lock()
 	durable := s.durable
 	l.mu.Unlock()

@@ -147,7 +147,7 @@ func (l *Log) recycle(s *segment) error {
 	if err := errors.Join(s.file.Close(), l.rename(s.path, spare)); err != nil {
 		return err
 	}
-	if s.number <= l.purged {
+	if s.number <= l.purged || s.scrubbers.Load() > 0 { // Where a read hangs, a write may too.
 		return l.FS.Remove(spare)
 	}
 	select {
