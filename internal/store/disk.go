@@ -73,7 +73,7 @@ func (s *store) onMended(fault error) {
 
 // checkFolder reads from the disk what a start needs besides the states, and has any fault mended.
 func (s *store) checkFolder(rest func() error) error {
-	return errors.Join(s.node.MendFiles(), s.engine.Check(rest))
+	return errors.Join(s.node.MendFiles(), s.mendLosses(), s.engine.Check(rest))
 }
 
 // Damaged implements replica.Host.

@@ -1,9 +1,12 @@
 package store
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
@@ -14,6 +17,21 @@ func (s *store) openLosses() *audit.Losses {
 	s.readings().Gauge("writes_set_aside_timestamp_seconds", "When writes that a force lost were last set aside, or 0.",
 		func() float64 { return float64(max(s.losses.Latest().Unix(), 0)) })
 	return s.losses
+}
+
+// keepLosses reads the lists back now and then. Only a start would otherwise, when nothing could mend them.
+func (s *store) keepLosses(ctx context.Context) {
+	for range clock.Every(ctx, time.Minute) {
+		_ = s.mendLosses() // A fault has been reported.
+	}
+}
+
+func (s *store) mendLosses() error {
+	fault := s.losses.Mend()
+	if fault != nil {
+		s.onMended(fault)
+	}
+	return fault
 }
 
 // SetAside implements replica.Host.

@@ -197,6 +197,7 @@ func (s *store) serve(ctx context.Context) error {
 	wg.Go(func() { s.tendHeap(running) })
 	wg.Go(func() { s.reportUsage(running) })
 	wg.Go(func() { s.keepReservations(running) })
+	wg.Go(func() { s.keepLosses(running) })
 	wg.Go(func() { s.uploader.Run(running) })
 	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.tellHealth) })
 	<-ctx.Done()

@@ -18,7 +18,7 @@
 //	traces             crc32[4] cell.Set: the cells whose entries the log's files may hold
 //	ballast            empty, with blocks allotted that a full disk gets back
 //	probe              written and read back, after a read has failed
-//	lost/007-9.aside   in JSON, the writes that the forced plan of epoch 9 gave up
+//	lost/007-9.aside   in JSON, after their CRC-32, the writes that the forced plan of epoch 9 gave up
 //
 // A damaged reservation or doubt counts as none. A database with no file beside it that names its
 // purpose is a snapshot in transit or a leftover, and is removed at a start.

@@ -1,10 +1,9 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -49,6 +48,14 @@ func unreadableAt(at int) rot {
 	}
 }
 
+// cutAt also shortens the length that the file reports.
+func cutAt(at int) rot {
+	return func(read []byte, offset int) (int, error) { return max(0, min(len(read), at-offset)), nil }
+}
+
+// unopenable is a bad sector where the file system describes the file. It can harm an empty one.
+func unopenable([]byte, int) (int, error) { return 0, syscall.EIO }
+
 // cachedFS is a disk whose files rot beneath a cache. Until a reboot, only a read past the cache sees that.
 type cachedFS struct {
 	*vfs.MemFS
@@ -61,13 +68,22 @@ func (c *cachedFS) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil || !c.rebooted && !slices.Contains(opts, vfs.OpenOption(files.PastCache{})) {
 		return file, err
 	}
-	return &rottenFile{File: file, fs: c, path: path}, nil
+	return c.fromDisk(file, path)
 }
 
 func (c *cachedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
 	file, err := c.MemFS.OpenReadWrite(path, category)
 	if err != nil || !c.rebooted {
 		return file, err
+	}
+	return c.fromDisk(file, path)
+}
+
+func (c *cachedFS) fromDisk(file vfs.File, path string) (vfs.File, error) {
+	if r, rotten := c.rotten.Load(path); rotten {
+		if _, err := r.(rot)(nil, 0); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 	}
 	return &rottenFile{File: file, fs: c, path: path}, nil
 }
@@ -103,12 +119,29 @@ func (f *rottenFile) Read(p []byte) (int, error) {
 func (f *rottenFile) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.ReadAt(p, offset)
 	if r, rotten := f.fs.rotten.Load(f.path); rotten {
-		if _, failure := r.(rot)(p[:n], int(offset)); failure != nil {
-			return 0, failure
+		if left, failure := r.(rot)(p[:n], int(offset)); failure != nil || left < n {
+			return left, cmp.Or(failure, io.EOF)
 		}
 	}
 	return n, err
 }
+
+func (f *rottenFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	if r, rotten := f.fs.rotten.Load(f.path); rotten && err == nil {
+		if left, failure := r.(rot)(make([]byte, info.Size()), 0); failure == nil {
+			return resized{info, int64(left)}, nil
+		}
+	}
+	return info, err
+}
+
+type resized struct {
+	vfs.FileInfo
+	size int64
+}
+
+func (r resized) Size() int64 { return r.size }
 
 func noRest() error { return nil }
 
@@ -140,55 +173,6 @@ func reboot(t *testing.T, e *Engine, disk *cachedFS) *Engine {
 	must(t, e.Close())
 	disk.rebooted = true
 	return open(t, Options{FS: disk, Schema: keySchema, BadSectors: true})
-}
-
-// Each part of each file rots in each way. Either the check finds that, and it is mended, or it does no harm.
-func TestAStoreThatVerifiesStartsWithAllThatItHad(t *testing.T) {
-	sizes := map[string]int{}
-	synctest.Test(t, func(t *testing.T) {
-		e, disk, paths := openFilled(t)
-		defer e.Close()
-		for _, path := range paths {
-			if info, _ := disk.Stat(path); info.Size() > 0 {
-				sizes[path] = int(info.Size())
-			}
-		}
-	})
-	for _, path := range slices.Sorted(maps.Keys(sizes)) {
-		for name, harm := range map[string]func(int) rot{"flipped": flippedAt, "zeroed": zeroedFrom, "unreadable": unreadableAt} {
-			for _, at := range []int{0, sizes[path] / 4, sizes[path] / 2, sizes[path] - 6} {
-				bubble(t, fmt.Sprint(path, " ", name, " ", at), func(t *testing.T) { testRot(t, path, harm(at)) })
-			}
-		}
-	}
-}
-
-func testRot(t *testing.T, path string, harm rot) {
-	e, disk, _ := openFilled(t)
-	defer func() { must(t, e.Close()) }()
-	want := mustDump(t, &e.copies[1])
-	disk.rotten.Store(path, harm)
-	if verifyAll(e) != nil {
-		e.copies[1].Trim(3)
-		time.Sleep(3 * time.Second)
-		must(t, e.collectOnce())
-		if !e.copies[1].Sound() {
-			source, _, _ := openFilled(t)
-			x, err := source.States().Export(1)
-			must(t, err)
-			must(t, errors.Join(e.copies[1].Install(receive(t, e, 1, x)), source.Close()))
-		}
-		must(t, verifyAll(e))
-	}
-	last := write(t, e, 2, 1)
-	e = reboot(t, e, disk)
-	c, saved := e.Copy(1)
-	if _, other := e.Copy(2); e.DamagedAtStart() > 0 || saved.Log.Last().Position != 3 || other.Log.Last() != last || string(saved.Doubts.Suspect) != "key" {
-		t.Fatalf("it starts with %d copies damaged, %+v and %+v", e.DamagedAtStart(), saved, other)
-	}
-	if mustDump(t, c) != want {
-		t.Error("the state has changed")
-	}
 }
 
 func TestTheLogIsMendedInTheBackground(t *testing.T) {

@@ -3,13 +3,14 @@ package audit
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -136,7 +137,7 @@ func OpenLosses(dataDir string, tables []cellgate.Table, skipped func(path strin
 			continue
 		}
 		path := filepath.Join(l.dir, file.Name())
-		loss, err := readLoss(path)
+		loss, err := readLoss(vfs.Default, path)
 		if err != nil {
 			skipped(path, err)
 			continue
@@ -144,15 +145,6 @@ func OpenLosses(dataDir string, tables []cellgate.Table, skipped func(path strin
 		l.all = append(l.all, loss)
 	}
 	return l
-}
-
-func readLoss(path string) (loss Loss, err error) {
-	encoded, err := os.ReadFile(path)
-	if err != nil {
-		return loss, err
-	}
-	err = json.Unmarshal(encoded, &loss)
-	return loss, err
 }
 
 // Keep lists the writes in lost entries, and returns once the list is durable.
@@ -167,9 +159,7 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 	if err := os.MkdirAll(l.dir, 0o700); err != nil {
 		return loss, err
 	}
-	encoded, _ := json.Marshal(loss) // No field can fail.
-	path := filepath.Join(l.dir, fmt.Sprintf("%03d-%d%s", loss.Cell, loss.Epoch, lostSuffix))
-	if err := errors.Join(atomicfile.SyncDir(filepath.Dir(l.dir)), atomicfile.Write(path, encoded, 0o600)); err != nil {
+	if err := errors.Join(atomicfile.SyncDir(filepath.Dir(l.dir)), l.write(loss)); err != nil {
 		return loss, err
 	}
 	l.all = append(l.all, loss)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 
@@ -119,13 +120,17 @@ func (s *State) syncManifestsLocked() error {
 	return files.SyncDir(s.fs, s.path())
 }
 
+// eachManifest passes over those that no marker names. Pebble keeps the last such one, and never reads it.
 func (s *State) eachManifest(do func(vfs.File) error) error {
 	names, err := s.fs.List(s.path())
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
-		if !strings.HasPrefix(name, manifestPrefix) {
+		namesIt := func(marker string) bool {
+			return strings.HasPrefix(marker, manifestMarkerPrefix) && strings.HasSuffix(marker, name)
+		}
+		if !strings.HasPrefix(name, manifestPrefix) || !slices.ContainsFunc(names, namesIt) {
 			continue
 		}
 		file, err := s.fs.Open(s.fs.PathJoin(s.path(), name))

@@ -103,8 +103,10 @@ func (s *Snapshot) segmentFailed(bad *segment.FileError) error {
 // another copy may be let go once this one is installed. Only a sound current state's are left to the audit in the background.
 func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
 	current := s.state.folder.Current(s.state.name.cell)
+	fromKept := false
 	for _, g := range slices.Backward(segments.Segments()) {
 		r, reused := s.reused[g.Name]
+		fromKept = fromKept || r.trusted && r.from != current
 		if reused && (!r.trusted || r.from != current) {
 			s.audits = append(s.audits, func() (bool, error) { return false, segments.ScrubBlocks(g.Name) })
 		}
@@ -112,4 +114,16 @@ func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
 			s.audits = append(s.audits, g.NewAudit().Step)
 		}
 	}
+	if fromKept {
+		s.audits = append(s.audits, func() (bool, error) { return false, s.state.dropIndexIfDamaged() })
+	}
+}
+
+// dropIndexIfDamaged is for one who has the state to itself.
+func (s *State) dropIndexIfDamaged() error {
+	err := s.segments().CheckIndex(s.folder.ctx.Err)
+	if isFault(err) {
+		return s.dropSegmentIndex()
+	}
+	return err
 }

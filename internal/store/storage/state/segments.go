@@ -198,6 +198,10 @@ func (s *State) checkSuspectSegmentsLocked() error {
 	if !s.isSuspect(segment.IndexFile) {
 		return nil
 	}
+	return s.dropSegmentIndex()
+}
+
+func (s *State) dropSegmentIndex() error {
 	s.changeSegments(func(old *segment.Set) *segment.Set { return old.WithIndex(nil) })
 	return s.fs.RemoveAll(s.fs.PathJoin(s.path(), segment.IndexFile))
 }
