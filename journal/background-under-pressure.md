@@ -6,7 +6,7 @@ One store of five ran for 25 ms in each 100, with `--log-mib 16` and a `GOMEMLIM
 scripts/ageing pressure --dir DIR --users 20000 --entries 20000 --rate 1200 --workload transfers --http2 --probe-every 20s --seconds 2100 --every 60
 ```
 
-The log stays at twice its limit, which is where `LogOverrun` ends the flushers' rests. Files were still growing after 22 minutes.
+The log stayed at twice its limit, which was where `LogOverrun` ended the flushers' rests. Files were still growing after 22 minutes.
 
 ```
 300 s: under pressure 77%, log up to 32 MiB, memory 174 MiB, 529 goroutines, 2115 of 3527 files open, folder 73 MiB, oldest flush 117 s, newest cut 311 2.5 s old
@@ -18,3 +18,35 @@ The log stays at twice its limit, which is where `LogOverrun` ends the flushers'
 2100 s: under pressure 68%, log up to 32 MiB, memory 205 MiB, 530 goroutines, 4138 of 8874 files open, folder 347 MiB, oldest flush 114 s, newest cut 2101 2.2 s old
 check passed; 2682036 answered, 0 failed_at_survivors, 0 dropped, 16802 late, outages, s: [] worst second's p99: reads 0 ms writes 1397 ms
 ```
+
+## The log keeps to its limit
+
+**Cause.** A copy was asked to flush only once its entries were due, and flushes gave way to callers until the log was a quarter, and at least 16 MiB, over its limit.
+
+**Fix.** Both points are earlier. A copy is asked once its entries are in the last quarter of the log, and flushes stop giving way at a 32nd over the limit. Moving only the second would have had all copies flush at once.
+
+**Result.** With the same command for 240 s, on four cores, the store was under pressure for about 60% of the time. The log never passed 16 MiB, the oldest flush was 45 to 55 s old, and no request failed. In `TestTheLogKeepsToItsLimitUnderLastingPressure` the peak fell from 288% to 106%.
+
+**Cost.** A store whose log is bounded by size, and not by age, flushes more often: by argument, up to a third more at the default limit. That test's flushes rose from 36 to 94. A cell that cannot trim can still take the log to half over its limit before its entries are moved.
+
+## What gives way to callers
+
+A store that sheds requests multiplies rests by 8, and by no more. So each kind of work has a deadline or a least pace.
+
+| Work | Under pressure that never ends | Test |
+|---|---|---|
+| A flush that was asked for | Waits a minute at most | `TestEveryCopyIsFlushedUnderPressure` |
+| A flush by age | Is asked for every 5 minutes | `TestABusyStoreFlushesHalfAsOften` |
+| Trimming the log | No flush waits once it is over its limit | `TestTheLogKeepsToItsLimitUnderLastingPressure` |
+| Merges and indexes | An eighth of their pace | `TestMergesGiveWayToCallersAndStillEnd`, for merges; indexes share their pause |
+| The audit of states | 256 KiB of rows each 0.8 s | `TestDamageIsFoundUnderLastingPressure` |
+| Loading a standby's hot state | A 64th of the machine | `TestAStandbyLoadsItsStateUnderLastingPressure` |
+| Refills | 1 MiB/s, or 4 for a cell with one copy | `TestEitherEndSlowsCopyingWhileItIsBusy`, `TestUrgentCopyKeepsItsShareOfABusyStore` |
+| Old log for a spare | 256 KiB/s from each store | `TestReturningSpareIsFedSlowlyWhileEitherStoreIsBusy` |
+| The backup's log | Three rounds for each bundle | `TestTheBackupReadsALogWhileItsWorkerIsBusy` |
+| The backup's snapshots | Rests 8 times as long | `TestSnapshotsGiveWayToCallersAndStillEnd` |
+| `verify` | An eighth of its share | `TestThePacerTakesAWaitForRestUnlessTheStoreIsBusy` |
+| Credits | Postponed for 2.5 s at most, and let into a full cell | `TestPostponement`, `TestACellThatCallersKeepFullStillTakesTransfers` |
+| Timers | At least 32 in each pulse | `TestThousandsOfTimersThatFallDueTogetherAreOnTime`, which has no pressure |
+
+Compactions, and the checks of hot tables and of the log, do not give way. The tests of audits and of loading were added with this list, and passed at once. No run has shown files, memory and states set aside to stay level for an hour.

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"math"
 	"math/bits"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	moveAfterShare = 10
 	// It gets no such time once the log is this share above its limit.
 	moveAboveShare = 2
+	// A copy is asked to flush once its entries are within flushAheadShare of the log's limit. Flushes
+	// stop giving way to callers once the log is hurryAboveShare above it.
+	flushAheadShare, hurryAboveShare = 4, 32
 	// A state is flushed at least once in this share of LogAge, or in twice that while callers need the machine.
 	flushAfterShare = 2
 )
@@ -49,8 +53,10 @@ func (e *Engine) collectOnce() error {
 	if e.opts.Slowdown != nil && e.opts.Slowdown() > 1 {
 		dueBy = dueBy.Add(-e.opts.LogAge / flushAfterShare) // They wait for a lull, for up to one more period.
 	}
+	nearlyDue := e.log.Due(math.MaxInt64, e.opts.LogBytes-e.opts.LogBytes/flushAheadShare)
 	for id := range e.copies {
 		e.copies[id].recheckLog()
+		e.copies[id].flushAhead(nearlyDue)
 		if e.copies[id].flushIfOld(dueBy, flushes > 0) {
 			flushes--
 		}
@@ -89,6 +95,23 @@ func (c *Copy) flushIfOld(dueBy time.Time, hasTime bool) (asked bool) {
 		return s.Sound()
 	}
 	return false
+}
+
+// flushAhead asks for a flush if nothing else would keep the copy's entries in the segments through nearlyDue.
+func (c *Copy) flushAhead(nearlyDue uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.state()
+	unflushed := s.Flushed().Position + 1
+	if i := c.index.find(unflushed); i >= 0 && unflushed <= c.limit && c.index.needs(i) <= nearlyDue {
+		s.FlushSoon()
+	}
+}
+
+// logIsOverLimit reports whether flushes can no longer wait.
+func (e *Engine) logIsOverLimit() bool {
+	held, _, _ := e.log.Stats()
+	return int64(held) > e.opts.LogBytes+e.opts.LogBytes/hurryAboveShare
 }
 
 // nextTurn spreads the cells' flushes evenly over their period. Copies that began to take writes together would otherwise always flush together.

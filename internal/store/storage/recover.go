@@ -118,7 +118,7 @@ func (e *Engine) openStates() error {
 		Dir:         dir,
 		Log:         e.opts.Log,
 		Slowdown:    e.opts.Slowdown,
-		LogOverrun:  e.LogOverrun,
+		LogOverrun:  e.logIsOverLimit,
 		MemoryBytes: e.opts.MemoryBytes,
 		CachedFiles: e.opts.CachedFiles,
 		AccessHints: e.opts.AccessHints,
