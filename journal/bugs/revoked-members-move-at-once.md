@@ -1,9 +1,9 @@
 # Two members could get new machines at once through `--revoke`
 
-**Found by** reading the guard on moving members.
+**Found by** reading the guard on moving members, and by an independent tester of the operator's tools, on real processes.
 
 **How it showed.** For a new machine behind an unchanged host, the manual says to pass `--revoke`. `init` took that for both members of a lost site in one run, though it refuses two new hosts.
-If the old machines were only cut off, they and one member without the new file are a quorum, while the new two found a history with the rest. `TestAMembersOldMachineIsInNoSecondQuorum` shows that in the model. It was not run on processes, which takes two machines behind one address.
+If the old machines were only cut off, they and one member without the new file are a quorum, while the new two found a history with the rest. `TestAMembersOldMachineIsInNoSecondQuorum` shows that in the model. The tester revoked three members that were cut off, one in each run, and a balance of 100 was then paid out at two homes. The second run is now refused.
 
 A revoked machine gains no right by it. A node that has heard of the revocation refuses the certificate, however it was withdrawn.
 

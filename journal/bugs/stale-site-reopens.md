@@ -20,6 +20,11 @@ The cell's model spoils one disk at a time, so it could not show this. `spec/fou
 
 **Cost.** If most members restart while two sites' stores are empty, every cell waits for an operator. Those that had a whole copy used to reopen, and rightly if the members were on their true folders, which they cannot know. So the simulator's operator, who forces a wiped pair's cells, now first follows that remedy if `status` gives it.
 
-**Limit.** Two sites on *old* folders, beside a third that died before them, look like a power cut to every store and member. Nor do members on backups suspect an empty store that their records have in no pair. Gateways may hold later routes, but are not asked.
-
 **Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird`, `TestMembersBesideTwoEmptySitesAwaitATrueFolder`, `TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss`, `TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair`, `TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding` and `TestNoEmptyDisksHideARecordFromALeap`.
+
+## Still open
+
+Two sites on *old* folders, beside a third that died before them, look like a power cut to every store and member. Nor do members on backups suspect an empty store that their records have in no pair.
+
+Only gateways know better. A subscription carries the sum of their epochs, so members could wait for `recover` if that is above the stores' own. But routers and stores would have to pass the sum on, and every founding would have to wait for gateways to reconnect. That has not been built.
+`TestTwoOldSitesReopenNoCellWhileGatewaysKnowBetter` is expected to fail.
