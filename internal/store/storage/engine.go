@@ -130,9 +130,11 @@ func (o Options) withDefaults() Options {
 }
 
 // FixedFiles is the most files that an engine keeps open whatever it caches, if its log is limited to logBytes.
-func FixedFiles(logBytes int64) int {
-	const overrunFactor = 2
-	return state.FixedFiles + overrunFactor*int(max(logBytes, defaultLogBytes)/(defaultLogBytes/segmentsInLog))
+func FixedFiles(logBytes int64) int { return state.FixedFiles + logFiles(logBytes) }
+
+// logFiles is enough to keep open all the segments of a log that is at nearly twice its limit.
+func logFiles(logBytes int64) int {
+	return 2 * int(max(logBytes, defaultLogBytes)/(defaultLogBytes/segmentsInLog))
 }
 
 // Engine is one store's disk. It is safe for concurrent use.

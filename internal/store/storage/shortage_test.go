@@ -265,3 +265,31 @@ func TestALogThatMeetsAFullDiskDoesNotEndTheStore(t *testing.T) {
 		must(t, err)
 	})
 }
+
+func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
+	const entries = 300
+	dir, before := t.TempDir(), countOpen(t)
+	opts := Options{LogBytes: 64 << 10}
+	for range 2 {
+		e, err := Open(dir, opts)
+		must(t, err)
+		e.stop()
+		e.collector.Wait()
+		c, saved := e.Copy(1)
+		for at := saved.Log.Last().Position; at < entries; at++ {
+			write(t, e, 1, 100) // Each fills a file.
+		}
+		if read, err := c.Entries(1, entries, 1<<30); len(read) != entries {
+			t.Errorf("%d entries were read: %v", len(read), err)
+		}
+		if held := countOpen(t) - before; held > FixedFiles(opts.LogBytes)-state.FixedFiles {
+			t.Errorf("the log keeps %d files open", held)
+		}
+		must(t, e.Check(noRest))
+		if saved.Log.Last().Position == entries {
+			c.Reset(saved.Log.Last())
+			must(t, e.shorten())
+		}
+		must(t, e.Close())
+	}
+}

@@ -23,6 +23,9 @@ import (
 // maxQueuedBytes bounds the records that wait for the disk. Append waits beyond it.
 const maxQueuedBytes = 64 << 20
 
+// OtherFiles stay open on top of Config.OpenFiles: the folder, the last segment, and the last that Open found.
+const OtherFiles = 3
+
 // ErrStopped means that the log has failed or been closed.
 var ErrStopped = errors.New("log has stopped")
 
@@ -34,6 +37,8 @@ type Config struct {
 	AsideDir string
 	// SegmentBytes is the size past which a new segment is started.
 	SegmentBytes int
+	// OpenFiles is how many segments stay open. Each read of any other opens it afresh.
+	OpenFiles int
 	// Skipped is called by Open, between its visits, wherever records may be missing.
 	Skipped func()
 	// BadSectors has Open take a page that cannot be read for a damaged one.
@@ -61,9 +66,12 @@ type segment struct {
 	ended bool
 	// closed is when the last of them was synced; zero until then.
 	closed time.Time
-	// file is nil until the segment's first batch is durable, and if a start has found it missing.
-	file vfs.File
-	// id is the file's, and is set before file.
+	// exists is false until the segment's first batch is durable, and if a start has found it missing.
+	exists bool
+	// Unless staysOpen, file is only the writer's, and is nil once that has done with it.
+	file      vfs.File
+	staysOpen bool
+	// id is the file's, and is set before exists.
 	id files.ID
 	// filled is how much of the file has been written, if only with zeros. It is the writer's.
 	filled int
@@ -107,6 +115,8 @@ type Log struct {
 		progress sync.Cond
 		// segments have consecutive numbers, and the last takes appends.
 		segments []*segment
+		// stayOpen counts those whose files do.
+		stayOpen int
 		// oldest is the first of them that Drop has not begun on.
 		oldest      uint32
 		queue       []*batch
@@ -153,6 +163,14 @@ func (l *Log) tailLocked() *segment { return l.mu.segments[len(l.mu.segments)-1]
 func (l *Log) startSegmentLocked(number uint32) {
 	s := &segment{number: number, path: l.path(number)}
 	_, _ = rand.Read(s.salt[:]) // It never fails.
+	l.addSegmentLocked(s)
+}
+
+func (l *Log) addSegmentLocked(s *segment) {
+	s.staysOpen = l.mu.stayOpen < l.OpenFiles
+	if s.staysOpen {
+		l.mu.stayOpen++
+	}
 	l.mu.segments = append(l.mu.segments, s)
 }
 
@@ -280,9 +298,16 @@ func (l *Log) closeFiles() error { return errors.Join(l.dir.Close(), l.closeSegm
 
 func (l *Log) closeSegments() (err error) {
 	for _, s := range l.mu.segments {
-		if s.file != nil {
-			err = errors.Join(err, s.file.Close())
-		}
+		err = errors.Join(err, s.closeFile())
 	}
 	return err
+}
+
+func (s *segment) closeFile() error {
+	file := s.file
+	if file == nil {
+		return nil
+	}
+	s.file = nil
+	return file.Close()
 }

@@ -94,11 +94,15 @@ func (l *Log) replayAll(numbers []uint32, visit func(Addr, []byte) error, open f
 	first, last := numbers[0], numbers[len(numbers)-1]
 	for number := first; number <= last; number++ {
 		s := &segment{number: number, path: l.path(number), closed: time.Now()}
-		l.mu.segments = append(l.mu.segments, s)
-		if _, exists := slices.BinarySearch(numbers, number); exists {
+		l.addSegmentLocked(s)
+		_, s.exists = slices.BinarySearch(numbers, number)
+		if s.exists {
 			s.file, err = open(number)
 			if err == nil {
 				err = l.replay(s, &buf, visit)
+			}
+			if !s.staysOpen && number < last { // The last is still to be ended.
+				err = errors.Join(err, s.closeFile())
 			}
 		}
 		if err != nil {

@@ -23,7 +23,7 @@ func (l *Log) Check() error {
 	var named []*segment
 	l.mu.Lock()
 	for _, s := range l.mu.segments {
-		if s.file != nil {
+		if s.exists {
 			named = append(named, s)
 		}
 	}

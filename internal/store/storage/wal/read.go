@@ -39,7 +39,7 @@ func (l *Log) beginRead(number uint32) *segment {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	oldest := l.mu.segments[0].number
-	if number < oldest || l.mu.segments[number-oldest].file == nil {
+	if number < oldest || !l.mu.segments[number-oldest].exists {
 		return nil
 	}
 	s := l.mu.segments[number-oldest]
@@ -53,11 +53,23 @@ func (l *Log) read(at Addr, readAt func(vfs.File, []byte, int64) (int, error)) (
 		return nil, errGone
 	}
 	defer s.readers.Done()
+	if s.staysOpen {
+		return s.readRecord(s.file, at, readAt)
+	}
+	file, err := l.FS.Open(s.path)
+	if err != nil {
+		return nil, fmt.Errorf("read log: %w", files.Unreadable(err))
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	return s.readRecord(file, at, readAt)
+}
+
+func (s *segment) readRecord(file vfs.File, at Addr, readAt func(vfs.File, []byte, int64) (int, error)) ([]byte, error) {
 	buf := make([]byte, readAheadBytes)
-	n, err := readAt(s.file, buf, int64(at.Offset))
+	n, err := readAt(file, buf, int64(at.Offset))
 	if size, ok := frameBytes(buf[:n]); ok && size > n {
 		buf = make([]byte, size)
-		n, err = readAt(s.file, buf, int64(at.Offset))
+		n, err = readAt(file, buf, int64(at.Offset))
 	}
 	missed := errors.Is(err, files.ErrMiss)
 	if err != nil && !missed && !errors.Is(err, io.EOF) {
@@ -69,5 +81,5 @@ func (l *Log) read(at Addr, readAt func(vfs.File, []byte, int64) (int, error)) (
 	case missed:
 		return nil, err
 	}
-	return nil, fmt.Errorf("%w: bad frame in %s at offset %d", ErrDamaged, l.path(at.Segment), at.Offset)
+	return nil, fmt.Errorf("%w: bad frame in %s at offset %d", ErrDamaged, s.path, at.Offset)
 }

@@ -96,10 +96,10 @@ func (l *Log) condemn(number uint32, fault error) {
 
 // setAside takes a segment with a fault out of the log. Its blocks are not written again.
 func (l *Log) setAside(s *segment) error {
-	if s.file == nil {
+	if !s.exists {
 		return nil
 	}
-	if err := errors.Join(s.file.Close(), l.FS.RemoveAll(l.AsideDir), l.FS.MkdirAll(l.AsideDir, 0o700)); err != nil {
+	if err := errors.Join(s.closeFile(), l.FS.RemoveAll(l.AsideDir), l.FS.MkdirAll(l.AsideDir, 0o700)); err != nil {
 		return err
 	}
 	if err := l.FS.Rename(s.path, l.FS.PathJoin(l.AsideDir, l.FS.PathBase(s.path))); err != nil {

@@ -102,6 +102,9 @@ func (l *Log) Drop(number uint32) error {
 		l.mu.Lock()
 		s := l.mu.segments[0]
 		l.mu.segments = l.mu.segments[1:]
+		if s.staysOpen {
+			l.mu.stayOpen--
+		}
 		l.mu.Unlock()
 		if err := l.recycle(s); err != nil {
 			return fmt.Errorf("drop %s: %w", s.path, err)
@@ -144,7 +147,7 @@ func (l *Log) recycle(s *segment) error {
 		return l.setAside(s)
 	}
 	spare := s.path + spareSuffix
-	if err := errors.Join(s.file.Close(), l.rename(s.path, spare)); err != nil {
+	if err := errors.Join(s.closeFile(), l.rename(s.path, spare)); err != nil {
 		return err
 	}
 	if s.number <= l.purged || s.scrubbers.Load() > 0 { // Where a read hangs, a write may too.
@@ -173,7 +176,7 @@ func (l *Log) Prepare() error {
 	const callsAhead, firstShare = 4, 8
 	l.mu.Lock()
 	tail := l.tailLocked()
-	used, begun := tail.size, tail.file != nil
+	used, begun := tail.size, tail.exists
 	l.mu.Unlock()
 	p := &l.preparation
 	grown := used - p.used

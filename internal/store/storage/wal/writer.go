@@ -23,6 +23,9 @@ func (l *Log) write() {
 		if err == nil {
 			err = l.checkPlace(b.segment)
 		}
+		if err == nil && b.closes && !b.segment.staysOpen {
+			err = b.segment.closeFile()
+		}
 		if err != nil {
 			l.Stop()
 			l.Failed(fmt.Errorf("write %s: %w", b.segment.path, err))
@@ -80,7 +83,7 @@ func (l *Log) store(b *batch) error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	b.segment.file = file
+	b.segment.file, b.segment.exists = file, true
 	return nil
 }
 
