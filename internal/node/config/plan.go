@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
@@ -61,6 +62,11 @@ func (p *Plan) Apply() (*Cluster, error) {
 	if err := errors.Join(os.MkdirAll(filepath.Join(dir, certsDir), 0o755), os.MkdirAll(filepath.Join(dir, secretsDir), 0o700)); err != nil {
 		return nil, err
 	}
+	unlock, err := p.lock()
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	for _, path := range p.endedTokens {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -77,6 +83,33 @@ func (p *Plan) Apply() (*Cluster, error) {
 		}
 	}
 	return Load(p.path)
+}
+
+// lock keeps other runs from writing, and fails if one has written since this plan was made: its changes would be undone.
+func (p *Plan) lock() (unlock func(), err error) {
+	folder, err := os.Open(filepath.Join(p.Cluster.KeyDir, secretsDir))
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Flock(int(folder.Fd()), unix.LOCK_EX)
+	if err == nil {
+		err = p.checkCurrent()
+	}
+	if err != nil {
+		return nil, errors.Join(err, folder.Close())
+	}
+	return func() { _ = folder.Close() }, nil
+}
+
+func (p *Plan) checkCurrent() error {
+	now, err := Load(p.path)
+	switch {
+	case p.isFirst() && errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err == nil && (now.ID != p.old.ID || now.Revision != p.old.Revision):
+		return fmt.Errorf("another run has changed %s meanwhile, so this one wrote nothing: run it again", p.path)
+	}
+	return err
 }
 
 // Files lists the paths that Apply writes.

@@ -2,6 +2,7 @@ package config_test
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -29,6 +30,22 @@ func TestRevokingAGatewayWithdrawsTheKeyOfItsHostsRouter(t *testing.T) {
 		}
 		if err := issued.Recheck(stolen.Certificate.Leaf); !errors.Is(err, pki.ErrRevoked) {
 			t.Errorf("after revoking %s, the router's old key gives %v", name, err)
+		}
+	}
+}
+
+func TestARunThatWasOvertakenUndoesNoRevocation(t *testing.T) {
+	spec, dir := configtest.Spec(1, 1), t.TempDir()
+	for _, first := range []config.Changes{{}, {Revoke: []string{"a-store-1"}}} {
+		slow, errSlow := config.NewPlan(spec, dir, config.Changes{RenewCerts: true})
+		want, err := config.Init(spec, dir, first)
+		if err := errors.Join(errSlow, err); err != nil {
+			t.Fatal(err)
+		}
+		_, errSlow = slow.Apply()
+		got, err := config.Load(filepath.Join(dir, config.FileName))
+		if errSlow == nil || err != nil || got.RevisionID() != want.RevisionID() {
+			t.Fatalf("after %+v, the slower run gives %v, and the file %v", first, errSlow, err)
 		}
 	}
 }
