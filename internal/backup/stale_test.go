@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -85,6 +87,28 @@ func TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds(t *testing.T) {
 		next.ServeHTTP(out, r)
 	})
 	w.staysFresh()
+}
+
+// The reading stands for that of an archive so large that it outlasts the test.
+func TestBackupStaysFreshWhileANewLeaderReadsTheArchive(t *testing.T) {
+	long.Test(t)
+	storage := s3test.NewMock(t)
+	t.Parallel()
+	w := newWorldAt(t, storage.URL("large"), time.Hour)
+	for w.status().Cut == 0 {
+		w.run(time.Second)
+	}
+	w.stop()
+	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") && !clock.Sleep(r.Context(), 45*time.Second) {
+			return
+		}
+		next.ServeHTTP(out, r)
+	})
+	w.start()
+	if w.staysFresh(); w.status().Audited {
+		t.Error("the reading has ended, so the test shows nothing")
+	}
 }
 
 func TestBackupGoesOnWhileTheLeaderCannotUseTheArchive(t *testing.T) {
