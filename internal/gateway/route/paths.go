@@ -115,7 +115,7 @@ func (s *stores) heard(from msg.Addr) {
 	l := s.link(from.Node)
 	s.heardSite(l, from)
 	old, silent, moved := l.addr, l.probes > 0, from != l.addr
-	if l.keepsDetour(s.now) {
+	if l.keepsDetour() {
 		silent = l.probes > 1 // It has yet to answer the first, and may just be longer.
 	}
 	if moved && !silent && !l.prefers(s.now, from) {
@@ -150,7 +150,7 @@ func (s *stores) heard(from msg.Addr) {
 
 // keepsDetour reports whether a link is to stay on its detour while that works. A store with a slow disk is silent
 // for a time after each write, and a change of path would give that write up.
-func (l *link) keepsDetour(now time.Duration) bool { return now < l.shunUntil && l.addr.Via != 0 }
+func (l *link) keepsDetour() bool { return l.addr.Via != 0 }
 
 // prefers reports whether a path is better than the one in use, though that answers.
 func (l *link) prefers(now time.Duration, path msg.Addr) bool {
@@ -187,7 +187,7 @@ func (s *stores) tryPaths(l *link) {
 	if ok {
 		s.query(path, probeCells)
 	}
-	if l.keepsDetour(s.now) && path != l.addr {
+	if l.keepsDetour() && path != l.addr {
 		s.query(l.addr, probeCells)
 	}
 	if ok && l.probes < len(s.ring) {

@@ -69,7 +69,7 @@ func (d *Round) Choose(r cell.Record) Choice {
 func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 	sealed := rules.Isolate(d.Moment, r)
 	plan, cost := d.bestPlan(sealed)
-	if cost >= costUnsound || plan == r.Plan || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
+	if cost >= d.worthLeavingFor(r) || plan == r.Plan || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
 		return
 	}
 	// A cell on a full disk still serves reads, which moves among full disks would only interrupt.
@@ -81,6 +81,19 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 		return
 	}
 	d.Propose(r, why, sealed, rules.CatchingUp(sealed, plan))
+}
+
+// worthLeavingFor is the cost that a plan must be under to replace a pair, or a next pair. Two stores
+// with no connection get nowhere, so for them a plan on slow disks is better, and any that does not cross a cut.
+func (d *Round) worthLeavingFor(r cell.Record) cost {
+	home, standby := r.Home, r.Standby
+	if r.State == cell.CatchingUp {
+		home, standby = r.Plan.Home, r.Plan.Standby
+	}
+	if d.health.Between(d.Store(home.Store), d.Store(standby.Store)).Unlinked {
+		return costStalled
+	}
+	return costUnsound
 }
 
 // bestPlan returns the cheapest plan for an isolated cell.
