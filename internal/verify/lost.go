@@ -102,10 +102,7 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	}
 	for i := range l.Forces {
 		f := &l.Forces[i]
-		f.PairUnheard = f.PairUnheard && !slices.ContainsFunc(slices.Concat(held...), func(loss audit.Loss) bool {
-			force, _ := lostTo(status.Cells[loss.Cell].Forces, loss)
-			return loss.Cell == f.Cell && force == f.Force && !loss.Unpaired
-		})
+		f.PairUnheard = f.PairUnheard && !f.pairHasTold(status.Cells[f.Cell].Forces, slices.Concat(held...))
 		f.dropRepeats()
 		if f.KeptKnown() {
 			f.count()
@@ -115,6 +112,20 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	}
 	slices.SortFunc(l.Forces, func(a, b Force) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Epoch, b.Epoch)) })
 	return l
+}
+
+// pairHasTold reports whether one of the losses is from the pair that the force gave up. A store
+// of an earlier pair takes itself for such a one, if it has been away since.
+func (f *Force) pairHasTold(forces []cell.Force, losses []audit.Loss) bool {
+	losses = slices.DeleteFunc(losses, func(loss audit.Loss) bool {
+		force, _ := lostTo(forces, loss)
+		return loss.Cell != f.Cell || force != f.Force
+	})
+	var latest cell.Epoch
+	for _, loss := range losses {
+		latest = max(latest, loss.Pair)
+	}
+	return slices.ContainsFunc(losses, func(loss audit.Loss) bool { return !loss.Unpaired && cmp.Or(loss.Pair, latest) == latest })
 }
 
 // lostTo returns the force that cost the cell what a store has set aside, given the cell's latest. The next pair of a

@@ -64,6 +64,10 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 	loss := func(last cell.Position, unpaired bool, rowless ...audit.Run) []audit.Loss {
 		return []audit.Loss{{Force: force, Last: cell.Mark{Epoch: 5, Position: last}, Unpaired: unpaired, Rowless: rowless}}
 	}
+	of := func(pair cell.Epoch, losses []audit.Loss) []audit.Loss {
+		losses[0].Pair = pair
+		return losses
+	}
 	for name, c := range map[string]struct {
 		reached *cell.Position
 		a, b    []audit.Loss
@@ -76,6 +80,8 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 		"one of the pair is on an old disk":    {new(cell.Position(8)), loss(5, false), nil, "false: 3 0 false"},
 		"one of the pair has it all":           {new(cell.Position(8)), loss(5, true), loss(9, false), "true: 0 0 false"},
 		"one of the pair had nothing more":     {new(cell.Position(3)), loss(3, false), nil, "true: 0 0 false"},
+		"one of an earlier pair has come back": {new(cell.Position(0)), of(2, loss(3, false)), of(7, loss(3, true)), "false: 0 0 true"},
+		"one of the last pair has come back":   {new(cell.Position(0)), of(7, loss(3, false)), of(7, loss(3, true)), "true: 0 0 false"},
 		"two hold entries that changed no row": {nil, loss(6, false, audit.Run{After: 3, Last: 5}), loss(6, false, audit.Run{After: 4, Last: 6}), "false: 0 3 false"},
 	} {
 		status := &admin.Status{Cells: []admin.Cell{{Force: &force, Forces: []cell.Force{force}}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}

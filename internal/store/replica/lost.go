@@ -12,7 +12,8 @@ type Lost struct {
 	cell.Force
 	// Last is the copy's last entry. If that is Kept, the copy has lost nothing.
 	Last cell.Mark
-	// Paired says that the store was one of the cell's pair.
+	// Pair is the marker's epoch of the latest pair that the store knew of before the force, and Paired says that it was one of those.
+	Pair   cell.Epoch
 	Paired bool
 	// Missed says that the copy was away through more forces than a record may hold. Any of
 	// its entries may then be lost. Kept is zero, and Epoch is that of the earliest that is known.
@@ -29,16 +30,17 @@ type Lost struct {
 // that, since the force may yet end with nothing lost.
 //
 // One of the old pair also tells of a force that has cost it nothing: without its word, nobody knows that.
+// The next pair always tell of it. Only they are sure to know which pair was the old one: a store that was away may have missed a later one.
 func (c *Copy) maybeSetAside(r cell.Record) {
 	last := c.log.span.Last()
 	force, lost := r.LostTo(last)
-	missed := false
+	missed, joins := false, false
 	switch known := c.record.LastForce().Epoch; {
 	case lost && force.Epoch > known:
 	case r.MayHaveLost(last) && r.Earlier.Epoch > known:
 		force, missed = cell.Force{Epoch: r.Earlier.Epoch}, true
 	case r.ForcedPlan() && (r.Plan.Home == c.self || r.Plan.Standby == c.self):
-		force = cell.Force{Epoch: r.Forced, Kept: r.Kept}
+		force, joins = cell.Force{Epoch: r.Forced, Kept: r.Kept}, true
 	case r.LastForce().Epoch > known && !r.LastForce().GivesUp(last):
 		force = r.LastForce()
 	default:
@@ -46,9 +48,14 @@ func (c *Copy) maybeSetAside(r cell.Record) {
 	}
 	// The record has no boot id for a member whose log a forced plan may have overwritten.
 	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
-	paired := is(c.record.Home) || is(c.record.Standby)
+	pair, paired := c.record.Marker.Epoch, is(c.record.Home) || is(c.record.Standby)
+	if joins && pair != r.Marker.Epoch {
+		pair, paired = r.Marker.Epoch, false
+	}
 	if force.GivesUp(last) || paired && last == force.Kept {
-		c.host.SetAside(Lost{c.id, force, last, paired, missed, c.entriesAfter(force.Kept)})
+		c.host.SetAside(Lost{c.id, force, last, pair, paired, missed, c.entriesAfter(force.Kept)})
+	} else if joins {
+		c.host.SetAside(Lost{Cell: c.id, Force: force, Last: force.Kept, Pair: pair, Entries: func(func(cell.Mark, cell.Entry) bool) {}})
 	}
 }
 

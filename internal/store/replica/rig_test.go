@@ -147,7 +147,10 @@ func (s *store) SendParcel(p replica.Parcel) {
 }
 
 func (s *store) SetAside(lost replica.Lost) {
-	if lost.Last == lost.Kept {
+	if lost.Last == lost.Kept && !lost.Paired {
+		fmt.Fprintf(&s.out, "%s notes that the force of epoch %d replaces the pair of epoch %d\n", s.name, lost.Epoch, lost.Pair)
+		return
+	} else if lost.Last == lost.Kept {
 		fmt.Fprintf(&s.out, "%s notes that the force of epoch %d cost it nothing\n", s.name, lost.Epoch)
 		return
 	}

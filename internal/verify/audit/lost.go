@@ -41,7 +41,9 @@ type Loss struct {
 	Listed []Run `json:"listed,omitempty"`
 	// Rowless has those of them that changed the application's state in a way that no row shows.
 	Rowless []Run `json:"rowless,omitempty"`
-	// Unpaired says that the store was not of the cell's pair, whose logs may have gone further.
+	// Pair is as in replica.Lost, or zero if the store did not say.
+	Pair cell.Epoch `json:"pair,omitempty"`
+	// Unpaired says that the store was not of that pair, whose logs may have gone further.
 	Unpaired bool `json:"unpaired,omitempty"`
 	// Missed is as in replica.Lost.
 	Missed bool        `json:"missed,omitempty"`
@@ -167,7 +169,7 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 }
 
 func (l *Losses) list(lost replica.Lost) Loss {
-	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Unpaired: !lost.Paired, Missed: lost.Missed, At: time.Now().UTC()}
+	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Pair: lost.Pair, Unpaired: !lost.Paired, Missed: lost.Missed, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
 		writes, rowless, err := l.rows(mark, e.Changes)
