@@ -50,6 +50,6 @@ only as long as sending the log took. And while the home is merely away, the cel
 
 The standby now [takes that log](bugs/skipped-log-on-one-disk.md) as soon as the cell is open.
 
-With three sites of one store each, the only next standby is often a holder, and the cell waits as before.
+With three sites of one store each, the only next standby is often a holder, which may now skip [if it is complete](bugs/second-standby-on-three-sites.md).
 
-**Tests.** `TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover`, `TestAMemberOfAnEarlierPairSkipsNothing`, `TestALogThatStandbysSkippedIsPassedDownWhenTheHomesDiskIsLost`, and a mutant for each rule.
+**Tests.** `TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover`, `TestAMemberOfAnEarlierPairSkipsOnlyOnceItsStateHasItsLog`, `TestALogThatStandbysSkippedIsPassedDownWhenTheHomesDiskIsLost`, and a mutant for each rule.

@@ -192,7 +192,7 @@ func (g *Gen) check(s *State) {
 	}
 	ws, n := g.logSources(r, &rep, s.truth.n)
 	for _, w := range ws[:n] {
-		if g.reached(s, w.id) || s.st[w.id].log.beneath > r.base && g.chained(s, &s.st[w.id].log) || slices.ContainsFunc(members.all(), func(p Proc) bool { return g.relays(s, w, p.id) }) {
+		if g.reached(s, w.id) || g.bridged(s, w.id) || s.st[w.id].log.beneath > r.base && g.chained(s, &s.st[w.id].log) || slices.ContainsFunc(members.all(), func(p Proc) bool { return g.relays(s, w, p.id) }) {
 			return
 		}
 	}

@@ -173,7 +173,7 @@ func (g *Gen) controller() {
 		if r.forced == s.cur {
 			return
 		}
-		if next := &s.st[r.next.id].log; g.calm && !next.complete() && r.srcSent && next.last() == r.src.last() {
+		if next := &s.st[r.next.id].log; g.calm && !next.complete() && r.srcSent && next.last() == r.src.last() && !g.bridges(next, &r.src) {
 			g.isolate(g.fork(), true)
 			g.emit("ctl: isolated, epoch %d, as s%d has relayed the log", int(s.cur+1), int(r.next.id))
 		}
@@ -220,7 +220,7 @@ func (g *Gen) plans(r *Slot) {
 	for _, w := range ws[:n] {
 		for a := range g.stores {
 			useful := !g.calm || reaches(&s.st[a].log, &s.st[w.id].log) || n == 1 && !g.reached(s, w.id) && g.relays(s, w, uint8(a)) ||
-				g.isNextLink(s, ws[:n], w, a)
+				g.isNextLink(s, ws[:n], w, a) || g.bridges(&s.st[a].log, &s.st[w.id].log)
 			if !useful || g.calm && (g.cut>>a&1 != 0 || s.st[a].epoch != s.cur) {
 				continue
 			}

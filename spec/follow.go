@@ -119,6 +119,9 @@ func (g *Gen) nextHome(i int, r *Slot) {
 		return
 	}
 	g.follow(i, &r.src)
+	if r.forced == 0 && g.bridges(l, &r.src) {
+		g.fillGap(i, &r.src, 0)
+	}
 	if p, ok := g.meet(l, &r.src); !mayLead || !ok || p < r.src.n || p >= maxLog {
 		return
 	}

@@ -20,6 +20,15 @@ var openings = map[string][]string{
 		"s2 copies entry 4", "ctl: isolated, epoch 12, base 1", "s2 learns epoch 12", "s3 learns epoch 12", "s3 reports sealed in epoch 12",
 		"s3 says that its sealed log ends at 4", "ctl: catching up, source s2, next home and standby 12", "s1 learns epoch 13", "s2 learns epoch 13",
 	}),
+	// s1 has not applied the write beneath s2's tail, and is to be the standby again.
+	"holder-returns": {
+		"s0 appends write 1", "s0 syncs through 2", "s1 copies entry 2", "s0 commits and answers entry 2",
+		"ctl: isolated, epoch 2, base 2", "ctl: catching up, source s0, next home and standby 02", "s0 learns epoch 3", "s2 learns epoch 3",
+		"s0 appends the marker at 3", "s0 syncs through 3", "s2 starts a tail above 2", "s2 copies entry 3", "s0 says its promise has run out, epoch 3",
+		"ctl: promoted, epoch 4, home s0", "ctl: open, epoch 5, home s0", "s0 learns epoch 5", "s2 learns epoch 5", "s0 applies the marker at 3",
+		"ctl: isolated, epoch 6, base 2", "ctl: catching up, source s0, next home and standby 01", "s0 learns epoch 7", "s1 learns epoch 7",
+		"s0 appends the marker at 4", "s0 syncs through 4", "s0 says its promise has run out, epoch 7",
+	},
 	"promoted":        slices.Concat(caughtUp, []string{"ctl: promoted, epoch 4, home s0"}),
 	"copied-promoted": slices.Concat([]string{"s0's disk is copied at 1 entries"}, caughtUp, []string{"ctl: promoted, epoch 4, home s0"}),
 	"promotion-rival": slices.Concat(caughtUp, []string{

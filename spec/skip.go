@@ -4,8 +4,8 @@ import "slices"
 
 // While a cell does not serve, its base stays put, and a next standby that began there would need all the log since.
 // With -skip it may begin at any committed position instead. What it skips is then on earlier pairs' disks alone. So
-// their members, the holders, never skip, and if the home is lost the last tail is passed down them to a complete copy.
-// Once the cell is open, the standby takes what it has skipped, from the top down.
+// their members, the holders, skip only once their state has all that their log did. If the home is lost, the last tail is passed
+// down them until a state reaches it. An open cell's standby takes what it has skipped, from the top down, and so does a next home.
 
 // notePair adds the pair that a promotion replaces to the holders.
 func (g *Gen) notePair(next, old *Slot) {
@@ -19,7 +19,10 @@ func (g *Gen) notePair(next, old *Slot) {
 
 // skipAhead lists the tails above the base that store i, a next standby, may start.
 func (g *Gen) skipAhead(i int, r *Slot) {
-	if holder := r.holders>>i&1 != 0; !g.skip || holder && g.s.st[i].log.n > 0 {
+	l := &g.s.st[i].log
+	matched, met := l.match(&r.pub)
+	settled := met && l.complete() && (l.applied >= matched || !g.on(holderSettles))
+	if holder := r.holders>>i&1 != 0; !g.skip || holder && l.n > 0 && !settled {
 		return
 	}
 	for p := r.base + 1; p <= r.pub.applied; p++ {
@@ -82,11 +85,22 @@ func extends(via Log, from *Log) (Log, bool) {
 	return via, true
 }
 
+// bridges says whether c has a gap that w's log fills.
+func (g *Gen) bridges(c, w *Log) bool {
+	_, met := c.match(w)
+	return g.skip && g.on(bridge) && met && !c.complete() && w.contains(c.applied, c.e[c.applied])
+}
+
+// bridged says whether store w's log fills some copy's gap.
+func (g *Gen) bridged(s *State, w uint8) bool {
+	return slices.ContainsFunc(s.st[:g.stores], func(c Store) bool { return g.bridges(&c.log, &s.st[w].log) })
+}
+
 // chained says whether a complete copy reaches a log, or would once that had been passed down other copies.
 func (g *Gen) chained(s *State, l *Log) bool {
 	return slices.ContainsFunc(s.st[:g.stores], func(c Store) bool {
 		via, ok := extends(c.log, l)
-		return reaches(&c.log, l) || ok && g.skip && g.on(chain) && g.chained(s, &via)
+		return reaches(&c.log, l) || g.bridges(&c.log, l) || ok && g.skip && g.on(chain) && g.chained(s, &via)
 	})
 }
 
@@ -94,6 +108,6 @@ func (g *Gen) chained(s *State, l *Log) bool {
 func (g *Gen) isNextLink(s *State, ws []Proc, source Proc, a int) bool {
 	from := &s.st[source.id].log
 	via, ok := extends(s.st[a].log, from)
-	done := slices.ContainsFunc(ws, func(w Proc) bool { return g.reached(s, w.id) })
+	done := slices.ContainsFunc(ws, func(w Proc) bool { return g.reached(s, w.id) || g.bridged(s, w.id) })
 	return g.skip && ok && !done && from.beneath > s.slot[s.cur].base && !s.st[a].log.covers(from.last()) && g.chained(s, &via)
 }

@@ -15,10 +15,11 @@ const (
 	// deep is bounds that only walks can reach.
 	deep = " -writes 6 -failovers 8 -crashes 5 -disks 1 -old -bumps 2 -refill"
 	// walks is as many as it takes: they stop at the first violation.
-	walks      = " -walks 1000000" + deep
-	jointWalks = "-joint -walks 1000000 -failovers 8 -writes 6"
-	skipWalks  = "-skip -filling -stores 4" + walks
-	relayed    = "-skip -filling -stores 4 -failovers 3 -writes 2 -from skipped-relayed"
+	walks         = " -walks 1000000" + deep
+	jointWalks    = "-joint -walks 1000000 -failovers 8 -writes 6"
+	skipWalks     = "-skip -filling -stores 4" + walks
+	holderReturns = "-skip -from holder-returns"
+	relayed       = "-skip -filling -stores 4 -failovers 3 -writes 2 -from skipped-relayed"
 
 	forceTwin = "-forces 1 -disks 1 -twins"
 
@@ -68,6 +69,7 @@ func TestProtocolHolds(t *testing.T) {
 		{"-held -joint -walks 3000 -trims 4 -filling -damages 4" + deep, false},
 		{"-skip -held -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4" + deep, false},
 		{"-skip -held -joint -walks 3000 -stores 5 -trims 4 -disputes 3" + deep, false},
+		{holderReturns + " -joint -walks 3000 -trims 4 -damages 4" + deep, false},
 		{"-skip -joint -walks 3000 -stores 4 -trims 4 -filling -damages 4 -from skipped" + deep, false},
 		{"-eager -writes 0 -crashes 1", false},
 		{"-eager -held -joint -walks 3000 -stores 4 -trims 4 -disputes 3" + deep, false},
@@ -174,7 +176,9 @@ var removals = []removal{
 	{"held-dropped", "unchecked", "-held", false},
 	{"held-promoted", "unchecked", "-held" + walks, false},
 	{"plan-term", "lost-ack", walks, false},
-	{"holders-keep", "stuck", skipWalks, false},
+	{"holders-keep", "stuck", holderReturns + walks, false},
+	{"holder-settles", "stuck", holderReturns + walks, false},
+	{"bridge", "stuck", skipWalks, false},
 	{"chain", "stuck", skipWalks, false},
 	{"chain-covers", "applied-dropped", skipWalks, false},
 	{"chain-lease", "stale-read", relayed, false},

@@ -57,6 +57,10 @@ type Append struct {
 	Joint bool
 	// Beneath says that Entries are from the follower's Gap, and end where its log begins. Such an Append is not answered.
 	Beneath bool
+	// Settle asks a next standby to apply its log, and to make that durable, so that it may start a tail.
+	Settle bool
+	// First is the first entry that a log source holds, if it says.
+	First cell.Position
 }
 
 // Gap is the log above one position, through another. The zero Gap is none.
@@ -99,6 +103,8 @@ type Ack struct {
 	DiskFull bool
 	// Gap is what the follower asks for of the log beneath its own.
 	Gap Gap
+	// Settled answers Settle: the state has all of the log that the sender shares, and no crash can undo that.
+	Settled bool
 }
 
 // OutboxHopDelay is how long an OutboxBatch or an OutboxAck may wait for others to share its packet, on each of two hops.
@@ -167,6 +173,8 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Bool(c, &m.Upheld)
 	codec.Bool(c, &m.Joint)
 	codec.Bool(c, &m.Beneath)
+	codec.Bool(c, &m.Settle)
+	codec.Uint(c, &m.First)
 }
 
 func codeRefusal(c *codec.Coder, r *Refusal) {
@@ -196,6 +204,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Bool(c, &m.DiskFull)
 	codec.Uint(c, &m.Gap.Above)
 	codec.Uint(c, &m.Gap.Through)
+	codec.Bool(c, &m.Settled)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

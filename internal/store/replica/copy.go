@@ -370,6 +370,7 @@ func (c *Copy) pulse() {
 	}
 	if c.handover != nil {
 		c.handover.pulse()
+		c.handover.feedGap()
 	}
 	if c.follower != nil {
 		c.follower.pulse()

@@ -38,6 +38,8 @@ type follower struct {
 	// stranded says that this log shares no entry with the sender's and cannot start a tail, so only a
 	// snapshot will do.
 	stranded bool
+	// bridging says that a next home waits for the log in its gap. offBranch says that such log does not lead on from its state.
+	bridging, offBranch bool
 	checker
 	// garbled and badSnapshot are for the next Ack.
 	garbled     cell.Position
@@ -92,14 +94,15 @@ func (f *follower) take(m *msg.Append) {
 	}
 	f.matched, f.stranded = max(f.matched, end), false
 	f.commit = max(f.commit, min(m.Commit, f.matched))
-	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4
+	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4 || m.Settle
+	ack.Settled = m.Settle && f.complete() && f.applied.Position >= f.matched && f.disk.Settle()
 	if ack.Seq > f.latest.Seq {
 		f.latest, f.owed = ack, true
 	}
 	if end < m.Prev.Position+cell.Position(len(m.Entries)) {
 		f.reject(ack)
 	} else if f.part == asNextHome && m.Final {
-		f.maybeMark(end)
+		f.maybeMark(end, m.First)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 // The log that a next standby has skipped may be on no live disk but the home's, and a snapshot can take hours. So once
 // the cell is open, the standby extends its log downwards to the base, a parcel at a time. Its log is in one piece
 // throughout, and every parcel brings it within the reach of more of the older copies.
+//
+// If the home is lost first, the only state may be beneath such a gap. That copy then takes the log from a plan's source, as next home.
 
 // firstGapEntries is the first guess at how many entries make a parcel.
 const firstGapEntries = 32
@@ -75,11 +77,13 @@ func (s *sender) gatherGap(above cell.Position, maxBytes int) (done bool, _ erro
 
 // wantedGap returns the log that this copy asks for beneath its own.
 func (f *follower) wantedGap() msg.Gap {
-	if f.part != asStandby || f.record.State != cell.Open || f.diskFull {
+	gap := msg.Gap{Above: f.applied.Position, Through: f.log.span.Beneath.Position}
+	if f.part == asStandby && f.record.State == cell.Open {
+		gap.Above = max(gap.Above, f.record.Base)
+	} else if !f.bridging {
 		return msg.Gap{}
 	}
-	gap := msg.Gap{Above: max(f.record.Base, f.applied.Position), Through: f.log.span.Beneath.Position}
-	if gap.Through <= gap.Above {
+	if gap.Through <= gap.Above || f.diskFull || f.offBranch {
 		return msg.Gap{}
 	}
 	return gap
@@ -92,8 +96,10 @@ func (f *follower) takeBeneath(m *msg.Append) {
 		return
 	}
 	// The parcel that reaches the state makes the copy complete, which no crash may then undo.
-	if m.Prev.Position == f.applied.Position && (m.Prev != f.applied || !f.unsound && !f.disk.Sound()) {
-		return
+	reaches := m.Prev.Position == f.applied.Position
+	f.offBranch = reaches && m.Prev != f.applied
+	settled := f.disk.Settle()
+	if !reaches || settled && !f.offBranch {
+		f.log.prepend(m.Prev, m.Entries)
 	}
-	f.log.prepend(m.Prev, m.Entries)
 }

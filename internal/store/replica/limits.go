@@ -94,6 +94,8 @@ const (
 	// be better served by the log than by a tail and a snapshot.
 	nearEntries = 4096
 	nearBytes   = 2 << 20
+	// settlePatience is how long a holder that is further behind gets to flush its state, before it is sent all the log after all.
+	settlePatience = 1500 * time.Millisecond
 	// maxCurrentLag is how far behind a follower may be and still take over.
 	maxCurrentLag = 700 * time.Millisecond
 	maxLagSamples = 256

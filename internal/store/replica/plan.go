@@ -48,11 +48,13 @@ func (c *Copy) joinPlan() {
 	}
 }
 
-// maybeMark ends a next home's copying of the source's log. One that is not complete cannot lead, so it
-// gives the plan up. It has still relayed the log: a complete copy that reaches its own can go on from there.
-func (f *follower) maybeMark(end cell.Position) {
-	f.unreached = !f.complete()
-	if !f.unreached {
+// maybeMark ends a next home's copying of the source's log. One that is not complete cannot lead. It asks for its gap
+// if that log, which begins at first, has all of it [bridge]. Otherwise it gives the plan up. It has still relayed
+// the log: a complete copy that reaches its own can go on from there.
+func (f *follower) maybeMark(end, first cell.Position) {
+	f.bridging = first != 0 && first <= f.applied.Position+1 && !f.unsound && !f.offBranch && !f.diskFull && !f.record.Forcing()
+	f.unreached = !f.complete() && !f.bridging
+	if f.complete() {
 		f.mark(end)
 	}
 }

@@ -55,6 +55,8 @@ type Disk interface {
 	// Sound reports whether the cause of every error has gone, and no crash can undo
 	// what was applied from entries that a Reset has dropped.
 	Sound() bool
+	// Settle reports whether no crash can undo anything that has been applied. If one could, it asks for a flush, and does not wait.
+	Settle() bool
 	// SaveRecord replaces the record.
 	SaveRecord(r cell.Record) Ticket
 	// SaveDoubts replaces the doubts, and waits until that is durable.

@@ -36,6 +36,9 @@ type sender struct {
 	gap         gapFeed
 	coldLog     coldWork
 
+	// settleBy is until when a holder gets only probes, so that it can settle and then skip. It is zero until one is asked to.
+	settleBy time.Duration
+
 	// answered says that the follower has this epoch's record.
 	answered bool
 	// backs says that it has agreed to joint commits.
@@ -94,7 +97,7 @@ func (s *sender) send(budget int) {
 			s.next, s.start = beneath+1, msg.StartNone
 		}
 		var entries []cell.Entry
-		if s.next <= s.end() && budget > 0 && s.flowing() {
+		if s.next <= s.end() && budget > 0 && s.flowing() && !s.settling() {
 			var ok bool
 			entries, ok = s.readFrom(s.next, budget)
 			if !ok {
@@ -143,6 +146,10 @@ func (s *sender) draftAppend(from cell.Position, entries []cell.Entry) *msg.Appe
 		Commit: max(s.commit, s.applied.Position), Start: s.start, ToSpare: s.part == asSpare, Sent: s.now,
 	}
 	m.Joint = s.home != nil && s.home.joint != nil
+	m.Settle = s.settling()
+	if s.part == asNextHome {
+		m.First = s.log.span.Beneath.Position + 1
+	}
 	if !s.answered {
 		record := s.record
 		m.Record = &record
@@ -204,9 +211,15 @@ func (s *sender) acked(m *msg.Ack) {
 	if m.Rejected == nil {
 		s.next = max(s.next, min(m.Durable, s.parcel.through)+1)
 	} else if m.Seq > s.rewound {
-		s.rewind(*m.Rejected)
+		s.rewind(*m.Rejected, m.Complete)
+	}
+	if ahead, ok := s.skipTo(); ok && m.Settled && s.settling() {
+		s.settleBy = 0 // It is asked again if the start of the tail is lost.
+		s.goOnFrom(ahead+1, msg.StartTail)
 	}
 }
+
+func (s *sender) settling() bool { return s.now < s.settleBy }
 
 // noteReceived finds how much the follower has, if only in memory. It answers no Append without all that came before.
 func (s *sender) noteReceived(m *msg.Ack) {
@@ -218,21 +231,31 @@ func (s *sender) noteReceived(m *msg.Ack) {
 }
 
 // rewind chooses where to go on from, given the follower's log.
-func (s *sender) rewind(theirs cell.Span) {
+func (s *sender) rewind(theirs cell.Span, complete bool) {
 	match, met := s.log.span.Match(theirs)
 	tail, mayTail := s.tailStart()
-	if ahead, ok := s.skipTo(theirs); ok && !s.near(max(tail, match.Position), ahead) {
-		tail, mayTail = ahead, true
+	if ahead, ok := s.skipTo(); ok && !s.near(max(tail, match.Position), ahead) {
+		mayDrop := !s.record.Holders.MayHave(s.to) || theirs.Last().Position == 0
+		if mayDrop {
+			tail, mayTail = ahead, true
+		} else if complete && met && match.Position >= tail && s.settleBy == 0 { // [holder-settles]
+			s.settleBy = s.now + settlePatience
+		}
 	}
 	far := s.part == asNextStandby && met && mayTail && !s.near(match.Position, tail)
 	switch {
 	case mayTail && (!met || far):
-		s.next, s.start = tail+1, msg.StartTail
+		s.goOnFrom(tail+1, msg.StartTail)
 	case met:
-		s.next, s.start = match.Position+1, msg.StartNone
+		s.goOnFrom(match.Position+1, msg.StartNone)
 	default:
-		s.next, s.start = s.end()+1, msg.StartSnapshot
+		s.goOnFrom(s.end()+1, msg.StartSnapshot)
 	}
+}
+
+// goOnFrom forgets all that is on its way.
+func (s *sender) goOnFrom(next cell.Position, start msg.Start) {
+	s.next, s.start = next, start
 	// A follower that waits for a snapshot is asked again only at the next pulse.
 	s.probeDue = s.start != msg.StartSnapshot
 	s.rewound, s.window, s.windowBytes, s.parcel = s.seq, nil, 0, catchUp{}
@@ -251,12 +274,11 @@ func (s *sender) tailStart() (cell.Position, bool) {
 }
 
 // skipTo is a later position at which a next standby may begin its tail, so that a cell need not stay closed for
-// all the log since the base. What it skips is committed, and stays on the holders' disks [holders-keep].
-func (s *sender) skipTo(theirs cell.Span) (cell.Position, bool) {
+// all the log since the base. What it skips is committed, and stays in the holders' logs or states [holders-keep].
+func (s *sender) skipTo() (cell.Position, bool) {
 	p := s.applied.Position
 	_, held := s.log.span.At(p)
-	mayDrop := !s.record.Holders.MayHave(s.to) || theirs.Last().Position == 0
-	return p, held && mayDrop && s.part == asNextStandby && p > s.base()
+	return p, held && s.part == asNextStandby && p > s.base()
 }
 
 // near reports whether the entries between two positions are better sent than left to a snapshot.

@@ -109,14 +109,21 @@ func TestSecondNewStandbyNeedNotTakeAllSinceTheFirstFailover(t *testing.T) {
 }
 
 // a has the only other copy of the log up to the base, unless its disk was lost.
-func TestAMemberOfAnEarlierPairSkipsNothing(t *testing.T) {
-	for _, back := range []string{"crash a", "wipe a"} {
+func TestAMemberOfAnEarlierPairSkipsOnlyOnceItsStateHasItsLog(t *testing.T) {
+	for _, c := range []struct {
+		back           string
+		flushes, skips bool
+	}{{"crash a", false, false}, {"crash a", true, true}, {"wipe a", false, true}} {
 		b := newHeavyCell(t)
 		b.play(t, fmt.Sprintf("cut a c\nisolate base=%d\nplan b b d\ntell b d\nrun 500ms\nopen\ntell b d\nrun 200ms", b.named("b").report.Applied.Position))
 		b.write("b", largeEntries)
-		b.play(t, "cut d\nheal a\n"+back+"\nisolate\nplan b b a\ntell b a\nrun 1s")
-		if r := b.named("a").report; !r.Marked || r.Complete != (back == "crash a") {
-			t.Errorf("after %q: %+v", back, r)
+		b.play(t, "cut d\nheal a\n"+c.back)
+		disk := b.named("a").disk.Copy(theCell)
+		had := disk.Span.Last()
+		disk.Unsettled = !c.flushes
+		b.play(t, "isolate\nplan b b a\ntell b a\nrun 3s")
+		if r := b.named("a").report; !r.Marked || r.Complete == c.skips || c.skips && disk.Flushed() != had {
+			t.Errorf("%+v: it had %v, has flushed %v, and reports %+v", c, had, disk.Flushed(), r)
 		}
 	}
 }

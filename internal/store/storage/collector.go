@@ -125,14 +125,14 @@ func (c *Copy) nextTurn(now time.Time) time.Time {
 // freeing the others.
 func (e *Engine) shorten() error {
 	due := e.log.Due(e.opts.LogAge, e.opts.LogBytes)
-	if due == 0 {
-		return nil
-	}
-	if !e.statesSynced {
+	if !e.statesSynced.Load() && (due != 0 || e.statesSyncDue.Load()) {
 		if err := e.states.SyncLoaded(); err != nil {
 			return err
 		}
-		e.statesSynced = true
+		e.statesSynced.Store(true)
+	}
+	if due == 0 {
+		return nil
 	}
 	free := due
 	held, _, _ := e.log.Stats()

@@ -230,6 +230,14 @@ func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
 	return c.state().Apply(entries, last)
 }
 
+// Settle implements replica.Disk.
+func (c *Copy) Settle() bool {
+	s := c.state()
+	s.FlushSoon()
+	c.engine.statesSyncDue.Store(true)
+	return c.engine.statesSynced.Load() && s.Flushed() == s.Applied() && s.Sound()
+}
+
 // Install implements replica.Disk, for a snapshot from this engine's States. It
 // waits for one sync of a folder.
 func (c *Copy) Install(s replica.Snapshot) error {

@@ -155,8 +155,8 @@ type Engine struct {
 	// moveAt is how much the log must have written before the log collector moves
 	// entries again.
 	moveAt uint64
-	// statesSynced says that the log collector has made durable the states that Open found.
-	statesSynced bool
+	// statesSynced says that the log collector has made durable the states that Open found, and statesSyncDue that a copy waits for that.
+	statesSynced, statesSyncDue atomic.Bool
 	// logWasDamaged says that Open found it so.
 	logWasDamaged bool
 	traces        traces

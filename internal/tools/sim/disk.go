@@ -164,6 +164,14 @@ func (c *copyDisk) Sound() bool {
 	return flushed
 }
 
+func (c *copyDisk) Settle() bool {
+	settled := c.Flushed() == c.State().Mark
+	if !settled {
+		c.store.later(flushTime, c.Flush)
+	}
+	return settled
+}
+
 func (c *copyDisk) SaveRecord(r cell.Record) replica.Ticket {
 	c.store.effect()
 	return c.Copy.SaveRecord(r)
@@ -202,6 +210,9 @@ func (c *copyDisk) Reset(beneath cell.Mark) replica.Ticket {
 	c.store.w.count("logs restarted")
 	if r := c.Record; r.State == cell.CatchingUp && !r.Forcing() && beneath.Position > max(r.Base, c.State().Mark.Position) {
 		c.store.w.count("tails above the base")
+		if r.Holders.MayHave(c.store.ID) && c.span.Last().Position > 0 {
+			c.store.w.count("tails of holders above the base")
+		}
 	}
 	c.span = cell.Span{Beneath: beneath}
 	return c.Copy.Reset(beneath)

@@ -48,6 +48,8 @@ func (c *engineCopy) compare(what string, same bool, err error) error {
 
 func (c *engineCopy) Sound() bool { return c.copyDisk.Sound() && c.real.Sound() }
 
+func (c *engineCopy) Settle() bool { return c.real.Settle() }
+
 func (c *engineCopy) Get(key []byte) ([]byte, error) {
 	got, _, err := c.Prove(key)
 	return got, err

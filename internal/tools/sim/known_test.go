@@ -23,9 +23,6 @@ func playOnOneCell(t *testing.T, sites int, script func(w *world, h *history, ho
 
 func TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `not enough for a write on the first standby`) {
-		return
-	}
 	playOnOneCell(t, 3, func(w *world, _ *history, home, standby, spare *storeHost) {
 		spare.stop()
 		w.depositMany(2 * longStretch)
@@ -40,6 +37,32 @@ func TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby(t *testing.T) {
 		spare.stop()
 		o := w.deposit()
 		w.await("a write on the first standby", func() bool { return o.acked })
+	})
+}
+
+// The one that returns has only a tail, which no other store but the home has.
+func TestACellOnThreeSitesReopensSoonOnAStandbyThatItLostWhileFilling(t *testing.T) {
+	long.Test(t)
+	if knownbug.Shows(t, `not enough for a write on the second standby`) {
+		return
+	}
+	playOnOneCell(t, 3, func(w *world, _ *history, home, first, second *storeHost) {
+		w.copyTime = time.Hour
+		second.stop()
+		second.disk = &memdisk.Disk{}
+		first.stop()
+		first.disk = &memdisk.Disk{}
+		second.start()
+		w.depositMany(100)
+		second.stop()
+		first.start()
+		w.depositMany(2 * longStretch)
+		setPath(w.links([]*node{home.node}, []*node{second.node}, outward), path{bottleneck: &bottleneck{bytesPerSecond: 30_000}})
+		second.start()
+		w.runFor(time.Second)
+		first.stop()
+		o := w.deposit()
+		w.await("a write on the second standby", func() bool { return o.acked })
 	})
 }
 

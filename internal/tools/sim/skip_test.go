@@ -155,3 +155,44 @@ func loseBothDisksOfASkippedLog(t *testing.T, start func(*world)) {
 		t.Fatal(result.Violation)
 	}
 }
+
+// The first standby returns, and skips what the second took. Once the home's disk is lost, its state
+// is the only one, and only the second has the log between that and its tail.
+func TestALogFillsTheGapOfTheOnlyStateWhenTheHomesDiskIsLost(t *testing.T) {
+	long.Test(t)
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			t.Parallel()
+			playOnOneCell(t, 3, func(w *world, h *history, home, first, second *storeHost) {
+				w.copyTime = time.Hour
+				second.stop()
+				second.disk = &memdisk.Disk{}
+				w.depositMany(100)
+				w.runFor(time.Second)
+				first.stop()
+				second.start()
+				w.depositMany(longStretch)
+				first.start()
+				w.runFor(time.Second)
+				w.gapsStay = true
+				second.stop()
+				w.depositMany(100)
+				if c := first.disk.Copy(h.id); c.Span.Beneath.Position < longStretch {
+					w.fail("stuck", "the first standby has not skipped, which is the case to be tested:%s", w.describeCells())
+				}
+				home.stop()
+				w.expose(home, h)
+				home.disk = &memdisk.Disk{}
+				if restarts {
+					first.stop()
+					first.start()
+					home.start()
+				}
+				w.gapsStay, w.copyTime = false, time.Second
+				second.start()
+				w.reopen(w.gateways)
+				w.closeBooks()
+			})
+		})
+	}
+}

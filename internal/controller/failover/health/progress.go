@@ -14,6 +14,7 @@ import (
 type progress [3]struct {
 	epoch         cell.Epoch
 	last, applied cell.Mark
+	beneath       cell.Position
 	fetched       uint64
 }
 
@@ -39,6 +40,9 @@ func (j *Judge) PlanFault(r cell.Record) meta.Reason {
 		s := j.store(id)
 		p, report := &latest[i], s.Report(r.Cell)
 		p.epoch, p.last, p.applied, p.fetched = report.Epoch, toMarker(r, report.Last), toMarker(r, report.Applied), report.Fetched
+		if !report.Complete {
+			p.beneath = report.Beneath.Position
+		}
 		// A store that says it is waiting for its disk, or is behind with its work, is judged by that.
 		patience = max(patience, planPatience+min(max(2*s.stalls.At(j.Now), s.queue.delay()-calmStall), maxStall))
 	}

@@ -166,6 +166,9 @@ func (d *Round) nextHomes(r cell.Record, source cell.Proc) []*facts.Store {
 	if homes == nil || log.Unsound {
 		homes = append(homes, d.relay(r, source, log)...)
 	}
+	if homes == nil {
+		homes = d.bridging(r, source, log)
+	}
 	if homes == nil && rules.Skipped(r, log) {
 		homes = d.nextLinks(r, source, log)
 	}
@@ -184,6 +187,21 @@ func (d *Round) reaching(r cell.Record, source cell.Proc, log *msg.Report) []*fa
 		}
 	}
 	return homes
+}
+
+// bridging lists the copies with a gap that a source's log seems to fill [bridge].
+func (d *Round) bridging(r cell.Record, source cell.Proc, log *msg.Report) (homes []*facts.Store) {
+	for _, s := range d.Stores {
+		if !r.Forcing() && fillsGap(log, s.Report(r.Cell)) && d.health.MayFollow(r, source, s) && d.mayBeHome(r.Cell, s) {
+			homes = append(homes, s)
+		}
+	}
+	return homes
+}
+
+// fillsGap reports whether a log begins as early as the sound state of a copy that has a gap.
+func fillsGap(log, c *msg.Report) bool {
+	return !c.Unsound && c.Applied.Position < c.Beneath.Position && !c.Applied.Less(log.Beneath)
 }
 
 // relay returns the source's partner, if its log bridges the gap between a complete copy and the source's
@@ -217,14 +235,14 @@ func (d *Round) nextLinks(r cell.Record, source cell.Proc, log *msg.Report) (lin
 	return links
 }
 
-// leadsDown reports whether a log seems to reach one that begins later, and to be reached by a complete copy, if only through others.
+// leadsDown reports whether a log seems to reach one that begins later, and to be reached by some copy's state, if only through others.
 func (d *Round) leadsDown(r cell.Record, own, later *msg.Report) bool {
 	if own.Last.Less(later.Beneath) || own.Beneath.Position >= later.Beneath.Position {
 		return false
 	}
 	return slices.ContainsFunc(d.Stores, func(s *facts.Store) bool {
 		c := s.Report(r.Cell)
-		return s.Up() && (c.Complete && !c.Last.Less(own.Beneath) || d.leadsDown(r, c, own))
+		return s.Up() && (c.Complete && !c.Last.Less(own.Beneath) || fillsGap(own, c) || d.leadsDown(r, c, own))
 	})
 }
 

@@ -89,6 +89,8 @@ type Copy struct {
 	Trickle bool
 	// Unloaded keeps the hot state out of memory, so that no read is proven.
 	Unloaded bool
+	// Unsettled keeps Settle from flushing.
+	Unsettled bool
 	// AuditPolls is how often an audit says that it is not done.
 	AuditPolls int
 	// rewrites counts the flushes and compactions.
@@ -118,6 +120,15 @@ func (c *Copy) Flush() { c.flushed, c.rewrites = c.state.clone(), c.rewrites+1 }
 
 // Flushed is the last applied entry that is durable.
 func (c *Copy) Flushed() cell.Mark { return c.flushed.Mark }
+
+// Settle implements replica.Disk. The flush is done by the next call.
+func (c *Copy) Settle() bool {
+	settled := c.flushed.Mark == c.state.Mark
+	if !settled && !c.Unsettled {
+		c.Flush()
+	}
+	return settled
+}
 
 // Compact trims as much of the log as the copy has allowed.
 func (c *Copy) Compact() {

@@ -35,7 +35,7 @@ const (
 	// families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
 	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*)$"
 	// longLogs matches those that must send more log in time than smaller limits allow.
-	longLogs = "^TestA(LogThatStandbysSkipped|RestartedLogSourceThatIsFarAhead)"
+	longLogs = "^TestA(LogThatStandbysSkipped|LogFillsTheGap|RestartedLogSourceThatIsFarAhead)"
 )
 
 var (

@@ -1,0 +1,32 @@
+# On three sites, a cell that lost a filling standby waited for the whole log
+
+**Found by** an independent tester of the known issues, on 7952cbfe, where one cell took no write for 52 s.
+
+**How it showed.** A cell loses its standby, and then the next one while that is still filling. The first has returned, behind a link of 30 kB/s, and is the only store left. In the simulator the cell was still closed after 30 s.
+
+**Cause.** That store is a [holder](../skipping-log.md), and might skip nothing, for two reasons. A tail drops its log, and with that any entries which its state has yet to apply or flush. And if the home were then lost, the only state would be beneath a gap, which no plan could fill.
+
+| Option | Outcome |
+|---|---|
+| A log in two runs | Not built. It changes the format, the reports and the rules for log sources |
+| The holder gives up its tail in a recovery, and takes it back from the copy that it relayed it to | Rejected: acknowledged writes would be on one disk by our own doing |
+| **The holder first puts its log into its state, and a next home may fill its gap** | Built, on the parcels that [extend a log downwards](skipped-log-on-one-disk.md#the-standby-takes-it) |
+
+**Fix.** Two rules, each in the model and with a mutant:
+
+- `holder-settles`: a holder that is complete and far behind gets only probes, which ask it to apply and flush what it has. Once it says so, it may skip.
+- `bridge`: a next home with a gap takes that from its source, if the source's log reaches its state. The planner tries this when no complete copy will do, and counts it as the end of a chain.
+
+Without the first, a walk from the opening `holder-returns` is stuck within 10 tries. Without the second, one from `-filling` is within 600. With both, 99,000 walks in seven settings pass. A search from that opening did not end: it found nothing in 14 million states.
+`holders-keep` is now shown from that opening too. Without it, 15,000 walks from `-filling` found nothing.
+
+A start may have found the state only in the page cache, so settling also waits until those files are synced.
+
+**Cost.** The plan waits for a flush. A holder that has not settled in 1.5 s, as one of 7952cbfe never does, is sent the log as before, and so much later. Members and sources of 7952cbfe fill no gap, so a cell that needs that waits until they are upgraded.
+Until the standby has the skipped log, the home's loss needs the lost standby back. It did before too, with the cell closed for that time.
+
+**Tests.** `TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby`, `TestALogFillsTheGapOfTheOnlyStateWhenTheHomesDiskIsLost`, and `TestAMemberOfAnEarlierPairSkipsOnlyOnceItsStateHasItsLog`, which replaces a test that it skips nothing.
+
+## Still open
+
+A holder that has only a tail has no state to put it in. If the last standby was lost while filling too, and that holder is the only store left, it must still take all that it missed (`TestACellOnThreeSitesReopensSoonOnAStandbyThatItLostWhileFilling`). That needs the log in two runs.
