@@ -35,6 +35,20 @@ The simulator's `record-not-durable` now lets such a pair send each other entrie
 
 **Tests.** `TestACellReopensInTimeThoughEverySyncTakesThreeSeconds`, and the traces `eager-plan`, `slow-opening` and `slow-commits`. The drawn test's limit is back from 90 s to 20 syncs.
 
+## The five seeds that were left
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 795, 882 | A router kept its detour only while the direct path was shunned, and one that is cut for good never is. So it changed detours at each silence, and gave up every write | Any detour is kept until it misses a probe |
+| 430, 574, 662 | A pair or a plan whose stores had no connection was replaced only by a sound one, and a slow disk counts as unsound. So it ran to its time-out, of 5 to 12 s | It is replaced by any plan that has not failed already, or has fewer than four signs against it |
+
+Those five pass (`TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults`). The two fixes were measured only together. The cost is that every link now leaves a failed detour one probe later.
+
 ## Still open
 
-Five seeds of 1,000 miss 30 s for at least one gateway (`TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults`). Only one was read. It has a lost site, a starved store and a flapping link, so the cell fails over twice on disks of 2.3 and 2.9 s.
+Two other seeds of the same 1,000 now miss 30 s (`TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks`).
+
+- In 669, links that flap every few seconds cost a cell three plans in a row, each of about 6 s. Counting a store's other broken links against it might avoid the first.
+- In 549, the home is starved as well as slow, and a router's direct path to it flaps. Each change of path gives up the attempts under way, though their answers then arrive. A router could pass on a late answer.
+
+Neither was tried.

@@ -95,10 +95,19 @@ func TestARestartedLogSourceThatIsFarAheadAndCannotReadDoesNotHoldItsCell(t *tes
 
 func TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults(t *testing.T) {
 	long.Test(t)
+	reopenInTime(t, 430, 574, 662, 795, 882)
+}
+
+func TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks(t *testing.T) {
+	long.Test(t)
 	if knownbug.Shows(t, `take no write for 30s`) {
 		return
 	}
-	for _, seed := range []uint64{430, 574, 662, 795, 882} {
+	reopenInTime(t, 669, 549)
+}
+
+func reopenInTime(t *testing.T, seeds ...uint64) {
+	for _, seed := range seeds {
 		if v := runMachines(seed, Trace{}, 0).Violation; v != nil {
 			t.Fatalf("seed %d: %v", seed, v)
 		}

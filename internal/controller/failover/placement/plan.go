@@ -84,7 +84,7 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 }
 
 // worthLeavingFor is the cost that a plan must be under to replace a pair, or a next pair. Two stores
-// with no connection get nowhere, so for them a plan on slow disks is better, and any that does not cross a cut.
+// with no connection get nowhere, so for them a plan on slow disks is better, unless it has failed already.
 func (d *Round) worthLeavingFor(r cell.Record) cost {
 	home, standby := r.Home, r.Standby
 	if r.State == cell.CatchingUp {
