@@ -1,9 +1,13 @@
 package operator
 
 import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // recoverRecords rebuilds lost records from the highest that the stores hold. A
@@ -13,6 +17,7 @@ func (d *draft) recoverRecords() error {
 	if err := d.needEveryStore(); err != nil {
 		return err
 	}
+	vanished := 0
 	for _, r := range d.Records {
 		heard, latest := d.News(r.Cell), r
 		if (d.leap.MayBeOutdated(r) || d.Behind(r)) && (d.Now-heard.EpochAt < rules.RecoverAfter || d.leap.Unhalted(r.Cell)) {
@@ -21,8 +26,11 @@ func (d *draft) recoverRecords() error {
 		if heard.Record.Epoch >= r.Epoch || d.Rivalled(r) {
 			latest = heard.Record
 		}
-		if latest.Epoch == 0 || latest.Epoch < heard.Epoch || d.State.Unconfirmed(r.Cell) && d.Unseen(r.Cell) != nil {
+		if latest.Epoch == 0 || d.heldAbove(latest) || d.State.Unconfirmed(r.Cell) && d.Unseen(r.Cell) != nil {
 			return refuse(CodeNotNow, "no store has sent the latest record of cell %d yet; try again in a few seconds", r.Cell)
+		}
+		if latest.Epoch < heard.Epoch {
+			vanished++
 		}
 		d.steps = append(d.steps, meta.NewStep(r, meta.Reason{Cause: meta.CauseRecovered}, d.leap.Seal(latest)))
 	}
@@ -32,7 +40,16 @@ func (d *draft) recoverRecords() error {
 	if blank := d.leap.Forgetful(); blank != nil {
 		d.warn("%s are on empty or damaged disks: a cell that had moved to two of them goes back to an earlier copy, and loses its writes since", d.Names(blank...))
 	}
+	if vanished > 0 {
+		d.warn("%d cells had a later record on a store that has since lost its disk, or been retired", vanished)
+	}
 	return nil
+}
+
+// heldAbove reports whether a store that is not excused has a later record than this. That one once had is no reason to wait:
+// it may have been the only one, and have lost its disk. A pair commits nothing until both have its promotion [promotion-on-both].
+func (d *draft) heldAbove(r cell.Record) bool {
+	return slices.ContainsFunc(d.Stores, func(s *facts.Store) bool { return s.Report(r.Cell).Epoch > r.Epoch && !d.State.Excused(s.ID) })
 }
 
 // needEveryStore refuses a recovery that is not needed, or that a store's records may be missing from.
