@@ -112,6 +112,8 @@ func (d *round) guard(r cell.Record) {
 		d.failOver(r, why)
 	case why.Cause != "":
 		d.placement.MaybeReplace(r, why)
+	default:
+		d.placement.MaybeChooseAgain(r)
 	}
 }
 

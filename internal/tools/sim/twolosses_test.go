@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/geography"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
 )
@@ -163,9 +162,6 @@ func TestANewPairLeavesOutASiteWithTwoLinksCut(t *testing.T) {
 // In the end a and d reach only each other. A cell that began on those two may be lost with them.
 func TestNineOneWayCutsStrandNoCellThatHadAMemberElsewhere(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `is stranded on`) {
-		return
-	}
 	for seed := range uint64(5) {
 		result := run(seed, Trace{}, func(w *world) {
 			gateways, before := w.startBusy(0, 3), w.pairSites()

@@ -64,7 +64,7 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		if quiet >= QuietAlone && (noQueue || j.unlinked(home, standby)) {
 			return meta.CauseLinkCut.At(standby.ID), true
 		}
-		if j.penalties.failingFor(cutBetween(home.Site, standby.Site)) >= cutFor || quiet >= QuietBroken && j.unlinked(home, standby) {
+		if j.Parted(home.Store, standby.Store) || quiet >= QuietBroken && j.unlinked(home, standby) {
 			return meta.CauseLinkCut.At(standby.ID), false
 		}
 	}
@@ -98,6 +98,11 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		}
 	}
 	return meta.Reason{}, false
+}
+
+// Parted reports whether members have seen the link between two stores' sites cut for longer than it takes to find a site dead.
+func (j *Judge) Parted(a, b *facts.Store) bool {
+	return j.penalties.failingFor(cutBetween(a.Site, b.Site)) >= cutFor
 }
 
 // Exhausted reports whether a store is so far into its reserve of disk that its pairs refuse writes.

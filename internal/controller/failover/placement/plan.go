@@ -83,6 +83,33 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 	d.Propose(r, why, sealed, rules.CatchingUp(sealed, plan))
 }
 
+// MaybeChooseAgain is for a cell whose own pair a cut has parted. One cut blames neither end, so the failover may have kept the
+// wrong one. If that one's site has now lost more links, the other takes its place while it still can.
+func (d *Round) MaybeChooseAgain(r cell.Record) {
+	own := d.Target(r.Cell)
+	if r.Spare != own.Home && r.Spare != own.Standby {
+		return
+	}
+	kept, dropped := d.Store(own.Home), d.Store(r.Spare)
+	if kept == dropped {
+		kept = d.Store(own.Standby)
+	}
+	if !r.Names(kept.ID) || !d.frays(kept) || !d.health.Parted(kept, dropped) {
+		return
+	}
+	if h := d.HomeReport(r); h != nil && h.Disputed || d.Hold(r) != nil || d.health.Settling(r) {
+		return
+	}
+	sealed := rules.Isolate(d.Moment, r)
+	// The cost rules out any other site that frays, and any store with no copy.
+	if plan, cost := d.bestPlan(sealed); cost < costFraying {
+		d.Propose(r, meta.CauseLinkCut.At(kept.ID), sealed, rules.CatchingUp(sealed, plan))
+	}
+}
+
+// frays reports whether a store's site may be about to go. One cut blames neither end.
+func (d *Round) frays(s *facts.Store) bool { return d.health.Cuts(s) > 1 }
+
 // worthLeavingFor is the cost that a plan must be under to replace a pair, or a next pair. Two stores
 // with no connection get nowhere, so for them a plan on slow disks is better, unless it has failed already.
 func (d *Round) worthLeavingFor(r cell.Record) cost {
@@ -339,7 +366,7 @@ func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
 	return when(!inPair, costNotInPair) +
 		when(!inPair && s.ID != r.Spare, costUnnamed) +
 		when(verdict.Repeats(health.Probation), costFlapping) +
-		when(d.health.Cuts(s) > 1, costFraying) + // One cut blames neither end. With two, the site may be about to go.
+		when(d.frays(s), costFraying) +
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
 		d.diskCost(s.ID) +
