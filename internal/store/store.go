@@ -240,7 +240,7 @@ func (s *store) vitals() replica.Vitals {
 	v.Exhausted = s.engine.Room().Exhausted()
 	now := clock.Now()
 	v.Load, v.DiskFault, v.Usage = s.measureLoad(now), s.faults.recent(), s.usage.Load()
-	v.Stall = max(v.Stall, s.readers.stall(now))
+	v.ReadStall = s.readers.stall(now)
 	v.Unreadable, v.Former = s.engine.States().Unreadable(), s.engine.States().Former
 	for _, w := range s.everyWorker {
 		v.Stall = max(v.Stall, w.stall(now))

@@ -67,6 +67,8 @@ type Beat struct {
 	Exhausted bool
 	// Former, which comes with each whole beat, has those of the cells that are closed.
 	Former []FormerState
+	// ReadExcess is how much less Stall would be without the reads, for which no other work waits.
+	ReadExcess time.Duration
 }
 
 // FormerState is one that a store has erased or set aside, and still has on its disk.
@@ -230,6 +232,7 @@ func (m *Beat) code(c *codec.Coder) {
 		codec.Uint(c, &s.Cell)
 		cell.CodeMark(c, &s.Applied)
 	})
+	codec.Int(c, &m.ReadExcess)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

@@ -25,6 +25,8 @@ type Vitals struct {
 	Full, Exhausted, Leaving bool
 	DiskFault, Unreadable    bool
 	Load                     msg.Load
+	// ReadStall is like Stall, for the reads that hold up only those who need their rows.
+	ReadStall time.Duration
 	// Handshakes counts the handshakes that gateways have begun.
 	Handshakes uint64
 	// Connected reports whether the store has a connection to a node.
@@ -146,6 +148,8 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 	if neglect := h.neglect(); neglect > v.Stall {
 		beat.Stall, beat.Neglects = neglect, true
 	}
+	beat.ReadExcess = max(v.ReadStall-beat.Stall, 0)
+	beat.Stall += beat.ReadExcess
 	beat.Whole = now >= h.wholeAt
 	if beat.Whole {
 		beat.Reports = make([]msg.Report, 0, h.wholeReports)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -27,6 +28,8 @@ type storeHost struct {
 	starved int
 	// asleep says that no loop runs its copies, though it goes on beating.
 	asleep bool
+	// readHungAt is when a read began that never ends, or zero.
+	readHungAt time.Duration
 	// awayAt is when the store was last seen out of the leader's reach, in runs that watch for that.
 	awayAt time.Duration
 	// reached is when the process last had a link to each node that it has asked about.
@@ -88,6 +91,7 @@ func (s *storeHost) beat() {
 	s.heartbeater.SetTopology(s.file)
 	s.heartbeater.Tick(s.clock(), replica.Vitals{
 		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Load: s.load(),
+		ReadStall: s.w.now - cmp.Or(s.readHungAt, s.w.now),
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
 		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
 	})

@@ -28,7 +28,10 @@ func (m *Monitor) judgeStores(now time.Duration) {
 		// A store that lags may only be slow, so its cells leave only if they can do better. It has
 		// stopped once the wait is far longer than any that it has been seen to get through.
 		s.lagging = s.Up() && s.beat.Stall >= minStall && m.stalledAlone(now, s)
-		if s.lagging && s.beat.Stall >= min(max(stallFactor*minStall, 2*s.overcome.At(now)), maxStall) {
+		// If only reads have, it still commits most writes, and so is better than no store.
+		stopped := min(max(stallFactor*minStall, 2*s.overcome.At(now)), maxStall)
+		s.hung = s.lagging && s.beat.Stall >= stopped
+		if s.lagging && s.beat.Stall-s.beat.ReadExcess >= stopped {
 			s.Health = facts.HealthStalled
 		}
 		if s.Health != facts.HealthUnknown {
@@ -57,6 +60,9 @@ func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 	slices.Sort(waits)
 	return s.beat.Neglects || s.beat.Stall >= min(stallFactor*waits[len(waits)/2], maxStall)
 }
+
+// Hung reports whether any of a store's work has stopped, be it only a read.
+func (j *Judge) Hung(s *facts.Store) bool { return j.store(s.ID).hung }
 
 // Halted reports whether a store has work that it does not begin, or that has waited so long. It does not ask how the others fare.
 func (j *Judge) Halted(id cell.NodeID, wait time.Duration) bool {

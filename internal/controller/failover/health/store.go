@@ -29,8 +29,8 @@ type store struct {
 
 	// stalls has the longest wait of its work, and overcome the longest that it has been seen to get through.
 	stalls, overcome detect.Peak
-	// lagging says that its work has waited far longer than others'.
-	lagging bool
+	// lagging says that its work has waited far longer than others', and hung that some of it has stopped.
+	lagging, hung bool
 	queue   queue
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration

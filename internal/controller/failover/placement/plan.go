@@ -112,12 +112,13 @@ func (d *Round) frays(s *facts.Store) bool { return d.health.Cuts(s) > 1 }
 
 // worthLeavingFor is the cost that a plan must be under to replace a pair, or a next pair. Two stores
 // with no connection get nowhere, so for them a plan on slow disks is better, unless it has failed already.
+// So it is for a store whose reads hang.
 func (d *Round) worthLeavingFor(r cell.Record) cost {
 	home, standby := r.Home, r.Standby
 	if r.State == cell.CatchingUp {
 		home, standby = r.Plan.Home, r.Plan.Standby
 	}
-	if d.health.Between(d.Store(home.Store), d.Store(standby.Store)).Unlinked {
+	if a, b := d.Store(home.Store), d.Store(standby.Store); d.health.Between(a, b).Unlinked || d.health.Hung(a) || d.health.Hung(b) {
 		return costStalled
 	}
 	return costUnsound
@@ -372,6 +373,7 @@ func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
 		d.diskCost(s.ID) +
 		when(!d.fits(r, s), costUnsound) +
 		when(verdict.Has(health.Remote), costCut) +
+		when(d.health.Hung(s), costStalled) +
 		when(verdict.Unreliable(), costUnsound)
 }
 
