@@ -103,6 +103,9 @@ func printUnshown(w io.Writer, f verify.Force) {
 	if f.PairUnheard {
 		fmt.Fprintln(w, "  neither of the old pair has come back with its log, so more may be lost")
 	}
+	if f.PairUnverified {
+		fmt.Fprintln(w, "  only one of the old pair has shown its log, and it had restarted, so the list is whole only if its disk was")
+	}
 }
 
 // printRows prints values as JSON, so that no caller's text can pass for a line or a column.

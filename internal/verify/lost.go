@@ -28,6 +28,8 @@ type Force struct {
 	Searched uint64 `json:"searched"`
 	// PairUnheard says that the force gave up the old pair's logs, and that neither has come back. They may have had more.
 	PairUnheard bool `json:"pair_unheard"`
+	// PairUnverified says that only one has, which had restarted. Its disk may have been an old one.
+	PairUnverified bool `json:"pair_unverified"`
 	// Unsearched says why a store's state could not be searched for the writes of its trimmed entries.
 	Unsearched map[string]string `json:"unsearched,omitempty"`
 	// Writes are in the order of a log, and may include some that were never acknowledged.
@@ -46,7 +48,7 @@ type Force struct {
 
 // Complete reports whether nothing shows that the force may have lost more than its Writes.
 func (f Force) Complete() bool {
-	return f.KeptKnown() && f.Unlisted+f.Rowless+f.Searched == 0 && !f.PairUnheard
+	return f.KeptKnown() && f.Unlisted+f.Rowless+f.Searched == 0 && !f.PairUnheard && !f.PairUnverified
 }
 
 // Losses is what forces have lost, as far as the stores that answered know.
@@ -102,7 +104,9 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	}
 	for i := range l.Forces {
 		f := &l.Forces[i]
-		f.PairUnheard = f.PairUnheard && !f.pairHasTold(status.Cells[f.Cell].Forces, slices.Concat(held...))
+		if f.PairUnheard {
+			f.hearPair(status.Cells[f.Cell].Forces, held)
+		}
 		f.dropRepeats()
 		if f.KeptKnown() {
 			f.count()
@@ -114,18 +118,29 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	return l
 }
 
-// pairHasTold reports whether one of the losses is from the pair that the force gave up. A store
-// of an earlier pair takes itself for such a one, if it has been away since.
-func (f *Force) pairHasTold(forces []cell.Force, losses []audit.Loss) bool {
-	losses = slices.DeleteFunc(losses, func(loss audit.Loss) bool {
+// hearPair lifts the doubt about the pair that the force gave up, as far as each store's losses allow.
+// A store of an earlier pair takes itself for one of those, if it has been away since.
+func (f *Force) hearPair(forces []cell.Force, held [][]audit.Loss) {
+	concerns := func(loss audit.Loss) bool {
 		force, _ := lostTo(forces, loss)
-		return loss.Cell != f.Cell || force != f.Force
-	})
-	var latest cell.Epoch
-	for _, loss := range losses {
-		latest = max(latest, loss.Pair)
+		return loss.Cell == f.Cell && force == f.Force
 	}
-	return slices.ContainsFunc(losses, func(loss audit.Loss) bool { return !loss.Unpaired && cmp.Or(loss.Pair, latest) == latest })
+	var latest cell.Epoch
+	for _, loss := range slices.Concat(held...) {
+		if concerns(loss) {
+			latest = max(latest, loss.Pair)
+		}
+	}
+	heard, verified := 0, false
+	for _, losses := range held {
+		i := slices.IndexFunc(losses, func(loss audit.Loss) bool {
+			return concerns(loss) && !loss.Unpaired && cmp.Or(loss.Pair, latest) == latest
+		})
+		if i >= 0 {
+			heard, verified = heard+1, verified || !losses[i].Restarted
+		}
+	}
+	f.PairUnheard, f.PairUnverified = heard == 0, heard == 1 && !verified
 }
 
 // lostTo returns the force that cost the cell what a store has set aside, given the cell's latest. The next pair of a

@@ -64,6 +64,10 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 	loss := func(last cell.Position, unpaired bool, rowless ...audit.Run) []audit.Loss {
 		return []audit.Loss{{Force: force, Last: cell.Mark{Epoch: 5, Position: last}, Unpaired: unpaired, Rowless: rowless}}
 	}
+	restarted := func(losses []audit.Loss) []audit.Loss {
+		losses[0].Restarted = true
+		return losses
+	}
 	of := func(pair cell.Epoch, losses []audit.Loss) []audit.Loss {
 		losses[0].Pair = pair
 		return losses
@@ -82,6 +86,8 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 		"one of the pair had nothing more":     {new(cell.Position(3)), loss(3, false), nil, "true: 0 0 false"},
 		"one of an earlier pair has come back": {new(cell.Position(0)), of(2, loss(3, false)), of(7, loss(3, true)), "false: 0 0 true"},
 		"one of the last pair has come back":   {new(cell.Position(0)), of(7, loss(3, false)), of(7, loss(3, true)), "true: 0 0 false"},
+		"the one that is back had restarted":   {new(cell.Position(3)), restarted(loss(3, false)), nil, "false: 0 0 false"},
+		"both are back, and had restarted":     {new(cell.Position(3)), restarted(loss(3, false)), restarted(loss(3, false)), "true: 0 0 false"},
 		"two hold entries that changed no row": {nil, loss(6, false, audit.Run{After: 3, Last: 5}), loss(6, false, audit.Run{After: 4, Last: 6}), "false: 0 3 false"},
 	} {
 		status := &admin.Status{Cells: []admin.Cell{{Force: &force, Forces: []cell.Force{force}}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}

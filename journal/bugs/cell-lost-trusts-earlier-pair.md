@@ -17,6 +17,14 @@ The trace `forced-old-tail` had the same false claim in its expected output.
 
 **Cost.** Each of the next pair syncs one small file in a forced plan.
 
-**Not covered.** Once the floor is lost, nothing shows that one of the pair is back on an old folder. Nor is an earlier pair told apart if both of those notes are gone too.
+**Not covered.** An earlier pair is not told apart if both of those notes are gone, and the floor too.
 
 **Tests.** `TestAListIsCompleteOnlyIfNothingShowsMore`, `TestOnlyTheOldPairTellsOfAForceThatCostItNothing`, and the traces of forces.
+
+## One of the pair on an old disk
+
+Another tester had the standby start on a snapshot of its folder after a power cut, with the home gone. The force lost 10 deposits, as it must, and `cell lost` again exited with 0.
+Any log of either member ended the doubt, and a force onto one raised none, though it was needed because that disk might be old.
+
+The list now goes by the rule for log sources: it is whole on the word of a member that has not restarted, or of both. A member whose log ends beneath what was kept now tells too, unless it lacks the pair's marker.
+The cost is that a harmless force onto a restarted member ends in 4 while the other is away. Nothing can tell it from this one.

@@ -15,6 +15,8 @@ type Lost struct {
 	// Pair is the marker's epoch of the latest pair that the store knew of before the force, and Paired says that it was one of those.
 	Pair   cell.Epoch
 	Paired bool
+	// Restarted says that it has, since it was paired, and so may be on an old disk.
+	Restarted bool
 	// Missed says that the copy was away through more forces than a record may hold. Any of
 	// its entries may then be lost. Kept is zero, and Epoch is that of the earliest that is known.
 	Missed bool
@@ -48,14 +50,16 @@ func (c *Copy) maybeSetAside(r cell.Record) {
 	}
 	// The record has no boot id for a member whose log a forced plan may have overwritten.
 	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
-	pair, paired := c.record.Marker.Epoch, is(c.record.Home) || is(c.record.Standby)
+	pair, paired := c.record.Marker.Epoch, (is(c.record.Home) || is(c.record.Standby)) && !last.Less(c.record.Marker)
 	if joins && pair != r.Marker.Epoch {
 		pair, paired = r.Marker.Epoch, false
 	}
-	if force.GivesUp(last) || paired && last == force.Kept {
-		c.host.SetAside(Lost{c.id, force, last, pair, paired, missed, c.entriesAfter(force.Kept)})
-	} else if joins {
-		c.host.SetAside(Lost{Cell: c.id, Force: force, Last: force.Kept, Pair: pair, Entries: func(func(cell.Mark, cell.Entry) bool) {}})
+	note := Lost{c.id, force, last, pair, paired, paired && c.self != c.record.Home && c.self != c.record.Standby, missed, c.entriesAfter(force.Kept)}
+	if !force.GivesUp(last) {
+		note.Last, note.Entries = force.Kept, func(func(cell.Mark, cell.Entry) bool) {}
+	}
+	if force.GivesUp(last) || paired || joins {
+		c.host.SetAside(note)
 	}
 }
 

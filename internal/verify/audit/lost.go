@@ -45,9 +45,10 @@ type Loss struct {
 	Pair cell.Epoch `json:"pair,omitempty"`
 	// Unpaired says that the store was not of that pair, whose logs may have gone further.
 	Unpaired bool `json:"unpaired,omitempty"`
-	// Missed is as in replica.Lost.
-	Missed bool        `json:"missed,omitempty"`
-	Writes []LostWrite `json:"writes"`
+	// Restarted and Missed are as in replica.Lost.
+	Restarted bool        `json:"restarted,omitempty"`
+	Missed    bool        `json:"missed,omitempty"`
+	Writes    []LostWrite `json:"writes"`
 }
 
 // Empty reports whether the store's log ended where the force cut the cell's.
@@ -169,7 +170,7 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 }
 
 func (l *Losses) list(lost replica.Lost) Loss {
-	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Pair: lost.Pair, Unpaired: !lost.Paired, Missed: lost.Missed, At: time.Now().UTC()}
+	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Pair: lost.Pair, Unpaired: !lost.Paired, Restarted: lost.Restarted, Missed: lost.Missed, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
 		writes, rowless, err := l.rows(mark, e.Changes)

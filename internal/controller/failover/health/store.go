@@ -31,7 +31,7 @@ type store struct {
 	stalls, overcome detect.Peak
 	// lagging says that its work has waited far longer than others', and hung that some of it has stopped.
 	lagging, hung bool
-	queue   queue
+	queue         queue
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	slowness

@@ -16,7 +16,7 @@ type Force struct {
 	First, promoted cell.Epoch
 	// Onto is the store that the operator named, or zero.
 	Onto cell.NodeID
-	// GivesUp says that it goes on without the pair's logs, or beneath what is
+	// GivesUp says that it goes on without a verified member's log, or beneath what is
 	// known to be committed. Reached is then how far that pair is known to have got.
 	GivesUp bool
 	Reached cell.Position
@@ -56,7 +56,7 @@ func (s *State) ForceOf(id cell.ID, plan cell.Epoch) Force {
 	return Force{Cell: id, GivesUp: true}
 }
 
-// GivenUp is a force that went on without its pair's logs, or beneath what was known to be committed.
+// GivenUp is a force that went on without a verified member's log, or beneath what was known to be committed.
 type GivenUp struct {
 	// Force has no Kept if the record no longer holds it.
 	cell.Force

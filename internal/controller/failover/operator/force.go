@@ -59,12 +59,23 @@ func (d *draft) force() error {
 	}
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.Kept, d.Names(next.Plan.Standby.Store))
 	floor, paired := rules.Floor(d.Moment, r), way.Source.ID == r.Home.Store || way.Source.ID == r.Standby.Store
-	if !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor {
+	short := !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor
+	if short || !rules.Verified(d.Moment, r.Cell, memberOn(r, way.Source)) {
 		d.forced.GivesUp, d.forced.Reached = true, floor
+	}
+	if short {
 		d.summary += fmt.Sprint("; its pair had reached at least position ", floor)
 	}
 	d.warnOfLoss(r, way)
 	return nil
+}
+
+// memberOn returns the process that was paired on a store of the pair.
+func memberOn(r cell.Record, s *facts.Store) cell.Proc {
+	if s.ID == r.Home.Store {
+		return r.Home
+	}
+	return r.Standby
 }
 
 // needKept refuses a way that loses more than the operator has accepted.
