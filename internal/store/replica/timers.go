@@ -107,7 +107,7 @@ func (h *home) fireSome() (more bool) {
 		h.timers.lookAt = h.now + timerInterval
 	}
 	for end, inTime := h.turnTime()+maxStint, true; err == nil && len(due) > 0 && inTime && h.home == h && h.mayWrite(); due = due[1:] {
-		err = h.fire(due[0])
+		err = h.fireInTurn(due[0])
 		inTime = h.turnTime() < end
 	}
 	if caughtUp && len(due) == 0 {
@@ -207,24 +207,33 @@ func (h *home) maybeRecordAge(clock timer.Clock) error {
 	return nil
 }
 
-func (h *home) fire(t dueTimer) error {
-	at := h.begin()
-	set, err := timer.Cancel(&h.tx, at.Age, t.due, t.name)
-	if err != nil {
+// fireInTurn has searches pass a timer that fails. That is sound only because all before it have been tried.
+func (h *home) fireInTurn(t dueTimer) error {
+	undone, err := h.fire(t)
+	if !undone {
 		return err
-	}
-	if set { // An earlier timer may have cancelled it.
-		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
-	}
-	if !h.callFailed(err) && !h.dropIfTooLarge(nil) {
-		h.appendEntry()
-		return nil
 	}
 	if h.timers.undone == nil {
 		h.timers.retryAt = h.now + timerRetry
 	}
 	h.timers.undone, h.timers.failing = &t, true
 	return nil
+}
+
+func (h *home) fire(t dueTimer) (undone bool, _ error) {
+	at := h.begin()
+	set, err := timer.Cancel(&h.tx, at.Age, t.due, t.name)
+	if err != nil {
+		return false, err
+	}
+	if set { // An earlier timer may have cancelled it.
+		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
+	}
+	if h.callFailed(err) || h.dropIfTooLarge(nil) {
+		return true, nil
+	}
+	h.appendEntry()
+	return false, nil
 }
 
 func (h *home) mayFire() bool {

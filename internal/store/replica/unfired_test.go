@@ -47,3 +47,18 @@ func TestATimerThatFailsRefusesOnlyWhatCannotDoWithoutIt(t *testing.T) {
 	a.expectReply(msg.Request{Body: []byte("prefer poison")}, msg.Done, "unfired")
 	a.expectReply(write("other 1s"), msg.Done, "")
 }
+
+func TestAskingForATimerThatFailsHoldsUpNoEarlierOne(t *testing.T) {
+	a := newAlarms(t)
+	for i := range 500 {
+		a.write(fmt.Sprintf("a%03d 1s", i))
+	}
+	a.write("poison 1s")
+	a.play("run 1100ms")
+	for range 19 {
+		a.expectReply(write("await poison"), msg.Unavailable, "")
+	}
+	if a.state()["a499"] == nil {
+		t.Error("a sound timer is 2 s late")
+	}
+}
