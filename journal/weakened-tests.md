@@ -340,3 +340,8 @@ They, and two more that restore such a load, now repeat those transfers alone, a
 
 `TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed` failed once. It renames the folder and then links the old name, at the instant of the feed's poll. A feed that looks in between rightly stops.
 With that gap widened it failed 12 times of 12, and never once it first let the poll end. It now does so, with the same demands. Nobody else has read this change.
+
+## After the tenth reading
+
+Four of its findings are mended. The drills' `refuses` waits 400 ms again. `TestOnlyAnUrgentParcelOutrunsThePaceOfABusyStore` holds the real store to the simulator's rule that an urgent parcel waits for no pace, though not to its half second: a cold link starts slowly.
+`TestAHolderOfOverTwiceAsMuchIsEvictedBeforeOlderOnes` has the twofold lead. The late capture is [fixed](bugs/cards-capture-late.md), and has tests again.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -100,6 +101,24 @@ func TestUrgentCopyKeepsItsShareOfABusyStore(t *testing.T) {
 				p.want(time.Second, 0)
 				if got := p.rateOf(4*time.Second, 0); got < 0.8*reservedBytesPerSecond || got > 1.2*reservedBytesPerSecond {
 					p.Errorf("sent %.0f bytes a second", got)
+				}
+			})
+		})
+	}
+}
+
+// The simulator relies on this: there an urgent parcel waits only for its link.
+func TestOnlyAnUrgentParcelOutrunsThePaceOfABusyStore(t *testing.T) {
+	const pacedSeconds = 24
+	for name, urgent := range map[string]bool{"urgent": true, "paced": false} {
+		t.Run(name, func(t *testing.T) {
+			withPair(t, func(p *pair) {
+				defer p.keepBusy(source)()
+				sender, log := p.stores[source].service, []*msg.Append{{Entries: []cell.Entry{{Changes: make([]byte, minBytesPerSecond)}}}}
+				sender.SendParcel(replica.Parcel{To: target, Appends: slices.Repeat(log, pacedSeconds), Urgent: urgent})
+				time.Sleep(pacedSeconds * time.Second / 4)
+				if sender.CarriesParcel(0, urgent) == urgent {
+					p.Errorf("that it is still on its way is %t", urgent)
 				}
 			})
 		})

@@ -150,7 +150,7 @@ func (r *run) refusedAt(site string) {
 }
 
 // refuses demands that writes fail at once, and reads as soon as the longest
-// lease has run out.
+// lease of a pair that is not full has run out.
 func (r *run) refuses(writes []*canary, statuses ...int) {
 	var reads []*canary
 	for _, c := range writes {
@@ -158,7 +158,7 @@ func (r *run) refuses(writes []*canary, statuses ...int) {
 	}
 	var writing sync.WaitGroup
 	writing.Go(func() { r.callEach(writes, r.deposit) })
-	r.sleep(replica.MaxLease)
+	r.sleep(replica.ShortLease)
 	r.callEach(reads, r.read)
 	writing.Wait()
 	for _, c := range slices.Concat(writes, reads) {

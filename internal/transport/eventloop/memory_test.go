@@ -47,3 +47,16 @@ func TestOfHoldersThatAreAboutAsLargeTheOldestIsEvicted(t *testing.T) {
 		t.Errorf("the first's evicted is %v, and the last's %v", first, last)
 	}
 }
+
+func TestAHolderOfOverTwiceAsMuchIsEvictedBeforeOlderOnes(t *testing.T) {
+	var b budget
+	readers := make([]share, 9)
+	for i := range readers {
+		readers[i].fd = -1
+		b.resize(&readers[i], maxKeptBytes/10)
+	}
+	b.resize(&readers[8], maxKeptBytes/5+1000)
+	if first, last := readers[0].evicted.Load(), readers[8].evicted.Load(); first || !last {
+		t.Errorf("the first's evicted is %v, and the last's %v", first, last)
+	}
+}
