@@ -97,7 +97,7 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 		}
 		for _, loss := range held[i] {
 			forces := status.Cells[loss.Cell].Forces
-			if force, ok := lostTo(forces, loss); ok && !loss.Empty() {
+			if force, ok := lostTo(&status.Cells[loss.Cell], loss); ok && !loss.Empty() {
 				l.force(status, loss.Cell, force).add(store.Name, loss, keptOf(forces, force))
 			}
 		}
@@ -105,7 +105,7 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 	for i := range l.Forces {
 		f := &l.Forces[i]
 		if f.PairUnheard {
-			f.hearPair(status.Cells[f.Cell].Forces, held)
+			f.hearPair(&status.Cells[f.Cell], held)
 		}
 		f.dropRepeats()
 		if f.KeptKnown() {
@@ -120,9 +120,9 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 
 // hearPair lifts the doubt about the pair that the force gave up, as far as each store's losses allow.
 // A store of an earlier pair takes itself for one of those, if it has been away since.
-func (f *Force) hearPair(forces []cell.Force, held [][]audit.Loss) {
+func (f *Force) hearPair(c *admin.Cell, held [][]audit.Loss) {
 	concerns := func(loss audit.Loss) bool {
-		force, _ := lostTo(forces, loss)
+		force, _ := lostTo(c, loss)
 		return loss.Cell == f.Cell && force == f.Force
 	}
 	var latest cell.Epoch
@@ -143,10 +143,12 @@ func (f *Force) hearPair(forces []cell.Force, held [][]audit.Loss) {
 	f.PairUnheard, f.PairUnverified = heard == 0, heard == 1 && !verified
 }
 
-// lostTo returns the force that cost the cell what a store has set aside, given the cell's latest. The next pair of a
+// lostTo returns the force that cost the cell what a store has set aside. The next pair of a
 // forced plan sets entries aside before it is promoted. If it never is, only a later force can lose them.
-func lostTo(forces []cell.Force, loss audit.Loss) (cell.Force, bool) {
-	if loss.Missed || forces == nil || len(forces) == 2 && loss.Epoch < forces[0].Epoch {
+func lostTo(c *admin.Cell, loss audit.Loss) (cell.Force, bool) {
+	// A force that was stopped pushes an old one out of the record, and leaves no trace there itself.
+	forces, promoted := c.Forces, slices.ContainsFunc(c.GivenUp, func(g failover.GivenUp) bool { return g.Epoch == loss.Epoch })
+	if loss.Missed || forces == nil || (len(forces) == 2 || promoted) && loss.Epoch < forces[0].Epoch {
 		return loss.Force, true // The status does not go back so far.
 	}
 	i := slices.IndexFunc(forces, func(f cell.Force) bool { return f.Epoch >= loss.Epoch })

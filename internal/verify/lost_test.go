@@ -141,3 +141,20 @@ func TestAListIsNotCompleteWhileTheMembersMayLackAForce(t *testing.T) {
 		}
 	}
 }
+
+// A third force that was stopped has pushed the first out of the record, and left only the second.
+func TestAStoppedForceHidesNoWritesThatAnEarlierOneLost(t *testing.T) {
+	first, second := cell.Force{Epoch: 10, Kept: cell.Mark{Epoch: 5, Position: 3}}, cell.Force{Epoch: 20, Kept: cell.Mark{Epoch: 15, Position: 8}}
+	loss := audit.Loss{Force: first, Last: cell.Mark{Epoch: 5, Position: 4}, Writes: []audit.LostWrite{{"key": []byte(`"k"`)}}}
+	c := admin.Cell{Force: &second, Forces: []cell.Force{second}, GivenUp: []failover.GivenUp{{Force: cell.Force{Epoch: first.Epoch}}}}
+	status := &admin.Status{Cells: []admin.Cell{c}, Stores: []admin.Store{{Name: "a"}}}
+	listed := 0
+	for _, f := range gather(status, [][]audit.Loss{{loss}}, make([]error, 1)).Forces {
+		if f.Epoch == first.Epoch {
+			listed += len(f.Writes)
+		}
+	}
+	if listed != 1 {
+		t.Errorf("%d writes are listed for the first force, which lost one", listed)
+	}
+}

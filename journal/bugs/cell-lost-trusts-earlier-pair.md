@@ -28,3 +28,8 @@ Any log of either member ended the doubt, and a force onto one raised none, thou
 
 The list now goes by the rule for log sources: it is whole on the word of a member that has not restarted, or of both. A member whose log ends beneath what was kept now tells too, unless it lacks the pair's marker.
 The cost is that a harmless force onto a restarted member ends in 4 while the other is away. Nothing can tell it from this one.
+
+## A third force that is stopped
+
+The first tester also read that this hides the first force's rows, and a test confirmed it. The record then holds only the second force, so what stores had set aside for the first passed for that of a plan which was never promoted.
+A force that the members still list as given up now counts as promoted (`TestAStoppedForceHidesNoWritesThatAnEarlierOneLost`). That ends with its sign-off, or if the members lose their records.
