@@ -16,6 +16,10 @@ const strayHangUps = 10
 // hastyFor is how long a hang-up is remembered.
 const hastyFor = 5 * time.Second
 
+// hurriedLeeway is a wait that even hurried callers bear. With none, a gateway whose turns are long at any
+// load would keep too few connections for its usual callers, and their retries would keep its door narrow.
+const hurriedLeeway = 200 * time.Millisecond
+
 // haste remembers that callers have given up: those of the whole gateway, or of one HTTP/2 connection.
 type haste struct {
 	// until is the time.Duration until which they count as hurried.
@@ -48,7 +52,7 @@ func (g *gateway) leeway() time.Duration {
 		g.haste.prolong(now)
 	}
 	if g.haste.hurried(now) {
-		return 0
+		return hurriedLeeway
 	}
 	return defaultTimeout / thinFrom
 }

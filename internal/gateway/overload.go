@@ -69,5 +69,5 @@ func (c *conn) shed(waited time.Duration) (refused bool) {
 
 // hasRoom reports whether the gateway is turning no callers away.
 func (g *gateway) hasRoom() bool {
-	return !g.clients.Crowded() && g.shards.Now() >= time.Duration(g.fullUntil.Load())
+	return !g.clients.Crowded() && g.clients.Conns() < g.options.MaxConns && g.shards.Now() >= time.Duration(g.fullUntil.Load())
 }

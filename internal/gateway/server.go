@@ -39,6 +39,7 @@ func (g *gateway) listen(tcp *net.TCPListener, secure *tls.Config) (err error) {
 		Start:        g.startDriver,
 		HostFull:     g.hostFull,
 		Leeway:       g.leeway,
+		GaveUp:       g.noteGaveUp,
 		LobbyRoom:    lobbyRoom,
 		LobbyTime:    lobbyTime,
 	})

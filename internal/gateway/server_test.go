@@ -224,8 +224,11 @@ func TestConnectionsPastTheLimitAreRefused(t *testing.T) {
 	first.answer().is(200)
 	r.dial(t, healthz).answer().is(429, "connections")
 	first.send(healthz).answer().is(200)
+	if r.hasRoom() {
+		t.Error("it tells a balancer that it has room")
+	}
 	first.Close()
-	eventually(t, "both are closed", func() bool { return r.clients.Conns() == 0 })
+	eventually(t, "both are closed", func() bool { return r.clients.Conns() == 0 && r.hasRoom() })
 	r.dial(t, healthz).answer().is(200)
 }
 

@@ -28,8 +28,7 @@ A newcomer also needed three passes through the ready sockets: to be accepted, t
 Past the third rule, callers hung in four places: the listener's event and their own first each waited behind those of all other connections, the lobby had no end, and the narrowed queue ignored the rest.
 
 Now the listener is read in each turn, and a caller who has spoken goes straight to the lobby. After a second there it gets 429, or with TLS is closed. The wait paces callers who retry at once.
-The queue is narrowed only once the lobby holds 1,024, or the host is full. So refusals are at most about a thousand a second, and **a larger flood is still ignored:** to accept and close a connection costs more than to serve a request.
-Having the kernel refuse them, by ceasing to listen, would cost the gateway nothing. It was not tried: it resets those already queued, and frees the port.
+The queue is narrowed only once the lobby holds 1,024, or the host is full. So refusals are at most about a thousand a second, and **a larger flood was still ignored:** to accept and close a connection costs more than to serve a request.
 
 **The first version (f47ba8d0) made a starved gateway collapse.** A flood leaves the kernel's whole queue in the lobby, and refusing those thousands pushed the waits of the others past their limit. These are shares of the capacity in `patient-full-gateway`, on a crowded machine.
 
@@ -43,6 +42,57 @@ Having the kernel refuse them, by ceasing to listen, would cost the gateway noth
 | **Only one refusal a turn while it is narrow** (kept) | 106, 99, of capacities a third lower |
 
 **Tests.** `TestAFloodIsTurnedAwayOneAtATime` and `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere`.
+
+## That lobby let a storm sustain itself
+
+The row `hurried-full-gateway` had not been run on it. It served **nothing,** from the surge's second second to the end of the run, 8 s after the surge. This was never released.
+A trace showed two connections, an empty lobby and a wide door. The gateway accepted 3,000 callers a second from the kernel's full queue, found that each had left, and closed it. So the lobby never held 1,024.
+
+A crowd whose callers hang up now narrows the door at once, and those who leave the lobby count as hanging up.
+The next trace showed that one easy turn then let 500 in, of whom most left unserved. A narrow door now opens by steps.
+
+| Variant | Served in the worst 5 s, % | Failures ended after, s |
+|---|---|---|
+| Before | 0, 0 | never |
+| Hang-ups narrow the door | 68 | 2.0 |
+| And it opens by steps | 68 | 0.5 |
+| And it refuses only while it has no room | 17, 40 | 7.1, 4.8, 7.9 |
+| **And hurried callers may wait 200 ms** | 37, 36, 34 | 1.1, 1.1, 0.4 |
+
+We nearly stopped at the third row, which was probably luck. In the fourth, the gateway rationed callers at half of its capacity, with waits of 100 ms, since any turn of 20 ms counted as too long.
+The shares are low since a surge still begins with 2 s in which nearly nothing is served: until callers hang up, they are taken for patient.
+
+**Tests.** `TestACrowdWhoseClientsHaveLeftIsKeptOut` and `TestAStarvedGatewayServesAgainAfterASurgeOfHurriedCallers`.
+
+## Refusing a flood
+
+| Option | Verdict |
+|---|---|
+| Accept and close them all | That is the collapse above |
+| Stop listening as soon as the door narrows | A pool that dials for a moment's shortage would fail requests, as in a failover, that another connection would have served. Not built |
+| A socket filter that passes only repeated SYNs | It needs state, and so privileges |
+| **After 3 s, listen for 180 ms in each 750** | Kept |
+
+TCP's pauses of 1, 2 and 4 s all lead from the listening part of that cycle into the other. So a caller is refused at once, or as it next dials. One from the first 3 s can wait 4 s, or 7 s before Linux 6.5.
+The gateway listens whenever it has room, so where that comes and goes, or its turns are long, a caller can be missed again. What a flood has left in the lobby is closed at 2,000 a second, where it was one in each turn.
+
+Each figure is one run, on five cores of a crowded machine: the share served, and the seconds until failures ended. The last column is the build of the third row above.
+
+| Row | Before | Refusing alone | With a narrower door |
+|---|---|---|---|
+| `patient-full-gateway` | 96%, never | 71%, never | **52%,** 7.7 |
+| `patient-https-gateway` | 102%, never | 72%, 7.8 | 84%, 0.4 |
+| `hurried-https-gateway` | 84%, 0.9 | 93%, 0.8 | |
+| `full-host` | 58%, 1.9 | 51%, 1.9 | 81%, 2.5 |
+
+**Cost.** Patient callers seem to get less in a surge's first seconds, probably since their retries come sooner and the lobby is closed faster. Callers who dial again without any pause now do so faster.
+Another program that sets `SO_REUSEADDR` could take the port while the gateway does not listen. The gateway then fails `/readyz?room`, and keeps trying.
+
+**Tests.** `TestAFloodThatLastsIsAnsweredOrClosed` and the two beside it.
+
+## Room at the limit on connections
+
+An independent tester found that `/readyz?room` passed while every new caller got 429 for `--max-connections`. It now fails, as `TestConnectionsPastTheLimitAreRefused` checks.
 
 ## A 429 that blamed the cell
 

@@ -37,8 +37,10 @@ An earlier release assumes 400 ms, and is [kept off the folder](going-back-outru
 
 ## Still open
 
-Both tests on processes now send their usual load alone first. **Each failed with no surge at all,** in its one such run before the fix. After it the first still did, while the second had 85 failures in the control, and 112,000 after the surge.
+Both tests on processes first sent their usual load alone, from the same hurried callers. **Each failed with no surge at all,** in its one such run before the fix. After it the first still did, while the second had 85 failures in the control, and 112,000 after the surge.
+A control that may fail shows nothing, so its callers now wait for 6 s. Only failures after the surge are expected, and a run whose control fails is skipped. So is one that passes after the capacity has risen.
 
 - `TestAStormOfHurriedCallersEndsOnStarvedStores`. Its stores have 6% of a core each, and at the usual load a write's median is 0.3 to 0.4 s. A tenth to a half of the writes' attempts outlast their callers, and are answered at the repeat. Only quicker commits can mend that.
 - `TestAStormEndsThoughGatewaysAreFullToo`. No store refuses anything: the gateways' doors keep the excess out. But 1,000 to 3,000 callers a second hang up and dial again, and the gateways then take 40% of the shared core for less goodput than 30% gave.
-  That uses up the 15% of room. Callers who wait at the door also hold 1.2 s of the capacity, which that room would need 8 s to serve. Refusing them would free it, but [costs more than the room](full-gateway-ignores-callers.md).
+  That uses up the 15% of room. With [the door's later faults](full-gateway-ignores-callers.md#that-lobby-let-a-storm-sustain-itself) mended, it serves about the offered load after the surge, where it had served 60% of it. But attempts go on failing.
+  At 65% of the capacity the storm dies away, and met the bound in one run of seven. Callers who wait at the door use up their time there, hang up once they are in, and so cost a connection.

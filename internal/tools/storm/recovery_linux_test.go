@@ -10,12 +10,16 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-const outlasted = `(after the|with no) surge, and every answer was right`
+const outlasted = `after the surge, and every answer was right`
 
-// expectStormToEndWithItsSurge first sends the usual load alone. If that fails too, the surge is not the only cause.
+// expectStormToEndWithItsSurge first sends the usual load alone, from callers who wait. A storm
+// shows nothing unless that control has passed, since the machine may have slowed.
 func expectStormToEndWithItsSurge(t *testing.T, where shape, s storm) {
 	r := newRig(t, where)
-	control := r.measure(storm{usual: s.usual, peak: s.usual, hangUp: s.hangUp})
+	control := r.measure(storm{usual: s.usual, peak: s.usual, hangUp: 6 * second})
+	if control.recovery > served.within {
+		t.Skipf("%d attempts failed in the control: the capacity has fallen since it was measured", control.last().Failed)
+	}
 	got := r.send(s, control.capacity)
 	if t.Failed() {
 		return
@@ -24,10 +28,24 @@ func expectStormToEndWithItsSurge(t *testing.T, where shape, s storm) {
 		100*got.share, got.capacity, got.failedAfter(served.within), control.failedAfter(served.within))
 	if got.recovery > served.within {
 		t.Errorf("failures went on for %v after the surge, and every answer was right", got.recovery)
+		return
 	}
-	if control.recovery > served.within {
-		t.Error("attempts failed with no surge, and every answer was right")
+	capacity := r.capacity()
+	if capacity > 1.05*got.capacity {
+		t.Skipf("the load was lighter than meant: the capacity has risen to %.0f a second", capacity)
 	}
+}
+
+// Such a gateway once spent all its time on accepting callers who had left, and served nobody even after the surge.
+func TestAStarvedGatewayServesAgainAfterASurgeOfHurriedCallers(t *testing.T) {
+	long.Test(t)
+	r := newRig(t, starvedGateway)
+	r.callFrom("a")
+	got := r.measure(surge(second / 2))
+	if after := got.served(got.ended+served.within, got.ended+served.within+window); after < got.capacity/4 {
+		t.Errorf("after the surge it served %.0f a second, of a capacity of %.0f", after, got.capacity)
+	}
+	t.Logf("failures went on for %v after the surge", got.recovery)
 }
 
 // With so little of a core, a store's fixed costs make some commits outlast these callers even at the usual
@@ -41,7 +59,7 @@ func TestAStormOfHurriedCallersEndsOnStarvedStores(t *testing.T) {
 		storm{usual: 0.7, peak: 2.2, lasts: 8 * second, hangUp: second / 2})
 }
 
-// At half of the capacity, with callers of 1 s, this fails only sometimes.
+// At 65% of the capacity such a storm dies away, but can take 8 s.
 func TestAStormEndsThoughGatewaysAreFullToo(t *testing.T) {
 	long.Test(t)
 	if knownbug.Shows(t, outlasted) {

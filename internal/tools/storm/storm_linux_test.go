@@ -75,10 +75,14 @@ func newFullRouter(b *testing.B) *rig {
 	return r
 }
 
+var starvedGateway = shape{workload: load.Reference, slow: func(n lab.Node) bool { return n.Name == "gateway-a1" }, busyLoops: 14}
+
 // fullGateway has one gateway on the slow core. With a host of one, it speaks HTTPS.
 func fullGateway(host int) func(*testing.B) *rig {
 	return func(b *testing.B) *rig {
-		r := newRig(b, shape{workload: load.Reference, host: host, slow: func(n lab.Node) bool { return n.Name == "gateway-a1" }, busyLoops: 14})
+		s := starvedGateway
+		s.host = host
+		r := newRig(b, s)
 		r.callFrom("a")
 		return r
 	}

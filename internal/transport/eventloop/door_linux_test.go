@@ -75,3 +75,32 @@ func TestAFloodIsTurnedAwayOneAtATime(t *testing.T) {
 		}
 	}
 }
+
+// Such clients never filled the lobby, so a starved gateway went on accepting them, and served nobody.
+func TestACrowdWhoseClientsHaveLeftIsKeptOut(t *testing.T) {
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false)
+	listener := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0")).(*net.TCPListener)
+	address, cfg, leeway := listener.Addr().String(), usual(secure(func(string) {})), time.Hour
+	cfg.LobbyRoom, cfg.LobbyTime = 1024, time.Second
+	cfg.Leeway, cfg.GaveUp = func() time.Duration { return leeway }, func() { leeway = 0 }
+	s := must(New(listener, cfg))
+	defer s.Close()
+	s.first.lag.wait = longTurn
+	s.first.lag.behind.Store(true)
+	for range 3 {
+		for range fullTurn {
+			must(new(net.Dialer).DialContext(t.Context(), "tcp", address)).Close()
+		}
+		s.tend([]poll.Event{{FD: s.listener}})
+		if s.narrow() {
+			break
+		}
+	}
+	if !s.narrow() {
+		t.Errorf("the door is wide open, with %d in the lobby", s.lobbySize())
+	}
+	for _, c := range s.first.all() {
+		c.free()
+	}
+}

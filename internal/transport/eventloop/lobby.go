@@ -23,7 +23,7 @@ import (
 // passes over those that have gone. Without TLS, the lobby is used only under overload.
 //
 // Those for whom no room comes are turned away, but only after a wait, or they would be back at once.
-// A crowd that is too large even for that is left to the kernel, which ignores most of it.
+// A crowd that is too large even for that is left to the kernel, which ignores most of it, and then refuses it (refusal.go).
 
 const (
 	// fullTurn is the most connections that a turn accepts.
@@ -51,6 +51,9 @@ type door struct {
 	// queue is the length of the listener's queue, and shut says that it is not watched.
 	queue int
 	shut  bool
+	// refusing says that it does not listen at all. narrowedAt is when its queue became short.
+	refusing   bool
+	narrowedAt time.Duration
 	// crowded says, to any goroutine, that most new clients are being kept out.
 	crowded atomic.Bool
 	// crowds counts the times that this began.
@@ -87,6 +90,8 @@ func (s *Server) tend(events []poll.Event) (backlog bool) {
 // acceptsAfter reports whether a turn is to look for new clients.
 func (s *Server) acceptsAfter(events []poll.Event) bool {
 	switch {
+	case s.refusing:
+		return false
 	case s.shut && (s.allowance() > 0 || s.now()-s.acceptedAt >= freshFor):
 		return true
 	case len(events) >= poll.MaxEvents && s.listener >= 0 && (!s.rationed() || !s.narrow()):
@@ -138,6 +143,9 @@ func (s *Server) allowance() int {
 		return 0
 	case !s.rationed() && s.cfg.TLS != nil:
 		return greetingsPerTurn()
+	case !s.rationed() && s.narrow():
+		// A moment's ease must not let in hundreds, whose cost would end it.
+		return min(max(int(s.latelyAdmitted())/ampleTurn, ampleTurn/2), fullTurn)
 	case !s.rationed():
 		return fullTurn
 	case s.first.lag.lacksClients():
@@ -176,32 +184,52 @@ func (s *Server) noteAdmitted() {
 	s.admitted, s.admittedAt, s.served = s.latelyAdmitted()+1, s.now(), 0
 }
 
+// lobbyServes reports whether a crowd can wait there for its refusals. Clients in a hurry never fill it, as they leave first.
+func (s *Server) lobbyServes() bool {
+	hurried := s.cfg.Leeway != nil && s.cfg.Leeway() < s.cfg.LobbyTime
+	return !hurried && !s.first.lag.hostFull && s.lobbySize()+s.accepted <= s.cfg.LobbyRoom
+}
+
+// hasLeft reports whether a client from the lobby has hung up.
+func (s *Server) hasLeft(c *Conn) bool {
+	left := poll.HungUp(c.fd)
+	if left && s.cfg.GaveUp != nil && s.Behind() {
+		s.cfg.GaveUp()
+	}
+	return left
+}
+
 // fitDoor has the kernel ignore most of a crowd that overflows the lobby, until it has gone. Merely
 // to accept and close them all can take the whole processor, and the listener's
 // queue, which is served in order, would then hold only clients that have left.
 func (s *Server) fitDoor() {
 	crowded := s.hasCrowd() || s.narrow() && s.now()-s.filledAt < calmAfter
-	if was := s.crowded.Swap(crowded); crowded && !was {
+	if was := s.crowded.Swap(crowded || s.refusing); crowded && !was {
 		s.crowds.Add(1)
 	}
 	queue := longestQueue
-	if crowded && (s.narrow() || s.first.lag.hostFull || s.lobbySize()+s.accepted > s.cfg.LobbyRoom) {
+	if crowded && (s.narrow() || !s.lobbyServes()) {
 		queue = s.allowance()
 	}
 	if s.listener < 0 {
 		return
 	}
-	// None of these calls can fail on a listener that is open.
-	if shut := queue == 0; shut && !s.shut {
+	if !s.narrow() && queue < longestQueue {
+		s.narrowedAt = s.now()
+	}
+	if queue < longestQueue && s.refusalDue() {
+		s.refuse()
+	} else if s.refusing || max(queue, 1) != s.queue {
+		s.listenWith(max(queue, 1))
+	}
+	// Neither of these calls can fail on a listener that is open.
+	shut := queue == 0 || s.refusing
+	if shut && !s.shut {
 		_ = s.first.poller.Watch(s.listener, poll.Readable, 0)
 	} else if !shut && s.shut {
 		_ = s.first.poller.Watch(s.listener, 0, poll.Readable)
 	}
-	s.shut, queue = queue == 0, max(queue, 1)
-	if queue != s.queue {
-		s.queue = queue
-		_ = unix.Listen(s.listener, queue)
-	}
+	s.shut = shut
 }
 
 func (s *Server) enterLobby(c *Conn) {
@@ -243,7 +271,7 @@ func (s *Server) greetSome() (backlog bool) {
 		case empty:
 			return false
 		case c == nil:
-		case poll.HungUp(c.fd):
+		case s.hasLeft(c):
 			c.free()
 		case s.cfg.TLS == nil:
 			room--
@@ -272,16 +300,17 @@ func (s *Server) turnSomeAway() {
 		}
 		return nil
 	}
-	most := s.cfg.LobbyRoom
+	most, answered := s.cfg.LobbyRoom, s.cfg.LobbyRoom
 	if s.narrow() {
-		most = 1 // A flood leaves thousands in the lobby, whose refusals would take the time of those who are in.
+		// A flood leaves thousands in the lobby, whose refusals would take the time of those who are in. They are closed at a pace.
+		most, answered = 1+int(time.Duration(2*most)*s.first.lag.gap/s.cfg.LobbyTime), 1
 	}
-	for range most {
+	for i := range most {
 		switch c, none := s.leaveLobby(overdue); {
 		case none:
 			return
 		case c == nil:
-		case s.cfg.TLS != nil || poll.HungUp(c.fd):
+		case s.hasLeft(c) || s.cfg.TLS != nil || i >= answered:
 			c.free()
 		default:
 			c.surplus = true

@@ -78,8 +78,10 @@ type Config struct {
 	HostFull func() bool
 	// Leeway, if set, returns how long the clients will wait for their turns. New ones are not rationed while all fit in that.
 	Leeway func() time.Duration
+	// GaveUp, if set, is told of each client that has left a server which is behind, before it was let in.
+	GaveUp func()
 	// While they are rationed, LobbyRoom of them may wait to be let in, and each is turned away after LobbyTime, unless
-	// that is zero. Once there are more, the kernel ignores most.
+	// that is zero. Once there are more, the kernel ignores most, and refuses them if that lasts.
 	LobbyRoom int
 	LobbyTime time.Duration
 }
@@ -106,6 +108,7 @@ type Server struct {
 	expires atomic.Int64
 	dealer
 	listener int
+	address  unix.Sockaddr
 	door
 	borrowed sync.WaitGroup
 	open     atomic.Int64
@@ -147,6 +150,10 @@ func (s *Server) listen(listener *net.TCPListener) error {
 		return err
 	}
 	s.listener = fd
+	s.address, err = unix.Getsockname(fd)
+	if err != nil {
+		return err
+	}
 	prepare(fd, s.cfg.MaxConns)
 	return s.first.poller.Watch(fd, 0, poll.Readable)
 }
