@@ -137,7 +137,10 @@ func (p *Plan) addAuthority(trusted pki.Bundle) (pki.Pair, pki.Bundle, error) {
 	}
 	trusted = append(trusted, authority.Cert)
 	text, err := authority.PEM()
-	p.authorities = []file{{c.CAFile(), trusted.PEM(), publicMode}, {c.authorityFile(), text, secretMode}}
+	p.authorities, p.nextKey = []file{{c.CAFile(), trusted.PEM(), publicMode}}, []file{{c.authorityFile(), text, secretMode}}
+	if p.isFirst() {
+		p.authorities, p.nextKey = slices.Concat(p.authorities, p.nextKey), nil
+	}
 	return authority, trusted, err
 }
 

@@ -34,7 +34,7 @@ type Plan struct {
 	// signer is the CA that was the newest before this run, which every node trusts already.
 	signer pki.Pair
 	// The files to write. Those of authorities depend on their order.
-	authorities, certificates, firstTokens, configuration, tokens []file
+	authorities, certificates, firstTokens, configuration, nextKey, tokens []file
 	// keyChanges describes what becomes of the CAs, and a renewal.
 	keyChanges []string
 	// endedTokens are files to delete, so that no later token of the name revives theirs.
@@ -51,9 +51,10 @@ func (p *Plan) isFirst() bool { return len(p.old.Nodes) == 0 }
 
 // batches orders the files so that a crash between any two leaves a cluster that works.
 // cluster.yaml never names a certificate, or a kind's first token, that is not there. A later
-// token's file follows it, or the next run would take the token for an overwritten one.
+// token's file follows it, or the next run would take the token for an overwritten one. So does a
+// later CA's key, which replaces the only one that could endorse it.
 func (p *Plan) batches() [][]file {
-	return append(slices.Collect(slices.Chunk(p.authorities, 1)), p.certificates, p.firstTokens, p.configuration, p.tokens)
+	return append(slices.Collect(slices.Chunk(p.authorities, 1)), p.certificates, p.firstTokens, p.configuration, p.nextKey, p.tokens)
 }
 
 // Apply writes the files, and returns the configuration.
