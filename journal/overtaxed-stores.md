@@ -58,6 +58,28 @@ The old code moved nothing before the return. The check passed in all six new ru
 - The wanted placement is left alone during an operator's moves, a stop or an evacuation.
 - None of this has run on many machines, and the rule for a full machine has run only in the tests' model.
 
+## A starved store with the last copy
+
+With [quiet cells served](bugs/quiet-cell-shed.md#the-store-names-them), we looked for the gap of 34 s on processes. One store of five was moved beside busy loops, under a fivefold storm of transfers. Each row is one run of 35 or 45 s.
+
+| Its share of a core | Transfers/s | Another site is cut off | A cell's longest gap, s |
+|---|---|---|---|
+| 0.5% | 4,000 | never | 2 |
+| 1.6% | 4,000 | 3 s before | 5 |
+| 11% | 10,000 | 3 s before | 8 |
+| 1.6% | 4,000 | at that moment | 13 |
+| 2.8% | 8,000 | at that moment | 9 |
+| 4.8% | 8,000 | at that moment | 23 |
+| 1% | 8,000 | at that moment | **42, to the end** |
+| 0.5% | 4,000 | at that moment | **34, to the end** |
+| 1.6%, for each of two stores | 4,000 | 3 s before | **42, to the end** |
+
+In the two long gaps that were traced, the cell had no sure log but on a starved store. That fell silent for seconds, was found dead, came back, and was given a new plan, about every 9 s. In effect both of the pair were lost.
+At 11% the store shed for the whole run, and one site's probe of one cell failed for over 30 s. Nothing moved, probably since the shared machine made every store look full.
+
+**It is not fixed,** and `TestAStarvedStoreHandsOverTheCellsWhosePartnerIsLost` shows it. `TestEveryCellTakesWritesBesideABadlyStarvedStore` is its control.
+Three ideas are untried. The store stays the spare of over 100 cells, and need not be sent their entries. It is often made the next home, which draws the held requests, when it need only be the log source. And a plan need not be given up for its only source's silence.
+
 ## What a restart of every node costs
 
 We suspected minutes of audits or refilling, and found neither. Five stores with four million users took 20,000 requests/s for a minute, and all nodes were killed and started.

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/tools/load"
@@ -187,7 +188,7 @@ func (r *rig) capacity() float64 {
 }
 
 // check judges every answer of the last load, once its transfers have arrived.
-func (r *rig) check() {
+func (r *rig) check() *check.Report {
 	ctx, cancel := context.WithTimeout(r.b.Context(), settleTime)
 	defer cancel()
 	r.must(r.AwaitTransfers(ctx))
@@ -197,4 +198,5 @@ func (r *rig) check() {
 		report.Print(r.b.Output())
 		r.b.Fail()
 	}
+	return report
 }
