@@ -29,6 +29,8 @@ check passed; 2682036 answered, 0 failed_at_survivors, 0 dropped, 16802 late, ou
 
 **Cost.** A store whose log is bounded by size, and not by age, flushes more often: by argument, up to a third more at the default limit. That test's flushes rose from 36 to 94. A cell that cannot trim can still take the log to half over its limit before its entries are moved.
 
+With `--log-mib 1`, and 6,000 transfers a second on three overloaded cores, flushes cannot keep up even with no rests. The log was then 6 to 16 MiB where it had been 11 to 22, and 220,000 and 227,000 requests were answered, against 267,000 in one run without the fix.
+
 ## What gives way to callers
 
 A store that sheds requests multiplies rests by 8, and by no more. So each kind of work has a deadline or a least pace.

@@ -31,7 +31,7 @@ func (s *store) cachedFiles(limits Limits) (int, error) {
 	return shareFiles(int(min(files.Cur, math.MaxInt32)), storage.FixedFiles(limits.LogBytes), connections)
 }
 
-// shareFiles gives the cache half of what is left beyond every need. The other half is for nodes that are added later.
+// shareFiles gives the cache half of what is left beyond every need. The other half is for snapshots on their way, and nodes that are added later.
 func shareFiles(limit, fixed, connections int) (cached int, _ error) {
 	need := fixed + workFiles + leastCachedFiles + connections
 	spare := limit - limit/node.FileShare - need

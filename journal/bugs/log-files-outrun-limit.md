@@ -13,3 +13,8 @@
 **Cost.** Two more system calls for each read of such a segment, which a log has only at about twice its limit.
 
 **Test.** `TestOpenFilesDoNotGrowWithTheLog`.
+
+## Snapshots did the same
+
+In that run the refilling store still had up to 3,080 files open. A small snapshot keeps all its files open until one last sync, and 64 arrive at once.
+Together they now keep half as many as the cache of tables and segments, and sync any others at once. The same store then had at most 1,226 open, looked at every 5 s. That slows a refill only where files are short. `TestOpenFilesDoNotGrowWithTheSnapshotsOnTheirWay` covers it.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -291,5 +292,33 @@ func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
 			must(t, e.shorten())
 		}
 		must(t, e.Close())
+	}
+}
+
+func TestOpenFilesDoNotGrowWithTheSnapshotsOnTheirWay(t *testing.T) {
+	const snapshots, cached = 20, 16
+	source := open(t, Options{FS: vfs.NewMem()})
+	defer source.Close()
+	write(t, source, 1, 1)
+	x, err := source.States().Export(1)
+	must(t, err)
+	defer x.Close()
+	e, err := Open(t.TempDir(), Options{CachedFiles: cached})
+	must(t, err)
+	defer e.Close()
+	before := countOpen(t)
+	var arriving []*state.Snapshot
+	for range snapshots {
+		s := e.States().Receive(1)
+		_, err := io.Copy(s, io.NewSectionReader(x, 0, x.Size()))
+		must(t, err)
+		arriving = append(arriving, s)
+	}
+	if held := countOpen(t) - before; held > cached {
+		t.Errorf("%d snapshots keep %d files open", snapshots, held)
+	}
+	for _, s := range arriving {
+		must(t, s.Finish())
+		s.Discard()
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
@@ -47,7 +48,7 @@ type Config struct {
 	Log *slog.Logger
 	// MemoryBytes covers the databases and their cache, the write buffers, the indexes, the images and the filters.
 	MemoryBytes int64
-	// CachedFiles is how many tables and segments are kept open. Zero is the default.
+	// CachedFiles is how many tables and segments are kept open. Snapshots on their way keep half as many more. Zero is the default.
 	CachedFiles int
 	kv.AccessHints
 	Schema kv.Schema
@@ -85,6 +86,8 @@ type Folder struct {
 	reclaim  atomic.Bool
 	// refusedAt is when one last would not.
 	refusedAt atomic.Pointer[time.Time]
+	// unsynced bounds the files that they keep open for a later sync.
+	unsynced *semaphore.Weighted
 	// claimed is the most that the flushes and compactions under way will write, and claimedSpare the merges, indexes and repairs.
 	claimed, claimedSpare atomic.Int64
 	// readFailed says that some read has failed since the disk was last probed, and unreadable that the probe failed too.
@@ -136,6 +139,7 @@ func newFolder(cfg Config) *Folder {
 		cache:       pebble.NewCache(cfg.MemoryBytes / cacheShare),
 		files:       pebble.NewFileCache(min(procs, 4), tables),
 		tables:      tableOptions(),
+		unsynced:    semaphore.NewWeighted(int64(cached / 2)),
 		compactions: make(chan struct{}, min((procs+1)/2, maxCompactions)),
 		budget:      cfg.MemoryBytes / bufferShare,
 		wake:        make(chan struct{}, flushers),

@@ -228,7 +228,7 @@ func (s *Snapshot) begin() (err error) {
 }
 
 // writeFile adds to the first of files, and checks it once it is whole.
-// It syncs the file then only if another attempt might use it.
+// It syncs the file then only if another attempt might use it, or too many are open.
 func (s *Snapshot) writeFile(data []byte) (err error) {
 	f, file := s.state.folder, s.files[0]
 	path := s.pathOf(file)
@@ -251,7 +251,7 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	if s.files[0].size > 0 {
 		return nil
 	}
-	if s.resumable() {
+	if s.resumable() || !f.unsynced.TryAcquire(1) {
 		err = errors.Join(s.file.Sync(), s.file.Close())
 	} else {
 		s.unsynced = append(s.unsynced, s.file)
@@ -284,6 +284,7 @@ func (s *Snapshot) Sync() (err error) {
 	}
 	f := s.state.folder
 	err = errors.Join(err, files.SyncDir(s.state.fs, s.state.path()), files.SyncDir(s.state.fs, f.Dir))
+	f.unsynced.Release(int64(len(s.unsynced)))
 	s.unsynced, s.synced, s.syncErr = nil, true, err
 	f.snapshotFailed(s.state.name.cell, err)
 	return err
@@ -364,6 +365,7 @@ func (s *Snapshot) Discard() {
 	for _, file := range s.unsynced {
 		_ = file.Close()
 	}
+	s.state.folder.unsynced.Release(int64(len(s.unsynced)))
 	s.expect(-s.expected.Load())
 	s.state.retire(deleteFiles)
 }
