@@ -11,6 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
@@ -140,4 +143,24 @@ func refill(e, source *Engine, id cell.ID) error {
 		return err
 	}
 	return e.copies[id].Install(s)
+}
+
+func TestAFileThatPebbleDeletesDuringACheckIsNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mem := vfs.NewMem()
+		const obsolete = "/000000.log"
+		e := open(t, Options{FS: errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, obsolete) {
+				return mem.RemoveAll(op.Path)
+			}
+			return nil
+		}))})
+		defer e.Close()
+		write(t, e, 1, 1)
+		flush(t, e, 1)
+		synctest.Wait()
+		file, err := mem.Create(mem.PathDir(find(t, mem, dataDir, "MANIFEST")[0])+obsolete, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		must(t, errors.Join(file.Close(), verifyAll(e)))
+	})
 }

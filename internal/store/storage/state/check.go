@@ -134,11 +134,21 @@ func (s *State) checkOwnManifest() error {
 // checkManifest opens the database in a folder afresh. A running one never reads
 // its manifest back.
 func (s *State) checkManifest(disk vfs.FS, path string, flushed cell.Mark) error {
-	db, _, err := s.openToRead(disk, path, flushed)
-	if err != nil {
-		return err
+	count := func() int {
+		names, _ := disk.List(path) // Opening it tells of a failure.
+		return len(names)
 	}
-	return db.Close()
+	for {
+		before := count()
+		db, _, err := s.openToRead(disk, path, flushed)
+		if err == nil {
+			return db.Close()
+		}
+		// Pebble deletes its obsolete files in the background, and may just have taken one that this had listed.
+		if !errors.Is(err, fs.ErrNotExist) || count() >= before {
+			return err
+		}
+	}
 }
 
 // recheck ends the state's fault if its files now read as they should.
