@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -101,4 +102,26 @@ func TestResultsForRepeatsAreKeptBrieflyAndOnlyOnRequest(t *testing.T) {
 	}
 	r.write("x", true)
 	r.expect("run 200ms", "3: run 3, 4: run 4, 5: run 5, 6: run 6, 7: run 7, 8: run 8")
+}
+
+// The machine acts as the wallet does after a restore: a repeat changes nothing until its transfer is in doubt.
+func TestARepeatResendsATransferThatHasJustFallenIntoDoubt(t *testing.T) {
+	if knownbug.Shows(t, `pending shared`) {
+		return
+	}
+	inDoubt := false
+	s, home, _ := newScripted(t, func(tx kv.Tx, command string) []byte {
+		inDoubt = inDoubt || command == "rejected"
+		if !inDoubt {
+			return []byte("pending")
+		}
+		tx.Put([]byte("k"), []byte(command))
+		return []byte(command)
+	})
+	r := &repeater{T: t, script: s, home: home}
+	r.write("sent", true)
+	r.write("rejected", false)
+	r.expect("run 3s", "1: pending, 2: rejected")
+	r.write("sent", true)
+	r.expect("run 100ms", "3: sent")
 }
