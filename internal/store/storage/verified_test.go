@@ -64,7 +64,10 @@ func TestAStoreThatVerifiesStartsWithAllThatItHad(t *testing.T) {
 			}
 		}
 		for name, harm := range harms {
-			bubble(t, path+" "+name, func(t *testing.T) { testRot(t, path, harm) })
+			t.Run(path+" "+name, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { testRot(t, path, harm) })
+			})
 		}
 	}
 }
