@@ -22,7 +22,17 @@ Without the first, a walk from the opening `holder-returns` is stuck within 10 t
 
 A start may have found the state only in the page cache, so settling also waits until those files are synced.
 
-**Cost.** The plan waits for a flush. A holder that has not settled in 1.5 s, as one of 7952cbfe never does, is sent the log as before, and so much later. Members and sources of 7952cbfe fill no gap, so a cell that needs that waits until they are upgraded.
+**On real processes** the tester's script no longer got as far as the fault: its new standby filled too soon. A lab with a link of 8 Mbit/s and a busy cell showed the case instead, once for each row.
+
+| | Entries behind | Closed for |
+|---|---|---|
+| The two rules alone | about 10,000 | 13.2 s. The flush waited behind those of all the store's other copies, so nothing was skipped. The simulator has no such queue |
+| With that flush going first (`TestACopySettlesAheadOfTheFlushesThatCanWait`) | 10,500 | 0.94 s |
+
+The home was then killed and the lost standby started. The tail was relayed, the gap filled, and the cell opened in 2.3 s with no wrong balance.
+At 1 Mbit/s for all 256 cells, before the flush went first, the holder fell epochs behind in taking records, and the cell stayed closed for the 35 s watched. That was not run again.
+
+**Cost.** The plan waits for a flush. A holder that has not settled in 1.5 s, as one of 7952cbfe never does, is sent the log as before, and so much later. That may cost the first plan, which has 2 s. Members and sources of 7952cbfe fill no gap, so a cell that needs that waits until they are upgraded.
 Until the standby has the skipped log, the home's loss needs the lost standby back. It did before too, with the cell closed for that time.
 
 **Tests.** `TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby`, `TestALogFillsTheGapOfTheOnlyStateWhenTheHomesDiskIsLost`, and `TestAMemberOfAnEarlierPairSkipsOnlyOnceItsStateHasItsLog`, which replaces a test that it skips nothing.

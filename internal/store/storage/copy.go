@@ -233,7 +233,7 @@ func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
 // Settle implements replica.Disk.
 func (c *Copy) Settle() bool {
 	s := c.state()
-	s.FlushSoon()
+	s.FlushNow()
 	c.engine.statesSyncDue.Store(true)
 	return c.engine.statesSynced.Load() && s.Flushed() == s.Applied() && s.Sound()
 }

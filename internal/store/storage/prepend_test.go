@@ -88,3 +88,22 @@ func TestNothingIsPrependedToAnotherBranchOrDuringAMove(t *testing.T) {
 		t.Error("the entry was refused after the move")
 	}
 }
+
+// A store that has just started has a flush due for every copy, and a busy one rests after each.
+func TestACopySettlesAheadOfTheFlushesThatCanWait(t *testing.T) {
+	const others = 40
+	e := open(t, Options{FS: vfs.NewMem(), Slowdown: func() time.Duration { return 1e6 }})
+	defer e.Close()
+	for id := range cell.ID(others + 1) {
+		write(t, e, id, 1)
+		e.States().Current(id).FlushSoon()
+	}
+	c, _ := e.Copy(others)
+	await(t, func() bool {
+		must(t, e.shorten())
+		return c.Settle()
+	})
+	if n := e.States().Stats().Flushes; n > others/2 {
+		t.Errorf("it settled only after %d flushes", n)
+	}
+}

@@ -190,6 +190,16 @@ func (s *State) FlushSoon() {
 	}
 }
 
+// FlushNow is like FlushSoon, for a flush that a failover waits for. That counts as long overdue, and so goes first, with no rest.
+func (s *State) FlushNow() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.mu.active != nil || s.mu.frozen != nil {
+		s.wantedAt.Store(new(time.Time))
+		s.folder.wakeFlusher()
+	}
+}
+
 // use keeps the database open until users.Done, unless the state is retired.
 func (s *State) use() bool {
 	s.mu.Lock()
