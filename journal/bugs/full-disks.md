@@ -56,3 +56,8 @@ A store whose flush waits, as under a quota, also told the controller that it ha
 **Limits.** A file system that reports a lack of room only at the sync, as NFS can, still ends the store. So does a SIGTERM while a write waits, with no handover.
 
 **Tests.** `TestALogThatMeetsAFullDiskDoesNotEndTheStore`, `TestADiskThatFillsAtAnyStepEndsNoStoreAndLosesNothing` and `TestTheBallastLetsWritesUnderWayEndOnAFullDisk`.
+
+## A lead that did not repeat
+
+A store with 2.6% free, just above half its reserve, was once seen to refuse writes for 45 s. Two disks of 1,900 MiB were held at that level for 45 s under a hot cell. 84 of about 7,500 probes were refused, and no cell went over 4.2 s without a write.
+Left alone at 2.7 and 2.9%, both fell to 2.3% within seconds, and then refused as they should. A flush whose claim does not fit, as described above, remains a possible cause on a disk of a few GB.
