@@ -47,3 +47,15 @@ Three earlier pairs, of 4492af6f, met a host where the vCPUs waited for about 40
 | Server CPU per request, µs | 118, 95, 84 | 94, 100, 99 |
 
 So on starved machines the outage may be longer. The lease explains 0.8 s of that at most, and the rest was not traced.
+
+## On 6789c9ab
+
+This adds a few bytes to each append and its answer, a look for late timers at each call, and a lookup of neglected cells at each write. No request failed at a surviving site. The host was busier in the first run of 7952cbfe and the last of 6789c9ab.
+
+| | 7952cbfe | 6789c9ab |
+|---|---|---|
+| Outage, s | 0.430, 0.408, 0.410 | **0.454, 0.439, 0.420** |
+| Server CPU per request, µs | 60.1, 56.6, 55.6 | 57.7, **58.9, 62.3** |
+| Writes' p99 above the floor, ms | 38.6, 37.1, 34.2 | 36.3, 37.8, **93.9** |
+
+Between the quiet runs that is about 4% more CPU, mostly in the stores.
