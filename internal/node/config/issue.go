@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
@@ -83,6 +84,9 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 	for _, w := range all {
 		if !ch.RenewCerts && w.isIssued(trusted) {
 			continue
+		}
+		if end := authority.Cert.NotAfter; time.Now().After(end) {
+			return fmt.Errorf("the CA ran out on %s, so no node would take its certificates: run --new-ca by itself, and then --renew-certs", end.Format(time.DateOnly))
 		}
 		pair, err := authority.Issue(w.identity, w.generation, w.hosts)
 		if err != nil {
