@@ -30,7 +30,7 @@ A start may have found the state only in the page cache, so settling also waits 
 | With that flush going first (`TestACopySettlesAheadOfTheFlushesThatCanWait`) | 10,500 | 0.94 s |
 
 The home was then killed and the lost standby started. The tail was relayed, the gap filled, and the cell opened in 2.3 s with no wrong balance.
-At 1 Mbit/s for all 256 cells, before the flush went first, the holder fell epochs behind in taking records, and the cell stayed closed for the 35 s watched. That was not run again.
+At 1 Mbit/s for all 256 cells, the cell stayed closed for the 35 s watched, with either. In the first run the holder had fallen four epochs behind in taking records, so that link seems too thin for any pair. It was not traced further.
 
 **Cost.** The plan waits for a flush. A holder that has not settled in 1.5 s, as one of 7952cbfe never does, is sent the log as before, and so much later. That may cost the first plan, which has 2 s. Members and sources of 7952cbfe fill no gap, so a cell that needs that waits until they are upgraded.
 Until the standby has the skipped log, the home's loss needs the lost standby back. It did before too, with the cell closed for that time.

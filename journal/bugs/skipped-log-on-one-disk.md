@@ -43,3 +43,12 @@ The log is on one live disk for as long as it takes to send, as it would be if t
 
 **Tests.** `TestASkippedLogOutlivesThoseDisksWithNoThirdSiteUp`, `TestASkippedLogOutlivesThoseDisksUnderAHold` and `TestPrependedEntriesOutliveMovesAndRestarts`.
 The test of passing a tail down now loses these parcels, or it would have no gap to cross.
+
+## Going back lost it
+
+An independent tester of that fix made a standby complete by such log. Once the cell served, the standby was killed and started on 7952cbfe, and the home's disk was emptied. The cell was stuck, with 32,627 entries out of reach.
+
+That the release ignores those entries had been taken for harmless. It is so only while the cell is open, and its holders keep their copies.
+Now neither of the pair counts as ready until its state is flushed through all that it has prepended, which it asks for at once. The cost is one flush before `serving`, while the cell takes writes.
+
+The tests are `TestACellServesOnlyOnceItsStandbyHasFlushedTheLogThatItSkipped` and `TestPrependedEntriesAreNeededUntilTheyAreFlushed`.

@@ -186,7 +186,7 @@ func (f *follower) answer() {
 }
 
 func (f *follower) send(ack msg.Ack) {
-	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete()
+	ack.Durable, ack.Applied, ack.Complete = f.durable(), f.applied.Position, f.complete() && !f.restsOnGap()
 	ack.Refusal, ack.CannotCheck, ack.DiskFull = f.refusal(), f.checks() && !f.canCheck(), f.diskFull
 	ack.Garbled, ack.BadSnapshot, f.garbled, f.badSnapshot = f.garbled, f.badSnapshot, 0, false
 	ack.Gap = f.wantedGap()

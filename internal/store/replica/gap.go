@@ -103,3 +103,7 @@ func (f *follower) takeBeneath(m *msg.Append) {
 		f.log.prepend(m.Prev, m.Entries)
 	}
 }
+
+// restsOnGap reports whether an open cell's copy is complete only by such log. A store that went back to
+// 7952cbfe would not find that, so the cell does not serve, and its holders keep theirs, until the state has it.
+func (c *Copy) restsOnGap() bool { return c.record.State == cell.Open && c.disk.NeedsPrepended() }

@@ -264,5 +264,5 @@ func (h *home) describe() *msg.HomeReport {
 }
 
 func (h *home) ready() bool {
-	return h.open && h.standby.view(h.now, h.commit).Current
+	return h.open && !h.restsOnGap() && h.standby.view(h.now, h.commit).Current
 }

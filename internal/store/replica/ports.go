@@ -67,6 +67,9 @@ type Disk interface {
 	// Prepend extends the log downwards, with entries that follow prev and end at its Beneath.
 	// It returns zero, and does nothing, if the disk cannot take them at present.
 	Prepend(prev cell.Mark, entries []cell.Entry) Ticket
+	// NeedsPrepended reports whether a crash could leave the state in need of entries that were prepended.
+	// Once they are all applied, it asks for the flush that ends this.
+	NeedsPrepended() bool
 	// Reset drops every entry. The log goes on above beneath.
 	Reset(beneath cell.Mark) Ticket
 	// Entries reads durable entries from position from: at least one, none

@@ -146,6 +146,21 @@ func (c *Copy) Prepend(prev cell.Mark, entries []cell.Entry) replica.Ticket {
 	return c.writeLocked(op{kind: opMove, prev: prev, entries: entries})
 }
 
+// NeedsPrepended implements replica.Disk.
+func (c *Copy) NeedsPrepended() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.index.prepended == 0 {
+		return false
+	}
+	s, last := c.state(), c.index.last(c.index.prepended-1)
+	needs := s.Flushed().Position < last
+	if needs && s.Applied().Position >= last {
+		s.FlushNow()
+	}
+	return needs
+}
+
 // Reset implements replica.Disk.
 func (c *Copy) Reset(beneath cell.Mark) replica.Ticket {
 	c.mu.Lock()

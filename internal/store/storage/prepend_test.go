@@ -107,3 +107,18 @@ func TestACopySettlesAheadOfTheFlushesThatCanWait(t *testing.T) {
 		t.Errorf("it settled only after %d flushes", n)
 	}
 }
+
+func TestPrependedEntriesAreNeededUntilTheyAreFlushed(t *testing.T) {
+	e := open(t, Options{FS: vfs.NewMem()})
+	defer e.Close()
+	c, _ := e.Copy(1)
+	last, entries := cell.Mark{Epoch: 2, Position: 1}, []cell.Entry{{Epoch: 2}}
+	c.Reset(last)
+	c.Prepend(cell.Mark{}, entries)
+	must(t, e.log.Sync())
+	must(t, c.Apply(entries, last))
+	if !c.NeedsPrepended() {
+		t.Error("an entry that is applied only in memory is not needed")
+	}
+	await(t, func() bool { return !c.NeedsPrepended() })
+}

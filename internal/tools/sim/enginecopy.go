@@ -50,6 +50,8 @@ func (c *engineCopy) Sound() bool { return c.copyDisk.Sound() && c.real.Sound() 
 
 func (c *engineCopy) Settle() bool { return c.real.Settle() }
 
+func (c *engineCopy) NeedsPrepended() bool { return c.real.NeedsPrepended() }
+
 func (c *engineCopy) Get(key []byte) ([]byte, error) {
 	got, _, err := c.Prove(key)
 	return got, err

@@ -196,3 +196,23 @@ func TestALogFillsTheGapOfTheOnlyStateWhenTheHomesDiskIsLost(t *testing.T) {
 		})
 	}
 }
+
+// The standby's snapshot takes an hour, so only the log makes it complete.
+func TestACellServesOnlyOnceItsStandbyHasFlushedTheLogThatItSkipped(t *testing.T) {
+	long.Test(t)
+	playOnOneCell(t, 3, func(w *world, h *history, _, first, second *storeHost) {
+		w.copyTime = time.Hour
+		second.stop()
+		second.disk = &memdisk.Disk{}
+		first.stop()
+		second.start()
+		w.depositMany(longStretch)
+		first.start()
+		w.runFor(time.Second)
+		second.stop()
+		w.await("the end of the move", w.allServing)
+		if flushed := first.disk.Copy(h.id).Flushed(); flushed.Position < longStretch {
+			w.fail("not-durable", "the cell serves, and its standby has flushed only through %v", flushed)
+		}
+	})
+}

@@ -67,6 +67,7 @@ func (d *Disk) Image() *Disk {
 	for id, c := range d.copies {
 		to := image.Copy(id)
 		to.Record, to.Doubts, to.Span, to.Log = c.Record, c.Doubts, c.Span.Clone(), slices.Clone(c.Log)
+		to.prepended = c.prepended
 		to.flushed, to.state, to.Damaged, to.wrong = c.flushed, c.flushed.clone(), c.Damaged, c.wrong
 	}
 	return image
@@ -105,6 +106,8 @@ type Copy struct {
 	disk           *Disk
 	state, flushed State
 	trimLimit      cell.Position
+	// prepended is the last entry that was.
+	prepended cell.Position
 	// restarts counts the pending writes that move the log's start.
 	restarts int
 }
@@ -168,8 +171,18 @@ func (c *Copy) Prepend(prev cell.Mark, entries []cell.Entry) replica.Ticket {
 	return c.disk.write(func() {
 		span, meets := c.Span.Lowered(prev, entries)
 		invariant.Check(meets, "prepended entries meet the log")
+		c.prepended = max(c.prepended, c.Span.Beneath.Position)
 		c.Span, c.Log, c.restarts = span, append(entries, c.Log...), c.restarts-1
 	})
+}
+
+// NeedsPrepended implements replica.Disk. The flush is done by the next call.
+func (c *Copy) NeedsPrepended() bool {
+	needs := c.flushed.Mark.Position < c.prepended
+	if needs && c.state.Mark.Position >= c.prepended {
+		c.Settle()
+	}
+	return needs
 }
 
 func asLogged(entries []cell.Entry) []cell.Entry {
@@ -183,7 +196,7 @@ func asLogged(entries []cell.Entry) []cell.Entry {
 // Reset implements replica.Disk.
 func (c *Copy) Reset(beneath cell.Mark) replica.Ticket {
 	c.restarts++
-	return c.disk.write(func() { c.Span, c.Log, c.restarts = cell.Span{Beneath: beneath}, nil, c.restarts-1 })
+	return c.disk.write(func() { c.Span, c.Log, c.prepended, c.restarts = cell.Span{Beneath: beneath}, nil, 0, c.restarts-1 })
 }
 
 // Entries implements replica.Disk.
