@@ -52,3 +52,8 @@ That the release ignores those entries had been taken for harmless. It is so onl
 Now neither of the pair counts as ready until its state is flushed through all that it has prepended, which it asks for at once. The cost is one flush before `serving`, while the cell takes writes.
 
 The tests are `TestACellServesOnlyOnceItsStandbyHasFlushedTheLogThatItSkipped` and `TestPrependedEntriesAreNeededUntilTheyAreFlushed`.
+
+## What deleting the first fix cost
+
+Its early spare was also a next standby that was up to date. Without one, a further failover within the minute may take a holder that is up to 16,384 entries behind.
+`small-limits` showed that, as it shrank a sender's window but not that bound, and so took over 30 s for 12,000 entries. It now shrinks both.
