@@ -30,5 +30,7 @@ We had not expected the second row. With 175 hosts the site's router was keeping
 **Cost.** Such a reply is up to 40 bytes longer. Each sender lets through one write in 2 s for a named cell, until the store has taken one. Earlier releases skip the field.
 
 **What is left.** One key can still be refused for over 30 s in a cell that takes other writes, for as long as its store is overloaded.
+An independent tester of this fix also saw quiet cells acknowledge no write for 33 to 35 s, on a store with 5% of a core that a `hold` kept from failing over. We have not repeated that.
+A cell's turn counts as used once its write is taken, and nothing sees to it that the commit ends within the caller's time-out.
 
 **Test.** `TestNoCellGoes30sWithoutAWriteBesideAStarvedStore`, which no longer warms its gateways up first.

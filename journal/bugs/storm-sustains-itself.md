@@ -37,6 +37,9 @@ An earlier release assumes 400 ms, and is [kept off the folder](going-back-outru
 
 ## Still open
 
+The script ran six more times on 2ce92db9, fitted to five cores, and **passed once.** It had 257, 66, 95, 11, 18 and 36 thousand late failures, and 62 to 81% of the answers reached a caller.
+The last two ran in turn with 42489090, which had 65 and 69 thousand. So the later start of long leases shows no harm.
+
 Both tests on processes first sent their usual load alone, from the same hurried callers. **Each failed with no surge at all,** in its one such run before the fix. After it the first still did, while the second had 85 failures in the control, and 112,000 after the surge.
 A control that may fail shows nothing, so its callers now wait for 6 s. Only failures after the surge are expected, and a run whose control fails is skipped. So is one that passes after the capacity has risen.
 
