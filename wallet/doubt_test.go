@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"maps"
 	"testing"
 	"time"
 
@@ -51,7 +52,9 @@ func TestARestoreDoesNotReturnATransferThatMayHaveCompleted(t *testing.T) {
 }
 
 func TestATransferInDoubtIsReturnedOnce(t *testing.T) {
-	for name, first := range doubtEnds {
+	firsts := maps.Clone(doubtEnds)
+	firsts["timer"] = func(m market, _ Command) { m.wait(time.Second) } // That is the rest of the day.
+	for name, first := range firsts {
 		t.Run(name, func(t *testing.T) {
 			m, pay := inDoubt(t)
 			m.wait(doubtTime - time.Second)

@@ -3,7 +3,7 @@ package wallet
 import "testing"
 
 func TestAForcedCellGetsTheDefaultCurrencysNameBackByItself(t *testing.T) {
-	first, second, third := newHome(t, namingCell), newHome(t, 1), named(t, 2, "KES")
+	first, second, third := rewound(t)[namingCell], newHome(t, 1), named(t, 2, "KES")
 	first.Forced()
 	second.Forced()
 	second.deliver(first) // It asks too soon.

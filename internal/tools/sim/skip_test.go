@@ -50,14 +50,19 @@ func (w *world) loseFillingStandbys(h *history, n int) (lost []*storeHost) {
 // Only the last standby then has the newest writes, only those before it the ones between, and only the first the state.
 func TestALogThatStandbysSkippedIsPassedDownWhenTheHomesDiskIsLost(t *testing.T) {
 	long.Test(t)
+	passSkippedLogDown(t, true)
+	passSkippedLogDown(t, false) // The standbys may then have taken some of what they skipped.
+}
+
+func passSkippedLogDown(t *testing.T, gapsStay bool) {
 	for _, standbys := range []int{1, 2} {
 		for _, restarts := range []bool{false, true} {
-			t.Run(fmt.Sprintf("lost=%d,restarts=%t", standbys, restarts), func(t *testing.T) {
+			t.Run(fmt.Sprintf("lost=%d,restarts=%t,gapsStay=%t", standbys, restarts, gapsStay), func(t *testing.T) {
 				t.Parallel()
 				result := run(1, Trace{}, func(w *world) {
 					w.startCalm(1, 2, 1)
 					h := w.histories[0]
-					w.gapsStay = true
+					w.gapsStay = gapsStay
 					lost := w.loseFillingStandbys(h, standbys)
 					home, standby := w.store(h.latest.Home.Store), w.store(h.latest.Standby.Store)
 					home.stop()
