@@ -334,14 +334,51 @@ The rest are new cases, rigs that can do more, and mutants that follow their lin
 ## Restores with transfers in doubt
 
 Since c0e17d23, a transfer in flight whose payee is missing [stays pending after a restore](bugs/paid-transfer-now-returned.md). `TestDisasters` and `TestArchiveOf37f6551Restores` demanded that it is returned by itself, and failed.
-They, and two more that restore such a load, now repeat those transfers alone, as the manual says, and then demand the same sums and endings. Nobody else has read this change.
+They, and two more that restore such a load, now repeat those transfers alone, as the manual says, and then demand the same sums and endings.
 
 ## A race in the test of a renamed folder
 
 `TestFeedGoesOnWhenAFolderAboveItsFileIsRenamed` failed once. It renames the folder and then links the old name, at the instant of the feed's poll. A feed that looks in between rightly stops.
-With that gap widened it failed 12 times of 12, and never once it first let the poll end. It now does so, with the same demands. Nobody else has read this change.
+With that gap widened it failed 12 times of 12, and never once it first let the poll end. It now does so, with the same demands.
 
 ## After the tenth reading
 
 Four of its findings are mended. The drills' `refuses` waits 400 ms again. `TestOnlyAnUrgentParcelOutrunsThePaceOfABusyStore` holds the real store to the simulator's rule that an urgent parcel waits for no pace, though not to its half second: a cold link starts slowly.
 `TestAHolderOfOverTwiceAsMuchIsEvictedBeforeOlderOnes` has the twofold lead. The late capture is [fixed](bugs/cards-capture-late.md), and has tests again.
+
+## An eleventh reading
+
+A model that had written none of them read the changes from d3c26b4d to c6edd2f3. Three tests had lost a demand needlessly, and pass with it restored:
+
+| Test | What is back |
+|---|---|
+| `TestATransferInDoubtIsReturnedOnce` | The timer fires after one day. It had been given two |
+| `TestALogThatStandbysSkippedIsPassedDown…` | Its four runs in which no parcel is lost, beside the new ones |
+| `TestAForcedCellGetsTheDefaultCurrencysNameBackByItself` | The naming cell is a rewound one |
+
+These demand or promise less than they did:
+
+| Test or promise | What it lost | Verdict |
+|---|---|---|
+| The fourth promise, and the simulator's operator | After most members restart beside two wiped sites, every cell waits for `recover` | **Weaker,** as the [cost of a fix](bugs/stale-site-reopens.md). With the old operator, seeds 4, 73, 77 and 219 of 300 are stuck |
+| The same promise, and `TestARolloutOfNoNewStoreHoldsUpNoFounding` | A file with a new store may hold a founding up. The test checks a flag, and no leap | **Weaker:** [that part](bugs/rumour-of-file-stops-failover.md) of the known issue was not fixed, but became a condition of the promise. The wait prevents lost writes |
+| The expected failure of slow syncs | Its five seeds pass, and it has 549 and 669 instead | The same bound, but **both passed until the fix,** 2ade6ce5. Nothing shows whether it made their faults or only moved them |
+| The two expected failures of storms | The control's callers wait 6 s. A run is skipped if the control fails, or if it passes and the capacity has risen | **Weaker:** no test shows the failures with no surge, and those can still pass for the surge's. A fault that fails patient callers is a skip. A wrong answer still fails |
+| The known issue of a badly starved store | It now names a site that is lost as the store has 1% of a core | **Narrower than the evidence:** two stores at 1.6% [also closed a cell](overtaxed-stores.md#a-starved-store-with-the-last-copy), with the site lost earlier |
+| The model's `holders-keep` | Its walks start from an opening | **Narrower:** the old walks found nothing in 80 s. The mutant passes 30 seeds, and a directed test catches it |
+| `small-limits` | It also shrinks `longLog`, and skips one new test | **Easier,** and sound: that bound assumes the real window. `TestALogThatIsLong…` is back, and had failed under it since be7b011d, on a holder 12,000 entries behind |
+| `TestAQueryThatAwaitsATimerIsAnsweredOnAFullDisk` | Its query offers a result | **Narrower:** one that offers none is still refused. The wallet's offer one |
+
+These are as strict, or stricter:
+
+| Test | Why |
+|---|---|
+| The restores of c68267fa | Only a transfer with no payee is repeated, and it must then be returned |
+| The renamed folder of 42489090 | It only lets a poll end first |
+| `TestAMemberOfAnEarlierPairSkipsOnlyOnce…`, and the model's `stuck` | They follow the new rules. The mutants `holder-settles`, `holders-listed`, `bridge`, `chain` and `chain-covers` were run, and caught |
+| `TestAStoreThatVerifies…`, `TestNoCellGoes30s…`, and the forces of transfers in doubt | Each old case is among the new |
+| Traces `force_unreached`, `partial_cuts` and `forced*` | They follow the fixes, and are still exact |
+| The other tests that lost their marks | The same seeds and demands |
+| The tests of a lasting flood, and of the members' files | They fail with their fixes undone. A caller in a flood may still wait 8 s |
+
+The other known issues that went were judged from their tests and journals alone.
