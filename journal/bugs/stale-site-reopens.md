@@ -10,7 +10,7 @@ The cell's model spoils one disk at a time, so it could not show this. `spec/fou
 
 | Option | Verdict |
 |---|---|
-| Ask the gateways for their epochs | Not built. They may have restarted too, and nothing says how long to wait for them. |
+| Ask the gateways for their epochs | Not enough, as they may have restarted too. Added later [for old folders](#two-old-sites). |
 | Wait beside two blank sites, if the members have lost too many disks | Too narrow. Members that were put on backups look whole, and lose the same writes. |
 | Wait only in cells whose record names a blank store | Not built. The record is the thing in doubt, and other cells would pair on the two unmounted folders. |
 | Wait beside two blank sites after any founding | Built, and it left 30 of the simulator's seeds stuck. A store stays blank until a leader vouches for it, which faults can put off long after its disk is whole, or from the first boot on. |
@@ -22,9 +22,28 @@ The cell's model spoils one disk at a time, so it could not show this. `spec/fou
 
 **Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird`, `TestMembersBesideTwoEmptySitesAwaitATrueFolder`, `TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss`, `TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair`, `TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding` and `TestNoEmptyDisksHideARecordFromALeap`.
 
-## Still open
+## Two old sites
 
-Two sites on *old* folders, beside a third that died before them, look like a power cut to every store and member. Nor do members on backups suspect an empty store that their records have in no pair.
+Two sites on *old* folders, beside a third that died before them, look like a power cut to every store and member. Nor did members on backups suspect an empty store that their records have in no pair. Only gateways know better, and after 3 s they gave up their routes for the old ones.
 
-Only gateways know better. A subscription carries the sum of their epochs, so members could wait for `recover` if that is above the stores' own. But routers and stores would have to pass the sum on, and every founding would have to wait for gateways to reconnect. That has not been built.
-`TestTwoOldSitesReopenNoCellWhileGatewaysKnowBetter` is expected to fail.
+`spec/founding/hearsay.go` adds a gateway to any number of old disks. It finds a loss, or a needless stop, without each of these rules:
+
+- Members leave the leap to `recover` if a gateway's sum of epochs is above the sum of the best that they or a store know of each cell. Every route stems from a committed record, so this never stops members that kept their folders.
+- They first give gateways 4 s: 1.5 to dial, 1 to subscribe, and 1 for a store to pass it on.
+- Both apply only if two sites have a store that is missing, or whose process no record names. That includes the empty store that was in no pair.
+- Until a cell has leapt, members do not vouch for their table. So gateways keep their routes, and a second restart waits too.
+
+| Option | Verdict |
+|---|---|
+| Gateways send back the routes that their source lacks | Not built. It is exact for each cell, but needs a new message, relayed at each hop, and earlier gateways would send none. |
+| **The highest sum rides in the count of gateways** | Chosen. That count already passes through routers, stores and gossip. An earlier node drops the new field, and so protects no more than before. |
+| A gateway remembers its highest sum, and still gives up its routes | Not built. If the lost history had leapt too, the sum would outlast the recovery, and stop the cluster at its next power cut. |
+| End the wait at the first gateway's word | Not built. That one may have restarted with its site, and have its table from the old folders. |
+
+The first version gossiped only the word of a member's own gateways. A test in which only a follower hears the store showed that.
+
+**Cost.** After a restart of the whole cluster, cells reopen up to 4 s later. If members alone go back to backups while stores at two sites restart, and gateways alone had heard of a lost record, every cell waits for a `recover` that loses nothing. No node can tell that from the loss. Requests are untouched.
+
+**Limits.** A gateway that is out of reach for those 4 s is not heard: to wait for all would let any dead one stop the cluster. Gateways know of moves, and not of writes, so folders that go back within one epoch pass. A sum can hide a later epoch behind earlier ones, in a gateway that missed moves which the old folders have.
+
+**Tests.** `TestTwoOldSitesReopenNoCellWhileGatewaysKnowBetter`, `TestMembersOnOldFoldersAwaitARecoveryIfAGatewayKnowsMore`, `TestGatewaysStopNoMembersThatKeptTheirFolders`, `TestRestartedRouterTellsOfItsGatewaysEpochsBeforeItHasAnAnswer` and `TestNoOldDisksHideARecordThatAGatewayKnows`.

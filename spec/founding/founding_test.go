@@ -127,6 +127,22 @@ func TestNoEmptyDisksHideARecordFromALeap(t *testing.T) {
 	}
 }
 
+func TestNoOldDisksHideARecordThatAGatewayKnows(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules hearsayRules
+		sound bool
+	}{
+		"every rule":                       {hearsayRules{4, true, true, true, true}, true},
+		"every rule, on three sites":       {hearsayRules{3, true, true, true, true}, true},
+		"gateways are ignored":             {hearsayRules{3, false, true, true, true}, false},
+		"gateways are not waited for":      {hearsayRules{3, true, false, true, true}, false},
+		"gateways overrule running stores": {hearsayRules{3, true, true, false, true}, false},
+		"members in doubt replace routes":  {hearsayRules{3, true, true, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, rumour{}, test.rules.steps, rumour.sound, test.sound) })
+	}
+}
+
 func TestEachLeapPassesEveryEarlierOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules leapRules

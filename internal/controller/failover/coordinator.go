@@ -77,6 +77,9 @@ func (b *Coordinator) HearRecords(now time.Duration, from cell.NodeID, m *msg.Re
 	b.heard.HearRecords(now, from, m)
 }
 
+// HearGateways takes the sum of the epochs that some gateway or router knows.
+func (b *Coordinator) HearGateways(sum uint64) { b.heard.HearGateways(sum) }
+
 // HearOrigin takes an origin from this member's disk.
 func (b *Coordinator) HearOrigin(origin cell.Epoch) { b.heard.HearOrigin(origin) }
 

@@ -56,6 +56,9 @@ func (d *round) recoverAdvice() string {
 	if blank := d.leap.Forgetful(); blank != nil {
 		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, `cellgate recover` goes on without any writes that only they had"
 	}
+	if d.leap.GatewaysKnowMore() {
+		return "restart any stores that are on old folders on their latest. If there are none later, `cellgate recover` goes on without any writes since"
+	}
 	return "run `cellgate recover`"
 }
 
@@ -209,6 +212,10 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 	}
 	if blank := d.leap.Forgetful(); blank != nil {
 		return wait.For(wait.Unconfirmed, cause+"its record is known to be the latest; "+d.Names(blank...)+" are on empty or damaged disks, and may have forgotten a later one",
+			d.recoverAdvice())
+	}
+	if d.leap.GatewaysKnowMore() {
+		return wait.For(wait.Unconfirmed, cause+"its record is known to be the latest; gateways know later epochs than any member or store",
 			d.recoverAdvice())
 	}
 	if h := d.Hold(r); h != nil && h.Failover {

@@ -150,6 +150,8 @@ func (s *Set) RouteCoverage() msg.RouteCoverage {
 		below := sub.below
 		if sub.sum < s.sum {
 			below.Current = 0
+		} else if sub.sum > s.sum {
+			below.Ahead = max(below.Ahead, sub.sum)
 		}
 		c = c.Plus(below)
 	}

@@ -35,6 +35,7 @@ type cluster struct {
 	halted    [celltest.Sites][cell.Count]bool
 	cut       [celltest.Sites]bool
 	storeDown [celltest.Sites]bool
+	reboots   [celltest.Sites]cell.BootID
 	inTransit []envelope
 	// toGateways has what gateways were sent, and published every record sent to a store.
 	toGateways []envelope
@@ -152,19 +153,19 @@ func (c *cluster) learn(site cell.Site, r cell.Record) {
 }
 
 func (c *cluster) reserve(site cell.Site, m *msg.Reserve) {
-	c.reserved[site] = c.reserved[site].After(m, 1)
+	c.reserved[site] = c.reserved[site].After(m, 1+c.reboots[site])
 	for _, h := range m.Halts {
 		c.halted[site][h.Cell] = c.halted[site][h.Cell] || c.stores[site][h.Cell].Epoch == h.Epoch
 	}
 }
 
 func (c *cluster) beat(site cell.Site) {
-	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1, Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site].Reservation, Blank: !c.reserved[site].Vouched, Revision: c.topology.Revision}, uint64(0)
+	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1 + c.reboots[site], Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site].Reservation, Blank: !c.reserved[site].Vouched, Revision: c.topology.Revision}, uint64(0)
 	for _, r := range c.stores[site] {
 		if sum += uint64(r.Epoch); !r.Names(id) {
 			continue
 		}
-		report := msg.Report{Cell: r.Cell, Epoch: r.Epoch, Boot: 1, Last: r.Marker, Applied: r.Marker, Complete: true, LeaseOver: !r.State.Active(), Halted: c.halted[site][r.Cell]}
+		report := msg.Report{Cell: r.Cell, Epoch: r.Epoch, Boot: beat.Boot, Last: r.Marker, Applied: r.Marker, Complete: true, LeaseOver: !r.State.Active(), Halted: c.halted[site][r.Cell]}
 		if id == r.Plan.Home.Store || id == r.Plan.Standby.Store {
 			report.Marked, report.Last = true, cell.Mark{Epoch: r.Epoch, Position: r.Marker.Position + 1}
 		}

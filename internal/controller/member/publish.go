@@ -188,8 +188,14 @@ func table(record func(cell.ID) cell.Record) []cell.Record {
 	return records
 }
 
+// vouchesForTable reports whether gateways may give up later routes for this member's. Without a leader, or before
+// a leap, the table may be that of an old disk, and their routes the only sign of it [doubtKeepsRoutes].
+func (m *Member) vouchesForTable() bool {
+	return m.raft.Status().Leader != 0 && m.raft.PastSeed() && !m.state.ConfirmsNone(m.cfg.Topology)
+}
+
 func (m *Member) recordsMessage(records []cell.Record) msg.Message {
-	return &msg.Records{Records: records, Led: m.raft.Status().Leader != 0, Origin: m.coordinator.Origin()}
+	return &msg.Records{Records: records, Led: m.vouchesForTable(), Origin: m.coordinator.Origin()}
 }
 
 func (m *Member) routesMessage(records []cell.Record) msg.Message {
@@ -198,7 +204,7 @@ func (m *Member) routesMessage(records []cell.Record) msg.Message {
 		routes[i] = r.Route()
 	}
 	message := &msg.Routes{Routes: routes}
-	if m.raft.Status().Leader != 0 { // Otherwise the table may be that of an old disk.
+	if m.vouchesForTable() {
 		message.Age = m.gateways.Age(m.now)
 	}
 	return message
@@ -222,6 +228,8 @@ func (m *Member) countSubscribers(now time.Duration) {
 		m.stores.Expire(now, nil)
 		m.gateways.Expire(now, m.cfg.Connected)
 		own.RouteCoverage, own.at = m.gateways.RouteCoverage(), now
+		own.Ahead = max(own.Ahead, m.stores.Below().Ahead) // The leader may not hear those stores.
+		m.coordinator.HearGateways(m.Gateways(now).Ahead)
 	}
 }
 

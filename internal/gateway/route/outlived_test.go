@@ -66,3 +66,18 @@ func TestRestartedRouterVouchesForNoMoreThanItsSource(t *testing.T) {
 		}
 	}
 }
+
+func TestRestartedRouterTellsOfItsGatewaysEpochsBeforeItHasAnAnswer(t *testing.T) {
+	w := newWorld(1, DefaultLimits)
+	var ahead uint64
+	r := NewRouter(w.now, Layout{Topology: w.topology, Site: ownSite}, Network{Send: func(_ msg.Addr, m msg.Message) {
+		if subscribe, ok := m.(*msg.Subscribe); ok {
+			ahead = subscribe.Gateways.Ahead
+		}
+	}})
+	r.Receive(w.now, msg.To(theGateway), &msg.Subscribe{Sum: 900})
+	r.Tick(w.now)
+	if ahead != 900 {
+		t.Errorf("its source is told of the sum %d, want 900", ahead)
+	}
+}

@@ -292,6 +292,7 @@ func (u *uplink) subscribeTo(source, counter cell.NodeID) {
 	if u.net.Agree != nil {
 		count = u.net.Agree(u.net.Loop, count)
 	}
+	m.Gateways.Ahead = count.Gateways.Ahead // Members need that before they answer anyone.
 	if count.By == source {
 		m.Gateways = count.Gateways
 	}

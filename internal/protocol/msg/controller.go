@@ -13,7 +13,7 @@ import (
 // its own, which happens only to a lagging member or after lost disks.
 type Records struct {
 	Records []cell.Record
-	// Led says that the sender is a member with a leader, whose table is therefore not just that of an old disk.
+	// Led says that the sender is a member with a leader and a confirmed record, whose table is therefore not just that of an old disk.
 	Led bool
 	// Origin is the highest that a member has known any copy to report.
 	Origin cell.Epoch

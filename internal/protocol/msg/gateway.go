@@ -111,11 +111,13 @@ type RouteCoverage struct {
 	Count, Current int
 	// Spread is the time from the latest change to its latest confirmation.
 	Spread time.Duration
+	// Ahead is the highest Subscribe.Sum of a gateway or a router that knows more than its source, or zero.
+	Ahead uint64
 }
 
 // Plus joins two sets.
 func (c RouteCoverage) Plus(d RouteCoverage) RouteCoverage {
-	return RouteCoverage{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread)}
+	return RouteCoverage{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread), max(c.Ahead, d.Ahead)}
 }
 
 // CodeRouteCoverage gives the layout of a RouteCoverage.
@@ -123,6 +125,7 @@ func CodeRouteCoverage(c *codec.Coder, v *RouteCoverage) {
 	codec.Int(c, &v.Count)
 	codec.Int(c, &v.Current)
 	codec.Int(c, &v.Spread)
+	codec.Uint(c, &v.Ahead)
 }
 
 // Routes tells a gateway of routes. For each cell it keeps the highest epoch.

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -23,9 +22,6 @@ func TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird(t *testing.T) {
 
 func TestTwoOldSitesReopenNoCellWhileGatewaysKnowBetter(t *testing.T) {
 	long.Processes(t)
-	if knownbug.Shows(t, `was opened, and now gets 404`) {
-		return
-	}
 	spoilTwoSitesAfterAThirdHasDied(t, true)
 }
 

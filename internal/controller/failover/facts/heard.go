@@ -24,6 +24,8 @@ type Heard struct {
 	// origin is the highest heard, and heardHome says that even zero can be believed; see origin.go.
 	origin    cell.Epoch
 	heardHome bool
+	// gatewaySum outlives the gateway, as News does the store.
+	gatewaySum uint64
 }
 
 // News has the highest epoch, record and base that any store has reported for a cell. It outlives the store.
@@ -99,6 +101,12 @@ func (h *Heard) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records)
 		}
 	}
 }
+
+// HearGateways takes the sum of the epochs that some gateway or router knows.
+func (h *Heard) HearGateways(sum uint64) { h.gatewaySum = max(h.gatewaySum, sum) }
+
+// GatewaySum returns the highest such sum.
+func (h *Heard) GatewaySum() uint64 { return h.gatewaySum }
 
 func (n *News) noteEpoch(now time.Duration, e cell.Epoch) {
 	if e > n.Epoch {

@@ -38,8 +38,8 @@ type Store struct {
 
 	life
 	former []life
-	// beatAt is when its latest beat arrived.
-	beatAt time.Duration
+	// beatAt is when its latest beat arrived, and firstAt the first of any life.
+	beatAt, firstAt time.Duration
 	// wholeSeq is the latest whole beat, if whole says that there has been one.
 	whole    bool
 	wholeSeq uint64
@@ -149,12 +149,23 @@ func (s *Store) reboot(now time.Duration, b *msg.Beat) bool {
 	if s.boot != 0 {
 		s.former = append(s.former[max(0, len(s.former)-maxFormerBoots+1):], s.life)
 	}
-	*s = Store{Node: s.Node, life: life{boot: b.Boot}, former: s.former, Health: HealthUnknown}
+	if s.boot == 0 {
+		s.firstAt = now
+	}
+	*s = Store{Node: s.Node, life: life{boot: b.Boot}, former: s.former, firstAt: s.firstAt, Health: HealthUnknown}
 	return true
 }
 
 // Up reports whether the store is known to be working.
 func (s *Store) Up() bool { return s.Health == HealthUp }
+
+// KnownFor returns the time since this member first heard any life of the store, or zero if it has not.
+func (s *Store) KnownFor(now time.Duration) time.Duration {
+	if s.boot == 0 {
+		return 0
+	}
+	return now - s.firstAt
+}
 
 // Life names the store's present process.
 func (s *Store) Life() cell.Proc { return cell.Proc{Store: s.ID, Boot: s.boot} }

@@ -41,5 +41,10 @@ func (s *State) MayHaveForgotten(boot cell.BootID) bool {
 // Unconfirmed reports whether a cell's record is from an earlier history, and has yet to be shown to be the newest.
 func (s *State) Unconfirmed(id cell.ID) bool { return s.unconfirmed[id] }
 
+// ConfirmsNone reports whether every cell in use is unconfirmed.
+func (s *State) ConfirmsNone(t *cell.Topology) bool {
+	return !slices.Contains(s.unconfirmed[:t.Cells()], false)
+}
+
 // Excused reports whether an operator has said, in this history, that a store is gone for good.
 func (s *State) Excused(store cell.NodeID) bool { return s.settings.savedMode(store) == ModeRetired }

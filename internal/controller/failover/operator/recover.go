@@ -40,6 +40,9 @@ func (d *draft) recoverRecords() error {
 	if blank := d.leap.Forgetful(); blank != nil {
 		d.warn("%s are on empty or damaged disks: a cell that had moved to two of them goes back to an earlier copy, and loses its writes since", d.Names(blank...))
 	}
+	if d.leap.GatewaysKnowMore() {
+		d.warn("gateways know later epochs than any member or store: if stores at two sites are on old folders, cells lose their writes since")
+	}
 	if vanished > 0 {
 		d.warn("%d cells had a later record on a store that has since lost its disk, or been retired", vanished)
 	}

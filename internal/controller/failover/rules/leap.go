@@ -36,9 +36,10 @@ type Leap struct {
 	History uint64
 	// MayTrail says that records which the stores know of, and the state lacks, may yet come from that log.
 	MayTrail bool
-	// reserving and forgetful are worked out when first needed.
+	// reserving, forgetful and hearsay are worked out when first needed.
 	reserving *msg.Reservation
 	forgetful *[]cell.NodeID
+	hearsay   *hearsay
 }
 
 // Reservation returns what the next leap needs. It follows from the beats, so a new leader carries on.

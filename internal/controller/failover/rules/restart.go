@@ -52,7 +52,7 @@ func (l *Leap) AwaitedAndDown() []cell.NodeID {
 
 // seemsLost reports whether a store holds a successor or a rival of a record, or the only two that did may have forgotten it.
 func (l *Leap) seemsLost(r cell.Record) bool {
-	return l.Behind(r) || l.Rivalled(r) || l.State.Unconfirmed(r.Cell) && l.Forgetful() != nil
+	return l.Behind(r) || l.Rivalled(r) || l.State.Unconfirmed(r.Cell) && (l.Forgetful() != nil || l.GatewaysKnowMore())
 }
 
 // AwaitsRecovery reports whether an operator has anything to recover.
@@ -74,6 +74,8 @@ func (l *Leap) leapsOnceHalted(r cell.Record) bool {
 		return false
 	case l.needsRecover(r):
 		return missing == nil && still && l.AwaitsRecovery()
+	case l.gatewaysWord().awaited:
+		return false
 	}
 	// A site that is only slow to report should not lose its cells.
 	return r.Epoch != 0 && (missing == nil || still)

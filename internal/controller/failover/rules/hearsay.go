@@ -1,0 +1,65 @@
+package rules
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// If stores at two sites and the members all go back to old folders, they see only a power cut. Gateways and
+// routers that kept running still have the later routes. Every route stems from a committed record, so members
+// that kept their disks are never contradicted. Names in brackets are those of spec/founding/hearsay.go.
+
+// gatewaysReportIn lets a gateway dial again (1.5 s) and subscribe (1 s), and its source pass that on (1 s).
+const gatewaysReportIn = 4 * time.Second
+
+// hearsay is what the gateways' routes mean for a leap.
+type hearsay struct{ objects, awaited bool }
+
+// GatewaysKnowMore reports whether a gateway or a router has shown epochs that neither the state
+// nor any store has, and that a pair may have forgotten [gatewaysObject].
+func (l *Leap) GatewaysKnowMore() bool { return l.gatewaysWord().objects }
+
+func (l *Leap) gatewaysWord() hearsay {
+	if l.hearsay == nil {
+		l.hearsay = new(hearsay)
+		// Once a cell has leapt, its epoch outweighs the others in a sum.
+		if l.State.ConfirmsNone(l.Topology) && l.pairMayBeOld() {
+			*l.hearsay = hearsay{objects: l.GatewaySum() > l.knownSum(), awaited: l.twoSitesJustHeard()}
+		}
+	}
+	return *l.hearsay
+}
+
+// pairMayBeOld reports whether two sites each have a store that is not known to have run since the records were made [twoMayBeOld].
+func (l *Leap) pairMayBeOld() bool {
+	var sites cell.SiteSet
+	boots := cell.BootsOf(l.Records, math.MaxInt)
+	for _, s := range l.Stores {
+		if _, named := slices.BinarySearch(boots, s.Life().Boot); !named && !l.State.Excused(s.ID) {
+			sites.Add(s.Site)
+		}
+	}
+	return sites.Count() >= 2
+}
+
+func (l *Leap) knownSum() (sum uint64) {
+	for id, heard := range l.Known() {
+		sum += uint64(max(heard, l.State.Record(cell.ID(id)).Epoch))
+	}
+	return sum
+}
+
+// twoSitesJustHeard reports whether gateways at more than one site may have yet to report [gatewaysAwaited].
+// A leap does without one site's stores, so it waits no longer for that site's gateways.
+func (l *Leap) twoSitesJustHeard() bool {
+	var sites cell.SiteSet
+	for _, s := range l.Stores {
+		if s.KnownFor(l.Now) < gatewaysReportIn && !l.State.Excused(s.ID) {
+			sites.Add(s.Site)
+		}
+	}
+	return sites.Count() >= 2
+}

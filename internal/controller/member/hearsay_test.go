@@ -1,0 +1,87 @@
+package member
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// restartAfterAFailover restarts every member and store, on folders from before the failover if onOldFolders
+// is set. It returns the sum of the epochs that a gateway has learnt.
+func restartAfterAFailover(t *testing.T, onOldFolders bool) (c *cluster, sum uint64) {
+	c = newCluster(t)
+	c.run(time.Second)
+	disks, stores := c.images(), c.stores
+	c.cut[0] = true
+	c.await("the site's cells fail over", c.serving)
+	for _, r := range c.leader().state.Records() {
+		sum += uint64(r.Epoch)
+	}
+	if onOldFolders {
+		c.disks, c.stores = disks, stores
+	}
+	for site := range c.reboots {
+		c.reboots[site]++
+	}
+	c.cut[0], c.inTransit = false, nil
+	c.restart(everySite...)
+	return c, sum
+}
+
+func TestMembersOnOldFoldersAwaitARecoveryIfAGatewayKnowsMore(t *testing.T) {
+	t.Parallel()
+	for name, subscription := range map[string]func(sum uint64) (cell.NodeID, *msg.Subscribe){
+		"it subscribes to a member": func(sum uint64) (cell.NodeID, *msg.Subscribe) { return cell.FirstGuest, &msg.Subscribe{Sum: sum} },
+		"it subscribes to a store": func(sum uint64) (cell.NodeID, *msg.Subscribe) {
+			return storeAt(0), &msg.Subscribe{Gateways: msg.RouteCoverage{Ahead: sum}}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, sum := restartAfterAFailover(t, true)
+			c.run(3 * time.Second)
+			follower := cell.Member((c.leader().site() + 1) % cell.Members)
+			from, m := subscription(sum)
+			for range 2 * censusEvery / TickEvery {
+				c.inTransit = append(c.inTransit, envelope{from, follower, m})
+				c.tick()
+			}
+			c.staysPut()
+
+			leader := c.leader()
+			if leader.recordsMessage(nil).(*msg.Records).Led || leader.routesMessage(nil).(*msg.Routes).Age != 0 {
+				t.Error("the leader lets gateways forget their routes")
+			}
+			if w := leader.coordinator.Cell(c.now, leader.cfg.Wall(), leader.state, 0).Wait; !strings.Contains(w.Detail, "gateways know") || !strings.Contains(w.Remedy, "cellgate recover") {
+				t.Errorf("the cell waits with %+v", w)
+			}
+			recovery := failover.Request{Op: failover.OpRecover}
+			change, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, recovery)
+			if err != nil || !slices.ContainsFunc(change.Warnings, func(w string) bool { return strings.Contains(w, "gateways know") }) {
+				t.Errorf("a recovery gives %v, and the warnings %q", err, change.Warnings)
+			}
+			c.must(recovery)
+			c.await("every cell serves", c.leapt)
+			if !c.leader().vouchesForTable() {
+				t.Error("gateways would keep the lost routes")
+			}
+		})
+	}
+}
+
+func TestGatewaysStopNoMembersThatKeptTheirFolders(t *testing.T) {
+	t.Parallel()
+	c, sum := restartAfterAFailover(t, false)
+	c.cut[0] = true
+	c.await("every cell serves", func() bool {
+		for _, m := range c.members {
+			m.Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum})
+		}
+		return c.leapt()
+	})
+}
