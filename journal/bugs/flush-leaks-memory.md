@@ -14,4 +14,4 @@ A flush has a delete for each transfer that was settled since the last.
 
 Over the last 6,300 flushes the heap grew by 2.7 MB before, and by 0.3 MB after, which is the filters. A transfer writes the same bytes. `TestFlushedDeletesLeaveNothingInMemory` fails without the fix.
 
-**Left,** by reading the code: a compaction turns a delete that meets its row into a plain one. An output above the bottom level in which over a tenth are such is still queued. That takes the draining of a flushed backlog.
+**Left,** by reading the code: a compaction turns a delete that meets its row into a plain one. An output above the bottom level in which over a tenth are such is still queued. That takes the draining of a flushed backlog. A test with 128 flushes of one delete each, and then a manual compaction, left nothing queued.

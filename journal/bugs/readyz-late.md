@@ -11,4 +11,4 @@
 
 **Cost:** in an idle gateway of a large site, a few checks wait up to a round trip. A gateway that is cut off still holds requests until it has seen that, for up to 1.5 s.
 
-**Test:** `TestOneOfManyCallersIsNotSurelyReadyASecondAfterItsCut`.
+**Test:** `TestOneOfManyCallersIsNotSurelyReadyASecondAfterItsCut`. `TestOneOfManyCallersRefusesRequestsASecondAfterItsCut` is expected to fail.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -113,6 +114,20 @@ func TestOneOfManyCallersIsNotSurelyReadyASecondAfterItsCut(t *testing.T) {
 		}
 		if w.wait(650 * time.Millisecond); w.Ready() || w.Unsure(w.now) {
 			t.Fatalf("seed %d: the cut has not been seen", seed)
+		}
+	}
+}
+
+func TestOneOfManyCallersRefusesRequestsASecondAfterItsCut(t *testing.T) {
+	if knownbug.Shows(t, `still takes requests`) {
+		return
+	}
+	for seed := range uint64(150) {
+		w := newWorld(seed, DefaultLimits)
+		w.wait(3*time.Second + time.Duration(seed)*7*time.Millisecond)
+		w.cutLinks(1<<10 - 1)
+		if w.wait(time.Second); !w.way.cutOff() {
+			t.Fatalf("seed %d: it still takes requests a second after its site was cut off", seed)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -102,6 +103,23 @@ func TestJitterHidesNoLongQueue(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The window aims at a queue of 100 ms.
+func TestACopyKeepsTheQueueOfAThinLinkWithJitterShort(t *testing.T) {
+	if knownbug.Shows(t, `the queue reached \S+`) {
+		return
+	}
+	withPair(t, func(p *pair) {
+		p.fill(1, 4*largeKeys, 5)
+		link := &p.stores[source].out
+		link.limit(4000)
+		p.spoil(jitter(400 * time.Millisecond))
+		p.mustGet(90*time.Second, 1)
+		if _, longWait := link.limit(0); longWait > 200*time.Millisecond {
+			p.Errorf("the queue reached %v", longWait)
+		}
+	})
 }
 
 // The link has no limit, so no delay is of the window's making.
