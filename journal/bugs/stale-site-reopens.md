@@ -22,6 +22,12 @@ The cell's model spoils one disk at a time, so it could not show this. `spec/fou
 
 **Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird`, `TestMembersBesideTwoEmptySitesAwaitATrueFolder`, `TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss`, `TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair`, `TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding` and `TestNoEmptyDisksHideARecordFromALeap`.
 
+### Stores that the members' records have in no pair
+
+An independent tester of that fix took the members' backups while b's store was down. Only c's then seemed to have lost a log: 86 cells reopened without writes, and `recover` warned of nothing. The records that stores hold now count too (`TestMembersOnBackupsSuspectABlankStoreThatAnotherStoreHasInAPair`).
+
+The same tester showed that two new stores are taken for forgetful once most members have lost their disks. That wait stays, since the lost records may have added and paired them. The remedy and the guarantees now name the case.
+
 ## Two old sites
 
 Two sites on *old* folders, beside a third that died before them, look like a power cut to every store and member. Nor did members on backups suspect an empty store that their records have in no pair. Only gateways know better, and after 3 s they gave up their routes for the old ones.

@@ -89,6 +89,26 @@ func TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair(t *testing.T
 	}
 }
 
+func TestMembersOnBackupsSuspectABlankStoreThatAnotherStoreHasInAPair(t *testing.T) {
+	t.Parallel()
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	c.stores[1].down = true
+	c.run(2 * time.Second)
+	backup := c.state.Snapshot()
+	c.restart(c.stores[1])
+	c.stores[2].down = true
+	c.runUntilNo("without b1", func(r cell.Record) bool { return r.Home.Store != c.stores[1].ID && r.Standby.Store != c.stores[1].ID })
+	c.run(time.Second)
+	c.restartController(backup)
+	c.unmount(c.stores[1])
+	c.unmount(c.stores[2])
+	c.run(5 * time.Second)
+	if w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait; !strings.Contains(w.Remedy, "restart b1 and c1 on their true folders") {
+		t.Errorf("the cell waits with %+v", w)
+	}
+}
+
 func TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding(t *testing.T) {
 	t.Parallel()
 	for name, blank := range map[string]func(*script) []*puppet{

@@ -54,7 +54,7 @@ func (d *round) recoverAdvice() string {
 		return wait.RollOut + then
 	}
 	if blank := d.leap.Forgetful(); blank != nil {
-		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, `cellgate recover` goes on without any writes that only they had"
+		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, or the stores are new, `cellgate recover` goes on without any writes that only they had"
 	}
 	if d.leap.GatewaysKnowMore() {
 		return "restart any stores that are on old folders on their latest. If there are none later, `cellgate recover` goes on without any writes since"

@@ -49,11 +49,14 @@ func (l *Leap) findForgetful() (ids []cell.NodeID) {
 	return ids
 }
 
-// hasLostALog reports whether a store lacks the marker of a pair that a doubted record has it in. Members that kept
+// hasLostALog reports whether a store lacks the marker of a pair that a doubted record, or a store's later one, has it in. Members that kept
 // their disks need that sign, since a store stays blank for as long as faults keep a leader from vouching for it.
 func (l *Leap) hasLostALog(s *facts.Store) bool {
+	lacks := func(r cell.Record) bool {
+		return (r.Home.Store == s.ID || r.Standby.Store == s.ID) && s.Report(r.Cell).Last.Less(r.Marker)
+	}
 	return slices.ContainsFunc(l.Records, func(r cell.Record) bool {
-		return l.State.Unconfirmed(r.Cell) && (r.Home.Store == s.ID || r.Standby.Store == s.ID) && s.Report(r.Cell).Last.Less(r.Marker)
+		return l.State.Unconfirmed(r.Cell) && (lacks(r) || lacks(l.Held(r.Cell)))
 	})
 }
 
