@@ -332,4 +332,7 @@ func TestARolloutOfNoNewStoreHoldsUpNoFounding(t *testing.T) {
 	if old.Restrict(later.RevocationList()).Topology().Superseded {
 		t.Error("members would leap only with every store")
 	}
+	if through := old.Restrict(later.RevocationList()).Topology().NoNewStoreThrough; through != later.Revision {
+		t.Errorf("members would wait for the file if a store had one after revision %d, want %d", through, later.Revision)
+	}
 }

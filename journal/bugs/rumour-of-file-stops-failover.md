@@ -18,3 +18,9 @@
 **Cost.** None. A file that does add a store still holds a founding up while a store is silent, until one member has it. The guarantees now say so.
 
 **Tests.** `TestARolloutOfNoNewStoreHoldsUpNoFounding`. As an expected failure it set `Topology.Superseded` by hand, and so contradicted `TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore`. It now checks that flag after real runs of `init`.
+
+## A store had the file
+
+An independent tester of that fix gave the later file to a store, and every cell waited again. A store's beat has only the revision's number, and any higher one counted.
+
+Members now pass over the revisions that a signed list shows to have the mark. A field in the beat would also do, but the list already reaches them. Members with no records keep the old rule, since a first placement needs the newest regions. `TestAStoresLaterFileHoldsUpALeapOnlyIfItMayListANewStore` shows both sides.

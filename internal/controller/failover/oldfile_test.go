@@ -401,6 +401,21 @@ func afterTwoSitesReturn(t *testing.T, newStore bool) *script {
 	return c
 }
 
+func TestAStoresLaterFileHoldsUpALeapOnlyIfItMayListANewStore(t *testing.T) {
+	t.Parallel()
+	for unproven := range uint64(2) {
+		c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+		c.runUntilNo("not serving", notServing)
+		file := *c.topology
+		c.stores[1].revision = file.Revision + 2
+		file.NoNewStoreThrough = c.stores[1].revision - unproven
+		c.restoreMembers(c.state.Snapshot(), &file)
+		if c.run(5 * time.Second); c.anyRecord(hasLeapt) != (unproven == 0) {
+			t.Errorf("%d revisions may list a new store, and the members have leapt: %t", unproven, c.anyRecord(hasLeapt))
+		}
+	}
+}
+
 func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
 	if knownbug.Shows(t, `the members have leapt`) {
 		return

@@ -8,16 +8,20 @@ import (
 )
 
 // Restrict returns the configuration without what a list refuses. A list never lets anyone in.
-// One that tells of new stores also marks the topology as superseded.
+// The topology also notes whether the list tells of new stores.
 func (c *Cluster) Restrict(l *RevocationList) *Cluster {
 	if c.lineage().follows(l.lineage) {
 		return c
 	}
 	c = c.Clone()
 	forks := l.Forks(c)
-	if !forks && l.mayAddStoresAfter(c.Revision) {
+	if !forks {
 		c.topology = new(*c.topology)
-		c.topology.Superseded = true
+		if l.mayAddStoresAfter(c.Revision) {
+			c.topology.Superseded = true
+		} else {
+			c.topology.NoNewStoreThrough = l.Revision
+		}
 	}
 	c.withdraw(l.Withdrawn, nil)
 	if !forks { // A fork lacks what was added since, and has not withdrawn it.

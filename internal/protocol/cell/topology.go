@@ -103,6 +103,8 @@ type Topology struct {
 	LastRemoved NodeID
 	// Superseded says that a peer has shown that a later revision may list new stores.
 	Superseded bool
+	// NoNewStoreThrough is a later revision up to which a peer has shown that none does, or zero.
+	NoNewStoreThrough uint64
 	// Idle is how many of the highest cells never get a record. It is zero in a
 	// real cluster. The simulator runs a few cells, for many more seeds an hour.
 	Idle int
