@@ -48,7 +48,7 @@ Two sites on *old* folders, beside a third that died before them, look like a po
 
 The first version gossiped only the word of a member's own gateways. A test in which only a follower hears the store showed that.
 
-**Cost.** After a restart of the whole cluster, cells reopen up to 4 s later. If members alone go back to backups while stores at two sites restart, and gateways alone had heard of a lost record, every cell waits for a `recover` that loses nothing. No node can tell that from the loss. Requests are untouched.
+**Cost.** After most members, and stores at two sites, have restarted, cells reopen up to 4 s later. Three traces show that, and two steps of `all_restart` run 4 s longer to reach the same states. If members alone go back to backups while stores at two sites restart, and gateways alone had heard of a lost record, every cell waits for a `recover` that loses nothing. No node can tell that from the loss. Requests are untouched.
 
 **Limits.** A gateway that is out of reach for those 4 s is not heard: to wait for all would let any dead one stop the cluster. Gateways know of moves, and not of writes, so folders that go back within one epoch pass. A sum can hide a later epoch behind earlier ones, in a gateway that missed moves which the old folders have.
 
