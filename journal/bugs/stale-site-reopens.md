@@ -46,7 +46,7 @@ Two sites on *old* folders, beside a third that died before them, look like a po
 | A gateway remembers its highest sum, and still gives up its routes | Not built. If the lost history had leapt too, the sum would outlast the recovery, and stop the cluster at its next power cut. |
 | End the wait at the first gateway's word | Not built. That one may have restarted with its site, and have its table from the old folders. |
 
-The first version gossiped only the word of a member's own gateways. A test in which only a follower hears the store showed that.
+The first version gossiped only the word of a member's own gateways. A test in which only a follower hears the store showed that. `TestADrillFailsIfWritesAreLost` killed its gateways just after starting the old folders, so they now prevented the loss that it needs. It kills them first.
 
 **Cost.** After most members, and stores at two sites, have restarted, cells reopen up to 4 s later. Three traces show that, and two steps of `all_restart` run 4 s longer to reach the same states. If members alone go back to backups while stores at two sites restart, and gateways alone had heard of a lost record, every cell waits for a `recover` that loses nothing. No node can tell that from the loss. Requests are untouched.
 

@@ -52,8 +52,8 @@ func TestADrillFailsIfWritesAreLost(t *testing.T) {
 			for _, name := range keepers {
 				turn(name)
 			}
-			r.start(keepers...)
 			r.kill(r.named("gateway")...) // They would remember later epochs.
+			r.start(keepers...)
 			r.repair()
 			r.whole()
 		}
