@@ -348,7 +348,7 @@ Four of its findings are mended. The drills' `refuses` waits 400 ms again. `Test
 
 ## An eleventh reading
 
-A model that had written none of them read the changes from d3c26b4d to c6edd2f3. Three tests had lost a demand needlessly, and pass with it restored:
+A model that had written none of them read the changes from d3c26b4d to 42ad8c85. Three tests had lost a demand needlessly, and pass with it restored:
 
 | Test | What is back |
 |---|---|
@@ -360,6 +360,7 @@ These demand or promise less than they did:
 
 | Test or promise | What it lost | Verdict |
 |---|---|---|
+| The first promise | Two old disks stopped a cell if *any* running node knew better. A gateway must now reconnect in 4 s, and a `recover` that warns may lose writes | **Weaker.** The known issue's test passes unchanged, but [its limits](bugs/stale-site-reopens.md#two-old-sites) are no longer listed as a bug. One of them, a sum that hides a later epoch, is not in the promise either |
 | The fourth promise, and the simulator's operator | After most members restart beside two wiped sites, every cell waits for `recover` | **Weaker,** as the [cost of a fix](bugs/stale-site-reopens.md). With the old operator, seeds 4, 73, 77 and 219 of 300 are stuck |
 | The same promise, and `TestARolloutOfNoNewStoreHoldsUpNoFounding` | A file with a new store may hold a founding up. The test checks a flag, and no leap | **Weaker:** [that part](bugs/rumour-of-file-stops-failover.md) of the known issue was not fixed, but became a condition of the promise. The wait prevents lost writes |
 | The expected failure of slow syncs | Its five seeds pass, and it has 549 and 669 instead | The same bound, but **both passed until the fix,** 2ade6ce5. Nothing shows whether it made their faults or only moved them |
@@ -367,6 +368,7 @@ These demand or promise less than they did:
 | The known issue of a badly starved store | It now names a site that is lost as the store has 1% of a core | **Narrower than the evidence:** two stores at 1.6% [also closed a cell](overtaxed-stores.md#a-starved-store-with-the-last-copy), with the site lost earlier |
 | The model's `holders-keep` | Its walks start from an opening | **Narrower:** the old walks found nothing in 80 s. The mutant passes 30 seeds, and a directed test catches it |
 | `small-limits` | It also shrinks `longLog`, and skips one new test | **Easier,** and sound: that bound assumes the real window. `TestALogThatIsLong…` is back, and had failed under it since be7b011d, on a holder 12,000 entries behind |
+| Traces `all_restart`, `floor` and `force_origin` | A leap comes up to 4 s later, and two steps run that much longer | **Weaker** by that wait for gateways. The same cells stay closed |
 | `TestAQueryThatAwaitsATimerIsAnsweredOnAFullDisk` | Its query offers a result | **Narrower:** one that offers none is still refused. The wallet's offer one |
 
 These are as strict, or stricter:
