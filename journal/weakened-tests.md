@@ -348,7 +348,7 @@ Four of its findings are mended. The drills' `refuses` waits 400 ms again. `Test
 
 ## An eleventh reading
 
-A model that had written none of them read the changes from d3c26b4d to 42ad8c85. Three tests had lost a demand needlessly, and pass with it restored:
+A model that had written none of them read the changes from d3c26b4d to a70cdaa8. Three tests had lost a demand needlessly, and pass with it restored:
 
 | Test | What is back |
 |---|---|
@@ -377,6 +377,7 @@ These are as strict, or stricter:
 |---|---|
 | The restores of c68267fa | Only a transfer with no payee is repeated, and it must then be returned |
 | The renamed folder of 42489090 | It only lets a poll end first |
+| `TestADrillFailsIfWritesAreLost` | Its gateways end before they can prevent the loss, which the drill must still find |
 | `TestAMemberOfAnEarlierPairSkipsOnlyOnce…`, and the model's `stuck` | They follow the new rules. The mutants `holder-settles`, `holders-listed`, `bridge`, `chain` and `chain-covers` were run, and caught |
 | `TestAStoreThatVerifies…`, `TestNoCellGoes30s…`, and the forces of transfers in doubt | Each old case is among the new |
 | Traces `force_unreached`, `partial_cuts` and `forced*` | They follow the fixes, and are still exact |
