@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // restartAfterAFailover restarts every member and store, on folders from before the failover if onOldFolders
@@ -84,4 +85,47 @@ func TestGatewaysStopNoMembersThatKeptTheirFolders(t *testing.T) {
 		}
 		return c.leapt()
 	})
+}
+
+// hearGateway has a gateway tell every member of its epochs for ten seconds.
+func (c *cluster) hearGateway(sum uint64) {
+	for range 10 * time.Second / TickEvery {
+		for _, m := range c.members {
+			m.Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum})
+		}
+		c.tick()
+	}
+}
+
+func TestARecoveryOnEmptyFoldersWarnsIfAGatewayKnowsMore(t *testing.T) {
+	if knownbug.Shows(t, `warns only`) {
+		return
+	}
+	c, sum := restartAfterAFailover(t, true)
+	clear(c.disks[:])
+	c.restart(everySite...)
+	c.hearGateway(sum)
+	leader := c.leader()
+	change, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, failover.Request{Op: failover.OpRecover})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !slices.ContainsFunc(change.Warnings, func(w string) bool { return strings.Contains(w, "gateways know") }) {
+		t.Errorf("a recovery warns only %q", change.Warnings)
+	}
+}
+
+// A gateway keeps any route that it learnt within the table's age, and during the wait it can learn lost ones from its router.
+func TestATablesAgeLeavesOutTheWaitForARecovery(t *testing.T) {
+	if knownbug.Shows(t, `the table is said to be`) {
+		return
+	}
+	c, sum := restartAfterAFailover(t, true)
+	c.hearGateway(sum)
+	waitEnded := c.now
+	c.must(failover.Request{Op: failover.OpRecover})
+	c.await("every cell serves", c.leapt)
+	if age := c.leader().routesMessage(nil).(*msg.Routes).Age; age > c.now-waitEnded {
+		t.Errorf("%v after the recovery, the table is said to be %v old", c.now-waitEnded, age)
+	}
 }
