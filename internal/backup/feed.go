@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -16,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
 
 const (
@@ -150,19 +150,14 @@ func (f *feed) poll(ctx context.Context, thorough bool) error {
 // lockCursor keeps a second feed out, which would take a row that is being written for a torn one, and cut it
 // off. The cursor is replaced as it is saved, so the lock is on a file beside it.
 func lockCursor(path string) (unlock func(), err error) {
-	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
+	lock, err := filelock.Try(path+".lock", os.O_CREATE|os.O_RDWR)
+	if errors.Is(err, filelock.ErrHeld) {
 		err = errors.New("another feed is running with it")
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("lock the cursor %s: %w", path, err), lock.Close())
+		return nil, fmt.Errorf("lock the cursor %s: %w", path, err)
 	}
-	// Closing alone would leave the lock with any child that this process has just forked.
-	return func() { _, _ = syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close() }, nil
+	return func() { _ = lock.Close() }, nil
 }
 
 // resume reads the cursor, and makes the output ready for more rows.

@@ -11,12 +11,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
 
 // StampFile is the file in a data folder that says whose it is.
@@ -30,7 +29,7 @@ const stampFormat, longLeaseFormat = 2, 3
 
 // The reasons for which Claim refuses a folder.
 var (
-	ErrInUse   = errors.New("another process is using it")
+	ErrInUse   = filelock.ErrHeld
 	ErrForeign = errors.New("it is not this node's")
 )
 
@@ -82,17 +81,11 @@ func claim(dir string, o owner) (_ io.Closer, stamp standing, _ error) {
 		return nil, stamp, fmt.Errorf("data folder: %w", err)
 	}
 	// The lock is on the folder itself, so there is no lock file to go stale.
-	folder, err := os.Open(dir)
+	folder, err := filelock.Try(dir, os.O_RDONLY)
 	if err != nil {
-		return nil, stamp, fmt.Errorf("data folder: %w", err)
+		return nil, stamp, fmt.Errorf("data folder %s: %w", dir, err)
 	}
-	err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	switch {
-	case errors.Is(err, unix.EWOULDBLOCK):
-		err = ErrInUse
-	case err == nil:
-		stamp, err = readStamp(dir, o)
-	}
+	stamp, err = readStamp(dir, o)
 	if _, absent := os.Stat(filepath.Join(dir, AdmitFile)); absent == nil {
 		stamp.Vouched = stamp.ID == incarnation.Unstamped
 	}

@@ -10,9 +10,9 @@ import (
 	"slices"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -88,15 +88,11 @@ func (p *Plan) Apply() (*Cluster, error) {
 
 // lock keeps other runs from writing, and fails if one has written since this plan was made: its changes would be undone.
 func (p *Plan) lock() (unlock func(), err error) {
-	folder, err := os.Open(filepath.Join(p.Cluster.KeyDir, secretsDir))
+	folder, err := filelock.Await(filepath.Join(p.Cluster.KeyDir, secretsDir))
 	if err != nil {
 		return nil, err
 	}
-	err = unix.Flock(int(folder.Fd()), unix.LOCK_EX)
-	if err == nil {
-		err = p.checkCurrent()
-	}
-	if err != nil {
+	if err := p.checkCurrent(); err != nil {
 		return nil, errors.Join(err, folder.Close())
 	}
 	return func() { _ = folder.Close() }, nil

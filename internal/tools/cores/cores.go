@@ -5,6 +5,7 @@
 package cores
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
 
 // perShare leaves a lab's test, and other packages' tests, as much as the lab takes when it is idle.
@@ -24,14 +25,12 @@ func Take() (release func(), err error) {
 		for slot := range max(runtime.NumCPU()/perShare, 1) {
 			// The packages of one run have the same parent process.
 			path := filepath.Join(os.TempDir(), fmt.Sprintf("cellgate-test-%d-%d.lock", os.Getppid(), slot))
-			lock, err := os.OpenFile(path, os.O_CREATE, 0o600)
-			if err != nil {
+			switch lock, err := filelock.Try(path, os.O_CREATE); {
+			case err == nil:
+				return func() { _, _ = os.Remove(path), lock.Close() }, nil
+			case !errors.Is(err, filelock.ErrHeld):
 				return nil, err
 			}
-			if unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
-				return func() { _, _ = os.Remove(path), lock.Close() }, nil
-			}
-			_ = lock.Close()
 		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
 
 const (
@@ -62,25 +62,13 @@ func replaceFile(path string, mode os.FileMode, write func(io.Writer) error) err
 	return os.Rename(f.Name(), path)
 }
 
-// flock locks a file, until it is closed by every process that has it open.
-func flock(f *os.File, how int) error {
-	for {
-		if err := unix.Flock(int(f.Fd()), how); !errors.Is(err, unix.EINTR) {
-			return err
-		}
-	}
-}
-
 // locked runs f while no other command changes the lab.
 func (l *Lab) locked(f func() error) error {
-	folder, err := os.Open(l.dir)
+	folder, err := filelock.Await(l.dir)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = folder.Close() }()
-	if err := flock(folder, unix.LOCK_EX); err != nil {
-		return fmt.Errorf("lock %s: %w", l.dir, err)
-	}
 	return f()
 }
 

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
 
 const (
@@ -50,7 +52,7 @@ func (p process) pid() (int, error) {
 		return 0, err
 	}
 	defer func() { _ = f.Close() }()
-	if err := flock(f, unix.LOCK_SH|unix.LOCK_NB); !errors.Is(err, unix.EWOULDBLOCK) {
+	if err := filelock.Flock(f, unix.LOCK_SH|unix.LOCK_NB); !errors.Is(err, filelock.ErrHeld) {
 		return 0, err
 	}
 	text, err := io.ReadAll(f)
@@ -83,7 +85,7 @@ func (p process) start(cmd *exec.Cmd) error {
 		return err
 	}
 	defer func() { _ = life.Close() }()
-	if err := flock(life, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := filelock.Flock(life, unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		return fmt.Errorf("lock %s: %w", life.Name(), err)
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = log, log, []*os.File{life}
