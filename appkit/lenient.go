@@ -1,6 +1,7 @@
 package appkit
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -14,6 +15,9 @@ import (
 
 // laterField is the quoted name of a field that no type has.
 const laterField = `"a field of a later version"`
+
+// trialValues are given to that field. A type that reads itself through a map refuses all but those of the map's kind.
+var trialValues = []*tree{{text: []byte(`1`)}, {text: []byte(`"?"`)}, {text: []byte(`true`)}}
 
 // lenientPart returns a type, t or one within it, whose UnmarshalJSON drops unknown fields without an error. It returns nil if it finds none.
 func lenientPart(t reflect.Type) reflect.Type {
@@ -53,7 +57,9 @@ func findPart(t reflect.Type, seen map[reflect.Type]bool, fits func(reflect.Type
 // dropsFields reports whether a type reads an object with an unknown field just as it does an empty one.
 func dropsFields(t reflect.Type) bool {
 	without := readAs(t, []byte(`{}`))
-	return without != nil && reflect.DeepEqual(without, readAs(t, []byte(`{`+laterField+`:1}`)))
+	return without != nil && slices.ContainsFunc(trialValues, func(value *tree) bool {
+		return reflect.DeepEqual(without, readAs(t, fmt.Appendf(nil, "{%s:%s}", laterField, value.text)))
+	})
 }
 
 // readAs returns nil if a type refuses a text.
@@ -154,25 +160,32 @@ func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
 	return nil
 }
 
-// ignoredMember returns nil if a further member in an object changes how whole is read. Otherwise
-// it returns the first whose value makes no difference, or that it cannot afford to try.
+// ignoredMember returns nil if a further member in an object is refused, or changes how whole is read. Otherwise
+// it returns the first that is read just as it would be under an unknown name, or that it cannot afford to try.
 func (p *prober) ignoredMember(whole, object *tree, into reflect.Type) *tree {
-	members, plain := object.children, p.read(whole, into)
-	ignores := func(i int, name []byte) bool {
+	members, plain, unknown := object.children, p.read(whole, into), []byte(laterField)
+	readWith := func(i int, name []byte, value *tree) any {
 		defer func() { object.children = members }()
-		for _, value := range []string{`1`, `"?"`} {
-			object.children = slices.Concat(members[:i], []*tree{{name: name, text: []byte(value)}}, members[min(i+1, len(members)):])
-			if !reflect.DeepEqual(p.read(whole, into), plain) {
-				return false
-			}
-		}
-		return true
+		object.children = slices.Concat(members[:i], []*tree{{name: name, text: value.text}}, members[min(i+1, len(members)):])
+		return p.read(whole, into)
 	}
-	if plain == nil || !ignores(len(members), []byte(laterField)) {
+	// A map may take none of trialValues, but it takes the object's own. Of two that differ, one is likely to be more than a zero.
+	values := append(slices.Clone(trialValues), members[0])
+	if i := slices.IndexFunc(members, func(m *tree) bool { return !bytes.Equal(m.text, members[0].text) }); i >= 0 {
+		values = append(values, members[i])
+	}
+	var further any
+	for i := 0; i < len(values) && further == nil; i++ {
+		further = readWith(len(members), unknown, values[i])
+	}
+	if plain == nil || !reflect.DeepEqual(further, plain) {
 		return nil
 	}
 	for i, member := range members {
-		if p.probedBytes >= maxProbedBytes || ignores(i, member.name) {
+		nameCounts := func(value *tree) bool {
+			return !reflect.DeepEqual(readWith(i, member.name, value), readWith(i, unknown, value))
+		}
+		if p.probedBytes >= maxProbedBytes || reflect.DeepEqual(readWith(i, unknown, member), plain) && !slices.ContainsFunc(values, nameCounts) {
 			return member
 		}
 	}

@@ -103,3 +103,53 @@ func TestAMessageWaitsOnlyIfItsReceiverWouldDropAPartOfIt(t *testing.T) {
 		t.Error("a message that 7952cbfe has fitted waits:", err)
 	}
 }
+
+// viaMap reads itself through a map, and so refuses an unknown field only if its value is no V.
+type viaMap[V any] struct{ Price, Tax V }
+
+func (i *viaMap[V]) UnmarshalJSON(text []byte) error {
+	var fields map[string]V
+	err := json.Unmarshal(text, &fields)
+	i.Price, i.Tax = fields["Price"], fields["Tax"]
+	return err
+}
+
+// pricedViaMap also refuses an empty object.
+type pricedViaMap[V any] viaMap[V]
+
+func (i *pricedViaMap[V]) UnmarshalJSON(text []byte) error {
+	if !strings.Contains(string(text), `"Price"`) {
+		return errors.New("an item needs a price")
+	}
+	return (*viaMap[V])(i).UnmarshalJSON(text)
+}
+
+// wholeMap keeps every field.
+type wholeMap[V any] struct{ fields map[string]V }
+
+func (m *wholeMap[V]) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &m.fields) }
+
+func expectNoDropViaMap[V any](t *testing.T, some, zero string) {
+	t.Helper()
+	known := `{"Tax":` + zero + `,"Price":` + some
+	later := known + `,"Discount":` + some + `}`
+	if !waits[any, pricedViaMap[V]](t, later) || !waits[any, map[int]viaMap[V]](t, `{"7":`+later+`}`) {
+		t.Errorf("%s is taken in part", later)
+	}
+	if waits[any, pricedViaMap[V]](t, known+`}`) || waits[any, wholeMap[V]](t, later) || refusesReceiver[wholeMap[V]]() {
+		t.Errorf("a message of %T waits, though nothing is dropped", *new(V))
+	}
+}
+
+func TestATypeThatReadsItselfThroughAMapDropsNoField(t *testing.T) {
+	if !refusesReceiver[viaMap[string]]() || !refusesReceiver[viaMap[bool]]() {
+		t.Error("a type that drops fields is accepted")
+	}
+	expectNoDropViaMap[string](t, `"5"`, `""`)
+	expectNoDropViaMap[int](t, `1`, `0`)
+	expectNoDropViaMap[bool](t, `true`, `false`)
+	expectNoDropViaMap[[]int](t, `[5]`, `[]`)
+	expectNoDropViaMap[struct{ Cents int }](t, `{"Cents":5}`, `{"Cents":0}`)
+	expectNoDropViaMap[*struct{ Cents int }](t, `{"Cents":5}`, `null`)
+	expectNoDropViaMap[time.Time](t, `"2027-01-02T03:04:05Z"`, `"0001-01-01T00:00:00Z"`)
+}

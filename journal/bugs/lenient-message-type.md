@@ -28,3 +28,19 @@ Messages that 7952cbfe has fitted lack a new mark, and are read as before, or on
 **Cost.** Three bytes in each message. One whose type has an array or an `UnmarshalJSON`, other than a time's, is parsed once more, and those parts at least twice more.
 
 **Tests.** `TestAReceiverThatDemandsOneFieldAndDropsOthersIsRefused`, `TestAMessageWaitsOnlyIfItsReceiverWouldDropAPartOfIt`.
+
+## A type that reads itself through a map
+
+**Found by** a reading of the code, and shown by a unit test.
+
+**How it showed.** An `UnmarshalJSON` decoded into a `map[string]string`, and picked out the names that it knew. It passed both trials, and a message ran without its new field.
+
+**Cause.** The unknown field was given the value `1`, and then `"?"`. A map refuses one of those for its kind, and that was taken for a refusal of the name.
+We first looked at types that stand *within* a map. Those were already tried.
+
+**Fix.** The further member gets the first value that the type takes, of `1`, `"?"`, `true` and two of the object's own. A member has been dropped if it is read alike under its own name and an unknown one, with its own value and each of those.
+
+**Cost.** A strict type is read up to six times for each kind of object, where it was read twice, so the 4 MiB cover a third as many kinds.
+A lenient type's known field is taken for a dropped one if it is zero, and so is every value tried that the map takes. `Send` then fails, and names the type.
+
+**Test.** `TestATypeThatReadsItselfThroughAMapDropsNoField`. Without the fix, all seven kinds of map drop the field.
