@@ -93,6 +93,13 @@ type ForceAware interface {
 	Forced()
 }
 
+// RepeatAware is a Machine in which an acknowledgement can give an effect to the repeat of a KeyedWrite.
+// For some seconds a home answers a repeat with the result that it remembers, and does not run it.
+type RepeatAware interface {
+	// RepeatsMustRun follows each Settle, and reports whether that has done so. The home then forgets those results.
+	RepeatsMustRun() bool
+}
+
 // Outbox is how a Machine exchanges messages with other cells. A write stores a
 // message with its other changes. Cellgate then carries a batch of messages
 // to the other cell's home and its acknowledgement back, until none is left.

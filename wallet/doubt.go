@@ -108,11 +108,17 @@ func (m *Machine) takeBack(msg *message, reason Code, at cellgate.Stamp) {
 			d.deadline, d.reason = at.Age+doubtTime, reason
 			t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, d.deadline, timerName(msg.from, msg.key)))
 			t.putDoubt(msg, version, &d, msg.amount)
+			m.doubted = true
 			return
 		}
 	}
 	m.giveBack(msg.from, version, reason, at)
 }
+
+var _ cellgate.RepeatAware = (*Machine)(nil)
+
+// RepeatsMustRun implements cellgate.RepeatAware.
+func (m *Machine) RepeatsMustRun() bool { return m.doubted }
 
 // putDoubt saves the doubt of the debit with a version, and changes what its account has in doubt by an amount.
 func (t *tables) putDoubt(msg *message, version uint64, d *doubt, amount int64) {

@@ -51,6 +51,15 @@ func TestARestoreDoesNotReturnATransferThatMayHaveCompleted(t *testing.T) {
 	}
 }
 
+func TestRepeatsMustRunOnlyWhenATransferFallsIntoDoubt(t *testing.T) {
+	m, pay := inDoubt(t)
+	equal(t, m.homes[0].RepeatsMustRun(), true)
+	m.mustCall(pay)
+	m.settle()
+	m.expect(pay, Returned, 100, 0)
+	equal(t, m.homes[0].RepeatsMustRun(), false)
+}
+
 func TestATransferInDoubtIsReturnedOnce(t *testing.T) {
 	firsts := maps.Clone(doubtEnds)
 	firsts["timer"] = func(m market, _ Command) { m.wait(time.Second) } // That is the rest of the day.

@@ -27,6 +27,8 @@ type Machine struct {
 	asking bool
 	// unprobed has the cells that have yet to answer a probe. It is never changed in place, for the sake of dry runs.
 	unprobed []cellgate.Cell
+	// doubted says that the last Settle put a transfer in doubt.
+	doubted bool
 	// These are reused from call to call.
 	endKey []byte
 	page   page

@@ -195,6 +195,7 @@ func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []
 	if m.probes(from) {
 		m.settleProbe(from, ack, at)
 	}
+	m.doubted = false
 	unheard := false
 	m.outbox.Settle(at, from, ack, func(payload, reason []byte) {
 		var msg message

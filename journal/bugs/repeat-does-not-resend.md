@@ -6,10 +6,16 @@
 
 **Cause.** A home gives an equal write the result that it remembers, for 5 to 10 s, and does not run it. That assumes that a repeat has no effect.
 
-**Options.** None was built. Remembering only writes that changed something would cure it, but a caller who had been retrying for 10 s would then need an entry for each try, which is what kept storms going. The wallet could mark such a result as not final, so that the gateway asks again; older gateways could not read that mark.
+| Option | Verdict |
+|---|---|
+| Remember only writes that changed something | A caller who had been retrying for 10 s would need an entry for each try, which is what kept storms going |
+| The wallet marks such a result as not final, so that the gateway asks again | Older gateways could not read the mark |
+| Forget a result when a row that it read changes | The home would look up every change of every entry, in a storm above all |
+| **The machine says when repeats must run** | Built. The others were only argued |
 
-**Fix.** **None yet.**
+**Fix.** After each `Settle` the home asks a `cellgate.RepeatAware` machine whether a repeat may now have an effect, and if so forgets the cell's results. The wallet says yes when it has put a transfer in doubt.
+A cancel also ends a doubt, but its result is never shared. No other repeat in the wallet or appkit has an effect.
 
-**Cost.** None.
+**Cost.** One call for each acknowledgement. After a new doubt, the next repeat of each write in that cell takes an entry.
 
-**Tests.** `TestARepeatResendsATransferThatHasJustFallenIntoDoubt` is expected to fail.
+**Tests.** `TestARepeatResendsATransferThatHasJustFallenIntoDoubt` for the home, and `TestRepeatsMustRunOnlyWhenATransferFallsIntoDoubt` for the wallet. The first used to bring the doubt by a write. It now does so by an acknowledgement, as the wallet does.

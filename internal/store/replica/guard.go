@@ -25,6 +25,7 @@ type guard struct {
 	timed     cellgate.TimedMachine
 	preloader cellgate.Preloader
 	stream    cellgate.StreamingOutbox
+	repeats   cellgate.RepeatAware
 	state     appState
 	// spoilt says that a write or its dry run has panicked, so that the machine's memory may be half changed.
 	spoilt bool
@@ -42,6 +43,7 @@ func (h *home) openGuarded() (_ *guard, err error) {
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
 	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
+	g.repeats, _ = unwrap(g.machine).(cellgate.RepeatAware)
 	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && h.record.Forced != 0 {
 		aware.Forced()
 	}
@@ -111,7 +113,11 @@ func (g *guard) Receive(tx kv.Tx, at Stamp, from cell.ID, batch []byte) (_ []byt
 
 func (g *guard) Settle(tx kv.Tx, at Stamp, from cell.ID, ack []byte) (err error) {
 	defer g.catch(&err, true)
-	return g.plain(g.machine.Settle(g.state.writing(tx), at, from, ack))
+	err = g.machine.Settle(g.state.writing(tx), at, from, ack)
+	if err == nil && g.repeats != nil && g.repeats.RepeatsMustRun() {
+		g.home.recent.forget()
+	}
+	return g.plain(err)
 }
 
 func (g *guard) Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) (err error) {

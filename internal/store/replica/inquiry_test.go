@@ -18,6 +18,8 @@ type scripted struct {
 	execute func(tx kv.Tx, command string) []byte
 	replies []*msg.Reply
 	opened  int
+
+	repeatsMustRun bool
 }
 
 // newScripted returns a script whose cell is open on a and b.

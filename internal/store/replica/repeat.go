@@ -14,6 +14,7 @@ import (
 // who wait less long than a commit takes would never be answered, and their repeats would keep the store full.
 // So a repeat is given the result of the entry that the write already has, once that is on both disks.
 // It is in effect a read of that result, and like any read it needs the lease.
+// That rests on a repeat having no effect. A cellgate.RepeatAware machine says when one may have.
 
 // A result is kept for at least repeatTime, unless repeatBytes of newer ones come first, and for at most twice that.
 const repeatTime, repeatBytes = 5 * time.Second, 256 << 10
@@ -48,6 +49,11 @@ func (w *recentWrites) add(command []byte, first firstResult) {
 func (w *recentWrites) turn() {
 	w.results.dropThrough(w.older)
 	w.older, w.bytes = w.newest, 0
+}
+
+func (w *recentWrites) forget() {
+	w.older = w.newest
+	w.turn()
 }
 
 func (w *recentWrites) expire(now time.Duration) {

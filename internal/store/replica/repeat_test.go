@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -104,24 +103,31 @@ func TestResultsForRepeatsAreKeptBrieflyAndOnlyOnRequest(t *testing.T) {
 	r.expect("run 200ms", "3: run 3, 4: run 4, 5: run 5, 6: run 6, 7: run 7, 8: run 8")
 }
 
-// The machine acts as the wallet does after a restore: a repeat changes nothing until its transfer is in doubt.
+// The machine acts as the wallet does after a restore: a repeat changes nothing until a rejection puts its transfer in doubt.
 func TestARepeatResendsATransferThatHasJustFallenIntoDoubt(t *testing.T) {
-	if knownbug.Shows(t, `pending shared`) {
-		return
-	}
 	inDoubt := false
 	s, home, _ := newScripted(t, func(tx kv.Tx, command string) []byte {
-		inDoubt = inDoubt || command == "rejected"
 		if !inDoubt {
 			return []byte("pending")
 		}
 		tx.Put([]byte("k"), []byte(command))
 		return []byte(command)
 	})
+	acknowledge := func(rejected bool) {
+		inDoubt, home.repeatsMustRun = rejected, rejected
+		home.group.Step(s.now, msg.To(home.self.Store), &msg.OutboxAck{Cell: theCell, From: otherCell, Body: []byte("ack")})
+	}
 	r := &repeater{T: t, script: s, home: home}
 	r.write("sent", true)
-	r.write("rejected", false)
-	r.expect("run 3s", "1: pending, 2: rejected")
+	acknowledge(false)
+	r.expect("run 100ms", "1: pending")
 	r.write("sent", true)
-	r.expect("run 100ms", "3: sent")
+	r.expect("run 100ms", "2: pending shared")
+	acknowledge(true)
+	r.expect("run 3s", "")
+	r.write("sent", true)
+	r.write("sent", true)
+	r.expect("run 100ms", "3: sent, 4: sent shared")
 }
+
+func (p *scripted) RepeatsMustRun() bool { return p.repeatsMustRun }
