@@ -99,6 +99,8 @@ type puppet struct {
 	reserved  msg.Reservation
 	// blank says that nobody has vouched for its disk.
 	blank bool
+	// former has the states that it has erased or set aside.
+	former []msg.FormerState
 	// wholeDue says that the next beat is whole, out of turn.
 	wholeDue bool
 	// revision and localities are those of its configuration.
@@ -273,7 +275,7 @@ func (c *cluster) runStore(s *puppet) {
 	s.seq++
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full || s.exhausted || s.inReserve, Exhausted: s.exhausted, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
-	beat.Load, beat.Reserved, beat.Blank = s.load, s.reserved, s.blank
+	beat.Load, beat.Reserved, beat.Blank, beat.Former = s.load, s.reserved, s.blank, s.former
 	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
 	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
 	if s.seq%100 == 1 {

@@ -99,8 +99,11 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 		return wait.For(wait.NoCompleteCopy, "the copy on "+d.Names(r.Home.Store)+" has failed a check, and no other that is up is both whole and sound; all are kept",
 			"bring back a store that held the cell; failing that, see no_complete_copy in the runbook")
 	case sourceUp && !homeFound:
-		return wait.For(wait.NoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it",
-			"bring back a store that held the cell, such as "+d.Names(r.Home.Store)+force)
+		remedy := "bring back a store that held the cell, such as " + d.Names(r.Home.Store) + force
+		if ends := d.placement.Bridge(r); ends != nil {
+			remedy = "check that " + d.Names(ends...) + " run the members' release and have room, as one's log can then fill the other's gap; or " + remedy
+		}
+		return wait.For(wait.NoCompleteCopy, "the surviving copy has only the end of the log, and no complete copy that is up reaches it", remedy)
 	case sourceUp && !found:
 		return d.explainNoSecondSite(r.Cell)
 	}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -106,6 +107,31 @@ func TestAFormerStateIsKnownAndCanBeRevived(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// A store keeps one such state of a cell, so the second takes the place of the first.
+func TestADamagedStateThatASnapshotReplacesBecomesTheFormerOne(t *testing.T) {
+	fs := vfs.NewMem()
+	e := open(t, Options{FS: fs, Damaged: func(cell.ID, error) {}})
+	c, _ := e.Copy(1)
+	write(t, e, 1, 20)
+	flush(t, e, 1)
+	older := find(t, fs, dataDir, ".sst")
+	c.Erase(true)
+	write(t, e, 1, 20)
+	last := write(t, e, 1, 3000)
+	flush(t, e, 1)
+	tables := slices.DeleteFunc(find(t, fs, dataDir, ".sst"), func(path string) bool { return slices.Contains(older, path) })
+	snapshot := snapshotOf(t, e, 1)
+	flip(t, fs, tables[0], badOffset)
+	if verifyAll(e) == nil {
+		t.Fatal("the damage was not found")
+	}
+	must(t, c.Install(snapshot))
+	must(t, e.Close()) // It waits until both are set aside.
+	if got := e.States().Former(1); got != last {
+		t.Errorf("the former state is said to be at %v, and is at %v", got, last)
 	}
 }
 

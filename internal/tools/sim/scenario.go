@@ -58,6 +58,8 @@ type scenario struct {
 	logsSurvive bool
 	// gapsStay loses all the log that is sent for the gap in a standby's.
 	gapsStay bool
+	// noBridges has log sources act as those of 7952cbfe, which fill no gap of a next home.
+	noBridges bool
 	// loadTime is the longest that a hot state takes to load, and auditPolls how long an audit takes.
 	loadTime   time.Duration
 	auditPolls int

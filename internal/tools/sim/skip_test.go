@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -161,33 +162,55 @@ func loseBothDisksOfASkippedLog(t *testing.T, start func(*world)) {
 	}
 }
 
-// The first standby returns, and skips what the second took. Once the home's disk is lost, its state
-// is the only one, and only the second has the log between that and its tail.
+// leaveOnlyStateBeneathGap has the first standby return, and skip what the second took. Once the home's disk
+// is lost, its state is the only one, and only the second has the log between that and its tail.
+func (w *world) leaveOnlyStateBeneathGap(h *history, home, first, second *storeHost) {
+	w.copyTime = time.Hour
+	second.stop()
+	second.disk = &memdisk.Disk{}
+	w.depositMany(100)
+	w.runFor(time.Second)
+	first.stop()
+	second.start()
+	w.depositMany(longStretch)
+	first.start()
+	w.runFor(time.Second)
+	w.gapsStay = true
+	second.stop()
+	w.depositMany(100)
+	if c := first.disk.Copy(h.id); c.Span.Beneath.Position < longStretch {
+		w.fail("stuck", "the first standby has not skipped, which is the case to be tested:%s", w.describeCells())
+	}
+	home.stop()
+	w.expose(home, h)
+	home.disk = &memdisk.Disk{}
+}
+
+func TestACellWhoseGapAnEarlierReleaseCannotFillAsksForAnUpgrade(t *testing.T) {
+	long.Test(t)
+	playOnOneCell(t, 3, func(w *world, h *history, home, first, second *storeHost) {
+		w.leaveOnlyStateBeneathGap(h, home, first, second)
+		w.gapsStay, w.noBridges, w.copyTime = false, true, time.Second
+		second.start()
+		w.runFor(10 * time.Second)
+		m := w.leader()
+		wait := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait
+		if !h.latest.Stuck || !strings.HasPrefix(wait.Remedy, "check that "+first.Name+" and "+second.Name+" run the members' release") {
+			t.Errorf("the cell is %s, and status says %+v", h.latest.State, wait)
+		}
+		w.noBridges = false
+		w.reopen(w.gateways)
+		w.closeBooks()
+	})
+}
+
 func TestALogFillsTheGapOfTheOnlyStateWhenTheHomesDiskIsLost(t *testing.T) {
 	long.Test(t)
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			t.Parallel()
 			playOnOneCell(t, 3, func(w *world, h *history, home, first, second *storeHost) {
-				w.copyTime = time.Hour
-				second.stop()
-				second.disk = &memdisk.Disk{}
-				w.depositMany(100)
-				w.runFor(time.Second)
-				first.stop()
-				second.start()
-				w.depositMany(longStretch)
-				first.start()
-				w.runFor(time.Second)
-				w.gapsStay = true
-				second.stop()
-				w.depositMany(100)
-				if c := first.disk.Copy(h.id); c.Span.Beneath.Position < longStretch {
-					w.fail("stuck", "the first standby has not skipped, which is the case to be tested:%s", w.describeCells())
-				}
-				home.stop()
-				w.expose(home, h)
-				home.disk = &memdisk.Disk{}
+				w.leaveOnlyStateBeneathGap(h, home, first, second)
 				if restarts {
 					first.stop()
 					first.start()

@@ -195,6 +195,9 @@ func (s *storeHost) Send(to msg.Addr, m msg.Message) {
 		}
 	case *msg.Append:
 		s.copies[v.Cell].replicates(v.Epoch, to.Node, v.Lease != 0 || v.Joint)
+		if s.w.noBridges {
+			v.First = 0
+		}
 	case *msg.Ack:
 		s.copies[v.Cell].replicates(v.Epoch, to.Node, v.Lease != 0 || v.Joint || v.Opened)
 	}

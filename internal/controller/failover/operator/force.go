@@ -109,36 +109,47 @@ func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
 	for _, s := range d.holdingMore(r, kept) {
 		d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, rules.DataEnd(d.Moment, r, s.Report(r.Cell)))
 	}
-	if s := d.revivable(r, kept); s != facts.Nobody {
+	if s := d.revivable(r, kept); s != nil {
 		d.warn("%s", adviseRevival(r.Cell, s))
 	}
 }
 
-// revivable returns the store with the latest former state that goes on past an entry, and which no force has given up, or nobody.
-func (d *draft) revivable(r cell.Record, kept cell.Mark) *facts.Store {
-	best := facts.Nobody
+// revivable returns the stores with a former state that goes on past an entry, and which no force has given up. The latest comes first.
+func (d *draft) revivable(r cell.Record, kept cell.Mark) (stores []*facts.Store) {
 	for _, s := range d.Stores {
 		last := s.FormerState(r.Cell)
 		_, gone := r.LostTo(last)
 		if d.salvager.KeepsLess(r, kept, last) && !gone && !r.MayHaveLost(last) && (s.Up() || d.State.Mode(s.ID) != meta.ModeRetired) {
-			best, kept = s, last
+			i := 0
+			for i < len(stores) && !d.salvager.KeepsLess(r, stores[i].FormerState(r.Cell), last) {
+				i++
+			}
+			stores = slices.Insert(stores, i, s)
 		}
 	}
-	return best
+	return stores
 }
 
 // Revival returns advice on a former state with which a force of a cell would lose less, or nothing.
 func Revival(c Cluster, id cell.ID) string {
 	d := c.draft(Request{Op: OpForce, Cell: &id})
-	if s := d.revivable(d.record(), d.bestWay(d.record()).Kept); s != facts.Nobody {
+	if s := d.revivable(d.record(), d.bestWay(d.record()).Kept); s != nil {
 		return adviseRevival(id, s)
 	}
 	return ""
 }
 
-func adviseRevival(id cell.ID, s *facts.Store) string {
-	return fmt.Sprintf("%s has erased or set aside a later state of cell %d, at entry %v; "+
+// adviseRevival names every one of the stores, since a state is audited only as it is revived.
+func adviseRevival(id cell.ID, stores []*facts.Store) string {
+	s := stores[0]
+	advice := fmt.Sprintf("%s has erased or set aside a later state of cell %d, at entry %v; "+
 		"to use that, stop the store, run `cellgate cell revive %[2]d --name %[1]s --confirm` on its machine, and start it", s.Name, id, s.FormerState(id))
+	lead := "; if that is refused, try "
+	for _, s := range stores[1:] {
+		advice += fmt.Sprintf("%s%s at %v", lead, s.Name, s.FormerState(id))
+		lead = ", "
+	}
+	return advice
 }
 
 // holdingMore lists the stores that last reported a log which goes on past an entry, and which no force has given up.
@@ -160,7 +171,7 @@ func (d *draft) bestWay(r cell.Record) rules.Salvage {
 // name, and so must one that brings back what an earlier force gave up.
 func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
 	way := d.bestWay(r)
-	if s := d.revivable(r, way.Kept); s != facts.Nobody {
+	if s := d.revivable(r, way.Kept); s != nil {
 		return way, refuse(CodeUnsafe, "%s; or name a store to go on without it", adviseRevival(r.Cell, s))
 	}
 	if way.Source == facts.Nobody {

@@ -227,6 +227,19 @@ func (d *Round) bridging(r cell.Record, source cell.Proc, log *msg.Report) (home
 	return homes
 }
 
+// Bridge returns a store whose copy has a gap and one whose log seems to fill it, or nil. Both are up.
+// A store of 7952cbfe can play neither part.
+func (d *Round) Bridge(r cell.Record) []cell.NodeID {
+	for _, s := range d.Stores {
+		for _, source := range d.Stores {
+			if s.Up() && source.Up() && fillsGap(source.Report(r.Cell), s.Report(r.Cell)) && !source.Report(r.Cell).Last.Less(s.Report(r.Cell).Beneath) {
+				return []cell.NodeID{s.ID, source.ID}
+			}
+		}
+	}
+	return nil
+}
+
 // fillsGap reports whether a log begins as early as the sound state of a copy that has a gap.
 func fillsGap(log, c *msg.Report) bool {
 	return !c.Unsound && c.Applied.Position < c.Beneath.Position && !c.Applied.Less(log.Beneath)

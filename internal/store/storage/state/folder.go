@@ -354,7 +354,7 @@ func (s *State) release(its fate) error {
 	}
 	switch {
 	case its == setAside && (db != nil || s.IsUnopened()):
-		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name))
+		return errors.Join(err, f.mark(s.name, asideSuffix), f.keepAside(s.name, s.Flushed()))
 	case its != keepFiles:
 		return errors.Join(err, s.remove())
 	}

@@ -127,15 +127,17 @@ func (s *State) replace(old *State) error {
 	return s.publish(s.Flushed())
 }
 
-// keepAside notes a closed state that has been set aside. Only each cell's newest
+// keepAside notes a closed state that has been set aside, and its last entry. Only each cell's newest
 // is kept, so they cannot fill the disk.
-func (f *Folder) keepAside(n name) error {
+func (f *Folder) keepAside(n name, through cell.Mark) error {
 	f.Log.Warn("a copy's old state is kept for inspection", "cell", n.cell, "path", f.path(n, ""))
 	f.asides.Lock()
 	defer f.asides.Unlock()
 	older, found := f.asides.of[n.cell]
 	if older.generation > n.generation {
 		n, older = older, n
+	} else {
+		f.asideThrough[n.cell].Store(&through)
 	}
 	f.asides.of[n.cell] = n
 	if !found {
