@@ -49,7 +49,7 @@ func (s *Service) runRepairs() {
 			c.waited += repairPoll
 			if c.waited >= max(c.wait, repairAfter) {
 				c.waited, c.wait = 0, min(2*c.waited, maxRepairWait)
-				s.repairSegments(id)
+				s.repairSegments(s.engine.States().Repair(id), id)
 				s.salvageHot(id)
 			}
 		}
@@ -64,10 +64,10 @@ func (s *Service) lenders(id cell.ID) []cell.NodeID {
 	return slices.DeleteFunc(others[:], func(store cell.NodeID) bool { return store == 0 })
 }
 
-func (s *Service) repairSegments(id cell.ID) {
-	r := s.engine.States().Repair(id)
+// repairSegments carries out a repair, which may be nil, and reports whether that worked.
+func (s *Service) repairSegments(r *state.Repair, id cell.ID) bool {
 	if r == nil {
-		return
+		return false
 	}
 	defer r.Close()
 	var failures error
@@ -75,13 +75,14 @@ func (s *Service) repairSegments(id cell.ID) {
 		errBorrow, err := s.borrowAll(r, id, from), r.Finish()
 		if err == nil {
 			s.log.Info("rebuilt a lost segment from other copies", "cell", id, "segment", r.Want.String())
-			return
+			return true
 		}
 		failures = errors.Join(failures, errBorrow, err)
 	}
 	if failures != nil && s.ctx.Err() == nil {
 		s.log.Warn("could not rebuild a lost segment from other copies", "cell", id, "segment", r.Want.String(), "error", failures)
 	}
+	return false
 }
 
 // borrowAll adds what it can of the segments that a store lends.

@@ -29,6 +29,9 @@ func (s *Service) salvageHot(id cell.ID) {
 	}
 	failures := s.gather(v, id)
 	snapshot, err := v.Finish()
+	if err != nil && s.repairSegments(v.Repair(), id) {
+		snapshot, err = v.Finish()
+	}
 	v.Close()
 	if err != nil {
 		if s.ctx.Err() == nil {

@@ -93,6 +93,30 @@ func losesManifest(p *pair, disk *vfs.MemFS, paths []string) {
 	}
 }
 
+// losesEveryEnd overwrites what follows the rows in each hot table, from so many bytes before its end.
+func losesEveryEnd(before, length int64) harm {
+	return func(p *pair, disk *vfs.MemFS, paths []string) {
+		for _, path := range named(paths, "0", ".sst") {
+			file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+			p.must(err)
+			info, err := file.Stat()
+			p.must(err)
+			_, err = file.WriteAt(make([]byte, length), info.Size()-before)
+			p.must(err)
+			p.must(file.Close())
+		}
+	}
+}
+
+func (h harm) andSegmentFiles(from, to int) harm {
+	return func(p *pair, disk *vfs.MemFS, paths []string) {
+		h(p, disk, paths)
+		for _, path := range named(paths, "s", "")[from:to] {
+			p.must(disk.Remove(path))
+		}
+	}
+}
+
 func (h harm) andSegment(i int) harm {
 	return func(p *pair, disk *vfs.MemFS, paths []string) {
 		h(p, disk, paths)
@@ -186,6 +210,12 @@ func TestCopiesThatEachLostAPartOfTheirHotStateMakeOneWhole(t *testing.T) {
 		"rows that only another log has":  {{120, 20, 0, losesTable(-1)}, {120, 20, 30, losesTable(-1)}, {120, 20, 0, losesTable(-1)}},
 		"deletes that others compacted":   {{120, 20, 0, losesTable(2)}, {120, 5, 0, losesBlocks(0, 20)}, {120, 6, 0, losesBlocks(0, 70)}},
 		"another lost all that compacted": {{120, 20, 0, losesTable(2)}, {120, 5, 0, losesTable(0)}, {120, 6, 0, losesTable(-1)}},
+		"every footer":                    {{120, 20, 0, losesEveryEnd(50, 50)}, {120, 30, 0, losesEveryEnd(50, 50)}, {120, 40, 0, losesEveryEnd(50, 50)}},
+		"every table's properties":        {{120, 5, 0, losesEveryEnd(300, 100)}, {120, 6, 0, losesEveryEnd(300, 100)}, {120, 40, 0, losesEveryEnd(300, 100)}},
+		"a manifest and a segment's file": {{120, 20, 0, harm(losesManifest).andSegmentFiles(2, 3)}, {100, 20, 0, losesTable(1)}, {90, 30, 0, losesTable(2)}},
+		"a header and a segment's file":   {{120, 20, 0, losesBlocks(-1, 0).andSegmentFiles(2, 3)}, {120, 30, 0, harm(losesManifest).andSegmentFiles(2, 3)}, {120, 40, 0, harm(losesManifest).andSegmentFiles(2, 3)}},
+		"a manifest and every segment":    {{120, 20, 0, harm(losesManifest).andSegmentFiles(0, 6)}, {120, 30, 0, losesTable(1)}, {120, 40, 0, losesTable(2)}},
+		"changes beside a lost header":    {{120, 20, 0, losesBlocks(3, 0)}, {120, 20, 0, losesBlocks(3, 50)}, {120, 20, 0, losesTable(3)}},
 		"segments too":                    {{120, 20, 0, losesTable(-1).andSegment(0)}, {120, 20, 0, losesTable(1).andSegment(2)}, {120, 20, 0, losesTable(2).andSegment(4)}},
 	} {
 		for _, restarted := range []bool{false, true} {

@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"io"
 	"syscall"
 )
 
@@ -16,4 +17,15 @@ func AsDamage(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
+}
+
+// ReadOrZero fills buf from an offset of a file, with zeros for each page that cannot be read.
+func ReadOrZero(file io.ReaderAt, buf []byte, offset int64) {
+	const diskPageBytes = 4 << 10
+	for len(buf) > 0 {
+		page := buf[:min(int64(len(buf)), diskPageBytes-offset%diskPageBytes)]
+		read, _ := file.ReadAt(page, offset)
+		clear(page[read:])
+		buf, offset = buf[len(page):], offset+int64(len(page))
+	}
 }

@@ -58,8 +58,27 @@ func (p *Pool) Log(at cell.Position, key, stored []byte) {
 // Rows gives put the rows with wanted keys, in order, if their hashes add up to total. It calls rest about
 // every millisecond, and gives up with that function's error.
 func (p *Pool) Rows(wanted func(key []byte) bool, total uint64, rest func() error, put func(key, stored []byte) error) error {
+	var doubtful dating
+	for i, r := range p.Copies {
+		if r.hasLostADate() {
+			doubtful |= 1 << i
+		}
+	}
+	err := ErrIncomplete
+	for d := dating(0); d <= doubtful && errors.Is(err, ErrIncomplete); d++ {
+		if d&doubtful == d {
+			err = p.rowsBy(d, wanted, total, rest, put)
+		}
+	}
+	return err
+}
+
+// dating has a bit for each copy whose tables are taken to be as new as they can be. Each costs a pass over all rows.
+type dating uint
+
+func (p *Pool) rowsBy(d dating, wanted func(key []byte) bool, total uint64, rest func() error, put func(key, stored []byte) error) error {
 	sums := make([]uint64, p.readings())
-	err := p.eachKey(wanted, rest, func(key []byte, found []version) error {
+	err := p.eachKey(d, wanted, rest, func(key []byte, found []version) error {
 		for r := range sums {
 			if stored := reading(r).choose(p.logged[string(key)], found); len(stored) > 0 {
 				sums[r] += integrity.Hash(key, stored[:max(0, len(stored)-integrity.ChecksumBytes)])
@@ -71,7 +90,7 @@ func (p *Pool) Rows(wanted func(key []byte) bool, total uint64, rest func() erro
 	if err != nil || right < 0 {
 		return cmp.Or(err, ErrIncomplete)
 	}
-	return p.eachKey(wanted, rest, func(key []byte, found []version) error {
+	return p.eachKey(d, wanted, rest, func(key []byte, found []version) error {
 		if stored := reading(right).choose(p.logged[string(key)], found); len(stored) > 0 {
 			return put(key, stored)
 		}
@@ -126,7 +145,7 @@ func (c *cursor) advance() {
 }
 
 // eachKey visits the wanted keys of all tables and logs in order, with each copy's newest version.
-func (p *Pool) eachKey(wanted func([]byte) bool, rest func() error, visit func(key []byte, found []version) error) (err error) {
+func (p *Pool) eachKey(d dating, wanted func([]byte) bool, rest func() error, visit func(key []byte, found []version) error) (err error) {
 	var cursors []*cursor
 	for i, r := range p.Copies {
 		for _, t := range r.tables {
@@ -135,6 +154,8 @@ func (p *Pool) eachKey(wanted func([]byte) bool, rest func() error, visit func(k
 			c := &cursor{version: version{asOf: t.asOf, evidence: fromUndatedTable}, of: i, next: next}
 			if t.dated {
 				c.evidence = fromDatedTable
+			} else if d&(1<<i) != 0 {
+				c.asOf = t.latest
 			}
 			c.advance()
 			cursors = append(cursors, c)

@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -28,10 +27,10 @@ type Remains struct {
 
 // Survey reads the tables at paths, which are in the order of their making. It shows each row to date, which returns
 // the entry that a header names, and zero for any other row. Tables that are newer than the entry through are left out.
-func Survey(fs vfs.FS, paths []string, options sstable.ReaderOptions, through cell.Position, date func(key, stored []byte) cell.Position) *Remains {
+func Survey(fs vfs.FS, paths []string, through cell.Position, date func(key, stored []byte) cell.Position) *Remains {
 	r := new(Remains)
 	for _, path := range paths {
-		t := &table{fs: fs, path: path, options: options}
+		t := &table{fs: fs, path: path}
 		t.survey(date)
 		if t.dated && (r.base == 0 || t.asOf < r.base) {
 			r.base = t.asOf
@@ -49,8 +48,30 @@ func Survey(fs vfs.FS, paths []string, options sstable.ReaderOptions, through ce
 			r.holes = append(r.holes, t.holes...)
 		}
 	}
+	r.boundAges(through)
 	r.tables = slices.DeleteFunc(r.tables, func(t *table) bool { return t.asOf > through })
 	return r
+}
+
+// boundAges sets each table's latest. One that has lost its beginning may be of any flush before the next that is dated.
+func (r *Remains) boundAges(through cell.Position) {
+	headless := false
+	for i, t := range r.tables {
+		headless = !t.dated && (headless || len(t.holes) > 0 && t.holes[0].after == nil)
+		t.latest = t.asOf
+		if headless {
+			t.latest = through
+			for _, later := range r.tables[i:] {
+				if later.asOf > t.asOf {
+					t.latest = min(t.latest, later.asOf-1)
+				}
+			}
+		}
+	}
+}
+
+func (r *Remains) hasLostADate() bool {
+	return slices.ContainsFunc(r.tables, func(t *table) bool { return t.latest > t.asOf })
 }
 
 func (t *table) survey(date func(key, stored []byte) cell.Position) {

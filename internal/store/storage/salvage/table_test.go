@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,10 @@ func FuzzADamagedTableGivesOnlyTrueRowsAndKnowsItsHoles(f *testing.F) {
 	var whole objstorage.MemObj
 	w := sstable.NewWriter(&whole, sstable.WriterOptions{TableFormat: sstable.TableFormatPebblev6, BlockSize: 512, IndexBlockSize: 256, Compression: sstable.NoCompression})
 	for i := range rows {
-		must(f, w.Set(keyOf(i), keyOf(i)))
+		must(f, w.Raw().Add(pebble.MakeInternalKey(keyOf(i), 2, pebble.InternalKeyKindSet), keyOf(i), false))
+		if i%3 == 0 { // A compaction keeps an older version for an open view, with its value in a block of another kind.
+			must(f, w.Raw().Add(pebble.MakeInternalKey(keyOf(i), 1, pebble.InternalKeyKindSet), []byte("an older value"), false))
+		}
 	}
 	must(f, w.Close())
 	for at := 0; at < len(whole.Data()); at += 199 {
@@ -43,7 +47,7 @@ func FuzzADamagedTableGivesOnlyTrueRowsAndKnowsItsHoles(f *testing.F) {
 				t.Fatalf("row %d is %q, and in no hole", i, value)
 			}
 		}
-		if inRows := int(at) < len(data)/2 && len(damage) < 10; inRows && len(found) < rows*9/10 {
+		if len(damage) < 10 && len(found) < rows*9/10 {
 			t.Errorf("a few bytes cost %d rows", rows-len(found))
 		}
 	})

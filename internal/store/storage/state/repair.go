@@ -37,12 +37,7 @@ func (f *Folder) ReadLent(id cell.ID, name string, buf []byte, offset int64) ([]
 		return nil, errors.Join(err, file.Close())
 	}
 	buf = buf[:max(0, min(int64(len(buf)), info.Size()-offset))]
-	const diskPageBytes = 4 << 10
-	for page := range slices.Chunk(buf, diskPageBytes) {
-		read, _ := file.ReadAt(page, offset)
-		clear(page[read:])
-		offset += diskPageBytes
-	}
+	files.ReadOrZero(file, buf, offset)
 	return buf, file.Close()
 }
 
@@ -82,13 +77,17 @@ type Repair struct {
 }
 
 // Repair returns nil unless a cell's state has a fault that other copies' segments could end.
-func (f *Folder) Repair(id cell.ID) *Repair {
-	s := f.Current(id)
+// Without a header it can tell only the damaged ones. Salvage.Repair also tells the missing.
+func (f *Folder) Repair(id cell.ID) *Repair { return f.Current(id).repair(segment.Total) }
+
+// repair asks totalOf what the segments should add up to, if no header says so. It is given those that are listed.
+func (s *State) repair(totalOf func([]segment.Name) uint64) *Repair {
+	f := s.folder
 	if !s.isMendable() || !s.use() {
 		return nil
 	}
-	r := &Repair{state: s, scratch: segment.Dir{FS: f.FS, Path: f.path(f.newName(id), "")}}
-	if !r.survey() {
+	r := &Repair{state: s, scratch: segment.Dir{FS: f.FS, Path: f.path(f.newName(s.name.cell), "")}}
+	if !r.survey(totalOf) {
 		r.Close()
 		return nil
 	}
@@ -96,14 +95,13 @@ func (f *Folder) Repair(id cell.ID) *Repair {
 }
 
 // survey reports whether any segment is lacking.
-func (r *Repair) survey() (lacking bool) {
+func (r *Repair) survey(totalOf func([]segment.Name) uint64) (lacking bool) {
 	s := r.state
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
 	flushed := s.Flushed().Position
 	r.listed = s.segmentsThrough(flushed)
-	// Without a header, only the damaged ones can be told, and not the missing.
-	total := segment.Total(r.listed)
+	total := totalOf(r.listed)
 	if db := s.database(); db != nil {
 		if h, err := readHeader(db); err == nil {
 			flushed, total, r.listed = h.applied.Position, h.sealed, s.segmentsThrough(h.applied.Position)

@@ -51,6 +51,8 @@ type Salvage struct {
 	// digests has those that any header or entry has given, and inTables the application's tables that are in any database.
 	digests  map[cell.Mark]*integrity.Digests
 	inTables [integrity.LastTable + 1]bool
+	// inOwnTables has those that are in this copy's.
+	inOwnTables [integrity.LastTable + 1]bool
 }
 
 // Salvage returns nil unless the fault of a cell's state is in its database. It has read what is left of that.
@@ -68,6 +70,7 @@ func (f *Folder) Salvage(id cell.ID) *Salvage {
 		v.unsurveyed = append(v.unsurveyed, f.FS.PathJoin(s.path(), file))
 	}
 	v.EndCopy()
+	v.inOwnTables = v.inTables
 	return v
 }
 
@@ -96,7 +99,7 @@ func (v *Salvage) AddTable(contents io.Reader) error {
 // EndCopy follows the last table of each copy.
 func (v *Salvage) EndCopy() {
 	f := v.state.folder
-	remains := salvage.Survey(f.FS, v.unsurveyed, f.tables.MakeReaderOptions(), v.At.Position, v.noteRow)
+	remains := salvage.Survey(f.FS, v.unsurveyed, v.At.Position, v.noteRow)
 	v.pool.Copies, v.unsurveyed = append(v.pool.Copies, remains), nil
 }
 
@@ -146,6 +149,22 @@ type noRows struct{}
 
 func (noRows) Get([]byte) ([]byte, error)   { return nil, salvage.ErrIncomplete }
 func (noRows) Change(_, _ []byte, _ uint64) {}
+
+// Repair is Folder.Repair for a state with no database, by the digests that have been gathered. After it, Finish may be tried again.
+func (v *Salvage) Repair() *Repair {
+	digests := v.digests[v.At]
+	if digests == nil || v.state.database() != nil {
+		return nil
+	}
+	// The lost segments may have been all that showed a table's kind. A wrong guess names a segment that no rows add up to.
+	var sealed uint64
+	for table := kv.FirstKeyByte; table <= integrity.LastTable; table++ {
+		if t := byte(table); !v.inTables[t] || !v.inOwnTables[t] && v.state.folder.Schema.IsAppendOnly(t) {
+			sealed += digests.Table(t)
+		}
+	}
+	return v.state.repair(func([]segment.Name) uint64 { return sealed })
+}
 
 // Finish returns a snapshot that has passed its audit, which the caller has installed and then discards.
 func (v *Salvage) Finish() (*Snapshot, error) {
