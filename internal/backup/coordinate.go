@@ -60,6 +60,8 @@ type Coordinator struct {
 	announcedAt  time.Time
 	announcedFor [cell.Count]cell.NodeID
 	progress     *progress
+	// unmarked has the places that the backup has left, and this member has not marked, oldest first.
+	unmarked []archive.Ending
 }
 
 // progress is a member's knowledge of one archive in one place. Coordinator.mu guards the fields from loaded on.
@@ -120,6 +122,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	share := min(max(threads.Most/2, 1), maxPaceThreads)
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
 	wg.Go(func() { c.tryAccess(ctx) })
+	wg.Go(func() { c.markEndings(ctx) })
 	upkeep := archive.Paced(ctx, share)
 	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
@@ -141,6 +144,7 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 func (c *Coordinator) tick(cluster Cluster) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.noteEndingsLocked(cluster.Backup)
 	c.cluster = cluster
 	if p := c.progress; p != nil && (!cluster.On || !p.is(cluster.Archive, cluster.URL)) {
 		p.leave()

@@ -94,7 +94,7 @@ If the nodes cannot use a new place, the last setting is put back.`,
 }
 
 // keepIfEnded marks the place that the backup was in, if it has left, so that members which go back to that setting delete nothing there.
-// It does so after an interrupt too. The place may have been left because it is gone, so a failure is only reported.
+// It does so after an interrupt too. The leader does the same and keeps trying, but may have no way to the place.
 func (c *console) keepIfEnded(ctx context.Context, was *admin.Backup) {
 	if was == nil || !was.On {
 		return
@@ -102,18 +102,15 @@ func (c *console) keepIfEnded(ctx context.Context, was *admin.Backup) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*backupPatience)
 	defer cancel()
 	s, err := c.LeaderStatus(ctx)
-	if err == nil && s.Backup != nil && s.Backup.On && s.Backup.URL == was.URL {
+	if err != nil || s.Backup != nil && s.Backup.On && s.Backup.URL == was.URL {
 		return
 	}
-	var a *archive.Archive
-	if err == nil {
-		a, err = archive.OpenOwn(ctx, was.URL, was.Archive)
-	}
+	a, err := archive.OpenOwn(ctx, was.URL, was.Archive)
 	if err == nil {
 		err = a.KeepForGood(ctx, was.Since)
 	}
 	if err != nil {
-		fmt.Fprintf(c.progress, "warning: %s is not marked as ended, so members that start on older folders would take it up again: %v\n", was.URL, err)
+		fmt.Fprintf(c.progress, "warning: %s could not be marked as ended; the leader keeps trying, and until then members that start on older folders would let its cuts expire: %v\n", was.URL, err)
 	}
 }
 
@@ -182,6 +179,11 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 		}
 		return a.Abandon(ctx)
 	}
+	wasEnded := true
+	if last != nil && last.On && last.URL != setting.URL && !noWait {
+		ended, err := hasEnded(ctx, last)
+		wasEnded = ended || err != nil
+	}
 	began := time.Now()
 	if err := c.setBackup(ctx, setting); err != nil {
 		err = changeError(err)
@@ -206,7 +208,29 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 		return fmt.Errorf("%w\nthe last setting, with %s, could not be put back: %w", err, last.URL, undoing)
 	}
 	clock.Sleep(ctx, settleTime)
+	if !wasEnded {
+		err = errors.Join(err, c.passEnd(ctx, last, former))
+	}
 	return errors.Join(fmt.Errorf("%w\nthe last setting, with %s, is back", err, last.URL), abandon())
+}
+
+// passEnd lets cuts expire again under a setting that is back, if the leader had marked its place as ended meanwhile.
+func (c *console) passEnd(ctx context.Context, last *admin.Backup, setting failover.Backup) error {
+	if ended, err := hasEnded(ctx, last); !ended {
+		return err
+	}
+	setting.Since = archive.Resumed(setting.Since)
+	return c.setBackup(ctx, setting)
+}
+
+func hasEnded(ctx context.Context, b *admin.Backup) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*backupPatience)
+	defer cancel()
+	a, err := archive.OpenOwn(ctx, b.URL, b.Archive)
+	if err != nil {
+		return false, err
+	}
+	return a.HasEnded(ctx, b.Since)
 }
 
 var errUnusable = errors.New("the place does not work")

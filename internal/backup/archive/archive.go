@@ -24,6 +24,7 @@
 //	ID/announced          the latest manifest's name, so that no short listing can hide it
 //	ID/retained           the same for the latest retention
 //	ID/damage             the latest loss that was found, and when
+//	ID/unmarked           the places that the backup has left, and could not mark as ended yet
 //	ID/expired            the highest cut that was removed, so that a longer retention takes none for lost
 package archive
 

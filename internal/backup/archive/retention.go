@@ -44,8 +44,22 @@ func (a *Archive) PutRetention(ctx context.Context, r Retention) error {
 // KeepForGood records that the backup which was started at a time has left this place. No cut then expires until
 // it is started here again. The record sorts just after that setting, whatever the caller's clock says.
 func (a *Archive) KeepForGood(ctx context.Context, started time.Time) error {
-	return a.PutRetention(ctx, Retention{forGood, started.Add(time.Microsecond)})
+	return a.PutRetention(ctx, endOf(started))
 }
+
+// Resumed returns the time for a setting that is put back. It sorts just after the end of that setting, and so overrules no later one.
+func Resumed(started time.Time) time.Time { return started.Add(2 * time.Microsecond) }
+
+// HasEnded reports whether the backup which was started at a time is marked as having left this place.
+func (a *Archive) HasEnded(ctx context.Context, started time.Time) (bool, error) {
+	err := a.find(ctx, a.retentionName(endOf(started)))
+	if errors.Is(err, ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func endOf(started time.Time) Retention { return Retention{forGood, started.Add(time.Microsecond)} }
 
 // retained points to the latest setting.
 func (a *Archive) retained() string { return a.ID + "/retained" }
