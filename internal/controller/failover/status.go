@@ -55,12 +55,15 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	if home := d.Store(r.Home.Store); home.Up() {
 		status.Usage = *home.Usage(id)
 	}
-	down := func(p cell.Proc) bool { return b.Store(now, p.Store).Health != HealthUp }
+	down := func(p cell.Proc) bool {
+		return b.Store(now, p.Store).Health != HealthUp && !d.health.LagsOnlyInReads(p.Store)
+	}
 	pairDown := down(r.Home) || down(r.Standby) || status.PairBroken
 	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
 		status.Moving, status.FillingSpare = d.moving(id) && !pairDown, d.fillingSpare(r)
 	}
-	status.Closed = pairDown || status.Disputed() || status.Stopped() || !d.committing(r) && !status.Moving
+	closed, halted := pairDown || status.Disputed() || status.Stopped() || !d.committing(r) && !status.Moving, d.haltedStore(r)
+	status.Closed = closed || halted != 0
 	if !status.Settled || d.Behind(r) {
 		status.Wait = new(d.explain(r))
 	}
@@ -70,16 +73,24 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 			status.Wait = new(d.placement.ExplainHold(h))
 		}
 	}
-	for _, store := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
-		if r.State.Active() && !status.Closed && d.health.Halted(store, stoppedAfter) {
-			status.Closed, status.Settled = true, false
-			status.Wait = new(wait.For(wait.NotCommitting, "work has come to a halt on "+d.Names(store), "check its disk and processors"))
-		}
+	if halted != 0 && !closed {
+		status.Settled = false
+		status.Wait = new(wait.For(wait.NotCommitting, "work has come to a halt on "+d.Names(halted), "check its disk and processors"))
 	}
 	if status.Disputed() {
 		status.Settled, status.Wait = false, new(d.explainDispute(r))
 	}
 	return status
+}
+
+// haltedStore returns one of an active cell's pair whose work has stopped, or zero.
+func (d *round) haltedStore(r cell.Record) cell.NodeID {
+	for _, store := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+		if r.State.Active() && d.health.Halted(store, stoppedAfter) {
+			return store
+		}
+	}
+	return 0
 }
 
 // committing reports whether a cell's pair commits writes, by the last that its stores have said in this term.
@@ -90,6 +101,7 @@ func (d *round) committing(r cell.Record) bool {
 		return r.State == cell.Serving
 	}
 	began := r.State == cell.Serving || r.State == cell.Open && report.Home.Base >= r.Marker.Position
+	// This report may be of an earlier epoch of the term, in which case Stopped has none to go by.
 	return began && health.PairDelay(report.Home) < stoppedAfter
 }
 

@@ -35,3 +35,19 @@ func TestACellLeavesAHungReadEvenForSlowDisks(t *testing.T) {
 		w.depositMany(1)
 	})
 }
+
+func TestStatusCallsACellOpenThatCommitsBesideAHungRead(t *testing.T) {
+	playOnOneCell(t, 5, func(w *world, h *history, home, standby, spare *storeHost) {
+		w.copyTime = time.Hour
+		spare.stop()
+		standby.stop()
+		w.depositMany(1)
+		home.readHungAt = w.now
+		w.runFor(20 * time.Second)
+		w.depositMany(1)
+		m := w.leader()
+		if status := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.latest.Cell); status.Closed {
+			w.fail("status", "a cell that takes writes is called closed: %+v", status.Wait)
+		}
+	})
+}

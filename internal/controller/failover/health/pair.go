@@ -167,7 +167,7 @@ func (j *Judge) PairBroken(r cell.Record) bool {
 	if !r.State.Active() {
 		return false
 	}
-	h, lagging := j.HomeReport(r), j.store(r.Home.Store).lagging || j.store(r.Standby.Store).lagging
+	h, lagging := j.HomeReport(r), j.store(r.Home.Store).lagsInCommits() || j.store(r.Standby.Store).lagsInCommits()
 	return j.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || lagging || h != nil && h.Standby.Quiet >= QuietBroken || j.HomeTrails(r)
 }
 

@@ -31,7 +31,7 @@ func (m *Monitor) judgeStores(now time.Duration) {
 		// If only reads have, it still commits most writes, and so is better than no store.
 		stopped := min(max(stallFactor*minStall, 2*s.overcome.At(now)), maxStall)
 		s.hung = s.lagging && s.beat.Stall >= stopped
-		if s.lagging && s.beat.Stall-s.beat.ReadExcess >= stopped {
+		if s.lagging && s.commitStall() >= stopped {
 			s.Health = facts.HealthStalled
 		}
 		if s.Health != facts.HealthUnknown {
@@ -67,5 +67,15 @@ func (j *Judge) Hung(s *facts.Store) bool { return j.store(s.ID).hung }
 // Halted reports whether a store has work that it does not begin, or that has waited so long. It does not ask how the others fare.
 func (j *Judge) Halted(id cell.NodeID, wait time.Duration) bool {
 	s := j.store(id)
-	return s.Up() && (s.beat.Stall >= wait || s.beat.Neglects && s.beat.Stall >= minStall)
+	return s.Up() && (s.commitStall() >= wait || s.beat.Neglects && s.commitStall() >= minStall)
+}
+
+// commitStall leaves out the reads, for which no other work waits.
+func (s *store) commitStall() time.Duration { return s.beat.Stall - s.beat.ReadExcess }
+
+func (s *store) lagsInCommits() bool { return s.lagging && s.commitStall() >= minStall }
+
+// LagsOnlyInReads reports whether a store that is shown as stalled still commits.
+func (j *Judge) LagsOnlyInReads(id cell.NodeID) bool {
+	return j.store(id).lagging && !j.store(id).lagsInCommits()
 }
