@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -104,6 +105,35 @@ func TestBackupStaysFreshWhileANewLeaderReadsTheArchive(t *testing.T) {
 			return
 		}
 		next.ServeHTTP(out, r)
+	})
+	w.start()
+	if w.staysFresh(); w.status().Audited {
+		t.Error("the reading has ended, so the test shows nothing")
+	}
+}
+
+// The storage answers in turn. Each part of a snapshot stands for 16 MiB, of which it has about 10 MB/s to spare.
+func TestBackupStaysFreshWhileTheReadingFillsTheStorage(t *testing.T) {
+	long.Test(t)
+	storage := s3test.NewMock(t)
+	t.Parallel()
+	w := newWorldOf(t, storage.URL("narrow"), time.Hour, 100)
+	for w.status().Cut == 0 {
+		w.run(time.Second)
+	}
+	w.stop()
+	var mu sync.Mutex
+	var freeAt time.Time
+	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+		mu.Lock()
+		queue := max(time.Until(freeAt), 0)
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") {
+			freeAt = time.Now().Add(queue + 1500*time.Millisecond)
+		}
+		mu.Unlock()
+		if clock.Sleep(r.Context(), queue) {
+			next.ServeHTTP(out, r)
+		}
 	})
 	w.start()
 	if w.staysFresh(); w.status().Audited {

@@ -77,6 +77,11 @@ func newWorld(t *testing.T, retain time.Duration) *world {
 }
 
 func newWorldAt(t *testing.T, url string, retain time.Duration) *world {
+	return newWorldOf(t, url, retain, busyCells)
+}
+
+// newWorldOf gives so many cells a row to begin with.
+func newWorldOf(t *testing.T, url string, retain time.Duration, filled int) *world {
 	w := &world{T: t, folder: strings.TrimPrefix(url, "file://"), believes: map[int]Cluster{}, deaf: map[cell.NodeID]bool{}, announced: map[uint64]time.Time{}}
 	w.heard = map[cell.NodeID]uint64{}
 	w.archive = must(archive.Create(t.Context(), url, "app"))
@@ -84,7 +89,7 @@ func newWorldAt(t *testing.T, url string, retain time.Duration) *world {
 	for id := range w.cells {
 		w.cells[id].epoch, w.homes[id], w.marked[id] = 1, cell.FirstStore+cell.NodeID(id%worldStores), map[cell.Mark]markedState{}
 		w.cells[id].add(nil)
-		if id < busyCells {
+		if id < filled {
 			w.cells[id].put("first", "1")
 		}
 	}

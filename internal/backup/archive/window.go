@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // A long link needs many downloads at once. But more than it can carry only queue on it, ahead of the member's
@@ -22,6 +24,9 @@ const (
 	memoryPerPart = 64 << 20
 	// There is a queue if the quickest of a window's answers has waited for maxQueue.
 	maxQueue = 10 * time.Millisecond
+	// A cut takes about ten calls in a row, so it goes stale behind a queue of a few seconds. One answer that has
+	// waited for longQueue therefore halves the window, beneath minWindow too. Its place stays empty as long again, up to maxYield.
+	longQueue, maxYield = time.Second, 10 * time.Second
 )
 
 // window bounds the large downloads of readings. A folder shows no delays, and so keeps its first size.
@@ -51,9 +56,11 @@ func (w *window) admit(ctx context.Context, download func(context.Context) error
 	}
 	defer w.leave()
 	var asked atomic.Pointer[time.Time]
+	var yield atomic.Int64
+	defer func() { clock.Sleep(ctx, time.Duration(yield.Load())) }()
 	return download(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn:              func(httptrace.GotConnInfo) { asked.Store(new(time.Now())) },
-		GotFirstResponseByte: func() { w.noteDelay(time.Since(*asked.Load()), maxWindow(ctx)) },
+		GotFirstResponseByte: func() { yield.Store(int64(w.noteDelay(time.Since(*asked.Load()), maxWindow(ctx)))) },
 	}))
 }
 
@@ -81,15 +88,20 @@ func (w *window) leave() {
 	}
 }
 
-func (w *window) noteDelay(delay time.Duration, most int) {
+// noteDelay returns how long the download's place is to stay empty after it.
+func (w *window) noteDelay(delay time.Duration, most int) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.delays = append(w.delays, delay)
 	if w.least == 0 || delay < w.least {
 		w.least = delay
 	}
+	if queue := delay - w.least; queue >= longQueue {
+		w.size, w.delays = max(w.size/2, 1), w.delays[:0]
+		return min(queue, maxYield)
+	}
 	if len(w.delays) < w.size {
-		return
+		return 0
 	}
 	if slices.Min(w.delays) < w.least+maxQueue {
 		w.size = min(w.size+max(w.size/8, 1), most)
@@ -97,4 +109,5 @@ func (w *window) noteDelay(delay time.Duration, most int) {
 		w.size = max(w.size*3/4, minWindow)
 	}
 	w.delays = w.delays[:0]
+	return 0
 }
