@@ -107,6 +107,9 @@ func (f *feed) run(ctx context.Context) error {
 	if err == nil && f.Begun > f.Cut && f.Table.Deleted != nil {
 		err = f.finishBegun(ctx)
 	}
+	if isInterrupt(ctx, err) {
+		return nil
+	}
 	movedAt, told := time.Now(), false
 	for checked := (time.Time{}); err == nil; {
 		quiet, cut := time.Since(checked) > quietEvery, f.Cut
@@ -120,11 +123,16 @@ func (f *feed) run(ctx context.Context) error {
 			told = true
 			f.Note(fmt.Sprintf("no cut has come for %v: the backup is off or stale, or has moved, and the feed then needs its new URL", admin.StaleBackup))
 		}
-		if !clock.Sleep(ctx, followEvery) && !errors.Is(err, errTruncated) && !errors.Is(err, errRemoved) {
+		if clock.Sleep(ctx, followEvery); isInterrupt(ctx, err) {
 			return nil
 		}
 	}
 	return err
+}
+
+// isInterrupt reports whether a run was stopped, with no loss of its file that the cursor must note.
+func isInterrupt(ctx context.Context, err error) bool {
+	return ctx.Err() != nil && !errors.Is(err, errTruncated) && !errors.Is(err, errRemoved)
 }
 
 // poll gives the newest cut, if it is new. Listings cost more than reads, so unless it is thorough it lists only once another cut is announced.

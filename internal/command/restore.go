@@ -164,6 +164,9 @@ that no spreadsheet runs it. JSON Lines has text exactly.`,
 			return Usage(errors.New("--follow takes the name of a file, and cannot go with --at"))
 		}
 		a, at, err := from.open(cmd, app)
+		if cursor != "" && cmd.Context().Err() != nil {
+			return nil //nolint:nilerr // A signal is how a feed ends.
+		}
 		if err != nil {
 			return err
 		}
