@@ -54,15 +54,12 @@ func Revive(dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
 	if r.copies[id].record.State.Active() {
 		return cell.Mark{}, errors.New("the cell was open when this store last ran, so the store would give the state up again; if it is stuck now, start the store and stop it again")
 	}
-	applied, err := state.Revive(opts.FS, states, id, true)
-	switch log := r.copies[id].index.span; {
-	case err != nil:
-	case applied.Less(log.Last()) && log.Beneath.Position <= applied.Position && !log.Contains(applied):
-		err = fmt.Errorf("the former state, at entry %v, is not of the same history as the store's log, which ends later, at %v", applied, log.Last())
-	case !dryRun:
-		return state.Revive(opts.FS, states, id, false)
-	}
-	return applied, err
+	return state.Revive(opts.FS, states, id, dryRun, func(applied cell.Mark) error {
+		if log := r.copies[id].index.span; applied.Less(log.Last()) && log.Beneath.Position <= applied.Position && !log.Contains(applied) {
+			return fmt.Errorf("the former state, at entry %v, is not of the same history as the store's log, which ends later, at %v", applied, log.Last())
+		}
+		return nil
+	})
 }
 
 // Discard empties one copy, and returns its last entry. Its state is set aside, and no other is opened. A dry run only looks.

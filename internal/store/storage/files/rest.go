@@ -59,10 +59,9 @@ func (f restingFile) Write(p []byte) (int, error) {
 
 // Rest lets long work that writes nothing share the rests of a Resting file system. On any other it does nothing.
 func Rest(fs vfs.FS) {
-	if p, ok := fs.(*patientFS); ok {
-		fs = p.FS
-	}
-	if r, ok := fs.(*restingFS); ok {
-		r.maybeRest()
+	for ; fs != nil; fs = fs.Unwrap() {
+		if r, ok := fs.(*restingFS); ok {
+			r.maybeRest()
+		}
 	}
 }

@@ -32,8 +32,8 @@ func (f *Folder) recallAside(n name) {
 }
 
 // Revive makes a cell's former state the live one, in a folder that is not open, and returns its last entry. It refuses one that
-// fails its audit, or is no later than a live one that passes. The live one is set aside. A dry run only looks.
-func Revive(fs vfs.FS, dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
+// fails its audit or check, or is no later than a live one that passes. The live one is set aside. A dry run only looks.
+func Revive(fs vfs.FS, dir string, id cell.ID, dryRun bool, check func(cell.Mark) error) (cell.Mark, error) {
 	f := offlineFolder(fs, dir)
 	defer f.Close()
 	names, err := fs.List(dir)
@@ -58,8 +58,8 @@ func Revive(fs vfs.FS, dir string, id cell.ID, dryRun bool) (cell.Mark, error) {
 			return applied, fmt.Errorf("the store's copy is sound and at entry %v, and the former state only at %v", own, applied)
 		}
 	}
-	if dryRun {
-		return applied, nil
+	if err := check(applied); err != nil || dryRun {
+		return applied, err
 	} else if !hasLive {
 		return applied, f.remark(f.path(former, flag), f.path(former, liveSuffix))
 	}
