@@ -3,6 +3,7 @@ package storage
 import (
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -244,27 +246,37 @@ func TestAViewReadsSegmentsThatWereClosedAndMergedAway(t *testing.T) {
 }
 
 func TestALogThatMeetsAFullDiskDoesNotEndTheStore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var full atomic.Bool
-		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			writes := op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt
-			if writes && full.Load() {
-				return syscall.ENOSPC
-			}
-			return nil
-		}))
-		e := open(t, Options{FS: disk, Schema: keySchema, Failed: func(err error) { t.Errorf("the store stops: %v", err) }})
-		defer e.Close()
-		write(t, e, 1, 1)
-		must(t, e.log.Sync())
-		synctest.Wait()
-		full.Store(true)
-		time.AfterFunc(time.Second, func() { full.Store(false) })
-		write(t, e, 1, 1)
-		err := e.log.Sync()
-		time.Sleep(5 * time.Second)
-		must(t, err)
-	})
+	synctest.Test(t, func(t *testing.T) { fillTheDiskAt(t, errorfs.OpFileWrite, errorfs.OpFileWriteAt) })
+}
+
+// NFS can take a write that it has no room for.
+func TestALackOfRoomThatShowsOnlyAtASyncDoesNotEndTheStore(t *testing.T) {
+	if knownbug.Shows(t, `the store stops: .*no space left`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) { fillTheDiskAt(t, errorfs.OpFileSync, errorfs.OpFileSyncData) })
+}
+
+// fillTheDiskAt has some kinds of call fail for a second, while an entry is written.
+func fillTheDiskAt(t *testing.T, kinds ...errorfs.OpKind) {
+	var full atomic.Bool
+	disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if slices.Contains(kinds, op.Kind) && full.Load() {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	e := open(t, Options{FS: disk, Schema: keySchema, Failed: func(err error) { t.Errorf("the store stops: %v", err) }})
+	defer e.Close()
+	write(t, e, 1, 1)
+	must(t, e.log.Sync())
+	synctest.Wait()
+	full.Store(true)
+	time.AfterFunc(time.Second, func() { full.Store(false) })
+	write(t, e, 1, 1)
+	err := e.log.Sync()
+	time.Sleep(5 * time.Second)
+	must(t, err)
 }
 
 func TestOpenFilesDoNotGrowWithTheLog(t *testing.T) {
