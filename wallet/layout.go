@@ -44,9 +44,10 @@ const (
 
 // Schema lists the append-only tables.
 var Schema = kv.Schema{
-	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
-	Numbered:   string(tableLedger),
-	Counters:   versions{},
+	AppendOnly:  string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
+	Numbered:    string(tableLedger),
+	Counters:    versions{},
+	NoDowngrade: string([]table{tableDoubt, tableRuling}),
 }
 
 // AccessHints says that nearly every request reads an account, and a balance the default currency.

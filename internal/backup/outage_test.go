@@ -1,6 +1,8 @@
 package backup_test
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -8,11 +10,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -101,4 +106,63 @@ func TestCommandsMarkTheArchiveThatTheyEnd(t *testing.T) {
 	c.refuses("give --retain", "backup", "start", "--to", second)
 	ends("backup", "start", "--to", second, "--retain", "1h")
 	ends("backup", "stop")
+}
+
+func TestAFeedThatIsStoppedAsItStartsExitsCleanly(t *testing.T) {
+	mock, cursor := s3test.NewMock(t), filepath.Join(t.TempDir(), "cursor")
+	a := must(archive.Create(t.Context(), mock.URL("feed"), "wallet"))
+	asked := make(chan struct{}, 1)
+	mock.SetProxy(func(_ http.ResponseWriter, r *http.Request, _ http.Handler) {
+		asked <- struct{}{}
+		<-r.Context().Done()
+	})
+	var said strings.Builder
+	feed := command(t.Context(), t, "export", "entries", "--from", a.URL, "--follow", cursor)
+	feed.Stderr = &said
+	must(0, feed.Start())
+	<-asked
+	must(0, feed.Process.Signal(syscall.SIGTERM))
+	if err := feed.Wait(); err != nil {
+		t.Errorf("%v: %s", err, &said)
+	}
+}
+
+// An earlier release would call these books faulty.
+func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1, Gateways: 1})
+	c.openAccounts()
+	c.run("backup", "start", "--to", url)
+	ctx, stop := context.WithCancel(t.Context())
+	var payers sync.WaitGroup
+	for i := range 40 {
+		payers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = c.wallet.Transfer(ctx, account(i%accounts), fmt.Sprint("nobody-", i), 1) // Some are always in flight.
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	c.awaitCut()
+	c.destroy()
+	stop()
+	payers.Wait()
+	barred := func() (stores int) {
+		for _, path := range must(filepath.Glob(filepath.Join(c.Dir(), "data", "*", node.StampFile))) {
+			stores += strings.Count(string(must(os.ReadFile(path))), `"format":4`)
+		}
+		return stores
+	}
+	if n := barred(); n > 0 {
+		t.Errorf("%d stores cannot go back, with no transfer in doubt", n)
+	}
+	c = newCluster(t, lab.Options{Stores: 1, Gateways: 1})
+	c.run("restore", "--from", url)
+	c.repeatPending(url)
+	c.checkBooks()
+	must(0, c.Down())
+	if n := barred(); n < 3 {
+		t.Errorf("only %d stores cannot go back", n)
+	}
 }

@@ -24,8 +24,8 @@ const StampFile = "node.json"
 // AdmitFile is the empty file by which an operator vouches for a data folder of an earlier release. It goes once the folder is let in.
 const AdmitFile = "admit"
 
-// Format 1 had no incarnation and no checksum. Format 3 has the fields of 2; see MarkLongLeases.
-const stampFormat, longLeaseFormat = 2, 3
+// Format 1 had no incarnation and no checksum. Formats 3 and 4 have the fields of 2; see MarkLongLeases and BarDowngrade.
+const stampFormat, longLeaseFormat, noDowngradeFormat = 2, 3, 4
 
 // The reasons for which Claim refuses a folder.
 var (
@@ -45,7 +45,7 @@ type folderStamp struct {
 // standing is what a stamp says besides its owner.
 type standing struct {
 	incarnation.Stamp
-	longLeases bool
+	longLeases, noDowngrade bool
 }
 
 func checksum(s incarnation.Stamp) uint32 {
@@ -107,8 +107,8 @@ func readStamp(dir string, want owner) (none standing, _ error) {
 	switch err := json.Unmarshal(text, &got); {
 	case err != nil:
 		return none, fmt.Errorf("%s is damaged: %w", StampFile, err)
-	case got.Format < 1 || got.Format > longLeaseFormat:
-		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, longLeaseFormat)
+	case got.Format < 1 || got.Format > noDowngradeFormat:
+		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, noDowngradeFormat)
 	case got.owner != want:
 		return none, fmt.Errorf("%w: it belongs to %s %q (id %d) of cluster %q, and this is %s %q (id %d) of cluster %q",
 			ErrForeign, got.Role, got.Name, got.ID, got.Cluster, want.Role, want.Name, want.ID, want.Cluster)
@@ -117,12 +117,14 @@ func readStamp(dir string, want owner) (none standing, _ error) {
 	case got.Checksum != checksum(got.Incarnation):
 		return none, fmt.Errorf("%s is damaged: it fails its checksum", StampFile)
 	}
-	return standing{got.Incarnation, got.Format == longLeaseFormat}, nil
+	return standing{got.Incarnation, got.Format == longLeaseFormat, got.Format == noDowngradeFormat}, nil
 }
 
 func writeStamp(dir string, o owner, s standing) error {
 	format := stampFormat
-	if s.longLeases {
+	if s.noDowngrade {
+		format = noDowngradeFormat
+	} else if s.longLeases {
 		format = longLeaseFormat
 	}
 	text, err := json.Marshal(folderStamp{format, o, s.Stamp, checksum(s.Stamp)})

@@ -24,9 +24,9 @@ type membership struct {
 	// claim is that of stamp. It changes only once the data folder has the stamp.
 	claim atomic.Pointer[incarnation.Claim]
 
-	// stamping is held while the stamp is written, and guards longLeases.
-	stamping   sync.Mutex
-	longLeases bool
+	// stamping is held while the stamp is written, and guards the next two.
+	stamping                sync.Mutex
+	longLeases, noDowngrade bool
 
 	mu    sync.Mutex
 	stamp incarnation.Stamp
@@ -123,7 +123,7 @@ func (n *Node) MarkLongLeases(out bool) error {
 	m := &n.membership
 	m.stamping.Lock()
 	defer m.stamping.Unlock()
-	err := n.saveStamp(standing{m.stamp, out})
+	err := n.saveStamp(standing{m.stamp, out, m.noDowngrade})
 	m.longLeases = out || err != nil // A write that fails may leave either.
 	return err
 }
@@ -133,6 +133,19 @@ func (n *Node) LongLeasesMarked() bool {
 	n.membership.stamping.Lock()
 	defer n.membership.stamping.Unlock()
 	return n.membership.longLeases
+}
+
+// BarDowngrade durably records that the data folder has rows which earlier releases would misread. They refuse it from then on.
+func (n *Node) BarDowngrade() error {
+	m := &n.membership
+	m.stamping.Lock()
+	defer m.stamping.Unlock()
+	if m.noDowngrade {
+		return nil
+	}
+	err := n.saveStamp(standing{m.stamp, m.longLeases, true})
+	m.noDowngrade = err == nil
+	return err
 }
 
 func (n *Node) saveStamp(s standing) error {
@@ -152,7 +165,7 @@ func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
 		return nil
 	}
 	if n.Self.Role.KeepsData() {
-		if err := n.saveStamp(standing{next, m.longLeases}); err != nil {
+		if err := n.saveStamp(standing{next, m.longLeases, m.noDowngrade}); err != nil {
 			return err
 		}
 	}

@@ -125,7 +125,7 @@ func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err e
 		n.wg.Go(func() { n.keepMending(ctx) })
 	}
 	n.membership.set(stamp.Stamp)
-	n.membership.longLeases = stamp.longLeases
+	n.membership.longLeases, n.membership.noDowngrade = stamp.longLeases, stamp.noDowngrade
 	n.begin(file, dir)
 	cfg := n.sources.file
 	n.configured, err = findSelf(cfg, n.path, n.Self.Name, n.Self.Role)

@@ -147,8 +147,10 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
 	s.auditor.MemoDir, s.auditor.Slowdown = filepath.Join(n.Self.DataDir, "verified"), s.slowdown
 	s.auditor.IdleCores, s.auditor.CheckFolder = s.idleCores, s.checkFolder
+	endWatch := s.watchForNewRows()
 	err = s.serve(ctx)
 	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
+	endWatch()
 	s.auditor.Close()
 	s.backfill.Close()
 	return errors.Join(err, s.engine.Close())
