@@ -58,4 +58,4 @@ No check is weaker. Each reading still finds all damage from before it began, an
   A failover at such a moment could be slower. `TestACheckLeavesNoLongQueueOnANarrowLink` shows the burst. The next step is a window for those bundles too.
 - Storage whose own delays vary by much over 10 ms can hold the window at four parts. Amazon's was not tried.
 - Packing, which reads the log twice more and uploads it, was not measured at this rate.
-- The backup of the [large cluster](large-cluster.md#the-confirmed-code) was once 41 s old during a new leader's reading. The cuts do not wait for that reading: `TestBackupStaysFreshWhileANewLeaderReadsTheArchive` holds it up for 45 s, and passes with no change to the code. That leaves the storage's or the link's capacity, which we could not test.
+- The backup of the [large cluster](large-cluster.md#the-confirmed-code) was once 41 s old during a new leader's reading. The cuts do not wait for that reading: `TestBackupStaysFreshWhileANewLeaderReadsTheArchive` holds it up for 45 s, and passes with no change to the code. That leaves the storage's or the link's capacity, which [a mock has since shown](bugs/reading-stales-backup.md) to be enough of a cause.

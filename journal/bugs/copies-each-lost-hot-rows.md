@@ -23,6 +23,26 @@ The new state stands at the copy's own last entry, so nothing changes that the c
 
 **Cost.** Each attempt fetches two hot states, at 128 KiB a round trip, and needs room for three. A store mends one cell at a time. An older store ignores the new queries.
 
-**Limits.** A table whose footer or index is damaged gives no rows. A table whose first block is lost is dated by its neighbour, which can fail the attempt if it alone has some change. A copy that has lost both its header and a segment's whole file is not mended, nor is one that was found wrong, which is for `cell accept`.
+**Limits.** A copy that was found wrong is not mended, which is for `cell accept`. The first fix had three more limits, below.
 
 **Tests.** All 22 cases of `TestCopiesThatEachLostAPartOfTheirHotStateMakeOneWhole` fail without the fix, and three if absence does not count. `TestNoHotStateIsRebuiltFromAnotherHistoryOrFromTooFewRows` is its opposite. `FuzzADamagedTableGivesOnlyTrueRowsAndKnowsItsHoles` covers the reader.
+
+## Footers, dates and segments
+
+**Found by** the author of that fix, by reading. In each case every row was on some disk, and the cell stayed closed.
+
+| Limit | Cause | Fix |
+|---|---|---|
+| A table with a damaged footer, index or properties gave no rows | Pebble finds blocks only through those | Blocks are found by their own headers, and ended by their checksums. That replaces Pebble's reader here |
+| A table that had lost its first block lost to older rows | It took the date of the table before it | If no reading adds up, it is dated just before the next one, for each set of the copies that have such tables |
+| A copy with no header, and a segment's file gone | Only the header said what the segments add up to | The salvage has the digests, from any header or log. It names the missing segment, has it rebuilt, and tries again |
+
+A segment could instead be made from whatever the others have in the gap, and be proved later. A wrong one would then stay in the folder.
+
+**A wrong guess.** The first reader used Pebble's iterator over a block, and passed every test. But a compaction puts a key's older values in other blocks, and the iterator then panics. The fuzz test now has such keys, and lost all 2,000 rows with that reader.
+
+**Result.** On three killed stores, one cell lost every footer, and another every manifest and a segment of each copy. 3211a523 left both closed for the 60 s of the run. They now open within 5 s of the last start, and `verify --all` is sound. That was one run of each.
+
+**Cost.** The reader knows the layout of Pebble's columnar blocks, which the tests would show to have changed. It holds one table in memory at a time. An attempt that fails can take eight passes, where it took one.
+
+**Tests.** Six more cases of the first test, each of which fails without the fix. The fuzz test now demands nine tenths of the rows wherever the damage is.

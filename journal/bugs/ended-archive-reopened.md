@@ -13,3 +13,20 @@
 **Cost.** A `stop` or `start` waits up to 10 s more for a place that hangs. One that cannot be reached gets no mark, and the command says so.
 
 **Tests.** `TestASettingThatGoesBackToAnEndedArchiveDeletesNothingAndSaysSo` and `TestCommandsMarkTheArchiveThatTheyEnd`.
+
+## The commands were not enough
+
+**Found by** a reader of that fix. A change through the admin API made no mark, and nor did a command that could not reach the place.
+
+**Fix.** The leader marks every place that the setting leaves, and tries until it can. After a stop, the setting itself names the place. After a start elsewhere, each member remembers it, and the new archive lists it in `ID/unmarked`, which outlasts a restart of them all. A list in Raft would have changed the members' format.
+
+The leader waits for the first cut in the new place, or for a minute, so most starts that fail leave no mark. Otherwise the command puts the setting back a microsecond after the mark. It passes no mark that was there before it began. A command that cannot learn the setting no longer warns.
+
+**Cost.** One read at each election, and two every 5 s for as long as a place is gone. If a start fails after its first cut, and the command cannot reach the old place, nothing expires there until the next `start`, as `status` says.
+
+**Tests.** All five cases of `TestTheLeaderMarksAnArchiveThatHasEnded` fail without the fix. `TestASettingThatIsPutBackLetsCutsExpire` is its opposite.
+
+## What is left
+
+The members may go back before any leader has reached the place. The archive is then as after an outage of its storage, and their folders as after a power cut, so they cannot tell. To stop expiry after every such gap would let an archive grow without bound after ordinary faults. The stores could remember the end, but they may go back too.
+`TestAnArchiveThatIsOutOfReachFromItsEndUntilTheMembersGoBackKeepsItsCuts` shows it. A place is also forgotten if all members restart between a start elsewhere and its first cut, and the command has not marked it.

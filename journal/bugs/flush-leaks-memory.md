@@ -14,4 +14,6 @@ A flush has a delete for each transfer that was settled since the last.
 
 Over the last 6,300 flushes the heap grew by 2.7 MB before, and by 0.3 MB after, which is the filters. A transfer writes the same bytes. `TestFlushedDeletesLeaveNothingInMemory` fails without the fix.
 
-**Left,** by reading the code: a compaction turns a delete that meets its row into a plain one. An output above the bottom level in which over a tenth are such is still queued. That takes the draining of a flushed backlog. A test with 128 flushes of one delete each, and then a manual compaction, left nothing queued.
+**Left.** A compaction turns a delete that meets its row into a plain one. An output above the bottom level in which over a tenth are such is still queued. A state has such a level only beyond 512 MiB.
+With 35 MB of hot rows, 3,000 flushes of a draining backlog and 45 compactions queued nothing. With that limit lowered to 8 KiB, one compaction queued one table, as `TestADrainedBacklogLeavesNothingInMemory` shows. That is about 380 bytes for each table of up to 8 MiB.
+Keeping every state on one level would end it, but such a state would then be rewritten whole at each compaction.

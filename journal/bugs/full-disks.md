@@ -61,3 +61,8 @@ A store whose flush waits, as under a quota, also told the controller that it ha
 
 A store with 2.6% free, just above half its reserve, was once seen to refuse writes for 45 s. Two disks of 1,900 MiB were held at that level for 45 s under a hot cell. 84 of about 7,500 probes were refused, and no cell went over 4.2 s without a write.
 Left alone at 2.7 and 2.9%, both fell to 2.3% within seconds, and then refused as they should. A flush whose claim does not fit, as described above, remains a possible cause on a disk of a few GB.
+
+## A lack of room at a sync
+
+This stays open, as `TestALackOfRoomThatShowsOnlyAtASyncDoesNotEndTheStore` shows. After a failed sync the kernel may have dropped any page, and a second one can pass all the same.
+The log could write its batch again. But the same error can meet the sync of a folder after a rename, or of Pebble's manifest, and neither can be done again in place. A start checks all of those, so the exit is the safe way. Nothing was built.

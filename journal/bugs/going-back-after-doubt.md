@@ -8,8 +8,12 @@
 
 **Options.** `verify` could call a result `partial` if an old store had summed up a cell. That would be code only for old programs, would spoil every run during an upgrade, and could not help the old command.
 
-**Fix.** None is possible in a program that is released. The changelog says that a cluster which this release has restored is not to go back.
+The payee could forget its first rejection, but those rows are append-only, and 7952cbfe still could not read an account that is in doubt.
 
-**Cost.** That step.
+**Fix.** A released program cannot be taught the rows, so at first the changelog only forbade the step. Now the folder does. The wallet names its tables of doubts and rulings in `Schema.NoDowngrade`. A store that has a row of either gives `node.json` format 4, which 7952cbfe refuses. To mark every restored store would also bar those that can safely go back.
 
-**Tests.** None.
+**Cost.** Those stores can never go back. Each store looks at its 256 digests once a second, and as it stops.
+
+**Limits.** An old store can still be started on an empty folder, or on one that was killed within a second of its first such row. The old command's `verify` still miscounts while a transfer is in doubt.
+
+**Test.** `TestAStoreThatHasHadATransferInDoubtCannotGoBack` fails without the fix.
