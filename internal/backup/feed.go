@@ -123,7 +123,8 @@ func (f *feed) run(ctx context.Context) error {
 			told = true
 			f.Note(fmt.Sprintf("no cut has come for %v: the backup is off or stale, or has moved, and the feed then needs its new URL", admin.StaleBackup))
 		}
-		if clock.Sleep(ctx, followEvery); isInterrupt(ctx, err) {
+		clock.Sleep(ctx, followEvery)
+		if isInterrupt(ctx, err) {
 			return nil
 		}
 	}

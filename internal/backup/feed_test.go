@@ -262,3 +262,34 @@ func TestFeedSaysOnceThatItsArchiveGainsNoCut(t *testing.T) {
 		}
 	})
 }
+
+// cutShort takes a header and one write of rows, and then reports a failure.
+type cutShort struct{ writes int }
+
+func (c *cutShort) Write(p []byte) (int, error) {
+	if c.writes++; c.writes > 1 {
+		return len(p), os.ErrClosed
+	}
+	return len(p), nil
+}
+
+func TestFeedWhoseFirstPassFailedKeepsNoLostRowOnceItsCutHasExpired(t *testing.T) {
+	inWorld(t, 10*time.Second, func(w *world) {
+		path, table := filepath.Join(w.TempDir(), "rows.csv"), textTable
+		table.Prefix, table.AppendOnly = "row", true
+		var kept int
+		w.change(func() { kept = len(w.cells[busyCells].entries) })
+		w.putRow("row1", "lost")
+		first := &Export{Archive: w.archive, Table: table, Format: CSV, Out: new(cutShort), Note: func(string) {}}
+		if first.Follow(w.Context(), path+".cursor") == nil {
+			w.Fatal("the first pass did not fail")
+		}
+		var lost int
+		w.change(func() { lost = len(w.cells[busyCells].entries) - kept })
+		w.failOver(busyCells, lost)
+		w.run(30 * time.Second)
+		if err := w.follow(path); !errors.Is(err, errCutGone) {
+			w.Errorf("the feed does not tell of the row that may be lost: %v", err)
+		}
+	})
+}

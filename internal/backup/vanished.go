@@ -31,7 +31,7 @@ func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
 	switch {
 	case err != nil:
 		return err
-	case f.given == nil && slices.Contains(gaps[:], true):
+	case f.given == nil && (slices.Contains(gaps[:], true) || f.Cut == 0 && f.Begun != 0): // A first pass that failed has left no marks to show a gap.
 		return f.untoldError(errCutGone)
 	case f.given == nil || f.given.Cut == r.Cut:
 		return nil

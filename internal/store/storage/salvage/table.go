@@ -55,7 +55,8 @@ func (t *table) rows() iter.Seq2[[]byte, []byte] {
 				if bytes.Compare(r.key, last) <= 0 {
 					continue // It is an older version.
 				}
-				if last = r.key; !yield(r.key, r.stored) {
+				last = r.key
+				if !yield(r.key, r.stored) {
 					return
 				}
 			}
