@@ -41,6 +41,24 @@ func (d *round) explain(r cell.Record) wait.Wait {
 	return d.placement.ExplainServing(r)
 }
 
+// blameUnfitHomes adds to a switch why it keeps coming round, if homes have stood down again and again.
+func (d *round) blameUnfitHomes(r cell.Record, w wait.Wait) wait.Wait {
+	if w.Reason != wait.Switching {
+		return w
+	}
+	var unfit []cell.NodeID
+	for _, s := range d.Stores {
+		if d.health.UnfitHome(r.Cell, s) {
+			unfit = append(unfit, s.ID)
+		}
+	}
+	if unfit != nil {
+		w.Detail += "; as home, " + d.Names(unfit...) + " stood down more than once"
+		w.Remedy = "the application may be unable to open the cell: `standing down` in the log of " + d.Names(unfit[0]) + " gives the cause"
+	}
+	return w
+}
+
 // recoverAdvice gives the step that a recovery would be refused without, or else the command.
 func (d *round) recoverAdvice() string {
 	const then = ", and then recover"

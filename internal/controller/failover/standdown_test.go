@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -51,5 +52,16 @@ func TestACellThatNoStoreCanOpenIsNotPairedOverAndOver(t *testing.T) {
 	times := c.runUnusable(10*time.Second, func(cell.NodeID) bool { return true })
 	if times > 20 {
 		t.Errorf("its homes stood down %d times in 10 s", times)
+	}
+}
+
+func TestStatusSaysWhyACellThatNoStoreCanOpenIsClosed(t *testing.T) {
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	for range 3 {
+		c.runUnusable(10*time.Second, func(cell.NodeID) bool { return true })
+		if w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait; w == nil || !strings.Contains(w.Detail, "stood down") || !strings.Contains(w.Remedy, "log") {
+			t.Fatalf("after %v, the cell waits for %+v", c.now, w)
+		}
 	}
 }

@@ -65,7 +65,7 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	closed, halted := pairDown || status.Disputed() || status.Stopped() || !d.committing(r) && !status.Moving, d.haltedStore(r)
 	status.Closed = closed || halted != 0
 	if !status.Settled || d.Behind(r) {
-		status.Wait = new(d.explain(r))
+		status.Wait = new(d.blameUnfitHomes(r, d.explain(r)))
 	}
 	if (status.Stopped() || d.health.HomeTrails(r)) && !state.Unconfirmed(id) {
 		status.Settled, status.Wait = false, d.explainStopped(r, status.Home)
