@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -164,5 +165,30 @@ func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
 	must(0, c.Down())
 	if n := barred(); n < 3 {
 		t.Errorf("only %d stores cannot go back", n)
+	}
+}
+
+// The new place takes cuts, so the leader marks the old one, and then fails its audit.
+func TestAStartThatFailsAfterACutLeavesTheLastArchiveUnended(t *testing.T) {
+	long.Test(t)
+	mock := s3test.NewMock(t)
+	t.Parallel()
+	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1, Gateways: 1})
+	c.openAccounts()
+	c.run("backup", "start", "--to", url, "--retain", "1h")
+	was := must(c.Status(t.Context())).Backup
+	var hasCut atomic.Bool
+	mock.SetProxy(func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		hasCut.CompareAndSwap(false, r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/cuts/"))
+		if hasCut.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/segments/") {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else {
+			storage.ServeHTTP(w, r)
+		}
+	})
+	c.refuses("is back", "backup", "start", "--to", mock.URL("prefix"))
+	a, now := must(archive.Open(t.Context(), url)), must(c.Status(t.Context())).Backup
+	if marked, ended := must(a.HasEnded(t.Context(), was.Since)), must(a.HasEnded(t.Context(), now.Since)); !marked || ended {
+		t.Errorf("the first setting is marked as ended: %t, and the one that is back: %t", marked, ended)
 	}
 }

@@ -22,9 +22,11 @@
 
 The leader waits for the first cut in the new place, or for a minute, so most starts that fail leave no mark. Otherwise the command puts the setting back a microsecond after the mark. It passes no mark that was there before it began. A command that cannot learn the setting no longer warns.
 
+**Result.** On processes, a backup was stopped while its folder was away, and all nodes restarted before that returned. Members on old folders then kept every cut, and `status` named the end. 3211a523 kept 11 of 24. That was one run of each.
+
 **Cost.** One read at each election, and two every 5 s for as long as a place is gone. If a start fails after its first cut, and the command cannot reach the old place, nothing expires there until the next `start`, as `status` says.
 
-**Tests.** All five cases of `TestTheLeaderMarksAnArchiveThatHasEnded` fail without the fix. `TestASettingThatIsPutBackLetsCutsExpire` is its opposite.
+**Tests.** All five cases of `TestTheLeaderMarksAnArchiveThatHasEnded` fail without the fix. `TestASettingThatIsPutBackLetsCutsExpire` and `TestAStartThatFailsAfterACutLeavesTheLastArchiveUnended` are its opposites.
 
 ## What is left
 
