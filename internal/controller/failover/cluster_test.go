@@ -82,6 +82,8 @@ type puppet struct {
 	// load is what it says of its work, in beats that arrive late by so much.
 	load msg.Load
 	late time.Duration
+	// clockLoses is the share by which its clock runs slow.
+	clockLoses float64
 	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
 	lag time.Duration
 	// cold has it report that none of its copies is loaded.
@@ -277,7 +279,7 @@ func (c *cluster) runStore(s *puppet) {
 	s.wholeDue = false
 	beat.Load, beat.Reserved, beat.Blank, beat.Former = s.load, s.reserved, s.blank, s.former
 	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
-	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late
+	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late - time.Duration(s.clockLoses*float64(c.now))
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)
 	}

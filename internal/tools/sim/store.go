@@ -109,13 +109,12 @@ func (s *storeHost) connected(to *node) bool {
 	return ever && s.w.now-at < redialAfter
 }
 
-// load is made up, as work takes no time here. Its clock is true: no real one
-// drifts as these do.
+// load is made up, as work takes no time here.
 func (s *storeHost) load() msg.Load {
 	if s.starved > 0 {
-		return msg.Load{At: s.w.now, Wait: starvedFor, Shedding: true, Work: 300, CPU: 50 * time.Millisecond}
+		return msg.Load{At: s.clock(), Wait: starvedFor, Shedding: true, Work: 300, CPU: 50 * time.Millisecond}
 	}
-	return msg.Load{At: s.w.now, Work: 1000, CPU: 200 * time.Millisecond}
+	return msg.Load{At: s.clock(), Work: 1000, CPU: 200 * time.Millisecond}
 }
 
 // postponement is made up too. It jumps about, since none may be unsafe.

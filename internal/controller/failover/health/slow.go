@@ -35,8 +35,9 @@ const (
 	// A store is saturated while it is strained or its machine is saturatedPercent busy,
 	// and for as long afterwards as it takes to measure load.
 	saturatedPercent, saturatedMemory = 70, LoadWindow
-	// clockDrift: a store's clock and a member's part by less than one in so many.
-	clockDrift = 1000
+	// clockDrift: a store's clock and a member's usually part by less than one in so many. The guarantees allow
+	// one in worstDrift, and chrony comes near that while it corrects the time.
+	clockDrift, worstDrift = 1000, 10
 	// Lateness that lasts fades by a factor of e in each lateMemory. It is more
 	// likely a longer way, or a clock that stood still, than a queue.
 	lateMemory = 30 * time.Second
@@ -45,9 +46,11 @@ const (
 // slowness is what a member makes of a store's Loads. Its times are on the
 // attentive clock, but for those that hear notes.
 type slowness struct {
-	// transit is the least that a beat has taken, plus the difference between the
-	// clocks, and late is how much longer the latest took.
-	transit, late time.Duration
+	// transit is how long the latest beat took, plus the difference between the clocks. late is how much of that
+	// is put down to a queue, and sudden how much came on faster than clocks can part.
+	transit, late, sudden time.Duration
+	// mostLate bounds late. Only sudden raises it, so a slow clock adds nothing, and it falls as the queue drains.
+	mostLate time.Duration
 	// warmAt is warmUp after the store last opened a cell as its home.
 	warmAt time.Duration
 
@@ -62,12 +65,16 @@ type slowness struct {
 // timeBeat sees the queues outside the store's process, which the store cannot.
 func (s *store) timeBeat(now time.Duration, b *msg.Beat) {
 	took, passed := now-b.Load.At, now-s.beatAt
-	faded := time.Duration(float64(s.late) * passed.Seconds() / lateMemory.Seconds())
-	s.transit += passed/clockDrift + faded
-	if s.beat.Seq == 0 || took < s.transit {
-		s.transit = took
+	rise := took - s.transit
+	s.transit = took
+	if s.beat.Seq == 0 {
+		return
 	}
-	s.late = took - s.transit
+	faded := passed/clockDrift + time.Duration(float64(s.late)*passed.Seconds()/lateMemory.Seconds())
+	late := max(s.late+rise-faded, 0)
+	s.sudden = min(max(s.sudden+rise-passed/worstDrift, 0), late)
+	s.mostLate = max(min(s.mostLate-faded, 2*late), s.sudden)
+	s.late = min(late, s.mostLate)
 }
 
 // wait leaves out the time for which this member may have left a beat unread.
