@@ -149,3 +149,14 @@ func TestFullRoutersServeHalfAsATenfoldStormBegins(t *testing.T) {
 		surge(t, warmModel(routers, seed), 500*ms, 10)
 	}
 }
+
+// The model has no controller, so the store keeps its cells as under a hold of failovers. See journal/bugs/quiet-cell-shed.md.
+func TestNoCellGoes30sWithoutAWriteOnABadlyStarvedStore(t *testing.T) {
+	long.Test(t)
+	inShapes(t, func(t *testing.T, m *model) {
+		if knownbug.Shows(t, `that is over 30 s`) {
+			return
+		}
+		expectQuietCellsToTakeWrites(t, m, 80)
+	}, small)
+}

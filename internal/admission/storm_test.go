@@ -136,14 +136,14 @@ func TestNoCellGoes30sWithoutAWriteBesideAStarvedStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inShapes(t, func(t *testing.T, m *model) {
 				m.loyal = loyal
-				expectQuietCellsToTakeWrites(t, m)
+				expectQuietCellsToTakeWrites(t, m, 20)
 			}, direct, routed, wide)
 		})
 	}
 }
 
-func expectQuietCellsToTakeWrites(t *testing.T, m *model) {
-	m.hangUp, m.tries, m.stores[0].slowdown = 500*ms, 3, 20
+func expectQuietCellsToTakeWrites(t *testing.T, m *model, slowdown float64) {
+	m.hangUp, m.tries, m.stores[0].slowdown = 500*ms, 3, slowdown
 	stormy := func(id cell.ID) bool { return int(id)%(2*len(m.stores)) == 0 }
 	for i := range cell.Count {
 		if id := cell.ID(i); stormy(id) {

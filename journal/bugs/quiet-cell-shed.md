@@ -34,3 +34,19 @@ An independent tester of this fix also saw quiet cells acknowledge no write for 
 A cell's turn counts as used once its write is taken, and nothing sees to it that the commit ends within the caller's time-out.
 
 **Test.** `TestNoCellGoes30sWithoutAWriteBesideAStarvedStore`, which no longer warms its gateways up first.
+
+## Still open
+
+The model shows the tester's symptom once the store is slower still. These are three layouts, with one run each.
+
+| The store's speed | Longest gaps, s |
+|---|---|
+| 1/20 | 12, 13, 13 |
+| 1/40 | 13, 15, 21 |
+| 1/80, and 1/200 | **40, 40, 40** |
+
+We had guessed that the commit outlasts its caller. In the one run that we traced, at 1/80, the write was never taken. The store can refuse 250 requests a second, and was sent 9,500 in the first ten seconds.
+Those alone take it 38 s, and a turn sends the refusals that are due before it takes a write. It took none for over 25 s. Whether the tester's store did the same is not known.
+
+Dropping expired requests with no reply would help in the model, but only because that charges nothing for reading them. We did not build it.
+The cure that exists is the failover, which is what the hold forbids. `TestNoCellGoes30sWithoutAWriteOnABadlyStarvedStore` is expected to fail.
