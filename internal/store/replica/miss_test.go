@@ -41,6 +41,9 @@ func (s alarmStore) PreloadTimer(tx kv.Tx, _ replica.Stamp, _ time.Duration, nam
 	if slices.Contains(s.cell.cold, string(name)) {
 		s.missNext(1)
 	}
+	if string(name) == "panic" {
+		panic("a bug")
+	}
 	tx.Delete(name)
 }
 

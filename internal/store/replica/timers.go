@@ -31,15 +31,22 @@ type timers struct {
 	born time.Duration
 	// tookUp is the age that the home started from.
 	tookUp time.Duration
-	// lookAt is when to look next for timers that are due.
-	lookAt time.Duration
-	// undone, unless it is nil, is the last timer whose entry was undone. It stays set as it was, and so that it holds
-	// up no other, searches begin after it. That ends with the first search from retryAt on which leaves no timer due.
-	undone  *dueTimer
-	retryAt time.Duration
+	// all goes through every timer that is due. It begins again at the first with its first look from retryAt on that leaves none.
+	// If many fail, it takes long to get past them once more. Meanwhile ahead goes on from where it had been.
+	all, ahead search
+	retryAt    time.Duration
 	// failing says that a timer has been undone, and that no search since has fired all that were due.
 	failing bool
 	cold    coldWork
+}
+
+// search is a way through the timers that are due, in their order.
+type search struct {
+	// lookAt is when to look next.
+	lookAt time.Duration
+	// undone, unless it is nil, is the last timer whose entry was undone. It stays set as it was, and so that it holds
+	// up no other, each look begins after it.
+	undone *dueTimer
 }
 
 // age returns the cell's age now.
@@ -86,35 +93,37 @@ type dueTimer struct {
 
 // fireTimers fires some of the timers that are due, each in an entry of its own.
 func (h *home) fireTimers() {
+	all, ahead := &h.timers.all, &h.timers.ahead
 	for more := true; more; {
-		more = h.fireSome() && h.turnTime() < lightTurn
+		more = h.fireSome(all)
+		if h.home == h && ahead.undone != nil {
+			more = h.fireSome(ahead) || more
+		}
+		more = more && h.home == h && h.turnTime() < lightTurn
 	}
 }
 
 // fireSome fires up to maxFires, and reports whether more could follow at once.
-func (h *home) fireSome() (more bool) {
-	if h.now < h.timers.lookAt || !h.mayFire() {
+func (h *home) fireSome(s *search) (more bool) {
+	if h.now < s.lookAt || !h.mayFire() {
 		return false
 	}
-	most := h.preloadTimers()
+	most := h.preloadTimers(s)
 	if most == 0 {
 		return false
 	}
 	h.timers.cold.tries = 0
-	due, err := h.findDueTimers(most)
+	due, err := h.findDueTimers(s, most)
 	caughtUp := len(due) < most
 	if caughtUp {
-		h.timers.lookAt = h.now + timerInterval
+		s.lookAt = h.now + timerInterval
 	}
 	for end, inTime := h.turnTime()+maxStint, true; err == nil && len(due) > 0 && inTime && h.home == h && h.mayWrite(); due = due[1:] {
-		err = h.fireInTurn(due[0])
+		err = h.fireInTurn(s, due[0])
 		inTime = h.turnTime() < end
 	}
-	if caughtUp && len(due) == 0 {
-		h.timers.failing = h.timers.undone != nil
-	}
-	if caughtUp && h.now >= h.timers.retryAt {
-		h.timers.undone = nil
+	if caughtUp && s == &h.timers.all {
+		h.timers.reachEnd(h.now, len(due) == 0)
 	}
 	if err != nil {
 		h.discard(timerError(err))
@@ -122,13 +131,23 @@ func (h *home) fireSome() (more bool) {
 	return !caughtUp && len(due) == 0 && h.home == h
 }
 
+// reachEnd follows a look by all that has found the last of the timers that are due. tried says that it left none of them.
+func (t *timers) reachEnd(now time.Duration, tried bool) {
+	if tried {
+		t.failing, t.ahead = t.all.undone != nil, search{}
+	}
+	if now >= t.retryAt {
+		t.ahead, t.all.undone = t.all, nil
+	}
+}
+
 // preloadTimers returns how many timers can fire without waiting for the disk. It has the rows of the next few fetched together.
-func (h *home) preloadTimers() (most int) {
+func (h *home) preloadTimers(s *search) (most int) {
 	w := &h.timers.cold
 	var due []dueTimer
 	list := func() {
 		if clock, _ := timer.ReadClock(h.dryTx()); clock.Count > 0 && clock.Next <= h.age() {
-			due, _, _ = h.timers.scanDue((*loader)(&h.tx), clock, h.age(), maxFires)
+			due, _, _ = s.scanDue((*loader)(&h.tx), clock, h.age(), maxFires)
 		}
 	}
 	if h.disk.MayMiss() && (w.waits() || !h.warmWork(w, list)) {
@@ -145,7 +164,8 @@ func (h *home) preloadTimers() (most int) {
 		if !h.warmWork(w, dryRun) {
 			most = min(most, i)
 		}
-		if h.dryRunPanicked() {
+		// A panic must not put the firing off. By the next pulse the machine may have been opened again, and preload again.
+		if h.dryRunPanicked() && h.home != h {
 			return 0
 		}
 	}
@@ -153,14 +173,14 @@ func (h *home) preloadTimers() (most int) {
 }
 
 // scanDue also returns the age at which the next search is to start.
-func (t *timers) scanDue(state kv.Reader, clock timer.Clock, age time.Duration, most int) (due []dueTimer, next time.Duration, err error) {
+func (s *search) scanDue(state kv.Reader, clock timer.Clock, age time.Duration, most int) (due []dueTimer, next time.Duration, err error) {
 	next = age + timer.RecordEvery
 	from, to := clock.Next, next
-	if t.undone != nil {
-		from, next = max(from, t.undone.due), clock.Next
+	if s.undone != nil {
+		from, next = max(from, s.undone.due), clock.Next
 	}
 	err = timer.Scan(state, from, to, func(at time.Duration, name []byte) bool {
-		if t.undone != nil && at == t.undone.due && bytes.Compare(name, t.undone.name) <= 0 {
+		if s.undone != nil && at == s.undone.due && bytes.Compare(name, s.undone.name) <= 0 {
 			return true
 		}
 		next = min(next, at)
@@ -174,7 +194,7 @@ func (t *timers) scanDue(state kv.Reader, clock timer.Clock, age time.Duration, 
 
 // findDueTimers lists the first timers that are due. If it had to search, it appends an entry with the age, and with
 // where the next search is to start. That is at the first timer found, since the entry that fires it may yet be lost.
-func (h *home) findDueTimers(most int) (due []dueTimer, _ error) {
+func (h *home) findDueTimers(s *search, most int) (due []dueTimer, _ error) {
 	age := h.age()
 	clock, err := timer.ReadClock(&h.tx)
 	if err != nil || clock.Count == 0 {
@@ -183,7 +203,7 @@ func (h *home) findDueTimers(most int) (due []dueTimer, _ error) {
 		return nil, h.maybeRecordAge(clock)
 	}
 	h.begin() // The standby checks the scan, or a timer that this copy has lost would be passed over for good.
-	due, next, err := h.timers.scanDue(&h.tx, clock, age, most)
+	due, next, err := s.scanDue(&h.tx, clock, age, most)
 	if err != nil {
 		return nil, err
 	}
@@ -207,16 +227,16 @@ func (h *home) maybeRecordAge(clock timer.Clock) error {
 	return nil
 }
 
-// fireInTurn has searches pass a timer that fails. That is sound only because all before it have been tried.
-func (h *home) fireInTurn(t dueTimer) error {
+// fireInTurn has a search pass a timer that fails. That is sound only because all before it have been tried.
+func (h *home) fireInTurn(s *search, t dueTimer) error {
 	undone, err := h.fire(t)
 	if !undone {
 		return err
 	}
-	if h.timers.undone == nil {
+	if s.undone == nil {
 		h.timers.retryAt = h.now + timerRetry
 	}
-	h.timers.undone, h.timers.failing = &t, true
+	s.undone, h.timers.failing = &t, true
 	return nil
 }
 

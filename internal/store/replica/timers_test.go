@@ -28,6 +28,8 @@ type alarms struct {
 	cold []string
 	// idle says that its stores have time to spare.
 	idle bool
+	// mended lets the timers fire whose names begin with "poison".
+	mended bool
 }
 
 // alarmStore is one of its stores, and that store's machine.
@@ -121,7 +123,7 @@ func (s alarmStore) Fire(tx kv.Tx, at replica.Stamp, _ time.Duration, name []byt
 	if string(name) == "panic" {
 		panic("a bug")
 	}
-	if string(name) == "poison" {
+	if strings.HasPrefix(string(name), "poison") && !s.cell.mended {
 		return replica.ErrMachine
 	}
 	if string(name) == "vast" {
@@ -246,6 +248,26 @@ func TestATimerThatIsTooLargeHoldsUpNoOther(t *testing.T) {
 	a.expectFires("x", 0, a.script.now+time.Second+calmDelay)
 	if clock, err := timer.ReadClock(a.state()); err != nil || clock.Count != 1 || a.state()["vast"] != nil {
 		t.Errorf("the clock is %+v, %v", clock, err)
+	}
+}
+
+func TestRetriesOfManyFailingTimersHoldUpNoOther(t *testing.T) {
+	a := newAlarms(t)
+	for i := range 4000 {
+		a.write(fmt.Sprintf("poison%04d 1s", i))
+	}
+	a.play("run 8s")
+	for _, name := range []string{"v", "w", "x", "y"} {
+		a.write(name + " 1s")
+		a.expectFires(name, a.script.now+time.Second, a.script.now+time.Second+calmDelay)
+		if len(a.home().group.FailingTimers()) != 1 {
+			t.Errorf("at %v the failures are not reported", a.script.now)
+		}
+	}
+	a.mended = true
+	a.play("run 14s")
+	if clock, _ := timer.ReadClock(a.state()); clock.Count != 0 || len(a.home().group.FailingTimers()) != 0 {
+		t.Errorf("%d timers are left, or still reported", clock.Count)
 	}
 }
 

@@ -62,3 +62,17 @@ func TestAskingForATimerThatFailsHoldsUpNoEarlierOne(t *testing.T) {
 		t.Error("a sound timer is 2 s late")
 	}
 }
+
+func TestAskingForATimerWhoseDryRunPanicsHoldsUpNoOther(t *testing.T) {
+	a := newAlarms(t)
+	a.write("panic 1s")
+	a.write("x 2s")
+	a.home().missNext(0)
+	for range 240 {
+		a.send(msg.Request{Body: []byte("prefer panic")})
+		a.play("run 10ms")
+	}
+	if a.state()["x"] == nil {
+		t.Error("a sound timer is late")
+	}
+}
