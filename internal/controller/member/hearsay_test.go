@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // restartAfterAFailover restarts every member and store, on folders from before the failover if onOldFolders
@@ -98,9 +97,7 @@ func (c *cluster) hearGateway(sum uint64) {
 }
 
 func TestARecoveryOnEmptyFoldersWarnsIfAGatewayKnowsMore(t *testing.T) {
-	if knownbug.Shows(t, `warns only`) {
-		return
-	}
+	t.Parallel()
 	c, sum := restartAfterAFailover(t, true)
 	clear(c.disks[:])
 	c.restart(everySite...)
@@ -113,13 +110,36 @@ func TestARecoveryOnEmptyFoldersWarnsIfAGatewayKnowsMore(t *testing.T) {
 	if !slices.ContainsFunc(change.Warnings, func(w string) bool { return strings.Contains(w, "gateways know") }) {
 		t.Errorf("a recovery warns only %q", change.Warnings)
 	}
+	if w := leader.coordinator.Cell(c.now, leader.cfg.Wall(), leader.state, 0).Wait; !strings.Contains(w.Remedy, "old folders") {
+		t.Errorf("the remedy is %q", w.Remedy)
+	}
+	if leader.vouchesForTable() {
+		t.Error("the leader lets gateways forget their routes")
+	}
+}
+
+func TestARecoveryGivesGatewaysTimeToReport(t *testing.T) {
+	t.Parallel()
+	c, _ := restartAfterAFailover(t, true)
+	clear(c.disks[:])
+	c.restart(everySite...)
+	start := c.now
+	c.await("a recovery is accepted", func() bool {
+		leader := c.leader()
+		if leader == nil {
+			return false
+		}
+		_, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, failover.Request{Op: failover.OpRecover})
+		return err == nil
+	})
+	if waited := c.now - start; waited < 4*time.Second {
+		t.Errorf("a recovery is accepted after %v", waited)
+	}
 }
 
 // A gateway keeps any route that it learnt within the table's age, and during the wait it can learn lost ones from its router.
 func TestATablesAgeLeavesOutTheWaitForARecovery(t *testing.T) {
-	if knownbug.Shows(t, `the table is said to be`) {
-		return
-	}
+	t.Parallel()
 	c, sum := restartAfterAFailover(t, true)
 	c.hearGateway(sum)
 	waitEnded := c.now

@@ -86,6 +86,8 @@ type Member struct {
 	heardRecords, publishedPastSeed bool
 	// askAt is when askForRecords next looks.
 	askAt time.Duration
+	// doubtedAt is the last tick at which the state confirmed no record.
+	doubtedAt time.Duration
 }
 
 // doubt follows a leader that hears of epochs above its own. That is normal for
@@ -174,6 +176,9 @@ func (m *Member) Tick(now time.Duration) {
 		m.raft.SetSight(uint8(m.coordinator.Sight(now)))
 		m.raft.SetOutdated(m.coordinator.Outdated(m.state))
 		m.requestBeats(now)
+	}
+	if m.state.ConfirmsNone(m.cfg.Topology) {
+		m.doubtedAt = now
 	}
 	m.raft.Tick(now)
 	m.countSubscribers(now)

@@ -205,7 +205,8 @@ func (m *Member) routesMessage(records []cell.Record) msg.Message {
 	}
 	message := &msg.Routes{Routes: routes}
 	if m.vouchesForTable() {
-		message.Age = m.gateways.Age(m.now)
+		// Routers hand out a lost history's routes for as long as the doubt lasts, so the table begins after it.
+		message.Age = min(m.gateways.Age(m.now), m.now-m.doubtedAt)
 	}
 	return message
 }

@@ -41,9 +41,9 @@ func (s *State) MayHaveForgotten(boot cell.BootID) bool {
 // Unconfirmed reports whether a cell's record is from an earlier history, and has yet to be shown to be the newest.
 func (s *State) Unconfirmed(id cell.ID) bool { return s.unconfirmed[id] }
 
-// ConfirmsNone reports whether every cell in use is unconfirmed.
+// ConfirmsNone reports whether every cell in use is unconfirmed, or has no record at all.
 func (s *State) ConfirmsNone(t *cell.Topology) bool {
-	return !slices.Contains(s.unconfirmed[:t.Cells()], false)
+	return !s.Started() || !slices.Contains(s.unconfirmed[:t.Cells()], false)
 }
 
 // Excused reports whether an operator has said, in this history, that a store is gone for good.

@@ -34,6 +34,9 @@ func (d *draft) recoverRecords() error {
 		}
 		d.steps = append(d.steps, meta.NewStep(r, meta.Reason{Cause: meta.CauseRecovered}, d.leap.Seal(latest)))
 	}
+	if d.leap.AwaitsGateways() {
+		return refuse(CodeNotNow, "gateways may have yet to report their epochs; try again in a few seconds")
+	}
 	d.next.Respread(d.Topology)
 	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.leap.Reservation().Epoch)
 	d.warn("every cell pauses while it pairs again; holds, drains, evacuations and the backup's setting were lost with the records")

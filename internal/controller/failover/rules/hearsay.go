@@ -22,6 +22,9 @@ type hearsay struct{ objects, awaited bool }
 // nor any store has, and that a pair may have forgotten [gatewaysObject].
 func (l *Leap) GatewaysKnowMore() bool { return l.gatewaysWord().objects }
 
+// AwaitsGateways reports whether it is too soon to rely on GatewaysKnowMore's being false.
+func (l *Leap) AwaitsGateways() bool { return l.gatewaysWord().awaited }
+
 func (l *Leap) gatewaysWord() hearsay {
 	if l.hearsay == nil {
 		l.hearsay = new(hearsay)

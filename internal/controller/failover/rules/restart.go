@@ -74,7 +74,7 @@ func (l *Leap) leapsOnceHalted(r cell.Record) bool {
 		return false
 	case l.needsRecover(r):
 		return missing == nil && still && l.AwaitsRecovery()
-	case l.gatewaysWord().awaited:
+	case l.AwaitsGateways():
 		return false
 	}
 	// A site that is only slow to report should not lose its cells.
