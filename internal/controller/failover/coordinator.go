@@ -77,8 +77,8 @@ func (b *Coordinator) HearRecords(now time.Duration, from cell.NodeID, m *msg.Re
 	b.heard.HearRecords(now, from, m)
 }
 
-// HearGateways takes the sum of the epochs that some gateway or router knows.
-func (b *Coordinator) HearGateways(sum uint64) { b.heard.HearGateways(sum) }
+// HearGateways takes the epochs that gateways and routers know.
+func (b *Coordinator) HearGateways(c msg.RouteCoverage) { b.heard.HearGateways(c) }
 
 // HearOrigin takes an origin from this member's disk.
 func (b *Coordinator) HearOrigin(origin cell.Epoch) { b.heard.HearOrigin(origin) }

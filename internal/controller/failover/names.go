@@ -35,7 +35,6 @@ type (
 // What a member knows.
 type (
 	Health = facts.Health
-	Epochs = facts.Epochs
 	Wait   = wait.Wait
 )
 

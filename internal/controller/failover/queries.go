@@ -55,7 +55,7 @@ func (b *Coordinator) Unabsorbed(now time.Duration, state *State) []int {
 func (b *Coordinator) Origin() cell.Epoch { return b.heard.Origin() }
 
 // Known returns the highest epochs that stores have reported.
-func (b *Coordinator) Known() *Epochs { return b.heard.Known() }
+func (b *Coordinator) Known() *cell.Epochs { return b.heard.Known() }
 
 // Held returns the latest record of a cell that a store has sent.
 func (b *Coordinator) Held(id cell.ID) cell.Record { return b.heard.Held(id) }
@@ -73,7 +73,9 @@ func (b *Coordinator) beside(state *State) *facts.Moment { return b.heard.At(0, 
 func (b *Coordinator) Behind(state *State) int { return b.beside(state).CellsBehind() }
 
 // Lacks is Behind, less the cells that are behind only by what was heard after Known returned known.
-func (b *Coordinator) Lacks(state *State, known *Epochs) int { return b.beside(state).Lacks(known) }
+func (b *Coordinator) Lacks(state *State, known *cell.Epochs) int {
+	return b.beside(state).Lacks(known)
+}
 
 // Unseen lists the stores that report a later epoch of a cell than Held has.
 func (b *Coordinator) Unseen(state *State, id cell.ID) []cell.NodeID {

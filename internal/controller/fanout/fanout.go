@@ -85,7 +85,7 @@ func (s *Set) Subscribe(now time.Duration, from msg.Addr, m *msg.Subscribe) {
 	sub.heard, sub.sum, sub.below = now, m.Sum, m.Gateways
 	if from.Node >= cell.FirstGuest && from.Node < cell.FirstRouterGuest {
 		one := min(max(m.Gateways.Count, 0), 1) // A gateway speaks only for itself.
-		sub.below = msg.RouteCoverage{Count: one, Current: one}
+		sub.below = msg.RouteCoverage{Count: one, Current: one, Later: m.Gateways.Later}
 	}
 	if m.Sum < s.sum {
 		sub.below.Current = 0

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // restartAfterAFailover restarts every member and store, on folders from before the failover if onOldFolders
@@ -78,9 +79,13 @@ func TestGatewaysStopNoMembersThatKeptTheirFolders(t *testing.T) {
 	t.Parallel()
 	c, sum := restartAfterAFailover(t, false)
 	c.cut[0] = true
+	epochs := new(cell.Epochs)
+	for id, r := range c.stores[1] {
+		epochs[id] = r.Epoch
+	}
 	c.await("every cell serves", func() bool {
 		for _, m := range c.members {
-			m.Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum})
+			m.Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum, Gateways: msg.RouteCoverage{Later: epochs}})
 		}
 		return c.leapt()
 	})
@@ -147,5 +152,35 @@ func TestATablesAgeLeavesOutTheWaitForARecovery(t *testing.T) {
 	c.await("every cell serves", c.leapt)
 	if age := c.leader().routesMessage(nil).(*msg.Routes).Age; age > c.now-waitEnded {
 		t.Errorf("%v after the recovery, the table is said to be %v old", c.now-waitEnded, age)
+	}
+}
+
+func TestMovesThatAGatewayMissedHideNoLaterEpoch(t *testing.T) {
+	t.Parallel()
+	for name, from := range map[string]cell.NodeID{"it subscribes to a member": cell.FirstGuest, "it subscribes to a store": storeAt(0)} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, _ := restartAfterAFailover(t, true)
+			c.run(3 * time.Second)
+			follower, epoch := cell.Member((c.leader().site()+1)%cell.Members), c.leader().state.Record(7).Epoch+1
+			m := &msg.Subscribe{Sum: uint64(epoch), Gateways: msg.RouteCoverage{Later: &cell.Epochs{7: epoch}}}
+			for range 2 * censusEvery / TickEvery {
+				c.inTransit = append(c.inTransit, envelope{from, follower, m})
+				c.tick()
+			}
+			c.staysPut()
+		})
+	}
+}
+
+func TestAGatewayThatIsHeardLateKeepsOldFoldersClosed(t *testing.T) {
+	if knownbug.Shows(t, `have reopened`) {
+		return
+	}
+	c, sum := restartAfterAFailover(t, true)
+	c.run(6 * time.Second)
+	c.hearGateway(sum)
+	if c.leapt() {
+		t.Error("the cells have reopened on the old folders")
 	}
 }

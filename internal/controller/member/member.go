@@ -98,7 +98,7 @@ type doubt struct {
 	ticket   uint64
 	askAgain time.Duration
 	// asked is what the stores knew when ticket was drawn, and proven the same for the last that was confirmed.
-	asked, proven *failover.Epochs
+	asked, proven *cell.Epochs
 	lost          int
 }
 

@@ -229,8 +229,10 @@ func (m *Member) countSubscribers(now time.Duration) {
 		m.stores.Expire(now, nil)
 		m.gateways.Expire(now, m.cfg.Connected)
 		own.RouteCoverage, own.at = m.gateways.RouteCoverage(), now
-		own.Ahead = max(own.Ahead, m.stores.Below().Ahead) // The leader may not hear those stores.
-		m.coordinator.HearGateways(m.Gateways(now).Ahead)
+		atStores := m.stores.Below() // The leader may not hear those stores.
+		own.Ahead = max(own.Ahead, atStores.Ahead)
+		own.Later = own.Later.Max(atStores.Later).Above(func(id cell.ID) cell.Epoch { return m.state.Record(id).Epoch })
+		m.coordinator.HearGateways(m.Gateways(now))
 	}
 }
 

@@ -1,9 +1,11 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // Gateways and routers keep nothing on disk, so they can outlive their cluster's records: if every member and store
@@ -45,4 +47,39 @@ func (u *uplink) tableAge() time.Duration {
 		return 0
 	}
 	return u.now - u.tableSince
+}
+
+// unchangedFor returns how long a router has had the newest of some routes. A gateway that counted from when
+// it got them would take a lost history's for newer than the table that has replaced them.
+func (u *uplink) unchangedFor(routes []cell.Route) (least time.Duration) {
+	for i, route := range routes {
+		if age := u.now - u.learntAt[route.Cell]; i == 0 || age < least {
+			least = age
+		}
+	}
+	return least
+}
+
+// agreementLasts outlasts the gap between a sound source's answers.
+const agreementLasts = 2 * pulsePeriod
+
+// noteAgreement takes a source's routes once they have been learnt.
+func (u *uplink) noteAgreement(source cell.NodeID, m *msg.Routes) {
+	if slices.ContainsFunc(m.Routes, func(r cell.Route) bool { return r.Epoch < u.routes[r.Cell].Epoch }) {
+		delete(u.agreedAt, source)
+	} else if m.Age > 0 {
+		u.agreedAt[source] = u.now
+	}
+}
+
+// epochsFor returns this node's epochs if a source may have gone back to an old folder, and otherwise nil.
+func (u *uplink) epochsFor(source cell.NodeID) *cell.Epochs {
+	if at, agreed := u.agreedAt[source]; u.epochSum == 0 || agreed && u.now-at < agreementLasts {
+		return nil
+	}
+	epochs := new(cell.Epochs)
+	for id := range epochs {
+		epochs[id] = u.routes[id].Epoch
+	}
+	return epochs
 }

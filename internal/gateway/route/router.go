@@ -151,7 +151,11 @@ func (r *Router) abandon(hop cell.NodeID) {
 
 func (r *Router) rerouted(id cell.ID) { r.changed = append(r.changed, r.routes[id]) }
 
-func (r *Router) gateways() msg.RouteCoverage { return r.senders.RouteCoverage() }
+func (r *Router) gateways() msg.RouteCoverage {
+	below := r.senders.RouteCoverage()
+	below.Later = below.Later.Above(func(id cell.ID) cell.Epoch { return r.routes[id].Epoch })
+	return below
+}
 
 // Tick does the work that waits for a time. Calling it early is harmless.
 func (r *Router) Tick(now time.Duration) {
@@ -204,7 +208,7 @@ func (r *Router) publish() {
 		r.changed = r.knownRoutes()
 	}
 	tell := func(to []msg.Addr, routes []cell.Route) {
-		m := &msg.Routes{Routes: routes, Reach: reach, Stranded: stranded, Age: r.tableAge()}
+		m := &msg.Routes{Routes: routes, Reach: reach, Stranded: stranded, Age: r.tableAge(), Unchanged: r.unchangedFor(routes)}
 		for _, addr := range to {
 			r.net.Send(addr, m)
 		}

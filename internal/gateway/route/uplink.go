@@ -148,7 +148,7 @@ type way interface {
 // table has the newest route known for each cell.
 type table struct {
 	routes [cell.Count]cell.Route
-	// learntAt is when each was taken. Once a source has vouched for its table, tableSince
+	// learntAt is when each was taken, here or by the router that brought it. Once a source has vouched for its table, tableSince
 	// is when that began, or when this one last went back.
 	learntAt   [cell.Count]time.Duration
 	vouched    bool
@@ -171,6 +171,8 @@ type uplink struct {
 	due, lastTick time.Duration
 
 	table
+	// agreedAt is when each source last vouched for its table, unless it has since shown an earlier route or hung up.
+	agreedAt map[cell.NodeID]time.Duration
 	// askAt is when a store may next be asked about each cell.
 	askAt [cell.Count]time.Duration
 	// confirmAt is when to tell the source of a change, and pulseAt when the next pulse is.
@@ -193,7 +195,7 @@ type uplink struct {
 func (u *uplink) start(now time.Duration, layout Layout, net Network, o owner) {
 	*u = uplink{
 		net: net, owner: o, rand: rand.New(rand.NewPCG(net.Seed, 0)), links: map[cell.NodeID]*link{}, paths: map[msg.Addr]*admission.Path{},
-		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse,
+		now: now, due: now, lastTick: now - sweepGap, confirmAt: never, pulseAt: now, pulsePeriod: firstPulse, agreedAt: map[cell.NodeID]time.Duration{},
 	}
 	u.lastAttempt = uint64(net.Loop)<<loopShift | u.rand.Uint64()>>(65-loopShift)
 	u.SetLayout(layout)
@@ -232,6 +234,7 @@ func (u *uplink) Collector() cell.NodeID { return u.way.collector() }
 // Disconnected says that the connection to a store or a router has closed.
 func (u *uplink) Disconnected(now time.Duration, node cell.NodeID) {
 	u.now = now
+	delete(u.agreedAt, node)
 	u.way.disconnected(node)
 }
 
@@ -252,14 +255,15 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 			if u.outlived(route, m.Age) {
 				u.forget(route.Cell)
 			}
-			u.learn(route)
+			u.learn(route, m.Unchanged)
 		}
+		u.noteAgreement(from.Node, m)
 		u.way.heardRoutes(from.Node, m)
 	case *msg.Pong:
 		u.hearPong(from, m)
 	case *msg.Reply:
 		if m.Route != nil {
-			u.learn(*m.Route)
+			u.learn(*m.Route, 0)
 		}
 		onReply(from.Node, m)
 	}
@@ -271,14 +275,14 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 	u.way.heard(from)
 }
 
-// learn keeps a route if it is the newest, whoever brought it.
-func (u *uplink) learn(route cell.Route) {
+// learn keeps a route if it is the newest, whoever brought it. age is how long that node is known to have had it.
+func (u *uplink) learn(route cell.Route, age time.Duration) {
 	known := &u.routes[route.Cell]
 	if route.Epoch <= known.Epoch {
 		return
 	}
 	u.epochSum += uint64(route.Epoch - known.Epoch)
-	*known, u.learntAt[route.Cell] = route, u.now
+	*known, u.learntAt[route.Cell] = route, u.now-age
 	u.askAt[route.Cell] = u.now + askEvery
 	u.confirmAt = min(u.confirmAt, u.now+sweepGap)
 	u.owner.rerouted(route.Cell)
@@ -292,10 +296,11 @@ func (u *uplink) subscribeTo(source, counter cell.NodeID) {
 	if u.net.Agree != nil {
 		count = u.net.Agree(u.net.Loop, count)
 	}
-	m.Gateways.Ahead = count.Gateways.Ahead // Members need that before they answer anyone.
 	if count.By == source {
 		m.Gateways = count.Gateways
 	}
+	// Members need these before they answer anyone.
+	m.Gateways.Ahead, m.Gateways.Later = count.Gateways.Ahead, count.Gateways.Later.Max(u.epochsFor(source))
 	u.net.Send(msg.To(source), m)
 }
 

@@ -113,11 +113,13 @@ type RouteCoverage struct {
 	Spread time.Duration
 	// Ahead is the highest Subscribe.Sum of a gateway or a router that knows more than its source, or zero.
 	Ahead uint64
+	// Later has their epochs that the receiver may lack, or is nil. A sum can hide those, but earlier releases send no more.
+	Later *cell.Epochs
 }
 
 // Plus joins two sets.
 func (c RouteCoverage) Plus(d RouteCoverage) RouteCoverage {
-	return RouteCoverage{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread), max(c.Ahead, d.Ahead)}
+	return RouteCoverage{c.Count + d.Count, c.Current + d.Current, max(c.Spread, d.Spread), max(c.Ahead, d.Ahead), c.Later.Max(d.Later)}
 }
 
 // CodeRouteCoverage gives the layout of a RouteCoverage.
@@ -126,6 +128,7 @@ func CodeRouteCoverage(c *codec.Coder, v *RouteCoverage) {
 	codec.Int(c, &v.Current)
 	codec.Int(c, &v.Spread)
 	codec.Uint(c, &v.Ahead)
+	codec.Optional(c, &v.Later, cell.CodeEpochs)
 }
 
 // Routes tells a gateway of routes. For each cell it keeps the highest epoch.
@@ -137,6 +140,8 @@ type Routes struct {
 	Age time.Duration
 	// Stranded is set by a router that sends to other routers, when none of them answers it.
 	Stranded bool
+	// Unchanged is how long a router has had the newest of these routes.
+	Unchanged time.Duration
 }
 
 // Reach says how much use a router is. A higher one is better.
@@ -215,6 +220,7 @@ func (m *Routes) code(c *codec.Coder) {
 	codec.Uint(c, &m.Reach)
 	codec.Int(c, &m.Age)
 	codec.Bool(c, &m.Stranded)
+	codec.Int(c, &m.Unchanged)
 }
 
 func (m *RouteQuery) code(c *codec.Coder) { codec.Slice(c, &m.Cells, cell.Count, codec.Uint[cell.ID]) }

@@ -71,7 +71,9 @@ func (h *RoutePublisher) Tick(now time.Duration, connected func(cell.NodeID) boo
 	}
 	h.subscribeAt = now + subscribeInterval
 	h.gateways.Expire(now, connected)
-	return &msg.Subscribe{Sum: sum, Gateways: h.gateways.RouteCoverage()}
+	below := h.gateways.RouteCoverage()
+	below.Later = below.Later.Above(func(id cell.ID) cell.Epoch { return h.route(id).Epoch })
+	return &msg.Subscribe{Sum: sum, Gateways: below}
 }
 
 func (h *RoutePublisher) tell(now time.Duration, to []msg.Addr, routes []cell.Route) {

@@ -59,3 +59,11 @@ func TestStoreVouchesForItsRoutesOnlyOnceAMemberHas(t *testing.T) {
 		t.Errorf("4 s after it was confirmed, the table has the age %v", age)
 	}
 }
+
+func TestAStorePassesOnJustTheEpochsThatItLacks(t *testing.T) {
+	h := replica.NewRoutePublisher(&cell.Topology{}, func(id cell.ID) cell.Route { return cell.Route{Cell: id, Epoch: 5} }, func(msg.Addr, msg.Message) {})
+	h.HearSubscribe(0, msg.To(cell.FirstGuest), &msg.Subscribe{Gateways: msg.RouteCoverage{Later: &cell.Epochs{4, 5, 6}}})
+	if later := h.Tick(0, nil).Gateways.Later; later == nil || *later != (cell.Epochs{2: 6}) {
+		t.Errorf("the members are shown %v", later)
+	}
+}

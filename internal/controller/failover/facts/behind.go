@@ -22,7 +22,7 @@ func (m *Moment) CellsBehind() int {
 }
 
 // Lacks is CellsBehind, less the cells that are behind only by what was heard after Known returned known.
-func (m *Moment) Lacks(known *Epochs) int {
+func (m *Moment) Lacks(known *cell.Epochs) int {
 	n := 0
 	for _, r := range m.Records {
 		if known[r.Cell] > max(r.Epoch, 1) || m.Rivalled(r) && !m.Behind(r) {

@@ -24,8 +24,9 @@ type Heard struct {
 	// origin is the highest heard, and heardHome says that even zero can be believed; see origin.go.
 	origin    cell.Epoch
 	heardHome bool
-	// gatewaySum outlives the gateway, as News does the store.
-	gatewaySum uint64
+	// gatewaySum and gatewayEpochs are the highest shown. They outlive the gateway, as News does the store.
+	gatewaySum    uint64
+	gatewayEpochs *cell.Epochs
 }
 
 // News has the highest epoch, record and base that any store has reported for a cell. It outlives the store.
@@ -102,11 +103,19 @@ func (h *Heard) HearRecords(now time.Duration, from cell.NodeID, m *msg.Records)
 	}
 }
 
-// HearGateways takes the sum of the epochs that some gateway or router knows.
-func (h *Heard) HearGateways(sum uint64) { h.gatewaySum = max(h.gatewaySum, sum) }
+// HearGateways takes the epochs that gateways and routers know.
+func (h *Heard) HearGateways(c msg.RouteCoverage) {
+	h.gatewaySum, h.gatewayEpochs = max(h.gatewaySum, c.Ahead), h.gatewayEpochs.Max(c.Later)
+}
 
-// GatewaySum returns the highest such sum.
-func (h *Heard) GatewaySum() uint64 { return h.gatewaySum }
+// GatewaysAbove reports whether a gateway or a router has shown a later epoch of some cell than the known one.
+func (h *Heard) GatewaysAbove(known func(cell.ID) cell.Epoch) bool {
+	var sum uint64
+	for id := range cell.Count {
+		sum += uint64(known(cell.ID(id)))
+	}
+	return h.gatewaySum > sum || h.gatewayEpochs.Above(known) != nil
+}
 
 func (n *News) noteEpoch(now time.Duration, e cell.Epoch) {
 	if e > n.Epoch {
@@ -130,12 +139,9 @@ func (n *News) noteCommitted(r *msg.Report) {
 	}
 }
 
-// Epochs has an epoch for each cell.
-type Epochs [cell.Count]cell.Epoch
-
 // Known returns the highest epochs that stores have reported.
-func (h *Heard) Known() *Epochs {
-	known := new(Epochs)
+func (h *Heard) Known() *cell.Epochs {
+	known := new(cell.Epochs)
 	for id := range known {
 		known[id] = h.cells[id].Epoch
 	}

@@ -30,15 +30,20 @@ func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
 // See spec/founding/witness.go [twoBlankWait].
 func (l *Leap) Forgetful() []cell.NodeID {
 	if l.forgetful == nil {
-		l.forgetful = new(l.findForgetful())
+		l.forgetful = new(l.atTwoSites(l.mayHaveLostRecords))
 	}
 	return *l.forgetful
 }
 
-func (l *Leap) findForgetful() (ids []cell.NodeID) {
+func (l *Leap) mayHaveLostRecords(s *facts.Store) bool {
+	return s.Blank() && (!l.State.Started() || l.State.MayHaveForgotten(s.Life().Boot) || l.hasLostALog(s))
+}
+
+// atTwoSites lists the stores that match and are not excused, or none if they are all at one site.
+func (l *Leap) atTwoSites(match func(*facts.Store) bool) (ids []cell.NodeID) {
 	var sites cell.SiteSet
 	for _, s := range l.Stores {
-		if s.Blank() && !l.State.Excused(s.ID) && (!l.State.Started() || l.State.MayHaveForgotten(s.Life().Boot) || l.hasLostALog(s)) {
+		if !l.State.Excused(s.ID) && match(s) {
 			ids = append(ids, s.ID)
 			sites.Add(s.Site)
 		}

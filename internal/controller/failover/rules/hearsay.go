@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -30,7 +31,7 @@ func (l *Leap) gatewaysWord() hearsay {
 		l.hearsay = new(hearsay)
 		// Once a cell has leapt, its epoch outweighs the others in a sum.
 		if l.State.ConfirmsNone(l.Topology) && l.pairMayBeOld() {
-			*l.hearsay = hearsay{objects: l.GatewaySum() > l.knownSum(), awaited: l.twoSitesJustHeard()}
+			*l.hearsay = hearsay{objects: l.GatewaysAbove(l.knownEpoch), awaited: l.twoSitesJustHeard()}
 		}
 	}
 	return *l.hearsay
@@ -38,31 +39,19 @@ func (l *Leap) gatewaysWord() hearsay {
 
 // pairMayBeOld reports whether two sites each have a store that is not known to have run since the records were made [twoMayBeOld].
 func (l *Leap) pairMayBeOld() bool {
-	var sites cell.SiteSet
 	boots := cell.BootsOf(l.Records, math.MaxInt)
-	for _, s := range l.Stores {
-		if _, named := slices.BinarySearch(boots, s.Life().Boot); !named && !l.State.Excused(s.ID) {
-			sites.Add(s.Site)
-		}
-	}
-	return sites.Count() >= 2
+	return l.atTwoSites(func(s *facts.Store) bool {
+		_, named := slices.BinarySearch(boots, s.Life().Boot)
+		return !named
+	}) != nil
 }
 
-func (l *Leap) knownSum() (sum uint64) {
-	for id, heard := range l.Known() {
-		sum += uint64(max(heard, l.State.Record(cell.ID(id)).Epoch))
-	}
-	return sum
+func (l *Leap) knownEpoch(id cell.ID) cell.Epoch {
+	return max(l.News(id).Epoch, l.State.Record(id).Epoch)
 }
 
 // twoSitesJustHeard reports whether gateways at more than one site may have yet to report [gatewaysAwaited].
 // A leap does without one site's stores, so it waits no longer for that site's gateways.
 func (l *Leap) twoSitesJustHeard() bool {
-	var sites cell.SiteSet
-	for _, s := range l.Stores {
-		if s.KnownFor(l.Now) < gatewaysReportIn && !l.State.Excused(s.ID) {
-			sites.Add(s.Site)
-		}
-	}
-	return sites.Count() >= 2
+	return l.atTwoSites(func(s *facts.Store) bool { return s.KnownFor(l.Now) < gatewaysReportIn }) != nil
 }
