@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -131,6 +132,9 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		if i := slices.IndexFunc(errs, func(err error) bool { return HasCode(err, CodeUnauthorized) }); i >= 0 {
 			return nil, errs[i]
 		}
+		if slices.ContainsFunc(errs, isExpiry) {
+			errs = append(errs, errExpired)
+		}
 		return nil, fmt.Errorf("no controller member answered:\n%w", errors.Join(errs...))
 	}
 	if c.cfg.Revision > best.Rollout.Revision { // The caller's files have reached no node yet.
@@ -138,6 +142,13 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		best.Findings = best.Diagnose()
 	}
 	return best, nil
+}
+
+var errExpired = errors.New("certificate_expired: if this machine's clock is right, run `cellgate init` with --renew-certs, and copy the files to every machine")
+
+func isExpiry(err error) bool {
+	invalid, ok := errors.AsType[x509.CertificateInvalidError](err)
+	return ok && invalid.Reason == x509.Expired
 }
 
 // FromLeader reports whether this is the leader's own view.
