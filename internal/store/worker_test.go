@@ -95,3 +95,12 @@ func TestPeersAreServedBeforeCallers(t *testing.T) {
 		t.Errorf("the replies are %v, want one that says stale", host.replies)
 	}
 }
+
+func TestAReplyNamesItsStoresSite(t *testing.T) {
+	w, reply := newWorker(&store{pacer: newPacer(), site: 2}), &msg.Reply{}
+	w.poked = make(chan struct{}, 1)
+	w.Send(msg.To(w.self.Store), reply)
+	if reply.SiteNumber != 3 {
+		t.Errorf("a store at the third site gives the number %d", reply.SiteNumber)
+	}
+}

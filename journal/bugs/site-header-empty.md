@@ -12,4 +12,4 @@
 
 **Cost.** One byte in each reply, which an earlier release ignores.
 
-**Tests.** `TestAnAnswerNamesTheSiteOfAHomeThatTheGatewaysFileLacks`.
+**Tests.** `TestAnAnswerNamesTheSiteOfAHomeThatTheGatewaysFileLacks` and `TestAReplyNamesItsStoresSite`.
