@@ -15,8 +15,12 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
-// reservationFile holds a msg.SavedReservation, after its CRC-32.
-const reservationFile = "reservation"
+const (
+	// reservationFile holds a msg.SavedReservation, after its CRC-32.
+	reservationFile = "reservation"
+	// logDamagedFile is empty, and stands for its LogDamaged. Earlier releases would ignore a longer reservationFile.
+	logDamagedFile = "log-damaged"
+)
 
 // keepReservations makes each that the store accepts durable before a beat tells of it.
 // The controller asks again until one does.
@@ -41,7 +45,12 @@ func (s *store) keepReservations(ctx context.Context) {
 
 // becomeBlank takes the controller's word for the disk away, which may have lost records [damaged-is-blank].
 // It leaves a file on an empty disk too, so that only an earlier release's folder has records and no file.
-func (s *store) becomeBlank() error {
+func (s *store) becomeBlank(logDamaged bool) error {
+	if logDamaged {
+		if err := atomicfile.Write(s.logDamagedPath(), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	r, err := readReservation(s.reservationPath())
 	if err == nil && !r.Vouched {
 		return nil
@@ -64,16 +73,25 @@ func (s *store) loadReservation() error {
 		return nil
 	}
 	if err == nil {
+		_, absent := os.Stat(s.logDamagedPath())
+		r.LogDamaged = absent == nil && !r.Vouched
 		s.controlPlane.reserved(r)
 	}
 	return err
 }
 
 func (s *store) saveReservation(r msg.SavedReservation) error {
+	if r.Vouched {
+		if err := os.Remove(s.logDamagedPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
 	return s.node.UseFile(reservationFile, func() error { return writeReservation(s.reservationPath(), r) })
 }
 
 func (s *store) reservationPath() string { return filepath.Join(s.node.Self.DataDir, reservationFile) }
+
+func (s *store) logDamagedPath() string { return filepath.Join(s.node.Self.DataDir, logDamagedFile) }
 
 func writeReservation(path string, r msg.SavedReservation) error {
 	c := codec.Writer(nil)

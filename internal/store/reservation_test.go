@@ -1,11 +1,15 @@
 package store
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
 func TestAReservationThatCannotBeReadStopsNoStart(t *testing.T) {
@@ -17,10 +21,32 @@ func TestAReservationThatCannotBeReadStopsNoStart(t *testing.T) {
 	if err := s.loadReservation(); err != nil {
 		t.Errorf("beside a whole log: %v", err)
 	}
-	if err := s.becomeBlank(); err != nil {
+	if err := s.becomeBlank(true); err != nil {
 		t.Errorf("beside a damaged log: %v", err)
 	}
 	if r, err := readReservation(s.reservationPath()); err != nil || r.Vouched {
 		t.Errorf("the file is left as %+v, %v", r, err)
 	}
+}
+
+func TestBeatsTellOfADamagedLogInEachLifeUntilTheStoreIsVouchedFor(t *testing.T) {
+	n := runningStore(t, 2).node
+	s := &store{node: n}
+	expect := func(when string, err error, want bool) {
+		t.Helper()
+		var beat *msg.Beat
+		s.controlPlane.vitals = func() replica.Vitals { return replica.Vitals{Linked: func(cell.NodeID) bool { return true }} }
+		s.controlPlane.heartbeater = replica.NewHeartbeater(cell.Proc{Store: n.Self.ID}, n.Config().Topology(), s.controlPlane.record, func(_ msg.Addr, m msg.Message) { beat, _ = m.(*msg.Beat) })
+		if err := errors.Join(err, s.loadReservation()); err != nil {
+			t.Fatal(err)
+		}
+		if s.controlPlane.beat(); beat.LogDamaged != want {
+			t.Errorf("%s, the beat has LogDamaged %v", when, beat.LogDamaged)
+		}
+	}
+	expect("with an empty log", s.becomeBlank(false), false)
+	expect("with a damaged log", s.becomeBlank(true), true)
+	expect("after a reservation", s.saveReservation(msg.SavedReservation{Reservation: msg.Reservation{Epoch: 9}}), true)
+	expect("once vouched for", s.saveReservation(msg.SavedReservation{Vouched: true}), false)
+	expect("with an empty log again", s.becomeBlank(false), false)
 }

@@ -6,10 +6,16 @@
 
 **Cause.** A cell with no record is not marked as unconfirmed, so empty members never compare the gateways' epochs with the stores'.
 
-**Options.** None has been tried.
+The fixer found two more ways to the same loss. Empty members vouched for the stores' table, so gateways forgot their routes after 3 s, and a second restart would have found no witness. And `recover` was accepted after 3.03 s, though gateways are given 4.
 
-**Fix.** **None yet.**
+| Option | Verdict |
+|---|---|
+| Ask the gateways in `recover` alone | Not built. It leaves the first of those two. |
+| Refuse the recovery | Not built. If the later folders are gone it is the only way on, as it is for members on backups. |
+| **A state with no records confirms none** | Chosen. One condition governs both the comparison and the vouching. |
 
-**Cost.** None.
+**Fix.** `ConfirmsNone` holds before the first records. So `status` says to restart the stores on their latest folders, and `recover` and its dry run warn. A recovery waits for gateways as a leap does.
 
-**Tests.** `TestARecoveryOnEmptyFoldersWarnsIfAGatewayKnowsMore` is expected to fail.
+**Cost.** `recover` is accepted 1 s later. Empty members know no store's process, so they also warn if only gateways had heard of a lost record, when nothing is lost.
+
+**Tests.** `TestARecoveryOnEmptyFoldersWarnsIfAGatewayKnowsMore` and `TestARecoveryGivesGatewaysTimeToReport`. On processes, with a second restart after 12 s, 256 cells lost deposits unwarned before the fix. After it, both `status` and the first dry run that passed gave the warning.

@@ -24,3 +24,9 @@
 An independent tester of that fix gave the later file to a store, and every cell waited again. A store's beat has only the revision's number, and any higher one counted.
 
 Members now pass over the revisions that a signed list shows to have the mark. A field in the beat would also do, but the list already reaches them. Members with no records keep the old rule, since a first placement needs the newest regions. `TestAStoresLaterFileHoldsUpALeapOnlyIfItMayListANewStore` shows both sides.
+
+## The wait that stays
+
+A file with a new store has reached no member, and a store is silent. Or it reached them all, the new store paired with the silent one, and the members went back to old folders and files. They hear the same in both runs, and `spec/founding/newstore.go` loses writes if they leap in the second.
+
+Members could fetch the file from the node that has it. That was not built: only the list of revocations is signed, so any gateway could then name the cluster's stores. `status` says to copy the file. `TestAFileThatNoMemberEverHadHoldsUpNoFounding` is expected to fail.

@@ -50,6 +50,46 @@ The first version gossiped only the word of a member's own gateways. A test in w
 
 **Cost.** After most members, and stores at two sites, have restarted, cells reopen up to 4 s later. Three traces show that, and two steps of `all_restart` run 4 s longer to reach the same states. If members alone go back to backups while stores at two sites restart, and gateways alone had heard of a lost record, every cell waits for a `recover` that loses nothing. No node can tell that from the loss. Requests are untouched.
 
-**Limits.** A gateway that is out of reach for those 4 s is not heard: to wait for all would let any dead one stop the cluster. Gateways know of moves, and not of writes, so folders that go back within one epoch pass. A sum can hide a later epoch behind earlier ones, in a gateway that missed moves which the old folders have.
+**Limits.** A gateway that is out of reach for those 4 s is not heard: to wait for all would let any dead one stop the cluster. Gateways know of moves, and not of writes, so folders that go back within one epoch pass.
 
 **Tests.** `TestTwoOldSitesReopenNoCellWhileGatewaysKnowBetter`, `TestMembersOnOldFoldersAwaitARecoveryIfAGatewayKnowsMore`, `TestGatewaysStopNoMembersThatKeptTheirFolders`, `TestRestartedRouterTellsOfItsGatewaysEpochsBeforeItHasAnAnswer` and `TestNoOldDisksHideARecordThatAGatewayKnows`.
+
+## A sum hid a later epoch
+
+The model has one cell, so it compares epochs. The code compared sums, and a gateway that had missed moves which the old folders have could know a later one unheard. The fix's author saw that by reading.
+
+| Option | Verdict |
+|---|---|
+| Every `Subscribe` carries the table's epochs | Not built. It is 256 bytes or more a second from each gateway, for ever. |
+| A gateway returns the routes that an answer lacked | Not built. Equal sums get no table, and a restarted router answers nobody for 2 s of the 4. |
+| **Epochs go to a source that has not just vouched for an equal table** | Chosen. Each hop passes on only those that it lacks, in `RouteCoverage.Later`. |
+
+The sum stays, for gateways of 7952cbfe.
+
+**Cost.** One byte in a `Subscribe` and in gossip. While a source is new, silent, behind or without a leader, 256 bytes to 2 kB.
+
+**Tests.** `TestMovesThatAGatewayMissedHideNoLaterEpoch`, `TestEpochsAreShownOnlyToASourceThatMayLackThem`, `TestARouterPassesOnJustTheEpochsThatItLacks` and `TestAStorePassesOnJustTheEpochsThatItLacks`.
+
+## Two damaged logs
+
+A tester's lead, which a unit test bore out. Damage can take a log's later records and leave the marker that members on backups look for. Two such stores were blank, but not seen to have lost a log, and the members leapt. The model has always waited for any two blank stores.
+
+A store that finds its log damaged now says so in its beats, until it is vouched for. The empty file `log-damaged` carries that across restarts. A byte in `reservation` would have had 7952cbfe ignore that whole file.
+
+**Cost.** If most members restart while logs at two sites are newly damaged, cells wait for `recover` even if nothing was lost. Before, that took a lost marker at each.
+
+**Tests.** `TestTwoDamagedLogsThatKeepTheirEarlierMarkersHoldUpALeap` and `TestBeatsTellOfADamagedLogInEachLifeUntilTheStoreIsVouchedFor`.
+
+## No rule can wait for a silent gateway
+
+Take two runs. In one, the power fails, and one site stays down with its gateways. In the other, the cluster ran on, went back to folders from that moment, and only that site's gateways still know, behind a cut. Every node in reach has the same disk and gets the same messages. The fourth promise has cells reopen within 30 s in the first run, so they do in the second. The model shows that loss without `gatewaysAwaited`.
+
+A longer wait only moves the limit, and adds to every power cut. To close cells on a late word would come after the wrong answers, and after new writes. `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed` is expected to fail.
+
+By a reading of 7952cbfe, its members vouch during the wait, and leap if they lead. So gateways protect a cluster only once its members are upgraded.
+
+## New stores
+
+Members that have lost most of their disks see two blank stores that no record names. Those may be new. Or lost records paired them, and both then started without their volumes. The beats are the same, and `spec/founding/witness.go` loses writes without `twoBlankWait`. A mark that says "new" would have to outlast an unmounted volume, so it cannot be in the data folder, and `cluster.yaml` is the same in both runs.
+
+So the wait stays. A leader vouches for a new store as soon as it hears it, which keeps the case narrow. `TestNewStoresHoldUpNoMembersThatLostTheirDisks` is expected to fail.

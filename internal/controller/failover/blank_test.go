@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // unmount restarts a store on an empty folder, and returns what restarts it on its true one.
@@ -130,5 +131,42 @@ func TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding(t *testing.T) {
 			c.restartController(c.state.Snapshot())
 			c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 		})
+	}
+}
+
+func TestTwoDamagedLogsThatKeepTheirEarlierMarkersHoldUpALeap(t *testing.T) {
+	t.Parallel()
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	backup, earlier := c.state.Snapshot(), []puppet{*c.stores[1], *c.stores[2]}
+	c.stores[0].down = true
+	c.run(2 * time.Second)
+	c.restartController(backup)
+	c.restart(c.stores[0])
+	for i, s := range c.stores[1:] {
+		s.cells, s.blank, s.logDamaged = earlier[i].cells, true, true
+		c.restart(s)
+	}
+	c.run(6 * time.Second)
+	if c.anyRecord(hasLeapt) {
+		t.Fatal("the members have leapt past the records of b1 and c1")
+	}
+	if w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait; !strings.Contains(w.Detail, "b1 and c1 are on empty or damaged disks") {
+		t.Errorf("the cell waits with %+v", w)
+	}
+}
+
+func TestNewStoresHoldUpNoMembersThatLostTheirDisks(t *testing.T) {
+	if knownbug.Shows(t, `have not leapt`) {
+		return
+	}
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	c.list("a2").blank, c.list("b2").blank = true, true
+	c.restartController(c.state.Snapshot())
+	c.state.Doubt(true)
+	c.run(8 * time.Second)
+	if !c.anyRecord(hasLeapt) {
+		t.Error("the members have not leapt, though a2 and b2 never had a copy")
 	}
 }

@@ -99,8 +99,8 @@ type puppet struct {
 	// fixedCost, unless zero, is the CPU time that it takes in a second with no cells.
 	fixedCost time.Duration
 	reserved  msg.Reservation
-	// blank says that nobody has vouched for its disk.
-	blank bool
+	// blank says that nobody has vouched for its disk, and logDamaged that damage is why.
+	blank, logDamaged bool
 	// former has the states that it has erased or set aside.
 	former []msg.FormerState
 	// wholeDue says that the next beat is whole, out of turn.
@@ -277,7 +277,7 @@ func (c *cluster) runStore(s *puppet) {
 	s.seq++
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full || s.exhausted || s.inReserve, Exhausted: s.exhausted, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
-	beat.Load, beat.Reserved, beat.Blank, beat.Former = s.load, s.reserved, s.blank, s.former
+	beat.Load, beat.Reserved, beat.Blank, beat.LogDamaged, beat.Former = s.load, s.reserved, s.blank, s.logDamaged, s.former
 	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
 	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late - time.Duration(s.clockLoses*float64(c.now))
 	if s.seq%100 == 1 {

@@ -378,6 +378,20 @@ func TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore(t *testing.T) {
 	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 }
 
+func TestAFileThatNoMemberEverHadHoldsUpNoFounding(t *testing.T) {
+	if knownbug.Shows(t, `have not leapt`) {
+		return
+	}
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	c.topology.Superseded, c.stores[0].down = true, true
+	c.restartController(c.state.Snapshot())
+	c.run(8 * time.Second)
+	if !c.anyRecord(hasLeapt) {
+		t.Error("the members have not leapt, though they kept their folders and their files")
+	}
+}
+
 // afterTwoSitesReturn loses sites c and b, and lets a go on with a new store or not. Then a is lost, and
 // the first two return, beside members on backups.
 func afterTwoSitesReturn(t *testing.T, newStore bool) *script {

@@ -69,6 +69,8 @@ type Beat struct {
 	Former []FormerState
 	// ReadExcess is how much less Stall would be without the reads, for which no other work waits.
 	ReadExcess time.Duration
+	// LogDamaged, which comes with each whole beat, says that the store is Blank because a start found its log damaged.
+	LogDamaged bool
 }
 
 // FormerState is one that a store has erased or set aside, and still has on its disk.
@@ -233,6 +235,7 @@ func (m *Beat) code(c *codec.Coder) {
 		cell.CodeMark(c, &s.Applied)
 	})
 	codec.Int(c, &m.ReadExcess)
+	codec.Bool(c, &m.LogDamaged)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

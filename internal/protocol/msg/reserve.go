@@ -30,6 +30,8 @@ type SavedReservation struct {
 	Reservation
 	// Vouched is false from when the disk was empty until a controller has vouched for it.
 	Vouched bool
+	// LogDamaged says that a start has found the log damaged, and no controller has vouched for it since.
+	LogDamaged bool
 }
 
 // After returns what a store in one life saves on getting m. No epoch is given to two histories.
@@ -38,6 +40,7 @@ func (s SavedReservation) After(m *Reserve, boot cell.BootID) SavedReservation {
 		s.Reservation = m.Reservation
 	}
 	s.Vouched = s.Vouched || m.Vouch == boot
+	s.LogDamaged = s.LogDamaged && !s.Vouched
 	return s
 }
 

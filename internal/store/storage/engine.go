@@ -82,7 +82,7 @@ type Options struct {
 	Banned func(cell.ID) bool
 	// Forgetful says that the log is empty or damaged, and so may lack records that it once had. Open
 	// calls it before any sign of that is dropped, and fails if it does.
-	Forgetful func() error
+	Forgetful func(damaged bool) error
 	// BadSectors says that Open has failed to read for some time. If the disk reads back what it writes,
 	// Open then goes on without what it cannot read.
 	BadSectors bool
@@ -115,7 +115,7 @@ func (o Options) withDefaults() Options {
 		o.Synced = func(replica.Ticket) {}
 	}
 	if o.Forgetful == nil {
-		o.Forgetful = func() error { return nil }
+		o.Forgetful = func(bool) error { return nil }
 	}
 	if o.Failed == nil {
 		o.Failed = func(err error) { panic(err) }

@@ -32,7 +32,12 @@ func TestOpenTellsOfALogThatMayHaveLostRecords(t *testing.T) {
 		// A start that could not note the fact leaves it for the next.
 		unsaved := errors.New("not saved")
 		for range 2 {
-			e, err := Open(dataDir, Options{FS: fs, MemoryBytes: 4 << 20, Forgetful: func() error { return unsaved }})
+			e, err := Open(dataDir, Options{FS: fs, MemoryBytes: 4 << 20, Forgetful: func(damaged bool) error {
+				if damaged != (name == "damaged") {
+					t.Errorf("with a log that is %s, damage is given as %v", name, damaged)
+				}
+				return unsaved
+			}})
 			if errors.Is(err, unsaved) != test.forgetful {
 				t.Errorf("with a log that is %s, Open returns %v", name, err)
 			}

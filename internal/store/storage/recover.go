@@ -76,7 +76,7 @@ func (r *recovery) joinStates() error {
 		r.opts.Log.Error("the log is damaged; copies that have lost entries must catch up from their peers", "error", damage)
 	}
 	if r.logWasDamaged || !r.metRecord {
-		if err := r.opts.Forgetful(); err != nil {
+		if err := r.opts.Forgetful(r.logWasDamaged); err != nil {
 			return err
 		}
 	}

@@ -43,9 +43,10 @@ type Store struct {
 	// wholeSeq is the latest whole beat, if whole says that there has been one.
 	whole    bool
 	wholeSeq uint64
-	// reserved, blank, file and formerStates are from that beat.
+	// The next five are from that beat.
 	reserved     msg.Reservation
 	blank        bool
+	logDamaged   bool
 	file         File
 	formerStates []msg.FormerState
 	reports      [cell.Count]report
@@ -121,7 +122,7 @@ func (s *Store) hear(now time.Duration, b *msg.Beat) (a Arrival) {
 	if b.Whole {
 		a.Whole = b.Seq > s.wholeSeq
 		s.whole, s.wholeSeq, s.reserved, s.blank, s.file = true, b.Seq, b.Reserved, b.Blank, File{b.Revision, b.Localities}
-		s.formerStates = b.Former
+		s.logDamaged, s.formerStates = b.LogDamaged, b.Former
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}
@@ -216,6 +217,9 @@ func (s *Store) Reserved() msg.Reservation { return s.reserved }
 
 // Blank reports whether that disk has been empty, and no controller has vouched for it since.
 func (s *Store) Blank() bool { return s.blank }
+
+// LogDamaged reports whether the store is Blank because it found its log damaged.
+func (s *Store) LogDamaged() bool { return s.logDamaged }
 
 // Revision returns that of the store's configuration.
 func (s *Store) Revision() uint64 { return s.file.Revision }

@@ -36,7 +36,7 @@ func (l *Leap) Forgetful() []cell.NodeID {
 }
 
 func (l *Leap) mayHaveLostRecords(s *facts.Store) bool {
-	return s.Blank() && (!l.State.Started() || l.State.MayHaveForgotten(s.Life().Boot) || l.hasLostALog(s))
+	return s.Blank() && (!l.State.Started() || s.LogDamaged() || l.State.MayHaveForgotten(s.Life().Boot) || l.hasLostALog(s))
 }
 
 // atTwoSites lists the stores that match and are not excused, or none if they are all at one site.
