@@ -40,9 +40,9 @@ type App struct {
 	// Audit lets `verify` check the application's own rules, beside comparing copies.
 	Audit *Audit
 
-	// WithRegions returns the application for a cluster that has regions. That one must find every id's cell by
-	// Regions.CellOf, and never by CellOf. A cluster can have regions only if this is set.
-	WithRegions func(Regions) App
+	// WithRegions adapts the application to a cluster that has regions. The result must find every id's cell by Regions.CellOf,
+	// and never by CellOf, and keep all else that a program has set. A cluster can have regions only if this is set.
+	WithRegions func(App, Regions) App
 }
 
 // Regions is a cluster's own mapping of ids to cells. The zero Regions is that of a cluster without any.
@@ -53,7 +53,7 @@ func (a App) In(regions Regions) App {
 	if len(regions) == 0 {
 		return a
 	}
-	return a.WithRegions(regions)
+	return a.WithRegions(a, regions)
 }
 
 // Cells is the number of cells.

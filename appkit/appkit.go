@@ -41,9 +41,8 @@ const (
 // After that, any other error or a panic, its changes and messages are dropped.
 type Op struct {
 	name string
-	// endpoint, whose Parse is made from parse, is nil for a receiver.
+	// endpoint is nil for a receiver.
 	endpoint *cellgate.Endpoint
-	parse    func(cellgate.Regions, cellgate.Request) cellgate.Command
 	// params names the parts of its path, but for the id.
 	params []string
 	run    func(tx *Tx) (any, error)
@@ -127,16 +126,17 @@ func decoding[In, Out any](decode func(*call, any) error, run func(*Tx, In) (Out
 }
 
 // New returns the application. It panics if two Ops share a name, or a path has no {id}.
-func New(name string, ops ...Op) cellgate.App { return newApp(nil, name, ops) }
-
-func newApp(regions cellgate.Regions, name string, ops []Op) cellgate.App {
+func New(name string, ops ...Op) cellgate.App {
 	byName := map[string]Op{}
 	app := cellgate.App{
 		Name: name,
 		Open: func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
-			return open(regions, id, byName, state)
+			if s, ok := state.(stateIn); ok {
+				return open(s.regions, id, byName, s.Reader)
+			}
+			return open(nil, id, byName, state)
 		},
-		WithRegions: func(regions cellgate.Regions) cellgate.App { return newApp(regions, name, ops) },
+		WithRegions: withRegions,
 		Schema:      schema,
 		Final:       func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
 		Inquiry:     func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
@@ -148,9 +148,7 @@ func newApp(regions cellgate.Regions, name string, ops []Op) cellgate.App {
 		}
 		byName[op.name] = op
 		if op.endpoint != nil {
-			e := *op.endpoint
-			e.Parse = func(r cellgate.Request) cellgate.Command { return op.parse(regions, r) }
-			app.Endpoints = append(app.Endpoints, e)
+			app.Endpoints = append(app.Endpoints, *op.endpoint)
 		}
 	}
 	return app
@@ -166,7 +164,7 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 	if !slices.Contains(wildcards, "id") {
 		panic("appkit: " + path + " has no {id}")
 	}
-	parse := func(regions cellgate.Regions, r cellgate.Request) cellgate.Command {
+	parse := func(r cellgate.Request) cellgate.Command {
 		c, cost := command{call: call{op: name}, verb: execute}, uint32(2)
 		for _, w := range wildcards {
 			if value := checkName(r, w, r.Path(w)); w == "id" {
@@ -180,11 +178,11 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 			c.key, cost = checkName(r, "the Idempotency-Key header", string(key)), 6
 			body(r, &c)
 		}
-		return cellgate.Command{Cell: regions.CellOf(c.id), Body: encode(nil, c.code), Cost: cost}
+		return cellgate.Command{Cell: regionsOf(r).CellOf(c.id), Body: encode(nil, c.code), Cost: cost}
 	}
 	return Op{
-		name: name, run: run, parse: parse, params: slices.DeleteFunc(slices.Clone(wildcards), func(w string) bool { return w == "id" }),
-		endpoint: &cellgate.Endpoint{Name: name, Method: method, Path: path, Kind: kind, Render: render},
+		name: name, run: run, params: slices.DeleteFunc(slices.Clone(wildcards), func(w string) bool { return w == "id" }),
+		endpoint: &cellgate.Endpoint{Name: name, Method: method, Path: path, Kind: kind, Parse: parse, Render: render},
 	}
 }
 

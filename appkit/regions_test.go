@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestCallsAndMessagesFollowTheClustersRegions(t *testing.T) {
@@ -14,6 +15,32 @@ func TestCallsAndMessagesFollowTheClustersRegions(t *testing.T) {
 	c.upgrade(c.store) // The message is read back from the state.
 	c.expectRuns(2, map[string]int{"eu:ada": 1, "eu:bob": 1, "cy": 1})
 	if used := slices.Sorted(maps.Keys(c.states)); !slices.Equal(used, []cellgate.Cell{0, 255}) {
+		t.Errorf("cells %v were used", used)
+	}
+}
+
+func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
+	var opened, parsed bool
+	app := jobs
+	app.Audit, app.Endpoints = new(cellgate.Audit), slices.Clone(jobs.Endpoints)
+	app.Open = func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
+		opened = true
+		return jobs.Open(id, state)
+	}
+	for i, e := range jobs.Endpoints {
+		app.Endpoints[i].Admin = true
+		app.Endpoints[i].Parse = func(r cellgate.Request) cellgate.Command {
+			parsed = true
+			return e.Parse(r)
+		}
+	}
+	in := app.In(cellgate.Regions{{Name: "eu", Cells: 1}, {First: 1, Cells: 255}})
+	c := newCluster(t, in)
+	c.work("eu:ada", job{})
+	if !in.Endpoints[0].Admin || in.Audit != app.Audit || !opened || !parsed {
+		t.Errorf("kept Admin %v, Audit %v, Open %v, Parse %v", in.Endpoints[0].Admin, in.Audit == app.Audit, opened, parsed)
+	}
+	if used := slices.Sorted(maps.Keys(c.states)); !slices.Equal(used, []cellgate.Cell{0}) {
 		t.Errorf("cells %v were used", used)
 	}
 }

@@ -1,0 +1,19 @@
+# With regions, an appkit application's Admin endpoints took the callers' token
+
+**Found by** an independent tester of applications, on real processes.
+
+**How it showed.** A program set `Admin` and an `Audit` on the App from `appkit.New`. In a cluster with regions the callers' token minted 1,000,000, and `verify` left the audit out.
+
+**Cause.** `WithRegions` was given only the regions, so appkit made a new App from its operations. The wallet did the same.
+
+| Option | Verdict |
+|---|---|
+| `In` takes only `Open` and each `Parse` from the new App | Not built. It would still drop a check that a program wraps around a `Parse`. |
+| Refuse to start if the two differ | Not built. Functions cannot be compared. |
+| **`WithRegions` is given the App, and adapts it** | Chosen. appkit wraps the program's functions, and passes the regions on their arguments. |
+
+The wallet keeps a program's endpoints and their rights, but replaces its own three kinds of function, which spares its requests a wrapper.
+
+**Cost.** A program with a `WithRegions` of its own does not compile until that takes the App. With regions, an appkit request makes one more allocation.
+
+**Tests.** `TestRegionsKeepWhatAProgramHasSetOnItsApp` and `TestRegionsKeepTheEndpointsThatAProgramHasChosen`.
