@@ -12,7 +12,7 @@ It takes a lost history whose epochs are above the recovery's, as after two leap
 |---|---|---|
 | None | 0 of 6 reads served | Not run |
 | A member's table begins when its doubt ends | 6 of 6 | 0 of 6: routers keep lost routes for 3 s more |
-| **That, and a router says how long it has had its routes** | RESULT2 | RESULT3 |
+| **That, and a router says how long it has had its routes** | 6 of 6 | 6 of 6 |
 
 Those ran on processes. To count from each time that a member vouches again was not built: one that had merely lost its leader would pass for a new history.
 

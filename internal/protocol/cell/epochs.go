@@ -47,7 +47,8 @@ func CodeEpochs(c *codec.Coder, e *Epochs) {
 	for id := range e {
 		change := e[id] ^ last
 		codec.Uint(c, &change)
-		if last ^= change; c.Reading() {
+		last ^= change
+		if c.Reading() {
 			e[id] = last
 		}
 	}
