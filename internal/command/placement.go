@@ -62,7 +62,8 @@ func recoverCommand() *cobra.Command {
 
 Every store must be up, or retired with "cellgate store retire". Each cell is sealed
 in an epoch far above any that was used, and reopens by the usual rules. It is
-refused unless a store knows a later record than the controller.`,
+refused unless the controller seems to have lost records. Run it with --dry-run
+first, which warns if stores seem to have lost writes too.`,
 		Example: `  cellgate recover --dry-run --dir lab
   cellgate recover --dir lab`,
 		Args: cobra.NoArgs,

@@ -35,7 +35,8 @@ func TestBeatsTellOfADamagedLogInEachLifeUntilTheStoreIsVouchedFor(t *testing.T)
 	expect := func(when string, err error, want bool) {
 		t.Helper()
 		var beat *msg.Beat
-		s.controlPlane.vitals = func() replica.Vitals { return replica.Vitals{Connected: func(cell.NodeID) bool { return true }} }
+		s.controlPlane.vitals = func() replica.Vitals { return replica.Vitals{} }
+		s.controlPlane.connected = func(cell.NodeID) bool { return true }
 		s.controlPlane.heartbeater = replica.NewHeartbeater(cell.Proc{Store: n.Self.ID}, n.Config().Topology(), s.controlPlane.record, func(_ msg.Addr, m msg.Message) { beat, _ = m.(*msg.Beat) })
 		if err := errors.Join(err, s.loadReservation()); err != nil {
 			t.Fatal(err)
