@@ -33,7 +33,9 @@ func continues(setting failover.Backup, e archive.Ending) bool {
 // noteEndingsLocked takes the setting that is about to replace that in c.cluster.
 func (c *Coordinator) noteEndingsLocked(next failover.Backup) {
 	last := c.cluster.Backup
-	if last.On && !continues(next, endingOf(last)) {
+	// A start that is undone ends nothing. Its URL may lead to the archive that is back in use.
+	undone := next.Since.Before(last.Since)
+	if last.On && !undone && !continues(next, endingOf(last)) {
 		c.oweLocked(endingOf(last))
 	}
 	if !next.On && next.Archive != "" && endingOf(next) != endingOf(last) {

@@ -94,3 +94,19 @@ func TestAnArchiveThatIsOutOfReachFromItsEndUntilTheMembersGoBackKeepsItsCuts(t 
 		w.keepsCutsUnder(old, cut)
 	})
 }
+
+func TestAFailedStartByAnotherPathDoesNotEndTheArchiveInUse(t *testing.T) {
+	inWorld(t, failover.MinRetain, func(w *world) {
+		old, cut := w.setting, w.status().Cut
+		w.change(func() { w.setting.URL, w.setting.Since = old.URL+".mount", time.Now() })
+		time.Sleep(markPause)
+		w.change(func() { w.setting = old })
+		w.run(time.Second)
+		must(0, os.Symlink(w.folder, w.folder+".mount"))
+		w.change(func() { w.leader = (w.leader + 1) % worldMembers })
+		w.run(3 * old.Retain)
+		if why := w.status().ExpiryFailure; why != "" || w.restore(cut) == nil {
+			w.Errorf("cut %d does not expire: %q", cut, why)
+		}
+	})
+}

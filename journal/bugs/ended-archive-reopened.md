@@ -28,6 +28,11 @@ The leader waits for the first cut in the new place, or for a minute, so most st
 
 **Tests.** All five cases of `TestTheLeaderMarksAnArchiveThatHasEnded` fail without the fix. `TestASettingThatIsPutBackLetsCutsExpire` and `TestAStartThatFailsAfterACutLeavesTheLastArchiveUnended` are its opposites.
 
+## The leader ended the archive in use
+
+An independent tester of 82fc861f had a `start` fail that named the same bucket by another endpoint. The leader later marked that URL, which was the live archive, and no cut expired again. We had taken two URLs for two places.
+A setting that gives way to an earlier one now gets no mark. `TestAFailedStartByAnotherPathDoesNotEndTheArchiveInUse` fails without that.
+
 ## What is left
 
 The members may go back before any leader has reached the place. The archive is then as after an outage of its storage, and their folders as after a power cut, so they cannot tell. To stop expiry after every such gap would let an archive grow without bound after ordinary faults. The stores could remember the end, but they may go back too.
