@@ -152,10 +152,10 @@ func (d *round) seekPlan(r cell.Record) {
 		if !d.health.AwaitsSpare(r) {
 			d.placement.Propose(r, meta.Reason{Cause: meta.CausePlanFound}, rules.CatchingUp(r, best.Plan))
 		}
-	} else if !d.resumeForce(r) && !r.Stuck && d.age(r) >= stuckAfter {
-		stuck := rules.Isolate(d.Moment, r)
-		stuck.Stuck = true
-		d.placement.Propose(r, meta.Reason{Cause: meta.CauseStuck}, stuck)
+	} else if !d.resumeForce(r) && d.age(r) >= stuckAfter {
+		if stuck, news := rules.Stuck(d.Moment, r); news {
+			d.placement.Propose(r, meta.Reason{Cause: meta.CauseStuck}, stuck)
+		}
 	}
 }
 

@@ -438,7 +438,7 @@ func (d *Round) ForcedPlan(r cell.Record, w rules.Salvage) (cell.Record, bool) {
 	})
 	plan := cell.Plan{Source: w.Source.Proc(r.Cell), Home: w.Home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}
 	// The plan may overwrite the only logs that show the floor, so that goes into the record.
-	r = rules.Rebased(r, cell.Mark{Epoch: r.Epoch, Position: rules.Floor(d.Moment, r)})
+	r = rules.OnFloor(d.Moment, r)
 	return rules.Forced(r, plan, w.Kept), least < costImpossible && d.mayBeHome(r.Cell, w.Home)
 }
 

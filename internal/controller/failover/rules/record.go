@@ -38,20 +38,20 @@ func base(m *facts.Moment, r cell.Record) cell.Mark {
 	return base
 }
 
-// isolated seals the cell. heard is as for Rebased.
+// isolated seals the cell. heard is as for rebased.
 func isolated(r cell.Record, heard cell.Mark) cell.Record {
 	next := Successor(r, cell.Isolated)
 	if r.State == cell.Serving {
 		next.Base = r.Marker.Position
 	}
-	return Rebased(next, heard)
+	return rebased(next, heard)
 }
 
-// Rebased raises a closed cell's base. heard is a committed position, and the epoch in which it was known to be.
+// rebased raises a closed cell's base. heard is a committed position, and the epoch in which it was known to be.
 //
 // The base rises only while the record's pair is the last that served [tail-from-base]: both are complete,
 // so each can reach a tail that starts there. A pair that has not served has its marker above the base.
-func Rebased(r cell.Record, heard cell.Mark) cell.Record {
+func rebased(r cell.Record, heard cell.Mark) cell.Record {
 	// An earlier pair's positions may have been lost to a force.
 	if Served(r) && heard.Epoch >= r.Marker.Epoch {
 		r.Base = max(r.Base, heard.Position)
@@ -61,6 +61,21 @@ func Rebased(r cell.Record, heard cell.Mark) cell.Record {
 
 // Served reports whether a closed cell's pair is the last that served.
 func Served(r cell.Record) bool { return r.Marker.Epoch != 0 && r.Base >= r.Marker.Position }
+
+// OnFloor saves a closed cell's floor as its base. Those that reported it may not be there when it is next needed.
+func OnFloor(m *facts.Moment, r cell.Record) cell.Record {
+	return rebased(r, cell.Mark{Epoch: r.Epoch, Position: Floor(m, r)})
+}
+
+// Stuck marks an isolated cell for which no plan is found, and reports whether that says more than r does.
+// A higher floor counts once both of the pair have sealed, since until then it may go on rising.
+func Stuck(m *facts.Moment, r cell.Record) (next cell.Record, news bool) {
+	next = OnFloor(m, Isolate(m, r))
+	next.Stuck = true
+	_, homeSealed := m.Fresh(r, r.Home.Store)
+	_, standbySealed := m.Fresh(r, r.Standby.Store)
+	return next, !r.Stuck || next.Base > r.Base && homeSealed && standbySealed
+}
 
 // CatchingUp starts a plan. The pair stays as it is [pair-at-promoted].
 func CatchingUp(r cell.Record, plan cell.Plan) cell.Record {
