@@ -27,6 +27,9 @@ const (
 	idleProbeInterval, idleAfter = 2 * pulseInterval, time.Second
 )
 
+// maxBackoff bounds the wait between probes, and so how late a sender notices that a link has healed.
+const maxBackoff = 500 * time.Millisecond
+
 // planToOpen is the number of epochs from a plan to its opening, past promoted.
 const planToOpen = 2
 

@@ -23,7 +23,8 @@ type sender struct {
 	// to it have been dealt with.
 	rewound  uint64
 	probeDue bool
-	sentAt   time.Duration
+	// began is when the sender was made, and sentAt when it last sent.
+	began, sentAt time.Duration
 	// idle says that the cell has no requests, so its standby is probed less often. The next probe can wait
 	// until restUntil without the lease running out.
 	idle      bool
@@ -54,7 +55,7 @@ type batch struct {
 
 // sendFrom starts a sender that guesses the follower to hold the log through p.
 func (c *Copy) sendFrom(p cell.Position, to cell.NodeID, part part) *sender {
-	return &sender{Copy: c, to: to, part: part, next: p + 1, probeDue: true, progress: progress{heard: c.now}}
+	return &sender{Copy: c, to: to, part: part, next: p + 1, probeDue: true, began: c.now, progress: progress{heard: c.now}}
 }
 
 // handOver starts a plan's sender. It begins at the record's base rather than
@@ -180,8 +181,17 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 }
 
 func (s *sender) pulse() {
-	s.probeDue = s.probeDue || s.now-s.sentAt > pulseInterval/2 && s.now >= s.restUntil
+	s.probeDue = s.probeDue || s.now-s.sentAt > max(pulseInterval/2, s.backoff()) && s.now >= s.restUntil
 	s.sample(s.now, s.commit)
+}
+
+// backoff is the least time between probes that may be queueing. Those of hundreds of cells can fill a thin link, whose
+// queue then outlasts every plan. Before the first answer it doubles. After that it is the part of a round trip that no lease could cover.
+func (s *sender) backoff() time.Duration {
+	if !s.answered && s.part != asSpare { // A spare that returns may be needed at once.
+		return min(s.sentAt-s.began, maxBackoff)
+	}
+	return min(s.lastTrip-MaxLease, maxBackoff)
 }
 
 // resting reports whether a spare can be skipped at this pulse: it was sent something lately, and few

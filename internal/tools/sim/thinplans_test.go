@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -37,7 +36,5 @@ func TestManyCellsServeOverAThinLink(t *testing.T) {
 
 func TestManyCellsFailOverOntoAThinLink(t *testing.T) {
 	long.Test(t)
-	if !knownbug.Shows(t, `while the fault lasts`) {
-		swapSecondSite(t, 0)
-	}
+	swapSecondSite(t, 0)
 }
