@@ -83,6 +83,13 @@ func (b *Coordinator) HearGateways(c msg.RouteCoverage) { b.heard.HearGateways(c
 // HearOrigin takes an origin from this member's disk.
 func (b *Coordinator) HearOrigin(origin cell.Epoch) { b.heard.HearOrigin(origin) }
 
+// KeepCommits takes what an earlier coordinator of this member knew to be committed.
+func (b *Coordinator) KeepCommits(earlier *Coordinator) {
+	for id := range cell.Count {
+		b.heard.HearCommit(facts.Commit{Cell: cell.ID(id), Mark: earlier.heard.News(cell.ID(id)).Applied})
+	}
+}
+
 // Tick brings the verdicts up to date, and returns the gossip to send, if any.
 func (b *Coordinator) Tick(now time.Duration) *msg.Gossip {
 	view := b.detector.Tick(now)

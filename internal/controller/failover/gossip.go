@@ -19,6 +19,8 @@ const (
 	wantFor = 500 * time.Millisecond
 	// maxRelays bounds the beats in one gossip. Stores repeat what is dropped.
 	maxRelays = 256
+	// maxCommits bounds the commits in one gossip, which should stay within a small packet.
+	maxCommits = 16
 	// maxStores bounds the lists of stores that are decoded.
 	maxStores = 1 << 12
 )
@@ -36,6 +38,8 @@ type gossip struct {
 	reserve *msg.Reserve
 	// origin is the highest that the sender has heard.
 	origin cell.Epoch
+	// commits has some that only members may know of.
+	commits []facts.Commit
 }
 
 type relay struct {
@@ -71,6 +75,9 @@ func (b *Coordinator) HearGossip(now time.Duration, from cell.NodeID, m *msg.Gos
 	urgent = b.detector.HearMember(now, from, &g.view)
 	b.heard.HearFile(from, g.file)
 	b.HearOrigin(g.origin)
+	for _, commit := range g.commits {
+		b.heard.HearCommit(commit)
+	}
 	if g.reserve != nil && !b.leading {
 		b.reserve, b.reserveAt = g.reserve, now
 	}
@@ -103,7 +110,7 @@ func (b *Coordinator) maybeGossip(now time.Duration, view *detect.View) *msg.Gos
 		return nil
 	}
 	file := facts.File{Revision: b.heard.Topology.Revision, Localities: b.heard.Topology.NamedLocalities()}
-	g := gossip{view: *view, relays: b.relays, file: file, origin: b.Origin()}
+	g := gossip{view: *view, relays: b.relays, file: file, origin: b.Origin(), commits: b.heard.NextUnreported(now, maxCommits)}
 	if b.leading {
 		g.wants, g.reserve = b.monitor.Missing(now), b.reserve
 	}
@@ -124,6 +131,10 @@ func codeGossip(c *codec.Coder, g *gossip) {
 	codec.Optional(c, &g.reserve, msg.CodeReserve)
 	codec.Uint(c, &g.origin)
 	msg.CodeLocalities(c, &g.file.Localities)
+	codec.Slice(c, &g.commits, cell.Count, func(c *codec.Coder, commit *facts.Commit) {
+		codec.Uint(c, &commit.Cell)
+		cell.CodeMark(c, &commit.Mark)
+	})
 }
 
 // relayed lists the stores whose beats the leader has asked the members for.

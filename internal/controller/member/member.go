@@ -119,7 +119,7 @@ func New(now time.Duration, cfg Config) (*Member, error) {
 	return m, nil
 }
 
-// boot begins afresh from the disk, as a new process would. Only the subscribers are kept.
+// boot begins afresh from the disk, as a new process would. Only the subscribers are kept, and what cells are known to have committed.
 func (m *Member) boot(now time.Duration) (err error) {
 	cfg := &m.cfg
 	var raft *consensus.Node
@@ -134,7 +134,11 @@ func (m *Member) boot(now time.Duration) (err error) {
 	if err != nil {
 		return err
 	}
-	m.raft, m.state, m.coordinator = raft, failover.NewState(), failover.NewCoordinator(cfg.ID, cfg.Topology, now)
+	coordinator := failover.NewCoordinator(cfg.ID, cfg.Topology, now)
+	if m.coordinator != nil {
+		coordinator.KeepCommits(m.coordinator)
+	}
+	m.raft, m.state, m.coordinator = raft, failover.NewState(), coordinator
 	m.coordinator.HearOrigin(cfg.Origin)
 	return nil
 }

@@ -18,6 +18,8 @@ type Heard struct {
 	Stores []*Store
 	byID   map[cell.NodeID]*Store
 	cells  [cell.Count]News
+	// turn is the cell that NextUnreported last looked at.
+	turn int
 	// files has each member's configuration, but for self.
 	self  cell.NodeID
 	files map[cell.NodeID]File
@@ -37,8 +39,9 @@ type News struct {
 	Record  cell.Record
 	// Base is a committed position, and the epoch in which a home said so.
 	Base cell.Mark
-	// Applied is the last entry that any copy has applied.
-	Applied cell.Mark
+	// Applied is the last entry that any copy has applied. A store last reported as much at appliedAt.
+	Applied   cell.Mark
+	appliedAt time.Duration
 }
 
 // New returns the memory of a member that has heard nothing yet.
@@ -83,7 +86,7 @@ func (h *Heard) HearBeat(now time.Duration, from cell.NodeID, beat *msg.Beat) Ar
 		r := &beat.Reports[i]
 		h.noteOrigin(r)
 		h.cells[r.Cell].noteEpoch(now, r.Epoch)
-		h.cells[r.Cell].noteCommitted(r)
+		h.cells[r.Cell].noteCommitted(now, r)
 	}
 	return s.hear(now, beat)
 }
@@ -125,10 +128,10 @@ func (n *News) noteEpoch(now time.Duration, e cell.Epoch) {
 
 // noteCommitted takes what a report shows to be committed: a home's base, the copy's
 // state, and the entry beneath its log, which is all that a tail shows.
-func (n *News) noteCommitted(r *msg.Report) {
+func (n *News) noteCommitted(now time.Duration, r *msg.Report) {
 	for _, committed := range [...]cell.Mark{r.Applied, r.Beneath} {
-		if n.Applied.Less(committed) {
-			n.Applied = committed
+		if !committed.Less(n.Applied) {
+			n.Applied, n.appliedAt = committed, now
 		}
 	}
 	if r.Home == nil {
