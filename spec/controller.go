@@ -29,6 +29,7 @@ func (g *Gen) isolateFrom(t *State, was *Slot, heard bool) {
 	if heard && r.served() {
 		r.base = max(r.base, t.truth.n)
 	}
+	g.releaseHolders(t, r)
 }
 
 // served says whether the record's pair is the last that served.

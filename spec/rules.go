@@ -64,6 +64,7 @@ const (
 	chainCovers
 	chainLease
 	holderSettles
+	holderCovered
 	bridge
 	leapWaits
 	leapHalts
@@ -141,7 +142,7 @@ var ruleNames = []string{
 	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
-	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease", "holder-settles", "bridge",
+	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease", "holder-settles", "holder-covered", "bridge",
 	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "leap-boot", "blank-is-missing", "damaged-is-blank", "restarted-is-missing", "promotion-on-both",
 	"force-lease", "force-fence", "force-unverifies", "cut-backed", "cut-passed",
 

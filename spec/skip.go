@@ -17,6 +17,24 @@ func (g *Gen) notePair(next, old *Slot) {
 	}
 }
 
+// releaseHolders takes from a sealed record's holders those with a gap whose tail is within the log of each of the pair.
+func (g *Gen) releaseHolders(t *State, r *Slot) {
+	if !g.skip || r.served() || r.forced != 0 {
+		return
+	}
+	members := r.members()
+	for i, holder := range t.st[:g.stores] {
+		covered := !holder.log.complete() && holder.log.beneath >= r.base
+		for _, p := range members.all() {
+			own := &t.st[p.id]
+			covered = covered && (own.boot == p.boot && own.log.beneath <= holder.log.beneath || !g.on(holderCovered))
+		}
+		if covered {
+			r.holders &^= 1 << i
+		}
+	}
+}
+
 // skipAhead lists the tails above the base that store i, a next standby, may start.
 func (g *Gen) skipAhead(i int, r *Slot) {
 	l := &g.s.st[i].log

@@ -178,6 +178,7 @@ var removals = []removal{
 	{"plan-term", "lost-ack", walks, false},
 	{"holders-keep", "stuck", holderReturns + walks, false},
 	{"holder-settles", "stuck", holderReturns + walks, false},
+	{"holder-covered", "stuck", skipWalks + " -from skipped", false},
 	{"bridge", "stuck", skipWalks, false},
 	{"chain", "stuck", skipWalks, false},
 	{"chain-covers", "applied-dropped", skipWalks, false},

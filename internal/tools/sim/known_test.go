@@ -40,20 +40,29 @@ func TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby(t *testing.T) {
 	})
 }
 
-// The one that returns has only a tail, which no other store but the home has.
+// The one that returns has only a tail, which its successor has too.
 func TestACellOnThreeSitesReopensSoonOnAStandbyThatItLostWhileFilling(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `not enough for a write on the second standby`) {
-		return
+	returnToFillingStandby(t, 100, false)
+}
+
+// Its successor has skipped that tail, and is lost before it has taken it. No other store but the home has it.
+func TestACellOnThreeSitesReopensSoonOnAStandbyWhoseTailWasSkipped(t *testing.T) {
+	long.Test(t)
+	if !knownbug.Shows(t, `not enough for a write on the second standby`) {
+		returnToFillingStandby(t, longStretch, true)
 	}
+}
+
+func returnToFillingStandby(t *testing.T, tail int, gapsStay bool) {
 	playOnOneCell(t, 3, func(w *world, _ *history, home, first, second *storeHost) {
-		w.copyTime = time.Hour
+		w.copyTime, w.gapsStay = time.Hour, gapsStay
 		second.stop()
 		second.disk = &memdisk.Disk{}
 		first.stop()
 		first.disk = &memdisk.Disk{}
 		second.start()
-		w.depositMany(100)
+		w.depositMany(tail)
 		second.stop()
 		first.start()
 		w.depositMany(2 * longStretch)

@@ -7,6 +7,8 @@
 package rules
 
 import (
+	"cmp"
+
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -19,7 +21,37 @@ func Successor(r cell.Record, state cell.State) cell.Record {
 }
 
 // Isolate seals a cell.
-func Isolate(m *facts.Moment, r cell.Record) cell.Record { return isolated(r, base(m, r)) }
+func Isolate(m *facts.Moment, r cell.Record) cell.Record {
+	next := isolated(r, base(m, r))
+	next.Holders = neededHolders(m, next)
+	return next
+}
+
+// neededHolders leaves out of a sealed cell's holders those with a gap whose tail is within the log of each of the pair
+// [holder-covered]. Such a store has no state to put its tail in, and so could otherwise never skip.
+func neededHolders(m *facts.Moment, r cell.Record) cell.StoreSet {
+	if r.Holders == 0 || Served(r) || r.Forcing() {
+		return r.Holders
+	}
+	from := r.Base // They may trim all beneath it.
+	for _, member := range [...]cell.Proc{r.Home, r.Standby} {
+		log := m.Store(member.Store).Report(r.Cell)
+		if !Verified(m, r.Cell, member) || log.Last.Less(r.Marker) {
+			return r.Holders
+		}
+		from = max(from, log.Beneath.Position)
+	}
+	var covered, others cell.StoreSet
+	for _, s := range m.Stores {
+		if c := s.Report(r.Cell); c.Applied.Position < c.Beneath.Position && c.Beneath.Position >= from {
+			covered = covered.With(s.ID)
+		} else {
+			others = others.With(s.ID) // It may share a bit with one that is covered.
+		}
+	}
+	// An empty set would stand for all stores.
+	return cmp.Or(r.Holders&^(covered&^others), cell.StoreSet(0).With(r.Home.Store))
+}
 
 // base is the last one that a home reported, unless the pair or a next home has since trimmed its log past that, as it may
 // while no member hears it. A copy trims only committed entries, and no tail could be fetched from beneath them.

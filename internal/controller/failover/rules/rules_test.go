@@ -227,3 +227,31 @@ func TestHoldersLastUntilTheCellServes(t *testing.T) {
 		t.Error("after a promotion by an earlier release, some store may skip")
 	}
 }
+
+func TestAHolderIsReleasedOnlyOnceThePairHasAllOfItsTail(t *testing.T) {
+	holders := cell.StoreSet(0).With(procA.Store).With(procC.Store)
+	r := cell.Record{Epoch: 13, State: cell.Open, Home: procA, Standby: procB, Marker: mark(11, 40), Base: 10, Holders: holders}
+	home := heard{procA, msg.Report{Epoch: 13, Complete: true, Applied: mark(13, 50), Last: mark(13, 50)}}
+	standby := func(p cell.Proc, beneath, last cell.Mark) heard {
+		return heard{p, msg.Report{Epoch: 13, Beneath: beneath, Last: last}}
+	}
+	tail, level := msg.Report{Beneath: mark(5, 10), Last: mark(9, 30)}, standby(procB, mark(5, 10), mark(13, 50))
+	for _, c := range []struct {
+		name     string
+		standby  heard
+		holder   msg.Report
+		released bool
+	}{
+		{"both have its tail", level, tail, true},
+		{"the standby has skipped some", standby(procB, mark(7, 11), mark(13, 50)), tail, false},
+		{"the standby has restarted", standby(restarted(procB), mark(5, 10), mark(13, 50)), tail, false},
+		{"the standby's report predates the pair", standby(procB, mark(5, 10), mark(5, 10)), tail, false},
+		{"it has log that the pair may trim", standby(procB, mark(5, 9), mark(13, 50)), msg.Report{Beneath: mark(5, 9), Last: tail.Last}, false},
+		{"it is complete", level, msg.Report{Complete: true, Applied: tail.Beneath, Beneath: tail.Beneath, Last: tail.Last}, false},
+	} {
+		got := Isolate(having(home, c.standby, heard{procC, c.holder}), r).Holders
+		if got.MayHave(procC.Store) == c.released || !got.MayHave(procA.Store) {
+			t.Errorf("%s: the holders are %b", c.name, got)
+		}
+	}
+}
