@@ -17,9 +17,9 @@ func (g *Gen) mayServeJointly(r *Slot) bool {
 	return g.joint && r.state == catchingUp && r.marker != 0 && r.forced == 0
 }
 
-// settledJointly says whether a plan may trim and feed a spare, with -joint-trims. That is NOT BUILT: see journal/two-standbys.md.
+// settledJointly says whether a plan may trim and feed a spare, if the bounds allow any trim.
 func (g *Gen) settledJointly(r *Slot) bool {
-	return g.jointTrims && g.mayServeJointly(r) && r.pub.applied >= r.marker && (r.served() || !g.on(jointServed))
+	return g.trims > 0 && g.mayServeJointly(r) && r.pub.applied >= r.marker && (r.served() || !g.on(jointServed))
 }
 
 // serveJointly lists the steps that store i has in a plan whose marker has been appended, besides its usual ones.

@@ -19,7 +19,7 @@ type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
 	standbys, moves, leaps, forces                                                      int
 	old, first, filling, refill, joint, held, narrow, skip, eager                       bool
-	rivals, cuts, jointTrims, twins, holes, thin                                        bool
+	rivals, cuts, twins, holes, thin                                                    bool
 	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
 	walks                                                                               int64
@@ -90,7 +90,6 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.rivals, "rivals", false, "it may then have a proposal that was never committed")
 	f.IntVar(&c.forces, "forces", 0, "forced plans, which are never promoted")
 	f.BoolVar(&c.cuts, "cuts", false, "let a home give a standstill for a cut of the backup")
-	f.BoolVar(&c.jointTrims, "joint-trims", false, "let a plan that serves jointly trim, and feed a spare (not built)")
 	f.IntVar(&c.standbys, "standbys", 1, "the most standbys that a cell may have, 1 or 2 (2 is not built)")
 	f.BoolVar(&c.narrow, "narrow", false, "start on one standby, however many are allowed")
 	f.IntVar(&c.moves, "moves", 0, "planned moves that widen and then switch (not built)")

@@ -54,6 +54,7 @@ const (
 	jointVerified
 	jointForgets
 	jointRead
+	jointServed
 	standbyFirst
 	spareLast
 	heldDropped
@@ -93,8 +94,6 @@ const (
 	eachHolder
 	eachUnverified
 	jointEach
-	// this for joint service that trims,
-	jointServed
 	// and these for widening.
 	incomingAck
 	incomingLease
@@ -140,14 +139,14 @@ var ruleNames = []string{
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
 	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
-	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read",
+	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read", "joint-served",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease", "holder-settles", "holder-covered", "bridge",
 	"leap-waits", "leap-halts", "leap-halts-old", "halt-lasts", "leap-boot", "blank-is-missing", "damaged-is-blank", "restarted-is-missing", "promotion-on-both",
 	"force-lease", "force-fence", "force-unverifies", "cut-backed", "cut-passed",
 
 	"each-ack", "each-lease", "each-marker", "each-complete", "each-report", "open-on-two", "widen-again", "setting-by-move",
-	"each-holder", "each-unverified", "joint-each", "joint-served",
+	"each-holder", "each-unverified", "joint-each",
 	"incoming-ack", "incoming-lease", "incoming-boot", "incoming-keeps",
 	"incoming-ack-afresh", "incoming-lease-afresh", "incoming-no-source",
 	"widened-home", "widened-level", "widened-complete", "widened-fresh",

@@ -170,6 +170,7 @@ var removals = []removal{
 	{"joint-next", "lost-ack", jointWalks, false},
 	{"joint-verified", "applied-dropped", "-joint -stores 4" + walks, true},
 	{"joint-read", "stale-read", jointWalks + " -stores 4 -failovers 3", false},
+	{"joint-served", "stuck", "-joint -filling -trims 4 -stores 4" + walks, false},
 	{"joint-forgets", "lost-ack", jointWalks + " -disputes 3 -failovers 3", true},
 	{"standby-first", "unchecked", "-held", false},
 	{"spare-last", "unchecked", "-held" + walks, false},

@@ -27,7 +27,6 @@ const (
 	leapWidened       = "-from widened -leaps 1 -writes 0 " + oneMove
 	leapNarrowing     = "-from narrowing -leaps 1 -writes 0 -standbys 2 " + oneMove
 	leapRivalSwitch   = "-from widened-rival -leaps 1 -rivals -bumps 1 " + oneMove
-	trimsJointly      = " -joint -joint-trims"
 )
 
 func TestUnbuiltDesignHolds(t *testing.T) {
@@ -53,7 +52,7 @@ func TestUnbuiltDesignHolds(t *testing.T) {
 		{"-walks 5000 -stores 4 -trims 4 -narrow -damages 4" + bothDeep, false},
 		{leapRivalSwitch, false},
 		{"-walks 2000" + leapDeep + bothDeep, false},
-		{"-walks 2000" + trimsJointly + leapDeep + twoDeep, false},
+		{"-walks 2000 -joint" + leapDeep + twoDeep, false},
 		{"-walks 1000 -stores 4 -forces 2" + bothDeep, false},
 		{threeForced, true},
 		{leapWidened, true},
@@ -61,8 +60,7 @@ func TestUnbuiltDesignHolds(t *testing.T) {
 		{oneMove + " -cuts", true},
 		{"-walks 50000" + leapDeep + bothDeep, true},
 		{"-walks 50000" + leapDeep + moveDeep, true},
-		{"-walks 50000" + trimsJointly + leapDeep + twoDeep, true},
-		{"-walks 50000 -stores 4 -trims 4 -skip -filling -damages 4" + trimsJointly + deep, true},
+		{"-walks 50000 -joint" + leapDeep + twoDeep, true},
 		{"-walks 20000 -trims 4 -damages 4 " + threeSkipped + twoDeep, true},
 		{"-walks 20000 -stores 4 -forces 2" + bothDeep, true},
 		{"-from switched -moves 1 -held -bits 27", true},
@@ -108,7 +106,6 @@ var unbuiltRemovals = []removal{
 	{"each-holder", "lost-ack", threeSkipped, false},
 	{"each-unverified", "member-lacks", threeForced, false},
 	{"joint-each", "applied-dropped", jointWalks + " -standbys 2 -stores 4", false},
-	{"joint-served", "stuck", "-filling -trims 4 -stores 4" + trimsJointly + walks, false},
 	{"widened-each", "member-lacks", leapNarrowing, false},
 	{"widened-halts", "member-lacks", leapWidened, false},
 	{"widened-halts-old", "member-lacks", leapRivalSwitch, false},

@@ -108,6 +108,9 @@ func (s StoreSet) With(store NodeID) StoreSet { return s | 1<<(store%64) }
 // MayHave is false only for a store that was never added.
 func (s StoreSet) MayHave(store NodeID) bool { return s.With(store) == s }
 
+// Served reports whether a closed cell's pair is the last that served.
+func (r Record) Served() bool { return r.Marker.Epoch != 0 && r.Base >= r.Marker.Position }
+
 // Names reports whether the record gives the store any part.
 func (r Record) Names(store NodeID) bool {
 	return slices.Contains([]NodeID{

@@ -64,6 +64,8 @@ type Copy struct {
 	handover *sender
 	// unreached says that this copy, as next home, cannot bring its state to the end of the source's log.
 	unreached bool
+	// planMarker keeps the result of markerInLog through a trim, or is zero.
+	planMarker cell.Mark
 	// led is the marker of this process's latest term as home.
 	led     cell.Mark
 	doubts  Doubts
@@ -376,6 +378,7 @@ func (c *Copy) pulse() {
 		c.follower.pulse()
 	}
 	if c.saving == 0 {
+		c.planMarker, _ = c.markerInLog()
 		c.log.trim(c.trimLimit())
 		c.report()
 	}
@@ -388,9 +391,9 @@ func (c *Copy) trimLimit() cell.Position {
 		return 0
 	case c.record.Forcing():
 		return 0 // The force may need these entries, or lose them.
-	case c.record.State == cell.Serving && c.home == nil && c.follower == nil:
+	case c.steady() && c.home == nil && c.follower == nil:
 		return 0 // It has restarted, and may yet learn that a force has lost its entries.
-	case c.record.State == cell.Serving:
+	case c.steady():
 		return c.applied.Position
 	}
 	return min(c.applied.Position, c.record.Base)

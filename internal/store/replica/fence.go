@@ -137,8 +137,8 @@ func (c *Copy) deliver(l envelope) {
 	case *msg.Restore:
 		c.home.restore(l.from, m)
 	case *msg.Append:
-		if m.Joint {
-			c.maybeFollowNextHome(l.from.Node)
+		if m.Joint || m.ToSpare {
+			c.maybeFollowNextHome(l.from.Node, m)
 		}
 		switch f := c.follower; {
 		case f == nil || l.from.Node != f.source:

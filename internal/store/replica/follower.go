@@ -173,7 +173,11 @@ func (f *follower) pulse() {
 	}
 	// A tail's gap is filled only once the cell has reopened, and a spare's only after the standby's.
 	// A spare with a whole log need only have heard from its home, which is silent until its digests are confirmed.
-	if !f.complete() && f.record.State.Active() && (f.part != asSpare || f.record.State == cell.Serving || f.joined() && f.matched > 0) {
+	mayFill := f.record.State.Active()
+	if f.part == asSpare { // A plan feeds it only once that is steady.
+		mayFill = f.record.State != cell.Open || f.joined() && f.matched > 0
+	}
+	if !f.complete() && mayFill {
 		f.host.Fetch(f.id, f.source, f.log.span.Beneath.Position, f.part != asSpare)
 	}
 }

@@ -230,6 +230,7 @@ func (h *home) pulse() {
 		return
 	}
 	h.maybeServeJointly()
+	h.maybeStartSpare()
 	h.deferrable = 0
 	h.timeCommits()
 	if !h.standby.level() {

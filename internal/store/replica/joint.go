@@ -46,11 +46,29 @@ func (h *home) maybeServeJointly() {
 	h.joint = &joint{senders}
 }
 
-// maybeFollowNextHome has a member of the pair that is going out take up its part, if it is verified [joint-verified].
-func (c *Copy) maybeFollowNextHome(from cell.NodeID) {
-	r := &c.record
-	if c.follower == nil && c.mayBack() && from == r.Plan.Home.Store && (r.Home == c.self || r.Standby == c.self) {
+// maybeFollowNextHome has the spare take up its part, or a member of the pair that is going out, if it is verified [joint-verified].
+func (c *Copy) maybeFollowNextHome(from cell.NodeID, m *msg.Append) {
+	switch r := &c.record; {
+	case c.follower != nil || !c.mayBack() || from != r.Plan.Home.Store:
+	case m.Joint && (r.Home == c.self || r.Standby == c.self):
 		c.follower = &follower{Copy: c, source: from, part: asOutgoing}
+	case m.ToSpare && r.Spare == c.self.Store:
+		c.follower = &follower{Copy: c, source: from, part: asSpare}
+	}
+}
+
+// steady reports whether the copy may trim all that it has applied, and its spare fill a gap. That takes a complete pair with every
+// committed entry. A plan has one once it has committed jointly, if the pair that it is to replace has served [joint-served].
+func (c *Copy) steady() bool {
+	r := &c.record
+	return r.State == cell.Serving || c.mayBack() && r.Served() && c.applied.Epoch == r.Epoch
+}
+
+// maybeStartSpare has a next home feed the pair's spare, since the promotion may be hours away.
+func (h *home) maybeStartSpare() {
+	r := &h.record
+	if h.joint != nil && h.spare == nil && h.steady() && r.Spare != 0 && r.Spare != r.Plan.Home.Store && r.Spare != r.Plan.Standby.Store {
+		h.spare = h.sendFrom(h.commit, r.Spare, asSpare)
 	}
 }
 

@@ -82,12 +82,16 @@ func (c *Copy) markerInLog() (m cell.Mark, ok bool) {
 	r, span := &c.record, &c.log.span
 	if r.State != cell.CatchingUp || span.Last().Epoch != r.Epoch {
 		return m, false
+	} else if c.planMarker.Epoch == r.Epoch {
+		return c.planMarker, true
+	} else if len(span.Ends) == 0 {
+		return m, false
 	}
 	beneath := span.Beneath
 	if n := len(span.Ends); n > 1 {
 		beneath = span.Ends[n-2]
 	}
-	return cell.Mark{Epoch: r.Epoch, Position: beneath.Position + 1}, len(span.Ends) > 0
+	return cell.Mark{Epoch: r.Epoch, Position: beneath.Position + 1}, true
 }
 
 // overwrite replaces the log above a position. If that would undo committed

@@ -146,7 +146,7 @@ func (s *sender) draftAppend(from cell.Position, entries []cell.Entry) *msg.Appe
 		Cell: s.id, Epoch: s.record.Epoch, Seq: s.seq, Prev: s.log.mark(from - 1), Entries: entries,
 		Commit: max(s.commit, s.applied.Position), Start: s.start, ToSpare: s.part == asSpare, Sent: s.now,
 	}
-	m.Joint = s.home != nil && s.home.joint != nil
+	m.Joint = s.home != nil && s.home.joint != nil && s.part != asSpare
 	m.Settle = s.settling()
 	if s.part == asNextHome {
 		m.First = s.log.span.Beneath.Position + 1
@@ -276,7 +276,7 @@ func (s *sender) goOnFrom(next cell.Position, start msg.Start) {
 // left of the newest writes, with no complete copy that reaches it.
 func (s *sender) tailStart() (cell.Position, bool) {
 	p := s.base()
-	if s.record.State == cell.Serving {
+	if s.part == asSpare && s.steady() {
 		p = s.commit
 	}
 	_, held := s.log.span.At(p)

@@ -17,7 +17,7 @@ func (c *Copy) maybeDropHeld(r cell.Record) {
 // the outcome is unknown, so they are sent again, and then checked like any write.
 func (c *Copy) dropUnanswered() {
 	marker := c.record.Marker
-	latestHome := c.led.Epoch >= marker.Epoch && c.log.span.Contains(c.led) || c.led == marker && c.commit >= marker.Position
+	latestHome := c.led.Epoch >= marker.Epoch && (c.log.span.Contains(c.led) || c.applied.Epoch == c.led.Epoch) || c.led == marker && c.commit >= marker.Position
 	keep := max(c.led.Position, c.commit, c.applied.Position)
 	if _, held := c.log.span.At(keep); c.led.Epoch != 0 && latestHome && held && keep < c.log.last() {
 		c.log.cut(keep)

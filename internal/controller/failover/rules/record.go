@@ -30,7 +30,7 @@ func Isolate(m *facts.Moment, r cell.Record) cell.Record {
 // neededHolders leaves out of a sealed cell's holders those with a gap whose tail is within the log of each of the pair
 // [holder-covered]. Such a store has no state to put its tail in, and so could otherwise never skip.
 func neededHolders(m *facts.Moment, r cell.Record) cell.StoreSet {
-	if r.Holders == 0 || Served(r) || r.Forcing() {
+	if r.Holders == 0 || r.Served() || r.Forcing() {
 		return r.Holders
 	}
 	from := r.Base // They may trim all beneath it.
@@ -85,14 +85,11 @@ func isolated(r cell.Record, heard cell.Mark) cell.Record {
 // so each can reach a tail that starts there. A pair that has not served has its marker above the base.
 func rebased(r cell.Record, heard cell.Mark) cell.Record {
 	// An earlier pair's positions may have been lost to a force.
-	if Served(r) && heard.Epoch >= r.Marker.Epoch {
+	if r.Served() && heard.Epoch >= r.Marker.Epoch {
 		r.Base = max(r.Base, heard.Position)
 	}
 	return r
 }
-
-// Served reports whether a closed cell's pair is the last that served.
-func Served(r cell.Record) bool { return r.Marker.Epoch != 0 && r.Base >= r.Marker.Position }
 
 // OnFloor saves a closed cell's floor as its base. Those that reported it may not be there when it is next needed.
 func OnFloor(m *facts.Moment, r cell.Record) cell.Record {
@@ -113,7 +110,7 @@ func Stuck(m *facts.Moment, r cell.Record) (next cell.Record, news bool) {
 func CatchingUp(r cell.Record, plan cell.Plan) cell.Record {
 	next := Successor(r, cell.CatchingUp)
 	next.Plan = plan
-	if r.Holders == 0 && r.Marker.Epoch != 0 && !Served(r) {
+	if r.Holders == 0 && r.Marker.Epoch != 0 && !r.Served() {
 		next.Holders = cell.AllStores // The pair was promoted by a release that listed none.
 	}
 	return next
