@@ -2,6 +2,7 @@ package failover
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -20,6 +21,8 @@ const (
 	// reportPatience is how long the leader puts off a plan that looks likely to fail, while a missing report
 	// may allow a better one.
 	reportPatience = time.Second
+	// forcePatience is the same for a standing force, which may lose writes by it. It outlasts the verdict on a silent store.
+	forcePatience = 5 * time.Second
 )
 
 // round is one call of Decide, Watch, Change or Cell: the controller's parts, at one moment.
@@ -187,7 +190,12 @@ func (d *round) judgePlan(r cell.Record) meta.Reason {
 
 // resumeForce starts the next plan of a standing force, and reports whether there is one.
 func (d *round) resumeForce(r cell.Record) bool {
-	if !r.Forcing() {
+	// The last plan may have given a store more than it has yet reported.
+	unheard := func(s *facts.Store) bool {
+		_, sealed := d.Fresh(r, s.ID)
+		return s.Up() && s.Report(r.Cell).Boot != 0 && !sealed
+	}
+	if !r.Forcing() || d.age(r) < forcePatience && slices.ContainsFunc(d.Stores, unheard) {
 		return false
 	}
 	way := d.salvager.Standing(r)
