@@ -8,7 +8,7 @@ It changes the commit path, so it waits until the [storms on one machine](../doc
 
 Two sites of five lost together close a tenth of the cells, and those hold back every cut of the backup. The remedy is a third synchronous copy, for those who will pay for it.
 That needs a way to change the size of a serving cell's set, and today's planned move is a poor one. It seals the cell before the next pair is ready, so its longest write is typically 0.35 s.
-It also needs a second commit path for when the controller is lost half way, which [trims no log](bugs/long-joint-service.md).
+It also needs a second commit path for when the controller is lost half way, which then [trimmed no log](bugs/long-joint-service.md).
 
 ## The rules
 

@@ -9,6 +9,6 @@ Found by an independent tester of the known issues, on 7952cbfe.
 **Fix.** It does not wait once the log is half again its limit. The pause between rounds of moves stays, so moving is still at most a third of what is written.
 In the tester's case the logs now end at 15 to 16 MiB, and held about 31 under the load.
 
-**What is left.** The moving cell's [own entries](long-joint-service.md) are kept until the controller returns.
+The moving cell's own entries took [another fix](long-joint-service.md).
 
 **Test.** `TestACellThatCannotTrimIsGivenNoTimeOnceTheLogIsFarOverItsLimit`.

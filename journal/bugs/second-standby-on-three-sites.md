@@ -37,6 +37,17 @@ Until the standby has the skipped log, the home's loss needs the lost standby ba
 
 **Tests.** `TestACellOnThreeSitesReopensSoonAfterItLosesAFillingStandby`, `TestALogFillsTheGapOfTheOnlyStateWhenTheHomesDiskIsLost`, and `TestAMemberOfAnEarlierPairSkipsOnlyOnceItsStateHasItsLog`, which replaces a test that it skips nothing.
 
+## A holder with only a tail
+
+Such a holder has no state to put its log in, so it had to take all that it missed. That was thought to need the log in two runs. But the next standby usually has that tail too, and with the home makes the two disks that it needs.
+
+**Fix.** As a cell is isolated, a store with a gap ceases to be a holder if both of the pair, verified, have reported logs that begin no later than its own. It may then skip like any other store.
+In the model that is `holder-covered`. A walk is stuck without the condition, and 90,000 in six settings pass with it. No store or message changed. It was not run on real processes.
+
+**Cost.** That of any [skip](../skipping-log.md#what-it-costs).
+
+**Tests.** `TestACellOnThreeSitesReopensSoonOnAStandbyThatItLostWhileFilling` and `TestAHolderIsReleasedOnlyOnceThePairHasAllOfItsTail`.
+
 ## Still open
 
-A holder that has only a tail has no state to put it in. If the last standby was lost while filling too, and that holder is the only store left, it must still take all that it missed (`TestACellOnThreeSitesReopensSoonOnAStandbyThatItLostWhileFilling`). That needs the log in two runs.
+The next standby may have skipped that tail, and be lost before it has taken it. Only the holder and the home have it then, so the holder keeps it, and must take all that it missed (`TestACellOnThreeSitesReopensSoonOnAStandbyWhoseTailWasSkipped`). That does need the log in two runs.
