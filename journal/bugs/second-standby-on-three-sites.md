@@ -42,7 +42,7 @@ Until the standby has the skipped log, the home's loss needs the lost standby ba
 Such a holder has no state to put its log in, so it had to take all that it missed. That was thought to need the log in two runs. But the next standby usually has that tail too, and with the home makes the two disks that it needs.
 
 **Fix.** As a cell is isolated, a store with a gap ceases to be a holder if both of the pair, verified, have reported logs that begin no later than its own. It may then skip like any other store.
-In the model that is `holder-covered`. A walk is stuck without the condition, and 90,000 in six settings pass with it. No store or message changed. It was not run on real processes.
+In the model that is `holder-covered`. A walk is stuck without the condition, and 75,000 in five settings pass with it. No store or message changed. It was not run on real processes.
 
 **Cost.** That of any [skip](../skipping-log.md#what-it-costs).
 

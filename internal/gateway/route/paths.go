@@ -12,6 +12,8 @@ const (
 	// The gap between probes of a silent store doubles between these.
 	firstProbeGap = 100 * time.Millisecond
 	maxProbeGap   = 800 * time.Millisecond
+	// detourSlack is how much later than another path a detour may answer, and be kept.
+	detourSlack = firstProbeGap * 3 / 4
 	// busyPatience is the wait before each probe of a store that seems overloaded, not unreachable.
 	busyPatience = 2 * time.Second
 )
@@ -44,6 +46,9 @@ type silence struct {
 	// or never while it waits for its turn. probed is when the last one went.
 	probes          int
 	probeAt, probed time.Duration
+	// rival, unless it is zero, is the first path to have answered in place of a silent detour. It did so at rivalAt.
+	rival   msg.Addr
+	rivalAt time.Duration
 	// doubtedUntil is some time after the direct path was last left for its silence.
 	doubtedUntil time.Duration
 }
@@ -115,13 +120,17 @@ func (s *stores) heard(from msg.Addr) {
 	l := s.link(from.Node)
 	s.heardSite(l, from)
 	old, silent, moved := l.addr, l.probes > 0, from != l.addr
-	if l.keepsDetour() {
-		silent = l.probes > 1 // It has yet to answer the first, and may just be longer.
+	if l.keepsDetour() && moved && silent {
+		if l.rival.Node == 0 {
+			l.rival, l.rivalAt = from, s.now
+		}
+		// It may just be longer. A store that has stood still answers all its probes at once.
+		silent = l.probes > 1 && s.now-l.rivalAt >= detourSlack
 	}
 	if moved && !silent && !l.prefers(s.now, from) {
 		return
 	}
-	l.addr, l.heard, l.missed, l.probes, l.probeAt = from, s.now, 0, 0, 0
+	l.addr, l.heard, l.missed, l.probes, l.probeAt, l.rival = from, s.now, 0, 0, 0, msg.Addr{}
 	if moved && !silent && old.Via == 0 {
 		s.stats.Detours++
 	}
@@ -189,6 +198,9 @@ func (s *stores) tryPaths(l *link) {
 	}
 	if l.keepsDetour() && path != l.addr {
 		s.query(l.addr, probeCells)
+	}
+	if l.rival.Via != 0 && path != l.rival {
+		s.query(l.rival, probeCells)
 	}
 	if ok && l.probes < len(s.ring) {
 		return

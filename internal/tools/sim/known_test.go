@@ -109,9 +109,6 @@ func TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults(t *testing.T) {
 
 func TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `take no write for 30s`) {
-		return
-	}
 	reopenInTime(t, 669, 549)
 }
 
