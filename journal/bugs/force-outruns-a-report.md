@@ -6,8 +6,8 @@
 
 **Cause.** The next plan waited only for the stores that it had chosen by their earlier reports.
 
-**Fix.** It waits up to 5 s in an epoch for every store that is up and has reported the cell. One second was tried, and the paused store still counted as up. With no bound, one store that takes no records could hold a force up for ever. A later report still makes a plan give way.
+**Fix.** It waits a second for every store that is up and has reported the cell, and 5 s for one that has gone silent. A second for all was tried, and the paused store still counted as up. With no bound, one store that takes no records could hold a force up for ever. A later report still makes a plan give way.
 
-**Cost.** Beside such a store, 7 s for each further plan of a force, as the cell is marked stuck after 2.
+**Cost.** Beside a silent store, up to 7 s for each further plan of a force, as the cell is marked stuck after 2.
 
 **Test.** `TestAStandingForceWaitsForALateReportBeforeItsNextPlan`.

@@ -44,11 +44,10 @@ The simulator's `record-not-durable` now lets such a pair send each other entrie
 
 Those five pass (`TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults`). The two fixes were measured only together. The cost is that every link now leaves a failed detour one probe later.
 
-## Still open
+## Flapping links
 
-Two other seeds of the same 1,000 now miss 30 s (`TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks`).
+Two other seeds of the same 1,000 then missed 30 s. Both now pass (`TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks`).
 
-- In 669, links that flap every few seconds cost a cell three plans in a row, each of about 6 s. Counting a store's other broken links against it might avoid the first.
-- In 549, the home is starved as well as slow, and a router's direct path to it flaps. Each change of path gives up the attempts under way, though their answers then arrive. A router could pass on a late answer.
-
-Neither was tried.
+- In 549 the home was starved as well as slow. After standing still it answered all its probes at once, and a router left its detour for whichever came first. That gave up the writes under way.
+  A detour is now kept if it answers within 75 ms of another path, and the seed takes 26.8 s. A failed detour may be left one probe later. Passing late answers on was not built, as each hop below has forgotten the attempt by then.
+- In 669, links that flap every few seconds cost a cell three plans in a row, each of about 6 s. It takes 28.8 s since [probes back off](plans-flood-thin-link.md). That changed its timing, and removed no cause: other such draws can still miss.

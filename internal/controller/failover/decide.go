@@ -21,7 +21,7 @@ const (
 	// reportPatience is how long the leader puts off a plan that looks likely to fail, while a missing report
 	// may allow a better one.
 	reportPatience = time.Second
-	// forcePatience is the same for a standing force, which may lose writes by it. It outlasts the verdict on a silent store.
+	// forcePatience is how long a standing force waits for a store that has gone silent. It outlasts the verdict on that.
 	forcePatience = 5 * time.Second
 )
 
@@ -193,9 +193,13 @@ func (d *round) resumeForce(r cell.Record) bool {
 	// The last plan may have given a store more than it has yet reported.
 	unheard := func(s *facts.Store) bool {
 		_, sealed := d.Fresh(r, s.ID)
-		return s.Up() && s.Report(r.Cell).Boot != 0 && !sealed
+		patience := reportPatience
+		if d.Now-s.ReportedAt(r.Cell) >= reportPatience {
+			patience = forcePatience
+		}
+		return s.Up() && s.Report(r.Cell).Boot != 0 && !sealed && d.age(r) < patience
 	}
-	if !r.Forcing() || d.age(r) < forcePatience && slices.ContainsFunc(d.Stores, unheard) {
+	if !r.Forcing() || slices.ContainsFunc(d.Stores, unheard) {
 		return false
 	}
 	way := d.salvager.Standing(r)
