@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -128,10 +129,8 @@ func TestAFeedThatIsStoppedAsItStartsExitsCleanly(t *testing.T) {
 	}
 }
 
-// An earlier release would call these books faulty.
-func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
+// restoreWithDoubts restores a cut at which so many accounts were paying nobody.
+func restoreWithDoubts(t *testing.T, payingAccounts int) (_ *cluster, url string) {
 	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1, Gateways: 1})
 	c.openAccounts()
 	c.run("backup", "start", "--to", url)
@@ -140,7 +139,7 @@ func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
 	for i := range 40 {
 		payers.Go(func() {
 			for ctx.Err() == nil {
-				_, _ = c.wallet.Transfer(ctx, account(i%accounts), fmt.Sprint("nobody-", i), 1) // Some are always in flight.
+				_, _ = c.wallet.Transfer(ctx, account(i%payingAccounts), fmt.Sprint("nobody-", i), 1) // Some are always in flight.
 			}
 		})
 	}
@@ -149,22 +148,46 @@ func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
 	c.destroy()
 	stop()
 	payers.Wait()
-	barred := func() (stores int) {
-		for _, path := range must(filepath.Glob(filepath.Join(c.Dir(), "data", "*", node.StampFile))) {
-			stores += strings.Count(string(must(os.ReadFile(path))), `"format":4`)
-		}
-		return stores
-	}
-	if n := barred(); n > 0 {
-		t.Errorf("%d stores cannot go back, with no transfer in doubt", n)
+	if n := c.barredStores(); n > 0 {
+		t.Fatalf("%d stores are barred, with no transfer in doubt", n)
 	}
 	c = newCluster(t, lab.Options{Stores: 1, Gateways: 1})
 	c.run("restore", "--from", url)
+	return c, url
+}
+
+func (c *cluster) barredStores() (stores int) {
+	for _, path := range must(filepath.Glob(filepath.Join(c.Dir(), "data", "*", node.StampFile))) {
+		stores += strings.Count(string(must(os.ReadFile(path))), `"format":4`)
+	}
+	return stores
+}
+
+// An earlier release would call these books faulty.
+func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c, url := restoreWithDoubts(t, accounts)
 	c.repeatPending(url)
 	c.checkBooks()
 	must(0, c.Down())
-	if n := barred(); n < 3 {
+	if n := c.barredStores(); n < 3 {
 		t.Errorf("only %d stores cannot go back", n)
+	}
+}
+
+// Any of them may be given that cell later.
+func TestNoStoreCanGoBackWhileAnotherHasATransferInDoubt(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	if knownbug.Shows(t, `only \d of 5 stores cannot go back`) {
+		return
+	}
+	c, _ := restoreWithDoubts(t, 1)
+	await(t, "a transfer in doubt", func() bool { return c.barredStores() > 0 })
+	time.Sleep(3 * time.Second)
+	if n := c.barredStores(); n < 5 {
+		t.Errorf("only %d of 5 stores cannot go back", n)
 	}
 }
 

@@ -14,6 +14,6 @@ The payee could forget its first rejection, but those rows are append-only, and 
 
 **Cost.** Those stores can never go back. Each store looks at its 256 digests once a second, and as it stops.
 
-**Limits.** An old store can still be started on an empty folder, or on one that was killed within a second of its first such row. The old command's `verify` still miscounts while a transfer is in doubt.
+**Limits.** An old store can still be started on a folder with no such row, and be given the cell later, as `TestNoStoreCanGoBackWhileAnotherHasATransferInDoubt` shows. Marking every store that sees a restore would close most of that, and was not built. No mark can guard an empty folder. A kill within a second of the first row leaves none either. The old command's `verify` still miscounts while a transfer is in doubt.
 
 **Test.** `TestAStoreThatHasHadATransferInDoubtCannotGoBack` fails without the fix.
