@@ -75,11 +75,20 @@ func readAs(t reflect.Type, text []byte) any {
 // maxProbedBytes bounds the text that is decoded to try out the types in one message, since a store waits for that.
 const maxProbedBytes = 4 << 20
 
+// The second pass over a message ends once it has been decoded so many times over. A store's work then stays in proportion to its messages.
+const maxRereads = 64
+
 // prober looks for a part of a message that encoding/json drops even if it refuses unknown fields.
+//
+// Its first pass tries one object of each kind, so that a long list hides no other kind. The second tries them all,
+// since a value can choose which members are read, as in a tagged union.
 type prober struct {
-	// tried has the kinds of object that drop nothing, so that a long list of them costs no more than one.
-	tried       map[objectKind]bool
-	probedBytes int
+	tried      map[objectKind]bool
+	secondPass bool
+	// skipped says that the first pass has left an object out.
+	skipped bool
+	// No further object is tried once probedBytes has reached limitBytes.
+	probedBytes, limitBytes int
 }
 
 type objectKind struct {
@@ -100,8 +109,12 @@ func checkNothingDropped(text []byte, into reflect.Type) error {
 	if !may.(bool) {
 		return nil
 	}
-	p := prober{tried: map[objectKind]bool{}}
-	return p.check(parseTree(text), into)
+	p, t := prober{tried: map[objectKind]bool{}, limitBytes: maxProbedBytes}, parseTree(text)
+	if err := p.check(t, into); err != nil || !p.skipped {
+		return err
+	}
+	p.secondPass, p.limitBytes = true, min(p.probedBytes+maxRereads*len(text), maxProbedBytes)
+	return p.check(t, into)
 }
 
 // mayDrop says of each type that has been read whether it needs a prober.
@@ -142,7 +155,9 @@ func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
 		for _, member := range t.children {
 			names = append(names, member.name...)
 		}
-		if kind := (objectKind{into, string(names)}); !p.tried[kind] && p.probedBytes < maxProbedBytes {
+		if kind := (objectKind{into, string(names)}); p.tried[kind] && !p.secondPass {
+			p.skipped = true
+		} else if p.probedBytes < p.limitBytes {
 			p.tried[kind] = true
 			if member := p.ignoredMember(whole, t, into); member != nil {
 				return fmt.Errorf("the UnmarshalJSON of %v must refuse unknown fields, and may have dropped %s", into, member.name)
@@ -161,7 +176,7 @@ func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
 }
 
 // ignoredMember returns nil if a further member in an object is refused, or changes how whole is read. Otherwise
-// it returns the first that is read just as it would be under an unknown name, or that it cannot afford to try.
+// it returns the first that is read just as it would be under an unknown name, or that the first pass cannot afford to try.
 func (p *prober) ignoredMember(whole, object *tree, into reflect.Type) *tree {
 	members, plain, unknown := object.children, p.read(whole, into), []byte(laterField)
 	readWith := func(i int, name []byte, value *tree) any {
@@ -182,6 +197,9 @@ func (p *prober) ignoredMember(whole, object *tree, into reflect.Type) *tree {
 		return nil
 	}
 	for i, member := range members {
+		if p.secondPass && p.probedBytes >= p.limitBytes {
+			break
+		}
 		nameCounts := func(value *tree) bool {
 			return !reflect.DeepEqual(readWith(i, member.name, value), readWith(i, unknown, value))
 		}

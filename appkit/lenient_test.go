@@ -153,3 +153,36 @@ func TestATypeThatReadsItselfThroughAMapDropsNoField(t *testing.T) {
 	expectNoDropViaMap[*struct{ Cents int }](t, `{"Cents":5}`, `null`)
 	expectNoDropViaMap[time.Time](t, `"2027-01-02T03:04:05Z"`, `"0001-01-01T00:00:00Z"`)
 }
+
+// leg is a tagged union, of which only a card has a tip.
+type leg struct{ amount, tip int }
+
+func (l *leg) UnmarshalJSON(text []byte) error {
+	var head struct {
+		Kind string
+		Data json.RawMessage
+	}
+	if err := json.Unmarshal(text, &head); err != nil {
+		return err
+	}
+	switch head.Kind {
+	case "card":
+		return json.Unmarshal(head.Data, &struct{ Amount, Tip *int }{&l.amount, &l.tip})
+	case "cash":
+		return json.Unmarshal(head.Data, &struct{ Amount *int }{&l.amount})
+	}
+	return errors.New("unknown kind")
+}
+
+func TestNoVariantOfAUnionDropsAFieldThatAnotherHas(t *testing.T) {
+	const card = `{"Kind":"card","Data":{"Amount":5,"Tip":1}},`
+	for _, cards := range []int{1, 2000} {
+		list := "[" + strings.Repeat(card, cards)
+		if !waits[any, []leg](t, list+`{"Kind":"cash","Data":{"Amount":5,"Tip":1}}]`) {
+			t.Errorf("after %d cards, the tip in cash is dropped", cards)
+		}
+		if waits[any, []leg](t, list+`{"Kind":"cash","Data":{"Amount":5}}]`) {
+			t.Errorf("a message with %d cards waits, though nothing is dropped", cards)
+		}
+	}
+}

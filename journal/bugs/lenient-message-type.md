@@ -44,3 +44,19 @@ We first looked at types that stand *within* a map. Those were already tried.
 A lenient type's known field is taken for a dropped one if it is zero, and so is every value tried that the map takes. `Send` then fails, and names the type.
 
 **Test.** `TestATypeThatReadsItselfThroughAMapDropsNoField`. Without the fix, all seven kinds of map drop the field.
+
+## A tagged union
+
+**Found by** an independent tester of that fix, on processes.
+
+**How it showed.** A message had a card's leg and one in cash, each with a tip. An older store knew of tips only for cards, and credited 310 of 330.
+
+**Cause.** Objects with the same names were tried once. But a value can choose which members are read.
+
+**Fix.** A second pass tries every object, for up to 64 times the message's size and within the same 4 MiB. Keying the first pass by text would have let a long list hide another kind again.
+
+**Cost.** That much more decoding, for a message with two like objects beneath an `UnmarshalJSON`.
+
+**What is left.** Each trial reads the whole of the outermost type that reads itself. If that holds the list, the second pass reaches only about its first dozen objects. No bounded trial can prove such a type strict, so the manual still demands that of its author.
+
+**Test.** `TestNoVariantOfAUnionDropsAFieldThatAnotherHas`.
