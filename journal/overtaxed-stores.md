@@ -78,7 +78,33 @@ In the two long gaps that were traced, the cell had no sure log but on a starved
 At 11% the store shed for the whole run, and one site's probe of one cell failed for over 30 s. Nothing moved, probably since the shared machine made every store look full.
 
 **It is not fixed,** and `TestAStarvedStoreHandsOverTheCellsWhosePartnerIsLost` shows it. `TestEveryCellTakesWritesBesideABadlyStarvedStore` is its control.
-Three ideas are untried. The store stays the spare of over 100 cells, and need not be sent their entries. It is often made the next home, which draws the held requests, when it need only be the log source. And a plan need not be given up for its only source's silence.
+
+### An attempt
+
+We ran that test on three cores, where it asks for four, with trial builds. The store has 0.5% of a core, or 150 ms of work in the 30 s, and the only sure log of 26 cells.
+It was found dead every few seconds, often 0.6 s after it had been given a plan. Its peers also closed its connections as silent, and new handshakes timed out.
+
+- **Source:** a store that is stalled, slow or on probation is only the log source, and a plan is not given up for its source's silence.
+- **Rest:** a home sends a spare nothing for 10 s once that is 0.7 s late. The store is the spare of over 100 cells.
+- **Patience:** no node closes a silent connection for 30 s, where it now does after 2 or 3.
+
+| Build | Cells handed over, of 26 | A cell's longest gap, s |
+|---|---|---|
+| As it is | 0, 0 | 34, 34, both to the end |
+| Source, but given up if that stalls | 6, 2, 26 | 34, 34, 33 |
+| Source | 6, 0 | 34, 34 |
+| Source and rest | 8, 14 | 37, 34 |
+| Patience | 0, 0 | 34, 34 |
+| Source and patience | 26, 26 | **25, 29** |
+| All three | 26, 26 | **14, 22** |
+| Source and rest, with patience only after a late answer or a late tick | 15, 26, 26 | 38, 37, **14** |
+
+Builds and other tests shared the cores during several of these runs, among them those of the last row.
+
+So using the store only as a source is needed, and is not enough. We had not expected that the connections matter as much. The two builds that passed each time have every node wait 30 s on a dead connection, which is all the time that the promise allows.
+The drill `dead-connections` passed its one run with all three. But the controller's verdict that two stores have no connection rests on that time-out, and we ran no other drill.
+None was kept. The changes that leave the time-out alone did not meet the 30 s, and would keep callers waiting on a source that may be dead.
+The next thing to try is to dial again without closing the silent connection, and to use whichever speaks first.
 
 ## What a restart of every node costs
 
