@@ -86,7 +86,7 @@ Take two runs. In one, the power fails, and one site stays down with its gateway
 
 A longer wait only moves the limit, and adds to every power cut. To close cells on a late word would come after the wrong answers, and after new writes. `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed` is expected to fail.
 
-By a reading of 7952cbfe, its members vouch during the wait, and leap if they lead. So gateways protect a cluster only once its members are upgraded.
+Members of 7952cbfe have no such wait, so they probably vouch during it, and leap if they lead; we did not test that. So gateways protect a cluster only once its members are upgraded.
 
 ## New stores
 
