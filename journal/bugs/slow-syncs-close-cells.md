@@ -46,7 +46,7 @@ Those five pass (`TestACellReopensInTimeThoughSlowSyncsMeetOtherFaults`). The tw
 
 ## Flapping links
 
-Two other seeds of the same 1,000 then missed 30 s. Both now pass (`TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks`).
+Two other seeds of the same 1,000 then missed 30 s. Both now pass (`TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks`), as do the rest.
 
 - In 549 the home was starved as well as slow. After standing still it answered all its probes at once, and a router left its detour for whichever came first. That gave up the writes under way.
   A detour is now kept if it answers within 75 ms of another path, and the seed takes 26.8 s. A failed detour may be left one probe later. Passing late answers on was not built, as each hop below has forgotten the attempt by then.
