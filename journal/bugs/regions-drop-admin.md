@@ -13,7 +13,9 @@
 | **`WithRegions` is given the App, and adapts it** | Chosen. appkit wraps the program's functions, and passes the regions on their arguments. |
 
 The wallet keeps a program's endpoints and their rights, but replaces its own three kinds of function, which spares its requests a wrapper.
+An independent tester of that fix showed the harm: a program that barred some accounts in the deposit's `Parse` took their deposits, and its `Audit` never ran. The wallet now refuses to start such a program with regions, and says how to write it.
+We did not pass the regions on the arguments here: a program that wraps those too would send money to the wrong cells, with no word.
 
 **Cost.** A program with a `WithRegions` of its own does not compile until that takes the App. With regions, an appkit request makes one more allocation.
 
-**Tests.** `TestRegionsKeepWhatAProgramHasSetOnItsApp` and `TestRegionsKeepTheEndpointsThatAProgramHasChosen`.
+**Tests.** `TestRegionsKeepWhatAProgramHasSetOnItsApp`, `TestRegionsKeepTheEndpointsThatAProgramHasChosen` and `TestRegionsDropNoCheckThatAProgramHasAdded`.

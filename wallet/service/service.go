@@ -3,8 +3,6 @@
 package service
 
 import (
-	"slices"
-
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
@@ -60,18 +58,6 @@ func app(regions cellgate.Regions) cellgate.App {
 		Audit:       auditIn(regions),
 		WithRegions: withRegions,
 	}
-}
-
-// withRegions replaces the functions that map ids to cells. A program that wraps one of them must wrap this too.
-func withRegions(a cellgate.App, regions cellgate.Regions) cellgate.App {
-	in := app(regions)
-	a.Open, a.Audit, a.Endpoints = in.Open, in.Audit, slices.Clone(a.Endpoints)
-	for _, e := range in.Endpoints {
-		if i := slices.IndexFunc(a.Endpoints, func(own cellgate.Endpoint) bool { return own.Name == e.Name }); i >= 0 {
-			a.Endpoints[i].Parse = e.Parse
-		}
-	}
-	return a
 }
 
 func newEndpoint(regions cellgate.Regions, name, method, path string, op wallet.Op, scopes []string) cellgate.Endpoint {
