@@ -385,3 +385,34 @@ These are as strict, or stricter:
 | The tests of a lasting flood, and of the members' files | They fail with their fixes undone. A caller in a flood may still wait 8 s |
 
 The other known issues that went were judged from their tests and journals alone.
+
+## A twelfth reading
+
+A model that had written none of them read the changes from 3211a523 to 817056e6. No test had its limit, workload or seed eased.
+The new mutant `joint-served` passed the replica's traces and the directed tests of joint service. A trace of that name now catches it.
+
+These demand or promise less than they did:
+
+| Test or promise | What it lost | Verdict |
+|---|---|---|
+| `TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks` | Its mark, and its known issue | The same seeds and bound, but **seed 669 passes by a change of timing,** in 28.8 s of 30. [Its cause remains](bugs/slow-syncs-close-cells.md#flapping-links), and no seed of the 1,000 now shows it |
+| The fourth promise | After most members restart, two damaged logs hold cells up as two lost ones do | **Weaker,** as the [cost of a fix](bugs/stale-site-reopens.md#two-damaged-logs). The promise had not said so, and now does |
+| Trace `force_tail` | A force's second plan comes 0.85 s later | **Weaker** by the [wait for late reports](bugs/force-outruns-a-report.md). It is the same plan |
+| The known issues of a slow drain, and of fees that gather | Both moved to the manual | **Not fixed,** but now called limits. Neither broke a promise |
+| The model's 50,000 walks with `-skip -filling -joint-trims` | The run went with that flag | **Slightly narrower.** 100,000 walks have the same bounds and `-held`, and those without it start from an opening |
+
+These are as strict, or stricter:
+
+| Test | Why |
+|---|---|
+| `TestARepeatResendsATransferThatHasJustFallenIntoDoubt` | Its doubt comes by an acknowledgement, as the wallet's does. It also demands that other repeats still share a result. Another test checks the wallet's half |
+| `TestACellOnThreeSitesReopensSoonOnAStandbyThatItLostWhileFilling` | The same run, without its mark. A harder case is now expected to fail |
+| The other tests that lost their marks | The same runs and demands, or more |
+| The model's other `-joint` runs with trims, and its `joint-served` | The former now trim jointly too, and the latter has the same bounds |
+| The simulator's beats | They carry each store's drifting clock, and no longer the true time |
+| Trace `slow` | A failback ends 50 ms sooner |
+| The fuzz test of damaged tables | It has older versions of keys, and demands nine tenths of the rows wherever the damage is |
+| The mutants `opens-in-any` and `holder-covered` | The first still never refuses. The second is new, and was run and caught |
+
+The first case of the new `TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut` [passes without its fix](bugs/floor-not-saved.md), so only the second guards that.
+Only the two new mutants were run. The rest was judged from the changes and their journals.
