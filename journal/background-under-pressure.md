@@ -51,4 +51,19 @@ A store that sheds requests multiplies rests by 8, and by no more. So each kind 
 | Credits | Postponed for 2.5 s at most, and let into a full cell | `TestPostponement`, `TestACellThatCallersKeepFullStillTakesTransfers` |
 | Timers | At least 32 in each pulse | `TestThousandsOfTimersThatFallDueTogetherAreOnTime`, which has no pressure |
 
-Compactions, and the checks of hot tables and of the log, do not give way. The tests of audits and of loading were added with this list, and passed at once. No run has shown files, memory and states set aside to stay level for an hour.
+Compactions, and the checks of hot tables and of the log, do not give way. The tests of audits and of loading were added with this list, and passed at once.
+
+## An hour under pressure
+
+Five sites of 3211a523 and their generator shared two cores with other work for 62 minutes, at 3,900 requests/s for 100,000 users. A backup ran, and every ten minutes a site was cut off for 15 s. The generator was late with 62% of its attempts. These are one store's figures.
+
+| Minute | 10 | 18 | 27 | 36 | 45 | 54 | 62 |
+|---|---|---|---|---|---|---|---|
+| Memory, MiB | 356 | 388 | 415 | 412 | 414 | 432 | 425 |
+| Log, MiB | 67 | 61 | 71 | 63 | 76 | 71 | 61 |
+| Open files | 2,325 | 2,758 | 3,299 | 3,923 | 4,351 | 4,622 | 4,740 |
+| Disk, MiB | 202 | 274 | 343 | 408 | 481 | 540 | 607 |
+| The backup's age, s | 2 | 2 | 2 | 2 | 3 | 2 | 2 |
+
+Memory, log and the backup stayed level, and the disk grew with the history. **Open files were still rising,** ever more slowly, so this run does not show their bound. We did not count the states set aside.
+The check passed on 16.9 million attempts, `verify --all` said `sound`, and no cell went over 10.3 s without a write.

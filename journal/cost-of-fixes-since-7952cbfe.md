@@ -59,3 +59,15 @@ This adds a few bytes to each append and its answer, a look for late timers at e
 | Writes' p99 above the floor, ms | 38.6, 37.1, 34.2 | 36.3, 37.8, **93.9** |
 
 Between the quiet runs that is about 4% more CPU, mostly in the stores.
+
+## On 667048d5
+
+This adds a backoff of unanswered probes, and gossip of commits. Every run passed the check, and no request failed at a surviving site. The host was busier in the first pair.
+
+| | 7952cbfe | 667048d5 |
+|---|---|---|
+| Outage, s | 0.422, 0.402, 0.443 | **0.473, 0.416**, 0.426 |
+| Server CPU per request, µs | 57.9, 51.8, 51.9 | 57.7, **53.1, 53.3** |
+| Writes' p99 above the floor, ms | 38.2, 31.9, 32.5 | 36.7, **34.2, 33.5** |
+
+That is about 3% more CPU, in the stores. Over all the quiet pairs above, the outage is about 0.03 s longer.

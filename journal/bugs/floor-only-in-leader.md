@@ -21,3 +21,11 @@
 **Cost.** One byte a gossip while stores report, and up to about 200 while they do not. It is a new last field, which 7952cbfe neither sends nor reads.
 
 **Test.** `TestARestartedLeaderLearnsTheFloorFromMembersThatKeptRunning`. `TestOldPairs` missed it, as it restarts all the members or none.
+
+## A commit that outlives its force
+
+An independent reader of this fix found what it widens. If the stores and four members go back to folders from before a leap, the fifth knows commits of epochs above any present one. They stop a pair that restarts, and rightly.
+But a force's marker is still beneath those epochs, so they stop it again at its next restart. One member's memory could always do that, while it led. Now all learn it, and only a stop of all five at once clears it.
+
+Ignoring such commits in a cell that has been forced should end it. We did not try that: it would also blind any cell that was ever forced, and there was no time left to test a looser rule. The fix stays, since the old bug lost writes and this one loses time.
+`TestAForceEndsWhatAMemberKnowsOfALostHistory` is expected to fail. It was not shown on processes.

@@ -60,3 +60,4 @@ A lenient type's known field is taken for a dropped one if it is zero, and so is
 **What is left.** Each trial reads the whole of the outermost type that reads itself. If that holds the list, the second pass reaches only about its first dozen objects. No bounded trial can prove such a type strict, so the manual still demands that of its author.
 
 **Test.** `TestNoVariantOfAUnionDropsAFieldThatAnotherHas`.
+`TestNoVariantDropsAFieldLateInAListThatReadsItself` shows what is left, and is expected to fail.
