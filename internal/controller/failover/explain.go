@@ -94,8 +94,6 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 			sourceUp, homeFound = true, homeFound || d.placement.HasNextHome(r, w)
 		}
 	}
-	_, homeSealed := d.Fresh(r, r.Home.Store)
-	_, standbySealed := d.Fresh(r, r.Standby.Store)
 	found := d.placement.Choose(r).Found
 	switch {
 	case r.Forcing() && !found:
@@ -108,7 +106,7 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 	case !sourceUp && len(down) == 1:
 		return wait.For(wait.Unverified, d.Names(down...)+" is not up, and its partner has restarted since they paired, so its disk may lack writes",
 			"bring back "+d.Names(down...)+force)
-	case !sourceUp && homeSealed && standbySealed:
+	case !sourceUp && d.PairSealed(r):
 		return d.explainSealedPair(r)
 	case sourceUp && !homeFound && (d.health.Status(d.Now, r.Home.Store).DiskFault || d.health.Status(d.Now, r.Standby.Store).DiskFault):
 		return wait.For(wait.NoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",

@@ -32,6 +32,13 @@ func (m *Moment) Fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool) {
 	return report, report.Boot != 0 && report.Epoch == r.Epoch
 }
 
+// PairSealed reports whether both of a closed cell's pair have reported in its epoch.
+func (m *Moment) PairSealed(r cell.Record) bool {
+	_, home := m.Fresh(r, r.Home.Store)
+	_, standby := m.Fresh(r, r.Standby.Store)
+	return home && standby
+}
+
 // FreshFrom is like Fresh, for a report that must come from one life of a store
 // [boot-plan, boot-source].
 func (m *Moment) FreshFrom(r cell.Record, p cell.Proc) (*msg.Report, bool) {

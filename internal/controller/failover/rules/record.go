@@ -101,9 +101,7 @@ func OnFloor(m *facts.Moment, r cell.Record) cell.Record {
 func Stuck(m *facts.Moment, r cell.Record) (next cell.Record, news bool) {
 	next = OnFloor(m, Isolate(m, r))
 	next.Stuck = true
-	_, homeSealed := m.Fresh(r, r.Home.Store)
-	_, standbySealed := m.Fresh(r, r.Standby.Store)
-	return next, !r.Stuck || next.Base > r.Base && homeSealed && standbySealed
+	return next, !r.Stuck || next.Base > r.Base && m.PairSealed(r)
 }
 
 // CatchingUp starts a plan. The pair stays as it is [pair-at-promoted].
