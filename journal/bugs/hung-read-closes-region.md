@@ -22,4 +22,4 @@ The same closed a cell with no region, if its home had the only complete copy.
 ## `status` still called those cells closed
 
 A reader of the fix saw that `Halted` counted the read too. The simulator showed that `PairBroken` and the store's health did as well. None of the three now closes a cell over reads alone. The store is still shown as stalled.
-`TestStatusCallsACellOpenThatCommitsBesideAHungRead` fails without that.
+`TestAHungReadClosesNoCellThatHasNowhereToGo` fails without that.

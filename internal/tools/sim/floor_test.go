@@ -29,7 +29,7 @@ func TestARestartedLeaderLearnsTheFloorFromMembersThatKeptRunning(t *testing.T) 
 			w.runFor(20 * time.Second)
 			m := w.leader()
 			shown = shown || slices.Contains(lost, m.node)
-			if why := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait; why == nil || why.Reason != wait.BelowFloor {
+			if why := m.cellStatus(h.id).Wait; why == nil || why.Reason != wait.BelowFloor {
 				t.Errorf("seed %d: status says %+v", seed, why)
 			}
 			home.stop()

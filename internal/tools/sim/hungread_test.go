@@ -7,7 +7,7 @@ import (
 
 // The home has the only complete copy that is up.
 func TestAHungReadClosesNoCellThatHasNowhereToGo(t *testing.T) {
-	playOnOneCell(t, 5, func(w *world, _ *history, home, standby, spare *storeHost) {
+	playOnOneCell(t, 5, func(w *world, h *history, home, standby, spare *storeHost) {
 		w.copyTime = time.Hour
 		spare.stop()
 		standby.stop()
@@ -15,6 +15,10 @@ func TestAHungReadClosesNoCellThatHasNowhereToGo(t *testing.T) {
 		home.readHungAt = w.now
 		w.runFor(20 * time.Second)
 		w.depositMany(1)
+		m := w.leader()
+		if status := m.cellStatus(h.latest.Cell); status.Closed {
+			w.fail("status", "a cell that takes writes is called closed: %+v", status.Wait)
+		}
 	})
 }
 
@@ -33,21 +37,5 @@ func TestACellLeavesAHungReadEvenForSlowDisks(t *testing.T) {
 		})
 		w.await("another pair", func() bool { return h.latest.Home.Store != home.ID && h.latest.Standby.Store != home.ID })
 		w.depositMany(1)
-	})
-}
-
-func TestStatusCallsACellOpenThatCommitsBesideAHungRead(t *testing.T) {
-	playOnOneCell(t, 5, func(w *world, h *history, home, standby, spare *storeHost) {
-		w.copyTime = time.Hour
-		spare.stop()
-		standby.stop()
-		w.depositMany(1)
-		home.readHungAt = w.now
-		w.runFor(20 * time.Second)
-		w.depositMany(1)
-		m := w.leader()
-		if status := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.latest.Cell); status.Closed {
-			w.fail("status", "a cell that takes writes is called closed: %+v", status.Wait)
-		}
 	})
 }

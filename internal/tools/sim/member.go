@@ -161,3 +161,8 @@ func (m *memberHost) Replace(record []byte) error {
 	m.effect()
 	return m.writer.Replace(record)
 }
+
+// cellStatus is what this member's `status` would say of a cell.
+func (m *memberHost) cellStatus(id cell.ID) failover.CellStatus {
+	return m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), id)
+}

@@ -90,7 +90,7 @@ func recovery(*failover.State) failover.Request { return failover.Request{Op: fa
 func (w *world) recoverBesideWipedPair() {
 	m := w.leader()
 	if m != nil && slices.ContainsFunc(w.histories, func(h *history) bool {
-		wait := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait
+		wait := m.cellStatus(h.id).Wait
 		return wait != nil && strings.Contains(wait.Detail, "may have forgotten a later one")
 	}) {
 		w.ask(recovery)

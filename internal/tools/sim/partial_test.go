@@ -88,7 +88,7 @@ func TestReportsThatNoLoopRenewsVouchForNothing(t *testing.T) {
 		pair[0].asleep, pair[1].asleep = true, true
 		w.awaitWithin(10*time.Second, "the cell to count as closed", func() bool {
 			m := w.leader()
-			return m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).PairBroken
+			return m.cellStatus(h.id).PairBroken
 		})
 		w.await("the cell's isolation", func() bool { return !h.latest.State.Active() })
 		pair[1].asleep = false

@@ -19,7 +19,7 @@ import (
 func (w *world) awaitHalts(h *history, stores ...*node) {
 	unhalted := func(n *node) bool {
 		m := w.leader()
-		return m == nil || !slices.ContainsFunc(m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Copies, func(c failover.CopyStatus) bool {
+		return m == nil || !slices.ContainsFunc(m.cellStatus(h.id).Copies, func(c failover.CopyStatus) bool {
 			return c.Store == n.ID && c.Report.HaltedUntil > h.latest.Epoch
 		})
 	}

@@ -29,7 +29,7 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 				}
 				expectClosed := func(when string) {
 					m := w.leader()
-					if why := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait; why == nil || why.Reason != wait.BelowFloor {
+					if why := m.cellStatus(h.id).Wait; why == nil || why.Reason != wait.BelowFloor {
 						t.Errorf("%s, status says %+v", when, why)
 					}
 				}

@@ -194,7 +194,7 @@ func TestACellWhoseGapAnEarlierReleaseCannotFillAsksForAnUpgrade(t *testing.T) {
 		second.start()
 		w.runFor(10 * time.Second)
 		m := w.leader()
-		wait := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait
+		wait := m.cellStatus(h.id).Wait
 		if !h.latest.Stuck || !strings.HasPrefix(wait.Remedy, "check that "+first.Name+" and "+second.Name+" run the members' release") {
 			t.Errorf("the cell is %s, and status says %+v", h.latest.State, wait)
 		}

@@ -73,7 +73,7 @@ func (p *probe) checkLeader(w *world, id cell.ID) {
 		return
 	}
 	w.count("looks at a cell that takes no writes")
-	if status := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), id); !status.Closed {
+	if status := m.cellStatus(id); !status.Closed {
 		p.deniedAt, p.denial = w.now, status
 		p.denial.Copies = nil
 	}

@@ -48,7 +48,7 @@ func (w *world) describeCells() string {
 		fmt.Fprintf(&b, "\n  %s", w.describe(h.latest))
 		if m := w.leader(); m == nil {
 			b.WriteString("\n    no leader")
-		} else if wait := m.core.Coordinator().Cell(m.clock(), m.wall(), m.core.State(), h.id).Wait; wait != nil {
+		} else if wait := m.cellStatus(h.id).Wait; wait != nil {
 			fmt.Fprintf(&b, "\n    %s says: %s", m.Name, wait.Detail)
 		}
 		for _, s := range w.stores {
