@@ -241,11 +241,6 @@ func rationCrowd(t *testing.T, atOnce bool) {
 		defer turnEnd.Unlock()
 	}).start
 	r := newRig(t, poll.NewParking, cfg)
-	// A dial that meets a narrowed door can take seconds, in which the crowd would cease to be one.
-	var clients [100]net.Conn
-	for i := 0; i < len(clients) && !atOnce; i++ {
-		clients[i] = r.dial()
-	}
 	full.Store(true)
 	eventually(t, "it is behind", func() bool {
 		r.dialTCP().Close()
@@ -257,10 +252,8 @@ func rationCrowd(t *testing.T, atOnce bool) {
 	}
 	var crowd sync.WaitGroup
 	began := time.Now()
-	for _, c := range clients {
-		if atOnce {
-			c = r.dial()
-		}
+	for range 100 {
+		c := r.dial()
 		crowd.Go(func() { r.exchange(c, "hello", "hello") })
 	}
 	if atOnce {
