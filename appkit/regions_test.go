@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -40,6 +41,22 @@ func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 	if !in.Endpoints[0].Admin || in.Audit != app.Audit || !opened || !parsed {
 		t.Errorf("kept Admin %v, Audit %v, Open %v, Parse %v", in.Endpoints[0].Admin, in.Audit == app.Audit, opened, parsed)
 	}
+	if used := slices.Sorted(maps.Keys(c.states)); !slices.Equal(used, []cellgate.Cell{0}) {
+		t.Errorf("cells %v were used", used)
+	}
+}
+
+func TestRegionsOutlastAParseThatWrapsItsRequest(t *testing.T) {
+	if knownbug.Shows(t, `not one of this cell's`) {
+		return
+	}
+	app := jobs
+	app.Endpoints = slices.Clone(jobs.Endpoints)
+	for i, e := range jobs.Endpoints {
+		app.Endpoints[i].Parse = func(r cellgate.Request) cellgate.Command { return e.Parse(struct{ cellgate.Request }{r}) }
+	}
+	c := newCluster(t, app.In(cellgate.Regions{{Name: "eu", Cells: 1}, {First: 1, Cells: 255}}))
+	c.work("eu:ada", job{})
 	if used := slices.Sorted(maps.Keys(c.states)); !slices.Equal(used, []cellgate.Cell{0}) {
 		t.Errorf("cells %v were used", used)
 	}

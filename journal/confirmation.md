@@ -42,3 +42,14 @@ The test now raises its own priority. Its workload and its bound are unchanged.
 Without root it can still fail on a full machine.
 
 A second reader found that `TestAStormEndsThoughGatewaysAreFullToo` does not require calm before its surge, so it could go on failing after a fix. It needs a control with no surge.
+
+## On c54cf3dc
+
+| Check | Result |
+|---|---|
+| `TestSeeds`, from 128,000,000 | 35,000 passed. Of 10,000 on b6f9c0b6, [one failed](bugs/cold-standby-drops-log.md) |
+| Drills, four at a time on twelve cores | 97 of 100. `site-router`, `host-router` and `concentrator` had an answer of over 1 s. Their seeds passed on eight cores each |
+| An independent tester's record check, in ten profiles of faults | No violation in 1.8 million attempts. It covers no backup or lossy force, and its short faults say little of the 30 s |
+| Upgrades from the four releases, with archives | All passed. On starved cores two rigs had failed first, one at a restart that did not come up, unexplained |
+| The testers' scripts | 107 of 206 passed, two on a second run. [One fails](bugs/log-outgrows-limit-under-pressure.md#still-open), and 98 were not run |
+| The 202 mutants of 3211a523, cheapest tests first | `plan-term`, `lease-ends-at-seal` and `relay-leads` survived 60 seeds, and now have traces. `opens-in-any` did not build, and is mended |

@@ -11,3 +11,8 @@
 **Cost.** A busy store does the flushes that it used to leave out. In one of the three runs, 2,575 of 473,611 requests failed. None did in the other two, or in the one without the fix. Whether a burst of flushes or the machine's other load caused that is not known. If it was the burst, spread the overdue flushes over their minute.
 
 **Tests.** `TestEveryCopyIsFlushedUnderPressure` and `TestNoFlushWaitsWhileTheLogIsOverItsLimit`.
+
+## Still open
+
+On two cores of its own, the script fails again. The log ended at 74, 58 and 62 MiB on 3211a523, and at 71 and 68 on c54cf3dc, where a third run's rig failed. In each, 73 to 102 copies had no flush for 2.5 minutes.
+On shared cores it passed once on the first, and ended at 72 and 88 on the second. The cause was not traced, and no test shows it.

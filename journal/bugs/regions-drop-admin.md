@@ -19,3 +19,10 @@ We did not pass the regions on the arguments here: a program that wraps those to
 **Cost.** A program with a `WithRegions` of its own does not compile until that takes the App. With regions, an appkit request makes one more allocation.
 
 **Tests.** `TestRegionsKeepWhatAProgramHasSetOnItsApp`, `TestRegionsKeepTheEndpointsThatAProgramHasChosen` and `TestRegionsDropNoCheckThatAProgramHasAdded`.
+
+## Still open
+
+The same tester read that appkit finds the regions by the type of its argument. A wrapper that passes on a `Request` of its own loses them, and the call goes to the wrong cell, which refuses it. Before the fix, that wrapper was dropped instead. By reading, a wrapped `kv.Reader` in `Open` loses them too.
+No fix was tried. `TestRegionsOutlastAParseThatWrapsItsRequest` is expected to fail.
+
+Of an `Audit`, the wallet compares only `Summarize` and `Reconcile`. It still replaces a program's own `Checkpoint` or `SummarizeSince` with no word.
