@@ -16,10 +16,12 @@ async function answer(event, path) {
   try {
     const response = await fetch(path, { signal: copy && AbortSignal.timeout(askMillis) });
     if (!response.ok) throw new Error(`${path} answered ${response.status}`);
+    // The time limit also ends a body that is on its way, and by then the copy could not take its place.
+    const whole = new Response(await response.blob(), response);
     serverDown = false;
     // The files are renewed together, so that the copy is of one release.
     if (path === '/') event.waitUntil(keep());
-    return response;
+    return whole;
   } catch {
     serverDown = true;
     return copy ?? Response.error();
