@@ -420,6 +420,6 @@ Only the two new mutants were run. The rest was judged from the changes and thei
 ## A crowd that ceased to be one
 
 `TestAFullHostRationsNewClientsThoughTheLoopIsIdle` failed once on a crowded machine: 91 clients were let in within 17 s, nearly all of which went on dialling. It dialled one by one while the first were already waiting, so a slow dialler could meet the narrowed door.
-With a pause of 3 s put into the dialling it failed likewise: the lobby empties, and the ration ends with the crowd. We tried having its 100 clients connect first, but an independent reader found that no test then covered arrivals spread over turns. So the test is as it was, and can still fail on a starved machine.
+With a pause of 3 s put into the dialling it failed likewise: the lobby empties, and the ration ends with the crowd. We tried having its 100 clients connect first, but an independent reader found that no test then covered arrivals spread over turns. So the test is as it was, and [the gateway was mended](bugs/lull-ends-the-ration.md).
 
 The trace `force_unsound` now shows a base of 2 for 1, since [a stuck record saves its floor](bugs/floor-not-saved.md).

@@ -76,9 +76,11 @@ func (g *lag) timeFor(events int) time.Duration {
 // then fixed, and more clients would make each cheaper. The sooner those come, the more they bring.
 func (g *lag) lacksClients() bool { return !g.hostFull && g.gap < longTurn && g.events < ampleTurn }
 
-// hostFull asks the owner, if new clients have come lately or are waiting.
+// hostFull asks the owner, if new clients have come lately or are waiting. A loop that is behind goes on asking
+// through a lull. It would otherwise seem to have caught up, and let in the next burst before it fell behind again.
 func (s *Server) hostFull(now time.Duration) bool {
-	return s.cfg.HostFull != nil && (now-s.acceptedAt < crowdedAfter || s.narrow() || !s.lobbyEmpty()) && s.cfg.HostFull()
+	matters := s.first.Behind() || now-s.acceptedAt < crowdedAfter || s.narrow() || !s.lobbyEmpty()
+	return s.cfg.HostFull != nil && matters && s.cfg.HostFull()
 }
 
 // Behind reports whether its connections ask for more than the loop can do.

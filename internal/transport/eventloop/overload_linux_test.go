@@ -270,3 +270,40 @@ func rationCrowd(t *testing.T, atOnce bool) {
 	full.Store(false)
 	crowd.Wait()
 }
+
+// A lull once ended the ration, as the loop ceased to ask about its host, and the next burst was let in whole.
+func TestAFullHostsRationOutlastsALull(t *testing.T) {
+	full, asked := true, 0
+	s := &Server{first: new(Loop), door: door{queue: longestQueue}, cfg: usual(secure(func(string) {}))}
+	s.cfg.HostFull = func() bool {
+		asked++
+		return full
+	}
+	s.deal.Store(&deal{loops: []*Loop{s.first}})
+	var now time.Duration
+	turns := func(n int, accepting bool) {
+		for range n {
+			now += lookEvery
+			s.first.lag.beginTurn(now, 0, true, s.hostFull(now))
+			if accepting {
+				s.acceptedAt = now
+			}
+		}
+	}
+	turns(10, true)
+	turns(30, false)
+	full = false // One prompt answer does not show that the host has room.
+	turns(1, false)
+	full = true
+	turns(30, false)
+	if turns(1, true); !s.rationed() {
+		t.Error("the first clients after a lull are not rationed")
+	}
+
+	full = false
+	turns(10, false)
+	asked = 0
+	if turns(10, false); s.rationed() || asked > 0 {
+		t.Errorf("with room on the host and no new client, rationed is %t, and it was asked %d times", s.rationed(), asked)
+	}
+}

@@ -74,7 +74,7 @@ type Config struct {
 	// Prefetch, if set, is told of each Handler of a turn before any is called. It must not read one.
 	Prefetch func(Handler)
 	// HostFull, if set, reports whether other processes that serve the same clients are short
-	// of processor time. It is asked in each turn of the first loop while new clients are coming.
+	// of processor time. It is asked in each turn of the first loop while new clients are coming, or that loop is behind.
 	HostFull func() bool
 	// Leeway, if set, returns how long the clients will wait for their turns. New ones are not rationed while all fit in that.
 	Leeway func() time.Duration
