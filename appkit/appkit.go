@@ -47,7 +47,7 @@ type Op struct {
 	params []string
 	run    func(tx *Tx) (any, error)
 	// fit makes a message one that the receiver takes, or fails.
-	fit func(*call) error
+	fit func(c *call, work *int) error
 }
 
 // Read is a GET, which is answered with what run returns. It sees every write that was
@@ -115,10 +115,10 @@ func Receive[In any](name string, run func(tx *Tx, in In) error) Op {
 	return Op{name: name, run: decoding((*call).decodeMessage, func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }), fit: fit[In]}
 }
 
-func decoding[In, Out any](decode func(*call, any) error, run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
+func decoding[In, Out any](decode func(c *call, v any, work *int) error, run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
 	return func(tx *Tx) (any, error) {
 		var in In
-		if err := decode(&tx.call, &in); err != nil {
+		if err := decode(&tx.call, &in, &tx.draft.work); err != nil {
 			return nil, fmt.Errorf("%w: %s", errOtherInput, err.Error())
 		}
 		return run(tx, in)

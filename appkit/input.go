@@ -20,26 +20,26 @@ var errOtherInput = errors.New("the input is for another version of the applicat
 var fitted, probed = param{}, param{name: "p"}
 
 // decodeBody reads a write's input into v, and drops none of it.
-func (c *call) decodeBody(v any) error {
+func (c *call) decodeBody(v any, _ *int) error {
 	return jsonbody.Decode(c.sent, v)
 }
 
-// decodeMessage reads a message's input into v, and drops none of one that was fitted.
-func (c *call) decodeMessage(v any) error {
+// decodeMessage reads a message's input into v, and drops none of one that was fitted. It adds to work, which is that of a draft.
+func (c *call) decodeMessage(v any, work *int) error {
 	switch {
 	case slices.Contains(c.params, probed):
-		return unmarshalWhole(c.input, v)
+		return unmarshalWhole(c.input, v, work)
 	case slices.Contains(c.params, fitted):
 		return unmarshalKnown(c.input, v)
 	}
 	return json.Unmarshal(c.input, v)
 }
 
-func unmarshalWhole(text []byte, v any) error {
+func unmarshalWhole(text []byte, v any, work *int) error {
 	if err := unmarshalKnown(text, v); err != nil {
 		return err
 	}
-	return checkNothingDropped(text, reflect.TypeOf(v))
+	return checkNothingDropped(text, reflect.TypeOf(v), work)
 }
 
 func unmarshalKnown(text []byte, v any) error {
@@ -50,16 +50,17 @@ func unmarshalKnown(text []byte, v any) error {
 
 // fit leaves out of a message the fields that In lacks. A program may send more than its own receiver wants, and a field
 // that the receiver lacks all the same must then come from another version. The rest keeps its text: In may not encode what it reads.
-func fit[In any](c *call) error {
+func fit[In any](c *call, work *int) error {
+	before := *work
 	c.params = []param{fitted, probed}
-	if unmarshalWhole(c.input, new(In)) == nil {
+	if unmarshalWhole(c.input, new(In), work) == nil {
 		return nil
 	}
 	if err := json.Unmarshal(c.input, new(In)); err != nil {
 		return err
 	}
-	c.input = withoutSurplus[In](c.input)
-	return unmarshalWhole(c.input, new(In))
+	c.input, *work = withoutSurplus[In](c.input), before // What the first trial found, the second must reach.
+	return unmarshalWhole(c.input, new(In), work)
 }
 
 // takesPath reports whether a request's path has the parts that this version's has.

@@ -78,12 +78,17 @@ const maxProbedBytes = 4 << 20
 // The second pass over a message ends once it has been decoded so many times over. A store's work then stays in proportion to its messages.
 const maxRereads = 64
 
+// maxPlaces is how many names like objects are tried under in the first pass. More are probably the keys of a map.
+const maxPlaces = 8
+
 // prober looks for a part of a message that encoding/json drops even if it refuses unknown fields.
 //
-// Its first pass tries one object of each kind, so that a long list hides no other kind. The second tries them all,
+// Its first pass tries a few objects of each kind, so that a long list or map hides no other kind. The second tries the rest,
 // since a value can choose which members are read, as in a tagged union.
 type prober struct {
-	tried      map[objectKind]bool
+	tried map[*tree]bool
+	// places has the names under which the objects stood that the first pass has tried.
+	places     map[objectKind][]string
 	secondPass bool
 	// skipped says that the first pass has left an object out.
 	skipped bool
@@ -93,12 +98,15 @@ type prober struct {
 
 type objectKind struct {
 	within reflect.Type
-	// names has the one under which the object stands, and those of its members.
+	// names has those of the object's members.
 	names string
 }
 
-// checkNothingDropped takes a text that a type has read with no error.
-func checkNothingDropped(text []byte, into reflect.Type) error {
+// checkNothingDropped takes a text that a type has read with no error, and adds what it decodes to a function's work.
+//
+// Once that has reached maxWorkBytes no type is tried out, or a function's many messages would stall its store. That is safe
+// for a sender: a receiver comes here with no work done, so a message with a part that it would drop still waits.
+func checkNothingDropped(text []byte, into reflect.Type, work *int) error {
 	may, known := mayDrop.Load(into)
 	if !known {
 		may = findPart(into, map[reflect.Type]bool{}, func(t reflect.Type) bool {
@@ -109,7 +117,11 @@ func checkNothingDropped(text []byte, into reflect.Type) error {
 	if !may.(bool) {
 		return nil
 	}
-	p, t := prober{tried: map[objectKind]bool{}, limitBytes: maxProbedBytes}, parseTree(text)
+	p, t := prober{tried: map[*tree]bool{}, places: map[objectKind][]string{}}, parseTree(text)
+	if *work < maxWorkBytes {
+		p.limitBytes = maxProbedBytes
+	}
+	defer func() { *work += p.probedBytes }()
 	if err := p.check(t, into); err != nil || !p.skipped {
 		return err
 	}
@@ -150,18 +162,9 @@ func (p *prober) check(t *tree, into reflect.Type) (err error) {
 
 // probe tries out the objects at and beneath t. That stands under a name within whole, which a type reads by itself.
 func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
-	if t.text.Kind() == '{' && len(t.children) > 0 {
-		names := slices.Clone(name)
-		for _, member := range t.children {
-			names = append(names, member.name...)
-		}
-		if kind := (objectKind{into, string(names)}); p.tried[kind] && !p.secondPass {
-			p.skipped = true
-		} else if p.probedBytes < p.limitBytes {
-			p.tried[kind] = true
-			if member := p.ignoredMember(whole, t, into); member != nil {
-				return fmt.Errorf("the UnmarshalJSON of %v must refuse unknown fields, and may have dropped %s", into, member.name)
-			}
+	if t.text.Kind() == '{' && len(t.children) > 0 && p.picks(t, name, into) {
+		if member := p.ignoredMember(whole, t, into); member != nil {
+			return fmt.Errorf("the UnmarshalJSON of %v must refuse unknown fields, and may have dropped %s", into, member.name)
 		}
 	}
 	for _, child := range t.children {
@@ -173,6 +176,27 @@ func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
 		}
 	}
 	return nil
+}
+
+// picks reports whether the present pass is to try an object, which stands under a name, and notes it if so.
+func (p *prober) picks(object *tree, name []byte, into reflect.Type) bool {
+	if p.tried[object] || p.probedBytes >= p.limitBytes {
+		return false
+	}
+	if !p.secondPass {
+		var names []byte
+		for _, member := range object.children {
+			names = append(names, member.name...)
+		}
+		kind := objectKind{into, string(names)}
+		if places := p.places[kind]; len(places) == maxPlaces || slices.Contains(places, string(name)) {
+			p.skipped = true
+			return false
+		}
+		p.places[kind] = append(p.places[kind], string(name))
+	}
+	p.tried[object] = true
+	return true
 }
 
 // ignoredMember returns nil if a further member in an object is refused, or changes how whole is read. Otherwise

@@ -18,7 +18,7 @@ func (i *laxItem) UnmarshalJSON(text []byte) error {
 type strictItem struct{ Price int }
 
 func (i *strictItem) UnmarshalJSON(text []byte) error {
-	return unmarshalWhole(text, (*struct{ Price int })(i))
+	return unmarshalWhole(text, (*struct{ Price int })(i), new(int))
 }
 
 func refusesReceiver[In any]() (refused bool) {
@@ -56,7 +56,7 @@ func (i *pricedItem) UnmarshalJSON(text []byte) error {
 }
 
 func TestAReceiverThatDemandsOneFieldAndDropsOthersIsRefused(t *testing.T) {
-	err := unmarshalWhole([]byte(`{"Price":5,"Discount":1}`), new(pricedItem))
+	err := unmarshalWhole([]byte(`{"Price":5,"Discount":1}`), new(pricedItem), new(int))
 	if err == nil && !refusesReceiver[pricedItem]() {
 		t.Error("the type is accepted, and drops the discount")
 	}
@@ -73,10 +73,10 @@ func (b *basket) UnmarshalJSON(text []byte) error {
 func waits[Sender, Receiver any](t *testing.T, text string) bool {
 	t.Helper()
 	c := call{input: []byte(text)}
-	if err := fit[Sender](&c); err != nil {
+	if err := fit[Sender](&c, new(int)); err != nil {
 		t.Fatal(err)
 	}
-	return c.decodeMessage(new(Receiver)) != nil
+	return c.decodeMessage(new(Receiver), new(int)) != nil
 }
 
 func TestAMessageWaitsOnlyIfItsReceiverWouldDropAPartOfIt(t *testing.T) {
@@ -99,7 +99,7 @@ func TestAMessageWaitsOnlyIfItsReceiverWouldDropAPartOfIt(t *testing.T) {
 		t.Error("a message waits for an item that its sender's own receiver does not want")
 	}
 	released := call{params: []param{fitted}, input: []byte(`{"Split":[1,2,3]}`)}
-	if err := released.decodeMessage(new(order)); err != nil {
+	if err := released.decodeMessage(new(order), new(int)); err != nil {
 		t.Error("a message that 7952cbfe has fitted waits:", err)
 	}
 }
@@ -184,5 +184,15 @@ func TestNoVariantOfAUnionDropsAFieldThatAnotherHas(t *testing.T) {
 		if waits[any, []leg](t, list+`{"Kind":"cash","Data":{"Amount":5}}]`) {
 			t.Errorf("a message with %d cards waits, though nothing is dropped", cards)
 		}
+	}
+}
+
+func TestAMessageThatItsSenderHadNoTimeToTryStillWaits(t *testing.T) {
+	c, work := call{input: []byte(`{"Price":5,"Discount":1}`)}, maxWorkBytes
+	if err := fit[pricedItem](&c, &work); err != nil || work != maxWorkBytes {
+		t.Fatalf("the sender decoded %d bytes more: %v", work-maxWorkBytes, err)
+	}
+	if c.decodeMessage(new(pricedItem), new(int)) == nil {
+		t.Error("the discount is dropped")
 	}
 }

@@ -18,11 +18,11 @@ func expectFitted[In any](t *testing.T, marked string) {
 		}
 	}
 	c := call{input: []byte(sent)}
-	if err := fit[In](&c); err != nil || string(c.input) != want || !slices.Contains(c.params, fitted) {
+	if err := fit[In](&c, new(int)); err != nil || string(c.input) != want || !slices.Contains(c.params, fitted) {
 		t.Errorf("%.200s became %.200s, with %v and %v", sent, c.input, c.params, err)
 	}
 	var before, after In
-	if check(json.Unmarshal([]byte(sent), &before)); c.decodeMessage(&after) != nil || !reflect.DeepEqual(before, after) {
+	if check(json.Unmarshal([]byte(sent), &before)); c.decodeMessage(&after, new(int)) != nil || !reflect.DeepEqual(before, after) {
 		t.Errorf("%.200s is received as %+v, and not as %+v", sent, after, before)
 	}
 }

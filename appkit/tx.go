@@ -77,7 +77,7 @@ func (tx *Tx) message(receiver, id string, v any) call {
 		panic(fmt.Sprintf("cannot send to the receiver %q for the id %q", receiver, id))
 	}
 	message := call{op: receiver, id: id, input: marshal(v)}
-	check(op.fit(&message))
+	check(op.fit(&message, &tx.draft.work))
 	return message
 }
 
@@ -113,7 +113,7 @@ type draft struct {
 	// read has the keys that readBytes counts.
 	read      map[string]bool
 	readBytes int
-	// work adds up the records that are decoded or encoded, each time.
+	// work adds up the records that are decoded or encoded, each time, and the messages that are decoded to try out their types.
 	work int
 	// late has the timers that the call has named, and that should have fired by now.
 	late cellgate.Unfired

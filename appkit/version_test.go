@@ -142,7 +142,7 @@ func TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks(t *testing.T) {
 	many := strings.Repeat(`,{"count":1}`, 640)
 	c := call{input: []byte(`{"sku":1,"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c","memo":2}` + many + `],"memo":"m"}`)}
 	want := `{"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c"}` + strings.Repeat(",{}", 640) + `],"memo":"m"}`
-	if err := fit[order](&c); err != nil || string(c.input) != want || len(c.params) != 2 {
+	if err := fit[order](&c, new(int)); err != nil || string(c.input) != want || len(c.params) != 2 {
 		t.Errorf("got %s, with %v and %v", c.input, c.params, err)
 	}
 }
@@ -163,7 +163,7 @@ func TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks(t *testing.T
 	}
 	const rest = `"none":null},"Raw":{"a":{"b":1}},"Any":{"c":[{"d":2}]},"When":{"2027-01-01T00:00:00+05:30":1.50,"2027-01-02T00:00:00+05:30":2},"Cents":3`
 	c := call{input: []byte(`{"Items":{` + sent.String() + rest + `,"Fee":1}`)}
-	if err := fit[bill](&c); err != nil || string(c.input) != `{"Items":{`+want.String()+rest+`}` || !slices.Contains(c.params, fitted) {
+	if err := fit[bill](&c, new(int)); err != nil || string(c.input) != `{"Items":{`+want.String()+rest+`}` || !slices.Contains(c.params, fitted) {
 		t.Errorf("got ...%s, with %v and %v", c.input[len(c.input)-200:], c.params, err)
 	}
 }
@@ -176,7 +176,7 @@ func TestFittingNeverChangesWhatAReceiverGets(t *testing.T) {
 	}
 	var got odd
 	c := call{input: []byte(`{"AMOUNT":1,"Price":2,"note":3}`)}
-	if err := errors.Join(fit[odd](&c), c.decodeMessage(&got)); err != nil || got != (odd{1, 2}) || !slices.Contains(c.params, fitted) {
+	if err := errors.Join(fit[odd](&c, new(int)), c.decodeMessage(&got, new(int))); err != nil || got != (odd{1, 2}) || !slices.Contains(c.params, fitted) {
 		t.Errorf("got %+v from %s, and %v", got, c.input, err)
 	}
 }

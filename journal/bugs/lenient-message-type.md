@@ -55,7 +55,7 @@ A lenient type's known field is taken for a dropped one if it is zero, and so is
 
 **Fix.** A second pass tries every object, for up to 64 times the message's size and within the same 4 MiB. Keying the first pass by text would have let a long list hide another kind again.
 
-**Cost.** That much more decoding, for a message with two like objects beneath an `UnmarshalJSON`.
+**Cost.** That much more decoding, for a message with two like objects beneath an `UnmarshalJSON`. Many messages together [stalled stores](strict-type-stalls-stores.md), until a call's trials were bounded too.
 
 **What is left.** Each trial reads the whole of the outermost type that reads itself. If that holds the list, the second pass reaches only about its first dozen objects. No bounded trial can prove such a type strict, so the manual still demands that of its author.
 
