@@ -6,7 +6,7 @@
 
 **Cause.** A cell with no record is not marked as unconfirmed, so empty members never compare the gateways' epochs with the stores'.
 
-The fixer found two more ways to the same loss. Empty members vouched for the stores' table, so gateways forgot their routes after 3 s, and a second restart would have found no witness. And `recover` was accepted after 3.03 s, though gateways are given 4.
+We found two more ways to the same loss. Empty members vouched for the stores' table, so gateways forgot their routes after 3 s, and a second restart would have found no witness. And `recover` was accepted after 3.03 s, though gateways are given 4.
 
 | Option | Verdict |
 |---|---|

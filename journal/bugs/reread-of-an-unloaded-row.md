@@ -8,7 +8,7 @@ Found by `TestRealEngine`, whose seed 500000000081 failed in 6 runs of 20.
 
 **First fix** (11a4c2e8). The checker counts that kind among the rows which only an audit shows. It still fails the run unless the audit does show it.
 
-**Second reader.** Another fixer found the same cause independently. The changes to storage that were first suspected play no part: on 7be5cddd the seed passes because it draws other faults. But the first fix was wider than the cause. It excused any value of such a row, and in any copy, so the checker's audit could stand in for one that a home had left out before it checked its own entries.
+**Second reader.** The same cause was found again independently. The changes to storage that were first suspected play no part: on 7be5cddd the seed passes because it draws other faults. But the first fix was wider than the cause. It excused any value of such a row, and in any copy, so the checker's audit could stand in for one that a home had left out before it checked its own entries.
 
 | The checker, on that seed under load | Failed runs of 60 |
 |---|---|
