@@ -40,20 +40,10 @@ type App struct {
 	// Audit lets `verify` check the application's own rules, beside comparing copies.
 	Audit *Audit
 
-	// WithRegions adapts the application to a cluster that has regions. The result must find every id's cell by Regions.CellOf,
-	// and never by CellOf, and keep all else that a program has set. A cluster can have regions only if this is set.
-	WithRegions func(App, Regions) App
-}
-
-// Regions is a cluster's own mapping of ids to cells. The zero Regions is that of a cluster without any.
-type Regions = cell.Regions
-
-// In returns the application for a cluster's regions. If there are any, it needs WithRegions.
-func (a App) In(regions Regions) App {
-	if len(regions) == 0 {
-		return a
-	}
-	return a.WithRegions(a, regions)
+	// WithRegions returns the application for a cluster that has regions, and a cluster can have them only if this is set.
+	// Have Regional set it. A function of your own must return the whole App, with all that the program has set on it,
+	// and that one must find every id's cell by Regions.CellOf, and never by CellOf.
+	WithRegions func(Regions) App
 }
 
 // Cells is the number of cells.

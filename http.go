@@ -83,6 +83,10 @@ type Request interface {
 // Command is what a request asks of a cell.
 type Command struct {
 	Cell Cell
+	// ID, if set, is the id of which Cell is the CellOf. In a cluster with regions, App.In replaces Cell by theirs for that id.
+	ID string
+	// Check, if set, is called by App.In for a rule that depends on the regions. Its error fails the request.
+	Check func(Regions) error
 	// Body is for the cell's Machine. Equal requests should have equal bodies.
 	Body []byte
 	// Cost is about how much of a store's time it may take, in reads of one record.

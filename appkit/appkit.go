@@ -131,16 +131,12 @@ func New(name string, ops ...Op) cellgate.App {
 	app := cellgate.App{
 		Name: name,
 		Open: func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
-			if s, ok := state.(stateIn); ok {
-				return open(s.regions, id, byName, s.Reader)
-			}
-			return open(nil, id, byName, state)
+			return open(id, byName, state)
 		},
-		WithRegions: withRegions,
-		Schema:      schema,
-		Final:       func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
-		Inquiry:     func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
-		Tables:      []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
+		Schema:  schema,
+		Final:   func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
+		Inquiry: func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
+		Tables:  []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
 	}
 	for _, op := range ops {
 		if _, taken := byName[op.name]; taken {
@@ -151,7 +147,7 @@ func New(name string, ops ...Op) cellgate.App {
 			app.Endpoints = append(app.Endpoints, *op.endpoint)
 		}
 	}
-	return app
+	return cellgate.Regional(app)
 }
 
 var wildcard = regexp.MustCompile(`\{(\w+)\}`)
@@ -178,7 +174,7 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 			c.key, cost = checkName(r, "the Idempotency-Key header", string(key)), 6
 			body(r, &c)
 		}
-		return cellgate.Command{Cell: regionsOf(r).CellOf(c.id), Body: encode(nil, c.code), Cost: cost}
+		return cellgate.Command{Cell: cellgate.CellOf(c.id), ID: c.id, Body: encode(nil, c.code), Cost: cost}
 	}
 	return Op{
 		name: name, run: run, params: slices.DeleteFunc(slices.Clone(wildcards), func(w string) bool { return w == "id" }),

@@ -40,7 +40,11 @@ type machine struct {
 	logged map[string]bool
 }
 
-func open(regions cellgate.Regions, id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.TimedMachine, error) {
+func open(id cellgate.Cell, ops map[string]Op, state kv.Reader) (cellgate.TimedMachine, error) {
+	regions, err := cellgate.RegionsOf(state)
+	if err != nil {
+		return nil, err
+	}
 	m := &machine{id: id, regions: regions, ops: ops, logged: map[string]bool{}}
 	m.rows.Reading(state)
 	m.outbox = outbox.Open(&outbox.Config{Tables: outboxTables, Describe: m.describeGroup}, id, &m.rows)

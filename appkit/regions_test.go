@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -23,7 +22,8 @@ func TestCallsAndMessagesFollowTheClustersRegions(t *testing.T) {
 func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 	var opened, parsed bool
 	app := jobs
-	app.Audit, app.Endpoints = new(cellgate.Audit), slices.Clone(jobs.Endpoints)
+	app.Audit = &cellgate.Audit{Summarize: func(cellgate.Cell, kv.Reader) ([]byte, error) { return []byte("own"), nil }}
+	app.Endpoints = slices.Clone(jobs.Endpoints)
 	app.Open = func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
 		opened = true
 		return jobs.Open(id, state)
@@ -38,8 +38,9 @@ func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 	in := app.In(cellgate.Regions{{Name: "eu", Cells: 1}, {First: 1, Cells: 255}})
 	c := newCluster(t, in)
 	c.work("eu:ada", job{})
-	if !in.Endpoints[0].Admin || in.Audit != app.Audit || !opened || !parsed {
-		t.Errorf("kept Admin %v, Audit %v, Open %v, Parse %v", in.Endpoints[0].Admin, in.Audit == app.Audit, opened, parsed)
+	audited := string(must(in.Audit.Summarize(0, kv.Memory{}))) == "own" && in.Audit.Checkpoint == nil
+	if !in.Endpoints[0].Admin || !audited || !opened || !parsed {
+		t.Errorf("kept Admin %v, Audit %v, Open %v, Parse %v", in.Endpoints[0].Admin, audited, opened, parsed)
 	}
 	if used := slices.Sorted(maps.Keys(c.states)); !slices.Equal(used, []cellgate.Cell{0}) {
 		t.Errorf("cells %v were used", used)
@@ -47,10 +48,10 @@ func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 }
 
 func TestRegionsOutlastAParseThatWrapsItsRequest(t *testing.T) {
-	if knownbug.Shows(t, `not one of this cell's`) {
-		return
-	}
 	app := jobs
+	app.Open = func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
+		return jobs.Open(id, struct{ kv.Reader }{state})
+	}
 	app.Endpoints = slices.Clone(jobs.Endpoints)
 	for i, e := range jobs.Endpoints {
 		app.Endpoints[i].Parse = func(r cellgate.Request) cellgate.Command { return e.Parse(struct{ cellgate.Request }{r}) }

@@ -6,7 +6,7 @@
 
 | Choice | Instead of | Because |
 |---|---|---|
-| An application is handed the table, by `App.WithRegions` | One table for the process | The simulator and the tests run many clusters in a process. An application that cannot take it is refused, rather than mapping ids its own way |
+| An application is handed the table, by `App.In` | One table for the process | The simulator and the tests run many clusters in a process. An application that cannot take it is refused, rather than mapping ids its own way |
 | The table's hash is part of the cluster's id | A new check in each place | Folders and connections already refuse another cluster |
 | CRC-32 within a region | The wallet's own hash | HAProxy and Go's standard library both have it |
 | The operator lists `near` sites | The nearest by measurement | The controller knows no round trips, and every member must compute the same first placement |

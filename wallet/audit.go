@@ -12,8 +12,14 @@ import (
 	"github.com/ferrowise/cellgate/outbox"
 )
 
-// Audit is AuditIn for a cluster without regions.
-func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) { return AuditIn(nil, id, state) }
+// Audit is AuditIn for the regions that cellgate.RegionsOf finds.
+func Audit(id cellgate.Cell, state kv.Reader) (Totals, error) {
+	regions, err := cellgate.RegionsOf(state)
+	if err != nil {
+		return Totals{}, err
+	}
+	return AuditIn(regions, id, state)
+}
 
 // AuditIn reads the whole of a cell's state, which must not change meanwhile. It adds up the money, and
 // checks that accounts, ledgers, idempotency keys, holds and the outbox agree, and that

@@ -128,13 +128,18 @@ func (c *Command) Cell() cellgate.Cell { return c.CellIn(nil) }
 
 // CellIn returns the cell that runs a valid command.
 func (c *Command) CellIn(regions cellgate.Regions) cellgate.Cell {
-	switch {
-	case c.Op == OpImport && len(c.Accounts) > 0:
-		return regions.CellOf(c.Accounts[0].ID)
-	case c.Op == OpNameCurrency || c.Op == OpCurrency:
+	if c.Op == OpNameCurrency || c.Op == OpCurrency {
 		return namingCell
 	}
-	return regions.CellOf(c.Account)
+	return regions.CellOf(c.ID())
+}
+
+// ID returns the account whose cell runs a valid command. One about the default currency has none.
+func (c *Command) ID() string {
+	if c.Op == OpImport && len(c.Accounts) > 0 {
+		return c.Accounts[0].ID
+	}
+	return c.Account
 }
 
 // Encode appends the command to buf. Equal requests have equal encodings.

@@ -39,8 +39,14 @@ type tables struct{ record.State }
 
 var _ cellgate.TimedMachine = (*Machine)(nil)
 
-// Open is OpenIn for a cluster without regions.
-func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) { return OpenIn(nil, id, state) }
+// Open is OpenIn for the regions that cellgate.RegionsOf finds.
+func Open(id cellgate.Cell, state kv.Reader) (*Machine, error) {
+	regions, err := cellgate.RegionsOf(state)
+	if err != nil {
+		return nil, err
+	}
+	return OpenIn(regions, id, state)
+}
 
 // OpenIn starts a cell's wallet on a state to which the whole log is applied. A
 // failover waits for it, so it reads nothing but the default currency, the outbox's

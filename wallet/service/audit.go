@@ -11,25 +11,28 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-func auditIn(regions cellgate.Regions) *cellgate.Audit {
-	return &cellgate.Audit{
-		Summarize: func(id cellgate.Cell, state kv.Reader) ([]byte, error) { return summarize(regions, id, state) },
-		Checkpoint: func(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
-			next, err := wallet.NextCheckpoint(regions, id, parseCheckpoint(earlier), state)
-			if next == nil {
-				return nil, err
-			}
-			return json.Marshal(next)
-		},
-		SummarizeSince: func(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
-			totals, err := wallet.AuditSince(regions, id, parseCheckpoint(earlier), state)
-			if err != nil || len(totals.Problems) > 0 { // Only a whole audit can say what is wrong.
-				return nil, err
-			}
-			return json.Marshal(totals)
-		},
-		Reconcile: reconcile,
+func checkpoint(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
+	regions, err := cellgate.RegionsOf(state)
+	if err != nil {
+		return nil, err
 	}
+	next, err := wallet.NextCheckpoint(regions, id, parseCheckpoint(earlier), state)
+	if next == nil {
+		return nil, err
+	}
+	return json.Marshal(next)
+}
+
+func summarizeSince(id cellgate.Cell, earlier []byte, state kv.Reader) ([]byte, error) {
+	regions, err := cellgate.RegionsOf(state)
+	if err != nil {
+		return nil, err
+	}
+	totals, err := wallet.AuditSince(regions, id, parseCheckpoint(earlier), state)
+	if err != nil || len(totals.Problems) > 0 { // Only a whole audit can say what is wrong.
+		return nil, err
+	}
+	return json.Marshal(totals)
 }
 
 // parseCheckpoint gives one of no version if the data is malformed.
@@ -40,8 +43,8 @@ func parseCheckpoint(data []byte) (c *wallet.Checkpoint) {
 	return c
 }
 
-func summarize(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) ([]byte, error) {
-	totals, err := wallet.AuditIn(regions, id, state)
+func summarize(id cellgate.Cell, state kv.Reader) ([]byte, error) {
+	totals, err := wallet.Audit(id, state)
 	if err != nil {
 		return nil, err
 	}

@@ -23,8 +23,11 @@ const (
 // commands spares an allocation of several cache lines, since whatever is encoded is on the heap.
 var commands = sync.Pool{New: func() any { return new(wallet.Command) }}
 
+// oneCell has every id in the same cell. Only Command.Check can tell whether an import's accounts really are.
+var oneCell = cellgate.Regions{{Cells: 1}}
+
 // parse makes a valid command, or fails the request.
-func parse(regions cellgate.Regions, op wallet.Op, r cellgate.Request) cellgate.Command {
+func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	cmd := commands.Get().(*wallet.Command)
 	defer commands.Put(cmd)
 	*cmd = wallet.Command{Op: op}
@@ -61,15 +64,18 @@ func parse(regions cellgate.Regions, op wallet.Op, r cellgate.Request) cellgate.
 		cmd.Currency = currencyBody(r)
 		await = (&wallet.Command{Op: wallet.OpCurrency, Wait: true}).Encode(nil)
 	}
-	if err := cmd.ValidateIn(regions); err != nil {
+	if err := cmd.ValidateIn(oneCell); err != nil {
 		r.Fail("%v", err)
 		return cellgate.Command{}
 	}
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	command := cellgate.Command{Cell: cmd.CellIn(regions), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
+	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
 	if cmd.Override {
 		command.Scope = scopeManage
+	}
+	if op == wallet.OpImport {
+		command.Check = new(*cmd).ValidateIn // cmd goes back to the pool.
 	}
 	return command
 }

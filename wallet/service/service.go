@@ -17,50 +17,42 @@ const (
 )
 
 // App is the wallet. docs/openapi.yaml describes its endpoints.
-var App = app(nil)
+var App = cellgate.Regional(cellgate.App{
+	Name: "wallet",
+	Open: func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
+		return wallet.Open(id, state)
+	},
+	Schema:      wallet.Schema,
+	AccessHints: wallet.AccessHints,
+	Endpoints: []cellgate.Endpoint{
+		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount, scopeRead),
+		endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer, scopePay),
+		endpoint("entries", "GET", "/v1/accounts/{id}/entries", wallet.OpEntries, scopeRead),
+		endpoint("deposit", "POST", "/v1/accounts/{id}/deposits", wallet.OpDeposit, scopeCreateMoney),
+		endpoint("withdrawal", "POST", "/v1/accounts/{id}/withdrawals", wallet.OpWithdraw, scopePay),
+		endpoint("transfer_status", "GET", "/v1/accounts/{id}/transfers/{key}", wallet.OpTransferStatus, scopeRead, scopePay),
+		endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus, scopeRead, scopePay, scopeCreateMoney, scopeManage),
+		endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel, scopePay, scopeCreateMoney, scopeManage),
+		endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen, scopePay, scopeCreateMoney),
+		endpoint("hold", "POST", "/v1/accounts/{id}/holds", wallet.OpHold, scopePay),
+		endpoint("release", "POST", "/v1/accounts/{id}/holds/{key}/release", wallet.OpRelease, scopePay),
+		endpoint("hold_status", "GET", "/v1/accounts/{id}/holds/{key}", wallet.OpHoldStatus, scopeRead, scopePay),
+		endpoint("holds", "GET", "/v1/accounts/{id}/holds", wallet.OpHolds, scopeRead, scopePay),
+		endpoint("statement", "GET", "/v1/accounts/{id}/statement", wallet.OpStatement, scopeRead),
+		endpoint("status", "POST", "/v1/accounts/{id}/status", wallet.OpSetStatus, scopeManage),
+		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
+		endpoint("name_currency", "PUT", "/v1/admin/currency", wallet.OpNameCurrency),
+		endpoint("currency", "GET", "/v1/admin/currency", wallet.OpCurrency),
+	},
+	Headers: []string{headerIfMatch, headerWait},
+	Final:   wallet.Lasting,
+	Inquiry: wallet.Inquiry,
+	CheckID: wallet.CheckName,
+	Tables:  wallet.Tables,
+	Audit:   &cellgate.Audit{Summarize: summarize, Checkpoint: checkpoint, SummarizeSince: summarizeSince, Reconcile: reconcile},
+})
 
-func app(regions cellgate.Regions) cellgate.App {
-	endpoint := func(name, method, path string, op wallet.Op, scopes ...string) cellgate.Endpoint {
-		return newEndpoint(regions, name, method, path, op, scopes)
-	}
-	return cellgate.App{
-		Name: "wallet",
-		Open: func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
-			return wallet.OpenIn(regions, id, state)
-		},
-		Schema:      wallet.Schema,
-		AccessHints: wallet.AccessHints,
-		Endpoints: []cellgate.Endpoint{
-			endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount, scopeRead),
-			endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer, scopePay),
-			endpoint("entries", "GET", "/v1/accounts/{id}/entries", wallet.OpEntries, scopeRead),
-			endpoint("deposit", "POST", "/v1/accounts/{id}/deposits", wallet.OpDeposit, scopeCreateMoney),
-			endpoint("withdrawal", "POST", "/v1/accounts/{id}/withdrawals", wallet.OpWithdraw, scopePay),
-			endpoint("transfer_status", "GET", "/v1/accounts/{id}/transfers/{key}", wallet.OpTransferStatus, scopeRead, scopePay),
-			endpoint("key_status", "GET", "/v1/accounts/{id}/keys/{key}", wallet.OpKeyStatus, scopeRead, scopePay, scopeCreateMoney, scopeManage),
-			endpoint("cancel", "POST", "/v1/accounts/{id}/keys/{key}/cancel", wallet.OpCancel, scopePay, scopeCreateMoney, scopeManage),
-			endpoint("open", "PUT", "/v1/accounts/{id}", wallet.OpOpen, scopePay, scopeCreateMoney),
-			endpoint("hold", "POST", "/v1/accounts/{id}/holds", wallet.OpHold, scopePay),
-			endpoint("release", "POST", "/v1/accounts/{id}/holds/{key}/release", wallet.OpRelease, scopePay),
-			endpoint("hold_status", "GET", "/v1/accounts/{id}/holds/{key}", wallet.OpHoldStatus, scopeRead, scopePay),
-			endpoint("holds", "GET", "/v1/accounts/{id}/holds", wallet.OpHolds, scopeRead, scopePay),
-			endpoint("statement", "GET", "/v1/accounts/{id}/statement", wallet.OpStatement, scopeRead),
-			endpoint("status", "POST", "/v1/accounts/{id}/status", wallet.OpSetStatus, scopeManage),
-			endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
-			endpoint("name_currency", "PUT", "/v1/admin/currency", wallet.OpNameCurrency),
-			endpoint("currency", "GET", "/v1/admin/currency", wallet.OpCurrency),
-		},
-		Headers:     []string{headerIfMatch, headerWait},
-		Final:       wallet.Lasting,
-		Inquiry:     wallet.Inquiry,
-		CheckID:     wallet.CheckName,
-		Tables:      wallet.Tables,
-		Audit:       auditIn(regions),
-		WithRegions: withRegions,
-	}
-}
-
-func newEndpoint(regions cellgate.Regions, name, method, path string, op wallet.Op, scopes []string) cellgate.Endpoint {
+func endpoint(name, method, path string, op wallet.Op, scopes ...string) cellgate.Endpoint {
 	kind := cellgate.Read
 	if op.Keyed() {
 		kind = cellgate.KeyedWrite
@@ -69,7 +61,7 @@ func newEndpoint(regions cellgate.Regions, name, method, path string, op wallet.
 	}
 	return cellgate.Endpoint{
 		Name: name, Method: method, Path: path, Kind: kind, Admin: forAdmin(op), Scopes: scopes,
-		Parse:  func(r cellgate.Request) cellgate.Command { return parse(regions, op, r) },
+		Parse:  func(r cellgate.Request) cellgate.Command { return parse(op, r) },
 		Render: render,
 	}
 }
