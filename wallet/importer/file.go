@@ -34,6 +34,8 @@ type File struct {
 	batches []extent
 	sums    sumsByCurrency
 	ids     rewritten
+	// repeated has a bit for the line of each repeat.
+	repeated map[int64]uint64
 }
 
 // extent is the place of one batch in the spool.
@@ -51,7 +53,7 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above, Currencies: map[string]*CurrencyTotal{}}
+	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above, Currencies: map[string]*CurrencyTotal{}, repeated: map[int64]uint64{}}
 	f.spool, err = os.CreateTemp("", "cellgate-import-")
 	if err != nil {
 		return nil, fmt.Errorf("make a temporary file (TMPDIR sets where): %w", err)
@@ -67,6 +69,9 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	if !options.VerbatimIDs {
 		f.ids.refuse(&f.BadRows)
 		f.sums.refuse(&f.BadRows)
+		if err == nil && f.Repeats > 0 && f.BadRows.Count == 0 {
+			err = f.refuseSumsWithoutRepeats(ctx)
+		}
 	}
 	if err == nil && f.Accounts == 0 && f.BadRows.Count == 0 {
 		err = Problem{table.above + 1, "there are no accounts beneath this header"}
@@ -126,42 +131,6 @@ func (f *File) fill(ctx context.Context, t *table, regions cell.Regions) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (f *File) findRepeats(ctx context.Context) error {
-	var byCell [cell.Count][]extent
-	for _, e := range f.batches {
-		byCell[e.cell] = append(byCell[e.cell], e)
-	}
-	seen := map[string]row{}
-	for _, extents := range byCell {
-		clear(seen)
-		for _, e := range extents {
-			rows, err := f.load(e)
-			err = errors.Join(err, ctx.Err())
-			if err != nil {
-				return err
-			}
-			for _, r := range rows {
-				f.count(r, seen)
-			}
-		}
-	}
-	return nil
-}
-
-func (f *File) count(r row, seen map[string]row) {
-	switch first, repeated := seen[r.ID]; {
-	case !repeated:
-		seen[r.ID] = r
-		f.Accounts++
-		f.Total = f.Total.Add(wallet.MoneyOf(r.Balance))
-		f.addToCurrency(r)
-	case first.Opening == r.Opening:
-		f.Repeats++
-	default:
-		f.BadRows.add(r.line, "id %q has balance %s here, but %s on line %d", r.ID, money(r.Opening), money(first.Opening), first.line)
-	}
 }
 
 func (f *File) save(b batch) error {
