@@ -99,7 +99,7 @@ type Node struct {
 	Metrics string `yaml:"metrics,omitempty"`
 	// DataDir is empty for a gateway. Load makes it absolute.
 	DataDir string `yaml:"data_dir,omitempty"`
-	// relativeDataDir says that it was given as a relative path, and so moves with the file.
+	// relativeDataDir says that it was given as a relative path inside the folder, and so moves with the file.
 	relativeDataDir bool
 	// Count, if above 1, makes this a group of gateways on consecutive ports,
 	// named NAME, NAME.2, NAME.3 and so on. Each of 2,000 gateways reads the

@@ -62,6 +62,12 @@ func absolute(dir, path string) string {
 	return filepath.Join(dir, path)
 }
 
+// hasInFolder reports whether an absolute path is inside the cluster's folder.
+func (c *Cluster) hasInFolder(path string) bool {
+	inside, err := filepath.Rel(c.KeyDir, path)
+	return err == nil && filepath.IsLocal(inside)
+}
+
 // mapPaths changes the paths that move with the file.
 func (c *Cluster) mapPaths(change func(string) string) {
 	for i, n := range c.Nodes {
@@ -101,9 +107,7 @@ func (c *Cluster) Encode(path string) ([]byte, error) {
 	portable := c.Clone()
 	portable.Complete = c.Version > 1
 	portable.mapPaths(func(path string) string {
-		inside, err1 := filepath.Rel(c.KeyDir, path)
-		relative, err2 := filepath.Rel(dir, path)
-		if errors.Join(err1, err2) == nil && filepath.IsLocal(inside) {
+		if relative, err := filepath.Rel(dir, path); err == nil && c.hasInFolder(path) {
 			return relative
 		}
 		return path

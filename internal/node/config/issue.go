@@ -86,6 +86,9 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 			continue
 		}
 		if end := authority.Cert.NotAfter; time.Now().After(end) {
+			if ch.NewCA {
+				break // The renewal that must follow issues them all.
+			}
 			return fmt.Errorf("the CA ran out on %s, so no node would take its certificates: run --new-ca by itself, and then --renew-certs", end.Format(time.DateOnly))
 		}
 		pair, err := authority.Issue(w.identity, w.generation, w.hosts)

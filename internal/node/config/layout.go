@@ -39,7 +39,8 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 		}
 		if s.Role.KeepsData() {
 			dir := cmp.Or(spec.DataDir, DefaultDataDir)
-			s.DataDir, s.relativeDataDir = filepath.Join(absolute(c.KeyDir, dir), s.Name), !filepath.IsAbs(dir)
+			s.DataDir = filepath.Join(absolute(c.KeyDir, dir), s.Name)
+			s.relativeDataDir = !filepath.IsAbs(dir) && c.hasInFolder(s.DataDir)
 		}
 		c.Nodes = append(c.Nodes, s.Node)
 	}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -24,6 +25,17 @@ func TestAnInterruptedNewCALeavesRevocationsThatEveryNodeBelieves(t *testing.T) 
 		later := must(Init(spec, dir, Changes{Revoke: []string{"a-store-1"}}))
 		if err := later.RevocationList().Verify(trusted); err != nil {
 			t.Errorf("after %d of %d files: %v", written, all, err)
+		}
+	}
+}
+
+func TestTheSameSitesAgainChangeNothingWhereverTheDataIs(t *testing.T) {
+	for _, data := range []string{"data", "../data", "../cluster/data", "/srv/data"} {
+		spec, dir := must(specOf(sample)), filepath.Join(t.TempDir(), "cluster")
+		spec.DataDir = data
+		must(Init(spec, dir, Changes{}))
+		if said := must(NewPlan(spec, dir, Changes{})).Describe(); len(said) > 0 {
+			t.Errorf("with the data in %s, init says %q", data, said)
 		}
 	}
 }
