@@ -42,7 +42,8 @@ func backupStartCommand(app cellgate.App) *cobra.Command {
 
 The place is file:///FOLDER, which every store and controller member must share, or
 s3://BUCKET/PREFIX, for which each of them needs keys in its environment. It must be
-empty, or hold this cluster's last archive or the one before, which is then continued.
+empty, or hold this cluster's last archive or the one just before or after it,
+which is then continued.
 If the nodes cannot use a new place, the last setting is put back.`,
 		Example: `  cellgate backup start --to file:///srv/backup --dir lab
   cellgate backup start --to 's3://ledger/eu?endpoint=https://s3.example.com' --retain 168h --config cluster.yaml`,

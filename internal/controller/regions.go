@@ -37,14 +37,20 @@ func (c *controller) describeRemains(v view, regions []admin.Region) {
 			if v.Revision <= 1 || v.Locality(region.First).Allows(n.Site) || down && v.member.State().Mode(n.ID) == failover.ModeRetired {
 				continue
 			}
-			traces := c.health.traces(n.ID)
-			remains := traces == nil && (down || c.health.of(n.ID, v.wall).Processes == 0)
-			for j := 0; traces != nil && j < region.Cells; j++ {
-				remains = remains || traces.Has(region.First+cell.ID(j))
-			}
-			if remains {
-				region.Remains = append(region.Remains, n.Name)
-			}
+			noteRemains(region, n.Name, c.health.traces(n.ID), down || c.health.of(n.ID, v.wall).Processes == 0)
 		}
+	}
+}
+
+// noteRemains names a store unless it has said that it has none of the region's rows.
+func noteRemains(region *admin.Region, store string, traces *cell.Set, silent bool) {
+	remains := traces == nil && silent
+	for j := 0; traces != nil && j < region.Cells; j++ {
+		remains = remains || traces.Has(region.First+cell.ID(j))
+	}
+	if remains {
+		region.Remains = append(region.Remains, store)
+	} else if traces == nil {
+		region.Unchecked = append(region.Unchecked, store)
 	}
 }

@@ -53,6 +53,7 @@ var Rules = []Rule{
 	{"backup_damaged", Notice, backupDamaged},
 	{"backup_unexpired", Notice, backupUnexpired},
 	{"force_unsigned", Notice, forcesUnsigned},
+	{"region_unchecked", Notice, regionUnchecked},
 	{"config_old", Notice, configOld},
 	{"machine_refused", Notice, machinesRefused},
 	{"gateways_missing", Notice, gatewaysMissing},

@@ -17,8 +17,10 @@ type Region struct {
 	// is not at one of Sites, as after a change of those.
 	AtHome  int `json:"at_home"`
 	Outside int `json:"outside"`
-	// Remains names the stores at other sites whose disks still have any of its rows, or have not said.
+	// Remains names the stores at other sites whose disks still have any of its rows, or that fell silent before they said.
 	Remains []string `json:"remains,omitempty"`
+	// Unchecked names the stores at other sites that are running, and have not said.
+	Unchecked []string `json:"unchecked,omitempty"`
 }
 
 func outsideRegion(s *Status) string {
@@ -28,6 +30,17 @@ func outsideRegion(s *Status) string {
 			details = append(details, fmt.Sprintf("%d cells of region %s still have a copy at a site that it no longer lists", r.Outside, r.Name))
 		} else if r.Remains != nil {
 			details = append(details, fmt.Sprintf("rows of region %s may remain on %s: a store erases them within a minute of running, but for what it has set aside", r.Name, some(r.Remains)))
+		}
+	}
+	return strings.Join(details, "; ")
+}
+
+// regionUnchecked is no reason to put off a restart, since an upgrade may be its cure.
+func regionUnchecked(s *Status) string {
+	var details []string
+	for _, r := range s.Regions {
+		if r.Unchecked != nil {
+			details = append(details, fmt.Sprintf("rows of region %s may remain on %s: a store cannot tell while it starts, or until it is upgraded", r.Name, some(r.Unchecked)))
 		}
 	}
 	return strings.Join(details, "; ")
