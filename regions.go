@@ -1,11 +1,11 @@
 package cellgate
 
 import (
-	"encoding/json"
 	"errors"
-	"reflect"
+	"fmt"
 	"slices"
 
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -32,17 +32,27 @@ func Regional(a App) App {
 // RegionsOf returns the cluster's regions, from the state that App.Open or an Audit is given.
 // A Reader that wraps that state must pass on a Get of a key below kv.FirstKeyByte as it is.
 func RegionsOf(state kv.Reader) (regions Regions, _ error) {
-	text, err := state.Get([]byte(regionsKey))
-	if err == nil && len(text) > 0 {
-		err = json.Unmarshal(text, &regions)
+	value, err := state.Get([]byte(regionsKey))
+	if err != nil || len(value) == 0 {
+		return nil, err
 	}
-	return regions, err
+	c := codec.Reader(value)
+	codeRegions(&c, &regions)
+	return regions, c.Done()
+}
+
+func codeRegions(c *codec.Coder, regions *Regions) {
+	codec.Slice(c, (*[]cell.Region)(regions), Cells, func(c *codec.Coder, r *cell.Region) {
+		codec.String(c, &r.Name)
+		codec.Uint(c, &r.First)
+		codec.Int(c, &r.Cells)
+	})
 }
 
 // In returns the application for a cluster's regions. If there are any, it needs WithRegions.
 func (a App) In(regions Regions) App {
-	// Regional's WithRegions knows the App only as it was then. Its code is the same for every App.
-	if len(regions) == 0 || reflect.ValueOf(a.WithRegions).Pointer() == reflect.ValueOf(a.adapt).Pointer() {
+	// Regional's WithRegions knows the App only as it was then. The address of its code is the same for every App.
+	if len(regions) == 0 || fmt.Sprintf("%p", a.WithRegions) == fmt.Sprintf("%p", a.adapt) {
 		return a.adapt(regions)
 	}
 	return a.WithRegions(regions)
@@ -121,5 +131,7 @@ func (s *regionalState) Get(key []byte) ([]byte, error) {
 		return s.Reader.Get(key)
 	}
 	s.read = true
-	return json.Marshal(s.regions)
+	c := codec.Writer(nil)
+	codeRegions(&c, &s.regions)
+	return c.Buffer(), nil
 }
