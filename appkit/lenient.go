@@ -98,8 +98,9 @@ type prober struct {
 
 type objectKind struct {
 	within reflect.Type
-	// names has those of the object's members.
-	names string
+	// names has those of the object's members. A list has none, and is known by its length.
+	names  string
+	length int
 }
 
 // checkNothingDropped takes a text that a type has read with no error, and adds what it decodes to a function's work.
@@ -160,9 +161,15 @@ func (p *prober) check(t *tree, into reflect.Type) (err error) {
 	return err
 }
 
-// probe tries out the objects at and beneath t. That stands under a name within whole, which a type reads by itself.
+// probe tries out the objects and lists at and beneath t. That stands under a name within whole, which a type reads by itself.
 func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
-	if t.text.Kind() == '{' && len(t.children) > 0 && p.picks(t, name, into) {
+	switch {
+	case len(t.children) == 0 || !p.picks(t, name, into):
+	case t.text.Kind() == '[':
+		if p.ignoresLastItem(whole, t, into) {
+			return fmt.Errorf("the UnmarshalJSON of %v has no room for the last of %d items", into, len(t.children))
+		}
+	default:
 		if member := p.ignoredMember(whole, t, into); member != nil {
 			return fmt.Errorf("the UnmarshalJSON of %v must refuse unknown fields, and may have dropped %s", into, member.name)
 		}
@@ -178,7 +185,7 @@ func (p *prober) probe(whole, t *tree, name []byte, into reflect.Type) error {
 	return nil
 }
 
-// picks reports whether the present pass is to try an object, which stands under a name, and notes it if so.
+// picks reports whether the present pass is to try an object or a list, which stands under a name, and notes it if so.
 func (p *prober) picks(object *tree, name []byte, into reflect.Type) bool {
 	if p.tried[object] || p.probedBytes >= p.limitBytes {
 		return false
@@ -188,7 +195,7 @@ func (p *prober) picks(object *tree, name []byte, into reflect.Type) bool {
 		for _, member := range object.children {
 			names = append(names, member.name...)
 		}
-		kind := objectKind{into, string(names)}
+		kind := objectKind{into, string(names), len(object.children)}
 		if places := p.places[kind]; len(places) == maxPlaces || slices.Contains(places, string(name)) {
 			p.skipped = true
 			return false
@@ -232,6 +239,21 @@ func (p *prober) ignoredMember(whole, object *tree, into reflect.Type) *tree {
 		}
 	}
 	return nil
+}
+
+// ignoresLastItem reports whether a list's first item is read and its last is not, as by a Go array that is too short.
+// No option of encoding/json refuses that. It does not even look at the kind of a value that it drops.
+func (p *prober) ignoresLastItem(whole, list *tree, into reflect.Type) bool {
+	plain := p.read(whole, into)
+	isRead := func(i int) bool {
+		item := list.children[i]
+		defer func() { list.children[i] = item }()
+		return slices.ContainsFunc(trialValues, func(value *tree) bool {
+			list.children[i] = value
+			return !reflect.DeepEqual(p.read(whole, into), plain)
+		})
+	}
+	return plain != nil && !isRead(len(list.children)-1) && isRead(0)
 }
 
 func (p *prober) read(t *tree, into reflect.Type) any {

@@ -196,3 +196,53 @@ func TestAMessageThatItsSenderHadNoTimeToTryStillWaits(t *testing.T) {
 		t.Error("the discount is dropped")
 	}
 }
+
+// split refuses unknown fields.
+type split[Parts any] struct{ Parts Parts }
+
+func (s *split[Parts]) UnmarshalJSON(text []byte) error {
+	return unmarshalKnown(text, (*struct{ Parts Parts })(s))
+}
+
+// tagSet reads a list in which a repeated item makes no difference.
+type tagSet map[string]bool
+
+func (s *tagSet) UnmarshalJSON(text []byte) error {
+	var tags []string
+	err := json.Unmarshal(text, &tags)
+	*s = tagSet{}
+	for _, tag := range tags {
+		(*s)[tag] = true
+	}
+	return err
+}
+
+// retired takes a field that it no longer needs.
+type retired struct{}
+
+func (*retired) UnmarshalJSON([]byte) error { return nil }
+
+func TestAnArrayBeneathAStrictTypeDropsNoItem(t *testing.T) {
+	for name, waited := range map[string]bool{
+		"numbers":  waits[split[[3]int], split[[2]int]](t, `{"Parts":[100,20,3]}`),
+		"a one":    waits[any, split[[2]int]](t, `{"Parts":[1,1,1]}`),
+		"objects":  waits[any, split[[1]struct{ Price int }]](t, `{"Parts":[{"Price":1},{"Price":2}]}`),
+		"anything": waits[any, split[[1]any]](t, `{"Parts":[1,2]}`),
+		"nested":   waits[any, split[[][2]int]](t, `{"Parts":[`+strings.Repeat(`[1,2],`, 1000)+`[1,2,3]]}`),
+	} {
+		if !waited {
+			t.Errorf("%s: an item is dropped", name)
+		}
+	}
+	for name, waited := range map[string]bool{
+		"a full array":    waits[any, split[[3]int]](t, `{"Parts":[100,20,0]}`),
+		"a short array":   waits[any, split[[3]int]](t, `{"Parts":[1,1]}`),
+		"a slice":         waits[any, split[[]any]](t, `{"Parts":[1,"?",true,null]}`),
+		"a set":           waits[any, split[tagSet]](t, `{"Parts":["?","?"]}`),
+		"a retired field": waits[any, split[retired]](t, `{"Parts":[1,2]}`),
+	} {
+		if waited {
+			t.Errorf("%s: the message waits, though nothing is dropped", name)
+		}
+	}
+}

@@ -45,6 +45,21 @@ A lenient type's known field is taken for a dropped one if it is zero, and so is
 
 **Test.** `TestATypeThatReadsItselfThroughAMapDropsNoField`. Without the fix, all seven kinds of map drop the field.
 
+## An array beneath a strict type
+
+**Found by** an independent tester of applications, on processes.
+
+**How it showed.** A payment's parts grew from `[2]int64` to `[3]int64`, within a type whose `UnmarshalJSON` refuses unknown fields. The payer was told 123, and an older store credited 120.
+
+**Cause.** No option of `encoding/json` refuses an array's further items. We compared lengths only where we could see the array's type, and beneath an `UnmarshalJSON` tried only objects.
+
+**Fix.** Lists are tried too, by their lengths. One has lost its last item if that can be `1`, `"?"` or `true` with no effect, and its first cannot.
+Leaving the last item out, or adding one, would have taken a set, or an array that ends in a zero, for one that drops items. The first item spares a list that is ignored whole.
+
+**Cost.** Two or three more readings for each kind of list, out of the same limits, so the second pass reaches fewer objects. A sender cannot cut such an array to fit its own receiver, so `Send` fails if it is too long.
+
+**Test.** `TestAnArrayBeneathAStrictTypeDropsNoItem`, which fails without the fix.
+
 ## A tagged union
 
 **Found by** an independent tester of that fix, on processes.
