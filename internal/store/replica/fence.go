@@ -37,6 +37,9 @@ type envelope struct {
 	until time.Duration
 	// tries counts the times that it has waited for the disk.
 	tries int
+	// preloading says that all of an Append's reads have been tried, and missed has those that have missed each time.
+	preloading bool
+	missed     [][]byte
 }
 
 func patience(m msg.Message) time.Duration {

@@ -112,15 +112,28 @@ func (h *home) dryTx() *overlay {
 }
 
 // preloaded reports whether an Append can be checked now. Otherwise it waits, while all its rows are read at once.
+//
+// A later try is only for the reads that have missed each time. If rows leave memory as fast as they come, those of a
+// long Append are never all there together, and the check waits for the disk for any that have left.
 func (f *follower) preloaded(l envelope, m *msg.Append) bool {
 	var misses []Miss
-	if len(m.Entries) > 0 && f.checks() && f.canCheck() && f.disk.MayMiss() {
+	missed := l.missed
+	l.missed = nil
+	try := func(key, _ []byte) {
+		if miss := f.try(l.tries, func() { preloadRead(f.disk, key) }); miss != nil {
+			misses, l.missed = append(misses, miss), append(l.missed, key)
+		}
+	}
+	switch {
+	case len(m.Entries) == 0 || !f.checks() || !f.canCheck() || !f.disk.MayMiss():
+	case l.preloading:
+		for _, key := range missed {
+			try(key, nil)
+		}
+	default:
+		l.preloading = true
 		for _, e := range m.Entries {
-			_ = kv.Changes(e.Reads).Each(func(key, _ []byte) { // The check will meet any error again.
-				if miss := f.try(l.tries, func() { preloadRead(f.disk, key) }); miss != nil {
-					misses = append(misses, miss)
-				}
-			})
+			_ = kv.Changes(e.Reads).Each(try) // The check will meet any error again.
 		}
 	}
 	if len(misses) == 0 && !f.cold.hasAppend {
