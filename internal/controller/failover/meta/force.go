@@ -56,6 +56,21 @@ func (s *State) ForceOf(id cell.ID, plan cell.Epoch) Force {
 	return Force{Cell: id, GivesUp: true}
 }
 
+// StuckSince returns the epoch in which a stuck cell got stuck. It may have been marked again since, to save a higher floor.
+func (s *State) StuckSince(id cell.ID) cell.Epoch {
+	since := s.records[id].Epoch
+	for _, e := range slices.Backward(s.events) {
+		if e.Cell != id || e.Epoch == 0 {
+			continue
+		}
+		if e.Cause != CauseStuck {
+			break
+		}
+		since = e.Epoch
+	}
+	return since
+}
+
 // GivenUp is a force that went on without a verified member's log, or beneath what was known to be committed.
 type GivenUp struct {
 	// Force has no Kept if the record no longer holds it.

@@ -182,8 +182,8 @@ func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
 	}
 	for _, s := range d.holdingMore(r, way.Kept) {
 		// It may have been up for the dry run, and the operator has accepted only the loss that that showed.
-		if _, sealed := d.Fresh(r, s.ID); sealed && !s.Up() && d.State.Mode(s.ID) != meta.ModeRetired {
-			return way, refuse(CodeUnsafe, "%s holds more of cell %d than %s, and was up in this epoch; start it, or name a store to go on without it", s.Name, r.Cell, way.Source.Name)
+		if s.Report(r.Cell).Epoch >= d.State.StuckSince(r.Cell) && !s.Up() && d.State.Mode(s.ID) != meta.ModeRetired {
+			return way, refuse(CodeUnsafe, "%s holds more of cell %d than %s, and has been up since the cell got stuck; start it, or name a store to go on without it", s.Name, r.Cell, way.Source.Name)
 		}
 	}
 	if f, lost := r.LostTo(way.Kept); lost {
