@@ -414,7 +414,7 @@ These are as strict, or stricter:
 | The fuzz test of damaged tables | It has older versions of keys, and demands nine tenths of the rows wherever the damage is |
 | The mutants `opens-in-any` and `holder-covered` | The first still never refuses. The second is new, and was run and caught |
 
-The first case of the new `TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut` [passes without its fix](bugs/floor-not-saved.md), so only the second guards that.
+The first case of the new `TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut` [passed without its fix](bugs/floor-not-saved.md). It now fails without it too.
 Only the two new mutants were run. The rest was judged from the changes and their journals.
 
 ## A crowd that ceased to be one

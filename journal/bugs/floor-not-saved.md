@@ -20,4 +20,4 @@
 
 **Cost.** At most one more record for a stuck cell, each time that a store brings news of it.
 
-**Test.** `TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut`. Without the fix its second case loses a write; its first passes either way, and we did not trace why. On the tester's cluster, none of the 85 reopens now.
+**Test.** `TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut`. Without the fix both its cases lose a write. The first used to pass either way: the members started again in the same instant, and heard the spare's last beats. On the tester's cluster, none of the 85 reopens now.

@@ -42,6 +42,7 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 				}
 				expectClosed("beside the spare")
 				w.stopAll(w.nodes)
+				w.runFor(time.Second) // The spare's last beats must reach no new member.
 				start(except(w.nodes, spare)...)
 				expectClosed("without the spare")
 				home.stop()
