@@ -70,6 +70,8 @@ The sum stays, for gateways of 7952cbfe.
 
 **Tests.** `TestMovesThatAGatewayMissedHideNoLaterEpoch`, `TestEpochsAreShownOnlyToASourceThatMayLackThem`, `TestARouterPassesOnJustTheEpochsThatItLacks` and `TestAStorePassesOnJustTheEpochsThatItLacks`.
 
+A reader asked whether a member's highest sum outlasts `recover`, and stops the next restart. It does not: the sum counts only in a new history, and a member that kept running begins afresh to join one. Ten restarts of three or four members, after a recovery beneath a huge sum, all reopened.
+
 ## Two damaged logs
 
 A tester's lead, which a unit test bore out. Damage can take a log's later records and leave the marker that members on backups look for. Two such stores were blank, but not seen to have lost a log, and the members leapt. The model has always waited for any two blank stores.

@@ -127,6 +127,20 @@ func TestNoEmptyDisksHideARecordFromALeap(t *testing.T) {
 	}
 }
 
+func TestALostHistoryStopsACellUntilAForceAndHidesNoCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules commitRules
+		sound bool
+	}{
+		"every rule":                       {commitRules{true, true, true}, true},
+		"only the latest commit is kept":   {commitRules{false, true, true}, false},
+		"a force ends nothing":             {commitRules{true, false, true}, false},
+		"a force ends later histories too": {commitRules{true, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, memory{}, test.rules.steps, memory.sound, test.sound) })
+	}
+}
+
 func TestNoOldDisksHideARecordThatAGatewayKnows(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules hearsayRules

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/health"
 	"github.com/ferrowise/cellgate/internal/controller/failover/operator"
 	"github.com/ferrowise/cellgate/internal/controller/failover/placement"
+	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -84,9 +85,13 @@ func (b *Coordinator) HearGateways(c msg.RouteCoverage) { b.heard.HearGateways(c
 func (b *Coordinator) HearOrigin(origin cell.Epoch) { b.heard.HearOrigin(origin) }
 
 // KeepCommits takes what an earlier coordinator of this member knew to be committed.
-func (b *Coordinator) KeepCommits(earlier *Coordinator) {
-	for id := range cell.Count {
-		b.heard.HearCommit(facts.Commit{Cell: cell.ID(id), Mark: earlier.heard.News(cell.ID(id)).Applied})
+func (b *Coordinator) KeepCommits(earlier *Coordinator) { b.heard.KeepCommits(earlier.heard) }
+
+// forgetGivenUp has this member forget the commits of lost histories that forces have given up.
+func (b *Coordinator) forgetGivenUp(m *facts.Moment) {
+	for id := range m.Records {
+		r := &m.Records[id]
+		b.heard.GiveUp(r.Cell, r.Epoch, rules.GivenUpThrough(m, r))
 	}
 }
 

@@ -51,6 +51,7 @@ func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []
 		b.SetLeading(true)
 	}
 	d := b.newRound(now, wall, state)
+	b.forgetGivenUp(d.Moment)
 	b.reserve, b.reserveAt = d.leap.WantedOfStores(), now
 	b.watchedAt = d.health.Clock()
 	cmd := meta.Command{Time: wall}

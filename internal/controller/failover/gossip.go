@@ -19,7 +19,7 @@ const (
 	wantFor = 500 * time.Millisecond
 	// maxRelays bounds the beats in one gossip. Stores repeat what is dropped.
 	maxRelays = 256
-	// maxCommits bounds the commits in one gossip, which should stay within a small packet.
+	// maxCommits is about the most commits in one gossip, which should stay within a small packet.
 	maxCommits = 16
 	// maxStores bounds the lists of stores that are decoded.
 	maxStores = 1 << 12

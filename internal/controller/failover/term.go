@@ -21,6 +21,7 @@ func (b *Coordinator) SetLeading(leading bool) {
 // Watch takes the place of Decide in a member that does not lead. It gathers the same evidence, and proposes nothing.
 func (b *Coordinator) Watch(now time.Duration, wall time.Time, state *State) {
 	d := b.newRound(now, wall, state)
+	b.forgetGivenUp(d.Moment)
 	passed := d.health.Clock() - b.watchedAt
 	b.watchedAt = d.health.Clock()
 	if !state.Started() {

@@ -39,9 +39,8 @@ type News struct {
 	Record  cell.Record
 	// Base is a committed position, and the epoch in which a home said so.
 	Base cell.Mark
-	// Applied is the last entry that any copy has applied. A store last reported as much at appliedAt.
-	Applied   cell.Mark
-	appliedAt time.Duration
+	// Commits has what copies have applied.
+	Commits Commits
 }
 
 // New returns the memory of a member that has heard nothing yet.
@@ -129,11 +128,8 @@ func (n *News) noteEpoch(now time.Duration, e cell.Epoch) {
 // noteCommitted takes what a report shows to be committed: a home's base, the copy's
 // state, and the entry beneath its log, which is all that a tail shows.
 func (n *News) noteCommitted(now time.Duration, r *msg.Report) {
-	for _, committed := range [...]cell.Mark{r.Applied, r.Beneath} {
-		if !committed.Less(n.Applied) {
-			n.Applied, n.appliedAt = committed, now
-		}
-	}
+	n.Commits.add(r.Applied, now)
+	n.Commits.add(r.Beneath, now)
 	if r.Home == nil {
 		return
 	}

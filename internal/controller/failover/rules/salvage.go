@@ -117,7 +117,7 @@ func (v *Salvager) bestOf(r cell.Record, ways []Salvage, allowed func(Salvage) b
 // KeepsLess orders logs by their ends. One that is later than a committed entry, and yet too short to hold
 // it, ends in the marker of a plan on two old disks. That was never promoted, so only its length counts.
 func (v *Salvager) KeepsLess(r cell.Record, a, b cell.Mark) bool {
-	committed := v.News(r.Cell).Applied
+	committed := v.News(r.Cell).Commits.Latest()
 	short := func(m cell.Mark) bool { return committed.Less(m) && m.Position <= committed.Position }
 	if !committed.Less(r.Marker) && !a.Less(r.Marker) && !b.Less(r.Marker) && short(a) != short(b) {
 		return a.Position < b.Position || a.Position == b.Position && short(a)

@@ -109,14 +109,25 @@ func latestLogs(m *facts.Moment, r cell.Record) (found []cell.Proc) {
 
 // Floor is the highest position that is known to be committed in the log of the record's pair.
 func Floor(m *facts.Moment, r cell.Record) cell.Position {
-	floor := max(r.Marker.Position, r.Base)
 	// An earlier pair's positions may have been lost to a force.
-	for _, heard := range [...]cell.Mark{m.News(r.Cell).Base, m.News(r.Cell).Applied} {
-		if heard.Epoch >= r.Marker.Epoch {
-			floor = max(floor, heard.Position)
-		}
+	heard := m.News(r.Cell)
+	floor := max(r.Marker.Position, r.Base, heard.Commits.FurthestSince(r.Marker.Epoch))
+	if heard.Base.Epoch >= r.Marker.Epoch {
+		floor = max(floor, heard.Base.Position)
 	}
 	return floor
+}
+
+// GivenUpThrough returns the position through which an operator has given up the commits of later epochs
+// than r's, or zero. They are of a lost history, so no marker of the force can pass them [forceForgets].
+//
+// Members that lose a history leap before they move the cell. So a force since the last leap came after
+// the loss, while an earlier one may have come before those commits were made [sinceLeap].
+func GivenUpThrough(m *facts.Moment, r *cell.Record) cell.Position {
+	if r.Forced == 0 || r.Forcing() || r.Forced/msg.LeapSpan != r.Epoch/msg.LeapSpan || m.State.Unconfirmed(r.Cell) {
+		return 0
+	}
+	return m.State.ForceOf(r.Cell, r.Forced).Reached
 }
 
 // LaterCopy returns the store whose log goes furthest on from an entry, or nobody. It counts the sound
