@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -63,5 +64,54 @@ func TestStatusSaysWhyACellThatNoStoreCanOpenIsClosed(t *testing.T) {
 		if w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait; w == nil || !strings.Contains(w.Detail, "stood down") || !strings.Contains(w.Remedy, "log") {
 			t.Fatalf("after %v, the cell waits for %+v", c.now, w)
 		}
+	}
+}
+
+// runUnopenable has every next home of some cells stand down, and returns how many cells are then closed.
+func (c *cluster) runUnopenable(d time.Duration, cannot func(cell.ID) bool) (closed int) {
+	for end := c.now + d; c.now < end; c.run(tick) {
+		for _, r := range c.state.Records() {
+			if r.State == cell.CatchingUp && cannot(r.Cell) {
+				c.store(r.Plan.Home.Store).cells[r.Cell].stoodDown = r.Epoch
+			}
+		}
+	}
+	for _, r := range c.state.Records() {
+		if !r.State.Active() {
+			closed++
+		}
+	}
+	return closed
+}
+
+func TestCellsThatNoStoreCanOpenHoldUpNoOthersFailback(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	s, bad := c.stores[0], make(map[cell.ID]bool)
+	for _, r := range c.state.Records() {
+		if r.Home.Store == s.ID && len(bad) < failover.MaxSwitches {
+			bad[r.Cell] = true
+		}
+	}
+	cannot := func(id cell.ID) bool { return bad[id] }
+	s.down = true
+	c.runUnopenable(5*time.Second, cannot)
+	c.restart(s)
+	c.runUnopenable(15*time.Second, cannot)
+	if n := c.pairsOf(s); n < 30 {
+		t.Errorf("the store is back in %d pairs", n)
+	}
+}
+
+func TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	c.operate(failover.OpDrain, c.stores[0])
+	if closed := c.runUnopenable(15*time.Second, func(cell.ID) bool { return true }); closed != failover.MaxSwitches {
+		t.Errorf("%d cells are closed", closed)
 	}
 }

@@ -40,6 +40,8 @@ type term struct {
 	loads                                       loads
 	detours                                     [cell.Count]detour
 	proposals                                   [cell.Count]proposal
+	// moved marks the cells that have not served since a paced move of theirs began.
+	moved [cell.Count]bool
 	// nextUnburden is the earliest next step for an overtaxed store.
 	nextUnburden time.Duration
 	// These make moves give way to callers; see giveway.go.
@@ -92,6 +94,9 @@ func (m *Memory) Round(judge *health.Judge, leap *rules.Leap) *Round {
 // Follow takes a record that the member has not seen before.
 func (d *Round) Follow(r *cell.Record) {
 	d.proposals[r.Cell] = proposal{}
+	if r.State == cell.Serving {
+		d.moved[r.Cell] = false
+	}
 	if r.State == cell.Open {
 		d.lastOpened, d.openedAt[r.Cell] = d.clock, d.clock
 	}

@@ -76,6 +76,13 @@ func (u *underWay) addSwitch(home, standby cell.NodeID) {
 	u.joining[home], u.joining[standby] = true, true
 }
 
+// holdsTurn reports whether a closed cell counts as a switch under way. One whose homes keep standing down may never open.
+// It counts only if a paced move closed it, so that moves stop before they have closed every cell that cannot be opened again.
+func (d *Round) holdsTurn(r *cell.Record) bool {
+	unfit := func(s *facts.Store) bool { return d.health.UnfitHome(r.Cell, s) }
+	return !r.Stuck && (d.moved[r.Cell] || !slices.ContainsFunc(d.Stores, unfit))
+}
+
 // MaybeTend takes each cell a step towards its destination, as far as the pace allows.
 func (d *Round) MaybeTend() {
 	if d.clock < d.nextTend {
@@ -102,7 +109,7 @@ func (d *Round) MaybeTend() {
 		case d.Unlisted(r) || d.leap.MayBeOutdated(*r):
 			// It is not moving, however long it waits.
 		case !r.State.Active():
-			if !r.Stuck {
+			if d.holdsTurn(r) {
 				u.addSwitch(r.Plan.Home.Store, r.Plan.Standby.Store)
 			}
 		case r.State == cell.Open && d.Free(r):
@@ -189,6 +196,7 @@ func (d *Round) startMove(c chore) {
 	sealed := rules.Isolate(d.Moment, r)
 	d.Propose(r, c.why, sealed, rules.CatchingUp(sealed, cell.Plan{Source: r.Home, Home: c.home.Proc(r.Cell), Standby: c.standby.Proc(r.Cell)}))
 	d.proposals[r.Cell].pair = place.Placement{Home: c.home.ID, Standby: c.standby.ID}
+	d.moved[r.Cell] = c.why.Cause != meta.CauseLeaving
 	switch start := max(d.nextMove, d.clock); c.why.Cause {
 	case meta.CauseLeaving:
 		d.nextMove = max(start, d.clock+failbackEvery)
