@@ -15,3 +15,9 @@ A set of the failed timers would have cured the first too, but with no bound on 
 **Cost.** During those retries a pulse may fire twice as many timers. The first pass over a burst still takes its time, whether its timers fail or not.
 
 **Tests.** `TestRetriesOfManyFailingTimersHoldUpNoOther` and `TestAskingForATimerWhoseDryRunPanicsHoldsUpNoOther`. On processes, sound timers were then at most 0.3 s late in both of the tester's cases.
+
+## Still open
+
+Another independent tester found that each new home makes that first pass again, since both searches are only in memory. Beside 50,000 failing timers, one that was set after a move was 4 to 25 s late (`TestManyFailingTimersHoldUpNoOtherAfterAMove`).
+
+A new home could start the second search at the age that it took up. But it cannot know that all before that were tried, so one failing timer would let sound ones fire out of order, which is worse than late. To save the search's place in the cell's clock would keep the order. That changes a row which earlier releases decode strictly, and was not built.

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -269,6 +270,20 @@ func TestRetriesOfManyFailingTimersHoldUpNoOther(t *testing.T) {
 	if clock, _ := timer.ReadClock(a.state()); clock.Count != 0 || len(a.home().group.FailingTimers()) != 0 {
 		t.Errorf("%d timers are left, or still reported", clock.Count)
 	}
+}
+
+func TestManyFailingTimersHoldUpNoOtherAfterAMove(t *testing.T) {
+	if knownbug.Shows(t, `it should fire between`) {
+		return
+	}
+	a := newAlarms(t)
+	for i := range 6000 {
+		a.write(fmt.Sprintf("poison%04d 1s", i))
+	}
+	a.play("run 12s")
+	a.move("b", "a")
+	a.write("x 1s")
+	a.expectFires("x", a.script.now+time.Second, a.script.now+time.Second+timer.RecordEvery)
 }
 
 func TestARestoredTimerGoesOnFromTheArchivesAge(t *testing.T) {
