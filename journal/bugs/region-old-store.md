@@ -8,9 +8,10 @@
 
 | Option | Verdict |
 |---|---|
-| Name it under `outside_region` | Reasoned about only. That is a risk, so `status --safe-to-restart` would fail for the whole upgrade of any cluster with regions, and block the cure |
-| **A notice, `region_unchecked` (kept)** | `status` no longer gives an all-clear that it cannot know. The rows go when the store is upgraded, as before |
+| Name it under `outside_region`, and no more | Reasoned about only. That is a risk, so `status --safe-to-restart` would fail for the whole upgrade of any cluster with regions, and block the cure |
+| A notice of its own | Built first. The tester's script still failed, and rightly: the manual promises `outside_region`, and that is what an operator waits on |
+| **Name it under `outside_region`, which then alone allows restarts (kept)** | So does `messages_stalled`, and for the same reason. The rows go when the store is upgraded, as before |
 
-**Cost.** The notice can also show for a moment as a store starts.
+**Cost.** In a cluster with regions whose file has ever changed, the finding stands during the upgrade, and can show for a moment as a store starts.
 
-**Test.** `TestAStoreOutsideARegionIsNamedUntilItSaysThatItHasNoRow`. Without the fix, its last case has no finding.
+**Test.** `TestAStoreOutsideARegionIsNamedUntilItSaysThatItHasNoRow`. Without the fix, its last case has no finding. The tester's script passes.

@@ -61,7 +61,11 @@ func (s *Status) Check() error { return refuse(s.Diagnose(), Outage) }
 // SafeToRestart returns nil if any one node can be stopped without a failed request,
 // can be started again, and the cells are back from the last restart.
 func (s *Status) SafeToRestart() error {
-	ofProgram := func(f Finding) bool { return f.Code == codeMessagesStalled || f.Code == codeTimersFailing }
+	// A new program may be the cure of these, so they must not hold up its restarts.
+	ofProgram := func(f Finding) bool {
+		return f.Code == codeMessagesStalled || f.Code == codeTimersFailing ||
+			f.Code == codeOutsideRegion && !slices.ContainsFunc(s.Regions, Region.isLeaving)
+	}
 	return refuse(slices.DeleteFunc(s.Diagnose(), ofProgram), Outage, Risk)
 }
 

@@ -23,6 +23,11 @@ type Region struct {
 	Unchecked []string `json:"unchecked,omitempty"`
 }
 
+const codeOutsideRegion = "outside_region"
+
+// isLeaving reports whether copies of the region are moving, or rows of it are waiting to be erased.
+func (r Region) isLeaving() bool { return r.Outside > 0 || r.Remains != nil }
+
 func outsideRegion(s *Status) string {
 	var details []string
 	for _, r := range s.Regions {
@@ -31,14 +36,6 @@ func outsideRegion(s *Status) string {
 		} else if r.Remains != nil {
 			details = append(details, fmt.Sprintf("rows of region %s may remain on %s: a store erases them within a minute of running, but for what it has set aside", r.Name, some(r.Remains)))
 		}
-	}
-	return strings.Join(details, "; ")
-}
-
-// regionUnchecked is no reason to put off a restart, since an upgrade may be its cure.
-func regionUnchecked(s *Status) string {
-	var details []string
-	for _, r := range s.Regions {
 		if r.Unchecked != nil {
 			details = append(details, fmt.Sprintf("rows of region %s may remain on %s: a store cannot tell while it starts, or until it is upgraded", r.Name, some(r.Unchecked)))
 		}
