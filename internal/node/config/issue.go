@@ -78,7 +78,7 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 		trusted, p.Cluster.Endorsements, p.Cluster.Superseded = pki.Bundle{authority.Cert}, nil, nil
 	}
 	if ch.RenewCerts {
-		p.keyChanges = append(p.keyChanges, "give every node a new certificate")
+		p.keyChanges = append(p.keyChanges, "give every node a new certificate"+cutShortBy(authority))
 		p.Cluster.Superseded = hashesOf(slices.DeleteFunc(slices.Clone(trusted), authority.Cert.Equal))
 	}
 	for _, w := range all {
@@ -113,6 +113,14 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 	p.Cluster.Authorities = hashesOf(trusted)
 	p.Cluster.withdraw(before, p.Cluster.Authorities)
 	return err
+}
+
+// cutShortBy names a CA that would run out before a certificate that it issues now. No renewal cures that.
+func cutShortBy(authority pki.Pair) string {
+	if end := authority.Cert.NotAfter; time.Until(end) < pki.NodeLifetime {
+		return fmt.Sprintf(", which works only until the CA runs out on %s: replace that with --new-ca", end.Format(time.DateOnly))
+	}
+	return ""
 }
 
 func (c *Cluster) readAuthority() (pki.Pair, pki.Bundle, error) {

@@ -25,7 +25,8 @@ import (
 const (
 	year              = 365 * 24 * time.Hour
 	authorityLifetime = 10 * year
-	nodeLifetime      = 2 * year
+	// NodeLifetime is how long a node's certificate lasts, if its authority does.
+	NodeLifetime = 2 * year
 	// backdate lets a machine whose wall clock is days behind still connect.
 	backdate = 7 * 24 * time.Hour
 )
@@ -88,7 +89,7 @@ func (p Pair) Issue(id Identity, generation Generation, hosts []string) (Pair, e
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return sign(&p, nodeLifetime, template)
+	return sign(&p, NodeLifetime, template)
 }
 
 // sign completes a template with a new key. A nil parent makes it self-signed.
