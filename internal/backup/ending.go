@@ -114,13 +114,9 @@ func (c *Coordinator) settleEndings(ctx context.Context, setting failover.Backup
 // mark forgets an ending once its place has the mark, or has the backup again.
 func (c *Coordinator) mark(ctx context.Context, e archive.Ending) error {
 	if _, cluster := c.current(); !continues(cluster.Backup, e) {
-		if err := briefly(ctx, e, func(ctx context.Context, a *archive.Archive) error {
-			// One with no cut has nothing to keep, and a start that has failed may be removing it.
-			if last, err := a.Last(ctx); err == nil && last == "" {
-				return nil
-			}
-			return a.KeepForGood(ctx, time.UnixMicro(e.StartedUnixMicro))
-		}); err != nil {
+		ctx, cancel := context.WithTimeout(ctx, markTimeout)
+		defer cancel()
+		if err := e.Mark(ctx); err != nil {
 			return err
 		}
 	}

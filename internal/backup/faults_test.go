@@ -284,7 +284,8 @@ func TestASettingThatGoesBackToAnEndedArchiveDeletesNothingAndSaysSo(t *testing.
 	long.Test(t)
 	inWorld(t, 10*time.Second, func(w *world) {
 		w.stop()
-		if err := w.archive.KeepForGood(w.Context(), w.setting.Since); err != nil {
+		ending := archive.Ending{Archive: w.setting.Archive, URL: w.setting.URL, StartedUnixMicro: w.setting.Since.UnixMicro()}
+		if err := ending.Mark(w.Context()); err != nil {
 			w.Fatal(err)
 		}
 		w.start()

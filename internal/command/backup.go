@@ -95,7 +95,8 @@ If the nodes cannot use a new place, the last setting is put back.`,
 }
 
 // keepIfEnded marks the place that the backup was in, if it has left, so that members which go back to that setting delete nothing there.
-// It does so after an interrupt too. The leader does the same and keeps trying, but may have no way to the place.
+// It does so after an interrupt too. The leader does the same and keeps trying, but may have no way to the place,
+// or be stopped as soon as the command has returned.
 func (c *console) keepIfEnded(ctx context.Context, was *admin.Backup) {
 	if was == nil || !was.On {
 		return
@@ -106,11 +107,8 @@ func (c *console) keepIfEnded(ctx context.Context, was *admin.Backup) {
 	if err != nil || s.Backup != nil && s.Backup.On && s.Backup.URL == was.URL {
 		return
 	}
-	a, err := archive.OpenOwn(ctx, was.URL, was.Archive)
-	if err == nil {
-		err = a.KeepForGood(ctx, was.Since)
-	}
-	if err != nil {
+	ending := archive.Ending{Archive: was.Archive, URL: was.URL, StartedUnixMicro: was.Since.UnixMicro()}
+	if err := ending.Mark(ctx); err != nil {
 		fmt.Fprintf(c.progress, "warning: %s could not be marked as ended; the leader keeps trying, and until then members that start on older folders would let its cuts expire: %v\n", was.URL, err)
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ferrowise/cellgate/codec"
 )
@@ -14,6 +15,20 @@ const MaxEndings = 16
 type Ending struct {
 	Archive, URL     string
 	StartedUnixMicro int64
+}
+
+// Mark records the ending in its place. No cut then expires there until the backup is started there again.
+// The record sorts just after the setting that it ends, whatever the caller's clock says, so any number of callers may make it.
+func (e Ending) Mark(ctx context.Context) error {
+	a, err := OpenOwn(ctx, e.URL, e.Archive)
+	if err != nil {
+		return err
+	}
+	// One with no cut has nothing to keep, and a start that has failed may be removing it.
+	if last, err := a.Last(ctx); err == nil && last == "" {
+		return nil
+	}
+	return a.PutRetention(ctx, endOf(time.UnixMicro(e.StartedUnixMicro)))
 }
 
 type endings []Ending

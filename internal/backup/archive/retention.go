@@ -41,12 +41,6 @@ func (a *Archive) PutRetention(ctx context.Context, r Retention) error {
 	return a.putPointer(ctx, a.retained(), name)
 }
 
-// KeepForGood records that the backup which was started at a time has left this place. No cut then expires until
-// it is started here again. The record sorts just after that setting, whatever the caller's clock says.
-func (a *Archive) KeepForGood(ctx context.Context, started time.Time) error {
-	return a.PutRetention(ctx, endOf(started))
-}
-
 // Resumed returns the time for a setting that is put back. It sorts just after the end of that setting, and so overrules no later one.
 func Resumed(started time.Time) time.Time { return started.Add(2 * time.Microsecond) }
 
