@@ -103,9 +103,12 @@ func (c *Copy) flushAhead(nearlyDue uint32) {
 	defer c.mu.Unlock()
 	s := c.state()
 	unflushed := s.Flushed().Position + 1
+	var frees uint32
 	if i := c.index.find(unflushed); i >= 0 && unflushed <= c.limit && c.index.needs(i) <= nearlyDue {
+		frees = c.index.needs(i)
 		s.FlushSoon()
 	}
+	c.flushFrees.Store(frees)
 }
 
 // logIsOverLimit reports whether flushes can no longer wait.

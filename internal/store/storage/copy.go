@@ -30,6 +30,8 @@ type Copy struct {
 	savingDoubts sync.Mutex
 	// salvaged waits to be installed.
 	salvaged atomic.Pointer[state.Snapshot]
+	// flushFrees is the oldest segment that the copy keeps only for want of a flush, as the log collector last saw. Zero is none that is nearly due.
+	flushFrees atomic.Uint32
 
 	// mu guards the rest against the engine's log collector. It is held from queueing
 	// an op until it is indexed, so memory and log agree on the order.
@@ -127,8 +129,9 @@ func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
 	return c.writeLocked(op{kind: opRecord, record: r})
 }
 
-// Append implements replica.Disk.
+// Append implements replica.Disk. It waits while flushes are far behind the log.
 func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
+	c.engine.keepPace()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	prev, ok := c.index.span.At(first - 1)

@@ -152,6 +152,8 @@ type Engine struct {
 	collector sync.WaitGroup
 	// checkRoomAt is how much the log may have written before room is measured again. It is zero until the states are open.
 	checkRoomAt atomic.Uint64
+	// flushesLate says that they were so at the last sync.
+	flushesLate atomic.Bool
 	// moveAt is how much the log must have written before the log collector moves
 	// entries again.
 	moveAt uint64
@@ -240,10 +242,16 @@ func (e *Engine) checkRoom() {
 	}
 }
 
-// onSynced also measures the disk if the log has grown by much. A burst could use up the reserve between two of the collector's rounds.
+// onSynced also looks whether flushes are late, and measures the disk if the log has grown by much.
+// A burst could use up the log's slack, or the reserve, between two of the collector's rounds.
 func (e *Engine) onSynced(ticket uint64) {
 	e.opts.Synced(replica.Ticket(ticket))
-	if at := e.checkRoomAt.Load(); at != 0 && e.log.Written() >= at {
+	at := e.checkRoomAt.Load()
+	if at == 0 {
+		return
+	}
+	e.flushesLate.Store(e.logIsOverLimit() && e.flushBacklog().isLate())
+	if e.log.Written() >= at {
 		e.checkRoom()
 	}
 }

@@ -2,7 +2,10 @@ package storage
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -11,6 +14,8 @@ import (
 
 const (
 	moveChunkBytes = maxBetweenBytes
+	// So many copies are moved at once, to share their syncs. The log is not trimmed until all have been.
+	movers = 16
 	// After a round of moves the log takes movePause times as many new bytes
 	// before the next, so that moving is never most of what it writes.
 	movePause = 2
@@ -24,28 +29,39 @@ func (e *Engine) moveAll(copies []*Copy) error {
 	if _, written, _ := e.log.Stats(); len(copies) == 0 || written < e.moveAt && e.log.Fault() == nil && e.traces.purgeEnd == 0 {
 		return nil
 	}
-	var bytes uint64
+	var bytes atomic.Uint64
+	var moves errgroup.Group
+	moves.SetLimit(movers)
 	for _, c := range copies {
-		if c.logIsBad() || !e.hasRoomToMove() {
-			continue // Its entries stay where they are until they can be moved, or are dropped.
-		}
-		m := mover{Copy: c}
-		switch err := m.run(); {
-		case errors.Is(err, wal.ErrStopped):
+		moves.Go(func() error {
+			moved, err := c.move()
+			bytes.Add(moved)
 			return err
-		case err != nil && !errors.Is(err, errRewritten) && !errors.Is(err, state.ErrNoRoom):
-			e.opts.Damaged(c.id, err)
-		}
-		bytes += m.bytes
+		})
 	}
-	_, written, _ := e.log.Stats()
-	e.moveAt = written + movePause*bytes
-	return nil
+	err := moves.Wait()
+	e.moveAt = e.log.Written() + movePause*bytes.Load()
+	return err
+}
+
+// move returns the bytes that it has written. It fails only if the log has stopped.
+func (c *Copy) move() (bytes uint64, _ error) {
+	if c.logIsBad() || !c.engine.hasRoomToMove() {
+		return 0, nil // Its entries stay where they are until they can be moved, or are dropped.
+	}
+	m := mover{Copy: c}
+	switch err := m.run(); {
+	case errors.Is(err, wal.ErrStopped):
+		return m.bytes, err
+	case err != nil && !errors.Is(err, errRewritten) && !errors.Is(err, state.ErrNoRoom):
+		c.engine.opts.Damaged(c.id, err)
+	}
+	return m.bytes, nil
 }
 
 func (e *Engine) hasRoomToMove() bool {
 	r := e.Room()
-	return r.Free >= r.ForLog()+moveChunkBytes
+	return r.Free >= r.ForLog()+movers*moveChunkBytes
 }
 
 // mover moves one copy's entries. The copy may go on appending meanwhile.

@@ -1,11 +1,17 @@
 package storage
 
 import (
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func TestLogIsOverrunUntilItIsTrimmed(t *testing.T) {
@@ -24,4 +30,124 @@ func TestLogIsOverrunUntilItIsTrimmed(t *testing.T) {
 		t.Error("it is still overrun, with", e.Stats().LogBytes)
 	}
 	must(t, e.Close())
+}
+
+// steadyLoad is the result of writeSteadily.
+type steadyLoad struct {
+	mostHeld            uint64
+	longestWait, waited time.Duration
+}
+
+const steadyLimit, steadyBytesPerSecond = 1 << 20, 1 << 20
+
+// writeSteadily writes twice the log's slack to so many cells in turn, and lets them trim it. It runs in a bubble.
+func writeSteadily(t *testing.T, e *Engine, cells int) (load steadyLoad) {
+	const entryBytes = 32 << 10
+	e.statesSynced.Store(true) // That sync would wait for a sleeping flush's mutex, which stops a bubble's clock.
+	entries := []cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("key"), make([]byte, entryBytes))}}
+	for i := range 2 * minLogSlack / entryBytes {
+		c, at, began := &e.copies[i%cells], cell.Position(i/cells+1), time.Now()
+		c.Append(at, entries)
+		load.longestWait, load.waited = max(load.longestWait, time.Since(began)), load.waited+time.Since(began)
+		must(t, e.log.Sync())
+		must(t, c.Apply(entries, cell.Mark{Epoch: 2, Position: at}))
+		c.Trim(at)
+		load.mostHeld = max(load.mostHeld, e.Stats().LogBytes)
+		time.Sleep(time.Second * entryBytes / steadyBytesPerSecond)
+	}
+	return load
+}
+
+func TestTheLogKeepsToItsSlackThoughFlushesAreSlow(t *testing.T) {
+	const cells = 64
+	for _, c := range []struct {
+		name      string
+		flushTime time.Duration
+		mayWait   bool
+	}{
+		{"more flushers are enough", time.Second, false},
+		{"appends must wait", 6 * time.Second, true},
+	} {
+		bubble(t, c.name, func(t *testing.T) {
+			e, err := Open(dataDir, Options{LogBytes: steadyLimit, FS: beforeFlush(func() error { time.Sleep(c.flushTime); return nil })})
+			must(t, err)
+			defer e.Close()
+			load := writeSteadily(t, e, cells)
+			t.Logf("%+v", load)
+			// No append waits for the last flushes, once they have begun.
+			if most := steadyLimit + minLogSlack + (c.flushTime+collectInterval).Seconds()*steadyBytesPerSecond; float64(load.mostHeld) > most {
+				t.Errorf("the log reached %d KiB, and may have %.0f", load.mostHeld>>10, most/1024)
+			}
+			if load.longestWait > 2*c.flushTime || load.waited > 0 && !c.mayWait {
+				t.Errorf("appends waited for %v, and one for %v", load.waited, load.longestWait)
+			}
+		})
+	}
+}
+
+func TestFlushesThatHangHoldUpNoAppend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mended := make(chan struct{})
+		disk := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if strings.HasSuffix(op.Path, "incoming-0") && (strings.Contains(op.Path, "/000-") || strings.Contains(op.Path, "/001-")) {
+				<-mended
+			}
+			return nil
+		}))
+		e, err := Open(dataDir, Options{LogBytes: steadyLimit, FS: disk})
+		must(t, err)
+		defer e.Close()
+		defer close(mended)
+		if load := writeSteadily(t, e, 4); load.waited > paceWait || !e.LogOverrun() {
+			t.Errorf("appends waited for %v, and the log reached %d KiB", load.waited, load.mostHeld>>10)
+		}
+	})
+}
+
+// slowSyncs is a disk for a bubble, on which all goroutines get as far as they can before a sync returns.
+func slowSyncs() vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(100 * time.Millisecond)
+		}
+		return nil
+	}))
+}
+
+func TestCellsThatCannotTrimShareTheSyncsOfTheirMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cells = 64
+		e := open(t, Options{FS: slowSyncs()})
+		defer e.Close()
+		var stuck []*Copy
+		for id := range cell.ID(cells) {
+			write(t, e, id, 1)
+			stuck = append(stuck, &e.copies[id])
+		}
+		write(t, e, cells, 100)
+		old, before := e.log.Due(0, 0), e.Stats().Syncs
+		must(t, e.moveAll(stuck))
+		if syncs := e.Stats().Syncs - before; syncs > cells {
+			t.Errorf("the log was not trimmed for %d syncs", syncs)
+		}
+		for _, c := range stuck {
+			if entries, err := c.Entries(1, 1, 1<<20); len(entries) != 1 || c.index.pins(old) {
+				t.Errorf("cell %d has %d entries, from segment %d: %v", c.id, len(entries), c.index.needs(0), err)
+			}
+		}
+	})
+}
+
+func TestRecordsThatWaitForASlowDiskKeepWithinTheLogsSlack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := open(t, Options{FS: slowSyncs()})
+		defer e.Close()
+		entries := []cell.Entry{{Epoch: 2, Changes: make([]byte, 1<<20)}}
+		for at := range cell.Position(minLogSlack >> 20) {
+			e.copies[1].Append(at+1, entries)
+			if s := e.Stats(); s.LogBytes-s.LogWrittenBytes > minLogSlack/2 {
+				t.Fatalf("%d KiB wait for the disk, and no segment can be dropped before them", (s.LogBytes-s.LogWrittenBytes)>>10)
+			}
+		}
+	})
 }

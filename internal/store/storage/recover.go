@@ -34,6 +34,7 @@ func (r *recovery) config() wal.Config {
 		Dir:          o.FS.PathJoin(r.dir, logDir),
 		AsideDir:     o.FS.PathJoin(r.dir, damagedLogDir),
 		SegmentBytes: int(min(o.LogBytes, defaultLogBytes) / segmentsInLog),
+		QueuedBytes:  int(min(r.logSlack()/queueShare, maxQueuedBytes)),
 		OpenFiles:    logFiles(o.LogBytes) - wal.OtherFiles,
 		BadSectors:   o.BadSectors,
 		Synced:       r.onSynced,

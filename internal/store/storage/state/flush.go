@@ -74,17 +74,43 @@ func (f *Folder) runFlusher() {
 			}
 		case !urgent && began.Before(restUntil):
 			f.rest(restUntil.Sub(began), f.wake)
-		case s.claimed.CompareAndSwap(false, true):
-			if s.use() {
-				_ = s.flush() // It reports its own errors.
-				s.users.Done()
-			}
-			s.claimed.Store(false)
-			if !urgent {
-				restUntil = time.Now().Add(f.flushRest(time.Since(began)))
-			}
+		case s.tryFlush() && !urgent:
+			restUntil = time.Now().Add(f.flushRest(time.Since(began)))
 		}
 	}
+}
+
+// tryFlush flushes the state, unless another flusher has it.
+func (s *State) tryFlush() bool {
+	if !s.claimed.CompareAndSwap(false, true) {
+		return false
+	}
+	defer s.claimed.Store(false)
+	if s.use() {
+		defer s.users.Done()
+		_ = s.flush() // It reports its own errors.
+	}
+	return true
+}
+
+// AddFlusher starts one more, if there are fewer than openers, for as long as some flush is urgent. A flush is dozens of
+// steps that each wait for the disk, and then for a thread. Where those waits are long, only more flushes at once end sooner.
+// It is for a goroutine that uses a copy.
+func (f *Folder) AddFlusher() {
+	if !f.extraFlushers.TryAcquire(1) {
+		return
+	}
+	f.workers.Go(func() {
+		defer f.extraFlushers.Release(1)
+		for s, urgent := f.nextToFlush(); urgent && f.ctx.Err() == nil; s, urgent = f.nextToFlush() {
+			s.tryFlush()
+		}
+	})
+}
+
+// AwaitsFlusher reports whether a flush has been asked for, and would begin if a flusher were free.
+func (s *State) AwaitsFlusher() bool {
+	return s.wantedAt.Load() != nil && !s.claimed.Load() && s.mayFlush() && s.folder.ctx.Err() == nil
 }
 
 // flushRest is the time to leave after a flush that took so long. A slow one mostly waited for a core that callers needed.

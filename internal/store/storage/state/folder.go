@@ -109,6 +109,8 @@ type Folder struct {
 	buffered atomic.Int64
 	flushes  atomic.Uint64
 	wake     chan struct{}
+	// extraFlushers bounds those that AddFlusher starts.
+	extraFlushers *semaphore.Weighted
 
 	// remerge and reindex wake the work on segments.
 	remerge, reindex             chan struct{}
@@ -147,6 +149,7 @@ func newFolder(cfg Config) *Folder {
 		reindex:     make(chan struct{}, 1),
 		replan:      make(chan struct{}, 1),
 	}
+	f.extraFlushers = semaphore.NewWeighted(openers - flushers)
 	f.tables.EnsureDefaults()
 	f.hot = f.hotTables()
 	f.segmentCache, f.segmentFiles = segment.NewCache(f.cache), files.NewPool(cached-tables)

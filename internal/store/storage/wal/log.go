@@ -20,9 +20,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
-// maxQueuedBytes bounds the records that wait for the disk. Append waits beyond it.
-const maxQueuedBytes = 64 << 20
-
 // OtherFiles stay open on top of Config.OpenFiles: the folder, the last segment, and the last that Open found.
 const OtherFiles = 3
 
@@ -37,6 +34,8 @@ type Config struct {
 	AsideDir string
 	// SegmentBytes is the size past which a new segment is started.
 	SegmentBytes int
+	// QueuedBytes bounds the records that wait for the disk. Append waits beyond it.
+	QueuedBytes int
 	// OpenFiles is how many segments stay open. Each read of any other opens it afresh.
 	OpenFiles int
 	// Skipped is called by Open, between its visits, wherever records may be missing.
@@ -132,12 +131,12 @@ type Log struct {
 }
 
 // Append queues a record and returns its address and its ticket. It waits only
-// if the disk is maxQueuedBytes behind. Submit or Sync starts the writing.
+// if the disk is QueuedBytes behind. Submit or Sync starts the writing.
 func (l *Log) Append(record []byte) (Addr, uint64) {
 	invariant.Check(len(record) <= maxPayloadBytes, "a log record fits in a frame")
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for l.mu.queuedBytes > maxQueuedBytes && !l.mu.stopped {
+	for l.mu.queuedBytes > l.QueuedBytes && !l.mu.stopped {
 		l.submitLocked()
 		l.mu.progress.Wait()
 	}
@@ -268,6 +267,18 @@ func (l *Log) Stats() (held, written, syncs uint64) {
 		held += uint64(s.size)
 	}
 	return held, l.mu.written, l.mu.syncs
+}
+
+// BytesFrom returns the size of the segments from number on.
+func (l *Log) BytesFrom(number uint32) (bytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, s := range l.mu.segments {
+		if s.number >= number {
+			bytes += int64(s.size)
+		}
+	}
+	return bytes
 }
 
 // Written returns the second of Stats' results, and costs less.

@@ -16,7 +16,7 @@ import (
 )
 
 func config(fs vfs.FS) Config {
-	return Config{FS: fs, Dir: "/", AsideDir: "/aside", Skipped: func() {}, SegmentBytes: 256, Synced: func(uint64) {}, Failed: func(error) {}}
+	return Config{FS: fs, Dir: "/", AsideDir: "/aside", Skipped: func() {}, SegmentBytes: 256, QueuedBytes: 64 << 20, Synced: func(uint64) {}, Failed: func(error) {}}
 }
 
 func must(t testing.TB, err error) {
