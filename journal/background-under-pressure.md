@@ -65,5 +65,5 @@ Five sites of 3211a523 and their generator shared two cores with other work for 
 | Disk, MiB | 202 | 274 | 343 | 408 | 481 | 540 | 607 |
 | The backup's age, s | 2 | 2 | 2 | 2 | 3 | 2 | 2 |
 
-Memory, log and the backup stayed level, and the disk grew with the history. **Open files were still rising,** ever more slowly, so this run does not show their bound. We did not count the states set aside.
+Memory, log and the backup stayed level, and the disk grew with the history. **Open files were still rising,** ever more slowly, so this run does not show their bound. [A later one](bugs/open-files-stop-every-store.md#they-level-off) does. We did not count the states set aside.
 The check passed on 16.9 million attempts, `verify --all` said `sound`, and no cell went over 10.3 s without a write.

@@ -51,5 +51,5 @@ A second reader found that `TestAStormEndsThoughGatewaysAreFullToo` does not req
 | Drills, four at a time on twelve cores | 97 of 100. `site-router`, `host-router` and `concentrator` had an answer of over 1 s. Their seeds passed on eight cores each |
 | An independent tester's record check, in ten profiles of faults | No violation in 1.8 million attempts. It covers no backup or lossy force, and its short faults say little of the 30 s |
 | Upgrades from the four releases, with archives | All passed. On starved cores two rigs had failed first, one at a restart that did not come up, unexplained |
-| The testers' scripts | 107 of 206 passed, two on a second run. [One fails](bugs/log-outgrows-limit-under-pressure.md#still-open), and 98 were not run |
+| The testers' scripts | 107 of 206 passed, two on a second run. [One fails](bugs/log-outgrows-limit-under-pressure.md#it-came-back), and 98 were not run |
 | The 202 mutants of 3211a523, cheapest tests first | `plan-term`, `lease-ends-at-seal` and `relay-leads` survived 60 seeds, and now have traces. `opens-in-any` did not build, and is mended |

@@ -33,6 +33,10 @@ The leader waits for the first cut in the new place, or for a minute, so most st
 An independent tester of 82fc861f had a `start` fail that named the same bucket by another endpoint. The leader later marked that URL, which was the live archive, and no cut expired again. We had taken two URLs for two places.
 A setting that gives way to an earlier one now gets no mark. `TestAFailedStartByAnotherPathDoesNotEndTheArchiveInUse` fails without that.
 
+## Both mark, by one routine
+
+Neither the command's mark nor the leader's can go. Only the command's is there when it returns, so that an operator may then stop every member, and it may have a way to the place that the leader lacks. Only the leader's covers the admin API, and is tried again. Both now call `Ending.Mark`. So the command too leaves an archive with no cut unmarked, which has nothing to keep.
+
 ## What is left
 
 The members may go back before any leader has reached the place. The archive is then as after an outage of its storage, and their folders as after a power cut, so they cannot tell. To stop expiry after every such gap would let an archive grow without bound after ordinary faults. The stores could remember the end, but they may go back too.

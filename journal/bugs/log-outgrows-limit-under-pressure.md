@@ -12,7 +12,34 @@
 
 **Tests.** `TestEveryCopyIsFlushedUnderPressure` and `TestNoFlushWaitsWhileTheLogIsOverItsLimit`.
 
-## Still open
+## It came back
 
 On two cores of its own, the script fails again. The log ended at 74, 58 and 62 MiB on 3211a523, and at 71 and 68 on c54cf3dc, where a third run's rig failed. In each, 73 to 102 copies had no flush for 2.5 minutes.
-On shared cores it passed once on the first, and ended at 72 and 88 on the second. The cause was not traced, and no test shows it.
+On shared cores it passed once on the first, and ended at 72 and 88 on the second. 
+On f051a8c8 it passed twice, with a peak of 23 MiB. The failing runs had a store that got far less than its quota, and took 4 s to give its metrics. Four busy loops beside the lab brought that about: the store got 4% of a core, and its log reached 55 MiB in a straight line.
+
+**Cause.** We had guessed at the flushers' rests, but stack dumps showed none once the log was over its limit. The work that shortens the log is a chain of system calls and locks. After each, its goroutine queued behind about 25 others. So two flushers finished a flush in about 2 s between them, with 15% of the store's CPU, and a round of 153 took minutes. Appends come in batches, and kept their pace. Nothing tied the one to the other. Slow syncs have the same effect.
+
+There were three such chains, and each showed only once the last was mended. These are single runs of 3.5 to 5 minutes on a loaded machine, with a limit of 16 MiB.
+
+| Change | Busy loops | Peak, MiB | What the log waited for |
+|---|---|---|---|
+| None | 4 | 55, rising | Flushes |
+| More flushers, and appends that wait | 4 | 50; 26 | Not traced |
+| The same | 8 | 55 | The sync before a drop, behind a queue of records |
+| A queue that follows the limit | 8 | 106 | Moves, one at a time, with two or three syncs each |
+| 16 moves at once | 8 | 31 | |
+
+**Fix.** The log has a slack of a quarter of its limit, and at least 16 MiB.
+- Once flushes that wait for a flusher keep half of it in use, up to 16 run at once.
+- They share the other half. An append waits until enough of them have begun, so it seldom waits for a whole round. The store then shows as stalled, as it does when its write buffers are full.
+- Records that wait for the disk may take a quarter of the slack. At the default limit that is 64 MiB, as before.
+- Moves run 16 at once, and share their syncs.
+
+**Rejected.** Holding appends by the log's size alone would let one open cell, or one hung flush, stop the store. Dropping only the spares' entries would not bound a store whose cells cannot leave it. More flushers alone left the test's log at 34 MiB, for a bound of 23. Waiting alone held the bound, but appends waited 37 s where more flushers need no wait.
+
+**Cost.** One atomic load for each append, and a sum over the log's segments at each sync. A store that cannot keep up now falls behind, where it used to fill its disk. With a limit beneath the default, a stalled disk holds up the store's loops sooner: after 4 MiB at the least. Moves need 4 MiB more room. In three of the five runs with a fix, 314 to 754 of 620,000 to 790,000 requests failed. None did in the last, or in the run with no fix. Earlier runs with no fix had from 0 to 5,417.
+
+**What the bound leaves out.** The log still grows during the last flushes of a round, and while cells that cannot trim are moved. Their own entries count twice until the old ones are dropped. A flush that hangs keeps the log, and holds up no append unless 16 do.
+
+**Tests.** `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` fails without either of the first two changes. `TestRecordsThatWaitForASlowDiskKeepWithinTheLogsSlack` and `TestCellsThatCannotTrimShareTheSyncsOfTheirMoves` fail without theirs. `TestFlushesThatHangHoldUpNoAppend` is the opposite.
