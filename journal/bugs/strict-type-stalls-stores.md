@@ -19,3 +19,5 @@ The ninth like object under a name of its own is now in the second pass, and so 
 
 **Tests.** Without the fix, `TestTheTrialsOfManyMessagesAreSpreadOverCalls` decodes 16 MiB in a call, and `TestAMapsValuesAreNotEachTriedAsAKind` fails. `TestAMessageThatItsSenderHadNoTimeToTryStillWaits` guards the receiver's part.
 In one run of each of the tester's two cases no store stalled, and the longest gaps between writes were 1.0 and 1.2 s, on three cores.
+
+Many writes at once [still stalled stores](strict-writes-stall.md), and that fix replaced the eight names and the two passes.

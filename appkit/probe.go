@@ -1,0 +1,291 @@
+package appkit
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// A store waits for the trials of a message, so they decode it only so many times over, and a few bytes more for a short one.
+const (
+	maxRereads      = 16
+	spareTrialBytes = 4 << 10
+)
+
+// prober looks for a part of a message that encoding/json drops even if it refuses unknown fields.
+//
+// A type that reads itself is asked to encode what it has read. Whatever comes back in that echo has not been dropped, and
+// usually that is all of it. The rest is only suspect, since a type need not encode what it reads. Each suspect is
+// tried by reading the text again with a change there, for as long as the budget lasts.
+type prober struct {
+	suspects []suspect
+	// seen has the kinds of the suspects, with and without their places.
+	seen map[suspectKind]bool
+	// No further suspect is tried once probedBytes has reached limitBytes, and no echo is asked for if that is zero.
+	probedBytes, limitBytes int
+}
+
+// reading is a part of a message that a type reads by itself, and the value that it reads.
+type reading struct {
+	whole *tree
+	into  reflect.Type
+	plain any
+}
+
+// suspect is an object or a list within a reading, of which some children are not in the echo.
+type suspect struct {
+	*reading
+	part    *tree
+	missing []int
+	novelty novelty
+}
+
+// novelty orders the trials, so that a long list or map hides no other kind of suspect.
+type novelty int
+
+const (
+	newKind novelty = iota
+	newPlace
+	// repeated suspects are tried too, since a value can choose which members are read, as in a tagged union.
+	repeated
+)
+
+type suspectKind struct {
+	within reflect.Type
+	// names has those of an object's members. A list has none, and is known by its length.
+	names  string
+	length int
+	// place is the quoted name under which it stands.
+	place string
+}
+
+// checkNothingDropped takes a text that a type has read with no error, and adds what it decodes to a function's work.
+//
+// Once that has reached maxWorkBytes no type is tried out, or a function's many messages would stall its store. That is safe
+// for a sender: a receiver comes here with no work done, so a message with a part that it would drop still waits.
+func checkNothingDropped(text []byte, into reflect.Type, work *int) error {
+	may, known := mayDrop.Load(into)
+	if !known {
+		may = findPart(into, map[reflect.Type]bool{}, func(t reflect.Type) bool {
+			return t.Kind() == reflect.Array || readsItself(t) && t != reflect.TypeFor[time.Time]() && t != reflect.TypeFor[json.RawMessage]()
+		}) != nil
+		mayDrop.Store(into, may)
+	}
+	if !may.(bool) {
+		return nil
+	}
+	p := prober{seen: map[suspectKind]bool{}}
+	if *work < maxWorkBytes {
+		p.limitBytes = maxRereads*len(text) + spareTrialBytes
+	}
+	defer func() { *work += p.probedBytes }()
+	if err := p.check(parseTree(text), into); err != nil {
+		return err
+	}
+	return p.trySuspects()
+}
+
+// mayDrop says of each type that has been read whether it needs a prober.
+var mayDrop sync.Map
+
+// check refuses an array that is too short, and gathers the suspects beneath types that read themselves.
+func (p *prober) check(t *tree, into reflect.Type) (err error) {
+	if len(t.children) == 0 {
+		return nil
+	}
+	into, opaque := target(into)
+	kind := into.Kind()
+	switch {
+	case opaque && (into.Size() == 0 || p.limitBytes == 0):
+		return nil
+	case opaque:
+		r := &reading{whole: t, into: into}
+		if echo := p.echo(r); !bytes.Equal(echo, t.text) {
+			if r.plain, _ = p.read(r); r.plain != nil {
+				p.gather(r, t, parseTree(echo), `""`)
+			}
+		}
+		return nil
+	case kind == reflect.Array && len(t.children) > into.Len():
+		return fmt.Errorf("%d items do not fit in %v", len(t.children), into)
+	}
+	for _, child := range t.children {
+		switch {
+		case err != nil || len(child.children) == 0:
+		case kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array:
+			err = p.check(child, into.Elem())
+		case kind == reflect.Struct:
+			if field, known := fieldType(into, child.name); known {
+				err = p.check(child, field)
+			}
+		}
+	}
+	return err
+}
+
+// echo encodes what a type reads, as null if that fails or panics. It reads a value of its own, which a MarshalJSON may change.
+func (p *prober) echo(r *reading) (text []byte) {
+	defer func() {
+		if recover() != nil {
+			text = []byte("null")
+		}
+	}()
+	v, _ := p.read(r)
+	return marshal(v)
+}
+
+// gather notes the suspects at and beneath t, outer ones first, and reports whether all of t is in its echo, which may be nil.
+func (p *prober) gather(r *reading, t, echo *tree, place string) bool {
+	if echo != nil && bytes.Equal(t.text, echo.text) {
+		return true
+	}
+	if len(t.children) == 0 {
+		return false
+	}
+	var missing []int
+	beneath := len(p.suspects)
+	for i, counterpart := range counterparts(t, echo) {
+		child, within := t.children[i], place
+		if child.name != nil {
+			within = string(child.name)
+		}
+		if !p.gather(r, child, counterpart, within) {
+			missing = append(missing, i)
+		}
+	}
+	// A list can lose only its end.
+	if len(missing) > 0 && (t.text.Kind() == '{' || slices.Contains(missing, len(t.children)-1)) {
+		p.suspects = slices.Insert(p.suspects, beneath, suspect{r, t, missing, p.noveltyOf(t, r.into, place)})
+	}
+	return len(missing) == 0
+}
+
+// counterparts returns, for each child of t, the echo's child of the same name or index, or nil.
+func counterparts(t, echo *tree) []*tree {
+	found := make([]*tree, len(t.children))
+	switch {
+	case echo == nil || echo.text.Kind() != t.text.Kind():
+	case t.text.Kind() == '[':
+		copy(found, echo.children)
+	default:
+		members := map[string]*tree{}
+		for _, member := range echo.children {
+			members[string(member.name)] = member
+		}
+		for i, member := range t.children {
+			found[i] = members[string(member.name)]
+		}
+	}
+	return found
+}
+
+func (p *prober) noveltyOf(t *tree, within reflect.Type, place string) novelty {
+	var names []byte
+	for _, member := range t.children {
+		names = append(names, member.name...)
+	}
+	anywhere := suspectKind{within: within, names: string(names), length: len(t.children)}
+	here := anywhere
+	here.place = place
+	defer func() { p.seen[anywhere], p.seen[here] = true, true }()
+	switch {
+	case !p.seen[anywhere]:
+		return newKind
+	case !p.seen[here]:
+		return newPlace
+	}
+	return repeated
+}
+
+func (p *prober) trySuspects() error {
+	// Lists go before objects, as '[' does before '{', since even a type that refuses unknown fields can drop an item.
+	slices.SortStableFunc(p.suspects, func(a, b suspect) int {
+		return cmp.Or(cmp.Compare(a.novelty, b.novelty), cmp.Compare(a.part.text.Kind(), b.part.text.Kind()))
+	})
+	for _, s := range p.suspects {
+		switch {
+		case p.probedBytes >= p.limitBytes:
+			return nil
+		case s.part.text.Kind() == '[':
+			if p.ignoresLastItem(s) {
+				return fmt.Errorf("the UnmarshalJSON of %v has no room for the last of %d items", s.into, len(s.part.children))
+			}
+		default:
+			if member := p.ignoredMember(s); member != nil {
+				return fmt.Errorf("the UnmarshalJSON of %v must refuse unknown fields, and may have dropped %s", s.into, member.name)
+			}
+		}
+	}
+	return nil
+}
+
+// ignoredMember returns nil if a further member in an object is refused, or changes what is read. Otherwise it returns the
+// first missing one that is read just as it would be under an unknown name, or, in a new kind, that it cannot afford to try.
+func (p *prober) ignoredMember(s suspect) *tree {
+	members, unknown := s.part.children, []byte(laterField)
+	var refusal error
+	readWith := func(i int, name []byte, value *tree) (v any) {
+		defer func() { s.part.children = members }()
+		s.part.children = slices.Concat(members[:i], []*tree{{name: name, text: value.text}}, members[min(i+1, len(members)):])
+		v, refusal = p.read(s.reading)
+		return v
+	}
+	// A map may take none of trialValues, but it takes the object's own. Of two that differ, one is likely to be more than a zero.
+	values := append(slices.Clone(trialValues), members[0])
+	if i := slices.IndexFunc(members, func(m *tree) bool { return !bytes.Equal(m.text, members[0].text) }); i >= 0 {
+		values = append(values, members[i])
+	}
+	var further any
+	for i := 0; i < len(values) && further == nil && !refusesName(refusal); i++ {
+		further = readWith(len(members), unknown, values[i])
+	}
+	if !reflect.DeepEqual(further, s.plain) {
+		return nil
+	}
+	for _, i := range s.missing {
+		member, spent := members[i], p.probedBytes >= p.limitBytes
+		if spent && s.novelty != newKind {
+			break
+		}
+		nameCounts := func(value *tree) bool {
+			return !reflect.DeepEqual(readWith(i, member.name, value), readWith(i, unknown, value))
+		}
+		if spent || reflect.DeepEqual(readWith(i, unknown, member), s.plain) && !slices.ContainsFunc(values, nameCounts) {
+			return member
+		}
+	}
+	return nil
+}
+
+// refusesName reports whether encoding/json has refused laterField for its name, so that no other value is worth a trial.
+func refusesName(err error) bool {
+	return err != nil && strings.Contains(fmt.Sprint(err), "unknown field "+laterField)
+}
+
+// ignoresLastItem reports whether a list's first item is read and its last is not, as by a Go array that is too short.
+// No option of encoding/json refuses that. It does not even look at the kind of a value that it drops.
+func (p *prober) ignoresLastItem(s suspect) bool {
+	items := s.part.children
+	isRead := func(i int) bool {
+		item := items[i]
+		defer func() { items[i] = item }()
+		return slices.ContainsFunc(trialValues, func(value *tree) bool {
+			items[i] = value
+			changed, _ := p.read(s.reading)
+			return !reflect.DeepEqual(changed, s.plain)
+		})
+	}
+	return !isRead(len(items)-1) && isRead(0)
+}
+
+func (p *prober) read(r *reading) (any, error) {
+	text := r.whole.appendAs(nil, asWritten)
+	p.probedBytes += len(text)
+	return readAs(r.into, text)
+}
