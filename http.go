@@ -85,7 +85,7 @@ type Command struct {
 	Cell Cell
 	// ID, if set, is the id of which Cell is the CellOf. In a cluster with regions, App.In replaces Cell by theirs for that id.
 	ID string
-	// Check, if set, is called by App.In for a rule that depends on the regions. Its error fails the request.
+	// Check, if set, is a rule that depends on the cluster's regions, with which the gateway calls it. Its error fails the request.
 	Check func(Regions) error
 	// Body is for the cell's Machine. Equal requests should have equal bodies.
 	Body []byte

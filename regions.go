@@ -51,8 +51,11 @@ func codeRegions(c *codec.Coder, regions *Regions) {
 
 // In returns the application for a cluster's regions. If there are any, it needs WithRegions.
 func (a App) In(regions Regions) App {
+	if len(regions) == 0 {
+		return a
+	}
 	// Regional's WithRegions knows the App only as it was then. The address of its code is the same for every App.
-	if len(regions) == 0 || fmt.Sprintf("%p", a.WithRegions) == fmt.Sprintf("%p", a.adapt) {
+	if fmt.Sprintf("%p", a.WithRegions) == fmt.Sprintf("%p", a.adapt) {
 		return a.adapt(regions)
 	}
 	return a.WithRegions(regions)
@@ -60,12 +63,12 @@ func (a App) In(regions Regions) App {
 
 // adapt wraps the functions that map ids to cells.
 func (a App) adapt(regions Regions) App {
+	if len(regions) == 0 {
+		return a
+	}
 	a.Endpoints = slices.Clone(a.Endpoints)
 	for i, e := range a.Endpoints {
 		a.Endpoints[i].Parse = parseIn(regions, e.Parse)
-	}
-	if len(regions) == 0 {
-		return a
 	}
 	a.Open = openIn(regions, a.Open)
 	if own := a.Audit; own != nil {
@@ -79,13 +82,8 @@ func (a App) adapt(regions Regions) App {
 func parseIn(regions Regions, parse func(Request) Command) func(Request) Command {
 	return func(r Request) Command {
 		c := parse(r)
-		if len(regions) > 0 && c.ID != "" {
+		if c.ID != "" {
 			c.Cell = regions.CellOf(c.ID)
-		}
-		if c.Check != nil {
-			if err := c.Check(regions); err != nil {
-				r.Fail("%v", err)
-			}
 		}
 		return c
 	}

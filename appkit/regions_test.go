@@ -1,12 +1,14 @@
 package appkit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet/service"
 )
 
 func TestCallsAndMessagesFollowTheClustersRegions(t *testing.T) {
@@ -23,6 +25,8 @@ func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 	var opened, parsed bool
 	app := jobs
 	app.Audit = &cellgate.Audit{Summarize: func(cellgate.Cell, kv.Reader) ([]byte, error) { return []byte("own"), nil }}
+	app.Audit.Reconcile = service.App.Audit.Reconcile
+	own := fmt.Sprint(*app.Audit)
 	app.Endpoints = slices.Clone(jobs.Endpoints)
 	app.Open = func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
 		opened = true
@@ -39,6 +43,10 @@ func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 	c := newCluster(t, in)
 	c.work("eu:ada", job{})
 	audited := string(must(in.Audit.Summarize(0, kv.Memory{}))) == "own" && in.Audit.Checkpoint == nil
+	rest := *in.Audit
+	if rest.Summarize = app.Audit.Summarize; fmt.Sprint(rest) != own || fmt.Sprint(*app.Audit) != own {
+		t.Errorf("the program's Audit was %s, and is %v, or %v with regions", own, *app.Audit, rest)
+	}
 	if !in.Endpoints[0].Admin || !audited || !opened || !parsed {
 		t.Errorf("kept Admin %v, Audit %v, Open %v, Parse %v", in.Endpoints[0].Admin, audited, opened, parsed)
 	}

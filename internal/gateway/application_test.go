@@ -85,7 +85,7 @@ func TestEveryApplicationIsGuardedAgainstARewrittenPath(t *testing.T) {
 	for header, want := range map[string]bool{"bob": true, "x%2F..%2Fbob": false} {
 		r := newRequest(a, []byte("/cards/bob"), nil)
 		r.headers.keep([]byte("Cellgate-Account"), []byte(header))
-		if _, _, p := r.parse(&a.endpoints[0]); (p == nil) != want {
+		if _, _, p := r.parse(&a.endpoints[0], nil); (p == nil) != want {
 			t.Errorf("with the header %s, got %v", header, p)
 		}
 	}

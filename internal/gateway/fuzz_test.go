@@ -33,7 +33,7 @@ func FuzzParse(f *testing.F) {
 		if e == nil || !e.needsCell() || r.headers.read(&req.Header, new(requestIDs)) != nil {
 			return
 		}
-		sent, _, p := r.parse(e)
+		sent, _, p := r.parse(e, nil)
 		if p != nil {
 			var a answer
 			if p.write(&a); p.Status != 400 || !json.Valid(a.body) {

@@ -113,7 +113,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	if p != nil {
 		return p
 	}
-	x.request, x.items, p = r.parse(x.endpoint)
+	x.request, x.items, p = r.parse(x.endpoint, g.config().Topology().Regions)
 	x.awaits = r.command.Await
 	if p == nil && r.command.Scope != "" {
 		_, p = g.authorize(r.headers.authorization, newNeed(x.endpoint.token, []string{r.command.Scope}))

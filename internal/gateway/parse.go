@@ -62,7 +62,7 @@ func (r *request) Fail(format string, args ...any) {
 
 // parse returns what the request asks of a cell, and the most items that the result may
 // list. For an endpoint that the gateway answers by itself, it only looks for a problem.
-func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
+func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request, items int, _ *problem) {
 	r.endpoint, r.problem = e, r.headers.problem
 	if r.path.fragment {
 		r.Fail("the path must not have a #; in an id or a key, send it as %%23")
@@ -81,6 +81,11 @@ func (r *request) parse(e *endpoint) (_ route.Request, items int, _ *problem) {
 	var stamped bool
 	if e.needsCell() {
 		*cmd = e.Parse(r)
+		if cmd.Check != nil {
+			if err := cmd.Check(regions); err != nil {
+				r.Fail("%v", err)
+			}
+		}
 		stamp, stamped = r.numberHeader(slotEpoch)
 	}
 	timeout, declared := r.timeout()

@@ -192,7 +192,7 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 			Log: log, Layout: func() (route.Layout, <-chan struct{}) { return r.live.Load().Layout(config.Node{}), nil },
 			Threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, NewPort: func(*eventloop.Loop) shard.Port { return fakePort{r} },
 		},
-	}, app.In(nil), o)
+	}, app, o)
 	if err := r.listen(tcp.(*net.TCPListener), secure); err != nil {
 		t.Fatal(err)
 	}

@@ -39,10 +39,11 @@ That fix left four faults. Three were found by reading, and the last by another 
 | **`Parse` names its id in the `Command`, and the other functions `Get` a reserved key** | Chosen. `App.In` wraps whatever the App has by then, and answers both. Neither package has code for it any more. |
 
 An import's accounts must share a cell, which its id cannot say, so `Command.Check` has that rule.
+At first `In` called it, also without regions. A tester then showed that a program which begins with `In(nil)` had sound imports refused, since the inner wrapper checked them for no regions. So the gateway calls it, and `In(nil)` changes nothing, as in 7952cbfe.
 The fear of money sent to the wrong cells is met in `In`: it refuses a machine whose `Open` has not read the regions.
 `WithRegions` has its released signature again. `In` tells the one that `Regional` sets from a program's own by its code, the only way that Go has.
 
-**Cost.** One more call for each request, and with regions a second hash of its id, in place of appkit's allocation. One more `Get` in each opening and audit.
+**Cost.** With regions, one more call for each request and a second hash of its id, in place of appkit's allocation. One more `Get` in each opening and audit.
 A `WithRegions` of a program's own must still return all that the program has set.
 
 **Tests.** `TestRegionsOutlastAParseThatWrapsItsRequest`, which was expected to fail, now wraps the state too. `TestRegionsDropNoCheckThatAProgramHasAdded` wanted a refusal to start, and now wants all six of a program's functions to run, with the right cells.

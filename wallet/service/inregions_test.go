@@ -117,15 +117,6 @@ func TestRegionsDropNoCheckThatAProgramHasAdded(t *testing.T) {
 	}
 }
 
-func TestAnImportsAccountsShareACellByTheClustersRegions(t *testing.T) {
-	if _, failure := parseImport(App.In(euAndRest), "eu:ada", "bob"); !strings.Contains(failure, "one cell") {
-		t.Errorf("with regions, accounts of two cells gave %q", failure)
-	}
-	if _, failure := parseImport(App.In(nil), "eu:ada", "eu:bob"); !strings.Contains(failure, "one cell") {
-		t.Errorf("without regions, accounts of two cells gave %q", failure)
-	}
-}
-
 func TestAMachineThatKnowsNothingOfTheRegionsIsRefused(t *testing.T) {
 	app := App
 	app.Open = func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
