@@ -107,7 +107,8 @@ func (p *prober) check(t *tree, into reflect.Type) (err error) {
 	case opaque:
 		r := &reading{whole: t, into: into}
 		if echo := p.echo(r); !bytes.Equal(echo, t.text) {
-			if r.plain, _ = p.read(r); r.plain != nil {
+			r.plain, _ = p.read(r)
+			if r.plain != nil {
 				p.gather(r, t, parseTree(echo), `""`)
 			}
 		}

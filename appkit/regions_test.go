@@ -44,7 +44,8 @@ func TestRegionsKeepWhatAProgramHasSetOnItsApp(t *testing.T) {
 	c.work("eu:ada", job{})
 	audited := string(must(in.Audit.Summarize(0, kv.Memory{}))) == "own" && in.Audit.Checkpoint == nil
 	rest := *in.Audit
-	if rest.Summarize = app.Audit.Summarize; fmt.Sprint(rest) != own || fmt.Sprint(*app.Audit) != own {
+	rest.Summarize = app.Audit.Summarize
+	if fmt.Sprint(rest) != own || fmt.Sprint(*app.Audit) != own {
 		t.Errorf("the program's Audit was %s, and is %v, or %v with regions", own, *app.Audit, rest)
 	}
 	if !in.Endpoints[0].Admin || !audited || !opened || !parsed {
