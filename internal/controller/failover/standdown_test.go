@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -113,5 +114,27 @@ func TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen(t *testing.T) {
 	c.operate(failover.OpDrain, c.stores[0])
 	if closed := c.runUnopenable(15*time.Second, func(cell.ID) bool { return true }); closed != failover.MaxSwitches {
 		t.Errorf("%d cells are closed", closed)
+	}
+}
+
+func TestCellsWhosePlansAllFailHoldUpNoOthersMove(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	c := newCluster(t, 1)
+	a, b, lost, d, e := c.stores[0], c.stores[1], c.stores[2], c.stores[3], c.stores[4]
+	c.revise(confinedTo("abc"))
+	c.runUntilNo("unsettled", func(r cell.Record) bool { return notServing(r) || d.holdsRegion(r) || e.holdsRegion(r) })
+	lost.down, c.apart[[2]cell.NodeID{a.ID, b.ID}] = true, true
+	c.run(35 * time.Second)
+	id := cell.ID(slices.IndexFunc(c.state.Records(), func(r cell.Record) bool { return r.Home.Store == d.ID && r.Standby.Store == e.ID }))
+	if err := c.try(failover.Request{Op: failover.OpMove, Cell: &id, Home: e.Name, Standby: d.Name}); err != nil {
+		t.Fatal(err)
+	}
+	c.run(10 * time.Second)
+	if r := c.state.Record(0); r.State.Active() || r.Stuck {
+		t.Fatalf("cell 0 is not switching, which is the case to be tested: %+v", r)
+	}
+	if c.state.Record(id).Home.Store != e.ID {
+		t.Errorf("the cell waits for %+v", c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, id).Wait)
 	}
 }

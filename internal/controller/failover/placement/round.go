@@ -32,6 +32,8 @@ type Memory struct {
 	lastOpened time.Duration
 	// openedAt has the same for each cell.
 	openedAt [cell.Count]time.Duration
+	// closedAt is when each closed cell was first seen so, and zero for the others.
+	closedAt [cell.Count]time.Duration
 }
 
 // term is what only a leader has. Its times are on the attentive clock.
@@ -94,6 +96,11 @@ func (m *Memory) Round(judge *health.Judge, leap *rules.Leap) *Round {
 // Follow takes a record that the member has not seen before.
 func (d *Round) Follow(r *cell.Record) {
 	d.proposals[r.Cell] = proposal{}
+	if r.State.Active() {
+		d.closedAt[r.Cell] = 0
+	} else if d.closedAt[r.Cell] == 0 {
+		d.closedAt[r.Cell] = d.clock
+	}
 	if r.State == cell.Serving {
 		d.moved[r.Cell] = false
 	}

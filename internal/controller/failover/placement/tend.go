@@ -23,6 +23,8 @@ const (
 	// MaxSwitches bounds the cells between pairs when a planned move starts, and so
 	// those that are left to serve jointly if the controller is lost in the middle of a failback.
 	MaxSwitches = 4
+	// maxTurn is how long a failover may hold up planned moves. It is the time in which a cell that can reopen does.
+	maxTurn = 30 * time.Second
 	// A planned move holds one cell's requests for a few hundred milliseconds.
 	// At one each failbackEvery that is about 0.5% of all requests, which stays
 	// out of the 99th percentile. An operator who is waiting, or an overtaxed store, gets a faster pace.
@@ -76,11 +78,11 @@ func (u *underWay) addSwitch(home, standby cell.NodeID) {
 	u.joining[home], u.joining[standby] = true, true
 }
 
-// holdsTurn reports whether a closed cell counts as a switch under way. One whose homes keep standing down may never open.
-// It counts only if a paced move closed it, so that moves stop before they have closed every cell that cannot be opened again.
+// holdsTurn reports whether a closed cell counts as a switch under way. One that has long been closed, or whose homes keep
+// standing down, may never open. It counts only if a paced move closed it, so that moves which fail do not close every cell.
 func (d *Round) holdsTurn(r *cell.Record) bool {
 	unfit := func(s *facts.Store) bool { return d.health.UnfitHome(r.Cell, s) }
-	return !r.Stuck && (d.moved[r.Cell] || !slices.ContainsFunc(d.Stores, unfit))
+	return !r.Stuck && (d.moved[r.Cell] || d.clock-d.closedAt[r.Cell] < maxTurn && !slices.ContainsFunc(d.Stores, unfit))
 }
 
 // MaybeTend takes each cell a step towards its destination, as far as the pace allows.
