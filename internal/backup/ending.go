@@ -95,20 +95,33 @@ func (c *Coordinator) owed(more ...archive.Ending) []archive.Ending {
 
 // settleEndings marks the places that it can reach, and lists the others in the archive of a setting.
 func (c *Coordinator) settleEndings(ctx context.Context, setting failover.Backup) error {
-	var listed []archive.Ending
-	errListed := briefly(ctx, endingOf(setting), func(ctx context.Context, a *archive.Archive) (err error) {
-		listed, err = a.Unmarked(ctx)
-		return err
-	})
+	listed, errListed := listedIn(ctx, endingOf(setting))
 	failures := errListed
-	for _, e := range c.owed(listed...) {
-		failures = errors.Join(failures, c.mark(ctx, e))
+	for i, all := 0, c.owed(listed...); i < len(all); i++ {
+		// The backup may have left a place before any member had read the list there.
+		earlier, err := listedIn(ctx, all[i])
+		if err == nil {
+			earlier = slices.DeleteFunc(earlier, func(e archive.Ending) bool { return slices.Contains(all, e) })
+			all = append(all, earlier...)
+			c.owed(earlier...)
+			err = c.mark(ctx, all[i])
+		}
+		failures = errors.Join(failures, err)
 	}
 	left := c.owed()
 	if errListed != nil || slices.Equal(left, listed) {
 		return failures
 	}
 	return errors.Join(failures, briefly(ctx, endingOf(setting), func(ctx context.Context, a *archive.Archive) error { return a.PutUnmarked(ctx, left) }))
+}
+
+// listedIn returns the endings that await their marks, as the archive in the place of another has them.
+func listedIn(ctx context.Context, place archive.Ending) (listed []archive.Ending, _ error) {
+	err := briefly(ctx, place, func(ctx context.Context, a *archive.Archive) (err error) {
+		listed, err = a.Unmarked(ctx)
+		return err
+	})
+	return listed, err
 }
 
 // mark forgets an ending once its place has the mark, or has the backup again.

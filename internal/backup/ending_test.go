@@ -59,6 +59,10 @@ func TestTheLeaderMarksAnArchiveThatHasEnded(t *testing.T) {
 		"out of reach through two changes": func(w *world) {
 			w.whileUnreachable(w.startElsewhere, w.restartAll, w.startElsewhere, w.stopBackup, w.restartAll)
 		},
+		"out of reach through a change just after a restart": func(w *world) {
+			restartBriefly := func() { w.stop(); w.start(); time.Sleep(lookEvery + time.Millisecond) }
+			w.whileUnreachable(w.startElsewhere, restartBriefly, w.startElsewhere, w.restartAll)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, failover.MinRetain, func(w *world) {

@@ -33,6 +33,14 @@ The leader waits for the first cut in the new place, or for a minute, so most st
 An independent tester of 82fc861f had a `start` fail that named the same bucket by another endpoint. The leader later marked that URL, which was the live archive, and no cut expired again. We had taken two URLs for two places.
 A setting that gives way to an earlier one now gets no mark. `TestAFailedStartByAnotherPathDoesNotEndTheArchiveInUse` fails without that.
 
+## A list that nobody had read
+
+**Found by** `TestTheLeaderMarksAnArchiveThatHasEnded`, whose case of two changes failed in 2 of 93 runs on f051a8c8.
+
+**Cause.** After a restart of all members, only the list in the current archive names a place that is still unmarked. The leader reads it after its first cut. If the backup moved on before that, it marked that archive and never read the list.
+
+**Fix.** The leader reads a place's list before it marks the place, and takes on what is there. That costs one more read for each mark. A new case of the test changes the setting a quarter of a second after the restart, and failed 5 times of 5 without the fix.
+
 ## Both mark, by one routine
 
 Neither the command's mark nor the leader's can go. Only the command's is there when it returns, so that an operator may then stop every member, and it may have a way to the place that the leader lacks. Only the leader's covers the admin API, and is tried again. Both now call `Ending.Mark`. So the command too leaves an archive with no cut unmarked, which has nothing to keep.

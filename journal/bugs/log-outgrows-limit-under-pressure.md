@@ -30,6 +30,8 @@ There were three such chains, and each showed only once the last was mended. The
 | A queue that follows the limit | 8 | 106 | Moves, one at a time, with two or three syncs each |
 | 16 moves at once | 8 | 31 | |
 
+The tester's own script, on two cores of a crowded machine, then left the store as starved as in the failing runs. Its log peaked at 33 MiB and ended at 30, and no request failed.
+
 **Fix.** The log has a slack of a quarter of its limit, and at least 16 MiB.
 - Once flushes that wait for a flusher keep half of it in use, up to 16 run at once.
 - They share the other half. An append waits until enough of them have begun, so it seldom waits for a whole round. The store then shows as stalled, as it does when its write buffers are full.
