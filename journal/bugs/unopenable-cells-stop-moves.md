@@ -14,8 +14,11 @@
 
 **Guessed wrong:** that only `Open` could do this. The tester then confined a region to three sites, killed one and cut the other two apart. Its 32 cells kept switching, and a cell of another region had not moved after 60 s. So a cell that no paced move closed also stops counting after 30 s. That move now ends 36 s after the cut.
 
-**Fix.** `Round.holdsTurn`.
+**Guessed wrong again:** that the leader could remember which cells its moves had closed. A second tester showed that each restart of any member costs an election, which cleared that. Eight restarts of a follower closed 36 cells, and a rolling restart 24, where the release closed 4.
+The events in the agreed state say why a cell closed, and outlast terms and restarts. The same rolling restart now closes 4.
 
-**Cost.** Moves still stop once they have themselves closed four such cells, on purpose. Only the leader knows which those are, so each new one may close four more.
+**Fix.** `Round.holdsTurn`, and `State.MayHaveBeenMoved`.
 
-**Tests.** `TestCellsThatNoStoreCanOpenHoldUpNoOthersFailback` and `TestCellsWhosePlansAllFailHoldUpNoOthersMove` fail without the fix, and `TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen` with the second option.
+**Cost.** Moves still stop once they have themselves closed four such cells, on purpose. A cell whose closing is no longer among the last 8,192 events at an election counts as one of those, which is the safe side: moves then wait until it is mended. The leader reads the events once for each cell that closes.
+
+**Tests.** `TestCellsThatNoStoreCanOpenHoldUpNoOthersFailback` and `TestCellsWhosePlansAllFailHoldUpNoOthersMove` fail without the fix, and `TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen` with the second option, and with the leader's own memory.

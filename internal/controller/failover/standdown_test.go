@@ -101,8 +101,14 @@ func TestCellsThatNoStoreCanOpenHoldUpNoOthersFailback(t *testing.T) {
 	c.runUnopenable(5*time.Second, cannot)
 	c.restart(s)
 	c.runUnopenable(15*time.Second, cannot)
-	if n := c.pairsOf(s); n < 30 {
+	n := c.pairsOf(s)
+	if n < 30 {
 		t.Errorf("the store is back in %d pairs", n)
+	}
+	c.elect(2)
+	c.runUnopenable(10*time.Second, cannot)
+	if later := c.pairsOf(s); later < n+failover.MaxSwitches+1 {
+		t.Errorf("under a new leader it went from %d pairs to %d", n, later)
 	}
 }
 
@@ -112,8 +118,11 @@ func TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen(t *testing.T) {
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	c.operate(failover.OpDrain, c.stores[0])
-	if closed := c.runUnopenable(15*time.Second, func(cell.ID) bool { return true }); closed != failover.MaxSwitches {
-		t.Errorf("%d cells are closed", closed)
+	for elections := range cell.Site(3) {
+		if closed := c.runUnopenable(15*time.Second, func(cell.ID) bool { return true }); closed != failover.MaxSwitches {
+			t.Fatalf("after %d elections, %d cells are closed", elections, closed)
+		}
+		c.elect(1 + elections)
 	}
 }
 

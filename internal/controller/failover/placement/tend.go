@@ -82,7 +82,18 @@ func (u *underWay) addSwitch(home, standby cell.NodeID) {
 // standing down, may never open. It counts only if a paced move closed it, so that moves which fail do not close every cell.
 func (d *Round) holdsTurn(r *cell.Record) bool {
 	unfit := func(s *facts.Store) bool { return d.health.UnfitHome(r.Cell, s) }
-	return !r.Stuck && (d.moved[r.Cell] || d.clock-d.closedAt[r.Cell] < maxTurn && !slices.ContainsFunc(d.Stores, unfit))
+	return !r.Stuck && (d.wasMoved(r.Cell) || d.clock-d.closedAt[r.Cell] < maxTurn && !slices.ContainsFunc(d.Stores, unfit))
+}
+
+// wasMoved asks the agreed state, so that no election lets moves close more cells.
+func (d *Round) wasMoved(id cell.ID) bool {
+	if d.moved == nil {
+		d.moved = map[cell.ID]bool{}
+	}
+	if _, known := d.moved[id]; !known {
+		d.moved[id] = d.State.MayHaveBeenMoved(id)
+	}
+	return d.moved[id]
 }
 
 // MaybeTend takes each cell a step towards its destination, as far as the pace allows.
@@ -198,7 +209,6 @@ func (d *Round) startMove(c chore) {
 	sealed := rules.Isolate(d.Moment, r)
 	d.Propose(r, c.why, sealed, rules.CatchingUp(sealed, cell.Plan{Source: r.Home, Home: c.home.Proc(r.Cell), Standby: c.standby.Proc(r.Cell)}))
 	d.proposals[r.Cell].pair = place.Placement{Home: c.home.ID, Standby: c.standby.ID}
-	d.moved[r.Cell] = c.why.Cause != meta.CauseLeaving
 	switch start := max(d.nextMove, d.clock); c.why.Cause {
 	case meta.CauseLeaving:
 		d.nextMove = max(start, d.clock+failbackEvery)
