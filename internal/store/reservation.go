@@ -58,26 +58,25 @@ func (s *store) becomeBlank(logDamaged bool) error {
 	return s.saveReservation(msg.SavedReservation{Reservation: r.Reservation})
 }
 
-// loadReservation takes a damaged or unreadable file for that of an empty disk.
+// loadReservation takes a damaged or unreadable file for that of an empty disk. The mark of a damaged log stands without it.
 func (s *store) loadReservation() error {
+	_, err := os.Stat(s.logDamagedPath())
+	marked := !errors.Is(err, fs.ErrNotExist)
 	r, err := readReservation(s.reservationPath())
 	switch missing := errors.Is(err, fs.ErrNotExist); {
 	case err != nil && !missing:
 		s.node.Log.Warn("the reservation of epochs is damaged, and is ignored", "file", reservationFile, "error", err)
-		return nil
-	case missing && s.node.Incarnation().ID == incarnation.Unstamped:
+		r = msg.SavedReservation{}
+	case missing && !marked && s.node.Incarnation().ID == incarnation.Unstamped:
 		// The releases that stamped no folder wrote the file only at a leap, if ever, so its lack tells nothing.
 		r.Vouched = true
-		err = writeReservation(s.reservationPath(), r)
-	case missing:
-		return nil
+		if err := writeReservation(s.reservationPath(), r); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		_, absent := os.Stat(s.logDamagedPath())
-		r.LogDamaged = absent == nil && !r.Vouched
-		s.controlPlane.reserved(r)
-	}
-	return err
+	r.LogDamaged = marked && !r.Vouched
+	s.controlPlane.reserved(r)
+	return nil
 }
 
 func (s *store) saveReservation(r msg.SavedReservation) error {

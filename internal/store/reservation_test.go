@@ -14,7 +14,7 @@ import (
 
 func TestAReservationThatCannotBeReadStopsNoStart(t *testing.T) {
 	s := &store{node: &node.Node{Log: slog.New(slog.DiscardHandler)}}
-	s.node.Self.DataDir = t.TempDir()
+	s.node.Self.DataDir, s.controlPlane.heartbeater = t.TempDir(), new(replica.Heartbeater)
 	if err := os.Symlink(reservationFile, s.reservationPath()); err != nil { // Every read of it fails.
 		t.Fatal(err)
 	}
@@ -48,6 +48,8 @@ func TestBeatsTellOfADamagedLogInEachLifeUntilTheStoreIsVouchedFor(t *testing.T)
 	expect("with an empty log", s.becomeBlank(false), false)
 	expect("with a damaged log", s.becomeBlank(true), true)
 	expect("after a reservation", s.saveReservation(msg.SavedReservation{Reservation: msg.Reservation{Epoch: 9}}), true)
+	expect("with the reservation damaged", os.WriteFile(s.reservationPath(), make([]byte, 12), 0o600), true)
+	expect("with the reservation gone", os.Remove(s.reservationPath()), true)
 	expect("once vouched for", s.saveReservation(msg.SavedReservation{Vouched: true}), false)
 	expect("with an empty log again", s.becomeBlank(false), false)
 }
