@@ -17,24 +17,17 @@ func TestARestartedLeaderStillRefusesAForcePastAStoreThatHeldMore(t *testing.T) 
 		return
 	}
 	s := &script{t: t}
-	play := func(steps string) string {
-		s.out.Reset()
-		for step := range strings.SplitSeq(steps, "; ") {
-			s.do(strings.Fields(step))
-		}
-		return s.out.String()
-	}
 	const force, refusal = "ask force cell=0 confirm-stopped", "c1 holds more"
-	play("new stores=1; run 3s; kill a1 b1 c1; write 0 c1; start a1; run 5s; start c1; run 1s; kill c1; run 2s; start b1; run 4s")
-	if said := play(force); !strings.Contains(said, refusal) {
+	s.lines("new stores=1", "run 3s", "kill a1 b1 c1", "write 0 c1", "start a1", "run 5s", "start c1", "run 1s", "kill c1", "run 2s", "start b1", "run 4s")
+	if said := s.lines(force); !strings.Contains(said, refusal) {
 		t.Fatal("before the restart,", said)
 	}
 	leader := failover.NewCoordinator(cell.Member(s.leader), s.topology, s.now)
 	leader.SetHistory(s.history)
 	leader.SetLeading(true)
 	s.coordinators[s.leader] = leader
-	play("run 10s")
-	if said := play(force); !strings.HasPrefix(said, "refused") {
+	s.lines("run 10s")
+	if said := s.lines(force); !strings.HasPrefix(said, "refused") {
 		t.Error("after the restart,", said)
 	}
 }
