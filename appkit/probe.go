@@ -20,14 +20,15 @@ const (
 
 // prober looks for a part of a message that encoding/json drops even if it refuses unknown fields.
 //
-// A type that reads itself is asked to encode what it has read. Whatever comes back in that echo has not been dropped, and
-// usually that is all of it. The rest is only suspect, since a type need not encode what it reads. Each suspect is
-// tried by reading the text again with a change there, for as long as the budget lasts.
+// Each object and list beneath a type that reads itself is a suspect. It is tried by reading the text again with a
+// change there, for as long as the budget lasts. What was read is never encoded: it may have cycles, or be far larger than its text.
 type prober struct {
 	suspects []suspect
 	// seen has the kinds of the suspects, with and without their places.
 	seen map[suspectKind]bool
-	// No further suspect is tried once probedBytes has reached limitBytes, and no echo is asked for if that is zero.
+	// queued counts the suspects of each novelty, lists and objects apart.
+	queued [repeated + 1]struct{ lists, objects int }
+	// No further suspect is tried once probedBytes has reached limitBytes.
 	probedBytes, limitBytes int
 }
 
@@ -38,12 +39,13 @@ type reading struct {
 	plain any
 }
 
-// suspect is an object or a list within a reading, of which some children are not in the echo.
+// suspect is an object or a list within a reading.
 type suspect struct {
 	*reading
 	part    *tree
-	missing []int
 	novelty novelty
+	// turn has the lists and the objects of one novelty alternate, so that neither hides the others.
+	turn int
 }
 
 // novelty orders the trials, so that a long list or map hides no other kind of suspect.
@@ -106,11 +108,9 @@ func (p *prober) check(t *tree, into reflect.Type) (err error) {
 		return nil
 	case opaque:
 		r := &reading{whole: t, into: into}
-		if echo := p.echo(r); !bytes.Equal(echo, t.text) {
-			r.plain, _ = p.read(r)
-			if r.plain != nil {
-				p.gather(r, t, parseTree(echo), `""`)
-			}
+		r.plain, _ = p.read(r)
+		if r.plain != nil {
+			p.gather(r, t, `""`)
 		}
 		return nil
 	case kind == reflect.Array && len(t.children) > into.Len():
@@ -130,60 +130,21 @@ func (p *prober) check(t *tree, into reflect.Type) (err error) {
 	return err
 }
 
-// echo encodes what a type reads, as null if that fails or panics. It reads a value of its own, which a MarshalJSON may change.
-func (p *prober) echo(r *reading) (text []byte) {
-	defer func() {
-		if recover() != nil {
-			text = []byte("null")
-		}
-	}()
-	v, _ := p.read(r)
-	return marshal(v)
-}
-
-// gather notes the suspects at and beneath t, outer ones first, and reports whether all of t is in its echo, which may be nil.
-func (p *prober) gather(r *reading, t, echo *tree, place string) bool {
-	if echo != nil && bytes.Equal(t.text, echo.text) {
-		return true
-	}
+// gather notes the suspects at and beneath t, outer ones first.
+func (p *prober) gather(r *reading, t *tree, place string) {
 	if len(t.children) == 0 {
-		return false
+		return
 	}
-	var missing []int
-	beneath := len(p.suspects)
-	for i, counterpart := range counterparts(t, echo) {
-		child, within := t.children[i], place
-		if child.name != nil {
-			within = string(child.name)
-		}
-		if !p.gather(r, child, counterpart, within) {
-			missing = append(missing, i)
-		}
+	novelty := p.noveltyOf(t, r.into, place)
+	queued := &p.queued[novelty].objects
+	if t.text.Kind() == '[' {
+		queued = &p.queued[novelty].lists
 	}
-	// A list can lose only its end.
-	if len(missing) > 0 && (t.text.Kind() == '{' || slices.Contains(missing, len(t.children)-1)) {
-		p.suspects = slices.Insert(p.suspects, beneath, suspect{r, t, missing, p.noveltyOf(t, r.into, place)})
+	p.suspects = append(p.suspects, suspect{r, t, novelty, *queued})
+	*queued++
+	for _, child := range t.children {
+		p.gather(r, child, cmp.Or(string(child.name), place))
 	}
-	return len(missing) == 0
-}
-
-// counterparts returns, for each child of t, the echo's child of the same name or index, or nil.
-func counterparts(t, echo *tree) []*tree {
-	found := make([]*tree, len(t.children))
-	switch {
-	case echo == nil || echo.text.Kind() != t.text.Kind():
-	case t.text.Kind() == '[':
-		copy(found, echo.children)
-	default:
-		members := map[string]*tree{}
-		for _, member := range echo.children {
-			members[string(member.name)] = member
-		}
-		for i, member := range t.children {
-			found[i] = members[string(member.name)]
-		}
-	}
-	return found
 }
 
 func (p *prober) noveltyOf(t *tree, within reflect.Type, place string) novelty {
@@ -205,9 +166,9 @@ func (p *prober) noveltyOf(t *tree, within reflect.Type, place string) novelty {
 }
 
 func (p *prober) trySuspects() error {
-	// Lists go before objects, as '[' does before '{', since even a type that refuses unknown fields can drop an item.
+	// In each turn the list goes before the object, as '[' does before '{', since even a type that refuses unknown fields can drop an item.
 	slices.SortStableFunc(p.suspects, func(a, b suspect) int {
-		return cmp.Or(cmp.Compare(a.novelty, b.novelty), cmp.Compare(a.part.text.Kind(), b.part.text.Kind()))
+		return cmp.Or(cmp.Compare(a.novelty, b.novelty), cmp.Compare(a.turn, b.turn), cmp.Compare(a.part.text.Kind(), b.part.text.Kind()))
 	})
 	for _, s := range p.suspects {
 		switch {
@@ -227,7 +188,7 @@ func (p *prober) trySuspects() error {
 }
 
 // ignoredMember returns nil if a further member in an object is refused, or changes what is read. Otherwise it returns the
-// first missing one that is read just as it would be under an unknown name, or, in a new kind, that it cannot afford to try.
+// first one that is read just as it would be under an unknown name, or, in a new kind, that it cannot afford to try.
 func (p *prober) ignoredMember(s suspect) *tree {
 	members, unknown := s.part.children, []byte(laterField)
 	var refusal error
@@ -249,8 +210,8 @@ func (p *prober) ignoredMember(s suspect) *tree {
 	if !reflect.DeepEqual(further, s.plain) {
 		return nil
 	}
-	for _, i := range s.missing {
-		member, spent := members[i], p.probedBytes >= p.limitBytes
+	for i, member := range members {
+		spent := p.probedBytes >= p.limitBytes
 		if spent && s.novelty != newKind {
 			break
 		}
@@ -269,7 +230,7 @@ func refusesName(err error) bool {
 	return err != nil && strings.Contains(fmt.Sprint(err), "unknown field "+laterField)
 }
 
-// ignoresLastItem reports whether a list's first item is read and its last is not, as by a Go array that is too short.
+// ignoresLastItem reports whether a list's first item is read, and neither its last nor one more is, as by a Go array that is too short.
 // No option of encoding/json refuses that. It does not even look at the kind of a value that it drops.
 func (p *prober) ignoresLastItem(s suspect) bool {
 	items := s.part.children
@@ -282,7 +243,14 @@ func (p *prober) ignoresLastItem(s suspect) bool {
 			return !reflect.DeepEqual(changed, s.plain)
 		})
 	}
-	return !isRead(len(items)-1) && isRead(0)
+	if isRead(len(items)-1) || !isRead(0) {
+		return false
+	}
+	// A type may skip the last of any number, as a ring does its closing point.
+	defer func() { s.part.children = items }()
+	s.part.children = slices.Concat(items, items[len(items)-1:])
+	longer, _ := p.read(s.reading)
+	return reflect.DeepEqual(longer, s.plain)
 }
 
 func (p *prober) read(r *reading) (any, error) {

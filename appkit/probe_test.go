@@ -2,7 +2,6 @@ package appkit
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,7 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
-// sealed refuses unknown fields, counts the bytes that it is given, and encodes none of what it reads.
+// sealed refuses unknown fields, and counts the bytes that it is given.
 type sealed[V any] struct{ value V }
 
 var sealedBytes int
@@ -21,14 +20,6 @@ func (s *sealed[V]) UnmarshalJSON(text []byte) error {
 }
 
 type stockLines struct{ Lines map[string]map[string]int }
-
-func TestATypeThatEncodesWhatItReadsIsNotTried(t *testing.T) {
-	text := marshal(newStock(30))
-	stockBytes = 0
-	if err := unmarshalWhole(text, new(stock), new(int)); err != nil || stockBytes > 2*len(text) {
-		t.Errorf("the message was decoded %d times: %v", stockBytes/len(text), err)
-	}
-}
 
 func growingLists(n int) [][]int {
 	lists := make([][]int, n)
@@ -68,46 +59,55 @@ func TestAnArrayIsTriedBeforeObjectsOfManyKinds(t *testing.T) {
 	}
 }
 
-// fare is a tagged union that encodes what it reads. Only a card's tip is read.
-type fare struct {
-	Kind string
-	Tip  int
+// shy counts the times that it is encoded.
+type shy struct{ pricedItem }
+
+var shyEncodings int
+
+func (shy) MarshalJSON() ([]byte, error) {
+	shyEncodings++
+	return []byte(`{}`), nil
 }
 
-type fares []fare
-
-func (f *fares) UnmarshalJSON(text []byte) error {
-	var list []struct {
-		Kind string
-		Tip  json.RawMessage
+// What a type has read may have a cycle, whose encoding would end the process, or share parts that multiply.
+func TestWhatAReceiverHasReadIsNotEncoded(t *testing.T) {
+	if err := unmarshalWhole([]byte(`{"Price":5}`), new(shy), new(int)); err != nil || shyEncodings > 0 {
+		t.Errorf("it was encoded %d times: %v", shyEncodings, err)
 	}
-	err := json.Unmarshal(text, &list)
-	*f = make(fares, len(list))
-	for i, item := range list {
-		if (*f)[i].Kind = item.Kind; item.Kind == "card" && item.Tip != nil {
-			err = errors.Join(err, json.Unmarshal(item.Tip, &(*f)[i].Tip))
+	if unmarshalWhole([]byte(`{"Price":5,"Discount":1}`), new(shy), new(int)) == nil {
+		t.Error("a discount is dropped")
+	}
+}
+
+// parcels ignores the unknown fields of its lines.
+type parcels struct{ lines [][]struct{ Price int } }
+
+func (p *parcels) UnmarshalJSON(text []byte) error { return json.Unmarshal(text, &p.lines) }
+
+func TestListsOfManyLengthsHideNoDroppedField(t *testing.T) {
+	for line, dropped := range map[string]bool{`{"Price":5}`: false, `{"Price":5,"Discount":1}`: true} {
+		var lists []string
+		for n := range 40 {
+			lists = append(lists, "["+strings.Repeat(line+",", n)+line+"]")
+		}
+		if waits[any, parcels](t, "["+strings.Join(lists, ",")+"]") != dropped {
+			t.Errorf("with lines of %s, waiting should be %v", line, dropped)
 		}
 	}
+}
+
+// ring leaves out the last point, which repeats the first.
+type ring struct{ points []json.RawMessage }
+
+func (r *ring) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, &r.points)
+	r.points = r.points[:max(len(r.points)-1, 0)]
 	return err
 }
 
-func TestAVariantThatEncodesWhatItReadsDropsNoFieldLateInAList(t *testing.T) {
-	cards := strings.Repeat(`{"Kind":"card","Tip":1},`, 500)
-	for tip, want := range []bool{false, true} {
-		if waits[any, fares](t, fmt.Sprintf(`[%s{"Kind":"cash","Tip":%d}]`, cards, tip)) != want {
-			t.Errorf("with a tip of %d in cash, waiting should be %v", tip, want)
-		}
-	}
-}
-
-// shy panics if it is encoded.
-type shy struct{ pricedItem }
-
-func (shy) MarshalJSON() ([]byte, error) { panic("not for encoding") }
-
-func TestATypeThatCannotBeEncodedIsStillTried(t *testing.T) {
-	if waits[any, shy](t, `{"Price":5}`) || !waits[any, shy](t, `{"Price":5,"Discount":1}`) {
-		t.Error("a message must wait just if it has a discount")
+func TestAListThatSkipsItsLastItemIsNoShortArray(t *testing.T) {
+	if waits[any, ring](t, `[4,5,6,4]`) {
+		t.Error("a sound message waits")
 	}
 }
 

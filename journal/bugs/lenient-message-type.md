@@ -73,7 +73,7 @@ Leaving the last item out, or adding one, would have taken a set, or an array th
 **Cost.** That much more decoding, for a message with two like objects beneath an `UnmarshalJSON`. Many messages together [stalled stores](strict-type-stalls-stores.md), until a call's trials were bounded too.
 
 **What is left.** Each trial reads the whole of the outermost type that reads itself. If that holds the list, the second pass reaches only about its first dozen objects. No bounded trial can prove such a type strict, so the manual still demands that of its author.
-The two passes and their limits were [later replaced](strict-writes-stall.md), which closed this gap for a type that encodes what it reads.
+The two passes and their limits were [later replaced](strict-writes-stall.md) by one budget.
 
 **Test.** `TestNoVariantOfAUnionDropsAFieldThatAnotherHas`.
 `TestNoVariantDropsAFieldLateInAListThatReadsItself` shows what is left, and is expected to fail.

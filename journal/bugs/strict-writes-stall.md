@@ -12,28 +12,35 @@ More deeply, every part of every message was tried, though nearly all are plainl
 | Plant an unknown field in many places at once | Not built. A refusal proves only that one of them is strict. |
 | Remember what a type has refused | Not built. A value can choose the variant, and a sender's verdict would depend on what its process had seen, so a message could pass there and wait for ever at its receiver. |
 | Raise a write's `Cost` | Not built. A gateway cannot know what the function will send. |
-| **Encode what was read, and try only what does not come back** | Chosen. We had [rejected that comparison](lenient-message-type.md) as a reason to refuse. As a reason to pass it is sound. The order is decoded twice, where it was decoded 492 times. |
-| **One budget of 16 times the message, plus 4 KiB** | Chosen, for a type that does not encode what it reads. One sorted list of suspects replaces the two passes. |
+| Encode what was read, and try only what does not come back | Built, and taken out again: see below. The order was decoded twice, where it had been decoded 492 times. |
+| **One budget of 16 times the message, plus 4 KiB** | Chosen. One sorted list of suspects replaces the two passes. |
 | **Stop at a refusal that names the unknown field** | Chosen. With the first reading shared, a strict object costs one reading instead of six. |
 
-One run of each case, on three cores. No store stalled.
+One run of each case, on three or four cores. No store stalled.
 
 | Case | Longest gap in other ids' writes |
 |---|---|
-| The tester's 60 callers | 0.2 s (the tester saw 10 s) |
-| 400 callers, one name of size | 0.2 s (3.6 s) |
-| 60 callers, and a type that encodes nothing of what it reads | 0.6 s |
+| The tester's script | 0.9 s (the tester saw 8 to 10 s; with the encoding it was 0.2 s) |
+| 60 callers, and a type that used the whole budget | 0.6 s |
 | 400 callers of that type | 1.2 s |
 
-**Cost.** A receiver's type is now encoded too, so its `MarshalJSON` is called. An error or a panic there only makes every part suspect.
-If the budget ends within a new kind of object that takes unknown fields, its untried members count as dropped, as they did at 4 MiB. So `Send` can fail for a wide type that breaks the manual's rule and encodes little.
+**Guessed wrong:** that encoding what a receiver has read is harmless. The next tester showed three bugs in it, each twice in two runs.
 
-**Tests.** `TestATypeThatEncodesWhatItReadsIsNotTried`, `TestTrialsAreInProportionToTheirMessage`, `TestAnArrayIsTriedBeforeObjectsOfManyKinds` and `TestAVariantThatEncodesWhatItReadsDropsNoFieldLateInAList` fail without the fix.
+- A type with a link to its parent overflowed the stack, which no `recover` catches. One small message killed store after store.
+- A type that resolves names to shared pointers encoded 1.1 KB into gigabytes, and stopped other ids' writes for 24 to 32 s.
+- Lists that only contained a dropped field went first, and used up the budget. So 210 of 210 new fields were lost.
+
+An application never encodes such a value, and no limit can be put on its `MarshalJSON`. So nothing is encoded now, and lists and objects take turns.
+Another tester's ring, which skips its closing point, was taken for a short array. An array also ignores one more item, and a ring does not, so that is tried too.
+
+**Cost.** If the budget ends within a new kind of object that takes unknown fields, its untried members count as dropped, as they did at 4 MiB. So `Send` can fail for a wide type that breaks the manual's rule.
+
+**Tests.** `TestTrialsAreInProportionToTheirMessage` and `TestAnArrayIsTriedBeforeObjectsOfManyKinds`. For the later finds: `TestWhatAReceiverHasReadIsNotEncoded`, `TestListsOfManyLengthsHideNoDroppedField` and `TestAListThatSkipsItsLastItemIsNoShortArray`.
 
 ## What is not checked
 
-Suspects that the budget does not reach. Where one type reads the whole message, it reaches about 14 lists or strict objects, or about three lenient objects. New kinds go first, and among those, lists.
+Suspects that the budget does not reach. Where one type reads the whole message, it reaches about 14 lists or strict objects, or about three lenient objects. New kinds go first.
 
-A type that encodes what it reads has no suspects but what it has dropped, so it is now checked at any length. One that does not is checked less than before.
-Even a strict one can then lose a grown array's items, behind some 14 other lists of different lengths, or of the same length under other names. Each list needs a reading of its own, so no budget in proportion to the message reaches them all, and to hold such a message would stop a sound program.
+That is less than with 4 MiB for each message, which stalled stores, and more than in 7952cbfe, which checked nothing.
+Even a strict type can lose a grown array's items, behind some 14 other lists of different lengths, or of the same length under other names. Each list needs a reading of its own, so no budget in proportion to the message reaches them all, and to hold such a message would stop a sound program.
 `TestNoArrayDropsAnItemBehindListsOfManyLengths` shows that, and is expected to fail.
