@@ -34,14 +34,26 @@ The tester's own script, on two cores of a crowded machine, then left the store 
 
 **Fix.** The log has a slack of a quarter of its limit, and at least 16 MiB.
 - Once flushes that wait for a flusher keep half of it in use, up to 16 run at once.
-- They share the other half. An append waits until enough of them have begun, so it seldom waits for a whole round. The store then shows as stalled, as it does when its write buffers are full.
 - Records that wait for the disk may take a quarter of the slack. At the default limit that is 64 MiB, as before.
 - Moves run 16 at once, and share their syncs.
 
 **Rejected.** Holding appends by the log's size alone would let one open cell, or one hung flush, stop the store. Dropping only the spares' entries would not bound a store whose cells cannot leave it. More flushers alone left the test's log at 34 MiB, for a bound of 23. Waiting alone held the bound, but appends waited 37 s where more flushers need no wait.
 
-**Cost.** One atomic load for each append, and a sum over the log's segments at each sync. A store that cannot keep up now falls behind, where it used to fill its disk. With a limit beneath the default, a stalled disk holds up the store's loops sooner: after 4 MiB at the least. Moves need 4 MiB more room. In three of the five runs with a fix, 314 to 754 of 620,000 to 790,000 requests failed. None did in the last, or in the run with no fix. Earlier runs with no fix had from 0 to 5,417.
+**Cost.** One atomic load for each append, and a sum over the log's segments at each sync. With a limit beneath the default, a stalled disk holds up the store's loops sooner: after 4 MiB at the least. Moves need 4 MiB more room. In three of the five runs with a fix, 314 to 754 of 620,000 to 790,000 requests failed. None did in the last, or in the run with no fix. Earlier runs with no fix had from 0 to 5,417.
 
-**What the bound leaves out.** The log still grows during the last flushes of a round, and while cells that cannot trim are moved. Their own entries count twice until the old ones are dropped. A flush that hangs keeps the log, and holds up no append unless 16 do.
+**What the bound leaves out.** The log still grows during the last flushes of a round, and while cells that cannot trim are moved. Their own entries count twice until the old ones are dropped. A flush that hangs keeps the log.
 
-**Tests.** `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` fails without either of the first two changes. `TestRecordsThatWaitForASlowDiskKeepWithinTheLogsSlack` and `TestCellsThatCannotTrimShareTheSyncsOfTheirMoves` fail without theirs. `TestFlushesThatHangHoldUpNoAppend` is the opposite.
+**Tests.** `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` fails without the further flushers. `TestRecordsThatWaitForASlowDiskKeepWithinTheLogsSlack` and `TestCellsThatCannotTrimShareTheSyncsOfTheirMoves` fail without theirs. `TestFlushesThatHangHoldUpNoAppend` is the opposite.
+
+## Still open
+
+The runs above also had appends wait for late flushes, which bounded the log at any speed. Two independent testers then slowed every store's syncs alike. The wait was in the store's worker, for seconds at a time, so sound stores were taken for stalled or cut off, and failed over to others that were just as slow.
+
+| Syncs, load and limit | Before | With the wait | Without it (kept) |
+|---|---|---|---|
+| 100 ms, 1,500 transfers a second, 32 MiB | 3,665 failed attempts, no failover; the log at 61 MiB and rising | 31,223 and 44,640 failed; 43 and 171 cells failed over | None failed, no failover |
+| 150 ms, 3 MB a second, 192 MiB | A gap of 4.6 s in a cell's writes; the log past 420 MiB | 10.6 s | 4.0 s |
+
+Each figure is one run. An outage of sound stores is worse than a long log, which ends at the [reserve of a full disk](full-disks.md), so the wait was taken out. The right backpressure is to refuse new writes at admission, but a standby's entries are admitted at their homes, which would have to be told. That was not built.
+
+`TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow` has flushes of 6 s, and is expected to fail.

@@ -129,9 +129,9 @@ func (c *Copy) SaveRecord(r cell.Record) replica.Ticket {
 	return c.writeLocked(op{kind: opRecord, record: r})
 }
 
-// Append implements replica.Disk. It waits while flushes are far behind the log.
+// Append implements replica.Disk.
 func (c *Copy) Append(first cell.Position, entries []cell.Entry) replica.Ticket {
-	c.engine.keepPace()
+	c.engine.hurryFlushes()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	prev, ok := c.index.span.At(first - 1)

@@ -152,7 +152,7 @@ type Engine struct {
 	collector sync.WaitGroup
 	// checkRoomAt is how much the log may have written before room is measured again. It is zero until the states are open.
 	checkRoomAt atomic.Uint64
-	// flushesLate says that they were so at the last sync.
+	// flushesLate is what flushesAreLate said at the last sync.
 	flushesLate atomic.Bool
 	// moveAt is how much the log must have written before the log collector moves
 	// entries again.
@@ -250,7 +250,7 @@ func (e *Engine) onSynced(ticket uint64) {
 	if at == 0 {
 		return
 	}
-	e.flushesLate.Store(e.logIsOverLimit() && e.flushBacklog().isLate())
+	e.flushesLate.Store(e.logIsOverLimit() && e.flushesAreLate())
 	if e.log.Written() >= at {
 		e.checkRoom()
 	}

@@ -2,9 +2,6 @@ package storage
 
 import (
 	"math"
-	"time"
-
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 const (
@@ -13,8 +10,6 @@ const (
 	// Records that wait for the disk may take this share of the slack, up to maxQueuedBytes. No
 	// segment is dropped until they are all durable, and the log grows by as much again meanwhile.
 	queueShare, maxQueuedBytes = 4, 64 << 20
-	// paceWait is how long an append waits before it looks at the flushes again.
-	paceWait = 10 * time.Millisecond
 )
 
 // logSlack is how far the log may pass its limit while it is being trimmed.
@@ -26,43 +21,22 @@ func (e *Engine) LogOverrun() bool {
 	return int64(held) > e.opts.LogBytes+e.logSlack()
 }
 
-// flushBacklog is the flushes that the log needs, and that no flusher is free to begin. It leaves out what a wait
-// might not end: a cell that cannot trim, a state with a fault or without room, and a flush that has begun and may hang.
-type flushBacklog struct {
-	copies int
-	// slackUsed is the part of the log's slack that their entries keep in use.
-	slackUsed float64
-}
-
-func (e *Engine) flushBacklog() (b flushBacklog) {
+// flushesAreLate reports whether flushes that no flusher is free to begin keep over half of the log's slack in use.
+// It leaves out what more flushers would not end: a cell that cannot trim, a state with a fault or without room, and a flush that has begun.
+func (e *Engine) flushesAreLate() bool {
 	oldest := uint32(math.MaxUint32)
 	for id := range e.copies {
 		c := &e.copies[id]
 		if segment := c.flushFrees.Load(); segment != 0 && c.state().AwaitsFlusher() {
-			b.copies, oldest = b.copies+1, min(oldest, segment)
+			oldest = min(oldest, segment)
 		}
 	}
-	b.slackUsed = float64(e.log.BytesFrom(oldest)-e.opts.LogBytes) / float64(e.logSlack())
-	return b
+	return e.log.BytesFrom(oldest) > e.opts.LogBytes+e.logSlack()/2
 }
 
-func (b flushBacklog) isLate() bool { return b.slackUsed > 0.5 }
-
-// holdsAppends shares the second half of the slack among the flushes. No segment is freed until all
-// have ended, but each that begins lets some entries in, so that no append waits for them all.
-func (b flushBacklog) holdsAppends() bool { return b.slackUsed > 1-0.5*float64(b.copies)/cell.Count }
-
-// keepPace is the backpressure from flushes to the log. Late flushes get more flushers, and if
-// that is not enough, the log grows only as fast as they go.
-func (e *Engine) keepPace() {
-	for e.flushesLate.Load() {
-		b := e.flushBacklog()
-		if b.isLate() {
-			e.states.AddFlusher()
-		}
-		if !b.holdsAppends() {
-			return
-		}
-		time.Sleep(paceWait)
+// hurryFlushes gives late flushes one more flusher. No append waits for them: that would stall its worker, and fail a sound store over.
+func (e *Engine) hurryFlushes() {
+	if e.flushesLate.Load() && e.flushesAreLate() {
+		e.states.AddFlusher()
 	}
 }

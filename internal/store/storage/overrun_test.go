@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -34,8 +35,8 @@ func TestLogIsOverrunUntilItIsTrimmed(t *testing.T) {
 
 // steadyLoad is the result of writeSteadily.
 type steadyLoad struct {
-	mostHeld            uint64
-	longestWait, waited time.Duration
+	mostHeld uint64
+	waited   time.Duration
 }
 
 const steadyLimit, steadyBytesPerSecond = 1 << 20, 1 << 20
@@ -48,7 +49,7 @@ func writeSteadily(t *testing.T, e *Engine, cells int) (load steadyLoad) {
 	for i := range 2 * minLogSlack / entryBytes {
 		c, at, began := &e.copies[i%cells], cell.Position(i/cells+1), time.Now()
 		c.Append(at, entries)
-		load.longestWait, load.waited = max(load.longestWait, time.Since(began)), load.waited+time.Since(began)
+		load.waited += time.Since(began)
 		must(t, e.log.Sync())
 		must(t, c.Apply(entries, cell.Mark{Epoch: 2, Position: at}))
 		c.Trim(at)
@@ -58,30 +59,27 @@ func writeSteadily(t *testing.T, e *Engine, cells int) (load steadyLoad) {
 	return load
 }
 
-func TestTheLogKeepsToItsSlackThoughFlushesAreSlow(t *testing.T) {
-	const cells = 64
-	for _, c := range []struct {
-		name      string
-		flushTime time.Duration
-		mayWait   bool
-	}{
-		{"more flushers are enough", time.Second, false},
-		{"appends must wait", 6 * time.Second, true},
-	} {
-		bubble(t, c.name, func(t *testing.T) {
-			e, err := Open(dataDir, Options{LogBytes: steadyLimit, FS: beforeFlush(func() error { time.Sleep(c.flushTime); return nil })})
-			must(t, err)
-			defer e.Close()
-			load := writeSteadily(t, e, cells)
-			t.Logf("%+v", load)
-			// No append waits for the last flushes, once they have begun.
-			if most := steadyLimit + minLogSlack + (c.flushTime+collectInterval).Seconds()*steadyBytesPerSecond; float64(load.mostHeld) > most {
-				t.Errorf("the log reached %d KiB, and may have %.0f", load.mostHeld>>10, most/1024)
-			}
-			if load.longestWait > 2*c.flushTime || load.waited > 0 && !c.mayWait {
-				t.Errorf("appends waited for %v, and one for %v", load.waited, load.longestWait)
-			}
-		})
+func keepsToItsSlack(t *testing.T, flushTime time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		e, err := Open(dataDir, Options{LogBytes: steadyLimit, FS: beforeFlush(func() error { time.Sleep(flushTime); return nil })})
+		must(t, err)
+		defer e.Close()
+		load := writeSteadily(t, e, 64)
+		if load.waited > 0 {
+			t.Fatalf("appends waited for %v", load.waited)
+		}
+		// The log still grows during the last flushes.
+		if most := steadyLimit + minLogSlack + (flushTime+collectInterval).Seconds()*steadyBytesPerSecond; float64(load.mostHeld) > most {
+			t.Errorf("the log reached %d KiB, and may have %.0f", load.mostHeld>>10, most/1024)
+		}
+	})
+}
+
+func TestTheLogKeepsToItsSlackThoughFlushesAreSlow(t *testing.T) { keepsToItsSlack(t, time.Second) }
+
+func TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow(t *testing.T) {
+	if !knownbug.Shows(t, `the log reached`) {
+		keepsToItsSlack(t, 6*time.Second)
 	}
 }
 
@@ -98,7 +96,7 @@ func TestFlushesThatHangHoldUpNoAppend(t *testing.T) {
 		must(t, err)
 		defer e.Close()
 		defer close(mended)
-		if load := writeSteadily(t, e, 4); load.waited > paceWait || !e.LogOverrun() {
+		if load := writeSteadily(t, e, 4); load.waited > 0 || !e.LogOverrun() {
 			t.Errorf("appends waited for %v, and the log reached %d KiB", load.waited, load.mostHeld>>10)
 		}
 	})
