@@ -49,3 +49,8 @@ Neither the command's mark nor the leader's can go. Only the command's is there 
 
 The members may go back before any leader has reached the place. The archive is then as after an outage of its storage, and their folders as after a power cut, so they cannot tell. To stop expiry after every such gap would let an archive grow without bound after ordinary faults. The stores could remember the end, but they may go back too.
 `TestAnArchiveThatIsOutOfReachFromItsEndUntilTheMembersGoBackKeepsItsCuts` shows it. A place is also forgotten if all members restart between a start elsewhere and its first cut, and the command has not marked it.
+
+## A listing that hangs
+
+When the command and the leader came to share `Ending.Mark`, the command gained the leader's look for a first cut. An independent tester then had a bucket's listings hang. That look used up the whole time limit, the mark was not written, and after the members went back 13 of 13 cuts expired.
+The look now has 3 s of its own, and if it fails the mark is written. `TestAnArchiveWhoseListingsHangIsStillMarkedAsEnded` fails without that.

@@ -24,8 +24,17 @@ func (e Ending) Mark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	return a.markEnd(ctx, e)
+}
+
+// lookTimeout leaves the mark its time, in a place whose listings hang.
+const lookTimeout = 3 * time.Second
+
+func (a *Archive) markEnd(ctx context.Context, e Ending) error {
+	look, cancel := context.WithTimeout(ctx, lookTimeout)
+	defer cancel()
 	// One with no cut has nothing to keep, and a start that has failed may be removing it.
-	if last, err := a.Last(ctx); err == nil && last == "" {
+	if last, err := a.Last(look); err == nil && last == "" {
 		return nil
 	}
 	return a.PutRetention(ctx, endOf(time.UnixMicro(e.StartedUnixMicro)))
