@@ -423,3 +423,12 @@ Only the two new mutants were run. The rest was judged from the changes and thei
 With a pause of 3 s put into the dialling it failed likewise: the lobby empties, and the ration ends with the crowd. We tried having its 100 clients connect first, but an independent reader found that no test then covered arrivals spread over turns. So the test is as it was, and [the gateway was mended](bugs/lull-ends-the-ration.md).
 
 The trace `force_unsound` now shows a base of 2 for 1, since [a stuck record saves its floor](bugs/floor-not-saved.md).
+
+## Damage that may have been undone
+
+`TestDamageBeneathTheCacheIsFound` failed once, on four cores that it shared with two other packages' labs: `verify` said `sound` after the damage. It passed about 45 other runs, most of them on crowded cores.
+
+In the failing run the cell had moved once, and all three copies were read from their checkpoints, so none had been refilled. The first guess was a compaction that had rewritten the tables from the cache. None begins before 16 tables, and the state had four.
+Runs with a move then showed a second folder of the cell, with hard links to the same tables. The test flipped a bit under each name, so with two names it left no damage. That fits all that the failure printed, but was not caught in the act.
+
+The test now flips each file once, and names the files if it fails. What it demands is unchanged.

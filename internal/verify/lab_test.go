@@ -141,16 +141,22 @@ func TestDamageBeneathTheCacheIsFound(t *testing.T) {
 		t.Fatalf("before the damage: %+v", r)
 	}
 	store, _ := cfg.Node(failover.Place(cfg.Topology())[id].Standby)
-	for _, path := range must(filepath.Glob(filepath.Join(store.DataDir, "state", fmt.Sprintf("%03d-*", id), "*.sst"))) {
+	tables := must(filepath.Glob(filepath.Join(store.DataDir, "state", fmt.Sprintf("%03d-*", id), "*.sst")))
+	var damaged []os.FileInfo
+	for _, path := range tables {
 		file, bit := must(os.OpenFile(path, os.O_RDWR, 0)), []byte{0}
-		must(file.ReadAt(bit, 10))
-		must(file.WriteAt([]byte{bit[0] ^ 1}, 10))
+		// A snapshot has hard links to the state's tables, and a second flip would mend one.
+		if info := must(file.Stat()); !slices.ContainsFunc(damaged, func(other os.FileInfo) bool { return os.SameFile(info, other) }) {
+			must(file.ReadAt(bit, 10))
+			must(file.WriteAt([]byte{bit[0] ^ 1}, 10))
+			damaged = append(damaged, info)
+		}
 		file.Close()
 	}
 	r := must(verify.Run(t.Context(), client, service.App, only))
 	unreadable := func(c verify.Copy) bool { return c.Store == store.Name && c.Unreadable != "" }
 	if r.Verdict != verify.Faulty || len(r.Differing) != 1 || !slices.ContainsFunc(r.Differing[0].Copies, unreadable) {
-		t.Errorf("after damage on %s: %+v", store.Name, r)
+		t.Errorf("after damage to %v: %+v", tables, r)
 	}
 }
 
