@@ -22,3 +22,8 @@ The events in the agreed state say why a cell closed, and outlast terms and rest
 **Cost.** Moves still stop once they have themselves closed four such cells, on purpose. A cell whose closing is no longer among the last 8,192 events at an election counts as one of those, which is the safe side: moves then wait until it is mended. The leader reads the events once for each cell that closes.
 
 **Tests.** `TestCellsThatNoStoreCanOpenHoldUpNoOthersFailback` and `TestCellsWhosePlansAllFailHoldUpNoOthersMove` fail without the fix, and `TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen` with the second option, and with the leader's own memory.
+
+## Still open
+
+The same tester showed that such cells' retries push their closing out of the events within two minutes. One election after that stops all planned moves again, as in the release, until the cells are mended. Failovers go on.
+The cure is to keep the cause of a closing in the cell's record, which changes the members' format and was not built. `TestCellsThatHaveLongBeenUnopenableHoldUpNoFailbackAfterAnElection` is expected to fail.

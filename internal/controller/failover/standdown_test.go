@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -145,5 +146,31 @@ func TestCellsWhosePlansAllFailHoldUpNoOthersMove(t *testing.T) {
 	}
 	if c.state.Record(id).Home.Store != e.ID {
 		t.Errorf("the cell waits for %+v", c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, id).Wait)
+	}
+}
+
+func TestCellsThatHaveLongBeenUnopenableHoldUpNoFailbackAfterAnElection(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	if knownbug.Shows(t, `back in \d+ pairs`) {
+		return
+	}
+	c := newCluster(t, 1)
+	c.run(3 * time.Second)
+	s, bad := c.stores[0], make(map[cell.ID]bool)
+	for _, r := range c.state.Records() {
+		bad[r.Cell] = r.Home.Store == s.ID && r.Cell%2 == 0
+	}
+	cannot := func(id cell.ID) bool { return bad[id] }
+	s.down = true
+	c.runUnopenable(5*time.Second, cannot)
+	for since := c.state.LastEvent(); c.state.LastEvent() < since+failover.MaxEvents && c.now < 10*time.Minute; {
+		c.runUnopenable(time.Second, cannot)
+	}
+	c.elect(1)
+	c.restart(s)
+	c.runUnopenable(15*time.Second, cannot)
+	if n := c.pairsOf(s); n < 30 {
+		t.Errorf("the store is back in %d pairs", n)
 	}
 }
