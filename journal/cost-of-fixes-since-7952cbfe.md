@@ -71,3 +71,15 @@ This adds a backoff of unanswered probes, and gossip of commits. Every run passe
 | Writes' p99 above the floor, ms | 38.2, 31.9, 32.5 | 36.7, **34.2, 33.5** |
 
 That is about 3% more CPU, in the stores. Over all the quiet pairs above, the outage is about 0.03 s longer.
+
+## On 0b326a9a
+
+This adds a look for late flushes at each append, a standby's retries by row, and the leader's search of the events for each cell that closes. Every run passed the check, and no request failed at a surviving site. The host was busier in the first pair.
+
+| | 7952cbfe | 0b326a9a |
+|---|---|---|
+| Outage, s | 0.414, 0.409, 0.399 | **0.463, 0.454, 0.436** |
+| Server CPU per request, µs | 60.2, 51.3, 51.9 | 59.1, **52.0, 55.4** |
+| Writes' p99 above the floor, ms | 38.6, 31.9, 33.2 | **39.7, 33.2, 36.3** |
+
+The outage is 0.04 s longer in each pair, and the CPU from 2% less to 7% more.
