@@ -7,7 +7,7 @@ func (g *Gen) move(t *State, state uint8) *Slot { return g.moveFrom(t, &t.slot[t
 
 func (g *Gen) moveFrom(t *State, r *Slot, state uint8) *Slot {
 	t.cur++
-	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base, holders: r.holders, switchedIn: r.switchedIn, forced: r.forced}
+	t.slot[t.cur] = Slot{state: state, home: r.home, standbys: r.standbys, pairMarker: r.pairMarker, base: r.base, holders: r.holders, switchedIn: r.switchedIn, forced: r.forced, unbacked: r.unbacked}
 	t.heard = Heard{widened: t.heard.widened && !g.on(widenedFresh)}
 	if g.on(freshReports) {
 		t.rep = [maxStores]Report{}
@@ -96,11 +96,11 @@ func (g *Gen) withLaterCopies(s *State, ws [maxStores]Proc, n int) ([maxStores]P
 	end := last
 	for i, c := range s.st[:g.stores] {
 		switch p := (Proc{uint8(i), c.boot}); {
-		case members.has(i) || c.log.last() <= last || !c.log.covers(end):
+		case members.has(i) || g.endOf(r, &c.log) <= last || !c.log.covers(end):
 		case g.opt(oldBoth) && c.epoch != s.cur:
 			return ws, 0
 		case g.opt(oldBoth):
-			ws[0], n, last = p, 1, c.log.last()
+			ws[0], n, last = p, 1, g.endOf(r, &c.log)
 		case c.epoch == s.cur && c.dur == c.log.n && g.reached(s, p.id):
 			ws[n] = p
 			n++
@@ -167,6 +167,7 @@ func (g *Gen) controller() {
 		g.plannedMoves(r)
 	case isolated:
 		g.plans(r)
+		g.unheardPlans(r)
 		if !g.calm && int(s.forces) < g.forces {
 			g.listForces(r)
 		}
@@ -178,11 +179,11 @@ func (g *Gen) controller() {
 			g.isolate(g.fork(), true)
 			g.emit("ctl: isolated, epoch %d, as s%d has relayed the log", int(s.cur+1), int(r.next.id))
 		}
-		if (h.homeMarker || !g.on(homeMarker)) && (g.heardAll(h.standbyMarker, r.nsbs, eachMarker) || !g.on(standbyMarker)) && h.leaseOver {
+		if (h.homeMarker || !g.on(homeMarker)) && (g.heardAll(h.standbyMarker, r.nsbs, eachMarker) || !g.on(standbyMarker)) && h.leaseOver && !g.disproved(r) {
 			t := g.fork()
 			o := g.move(t, promoted)
 			g.notePair(o, r)
-			o.switchedIn, o.forced = 0, 0
+			o.switchedIn, o.forced, o.unbacked = 0, 0, 0
 			o.home, o.standbys, o.pairMarker = r.next, r.nsbs, uint16(s.cur)<<8|uint16(r.marker)
 			if !g.on(marker) {
 				o.pairMarker = r.pub.last()
@@ -228,6 +229,9 @@ func (g *Gen) plans(r *Slot) {
 			for standbys := range g.standbysFor(a) {
 				o := g.move(g.fork(), catchingUp)
 				o.source, o.next, o.nsbs = w, s.proc(a), standbys
+				if unvouched(r, &s.rep) {
+					o.noteUnbacked(g.t.cur)
+				}
 				if !g.on(pairAtPromoted) {
 					o.home, o.standbys = o.next, o.nsbs
 				}

@@ -48,6 +48,8 @@ const (
 	relay
 	reachFloor
 	laterCopy
+	ownEnd
+	judgeAgain
 	jointHome
 	jointStandby
 	jointNext
@@ -138,7 +140,7 @@ var ruleNames = []string{
 
 	"boot-source", "marker-first", "tail-from-base", "keep-copies", "reach", "snapshot-keeps", "apply-matched",
 	"unknown-on-seal", "bump-keeps-writes", "seal-on-skip", "promise-survives", "lease-ends-at-seal", "reach-marker",
-	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy",
+	"ack-term", "dispute-term", "dispute-uncommitted", "relay", "reach-floor", "later-copy", "own-end", "judge-again",
 	"joint-home", "joint-standby", "joint-next", "joint-verified", "joint-forgets", "joint-read", "joint-served",
 	"standby-first", "spare-last", "held-dropped", "held-promoted",
 	"plan-term", "holders-keep", "chain", "chain-covers", "chain-lease", "holder-settles", "holder-covered", "bridge",

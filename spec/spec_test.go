@@ -199,6 +199,8 @@ var removals = []removal{
 	{"cut-backed", "torn-cut", "-joint -cuts", false},
 	{"cut-passed", "torn-cut", "-joint -cuts", false},
 	{"later-copy", "lost-ack", "-x old-both -disks 1", false},
+	{"own-end", "lost-ack", "-x old-both" + walks, false},
+	{"judge-again", "lost-ack", "-x old-both -disks 1", false},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {

@@ -58,6 +58,8 @@ type Slot struct {
 	oldHome             uint8
 	// These are the epochs of a switch, with -cuts, and of a forced plan. Later records keep them until a promotion.
 	switchedIn, forced uint8
+	// unbacked is likewise that of the first plan on members that had all restarted.
+	unbacked uint8
 }
 
 // Store is a process and its disk. dur is how far the log is synced.

@@ -52,7 +52,7 @@ func (g *Gen) report(s *State, i int) Report {
 	if p := (Proc{uint8(i), s.st[i].boot}); r.members().names(p) && s.st[i].stoodDown == 0 {
 		return Report{boot: p.boot, sent: true}
 	}
-	return Report{s.st[i].log.last(), s.st[i].boot, true, s.st[i].stoodDown != 0}
+	return Report{g.endOf(r, &s.st[i].log), s.st[i].boot, true, s.st[i].stoodDown != 0}
 }
 
 // store lists the steps of store i.

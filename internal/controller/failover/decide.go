@@ -154,7 +154,7 @@ func (d *round) seekPlan(r cell.Record) {
 	}
 	if best.Found {
 		if !d.health.AwaitsSpare(r) {
-			d.placement.Propose(r, meta.Reason{Cause: meta.CausePlanFound}, rules.CatchingUp(r, best.Plan))
+			d.placement.Propose(r, meta.Reason{Cause: rules.PlanCause(d.Moment, r)}, rules.CatchingUp(r, best.Plan))
 		}
 	} else if !d.resumeForce(r) && d.age(r) >= stuckAfter {
 		if stuck, news := rules.Stuck(d.Moment, r); news {
@@ -179,7 +179,7 @@ func (d *round) drive(r cell.Record) {
 // judgePlan says why a plan should be given up, and notes what the next should avoid.
 func (d *round) judgePlan(r cell.Record) meta.Reason {
 	why := d.health.FirstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
-	why = cmp.Or(why, d.salvager.Outdone(r))
+	why = cmp.Or(why, d.salvager.Outdone(r), rules.Disproved(d.Moment, r))
 	if _, ok := rules.CaughtUp(d.Moment, r); !ok && why.Cause == "" {
 		why = d.health.PlanFault(r)
 	}

@@ -158,11 +158,11 @@ func (d *round) explainNewStore(s *facts.Store) wait.Wait {
 
 // explainSealedPair says why two restarted members that have both reported give no log source.
 func (d *round) explainSealedPair(r cell.Record) wait.Wait {
-	pair, last := d.Names(r.Home.Store, r.Standby.Store), d.Store(r.Home.Store).Report(r.Cell).Last
-	if other := d.Store(r.Standby.Store).Report(r.Cell).Last; last.Less(other) {
-		last = other
+	pair, log := d.Names(r.Home.Store, r.Standby.Store), d.Store(r.Home.Store).Report(r.Cell)
+	if other := d.Store(r.Standby.Store).Report(r.Cell); rules.Outranks(d.Moment, r, other, log) {
+		log = other
 	}
-	floor, later := rules.Floor(d.Moment, r), rules.LaterCopy(d.Moment, r, last)
+	last, floor, later := rules.OwnEnd(d.Moment, r, log), rules.Floor(d.Moment, r), rules.LaterCopy(d.Moment, r, log)
 	var detail string
 	switch {
 	case last.Less(r.Marker):
@@ -172,7 +172,7 @@ func (d *round) explainSealedPair(r cell.Record) wait.Wait {
 	default:
 		return wait.For(wait.Switching, "waiting for "+later.Name+" to seal, as its log is later than those of "+pair, "")
 	}
-	if end := later.Report(r.Cell).Last; !end.Less(r.Marker) && end.Position >= floor {
+	if end := rules.OwnEnd(d.Moment, r, later.Report(r.Cell)); !end.Less(r.Marker) && end.Position >= floor {
 		detail += "; " + later.Name + " has every entry that is known to be committed, though the pair may have had more"
 	}
 	return wait.For(wait.BelowFloor, detail, "restart either on its latest data folder"+d.forceAdvice(r))

@@ -62,9 +62,13 @@ func codeState(c *codec.Coder, s *State) {
 	codec.Struct(c, &s.settings, codeSettings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
 	codec.Struct(c, &s.backup, codeBackup)
-	if c.More(s.thin) { // No command reads these, so a member that skips them stays in step.
+	unbacked := s.unbackedFrom != [cell.Count]cell.Epoch{}
+	if c.More(s.thin || unbacked) { // No command reads these, so a member that skips them stays in step.
 		codec.Bool(c, &s.thin)
 		codec.Slice(c, &s.seedBoots, maxSeedBoots, codec.Uint[cell.BootID])
+	}
+	if c.More(unbacked) {
+		eachCell(c, func(c *codec.Coder, id int) { codec.Uint(c, &s.unbackedFrom[id]) })
 	}
 }
 

@@ -24,6 +24,8 @@ const (
 	CauseUnreached  Cause = "log_unreached"
 	CauseFailback   Cause = "failback"
 	CauseUneven     Cause = "uneven"
+	// CauseLogOutdated ends a plan whose log has turned out to lack entries.
+	CauseLogOutdated Cause = "log_outdated"
 	// CauseOperator is also the cause of every change of settings.
 	CauseOperator Cause = "operator"
 )
@@ -38,6 +40,8 @@ const (
 	CauseSpareLost Cause = "spare_lost"
 	CauseForced    Cause = "forced"
 	CauseRecovered Cause = "recovered"
+	// CauseLogsCompared stands for CausePlanFound when both of the pair have restarted.
+	CauseLogsCompared Cause = "logs_compared"
 )
 
 // Routine reports whether the controller chose the move, with no fault to force it.

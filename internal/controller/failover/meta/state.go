@@ -44,6 +44,8 @@ type State struct {
 	// signedOff has the epoch of each cell's latest force that was signed off.
 	signedOff [cell.Count]cell.Epoch
 	backup    Backup
+	// unbackedFrom is as UnbackedFrom returns it.
+	unbackedFrom [cell.Count]cell.Epoch
 }
 
 // NewState returns the state before any command: no cell has a record.
@@ -136,6 +138,7 @@ func (s *State) applyStep(cmd *Command, st Step) {
 		if was := s.records[st.Cell]; was.ForcedPlan() && r.State == cell.Promoted {
 			s.promoteForce(r.Cell, was.Epoch)
 		}
+		s.noteUnbacked(r, st.Cause)
 		s.records[st.Cell] = r
 		if r.State == cell.Isolated && st.Cause != CauseOperator && !st.Cause.Routine() {
 			s.displaced[st.Cell] = true

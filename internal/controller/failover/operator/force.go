@@ -59,7 +59,8 @@ func (d *draft) force() error {
 	}
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.Kept, d.Names(next.Plan.Standby.Store))
 	floor, paired := rules.Floor(d.Moment, r), way.Source.ID == r.Home.Store || way.Source.ID == r.Standby.Store
-	short := !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor
+	end := rules.OwnEndAt(d.Moment, r, way.Kept)
+	short := !paired || end.Less(r.Marker) || end.Position < floor
 	if short || !rules.Verified(d.Moment, r.Cell, memberOn(r, way.Source)) {
 		d.forced.GivesUp, d.forced.Reached = true, floor
 	}
@@ -103,8 +104,8 @@ func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
 	if kept.Less(r.Marker) && kept != rules.KeptNothing && kept != way.Source.Report(r.Cell).Applied {
 		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")
 	}
-	if known := rules.Floor(d.Moment, r); known > kept.Position {
-		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
+	if known, end := rules.Floor(d.Moment, r), rules.OwnEndAt(d.Moment, r, kept); known > end.Position {
+		d.warn("position %d was committed, so at least %d entries are lost", known, known-end.Position)
 	}
 	for _, s := range d.holdingMore(r, kept) {
 		d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, rules.DataEnd(d.Moment, r, s.Report(r.Cell)))

@@ -80,6 +80,84 @@ func TestLogSourceRule(t *testing.T) {
 	}
 }
 
+// afterOldPlan is like having, for members that have seen a plan on two restarted stores begin in epoch 7, and then r.
+func afterOldPlan(t *testing.T, r cell.Record, reports ...heard) *facts.Moment {
+	t.Helper()
+	m, sealed := having(reports...), cell.Record{Epoch: 6, State: cell.Isolated, Home: r.Home, Standby: r.Standby, Marker: r.Marker}
+	plan := CatchingUp(sealed, cell.Plan{})
+	apply(t, m.State, meta.Command{}, meta.CauseRecovered, sealed)
+	apply(t, m.State, meta.Command{}, meta.CauseLogsCompared, plan)
+	apply(t, m.State, meta.Command{}, meta.CauseRestarted, Successor(plan, cell.Isolated), r)
+	if err := m.State.Restore(m.State.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+// logOf reports a whole log in epoch 9, whose epochs end at some entries.
+func logOf(p cell.Proc, applied cell.Mark, ends ...cell.Mark) heard {
+	n := len(ends) - 1
+	return heard{p, msg.Report{Epoch: 9, Complete: true, Applied: applied, Ends: ends[:n], Last: ends[n], Marked: ends[n].Epoch == 9}}
+}
+
+func TestALogIsJudgedByWhatLiesBeneathPlansOnRestartedMembers(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	a, b, base := restarted(procA), restarted(procB), mark(6, 12)
+	marked, old := logOf(a, base, mark(6, 15), mark(7, 30)), logOf(b, base, mark(6, 15))
+	for name, c := range map[string]struct {
+		heard      []heard
+		want       []cell.Proc
+		wantBacked []cell.Proc // if the plan was on a verified member, and so may have committed
+	}{
+		"nobody has more":           {[]heard{marked, old, logOf(procC, base, mark(6, 15))}, []cell.Proc{a}, []cell.Proc{a}},
+		"the spare has more":        {[]heard{marked, old, logOf(procC, base, mark(6, 16))}, []cell.Proc{procC}, []cell.Proc{a}},
+		"beneath a marker":          {[]heard{marked, old, logOf(procC, base, mark(6, 16), mark(8, 17))}, []cell.Proc{procC}, []cell.Proc{a}},
+		"the partner has more":      {[]heard{marked, logOf(b, base, mark(6, 16))}, []cell.Proc{b}, []cell.Proc{a}},
+		"and has applied it":        {[]heard{marked, logOf(b, mark(6, 16), mark(6, 16))}, []cell.Proc{b}, []cell.Proc{b}},
+		"the spare has applied it":  {[]heard{marked, old, logOf(procC, mark(6, 16), mark(6, 16))}, nil, nil},
+		"the plan was promoted too": {[]heard{logOf(a, mark(7, 16), mark(7, 30)), logOf(b, base, mark(6, 20))}, []cell.Proc{a}, []cell.Proc{a}},
+	} {
+		if got := LogSources(afterOldPlan(t, r, c.heard...), r); !slices.Equal(got, c.want) {
+			t.Errorf("%s: log sources are %v, want %v", name, got, c.want)
+		}
+		if got := LogSources(having(c.heard...), r); !slices.Equal(got, c.wantBacked) {
+			t.Errorf("%s: after another plan, log sources are %v, want %v", name, got, c.wantBacked)
+		}
+	}
+}
+
+func TestAForceCountsNoEntryOfAPlanOnRestartedMembers(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	marked := logOf(restarted(procA), mark(6, 12), mark(6, 15), mark(7, 30))
+	whole := logOf(procC, mark(6, 16), mark(6, 20))
+	tail := heard{procC, msg.Report{Epoch: 9, Beneath: mark(6, 14), Last: mark(6, 20)}}
+	for _, spare := range []heard{whole, tail} {
+		v := Salvager{afterOldPlan(t, r, marked, spare), func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
+		if way := v.Best(r, func(Salvage) bool { return true }); way.Kept != spare.Last {
+			t.Errorf("beside %+v, a force keeps %v", spare.Report, way.Kept)
+		}
+	}
+}
+
+func TestAPlanOnRestartedMembersIsJudgedAgain(t *testing.T) {
+	a, b, base := restarted(procA), restarted(procB), mark(6, 12)
+	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Home: procA, Standby: procB, Marker: mark(4, 10), Plan: cell.Plan{Source: a, Home: a, Standby: b}}
+	for name, c := range map[string]struct {
+		spare heard
+		want  bool
+	}{
+		"as much":            {logOf(procC, mark(6, 15), mark(6, 15)), false},
+		"a failed plan more": {logOf(procC, base, mark(6, 15), mark(7, 40)), false},
+		"a write more":       {logOf(procC, base, mark(6, 16)), true},
+		"only a later tail":  {heard{procC, msg.Report{Epoch: 9, Beneath: mark(6, 16), Last: mark(6, 16), Unsound: true}}, true},
+	} {
+		m := afterOldPlan(t, r, logOf(a, base, mark(6, 15), mark(9, 16)), c.spare)
+		if got := Disproved(m, r).Cause != ""; got != c.want {
+			t.Errorf("beside a spare with %s, the plan is given up: %t", name, got)
+		}
+	}
+}
+
 func TestPromotionNeedsEveryReport(t *testing.T) {
 	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Plan: cell.Plan{Source: procA, Home: procB, Standby: procC}}
 	all := []heard{

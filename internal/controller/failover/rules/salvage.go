@@ -88,7 +88,8 @@ func (v *Salvager) nextHomeAmong(r cell.Record, source *facts.Store, ways []Salv
 		// What a force gave up is on another branch, however far it goes.
 		_, lost := r.LostTo(c.Applied)
 		// The entries of an unpromoted plan are later than any log, and bring a copy no nearer to one.
-		fits := w.Source != source && !w.Kept.Less(log.Beneath) && w.Kept.Less(DataEnd(v.Moment, r, log)) && (sourceLost || !lost)
+		meets := !OwnEndAt(v.Moment, r, w.Kept).Less(log.Beneath) && EndsSooner(v.Moment, r, w.Kept, DataEnd(v.Moment, r, log))
+		fits := w.Source != source && meets && (sourceLost || !lost)
 		// A plan that has relayed the log to a copy with a gap has failed only by design.
 		relayed := !c.Complete && !c.Unsound && !c.Last.Less(log.Last)
 		if fits && (relayed || v.MayFollow(r, source.Proc(r.Cell), w.Source)) && (best.Source == facts.Nobody || best.Kept.Less(w.Kept)) {
@@ -114,9 +115,10 @@ func (v *Salvager) bestOf(r cell.Record, ways []Salvage, allowed func(Salvage) b
 	return best
 }
 
-// KeepsLess orders logs by their ends. One that is later than a committed entry, and yet too short to hold
-// it, ends in the marker of a plan on two old disks. That was never promoted, so only its length counts.
+// KeepsLess orders logs by their own ends. If no report shows one, its last entry may still tell: a log that is later than
+// a committed entry, and yet too short to hold it, ends in the marker of a plan on two old disks. Only its length counts.
 func (v *Salvager) KeepsLess(r cell.Record, a, b cell.Mark) bool {
+	a, b = ranksAt(v.Moment, r, a, b)
 	committed := v.News(r.Cell).Commits.Latest()
 	short := func(m cell.Mark) bool { return committed.Less(m) && m.Position <= committed.Position }
 	if !committed.Less(r.Marker) && !a.Less(r.Marker) && !b.Less(r.Marker) && short(a) != short(b) {

@@ -86,10 +86,9 @@ func latestLogs(m *facts.Moment, r cell.Record) (found []cell.Proc) {
 	for i, member := range pair {
 		own, reported := m.Fresh(r, member.Store)
 		other, otherReported := m.Fresh(r, pair[1-i].Store)
-		greatest := !own.Last.Less(other.Last)           // [greater-last, epoch-first]
-		reachesMarker := !own.Last.Less(r.Marker)        // [reach-marker]
-		reachesFloor := own.Last.Position >= Floor(m, r) // [reach-floor]
-		if reported && otherReported && greatest && reachesMarker && reachesFloor {
+		greatest := !Outranks(m, r, other, own)            // [greater-last, epoch-first]
+		reachesMarker := !OwnEnd(m, r, own).Less(r.Marker) // [reach-marker]
+		if reported && otherReported && greatest && reachesMarker && reachesFloor(m, r, own) {
 			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
 		}
 	}
@@ -98,13 +97,18 @@ func latestLogs(m *facts.Moment, r cell.Record) (found []cell.Proc) {
 	}
 	// Both disks may be old without anyone's knowing. What a third copy has beyond
 	// them may then have been acknowledged, and otherwise it is merely in doubt [later-copy].
-	if s := LaterCopy(m, r, m.Store(found[0].Store).Report(r.Cell).Last); s != facts.Nobody {
+	if s := LaterCopy(m, r, m.Store(found[0].Store).Report(r.Cell)); s != facts.Nobody {
 		if _, sealed := m.Fresh(r, s.ID); !sealed {
 			return nil
 		}
 		return []cell.Proc{s.Proc(r.Cell)}
 	}
 	return found
+}
+
+// reachesFloor reports whether a log is long enough to hold every entry that is known to be committed [reach-floor].
+func reachesFloor(m *facts.Moment, r cell.Record, log *msg.Report) bool {
+	return OwnEnd(m, r, log).Position >= Floor(m, r)
 }
 
 // Floor is the highest position that is known to be committed in the log of the record's pair.
@@ -130,20 +134,21 @@ func GivenUpThrough(m *facts.Moment, r *cell.Record) cell.Position {
 	return m.State.ForceOf(r.Cell, r.Forced).Reached
 }
 
-// LaterCopy returns the store whose log goes furthest on from an entry, or nobody. It counts the sound
-// copies that are up, and that some complete copy reaches. A log that is later and lacks the entry ends in a
+// LaterCopy returns the store whose log goes furthest on from another, or nobody. It counts the sound
+// copies that are up, and that some complete copy reaches. A log that is later and lacks the other's end ends in a
 // failed plan, such as a force onto a stale copy, and has less of what was acknowledged [later-copy].
-func LaterCopy(m *facts.Moment, r cell.Record, last cell.Mark) *facts.Store {
+func LaterCopy(m *facts.Moment, r cell.Record, from *msg.Report) *facts.Store {
 	later := facts.Nobody
 	for _, s := range m.Stores {
 		log := s.Report(r.Cell)
 		reaches := func(o *facts.Store) bool {
 			return o.Up() && meets(o.Report(r.Cell), log) && o.Report(r.Cell).Complete
 		}
-		if !s.Up() || log.Unsound || !last.Less(log.Last) || !log.Covers(last) || !slices.ContainsFunc(m.Stores, reaches) {
+		last, end := ranks(m, r, from, log)
+		if !s.Up() || log.Unsound || !last.Less(end) || !log.Covers(last) || !slices.ContainsFunc(m.Stores, reaches) {
 			continue
 		}
-		if later == facts.Nobody || goesFurther(log, later.Report(r.Cell)) {
+		if later == facts.Nobody || goesFurther(m, r, log, later.Report(r.Cell)) {
 			later = s
 		}
 	}
@@ -151,11 +156,12 @@ func LaterCopy(m *facts.Moment, r cell.Record, last cell.Mark) *facts.Store {
 }
 
 // goesFurther compares two logs. The one that ends later wins only if it covers the other's end.
-func goesFurther(a, b *msg.Report) bool {
-	if b.Last.Less(a.Last) {
-		return a.Covers(b.Last)
+func goesFurther(m *facts.Moment, r cell.Record, a, b *msg.Report) bool {
+	ofA, ofB := ranks(m, r, a, b)
+	if ofB.Less(ofA) {
+		return a.Covers(ofB)
 	}
-	return !b.Covers(a.Last)
+	return !b.Covers(ofA)
 }
 
 // meets reports whether a copy's log seems to go as far as the start of another.
