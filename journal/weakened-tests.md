@@ -432,3 +432,14 @@ In the failing run the cell had moved once, and all three copies were read from 
 Runs with a move then showed a second folder of the cell, with hard links to the same tables. The test flipped a bit under each name, so with two names it left no damage. That fits all that the failure printed, but was not caught in the act.
 
 The test now flips each file once, and names the files if it fails. What it demands is unchanged.
+
+## A test that could wait for ever
+
+`TestALongRefillKeepsNoCellAsideAfterItsOwnTask` hung once under the race detector, for 16 minutes. Its stacks showed the first task running, and the test waiting for a later cell to reach the worker that stands aside.
+That worker may hand a cell back whose task is still on its way, and the task then follows it, so the product was right. But the test had sent the second cell before the first task had begun, and so could miss its short stay.
+With a pause put into that window, the old test hung and the new one passed 20 of 20. It now waits for the first task to begin. What it demands is unchanged.
+
+## Tests that went with a design
+
+The [encoding of what a receiver has read](bugs/strict-writes-stall.md) was taken out, and two tests of it went too. One had shown a dropped field late in a long list, which is again the known bug `TestNoVariantDropsAFieldLateInAListThatReadsItself`.
+The case of `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` that needed appends to wait is now [an expected failure](bugs/log-outgrows-limit-under-pressure.md#still-open).

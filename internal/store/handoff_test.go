@@ -88,16 +88,21 @@ func TestALongRefillKeepsNoCellAsideAfterItsOwnTask(t *testing.T) {
 	const cells = 10
 	s, entered, proceed := runningStore(t, 4), make(chan cell.ID, cells), make(chan struct{})
 	defer close(proceed)
+	var first cell.ID
 	for id := range cell.ID(cells) {
 		s.workerOf(id).do(task{cell: id, forCell: true, waits: true, run: func(time.Duration, *replica.Group) {
 			entered <- id
 			<-proceed
 		}})
+		// Until the worker is busy with a task, it may hand a cell back whose task is still on its way.
+		if id == 0 {
+			first = <-entered
+		}
 		for s.workerOf(id) != s.aside {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	first, quick := <-entered, make(chan struct{}, 1)
+	quick := make(chan struct{}, 1)
 	s.aside.do(task{run: func(time.Duration, *replica.Group) { quick <- struct{}{} }})
 	proceed <- struct{}{}
 	<-entered
