@@ -125,3 +125,23 @@ func TestNoArrayDropsAnItemBehindListsOfManyLengths(t *testing.T) {
 		}
 	}
 }
+
+// formula refuses unknown fields, and keeps a function, so that no two of its values are equal.
+type formula struct {
+	sealed[struct{ Args [2]int }]
+	apply func()
+}
+
+func (f *formula) UnmarshalJSON(text []byte) error {
+	f.apply = func() {}
+	return f.sealed.UnmarshalJSON(text)
+}
+
+func TestNoArrayDropsAnItemInATypeThatCannotBeCompared(t *testing.T) {
+	if knownbug.Shows(t, `an item is dropped`) {
+		return
+	}
+	if !waits[any, formula](t, `{"Args":[1,2,3]}`) {
+		t.Error("an item is dropped")
+	}
+}

@@ -25,7 +25,7 @@ A report's `Ends` then gives the entry. Without that epoch, a log that has passe
 | Put the epoch in the record or the marker | It would outlast the members' disks, but changes the wire and the stores' format |
 | Keep the epoch in the members' state | Chosen. No command reads it, so a member of an earlier release skips it and stays in step |
 
-A force still records the log's real last entry as kept, since its stores keep those entries. Only the order among logs has changed.
+A force still records the log's real last entry as kept, since its stores keep those entries. Only the order among logs has changed, which [leaves a bug](force-on-marker-hides-lost-writes.md).
 The first draft also noted forced plans. That is needless, as stores cut those markers, and it made a released snapshot differ from the replay of its log.
 
 **Cost.** A snapshot gains a field while such a plan is unfinished. The wire is as it was.

@@ -44,3 +44,6 @@ Suspects that the budget does not reach. Where one type reads the whole message,
 That is less than with 4 MiB for each message, which stalled stores, and more than in 7952cbfe, which checked nothing.
 Even a strict type can lose a grown array's items, behind some 14 other lists of different lengths, or of the same length under other names. Each list needs a reading of its own, so no budget in proportion to the message reaches them all, and to hold such a message would stop a sound program.
 `TestNoArrayDropsAnItemBehindListsOfManyLengths` shows that, and is expected to fail.
+
+The trials also compare values, so they find nothing in a type of which two readings are never equal, as when it keeps a function, a NaN or the time. An independent tester showed that with a message of 27 bytes, twice in two runs.
+To hold every such message would stop a sound program, and nothing else was tried. `TestNoArrayDropsAnItemInATypeThatCannotBeCompared` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // Three stores, each in the life that records name.
@@ -136,6 +137,22 @@ func TestAForceCountsNoEntryOfAPlanOnRestartedMembers(t *testing.T) {
 		if way := v.Best(r, func(Salvage) bool { return true }); way.Kept != spare.Last {
 			t.Errorf("beside %+v, a force keeps %v", spare.Report, way.Kept)
 		}
+	}
+}
+
+func TestAForceOntoAFailedPlansMarkerGivesUpWhatASpareHasBeyondIt(t *testing.T) {
+	if knownbug.Shows(t, `takes the spare's .* for kept`) {
+		return
+	}
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
+	marked, spare := logOf(restarted(procA), mark(6, 12), mark(6, 15), mark(7, 16)), mark(6, 16)
+	v := Salvager{afterOldPlan(t, r, marked), func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
+	way := v.Best(r, func(Salvage) bool { return true })
+	if way.Source == facts.Nobody {
+		t.Fatal("there is no way to force")
+	}
+	if force := (cell.Force{Epoch: r.Epoch + 1, Kept: way.Kept}); !force.GivesUp(spare) {
+		t.Errorf("a force that keeps %v takes the spare's %v for kept", way.Kept, spare)
 	}
 }
 
