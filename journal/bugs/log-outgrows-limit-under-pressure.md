@@ -56,4 +56,6 @@ The runs above also had appends wait for late flushes, which bounded the log at 
 
 Each figure is one run. An outage of sound stores is worse than a long log, which ends at the [reserve of a full disk](full-disks.md), so the wait was taken out. The right backpressure is to refuse new writes at admission, but a standby's entries are admitted at their homes, which would have to be told. That was not built.
 
+The first tester's script was run once more with the wait, and once without. Both runs ended after about three minutes with no verdict, as the starved store did not give its metrics in 10 s. Until then its log had peaked at 29 and 28 MiB.
+
 `TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow` has flushes of 6 s, and is expected to fail.
