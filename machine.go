@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -22,6 +23,12 @@ type Mark = cell.Mark
 // CodeMark gives the layout of a Mark.
 func CodeMark(c *codec.Coder, m *Mark) { cell.CodeMark(c, m) }
 
+// Version is a cluster's, which rises with `cellgate upgrade finalize`. Until then its stores may run an earlier program.
+type Version = version.Version
+
+// The versions.
+const V1, V2 = version.V1, version.V2
+
 // Stamp is the place and time of the entry being made.
 type Stamp struct {
 	Mark Mark
@@ -35,6 +42,8 @@ type Stamp struct {
 	Rewound bool
 	// Restored is the position of the cut from which the cell was last restored, or zero. Entries up to there were made by the cluster before.
 	Restored Position
+	// Version is the latest that the home knows the cluster to have. Nothing that needs a later one may be written or sent.
+	Version Version
 }
 
 // ErrMachine means that a Machine could make no sense of a state that the disk

@@ -24,9 +24,6 @@ type Schema struct {
 	Numbered string
 	// Counters, if set, spares a new row of a Numbered table its lookup.
 	Counters Counters
-	// NoDowngrade tables have rows that a program built on Cellgate 7952cbfe or earlier would misread.
-	// Such a program refuses the folder of a store that has had any.
-	NoDowngrade string
 }
 
 // Counters ties the rows of Numbered tables to the hot rows that count them. A call fails, as with ErrMachine, if it

@@ -44,10 +44,9 @@ const (
 
 // Schema lists the append-only tables.
 var Schema = kv.Schema{
-	AppendOnly:  string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
-	Numbered:    string(tableLedger),
-	Counters:    versions{},
-	NoDowngrade: string([]table{tableDoubt, tableRuling}),
+	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
+	Numbered:   string(tableLedger),
+	Counters:   versions{},
 }
 
 // AccessHints says that nearly every request reads an account, and a balance the default currency.

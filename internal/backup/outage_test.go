@@ -19,7 +19,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -148,47 +147,28 @@ func restoreWithDoubts(t *testing.T, payingAccounts int) (_ *cluster, url string
 	c.destroy()
 	stop()
 	payers.Wait()
-	if n := c.barredStores(); n > 0 {
-		t.Fatalf("%d stores are barred, with no transfer in doubt", n)
-	}
 	c = newCluster(t, lab.Options{Stores: 1, Gateways: 1})
 	c.run("restore", "--from", url)
 	return c, url
 }
 
-func (c *cluster) barredStores() (stores int) {
+func (c *cluster) barredFolders() (folders int) {
 	for _, path := range must(filepath.Glob(filepath.Join(c.Dir(), "data", "*", node.StampFile))) {
-		stores += strings.Count(string(must(os.ReadFile(path))), `"format":4`)
+		folders += strings.Count(string(must(os.ReadFile(path))), `"format":5`)
 	}
-	return stores
+	return folders
 }
 
-// An earlier release would call these books faulty.
-func TestAStoreThatHasHadATransferInDoubtCannotGoBack(t *testing.T) {
+// An earlier release would call these books faulty, and any node may be given them later.
+func TestNoNodeCanGoBackAfterARestore(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	c, url := restoreWithDoubts(t, accounts)
+	if n := c.barredFolders(); n != 10 {
+		t.Errorf("only %d of 5 stores and 5 members cannot go back", n)
+	}
 	c.repeatPending(url)
 	c.checkBooks()
-	must(0, c.Down())
-	if n := c.barredStores(); n < 3 {
-		t.Errorf("only %d stores cannot go back", n)
-	}
-}
-
-// Any of them may be given that cell later.
-func TestNoStoreCanGoBackWhileAnotherHasATransferInDoubt(t *testing.T) {
-	long.Test(t)
-	t.Parallel()
-	if knownbug.Shows(t, `only \d of 5 stores cannot go back`) {
-		return
-	}
-	c, _ := restoreWithDoubts(t, 1)
-	await(t, "a transfer in doubt", func() bool { return c.barredStores() > 0 })
-	time.Sleep(3 * time.Second)
-	if n := c.barredStores(); n < 5 {
-		t.Errorf("only %d of 5 stores cannot go back", n)
-	}
 }
 
 // The new place takes cuts, so the leader marks the old one, and then fails its audit.

@@ -97,7 +97,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	}
 	// A backup that starts from here on takes no cut until every cell is open. One that has begun could mix
 	// cells from before the restore with cells from after it.
-	if err := r.refuseBackup(ctx); err != nil {
+	if err := r.refuseUnfit(ctx); err != nil {
 		return nil, err
 	}
 	err = eachCell(ctx, r.loadsAtOnce(), func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
@@ -24,7 +25,7 @@ import (
 
 // choose looks at every cell, and picks the cut: that of an unfinished run, unless a time is given.
 func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
-	if err := r.refuseBackup(ctx); err != nil {
+	if err := r.refuseUnfit(ctx); err != nil {
 		return nil, err
 	}
 	if err := r.survey(ctx); err != nil {
@@ -78,14 +79,17 @@ func cutIn(source string) string {
 	return number
 }
 
-// refuseBackup fails if the cluster is being backed up.
-func (r *Restore) refuseBackup(ctx context.Context) error {
+// refuseUnfit fails if the cluster is being backed up, or its upgrade is not finalized.
+func (r *Restore) refuseUnfit(ctx context.Context) error {
 	status, err := r.Cluster.LeaderStatus(ctx)
 	if admin.HasCode(err, admin.CodeNotLeader) {
 		return errors.New("the controller has no leader within reach, and cannot tell whether this cluster is being backed up; run the restore again once it has one")
 	}
 	if err == nil && status.Backup != nil && status.Backup.On {
 		err = errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards; if this is the new one, run `backup stop --force` and restore again")
+	}
+	if err == nil && status.Cells[0].Epoch > 0 && status.Version < version.Newest {
+		err = errors.New("this cluster's nodes can still go back to a program that might misread the archive's rows: run `cellgate upgrade finalize` first")
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 func versionCommand() *cobra.Command {
@@ -23,12 +24,15 @@ func versionCommand() *cobra.Command {
 				return json.NewEncoder(cmd.OutOrStdout()).Encode(struct {
 					node.BuildInfo
 					Wire int `json:"wire"`
-				}{build, msg.Version})
+					// Supports is the latest cluster version that the program can run.
+					Supports version.Version `json:"supports"`
+				}{build, msg.Version, version.Newest})
 			}
 			if build.Commit != "" {
 				build.Version += fmt.Sprintf(", commit %.12s", build.Commit)
 			}
-			_, err := fmt.Fprintf(cmd.OutOrStdout(), "cellgate %s, wire version %d, %s %s\n", build.Version, msg.Version, build.Go, build.Platform)
+			_, err := fmt.Fprintf(cmd.OutOrStdout(), "cellgate %s, wire version %d, cluster versions up to %d, %s %s\n",
+				build.Version, msg.Version, version.Newest, build.Go, build.Platform)
 			return err
 		},
 	}

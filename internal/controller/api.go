@@ -221,6 +221,13 @@ func (c *controller) postChange(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
+// checksByStatus has the checks that need the nodes' reports, which the member's core does not hear.
+var checksByStatus = map[failover.Op]func(*admin.Status, failover.Request) error{
+	failover.OpAdd:      (*admin.Status).CheckNewSite,
+	failover.OpFound:    (*admin.Status).CheckFound,
+	failover.OpFinalize: (*admin.Status).CheckFinalize,
+}
+
 func (c *controller) change(ctx context.Context, change admin.Change) (admin.Outcome, error) {
 	type result struct {
 		outcome admin.Outcome
@@ -228,10 +235,12 @@ func (c *controller) change(ctx context.Context, change admin.Change) (admin.Out
 	}
 	ctx, cancel := context.WithTimeout(ctx, admin.CommitTimeout)
 	defer cancel()
-	if change.Op == failover.OpAdd {
+	if check := checksByStatus[change.Op]; check != nil {
 		status, err := c.status(ctx)
-		if err == nil && status.FromLeader() {
-			err = status.CheckNewSite(change.Request)
+		if err == nil && !status.FromLeader() {
+			err = member.ErrNotLeader
+		} else if err == nil {
+			err = check(status, change.Request)
 		}
 		if err != nil {
 			return admin.Outcome{}, err

@@ -111,6 +111,7 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		n.Twice, n.Versions = v.wall.Sub(r.twiceAt) < twiceLife, map[string]int{}
 		if r.Processes > 0 {
 			n.CertificateSeconds = r.Expires - v.wall.Unix()
+			n.Supports, n.ClusterVersion, n.Outdated = r.Supports.OrFirst(), r.Version.OrFirst(), r.Outdated
 		}
 		if !r.at.IsZero() {
 			n.AgeMillis = (v.wall.Sub(r.at) + statusLife).Milliseconds()

@@ -6,10 +6,10 @@ import (
 	"runtime/debug"
 )
 
-// version is set for a release, with
+// release is set for a release, with
 //
-//	-ldflags "-X github.com/ferrowise/cellgate/internal/node.version=v1.2.3"
-var version string
+//	-ldflags "-X github.com/ferrowise/cellgate/internal/node.release=v1.2.3"
+var release string
 
 // BuildInfo describes the running program.
 type BuildInfo struct {
@@ -31,6 +31,6 @@ func Build() BuildInfo {
 			}
 		}
 	}
-	b.Version = cmp.Or(version, b.Version, "(devel)")
+	b.Version = cmp.Or(release, b.Version, "(devel)")
 	return b
 }

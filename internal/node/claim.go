@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
@@ -24,8 +25,9 @@ const StampFile = "node.json"
 // AdmitFile is the empty file by which an operator vouches for a data folder of an earlier release. It goes once the folder is let in.
 const AdmitFile = "admit"
 
-// Format 1 had no incarnation and no checksum. Formats 3 and 4 have the fields of 2; see MarkLongLeases and BarDowngrade.
-const stampFormat, longLeaseFormat, noDowngradeFormat = 2, 3, 4
+// Format 1 had no incarnation and no checksum. Formats 2 to 4 have the same fields, and differ in the programs that
+// refuse them. The folder of a cluster at version.V1 has 4, the last that b12e7723 reads, and any later one has 5.
+const firstVersionFormat, versionedFormat = 4, 5
 
 // The reasons for which Claim refuses a folder.
 var (
@@ -42,16 +44,13 @@ type folderStamp struct {
 	Checksum uint32 `json:"crc32"`
 }
 
-// standing is what a stamp says besides its owner.
-type standing struct {
-	incarnation.Stamp
-	longLeases, noDowngrade bool
-}
-
 func checksum(s incarnation.Stamp) uint32 {
 	text := fmt.Appendf(nil, "%d %d", uint64(s.ID), s.SupersededBy)
 	if len(s.Strangers)+len(s.Boots)+len(s.Awaited) > 0 {
 		text = fmt.Append(text, s.Strangers, s.Boots, s.Awaited)
+	}
+	if s.Version != 0 {
+		text = fmt.Appendf(text, " version %d", s.Version)
 	}
 	return crc32.ChecksumIEEE(text)
 }
@@ -76,7 +75,7 @@ func Claim(dir, cluster string, self config.Node) (io.Closer, error) {
 	return folder, err
 }
 
-func claim(dir string, o owner) (_ io.Closer, stamp standing, _ error) {
+func claim(dir string, o owner) (_ io.Closer, stamp folderStamp, _ error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, stamp, fmt.Errorf("data folder: %w", err)
 	}
@@ -87,7 +86,7 @@ func claim(dir string, o owner) (_ io.Closer, stamp standing, _ error) {
 	}
 	stamp, err = readStamp(dir, o)
 	if _, absent := os.Stat(filepath.Join(dir, AdmitFile)); absent == nil {
-		stamp.Vouched = stamp.ID == incarnation.Unstamped
+		stamp.Incarnation.Vouched = stamp.Incarnation.ID == incarnation.Unstamped
 	}
 	if err != nil {
 		return nil, stamp, fmt.Errorf("data folder %s: %w", dir, errors.Join(err, folder.Close()))
@@ -95,10 +94,10 @@ func claim(dir string, o owner) (_ io.Closer, stamp standing, _ error) {
 	return folder, stamp, nil
 }
 
-func readStamp(dir string, want owner) (none standing, _ error) {
+func readStamp(dir string, want owner) (none folderStamp, _ error) {
 	text, err := os.ReadFile(filepath.Join(dir, StampFile))
 	if errors.Is(err, fs.ErrNotExist) {
-		return none, adopt(dir, want)
+		return folderStamp{Format: firstVersionFormat}, adopt(dir, want)
 	}
 	if err != nil {
 		return none, err
@@ -107,27 +106,27 @@ func readStamp(dir string, want owner) (none standing, _ error) {
 	switch err := json.Unmarshal(text, &got); {
 	case err != nil:
 		return none, fmt.Errorf("%s is damaged: %w", StampFile, err)
-	case got.Format < 1 || got.Format > noDowngradeFormat:
-		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, noDowngradeFormat)
+	case got.Format < 1 || got.Format > versionedFormat:
+		return none, fmt.Errorf("it has format %d, and this program reads formats 1 to %d", got.Format, versionedFormat)
 	case got.owner != want:
 		return none, fmt.Errorf("%w: it belongs to %s %q (id %d) of cluster %q, and this is %s %q (id %d) of cluster %q",
 			ErrForeign, got.Role, got.Name, got.ID, got.Cluster, want.Role, want.Name, want.ID, want.Cluster)
 	case got.Format == 1 && got.Checksum == 0:
-		return standing{Stamp: incarnation.Stamp{ID: incarnation.Unstamped}}, nil
+		return folderStamp{Format: 1, Incarnation: incarnation.Stamp{ID: incarnation.Unstamped}}, nil
 	case got.Checksum != checksum(got.Incarnation):
 		return none, fmt.Errorf("%s is damaged: it fails its checksum", StampFile)
+	case got.Incarnation.Version > version.Newest:
+		return none, fmt.Errorf("its cluster has been finalized at version %d, and this program supports up to %d", got.Incarnation.Version, version.Newest)
 	}
-	return standing{got.Incarnation, got.Format == longLeaseFormat, got.Format == noDowngradeFormat}, nil
+	return got, nil
 }
 
-func writeStamp(dir string, o owner, s standing) error {
-	format := stampFormat
-	if s.noDowngrade {
-		format = noDowngradeFormat
-	} else if s.longLeases {
-		format = longLeaseFormat
+func writeStamp(dir string, o owner, s incarnation.Stamp) error {
+	format := firstVersionFormat
+	if s.Version > version.V1 {
+		format = versionedFormat
 	}
-	text, err := json.Marshal(folderStamp{format, o, s.Stamp, checksum(s.Stamp)})
+	text, err := json.Marshal(folderStamp{format, o, s, checksum(s)})
 	if err != nil {
 		return err
 	}
@@ -146,7 +145,7 @@ func adopt(dir string, o owner) error {
 			return fmt.Errorf("%w: it holds %q but no %s; use an empty folder", ErrForeign, e.Name(), StampFile)
 		}
 	}
-	if err := writeStamp(dir, o, standing{}); err != nil {
+	if err := writeStamp(dir, o, incarnation.Stamp{}); err != nil {
 		return err
 	}
 	// The folder and its parent may both be new, and all that the node later

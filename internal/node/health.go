@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
@@ -20,7 +21,8 @@ func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 	credentials := n.Credentials()
 	h := msg.Health{
 		Processes: 1, Started: n.started.UnixNano(), Overrides: describeOverrides(n.configured, n.Self), Rollout: n.rollout(),
-		Builds:  []msg.Build{{Version: ownVersion, Processes: 1}},
+		Builds:   []msg.Build{{Version: ownVersion, Processes: 1}},
+		Supports: version.Newest, Version: n.ClusterVersion(),
 		Expires: min(credentials.Certificate.Leaf.NotAfter.Unix(), credentials.AuthorityExpiry.Unix()),
 	}
 	if n.ReloadFailure() != "" {

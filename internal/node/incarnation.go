@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // outsiderLife is several times the longest pause between the dials of a node that is refused.
@@ -24,9 +25,11 @@ type membership struct {
 	// claim is that of stamp. It changes only once the data folder has the stamp.
 	claim atomic.Pointer[incarnation.Claim]
 
-	// stamping is held while the stamp is written, and guards the next two.
-	stamping                sync.Mutex
-	longLeases, noDowngrade bool
+	// version is that of stamp, and changes with claim.
+	version atomic.Uint32
+
+	// stamping is held while the stamp is written.
+	stamping sync.Mutex
 
 	mu    sync.Mutex
 	stamp incarnation.Stamp
@@ -41,6 +44,18 @@ type outsider struct {
 
 // Incarnation returns what the node tells its peers. It is cheap enough for each message.
 func (n *Node) Incarnation() incarnation.Claim { return *n.membership.claim.Load() }
+
+// ClusterVersion returns the latest version that the node knows its cluster to have. A member's or a store's
+// folder is stamped with it. It is cheap enough for each message.
+func (n *Node) ClusterVersion() version.Version { return version.Version(n.membership.version.Load()) }
+
+// Advance stamps the node with a version that its cluster has committed, unless it has a later one.
+func (n *Node) Advance(v version.Version) error {
+	if v <= n.ClusterVersion() {
+		return nil
+	}
+	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp { return s.Advance(v) })
+}
 
 // Join stamps the node with an incarnation, unless it has one.
 func (n *Node) Join(id incarnation.ID) error {
@@ -117,38 +132,7 @@ func (n *Node) forgetDeparted() error {
 	})
 }
 
-// MarkLongLeases durably records whether a lease that this store granted may outlast what earlier releases
-// wait out as they start. They refuse a folder with that mark.
-func (n *Node) MarkLongLeases(out bool) error {
-	m := &n.membership
-	m.stamping.Lock()
-	defer m.stamping.Unlock()
-	err := n.saveStamp(standing{m.stamp, out, m.noDowngrade})
-	m.longLeases = out || err != nil // A write that fails may leave either.
-	return err
-}
-
-// LongLeasesMarked reports whether the data folder may have that mark, perhaps from an earlier process.
-func (n *Node) LongLeasesMarked() bool {
-	n.membership.stamping.Lock()
-	defer n.membership.stamping.Unlock()
-	return n.membership.longLeases
-}
-
-// BarDowngrade durably records that the data folder has rows which earlier releases would misread. They refuse it from then on.
-func (n *Node) BarDowngrade() error {
-	m := &n.membership
-	m.stamping.Lock()
-	defer m.stamping.Unlock()
-	if m.noDowngrade {
-		return nil
-	}
-	err := n.saveStamp(standing{m.stamp, m.longLeases, true})
-	m.noDowngrade = err == nil
-	return err
-}
-
-func (n *Node) saveStamp(s standing) error {
+func (n *Node) saveStamp(s incarnation.Stamp) error {
 	err := n.UseFile(StampFile, func() error { return writeStamp(n.Self.DataDir, ownerOf(n.Config().ID, n.Self), s) })
 	if err != nil {
 		return fmt.Errorf("stamp the data folder: %w", err)
@@ -165,13 +149,16 @@ func (n *Node) restamp(change func(incarnation.Stamp) incarnation.Stamp) error {
 		return nil
 	}
 	if n.Self.Role.KeepsData() {
-		if err := n.saveStamp(standing{next, m.longLeases, m.noDowngrade}); err != nil {
+		if err := n.saveStamp(next); err != nil {
 			return err
 		}
 	}
 	m.set(next)
 	if was.Vouched && !next.Vouched {
 		_ = os.Remove(filepath.Join(n.Self.DataDir, AdmitFile)) // It means nothing in a stamped folder.
+	}
+	if next.Version > was.Version {
+		n.Log.Info("the cluster's version has risen", "cluster_version", next.Version)
 	}
 	switch claim := next.Claim(); {
 	case claim == was.Claim():
@@ -194,5 +181,6 @@ func (m *membership) set(s incarnation.Stamp) {
 		m.outsiders = map[string]outsider{}
 	}
 	m.stamp = s
+	m.version.Store(uint32(s.Version.OrFirst()))
 	m.claim.Store(new(s.Claim()))
 }

@@ -112,11 +112,16 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 // open claims the data folder, settles what the node runs on, and serves its metrics.
 func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err error) {
 	var dir string
-	var stamp standing
+	var stamp folderStamp
 	if n.Self.Role.KeepsData() {
 		dir = n.Self.DataDir
 		err = n.UseFile(StampFile, func() (err error) {
-			n.claim, stamp, err = claim(dir, ownerOf(file.ID, n.Self))
+			self := ownerOf(file.ID, n.Self)
+			n.claim, stamp, err = claim(dir, self)
+			if err == nil && stamp.Format < firstVersionFormat {
+				// Programs before b12e7723 would misread what this one writes at any version.
+				err = writeStamp(dir, self, stamp.Incarnation)
+			}
 			return err
 		})
 		if err != nil {
@@ -124,8 +129,7 @@ func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err e
 		}
 		n.wg.Go(func() { n.keepMending(ctx) })
 	}
-	n.membership.set(stamp.Stamp)
-	n.membership.longLeases, n.membership.noDowngrade = stamp.longLeases, stamp.noDowngrade
+	n.membership.set(stamp.Incarnation)
 	n.begin(file, dir)
 	cfg := n.sources.file
 	n.configured, err = findSelf(cfg, n.path, n.Self.Name, n.Self.Role)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 const (
@@ -35,6 +36,10 @@ func (r *Reports) Hear(now time.Time, from cell.NodeID, m *msg.Traffic) {
 		h.Processes, h.Ready, h.ReloadFailed, heard.Routers = 1, one(h.Ready), one(h.ReloadFailed), nil
 		if len(h.Builds) > 0 {
 			h.Builds = []msg.Build{{Version: h.Builds[0].Version, Processes: 1}}
+		}
+		h.Outdated = nil
+		if h.Supports < version.Newest && len(h.Rollout.Oldest) > 0 {
+			h.Outdated = []string{h.Rollout.Oldest[0].Name}
 		}
 	}
 	r.mu.Lock()

@@ -10,28 +10,43 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 // refusalLife is well above the longest pause between a node's dials.
 const refusalLife = 30 * time.Second
 
-// refusals remembers the machines that have left the configuration and still knock.
+// refusals remembers the machines that have left the configuration, or run too old a program, and still knock.
 type refusals struct {
 	mu   sync.Mutex
 	last map[string]time.Time
 }
 
+// OldProgramError refuses a peer whose program does not support the cluster's version.
+type OldProgramError struct {
+	Name              string
+	Supports, Cluster version.Version
+}
+
+func (e *OldProgramError) Error() string {
+	return fmt.Sprintf("the cluster has been finalized at version %d, and the program of %s supports up to %d", e.Cluster, e.Name, e.Supports)
+}
+
 // NoteRefusal takes the error that ended a peer's handshake. It remembers only
 // holders of the cluster's own certificates, so strangers cannot crowd them out.
 func (n *Node) NoteRefusal(from net.Addr, err error) {
-	refusal, ok := errors.AsType[*pki.Refusal](err)
-	if !ok {
+	var name, why string
+	if refusal, ok := errors.AsType[*pki.Refusal](err); ok {
+		name = refusal.Holder.Name
+	} else if old, ok := errors.AsType[*OldProgramError](err); ok {
+		name, why = old.Name, " (its program is too old)"
+	} else {
 		return
 	}
 	host, _, _ := net.SplitHostPort(from.String()) // A TCP address has both parts.
-	machine := refusal.Holder.Name + " from " + host
-	if slices.Contains(n.Config().Sites, refusal.Holder.Name) {
+	machine := name + " from " + host + why
+	if slices.Contains(n.Config().Sites, name) {
 		machine = "a gateway of site " + machine
 	}
 	r := &n.refusals

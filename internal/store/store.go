@@ -70,7 +70,6 @@ type store struct {
 	controlPlane controlPlane
 	metrics      metrics
 	faults       diskFaults
-	longLeases   longLeases
 	// reserves has the reservation that waits to be saved, if any.
 	reserves chan *msg.Reserve
 
@@ -99,11 +98,7 @@ type Limits struct {
 
 // Run runs a store until ctx ends, when it first hands its cells over.
 func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) error {
-	s := newStore(n, app)
-	endLongLeases := s.longLeases.start(n, n.Log)
-	err := s.run(ctx, limits)
-	endLongLeases()
-	return err
+	return newStore(n, app).run(ctx, limits)
 }
 
 func newStore(n *node.Node, app cellgate.App) *store {
@@ -147,10 +142,8 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.auditor = audit.NewAuditor(app.Audit, copies{s}, s.openLosses())
 	s.auditor.MemoDir, s.auditor.Slowdown = filepath.Join(n.Self.DataDir, "verified"), s.slowdown
 	s.auditor.IdleCores, s.auditor.CheckFolder = s.idleCores, s.checkFolder
-	endWatch := s.watchForNewRows()
 	err = s.serve(ctx)
 	// These wait for other goroutines, so they are not deferred: a panic must end the store at once.
-	endWatch()
 	s.auditor.Close()
 	s.backfill.Close()
 	return errors.Join(err, s.engine.Close())

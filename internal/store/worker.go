@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -375,7 +376,7 @@ func (w *worker) CarriesParcel(id cell.ID, urgent bool) bool {
 	return w.backfill.CarriesParcel(id, urgent)
 }
 
-func (w *worker) MayPromiseLong() bool { return w.longLeases.ask() }
+func (w *worker) ClusterVersion() version.Version { return w.node.ClusterVersion() }
 
 // newBootID draws from the runtime's generator, which the system seeds.
 func newBootID() cell.BootID { return cell.BootID(rand.Uint64() | 1) }

@@ -53,6 +53,7 @@ var Rules = []Rule{
 	{"backup_damaged", Notice, backupDamaged},
 	{"backup_unexpired", Notice, backupUnexpired},
 	{"force_unsigned", Notice, forcesUnsigned},
+	{"upgrade_unfinalized", Notice, upgradeUnfinalized},
 	{"config_old", Notice, configOld},
 	{"machine_refused", Notice, machinesRefused},
 	{"gateways_missing", Notice, gatewaysMissing},

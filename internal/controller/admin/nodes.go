@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 const (
@@ -33,6 +34,11 @@ type Node struct {
 	AgeMillis int64 `json:"age_ms"`
 	// Versions counts the processes that run each version of the program.
 	Versions map[string]int `json:"versions"`
+	// Supports is the latest cluster version that they are all known to support, and ClusterVersion the latest that all have
+	// taken. Outdated names some of the gateways that hold Supports down.
+	Supports       version.Version `json:"supports,omitempty"`
+	ClusterVersion version.Version `json:"cluster_version,omitempty"`
+	Outdated       []string        `json:"outdated,omitempty"`
 	// ReloadFailed counts the processes that have refused the files on their disks.
 	ReloadFailed int `json:"reload_failed"`
 	// CertificateSeconds is the time until the first certificate in use runs out.

@@ -54,18 +54,27 @@ func configOld(s *Status) string {
 func (s *Status) unheard() []string {
 	var stateless, others []string
 	for _, n := range s.Nodes {
-		retired := slices.ContainsFunc(s.Stores, func(store Store) bool { return store.Name == n.Name && store.Mode == failover.ModeRetired })
 		switch {
-		case n.Reporting >= n.Configured || retired:
-		case n.Role == cell.RoleGateway:
-			stateless = append(stateless, fmt.Sprintf("%d of the %d %s", n.Configured-n.Reporting, n.Configured, n.Name))
-		case n.Role == cell.RoleRouter:
-			stateless = append(stateless, n.Name)
+		case n.Reporting >= n.Configured || s.isRetired(n.Name):
+		case !n.Role.KeepsData():
+			stateless = append(stateless, n.silentName())
 		default:
 			others = append(others, n.Name)
 		}
 	}
 	return append(stateless, others...)
+}
+
+// silentName names the node, or counts those of a site's gateways that have not reported.
+func (n Node) silentName() string {
+	if n.Role == cell.RoleGateway {
+		return fmt.Sprintf("%d of the %d %s", n.Configured-n.Reporting, n.Configured, n.Name)
+	}
+	return n.Name
+}
+
+func (s *Status) isRetired(name string) bool {
+	return slices.ContainsFunc(s.Stores, func(store Store) bool { return store.Name == name && store.Mode == failover.ModeRetired })
 }
 
 func reloadFailed(s *Status) string {
@@ -80,5 +89,5 @@ func machinesRefused(s *Status) string {
 	if len(s.Rollout.Refused) == 0 {
 		return ""
 	}
-	return "refused, as removed, revoked or too new for a node's cluster.yaml: " + some(s.Rollout.Refused)
+	return "refused, as removed, revoked, too new for a node's cluster.yaml or too old for the cluster's version: " + some(s.Rollout.Refused)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // Status is one member's view of the cluster. Sites and nodes appear by name.
@@ -42,6 +43,8 @@ type Status struct {
 	Nodes       []Node      `json:"nodes"`
 	Rollout     Rollout     `json:"rollout"`
 	Incarnation Incarnation `json:"incarnation"`
+	// Version is the cluster's. A member on b12e7723 leaves it out.
+	Version version.Version `json:"version"`
 	// BalanceStopped says that nothing moves for balance, since an operator has stopped the work under way.
 	BalanceStopped bool `json:"balance_stopped,omitempty"`
 	// Backup is nil if none was ever started.

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/placement"
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 const (
@@ -59,7 +60,7 @@ func (b *Coordinator) Decide(now time.Duration, wall time.Time, state *State) []
 		d.decide()
 		cmd.Replan = d.placement.MaybeReplan()
 	} else {
-		cmd.Settings = b.maybeStart(d)
+		cmd.Settings, cmd.Version = b.maybeStart(d), version.Newest
 	}
 	cmd.Steps = d.placement.Steps()
 	if cmd.Steps == nil && cmd.Replan == nil {

@@ -70,6 +70,7 @@ const (
 	OpSignOff   = operator.OpSignOff
 	OpFound     = operator.OpFound
 	OpRecover   = operator.OpRecover
+	OpFinalize  = operator.OpFinalize
 	OpBackup    = operator.OpBackup
 
 	CodeInvalid = operator.CodeInvalid

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // TickEvery is the longest that a driver should leave between calls of Tick, unless LookEvery is longer.
@@ -48,6 +49,9 @@ type Folder interface {
 	Join(incarnation.ID) error
 	// Upgrade does so if an earlier release wrote it.
 	Upgrade(incarnation.ID) error
+	ClusterVersion() version.Version
+	// Advance durably gives it a version, unless it has a later one.
+	Advance(version.Version) error
 }
 
 // Member is one member of the controller. It is not safe for concurrent use.
@@ -75,6 +79,8 @@ type Member struct {
 	foundUntil time.Duration
 	// upgradeTerm is the last term in which this member proposed an incarnation for an upgraded cluster.
 	upgradeTerm uint64
+	// versionTerm is the last in which it proposed a version that the log had lost.
+	versionTerm uint64
 	doubt       doubt
 	vouchers    vouchers
 	pending     []pendingChange
@@ -293,6 +299,7 @@ func (m *Member) decide(now time.Duration) {
 		return
 	}
 	m.maybeProposeUpgrade()
+	m.maybeRecommitVersion()
 	m.coordinator.SetAwaitsWord(m.awaitsWord())
 	// If a command is dropped, the coordinator makes it again.
 	if command := m.coordinator.Decide(now, m.cfg.Wall(), m.state); command != nil && m.state.Started() {

@@ -29,6 +29,9 @@ func (m machine) Apply(entries [][]byte) error {
 		}
 		m.finishChange(command, err)
 	}
+	if err := m.cfg.Folder.Advance(m.state.Version()); err != nil {
+		return err
+	}
 	m.due = true
 	m.publish()
 	return nil

@@ -12,7 +12,7 @@
 //  5. A gateway or a router moves on to a later incarnation, without its routes. It never goes back.
 //
 // Only the last two depend on a clock. A wrong one can make the wrong side stand down, but cannot mix the two.
-// The rules for the folders of earlier releases are in upgrade.go.
+// The rules for the folders of earlier releases are in upgrade.go, and those for an incarnation's version in version.go.
 package incarnation
 
 import (
@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // ID names an incarnation by the time of its first boot, in Unix nanoseconds from firstFounded on.
@@ -85,6 +86,8 @@ func (c Claim) Heeds(sender Claim) bool {
 // Stamp is what a node remembers of its incarnation. A member or a store makes a new one durable before it acts on it.
 type Stamp struct {
 	ID ID `json:"id"`
+	// Version is the latest that the node knows its incarnation to have.
+	Version version.Version `json:"version,omitempty"`
 	// SupersededBy lists the members and stores that were of a later incarnation when they were last met.
 	SupersededBy []cell.NodeID `json:"superseded_by,omitempty"`
 	// Strangers lists those that were Unstamped like this node, and not its kin.
@@ -99,7 +102,7 @@ func (s Stamp) Claim() Claim { return Claim{s.ID, len(s.SupersededBy)+len(s.Stra
 
 // Equal reports whether two stamps say the same.
 func (s Stamp) Equal(t Stamp) bool {
-	return s.ID == t.ID && slices.Equal(s.SupersededBy, t.SupersededBy) && slices.Equal(s.Strangers, t.Strangers) && s.equal(t.Kinship)
+	return s.ID == t.ID && s.Version == t.Version && slices.Equal(s.SupersededBy, t.SupersededBy) && slices.Equal(s.Strangers, t.Strangers) && s.equal(t.Kinship)
 }
 
 // Join returns the stamp with an ID, unless it has one.
@@ -108,9 +111,9 @@ func (s Stamp) Join(id ID) Stamp {
 	return s
 }
 
-// Meet returns a node's stamp once a peer has greeted it. A guest's word counts
+// meet is Meet without the version. A guest's word counts
 // for nothing: it may have outlived its cluster, and has no right to stop one.
-func (s Stamp) Meet(self, peer cell.NodeID, theirs Greeting) Stamp {
+func (s Stamp) meet(self, peer cell.NodeID, theirs Greeting) Stamp {
 	switch {
 	case peer.Role() == cell.RoleGateway:
 		return s

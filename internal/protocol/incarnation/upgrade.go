@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // Earlier releases stamped no folder, so two of their folders may be from either side of a restore. But their records
@@ -71,6 +72,8 @@ type Greeting struct {
 	Claim
 	Kinship
 	Vouched bool
+	// Version is that of the node's stamp, and Supports the latest that its program can run.
+	Version, Supports version.Version
 }
 
 // CodeGreeting gives the layout of a Greeting.
@@ -80,10 +83,14 @@ func CodeGreeting(c *codec.Coder, g *Greeting) {
 	codec.Slice(c, &g.Boots, MaxBoots, codec.Uint[cell.BootID])
 	codec.Slice(c, &g.Awaited, maxAwaited, codec.Uint[cell.NodeID])
 	codec.Bool(c, &g.Vouched)
+	codec.Uint(c, &g.Version)
+	codec.Uint(c, &g.Supports)
 }
 
 // Greeting returns what the node tells a peer as they meet.
-func (s Stamp) Greeting() Greeting { return Greeting{s.Claim(), s.Kinship, s.Vouched} }
+func (s Stamp) Greeting() Greeting {
+	return Greeting{s.Claim(), s.Kinship, s.Vouched, s.Version, version.Newest}
+}
 
 // Recall returns the stamp with the kinship of its folder, if it is Unstamped and has none yet.
 // That must be durable before the node takes a message, since later records replace those that it comes from.

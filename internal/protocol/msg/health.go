@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // MaxUnreached bounds a Health's list of peers.
@@ -14,7 +15,7 @@ const MaxUnreached = 1024
 // maxBuilds bounds the versions that a Health tells apart.
 const maxBuilds = 16
 
-// Health is what only a process knows of itself. No decision rests on it. A store or
+// Health is what only a process knows of itself. No decision's safety rests on it. A store or
 // a member sends it to every member. A router's goes in its Traffic. So does a gateway's, and is summed.
 type Health struct {
 	// Processes is 1, or the number summed. Ready counts the gateways whose /readyz passes, or is 1 for a router that is of use.
@@ -39,6 +40,10 @@ type Health struct {
 	Traces *cell.Set
 	// FailingTimers has the cells, among a store's homes, with a timer that fails each time that it is fired.
 	FailingTimers []cell.ID
+	// Supports is the latest version that all the processes can run, and Version the latest that all know the cluster to have.
+	Supports, Version version.Version
+	// Outdated names up to MaxRolloutNames gateways that support less than the node to which they report.
+	Outdated []string
 }
 
 // MaxStalls bounds a Health's list of them.
@@ -76,10 +81,14 @@ func (h Health) Plus(o Health) Health {
 	case o.Processes == 0:
 		return h
 	}
+	outdated := slices.Concat(h.Outdated, o.Outdated)
+	slices.Sort(outdated)
 	return Health{
 		Processes: h.Processes + o.Processes, Ready: h.Ready + o.Ready, ReloadFailed: h.ReloadFailed + o.ReloadFailed,
-		Rollout:   h.Rollout.Plus(o.Rollout),
-		Builds:    addBuilds(h.Builds, o.Builds),
+		Rollout:  h.Rollout.Plus(o.Rollout),
+		Builds:   addBuilds(h.Builds, o.Builds),
+		Supports: min(h.Supports, o.Supports), Version: min(h.Version, o.Version),
+		Outdated:  outdated[:min(len(outdated), MaxRolloutNames)],
 		Expires:   min(h.Expires, o.Expires),
 		Unreached: slices.DeleteFunc(slices.Clone(h.Unreached), func(id cell.NodeID) bool { return !slices.Contains(o.Unreached, id) }),
 	}
@@ -109,4 +118,7 @@ func codeHealth(c *codec.Coder, h *Health) {
 	})
 	codec.Optional(c, &h.Traces, cell.CodeSet)
 	codec.Slice(c, &h.FailingTimers, cell.Count, codec.Uint[cell.ID])
+	codec.Uint(c, &h.Supports)
+	codec.Uint(c, &h.Version)
+	codec.Slice(c, &h.Outdated, MaxRolloutNames, codec.String)
 }

@@ -51,9 +51,6 @@ func (f *follower) take(m *msg.Append) {
 	if f.part == asStandby {
 		ack.Opened = m.Epoch < f.record.Epoch
 		ack.Lease = min(max(m.Lease, 0), MaxLease)
-		if ack.Lease > ShortLease && !f.host.MayPromiseLong() {
-			ack.Lease = ShortLease
-		}
 		f.promise = max(f.promise, f.now+ack.Lease)
 	}
 	if m.Joint {

@@ -38,15 +38,13 @@ const (
 	// MaxLease bounds a standby's promise. A home asks for no more than keeps
 	// its lease unbroken, since a failover must wait the promise out.
 	MaxLease = 1200 * time.Millisecond
-	// ShortLease is the most that a standby promises without its Host's leave.
-	ShortLease = 400 * time.Millisecond
 	// No way between two sites takes over wayTrip. The rest of a round trip is a wait for full stores, and varies so much
 	// that a lease allows for it waitFactor times more.
 	wayTrip, waitFactor = 200 * time.Millisecond, 4
 	// longestTrip bounds what one slow answer adds to the measure of a round trip.
 	longestTrip = 400 * time.Millisecond
-	// maxIdleLease is the most that a home asks for only to save probes.
-	maxIdleLease = ShortLease
+	// ShortLease is the most that a home asks for only to save probes.
+	ShortLease = 400 * time.Millisecond
 	// leaseSlack is how late a probe's answer may be without the lease running out.
 	leaseSlack = 70 * time.Millisecond
 	// leaseMargin: a home uses all but 1/leaseMargin of a promise, which allows

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -165,8 +166,8 @@ type Host interface {
 	StartRead(DiskRead) bool
 	// SendParcel sends a parcel's Appends in order, at a pace of its own, or loses any of them.
 	SendParcel(p Parcel)
-	// MayPromiseLong reports whether a standby may now grant a lease of over ShortLease, which its home has asked for.
-	MayPromiseLong() bool
+	// ClusterVersion returns the latest version that the store knows the cluster to have.
+	ClusterVersion() version.Version
 	// CarriesParcel reports whether a cell's latest urgent parcel, or its latest other one, is known to be still on its way.
 	CarriesParcel(id cell.ID, urgent bool) bool
 	// Damaged tells of a copy that stands down after an error.

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
@@ -41,9 +42,6 @@ type flight struct {
 
 type store struct {
 	*rig
-	// unmarked says that its folder allows no long lease.
-	unmarked bool
-
 	name  string
 	self  cell.Proc
 	disk  *memdisk.Disk
@@ -132,7 +130,7 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 	fmt.Fprintf(&s.out, "%s: %s\n", s.requests[reply.ID], strings.TrimSpace(status+" "+string(reply.Body)))
 }
 
-func (s *store) MayPromiseLong() bool             { return !s.unmarked }
+func (s *store) ClusterVersion() version.Version  { return version.Newest }
 func (s *store) Learned(cell.Record)              {}
 func (s *store) Report(r msg.Report)              { s.report = r }
 func (s *store) Route(cell.ID) cell.Route         { return cell.Route{} }

@@ -165,7 +165,7 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	if s.part == asStandby {
 		m.Lease, s.restUntil = s.leaseFor(pulseInterval), 0
 	}
-	if long := s.leaseFor(idleProbeInterval); s.idle && long <= maxIdleLease {
+	if long := s.leaseFor(idleProbeInterval); s.idle && long <= ShortLease {
 		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
 	}
 	s.next += cell.Position(len(entries))

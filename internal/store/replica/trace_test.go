@@ -23,7 +23,6 @@ import (
 //	run DURATION | report STORE...
 //	cut | heal | stall | unstall | crash | wipe | damage | recover | falsify | unload | trickle | trim | fetch STORE
 //	starve STORE                         delay all that it sends by half a second
-//	unmark STORE                         have its host allow no long lease
 //	detain | release STORE               hold back what it has in flight, and deliver that
 //
 // Regenerate with -rewrite, and read the diff.
@@ -136,8 +135,6 @@ func (s *script) act(t *testing.T, verb string, st *store) {
 		st.stalled = verb == "stall"
 	case "starve":
 		st.lag = 500 * time.Millisecond
-	case "unmark":
-		st.unmarked = true
 	case "detain":
 		st.detain()
 	case "release":

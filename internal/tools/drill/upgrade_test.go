@@ -70,7 +70,7 @@ func buildNextRelease(t *testing.T) string {
 	text, err := json.Marshal(map[string]any{"Replace": replace})
 	must(errors.Join(err, os.WriteFile(overlay, text, 0o600)))
 	out, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlay, "-o", binary,
-		"-ldflags", "-X github.com/ferrowise/cellgate/internal/node.version="+nextVersion, "../../../cmd/cellgate").CombinedOutput()
+		"-ldflags", "-X github.com/ferrowise/cellgate/internal/node.release="+nextVersion, "../../../cmd/cellgate").CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}

@@ -33,7 +33,7 @@ func (n *node) readStamp() {
 // heeds stands in for the transport's check of incarnations, and reports whether the event's message may be taken.
 func (n *node) heeds(e event) bool {
 	was := n.folder.Claim()
-	if e.hop == nil || e.greeting.Claim == was && !was.Superseded && len(n.folder.Awaited) == 0 {
+	if e.hop == nil || e.greeting.Claim == was && e.greeting.Version <= n.folder.Version && !was.Superseded && len(n.folder.Awaited) == 0 {
 		return e.m != nil
 	}
 	peer := e.hop.ID

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
@@ -317,8 +318,8 @@ func (s *storeHost) Relay(to cell.NodeID) cell.NodeID {
 // CarriesParcel never knows, so that a slow parcel may come twice.
 func (s *storeHost) CarriesParcel(cell.ID, bool) bool { return false }
 
-// MayPromiseLong always agrees, since every store here is of one release.
-func (s *storeHost) MayPromiseLong() bool { return true }
+// ClusterVersion implements replica.Host.
+func (s *storeHost) ClusterVersion() version.Version { return s.folder.ClusterVersion() }
 
 func (c *copyDisk) fetched() uint64 {
 	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 const (
@@ -47,12 +48,16 @@ type conn struct {
 	trust  trust
 	// incarnation is the incarnation.ID to which the connection is bound.
 	incarnation atomic.Uint64
+	// supports is the latest version.Version that the peer's program can run.
+	supports atomic.Uint32
 	// peerRound is the round that the peer has announced, and toldRound the last that it was told.
 	peerRound atomic.Int64
 	toldRound time.Duration
 
 	mu    sync.Mutex
 	queue queue
+	// told is the cluster's version as the peer has last been told it.
+	told version.Version
 	// busy says that a flush is running or its timer is set. Only that flush
 	// writes, and it holds a count in Net.wg.
 	busy bool

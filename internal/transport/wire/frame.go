@@ -43,7 +43,7 @@ const (
 	frameRevocations
 	// frameRenewal holds the sender's new certificate, and proof that it has the key.
 	frameRenewal
-	// frameIncarnation holds the incarnation.Greeting of a sender whose hello had none.
+	// frameIncarnation holds the incarnation.Greeting of a sender whose hello had none, or an earlier version.
 	frameIncarnation
 	frameKinds
 )

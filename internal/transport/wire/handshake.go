@@ -36,7 +36,8 @@ func (h *hello) code(c *codec.Coder) {
 // hello returns this end's, and binds the connection to its claim.
 func (c *conn) hello() hello {
 	own := c.net.node.Greeting()
-	c.bind(own.ID) // If that fails, the connection is foreign.
+	c.bind(own.ID)                 // If that fails, the connection is foreign.
+	c.told = own.Version.OrFirst() // No other goroutine has the connection yet.
 	return hello{msg.Version, c.net.node.Config().ID, c.lane, own}
 }
 

@@ -45,8 +45,8 @@ func (r *receiver) run() error {
 }
 
 func (r *receiver) receive(frames []byte) error {
-	if r.conn.foreign() {
-		return errIncarnation
+	if err := r.conn.barred(); err != nil {
+		return err
 	}
 	err := r.gather(frames)
 	r.deliver() // Not deferred: a handler that has panicked may hold its own lock.

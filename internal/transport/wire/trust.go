@@ -104,8 +104,8 @@ func (c *conn) hearRenewal(encoded []byte) error {
 // checkTrust tells the peer what has changed, and returns an error if it is no longer let in.
 // Ticks is the time since the last call.
 func (c *conn) checkTrust(cfg *config.Cluster, credentials *pki.Credentials, ticks int) error {
-	if c.foreign() {
-		return errIncarnation
+	if err := c.barred(); err != nil {
+		return err
 	}
 	if own := credentials.Own(); !own.Cert.Equal(c.trust.shown) {
 		if err := c.showRenewal(own); err != nil {

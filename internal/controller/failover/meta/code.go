@@ -11,7 +11,7 @@ import (
 
 // formatVersion is the first byte of every command and snapshot. The whole and each of its parts have a
 // length, so any can gain fields at its end. A member skips those that it does not know, and its state would
-// then differ from the others'. So a leader must leave a new field zero until every member can read it.
+// then differ from the others'. So a leader must leave a new field zero until State.Version allows it.
 const formatVersion = 2
 
 // Limits on what is decoded.
@@ -62,13 +62,17 @@ func codeState(c *codec.Coder, s *State) {
 	codec.Struct(c, &s.settings, codeSettings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
 	codec.Struct(c, &s.backup, codeBackup)
-	unbacked := s.unbackedFrom != [cell.Count]cell.Epoch{}
+	versioned := s.version != 0
+	unbacked := s.unbackedFrom != [cell.Count]cell.Epoch{} || versioned
 	if c.More(s.thin || unbacked) { // No command reads these, so a member that skips them stays in step.
 		codec.Bool(c, &s.thin)
 		codec.Slice(c, &s.seedBoots, maxSeedBoots, codec.Uint[cell.BootID])
 	}
 	if c.More(unbacked) {
 		eachCell(c, func(c *codec.Coder, id int) { codec.Uint(c, &s.unbackedFrom[id]) })
+	}
+	if c.More(versioned) {
+		codec.Uint(c, &s.version)
 	}
 }
 
@@ -93,6 +97,9 @@ func codeCommand(c *codec.Coder, cmd *Command) {
 	codec.Optional(c, &cmd.Replan, codeReplan)
 	codec.Optional(c, &cmd.Backup, codeBackup)
 	codec.Optional(c, &cmd.Force, codeForce)
+	if c.More(cmd.Version != 0) {
+		codec.Uint(c, &cmd.Version)
+	}
 }
 
 func codeRequest(c *codec.Coder, cmd *Command) {

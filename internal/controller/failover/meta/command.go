@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // ByPlanner stands for an operator's name in a move that the planner asked for.
@@ -31,6 +32,8 @@ type Command struct {
 	Backup  *Backup
 	// Force is set if the one step is the first plan of a force.
 	Force *Force
+	// Version, if it is later, becomes the cluster's.
+	Version version.Version
 }
 
 // Replan is the planner's own change of the wanted placement. It is dropped if an operator

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // MaxEvents is how many events a State keeps. A site's loss and return take
@@ -46,6 +47,7 @@ type State struct {
 	backup    Backup
 	// unbackedFrom is as UnbackedFrom returns it.
 	unbackedFrom [cell.Count]cell.Epoch
+	version      version.Version
 }
 
 // NewState returns the state before any command: no cell has a record.
@@ -81,6 +83,7 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 		}
 		s.applySettings(&cmd)
 	}
+	s.version = max(s.version, cmd.Version)
 	if cmd.Replan != nil && cmd.Replan.Revision == s.settings.Revision {
 		for _, m := range cmd.Replan.Moves {
 			s.ask(m.Cell, cmp.Or(s.asked[m.Cell], ByPlanner))
@@ -186,6 +189,9 @@ func (s *State) Restore(snapshot []byte) error {
 
 // Started reports whether the cells have records. They get them all at once.
 func (s *State) Started() bool { return s.records[0].Epoch > 0 }
+
+// Version returns the cluster's version.
+func (s *State) Version() version.Version { return s.version.OrFirst() }
 
 // Record returns a cell's record, whose epoch is zero until the state has Started.
 func (s *State) Record(id cell.ID) cell.Record { return s.records[id] }

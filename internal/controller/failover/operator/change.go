@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/rules"
 	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 const (
@@ -56,6 +57,7 @@ type draft struct {
 	forced   *meta.Force
 	signed   *meta.SignOff
 	backup   *meta.Backup
+	version  version.Version
 	summary  string
 	warnings []string
 }
@@ -65,7 +67,7 @@ var operations = map[Op]func(*draft) error{
 	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
 	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
 	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords, OpBackup: (*draft).setBackup,
-	OpFound: (*draft).found,
+	OpFound: (*draft).found, OpFinalize: (*draft).finalize,
 }
 
 // Check checks an operator's request against the state and the health of the
@@ -82,6 +84,7 @@ func Check(c Cluster, req Request) (Change, error) {
 		return Change{}, err
 	}
 	cmd := meta.Command{Time: d.Wall, Steps: d.steps, Settings: d.next, By: cmp.Or(req.By, "operator"), Note: d.summary, Asks: d.redirected(), SignOff: d.signed, Backup: d.backup, Force: d.forced}
+	cmd.Version = d.version
 	if req.IfEpoch != 0 {
 		cmd.IfCell, cmd.IfEpoch = *req.Cell, req.IfEpoch
 	}
@@ -133,7 +136,7 @@ func plainText(s string) bool {
 
 // redirected lists the cells that the new settings send somewhere they are not.
 func (d *draft) redirected() []cell.ID {
-	if d.steps != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup {
+	if d.steps != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup || d.Op == OpFinalize {
 		return nil
 	}
 	// A retirement is a step towards `recover`, before which no cell moves.

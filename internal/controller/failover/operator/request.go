@@ -29,6 +29,7 @@ const (
 	OpSignOff   Op = "sign_off"  // Cell and Reason.
 	OpRecover   Op = "recover"   // Nothing.
 	OpFound     Op = "found"     // Nothing.
+	OpFinalize  Op = "finalize"  // Optionally IgnoreSilent.
 	OpBackup    Op = "backup"    // Backup.
 )
 
@@ -51,6 +52,8 @@ type Request struct {
 	Failover bool          `json:"failover,omitempty"`
 	// Keeps, such as "5/7", is an entry that a force must keep: the last that its dry run did.
 	Keeps string `json:"keeps,omitempty"`
+	// IgnoreSilent lets an upgrade be finalized though some gateways or routers have not reported.
+	IgnoreSilent bool `json:"ignore_silent,omitempty"`
 	// ConfirmStopped is the operator's word that the processes of both members
 	// of the pair are stopped, and not just out of reach.
 	ConfirmStopped bool         `json:"confirm_stopped,omitempty"`
@@ -73,6 +76,7 @@ func (r Request) unread() string {
 		{"for_ns or failover", r.For != 0 || r.Failover, []Op{OpHold}},
 		{"keeps", r.Keeps != "", []Op{OpForce}},
 		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
+		{"ignore_silent", r.IgnoreSilent, []Op{OpFinalize}},
 		{"backup", r.Backup != nil, []Op{OpBackup}},
 	} {
 		if field.set && !slices.Contains(field.readers, r.Op) {

@@ -76,18 +76,6 @@ func (s *State) Digests() integrity.Digests {
 	return s.digests
 }
 
-// HasRowsIn reports whether the applied state has a row in any of some tables.
-func (s *State) HasRowsIn(tables string) bool {
-	s.applying.Lock()
-	defer s.applying.Unlock()
-	for _, table := range []byte(tables) {
-		if s.digests.Table(table) != 0 {
-			return true
-		}
-	}
-	return false
-}
-
 // batch holds the changes of one Apply until all its entries have been checked. It implements integrity.Rows.
 type batch struct {
 	state *State

@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
+)
+
+// Upgrade says how far a cluster is from its next version.
+type Upgrade struct {
+	Version version.Version `json:"version"`
+	// Next is left out if neither a node nor the caller runs a program that supports a later version.
+	Next version.Version `json:"next,omitempty"`
+	// Waiting has the nodes that are not known to support Next, other than retired stores.
+	Waiting []WaitingNode `json:"waiting"`
+}
+
+// WaitingNode is a node, or some of a site's gateways, that an upgrade waits for.
+type WaitingNode struct {
+	Name string    `json:"name"`
+	Role cell.Role `json:"role"`
+	// Silent says that it has not reported. Otherwise its program is too old, or that of a node through which it reports.
+	Silent bool `json:"silent"`
+}
+
+// Reason says why the upgrade waits for the node.
+func (w WaitingNode) Reason() string {
+	switch {
+	case w.Silent:
+		return "is not reporting"
+	case w.Role.KeepsData():
+		return "runs an earlier program"
+	}
+	return "runs an earlier program, or reports through a router or a member that does"
+}
+
+// Upgrade compares the nodes' programs with the cluster's version.
+func (s *Status) Upgrade() Upgrade {
+	u := Upgrade{Version: s.Version.OrFirst(), Waiting: []WaitingNode{}}
+	if u.Version >= version.Newest && !slices.ContainsFunc(s.Nodes, func(n Node) bool { return n.Supports > u.Version }) {
+		return u
+	}
+	u.Next = u.Version + 1
+	for _, n := range s.Nodes {
+		if s.isRetired(n.Name) {
+			continue
+		}
+		if n.Reporting < n.Configured {
+			u.Waiting = append(u.Waiting, WaitingNode{n.silentName(), n.Role, true})
+		}
+		if n.Reporting == 0 || n.Supports >= u.Next {
+			continue
+		}
+		names := n.Outdated
+		if len(names) == 0 {
+			names = []string{n.Name}
+		}
+		for _, name := range names {
+			u.Waiting = append(u.Waiting, WaitingNode{name, n.Role, false})
+		}
+	}
+	return u
+}
+
+// CheckFinalize refuses to finalize an upgrade that would shut out a node.
+func (s *Status) CheckFinalize(req failover.Request) error {
+	u := s.Upgrade()
+	var obstacles []string
+	remedy := "; if those gateways and routers are stopped, pass --ignore-silent"
+	for _, w := range u.Waiting {
+		ignorable := w.Silent && !w.Role.KeepsData()
+		if !ignorable {
+			remedy = "; see `cellgate upgrade status`"
+		}
+		if !ignorable || !req.IgnoreSilent {
+			obstacles = append(obstacles, w.Name+" "+w.Reason())
+		}
+	}
+	if obstacles == nil {
+		return nil
+	}
+	detail := fmt.Sprintf("not every node is known to support version %d: %s%s", u.Next, some(obstacles), remedy)
+	return &Problem{Status: http.StatusConflict, Code: string(failover.CodeNotNow), Detail: detail}
+}
+
+// CheckFound refuses to found a cluster on mixed programs, since it begins at the newest version.
+func (s *Status) CheckFound(failover.Request) error {
+	detail := nodes("a new cluster would shut these out, as they run an earlier program", func(n Node) bool {
+		return n.Role.KeepsData() && n.Supports < version.Newest
+	})(s)
+	if detail == "" {
+		return nil
+	}
+	return &Problem{Status: http.StatusConflict, Code: string(failover.CodeUnsafe), Detail: detail}
+}
+
+// Behind names the nodes that report, and have not yet taken a version.
+func (s *Status) Behind(v version.Version) string {
+	var names []string
+	for _, n := range s.Nodes {
+		if n.Reporting > 0 && n.ClusterVersion < v && !s.isRetired(n.Name) {
+			names = append(names, n.Name)
+		}
+	}
+	return strings.Join(names, ", ")
+}
+
+func upgradeUnfinalized(s *Status) string {
+	if u := s.Upgrade(); u.Next != 0 && len(u.Waiting) == 0 && len(s.Nodes) > 0 && s.Cells[0].Epoch > 0 {
+		return fmt.Sprintf("every node supports version %d, whose features wait for `cellgate upgrade finalize`", u.Next)
+	}
+	return ""
+}
