@@ -104,6 +104,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Old pending transfers wait on disk](wallet-backlog.md)
 - [Streaming transfers](streaming-transfers.md)
 - [Import checks the whole file first, and does not guess](wallet-import.md)
+- [The import is told what to expect, and looks for no totals](import-expectations.md)
 - [Holds, fees, refunds and freezing: the corners and the cost](payments.md)
 - [Naming the default currency](default-currency.md)
 - [A final answer about a key, without paying](key-cancel.md)

@@ -27,6 +27,17 @@ func (m Money) Sub(o Money) Money {
 
 func (m *Money) note(amount int64) { *m = m.Add(MoneyOf(amount)) }
 
+// Sign returns -1, 0 or 1.
+func (m Money) Sign() int {
+	switch {
+	case m.negative():
+		return -1
+	case m == Money{}:
+		return 0
+	}
+	return 1
+}
+
 func (m Money) negative() bool { return int64(m.high) < 0 }
 
 func (m Money) String() string {

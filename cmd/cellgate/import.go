@@ -9,6 +9,8 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
@@ -36,17 +38,23 @@ func importCommand() *cobra.Command {
 		Long: `Open accounts from a CSV file with the columns id and balance, in minor units,
 and optionally currency.
 
-The whole file is checked first, and nothing is imported if any row is bad. An
-account that exists is never changed, so the command is safe to run again.`,
+The whole file is checked first. Nothing is imported if any row is bad, or if the
+file differs from --expect-count and --expect-total. Take those from the system
+that the accounts come from: figures from the file itself prove nothing.
+
+An account that exists is never changed, so the command is safe to run again.`,
 		Example: `  cellgate import --dry-run accounts.csv
-  cellgate import --config cluster.yaml accounts.csv
-  zcat accounts.csv.gz | cellgate import --dir lab --json -`,
+  cellgate import --config cluster.yaml --expect-count 2 --expect-total 125000 accounts.csv
+  zcat accounts.csv.gz | cellgate import --dir lab --expect-count 9 --expect-total EUR=700 --expect-total USD=50 -`,
 		Args: func(_ *cobra.Command, args []string) error {
 			if len(args) != 1 {
 				return command.Usage(errors.New("name one CSV file, or - for standard input"))
 			}
 			if err := r.options.Validate(); err != nil {
 				return command.Usage(err)
+			}
+			if want := r.options.Expected; !r.dryRun && (want.Count == nil || want.Totals == nil) {
+				return command.Usage(errors.New("pass --expect-count N and --expect-total [CURRENCY=]AMOUNT, as the system that the accounts come from gives them; only --dry-run needs neither"))
 			}
 			return nil
 		},
@@ -55,11 +63,23 @@ account that exists is never changed, so the command is safe to run again.`,
 	r.cluster = command.AddTarget(cmd)
 	flags := cmd.Flags()
 	flags.BoolVar(&r.dryRun, "dry-run", false, "only check the file and add it up; needs no cluster")
+	flags.Func("expect-count", "the `number` of accounts that the file must have", r.expectCount)
+	flags.Func("expect-total", "what the balances must add up to, as `[CURRENCY=]AMOUNT` in minor units; once for each currency", r.options.Expected.AddTotal)
 	flags.BoolVar(&r.asJSON, "json", false, "print the result as JSON")
 	flags.StringVar(&r.options.Thousands, "thousands", "", "the `mark`, \",\" or \".\", that separates thousands in balances")
 	flags.StringVar(&r.options.NumberColumn, "number-column", "", "the `name` of the column after the balance, if it holds numbers of its own")
-	flags.BoolVar(&r.options.VerbatimIDs, "verbatim-ids", false, "take ids that look damaged, such as \" ann\" or \"1.2E+15\", and rows that look like sums")
+	flags.BoolVar(&r.options.VerbatimIDs, "verbatim-ids", false, "take ids that look damaged, such as \" ann\" or \"1.2E+15\"")
 	return cmd
+}
+
+// expectCount reads decimal only: a trailer pads its count with zeros, which an integer flag takes for octal.
+func (r *importRun) expectCount(text string) error {
+	count, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64)
+	if err != nil || count < 0 {
+		return errors.New("write a whole number, with no separators")
+	}
+	r.options.Expected.Count = &count
+	return nil
 }
 
 func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
@@ -83,6 +103,9 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 	defer r.File.Close()
 	if n := r.File.BadRows.Count; n > 0 {
 		return fmt.Errorf("%s: bad rows: %d; nothing was imported", path, n)
+	}
+	if len(r.File.Differences) > 0 {
+		return fmt.Errorf("%s: %s; nothing was imported", path, strings.Join(r.File.Differences, "; "))
 	}
 	if r.dryRun {
 		return nil
@@ -128,6 +151,9 @@ func (r *importRun) report(cmd *cobra.Command, failure error) error {
 	}
 	if r.File != nil {
 		printBadRows(cmd.ErrOrStderr(), r.File.BadRows)
+		for _, p := range r.File.Suspects {
+			fmt.Fprintln(cmd.ErrOrStderr(), p)
+		}
 	}
 	if f := r.File; f != nil && f.BadRows.Count == 0 {
 		fmt.Fprintf(out, "checked: %d accounts, %v in all, %d repeated rows\n", f.Accounts, f.Total, f.Repeats)

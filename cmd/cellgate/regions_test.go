@@ -24,7 +24,9 @@ func TestRegionsThroughImportVerifyAndRestore(t *testing.T) {
 		rows = fmt.Appendf(rows, "%s%d,10\n", []string{"a:", "c:", "z:"}[i%3], i)
 	}
 	noError(t, os.WriteFile(file, rows, 0o600))
-	o.types("import "+file, 0, "3000 opened")
+	o.types("import --expect-count 3000 "+file, 2, "pass --expect-count N and --expect-total")
+	o.types("import --expect-count 2999 --expect-total 29990 "+file, 1, "10 too many; nothing was imported")
+	o.types("import --expect-count 03000 --expect-total 30000 "+file, 0, "3000 opened")
 	o.types("locate c:1", 0, `Region +c\nHome +store-c1`)
 	o.types("status", 0, `\nc +128 to 191 +c +64 of 64 +any site`)
 	payAcross := func(l *lab.Lab, want int64) {

@@ -89,7 +89,7 @@ func (c *cluster) openAccounts() {
 	for i := range accounts {
 		fmt.Fprintf(file, "\"%s\",%d\n", strings.ReplaceAll(account(i), `"`, `""`), opening)
 	}
-	cmd := command(c.t.Context(), c.t, "import", "--verbatim-ids", "--dir", c.Dir(), "-")
+	cmd := command(c.t.Context(), c.t, "import", "--verbatim-ids", "--expect-count", fmt.Sprint(accounts), "--expect-total", fmt.Sprint(accounts*opening), "--dir", c.Dir(), "-")
 	cmd.Stdin = file
 	if out, err := cmd.CombinedOutput(); err != nil {
 		c.t.Fatalf("%v: %s", err, out)

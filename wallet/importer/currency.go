@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -87,73 +86,6 @@ func (f *File) addToCurrency(r row) {
 		f.Currencies[r.Currency] = sum
 	}
 	sum.Accounts, sum.Total = sum.Accounts+1, sum.Total.Add(wallet.MoneyOf(r.Balance))
-}
-
-// sumsByCurrency looks for sums among all of a file's rows, and among each currency's as if those were a file.
-type sumsByCurrency struct {
-	all  sums
-	each map[string]*sums
-	// A total may leave its currency empty. Of the rows that do, above has the first few that stand
-	// before all the others, and beneath the last few since latest was added to.
-	above, beneath []row
-	latest         *sums
-}
-
-func (s *sumsByCurrency) add(r row) {
-	s.all.add(r)
-	if s.each == nil {
-		s.each = map[string]*sums{}
-	}
-	if s.each[r.Currency] == nil {
-		if len(s.each) == maxCurrencies {
-			return // The file is refused for that.
-		}
-		s.each[r.Currency] = new(sums)
-	}
-	s.each[r.Currency].add(r)
-	switch {
-	case r.Currency != "":
-		s.latest, s.beneath = s.each[r.Currency], s.beneath[:0]
-	case s.latest == nil:
-		s.above = append(s.above[:min(len(s.above), maxProblems)], r)
-	case len(s.beneath) == 0 && s.latest.group.matches(r, s.latest.last.ID):
-		s.latest.add(r) // It is a subtotal.
-	default:
-		s.beneath = append(s.beneath[max(len(s.beneath)-maxProblems, 0):], r)
-	}
-}
-
-// acrossEmpty returns a currency's totals that leave it empty, or that include the rows which do.
-func (s *sumsByCurrency) acrossEmpty(code string) (found []row) {
-	named, empty := s.each[code], s.each[""]
-	if code == "" || empty == nil || named.all.terms == 0 {
-		return nil
-	}
-	for _, r := range slices.Concat(s.above, s.beneath) {
-		if named.all.matches(r, named.last.ID) {
-			found = append(found, r)
-		}
-	}
-	both := tally{named.all.sum + empty.all.sum, named.all.terms + empty.all.terms}
-	for _, r := range [...]row{named.first, named.last} {
-		if empty.all.terms > 0 && both.without(r).matches(r, empty.last.ID) {
-			found = append(found, r)
-		}
-	}
-	return found
-}
-
-func (s *sumsByCurrency) refuse(bad *Problems) {
-	hasBadRows := bad.Count > 0
-	s.all.refuse(bad, hasBadRows)
-	if len(s.each) > 1 {
-		for _, code := range slices.Sorted(maps.Keys(s.each)) {
-			s.each[code].refuse(bad, hasBadRows)
-			for _, r := range s.acrossEmpty(code) {
-				refuseSum(bad, r, "is the sum of")
-			}
-		}
-	}
 }
 
 // money shows a balance with its currency, if it has one.

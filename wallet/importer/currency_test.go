@@ -50,3 +50,11 @@ func TestAnotherCurrencyIsAConflict(t *testing.T) {
 		}
 	}
 }
+
+func TestNewerCurrenciesAreGivenCapitals(t *testing.T) {
+	for _, code := range strings.Fields("ves mru ved uyw sle zwg xcg") {
+		if got, err := parseCurrency(code); got != strings.ToUpper(code) {
+			t.Errorf("%s gave %q, %v", code, got, err)
+		}
+	}
+}

@@ -14,7 +14,8 @@ import (
 
 // A file can be valid CSV and still not mean what it parses to. The checks here
 // look at what the import leaves out (lines above the header, and the other
-// columns), and refuse it if it could be an account or part of a balance.
+// columns) for an account or part of a balance. The expected figures would show
+// that something is missing, but not where.
 
 var (
 	// amount is any way to write money, also those that parseBalance refuses:
@@ -54,13 +55,12 @@ func (t *table) readsAsRow(fields []string) bool {
 		return false
 	}
 	bare := func(field string) string { return strings.Trim(strings.TrimFunc(field, invisible), `"`) }
-	id := bare(fields[t.id])
-	return id != "" && (t.options.VerbatimIDs || !isFooter(id)) && amount.MatchString(withoutUnit(bare(fields[t.balance])))
+	return bare(fields[t.id]) != "" && amount.MatchString(withoutUnit(bare(fields[t.balance])))
 }
 
-// checkAbove refuses the rows among the lines above the header. It reads them as
+// findRowsAbove notes the lines above the header that could explain missing accounts. It reads them as
 // CSV, and again with no regard to quotes, in case one is stray.
-func (t *table) checkAbove(text []byte) {
+func (t *table) findRowsAbove(text []byte) {
 	lines := strings.Split(string(text), "\n")
 	isRow := make([]bool, len(lines))
 	for _, delimiter := range delimiters {
@@ -72,21 +72,15 @@ func (t *table) checkAbove(text []byte) {
 			}
 		}
 		for i, line := range lines {
-			isRow[i] = isRow[i] || t.readsAsRow(strings.Split(line, string(delimiter))) && !isOneValue(line)
+			isRow[i] = isRow[i] || t.readsAsRow(strings.Split(line, string(delimiter)))
 		}
 	}
 	for i, line := range lines {
 		if isRow[i] {
-			t.refused.add(int64(i)+1, "%s reads as an account's row, but is above the header on line %d; move the header to the top, or remove this line",
+			t.rowsAbove.add(int64(i)+1, "%s reads as an account's row, but is above the header on line %d; if it is one, move the header to the top",
 				quote(line), t.above+1)
 		}
 	}
-}
-
-// isOneValue reports whether a line is one quoted value, as a spreadsheet saves a title.
-func isOneValue(line string) bool {
-	line = strings.TrimRight(line, delimiters)
-	return strings.Count(line, `"`) == 2 && line[0] == '"' && line[len(line)-1] == '"'
 }
 
 // checkQuoted refuses a record whose quotes have swallowed a row, as two stray

@@ -29,20 +29,16 @@ func outcome(t *testing.T, text string, options Options) (map[string]int64, Prob
 	if f.BadRows.Count > 0 {
 		return nil, f.BadRows.List[0]
 	}
+	if len(f.Differences) > 0 {
+		return nil, Problem{Cause: f.Differences[0]}
+	}
 	return balances(t, f), Problem{}
 }
 
 func TestFileThatWouldBeMisreadIsRefusedAtItsLine(t *testing.T) {
-	const above, quoted, split = "above the header", "inside quotes", "may be one number"
+	const quoted, split = "inside quotes", "may be one number"
 	loneSurrogate := strings.Replace(utf16("id,balance\na#,1\n", unicode.LittleEndian, unicode.UseBOM), "#\x00", "\x00\xd8", 1)
 	for text, want := range map[string]Problem{
-		lines(`ann,100 / bob,200 / id,balance / zed,400`):                                        {1, above},
-		lines(`Accounts / 100;ann / balance;id / 400;zed`):                                       {2, above},
-		lines(`ann;100 / id,balance / zed,400`):                                                  {1, above},
-		lines(`ann,"1,234.50" / id,balance / zed,400`):                                           {1, above},
-		lines(`ann,-5 / id,balance / zed,400`):                                                   {1, above},
-		lines(`"Title / ann,100 / id,balance / zed,400`):                                         {2, above},
-		lines(`ann,"two / lines",100 / id,note,balance / zed,,4`):                                {1, above},
 		lines(`id,balance,note / ann,100,"gold / bob,200,new / cy,300,screen 32" / dee,400,new`): {3, quoted},
 		lines(`id,balance,note / ann,100,"gold / bob,200,32"`):                                   {3, quoted},
 		lines(`id,note,balance / ann,"gold,100 / bob,32",200`):                                   {3, quoted},
@@ -60,6 +56,11 @@ func TestFileThatWouldBeMisreadIsRefusedAtItsLine(t *testing.T) {
 		lines(`id,balance,note / bob,200,new / ann,12,50`):                                       {3, split},
 		lines(`id,balance,note / bob,200, / ann,1234,500000`):                                    {3, split},
 		lines(`id,balance,note / ann,12,50 €`):                                                   {2, split},
+		lines(`id,balance,note / ann,12,50 kr`):                                                  {2, split},
+		lines(`id,balance,note / ann,12,50zł`):                                                   {2, split},
+		lines(`id,balance,note / ann,12,5 руб.`):                                                 {2, split},
+		lines(`id,balance,note / ann,1,234.50 eur`):                                              {2, split},
+		lines(`id,balance,note / ann,12,50 CR`):                                                  {2, split},
 		lines(`id,balance,note / ann,12,50-`):                                                    {2, split},
 		lines(`id,balance,currency,note / ann,12,50,EUR`):                                        {2, split},
 		lines(`id,balance,branch / ann,1,234 / bob,200,17`):                                      {2, `pass --number-column "branch"`},
@@ -84,6 +85,8 @@ func TestTitlesNotesAndColumnsOfNumbersStillImport(t *testing.T) {
 		lines(`id,balance,note / ann,100,"called twice, / no answer, try 3 more / times" / bob,200,x`),
 		lines(`id,note,balance / ann,"Flat 3 / High Street, Leeds",100 / bob,,200`),
 		lines(`name,id,balance,"a long / note" / "Lee, Ann",ann,100,"a / b" / ,bob,200,`),
+		lines(`id,balance,note / ann,100,1012 AB / bob,200,30 days`),
+		lines(`id,balance,note / ann,100,5GB / bob,200,3 June`),
 		lines(`id;balance;branch / ann;100;234 / bob;200;17`),
 		lines(`id,balance,opened,branch / ann,100,2027-01-06,234 / bob,200,12 May,17`),
 		lines(`id,balance,note / ann,"100",234 / bob,200`),
@@ -129,18 +132,20 @@ func TestCarelessFileIsReadExactlyOrRefused(t *testing.T) {
 			return strings.Join([]string{fields[order[0]], fields[order[1]], fields[order[2]]}, ",")
 		}
 		var rows []string
+		var total int64
 		for i := range 1 + r.IntN(4) {
 			id := "user" + strconv.Itoa(i)
 			want[id] = r.Int64N(2000)
+			total += want[id]
 			rows = append(rows, row(id, strconv.FormatInt(want[id], 10), notes[r.IntN(len(notes))]))
 		}
 		var text string
 		for _, line := range slices.Insert(rows, r.IntN(2)*r.IntN(len(rows)+1), row("id", "balance", "note")) {
 			text += line + []string{"\n", "\r", "\r\n"}[r.IntN(3)]
 		}
-		if got, p := outcome(t, text, Options{}); p.Line == 0 && !maps.Equal(got, want) {
+		if got, p := outcome(t, text, expecting(t, int64(len(want)), strconv.FormatInt(total, 10))); p == (Problem{}) && !maps.Equal(got, want) {
 			t.Errorf("%q gave %v", text, got)
-		} else if p.Line == 0 {
+		} else if p == (Problem{}) {
 			imported++
 		}
 	}

@@ -25,6 +25,9 @@ type File struct {
 	// Repeats counts the rows that say just what an earlier row said.
 	Repeats int64    `json:"repeats"`
 	BadRows Problems `json:"bad_rows"`
+	// Differences says how the file differs from what is expected, and Suspects has the rows that may be the cause, the likeliest first.
+	Differences []string  `json:"differences,omitempty"`
+	Suspects    []Problem `json:"suspects,omitempty"`
 	// IgnoredColumns and IgnoredLines, above the header, are what is not imported.
 	IgnoredColumns []string `json:"ignored_columns,omitempty"`
 	IgnoredLines   int64    `json:"ignored_lines,omitempty"`
@@ -32,10 +35,9 @@ type File struct {
 	spool   *os.File
 	size    int64
 	batches []extent
-	sums    sumsByCurrency
 	ids     rewritten
-	// repeated has a bit for the line of each repeat.
-	repeated map[int64]uint64
+	// lastLine is where the last row begins.
+	lastLine int64
 }
 
 // extent is the place of one batch in the spool.
@@ -46,14 +48,14 @@ type extent struct {
 	bytes  int
 }
 
-// Read checks a whole file. Bad rows are listed in the result; an error means
+// Read checks a whole file. Bad rows and differences are listed in the result; an error means
 // that the file could not be read as a table at all. The caller closes the File.
 func Read(ctx context.Context, source io.Reader, options Options) (*File, error) {
 	table, err := openTable(source, options)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{BadRows: table.refused, IgnoredColumns: table.ignored(), IgnoredLines: table.above, Currencies: map[string]*CurrencyTotal{}, repeated: map[int64]uint64{}}
+	f := &File{IgnoredColumns: table.ignored(), IgnoredLines: table.above, Currencies: map[string]*CurrencyTotal{}}
 	f.spool, err = os.CreateTemp("", "cellgate-import-")
 	if err != nil {
 		return nil, fmt.Errorf("make a temporary file (TMPDIR sets where): %w", err)
@@ -68,13 +70,12 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 	}
 	if !options.VerbatimIDs {
 		f.ids.refuse(&f.BadRows)
-		f.sums.refuse(&f.BadRows)
-		if err == nil && f.Repeats > 0 && f.BadRows.Count == 0 {
-			err = f.refuseSumsWithoutRepeats(ctx)
-		}
 	}
 	if err == nil && f.Accounts == 0 && f.BadRows.Count == 0 {
 		err = Problem{table.above + 1, "there are no accounts beneath this header"}
+	}
+	if err == nil && f.BadRows.Count == 0 {
+		err = f.compare(ctx, options.Expected, table.rowsAbove)
 	}
 	if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -90,10 +91,13 @@ func Read(ctx context.Context, source io.Reader, options Options) (*File, error)
 func (f *File) Close() error { return f.spool.Close() }
 
 // Send opens the file's accounts, and is safe to run again. It sends nothing if
-// any row is bad. progress is as for Accounts, and ends at Accounts + Repeats.
+// any row is bad, or the file differs from what is expected. progress is as for Accounts, and ends at Accounts + Repeats.
 func (f *File) Send(ctx context.Context, target Target, progress func(done int64)) (Summary, error) {
 	if f.BadRows.Count > 0 {
 		return Summary{}, f.BadRows.List[0]
+	}
+	if len(f.Differences) > 0 {
+		return Summary{}, errors.New(f.Differences[0])
 	}
 	return send(ctx, target, progress, func(yield func([]row, error) bool) {
 		for _, e := range f.batches {
@@ -108,10 +112,8 @@ func (f *File) fill(ctx context.Context, t *table, regions cell.Regions) error {
 	b := batcher{regions: regions}
 	for ctx.Err() == nil {
 		r, err := t.next()
-		if r.line != 0 {
-			f.sums.add(r) // A bad row too: once it is mended or removed, a sum no longer adds up.
-		}
 		if err == nil {
+			f.lastLine = r.line
 			f.ids.add(r)
 			if filled, ok := b.add(r); ok {
 				err = f.save(filled)
@@ -140,6 +142,20 @@ func (f *File) save(b batch) error {
 	}
 	f.batches = append(f.batches, extent{b.cell, b.rows, f.size, n})
 	f.size += int64(n)
+	return nil
+}
+
+// visit reads the rows of some batches back.
+func (f *File) visit(ctx context.Context, batches []extent, each func(row)) error {
+	for _, e := range batches {
+		rows, err := f.load(e)
+		if err := errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		for _, r := range rows {
+			each(r)
+		}
+	}
 	return nil
 }
 

@@ -95,7 +95,12 @@ var badRows = map[string]string{
 	"bob ,5":                        "ends with a space",
 	"1.23457E+15,5":                 "has rounded",
 	"#REF!,5":                       "formula or error",
-	"TOTAL,1":                       "sum of the other rows",
+	`#NV,5`:                         "formula or error",
+	`#¿NOMBRE?,5`:                   "formula or error",
+	`####,5`:                        "formula or error",
+	`Err:502,5`:                     "formula or error",
+	`NaN,5`:                         "missing value",
+	`\N,5`:                          "missing value",
 	`b"ob,5`:                        `bare "`,
 }
 

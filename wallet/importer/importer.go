@@ -2,7 +2,7 @@
 //
 // An opening balance can never be changed, so a file is checked whole by Read
 // before File.Send sends any of it, and a value that could mean two things is
-// refused, not guessed.
+// refused, not guessed. Only Options.Expected can tell a total from an account.
 package importer
 
 import (

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// withIDs writes a file whose balances are no sums of each other.
+// withIDs writes a file of these accounts.
 func withIDs(ids ...string) string {
 	var b strings.Builder
 	rows := [][]string{{"id", "balance"}}

@@ -33,8 +33,8 @@ type table struct {
 	line int64
 	// lossy is as for decode.
 	lossy bool
-	// refused has the rows that were found in or above the header.
-	refused Problems
+	// rowsAbove has the lines above the header that read as accounts.
+	rowsAbove Problems
 }
 
 type header struct {
@@ -83,7 +83,7 @@ func openTable(source io.Reader, options Options) (*table, error) {
 		return nil, err
 	}
 	t := &table{budget: &budget{source: text}, options: options, header: h, lossy: lossy}
-	t.checkAbove(head[:h.offset])
+	t.findRowsAbove(head[:h.offset])
 	if _, err := text.Discard(h.offset); err != nil {
 		return nil, err
 	}

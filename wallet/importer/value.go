@@ -18,9 +18,11 @@ import (
 type Options struct {
 	// Regions must be those of the Target that the file is to be sent to.
 	Regions cellgate.Regions
+	// Expected is what the file must add up to.
+	Expected Expected
 	// Thousands is "," or "." if that separates thousands in the balances.
 	Thousands string
-	// VerbatimIDs takes any id that the API allows, even one that looks damaged, or whose row looks like a sum.
+	// VerbatimIDs takes any id that the API allows, even one that looks damaged.
 	VerbatimIDs bool
 	// NumberColumn names the column after the balance, if its numbers are no part of the balances.
 	NumberColumn string
@@ -44,8 +46,6 @@ var (
 	spacers = strings.NewReplacer(" ", "_", "\u00a0", "_", "\u202f", "_", "'", "_", "’", "_")
 	// missing has what databases and data frames export for no value, where that is unlike a name.
 	missing = []string{"NaN", "NULL", `\N`, "N/A", "<NA>"}
-	// footers label a spreadsheet's sums, which would double the money.
-	footers = []string{"total", "totals", "subtotal", "sub-total", "grand total", "sum", "summe", "gesamt", "totaal", "totale"}
 )
 
 // checkID returns an error that reads on from the id.
@@ -66,18 +66,10 @@ func (o Options) checkID(id string) error {
 		doubt = "looks like a spreadsheet's formula or error"
 	case slices.Contains(missing, id):
 		doubt = "is how a program writes a missing value"
-	case isFooter(id):
-		doubt = "looks like the sum of the other rows"
 	default:
 		return nil
 	}
 	return errors.New(doubt + "; if that really is the id, pass --verbatim-ids")
-}
-
-// isFooter knows a label also with a colon or a remark, as in "Total (EUR):".
-func isFooter(id string) bool {
-	label, _, _ := strings.Cut(strings.TrimSuffix(id, ":"), " (")
-	return slices.ContainsFunc(footers, func(f string) bool { return len(f) == len(label) && strings.EqualFold(f, label) })
 }
 
 func invisible(r rune) bool {
