@@ -2,7 +2,9 @@ package h2
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -248,4 +250,55 @@ func FuzzSession(f *testing.F) {
 			}
 		}
 	})
+}
+
+// resets returns the codes of those that the server has sent since the last call.
+func (c *bare) resets() (codes []http2.ErrCode) {
+	c.t.Helper()
+	c.flush()
+	for output := http2.NewFramer(nil, bytes.NewReader(c.server.Output())); ; {
+		frame, err := output.ReadFrame()
+		if err != nil {
+			return codes
+		}
+		if reset, ok := frame.(*http2.RSTStreamFrame); ok {
+			codes = append(codes, reset.ErrCode)
+		}
+	}
+}
+
+func TestFramesThatCrossAResetOrAGoAwayAreDiscarded(t *testing.T) {
+	c := newBare(t)
+	c.server.maxStreams = 1
+	open := func(id uint32) { _ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: id, EndHeaders: true}) }
+	expect := func(what string, id uint32, want ...http2.ErrCode) {
+		t.Helper()
+		_, _ = c.WriteData(id, false, []byte("a")), c.WriteData(id, true, []byte("b"))
+		if got := c.resets(); !slices.Equal(got, want) {
+			t.Errorf("two DATA frames of %s got the resets %v, want %v", what, got, want)
+		}
+	}
+	open(1)
+	open(3)
+	expect("a refused stream", 3, http2.ErrCodeRefusedStream)
+	c.server.Reset(1, http2.ErrCodeCancel)
+	expect("a cancelled stream", 1, http2.ErrCodeCancel)
+	open(5)
+	_ = c.WriteRSTStream(5, http2.ErrCodeCancel)
+	expect("a stream that the client itself has reset", 5, http2.ErrCodeStreamClosed)
+	c.server.GoAway()
+	open(7)
+	expect("a stream past the last", 7)
+}
+
+func TestAnInitialWindowMayNotOverflowAnOpenStreams(t *testing.T) {
+	c := newBare(t)
+	_ = c.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, EndHeaders: true})
+	_ = c.WriteWindowUpdate(1, math.MaxInt32-firstWindow-1)
+	_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: firstWindow + 1})
+	c.flush()
+	_ = c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: firstWindow + 2})
+	if err, ok := errors.AsType[*Error](c.server.Receive(c.out.Bytes())); !ok || err.Code != http2.ErrCodeFlowControl {
+		t.Errorf("got %v, want an error of flow control", err)
+	}
 }

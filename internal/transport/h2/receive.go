@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -138,13 +139,15 @@ func (s *Session) unreadable(kind http2.FrameType, err error) *Error {
 
 var errUnopened = breach("a frame names a stream that has not been opened")
 
-// fail ends one stream for the peer's fault.
+// fail ends one stream for the peer's fault. A frame that may have crossed a reset or a GOAWAY is none (RFC 9113, 5.1 and 6.8).
 func (s *Session) fail(id uint32, code http2.ErrCode) *Error {
 	if s.unopened(id) {
 		return errUnopened
 	}
-	_ = s.framer.WriteRSTStream(id, code)
-	s.ended(id, code)
+	if crossed := id <= s.highestReset || s.accept != nil && id > s.limit; s.IsOpen(id) || !crossed {
+		s.writeReset(id, code)
+		s.ended(id, code)
+	}
 	return nil
 }
 
@@ -288,6 +291,7 @@ func (s *Session) readSettings(f *http2.SettingsFrame) *Error {
 		s.Acknowledged = true
 		return nil
 	}
+	was, widest := s.streamWindow, int64(0)
 	for i := range f.NumSettings() {
 		setting := f.Setting(i)
 		if code, bad := errors.AsType[http2.ConnectionError](setting.Valid()); bad {
@@ -295,12 +299,15 @@ func (s *Session) readSettings(f *http2.SettingsFrame) *Error {
 		}
 		switch {
 		case setting.ID == http2.SettingInitialWindowSize:
-			s.streamWindow = int64(setting.Val)
+			s.streamWindow, widest = int64(setting.Val), max(widest, int64(setting.Val))
 		case setting.ID == http2.SettingHeaderTableSize && setting.Val < tableBytes:
 			s.dropTable()
 		case setting.ID == http2.SettingMaxConcurrentStreams && s.accept == nil:
 			s.maxStreams = int(min(setting.Val, MaxStreams))
 		}
+	}
+	if widest > was && widest+s.streams.mostCredit() > math.MaxInt32 {
+		return &Error{http2.ErrCodeFlowControl, "the initial window makes a stream's too large"}
 	}
 	s.settled = true
 	_ = s.framer.WriteSettingsAck()

@@ -51,6 +51,8 @@ type Session struct {
 	streams streams
 	// newest is the highest stream that the client has opened, and limit the highest that may be served.
 	newest, limit uint32
+	// highestReset is the highest stream that this end has reset. Up to there, a frame of a closed one may have crossed a reset.
+	highestReset uint32
 	// maxStreams is the server's limit.
 	maxStreams int
 	// pinged numbers the pings, and Ponged is the highest that has come back.
@@ -139,10 +141,15 @@ func (s *Session) Open(r Receiver) (id uint32) {
 
 // Reset ends an open stream. Its Receiver hears no more.
 func (s *Session) Reset(id uint32, code http2.ErrCode) {
-	_ = s.framer.WriteRSTStream(id, code)
+	s.writeReset(id, code)
 	if st := s.streams.find(id); st != nil {
 		s.streams.remove(st)
 	}
+}
+
+func (s *Session) writeReset(id uint32, code http2.ErrCode) {
+	_ = s.framer.WriteRSTStream(id, code)
+	s.highestReset = max(s.highestReset, id)
 }
 
 // Ping returns a number that Ponged reaches once all that the peer had sent, by the time that it read this, has been received.

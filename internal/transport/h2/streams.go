@@ -73,6 +73,17 @@ func (t *streams) remove(st *stream) {
 	t.open--
 }
 
+// mostCredit returns the highest among the open streams, and no less than zero.
+func (t *streams) mostCredit() (most int64) {
+	for i := range t.ring {
+		most = max(most, t.ring[i].credit)
+	}
+	for _, st := range t.lapped {
+		most = max(most, st.credit)
+	}
+	return most
+}
+
 // above lists the open streams with a higher number.
 func (t *streams) above(id uint32) (ids []uint32) {
 	for i := range t.ring {
