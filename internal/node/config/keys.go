@@ -1,6 +1,7 @@
 package config
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -179,12 +180,14 @@ func (c *Cluster) HTTPClient(role cell.Role) (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	dialer := &dial.Dialer{Dialer: net.Dialer{Timeout: connectTimeout}}
 	return &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			DialContext:         (&dial.Dialer{Dialer: net.Dialer{Timeout: connectTimeout}}).DialContext,
-			TLSClientConfig:     settings,
-			TLSHandshakeTimeout: connectTimeout,
+			DialContext: dialer.DialContext,
+			DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				return dialer.DialTLS(ctx, network, address, settings)
+			},
 			IdleConnTimeout:     idleTimeout,
 			MaxIdleConnsPerHost: idlePerHost,
 		},

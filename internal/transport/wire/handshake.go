@@ -157,7 +157,7 @@ func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
 			return nil, errors.Join(err, tcp.Close())
 		}
 	}
-	return w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
+	c, err := w.establish(p.ctx, tcp, w.tuning.handshakeTimeout, func(c *conn) error {
 		c.peer, c.lane, c.senior = p.id, lane, w.node.Self.ID > p.id
 		c.tls = tls.Client(c.socket, settings)
 		if err := c.hello().write(c.tls); err != nil {
@@ -169,6 +169,10 @@ func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
 		}
 		return c.meet(p.id, theirs.greeting)
 	})
+	if err != nil {
+		w.dialer.Avoid(tcp.RemoteAddr().String())
+	}
+	return c, err
 }
 
 // identify finds the holder of a certificate that has been verified: a member or
