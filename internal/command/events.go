@@ -25,14 +25,19 @@ type eventFilter struct {
 	last uint
 }
 
-func (f eventFilter) apply(events []admin.Event) []admin.Event {
-	events = slices.DeleteFunc(events, func(e admin.Event) bool {
+// apply returns the events to print, out of one or more. If others that were asked for are missing, it also says why.
+func (f eventFilter) apply(events []admin.Event) (shown []admin.Event, missing string) {
+	oldest := events[0]
+	shown = slices.DeleteFunc(events, func(e admin.Event) bool {
 		return f.cell != nil && (e.Cell == nil || *e.Cell != *f.cell) || f.since > 0 && time.Since(e.Time) > f.since
 	})
-	if f.last > 0 && uint(len(events)) > f.last {
-		return events[uint(len(events))-f.last:]
+	switch n := uint(len(shown)); {
+	case f.last > 0 && n > f.last:
+		return shown[n-f.last:], fmt.Sprintf("These are the last %d of %d events: --last 0 prints all.", f.last, n)
+	case f.since > 0 && oldest.Seq > 1 && time.Since(oldest.Time) < f.since:
+		return shown, "Events before " + oldest.Time.Local().Format(time.DateTime) + " are no longer kept. The log of the member that led then has them."
 	}
-	return events
+	return shown, ""
 }
 
 func eventsCommand() *cobra.Command {
@@ -41,16 +46,20 @@ func eventsCommand() *cobra.Command {
 		id     string
 		follow bool
 	)
-	cmd := operatorCommand(&cobra.Command{
+	var cmd *cobra.Command
+	cmd = operatorCommand(&cobra.Command{
 		Use:   "events",
 		Short: "List the cells' moves and operators' changes, with cause, time and who asked",
 		Example: `  cellgate events --dir lab
   cellgate events --cell 17 --follow --dir lab
-  cellgate events --since 10m --last 0 --json --dir lab   # one object on each line`,
+  cellgate events --since 10m --json --dir lab   # one object on each line`,
 		Args: cobra.NoArgs,
 	}, func(ctx context.Context, c *console, _ []string) (err error) {
 		if filter.since < 0 {
 			return exitError{exitUsage, errors.New("--since is how far back to look, such as 10m")}
+		}
+		if filter.since > 0 && !cmd.Flags().Changed("last") {
+			filter.last = 0
 		}
 		if id != "" {
 			filter.cell, err = parseCell(id)
@@ -70,7 +79,7 @@ func eventsCommand() *cobra.Command {
 	flags := cmd.Flags()
 	flags.StringVar(&id, "cell", "", "only this `cell`'s moves")
 	flags.DurationVar(&filter.since, "since", 0, "only events this recent")
-	flags.UintVar(&filter.last, "last", 50, "only the latest `N`; 0 for all that are kept")
+	flags.UintVar(&filter.last, "last", 50, "only the latest `N`; 0, which is the default with --since, for all that are kept")
 	flags.BoolVarP(&follow, "follow", "f", false, "go on printing events as they happen")
 	return cmd
 }
@@ -95,10 +104,14 @@ func (c *console) printEvents(ctx context.Context, after uint64, filter eventFil
 		return after, err
 	}
 	after = events[len(events)-1].Seq
-	for _, e := range filter.apply(events) {
+	shown, missing := filter.apply(events)
+	for _, e := range shown {
 		if err := c.show(e, func(w io.Writer) { printEvent(w, e) }); err != nil {
 			return after, err
 		}
+	}
+	if missing != "" {
+		fmt.Fprintln(c.progress, missing)
 	}
 	return after, nil
 }
