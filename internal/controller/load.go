@@ -21,6 +21,6 @@ func (g gauges) load(s *admin.Status) {
 	}
 	for _, c := range s.Cells {
 		labels := prometheus.Labels{"cell": strconv.Itoa(int(c.Cell))}
-		g.set("cell_work", "Units of work a second: a short answer is 1.", float64(c.Work), labels)
+		g.set("cell_work", "Units of work a second: a short answer is 1, and an arriving transfer about that.", float64(c.Work), labels)
 	}
 }

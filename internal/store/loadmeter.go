@@ -20,6 +20,8 @@ const (
 	workUnit = 4
 	// replyBytesPerUnit makes a page of history count for more than a balance.
 	replyBytesPerUnit = 256
+	// messageBytesPerUnit is about the size of a credit. Only the application could count the messages in a batch.
+	messageBytesPerUnit = 64
 )
 
 // loadMeter measures how hard the store finds its work, and how much it gets done,
@@ -30,8 +32,8 @@ type loadMeter struct {
 	refused             atomic.Bool
 	// cells has the work done as each cell's home since usage was last measured. Each fills a cache line.
 	cells [cell.Count]struct {
-		answers, entries atomic.Int64
-		_                [48]byte
+		answers, entries, received atomic.Int64
+		_                          [40]byte
 	}
 
 	mu sync.Mutex
@@ -55,12 +57,15 @@ type tally struct {
 }
 
 // took counts a message that a worker is about to act on, after it queued for wait.
-func (t *tally) took(m msg.Message, wait time.Duration) {
+func (t *tally) took(e *loadMeter, m msg.Message, wait time.Duration) {
 	t.wait = max(t.wait, wait)
 	switch m := m.(type) {
 	case *msg.Append:
 		t.work, t.logWait = t.work+workUnit*int64(len(m.Entries)), max(t.logWait, wait)
-	case *msg.OutboxBatch, *msg.OutboxAck: // They share entries, so those alone would make light of them.
+	case *msg.OutboxBatch: // These and their answers share entries, so those alone would make light of them.
+		t.work += 2 * workUnit
+		e.cells[m.Cell].received.Add(workUnit + int64(workUnit*len(m.Body)/messageBytesPerUnit))
+	case *msg.OutboxAck:
 		t.work += 2 * workUnit
 	case *msg.Ack, *msg.Records:
 		t.logWait = max(t.logWait, wait)

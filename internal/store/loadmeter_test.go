@@ -32,7 +32,7 @@ func TestLoadMeter(t *testing.T) {
 	entries := &msg.Append{Entries: make([]cell.Entry, 2)}
 	expect("at work", run(2*time.Second, func() {
 		cpu += 3 * time.Millisecond
-		turn.took(entries, 5*time.Millisecond)
+		turn.took(&e, entries, 5*time.Millisecond)
 		turn.sent(&e, entries)
 		turn.sent(&e, &msg.Reply{})
 		turn.sent(&e, &msg.Reply{Body: make([]byte, 4*replyBytesPerUnit)})
@@ -45,4 +45,20 @@ func TestLoadMeter(t *testing.T) {
 		t.Errorf("a pause of 700ms shows as a wait of %v", got.Wait)
 	}
 	expect("after a pause", run(200*time.Millisecond, func() {}), msg.Load{})
+}
+
+func TestTheCellOfAPayeeOfAllHasMoreWorkThanAnyPayers(t *testing.T) {
+	const payee, creditsInABatch = 33, 8
+	var e loadMeter
+	var turn tally
+	for payer := range cell.ID(20) {
+		for range creditsInABatch {
+			turn.sent(&e, &msg.Reply{Cell: payer})
+		}
+		turn.took(&e, &msg.OutboxBatch{Cell: payee, From: payer, Body: make([]byte, creditsInABatch*messageBytesPerUnit)}, 0)
+		turn.took(&e, &msg.OutboxAck{Cell: payer, From: payee}, 0)
+	}
+	if received, payers := e.cells[payee].received.Load(), e.cells[0].answers.Load()+e.cells[0].received.Load(); received < 20*payers {
+		t.Errorf("the payee's cell has %d units of work, and each of 20 payers' has %d", received, payers)
+	}
 }

@@ -34,6 +34,7 @@ func (s *store) measureUsage(span time.Duration, load float64) *msg.Usage {
 	for i := range cell.Count {
 		id, work := cell.ID(i), &s.meter.cells[i]
 		c := msg.CopyUsage{Cell: id, Answers: rate(work.answers.Swap(0)), Entries: rate(work.entries.Swap(0)), Cold: cold[id]}
+		c.Received = rate(work.received.Swap(0))
 		if applied, bytes := states.Describe(id); applied.Position > 0 {
 			c.Bytes = bytes
 			u.Copies = append(u.Copies, c)

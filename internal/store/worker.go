@@ -262,7 +262,7 @@ func (w *worker) stepRun(now time.Duration, run []arrival) {
 }
 
 func (w *worker) step(now time.Duration, a arrival) {
-	w.tally.took(a.m, now-a.at)
+	w.tally.took(&w.meter, a.m, now-a.at)
 	if id, ok := replica.CellOf(a.m); ok {
 		w.work[id] += workOf(a.m)
 	}

@@ -135,8 +135,8 @@ type Cell struct {
 	// Protected says that the spare is complete and close enough to take over.
 	Protected bool   `json:"protected"`
 	Copies    []Copy `json:"copies"`
-	// Work and EntriesPerSecond are what its home answered and logged in the last second.
-	// A short answer is one unit of work, and a long one is one more for each 256 bytes.
+	// Work and EntriesPerSecond are what its home answered or received, and logged, in the last second.
+	// A short answer is one unit of work, and a long one is one more for each 256 bytes. An arriving transfer is about one.
 	Work             uint64 `json:"work"`
 	EntriesPerSecond uint64 `json:"entries_per_second"`
 }

@@ -24,6 +24,8 @@ type CopyUsage struct {
 	Answers, Entries uint64
 	// Cold says that the store has yet to load what it keeps in memory for the copy.
 	Cold bool
+	// Received is the work of taking other cells' messages, in the units of Answers.
+	Received uint64
 }
 
 func codeUsage(c *codec.Coder, u *Usage) {
@@ -35,6 +37,7 @@ func codeUsage(c *codec.Coder, u *Usage) {
 		codec.Uint(c, &u.Answers)
 		codec.Uint(c, &u.Entries)
 		codec.Bool(c, &u.Cold)
+		codec.Uint(c, &u.Received)
 	})
 	codec.Uint(c, &u.BusyPercent)
 }
