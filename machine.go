@@ -32,7 +32,7 @@ const V1, V2 = version.V1, version.V2
 // Stamp is the place and time of the entry being made.
 type Stamp struct {
 	Mark Mark
-	// UnixMicro is the home's wall clock, which may jump.
+	// UnixMicro is the cluster's time of day. One wrong wall clock does not move it, but it may still fall or jump.
 	UnixMicro int64
 	// Age is the cell's own clock, by which timers go. It rises with the home's monotonic clock, and stands still
 	// while the cell has no home. A move may take it back, but never past an entry that set, cancelled or fired

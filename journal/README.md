@@ -116,6 +116,7 @@ The folder [bugs](bugs) has an entry for each bug.
 ## Operating
 
 - [One list of findings](findings.md)
+- [A time of day that no one clock can move](cluster-time.md)
 - [Verifying a live cluster](verify.md)
 - [Finding one request, and scoping tokens](diagnosis.md)
 - [The page, and advice that works](live-page.md)

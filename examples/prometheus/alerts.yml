@@ -1,6 +1,8 @@
 # Alert rules for one Cellgate cluster, scraped as job "cellgate".
 # Each alert has an entry of the same name in docs/runbook.md.
 # "page" means that requests fail, or that the next fault will not be survived.
+# If a target has a label `site` or `node`, Prometheus renames a metric's own to `exported_site` or `exported_node`.
+# The rules that need the metric's own take it back with label_replace.
 groups:
   - name: cellgate-leader
     # A member that is cut off sees every other site as down, so only the leader's view counts.
@@ -52,7 +54,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The controller has lost the records of {{ $value }} cells"}
       - alert: CellgateSiteDown
-        expr: min by (site) (cellgate_controller_site_up and on (instance) cellgate_controller_leading == 1) == 0
+        expr: |
+          min by (site) (label_replace(cellgate_controller_site_up, "site", "$1", "exported_site", "(.+)")
+            and on (instance) cellgate_controller_leading == 1) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Site {{ $labels.site }} is down or cut off"}
@@ -62,17 +66,23 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A site has lost routers: `cellgate status` names them"}
       - alert: CellgateStoreDown
-        expr: min by (site, store) ((cellgate_controller_store_up unless cellgate_controller_store_retired == 1) and on (instance) cellgate_controller_leading == 1) == 0
+        expr: |
+          min by (site, store) (label_replace(cellgate_controller_store_up unless cellgate_controller_store_retired == 1, "site", "$1", "exported_site", "(.+)")
+            and on (instance) cellgate_controller_leading == 1) == 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.store }} is down or stalled"}
       - alert: CellgateStoreSlow
-        expr: max by (site, store) (avg_over_time(cellgate_controller_store_slow[30m]) and on (instance) cellgate_controller_leading == 1) > 0.5
+        expr: |
+          max by (site, store) (label_replace(avg_over_time(cellgate_controller_store_slow[30m]), "site", "$1", "exported_site", "(.+)")
+            and on (instance) cellgate_controller_leading == 1) > 0.5
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.store }} keeps losing its cells for being slow"}
       - alert: CellgateMemberDown
-        expr: min by (site) (cellgate_controller_member_up and on (instance) cellgate_controller_leading == 1) == 0
+        expr: |
+          min by (site) (label_replace(cellgate_controller_member_up, "site", "$1", "exported_site", "(.+)")
+            and on (instance) cellgate_controller_leading == 1) == 0
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The leader does not hear the member in site {{ $labels.site }}"}
@@ -96,6 +106,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "A standby is {{ $value | humanizeDuration }} behind in applying its log"}
+      - alert: CellgateClockWrong
+        expr: max by (clock) (abs(cellgate_controller_clock_skew_seconds) and on (instance) cellgate_controller_leading == 1) > 2
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "The wall clock of {{ $labels.clock }} is {{ $value | humanizeDuration }} from the cluster's time"}
       - alert: CellgateRoutesOld
         expr: |
           max((cellgate_controller_gateways - cellgate_controller_gateways_current)
@@ -126,7 +141,8 @@ groups:
       # A store that is cut off goes on counting for the cells that it has lost.
       - alert: CellgateTransfersStalled
         expr: |
-          max(cellgate_store_transfers_stalled_seconds unless on (instance) (cellgate_build_info and on (node) label_replace(
+          max(cellgate_store_transfers_stalled_seconds unless on (instance) (
+            label_replace(cellgate_build_info, "node", "$1", "exported_node", "(.+)") and on (node) label_replace(
             cellgate_controller_store_homes == 0 and on (instance) cellgate_controller_leading == 1, "node", "$1", "store", "(.*)"))) > 60
         for: 1m
         labels: {severity: page}

@@ -32,6 +32,43 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: The cluster is no longer being backed up}
+  - name: labels on the targets change nobody's name
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a",site="a",node="host-1"}', values: 1x20}
+      - {series: 'cellgate_controller_site_up{instance="a",site="a",node="host-1",exported_site="a"}', values: 1x20}
+      - {series: 'cellgate_controller_site_up{instance="a",site="a",node="host-1",exported_site="c"}', values: 0x20}
+      - {series: 'cellgate_controller_member_up{instance="a",site="a",node="host-1",exported_site="a"}', values: 1x20}
+      - {series: 'cellgate_controller_member_up{instance="a",site="a",node="host-1",exported_site="c"}', values: 0x20}
+      - {series: 'cellgate_controller_store_up{instance="a",site="a",node="host-1",exported_site="c",store="c-store-1"}', values: 0x20}
+      - {series: 'cellgate_controller_store_slow{instance="a",site="a",node="host-1",exported_site="b",store="b-store-1"}', values: 1x20}
+      - {series: 'cellgate_controller_store_homes{instance="a",site="a",node="host-1",exported_site="c",store="c-store-1"}', values: 0x20}
+      - {series: 'cellgate_build_info{instance="c1",site="c",node="host-3",exported_site="c",exported_node="c-store-1"}', values: 1x20}
+      - {series: 'cellgate_store_transfers_stalled_seconds{instance="c1",site="c",node="host-3"}', values: 0+60x20}
+    alert_rule_test:
+      - {eval_time: 18m, alertname: CellgateTransfersStalled}
+      - eval_time: 18m
+        alertname: CellgateSiteDown
+        exp_alerts: [{exp_labels: {severity: page, site: c}, exp_annotations: {summary: Site c is down or cut off}}]
+      - eval_time: 18m
+        alertname: CellgateMemberDown
+        exp_alerts: [{exp_labels: {severity: ticket, site: c}, exp_annotations: {summary: The leader does not hear the member in site c}}]
+      - eval_time: 18m
+        alertname: CellgateStoreDown
+        exp_alerts: [{exp_labels: {severity: ticket, site: c, store: c-store-1}, exp_annotations: {summary: c-store-1 is down or stalled}}]
+      - eval_time: 18m
+        alertname: CellgateStoreSlow
+        exp_alerts: [{exp_labels: {severity: ticket, site: b, store: b-store-1}, exp_annotations: {summary: b-store-1 keeps losing its cells for being slow}}]
+  - name: a slow clock is named, and a message's delay is not
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1x5}
+      - {series: 'cellgate_controller_clock_skew_seconds{instance="a",clock="b-store-1"}', values: -90 -90 -90 -90}
+      - {series: 'cellgate_controller_clock_skew_seconds{instance="a",clock="c-store-1"}', values: -0.2 -0.2 -0.2 -0.2}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CellgateClockWrong
+        exp_alerts: [{exp_labels: {severity: ticket, clock: b-store-1}, exp_annotations: {summary: "The wall clock of b-store-1 is 1m 30s from the cluster's time"}}]
   - name: retiring a store ends its ticket
     interval: 1m
     input_series:

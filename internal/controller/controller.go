@@ -93,7 +93,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	_, _ = cryptorand.Read(seed[:]) // It never fails.
 	c.member, err = member.New(clock.Now(), member.Config{
 		ID: n.Self.ID, Topology: n.Config().Topology(), Origin: origin, SaveOrigin: saveOrigin,
-		Rand: rand.New(rand.NewChaCha8(seed)), Disk: c.disk, Folder: n, Wall: time.Now, Send: c.send, Connected: c.net.Connected,
+		Rand: rand.New(rand.NewChaCha8(seed)), Disk: c.disk, Folder: n, Wall: n.Clock.Now, Send: c.send, Connected: c.net.Connected,
 	})
 	if err != nil {
 		return err
@@ -156,6 +156,7 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 			c.traffic.hear(c.node.Self.ID, from.Node, c.node.Config().Topology(), m)
 		case *msg.Health:
 			c.health.hear(from.Node, m)
+			c.node.Clock.Hear(from.Node, m.Clock)
 		case *msg.Verified:
 			c.relay.hear(from.Node, m.ID, m.Report)
 		case *msg.Reply:

@@ -93,7 +93,7 @@ func (h *healthReports) traces(store cell.NodeID) *cell.Set {
 	return h.byID[store].Traces
 }
 
-// sendHealth tells every member, this one too.
+// sendHealth tells every member, this one too. Stores need only the clock.
 func (c *controller) sendHealth(m msg.Message) {
 	for id := range cell.AllMembers {
 		if to := msg.To(id); id == c.node.Self.ID {
@@ -102,19 +102,25 @@ func (c *controller) sendHealth(m msg.Message) {
 			c.net.Send(to, m)
 		}
 	}
+	reading := &msg.Health{Clock: m.(*msg.Health).Clock}
+	for _, store := range c.node.Config().Topology().Stores() {
+		if c.net.Connected(store.ID) {
+			c.net.Send(msg.To(store.ID), reading)
+		}
+	}
 }
 
 // describeNodes gives what each member, store and router, and each site's gateways, have reported.
 func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 	describe := func(n admin.Node, r healthReport) {
 		n.Reporting, n.Ready, n.ReloadFailed, n.Overrides = r.Processes, r.Ready, r.ReloadFailed, r.Overrides
-		n.Twice, n.Versions = v.wall.Sub(r.twiceAt) < twiceLife, map[string]int{}
+		n.Twice, n.Versions = v.local.Sub(r.twiceAt) < twiceLife, map[string]int{}
 		if r.Processes > 0 {
 			n.CertificateSeconds = r.Expires - v.wall.Unix()
 			n.Supports, n.ClusterVersion, n.Outdated = r.Supports.OrFirst(), r.Version.OrFirst(), r.Outdated
 		}
 		if !r.at.IsZero() {
-			n.AgeMillis = (v.wall.Sub(r.at) + statusLife).Milliseconds()
+			n.AgeMillis = (v.local.Sub(r.at) + statusLife).Milliseconds()
 		}
 		for _, peer := range r.Unreached {
 			switch isMember := peer.Role() == cell.RoleController; {
@@ -140,12 +146,16 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 	}
 	for _, n := range v.Nodes {
 		takesPart := n.ID.Role() == cell.RoleController && v.member.Hears(n.ID)
-		describe(admin.Node{Name: n.Name, Role: n.ID.Role(), Site: v.SiteNames[n.Site], Configured: 1, TakesPart: takesPart}, c.health.of(n.ID, v.wall))
+		described := admin.Node{Name: n.Name, Role: n.ID.Role(), Site: v.SiteNames[n.Site], Configured: 1, TakesPart: takesPart}
+		if skew, ok := c.node.Clock.Skew(n.ID); ok {
+			described.ClockSkewMillis = new(skew.Milliseconds())
+		}
+		describe(described, c.health.of(n.ID, v.local))
 	}
 	sums, routers := c.traffic.bySite(), map[cell.NodeID]healthReport{}
 	for _, sum := range sums {
 		for _, r := range sum.Routers {
-			routers[r.ID] = healthReport{Health: r.Health, at: v.wall.Add(-r.Age)}
+			routers[r.ID] = healthReport{Health: r.Health, at: v.local.Add(-r.Age)}
 		}
 	}
 	var gateways cell.BySite[int]
@@ -177,7 +187,7 @@ func (c *controller) describeRollout(v view) admin.Rollout {
 		}
 	}
 	for _, n := range v.Nodes {
-		add(c.health.of(n.ID, v.wall).Rollout)
+		add(c.health.of(n.ID, v.local).Rollout)
 	}
 	for _, sum := range c.traffic.bySite() {
 		add(sum.Health.Rollout)

@@ -102,6 +102,11 @@ func (g gauges) cells(s *admin.Status) {
 }
 
 func (g gauges) nodes(s *admin.Status) {
+	for _, n := range s.Nodes {
+		if n.ClockSkewMillis != nil {
+			g.set("clock_skew_seconds", "How far a member's or a store's wall clock is ahead of the cluster's time.", float64(*n.ClockSkewMillis)/1000, prometheus.Labels{"clock": n.Name})
+		}
+	}
 	for _, site := range s.Sites {
 		labels := prometheus.Labels{"site": site.Name}
 		g.set("site_up", "0 if a majority of members hear nothing from the site.", one(site.Alive), labels)

@@ -24,6 +24,10 @@ type push struct {
 // send writes to members and stores at once, ahead of any sync that follows.
 func (c *controller) send(to []msg.Addr, m msg.Message) {
 	c.announce(m)
+	if records, ok := m.(*msg.Records); ok {
+		dated := *records
+		dated.Clock, m = c.node.Clock.Reading(), &dated
+	}
 	if to[0].Node.Role() != cell.RoleGateway {
 		for _, addr := range to {
 			c.net.Send(addr, m)

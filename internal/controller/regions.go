@@ -37,7 +37,7 @@ func (c *controller) describeRemains(v view, regions []admin.Region) {
 			if v.Revision <= 1 || v.Locality(region.First).Allows(n.Site) || down && v.member.State().Mode(n.ID) == failover.ModeRetired {
 				continue
 			}
-			noteRemains(region, n.Name, c.health.traces(n.ID), down || c.health.of(n.ID, v.wall).Processes == 0)
+			noteRemains(region, n.Name, c.health.traces(n.ID), down || c.health.of(n.ID, v.local).Processes == 0)
 		}
 	}
 }

@@ -73,12 +73,13 @@ func (t names) event(e failover.Event) admin.Event {
 type view struct {
 	member *member.Member
 	names
-	now  time.Duration
-	wall time.Time
+	now time.Duration
+	// wall is the cluster's time of day, and local this process's own, for the age of what it has heard.
+	wall, local time.Time
 }
 
 func (c *controller) view(now time.Duration) view {
-	return view{c.member, names{c.member.Topology()}, now, time.Now()}
+	return view{c.member, names{c.member.Topology()}, now, c.node.Clock.At(now), time.Now()}
 }
 
 func (v view) status(self string) *admin.Status {
@@ -115,7 +116,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
 	c.Unconfirmed, c.FillingSpare = v.member.State().Unconfirmed(id), known.FillingSpare
-	c.Work, c.EntriesPerSecond = known.Usage.Answers, known.Usage.Entries
+	c.Work, c.EntriesPerSecond = known.Usage.Answers+known.Usage.Received, known.Usage.Entries
 	c.Pinned = v.member.State().Pinned(id)
 	if v.member.State().UnsignedForce(id) {
 		c.Force = new(r.LastForce())

@@ -47,8 +47,8 @@ func (t *traffic) hear(self, from cell.NodeID, topology *cell.Topology, report *
 	}
 }
 
-// sample adds a sample.
-func (t *traffic) sample(now time.Time, cfg *config.Cluster, connected func(cell.NodeID) bool) {
+// sample adds a sample. wall is the cluster's time, by which the page joins several members' samples.
+func (t *traffic) sample(now, wall time.Time, cfg *config.Cluster, connected func(cell.NodeID) bool) {
 	topology := cfg.Topology()
 	var sums cell.BySite[msg.Traffic]
 	for site := range topology.Sites().All {
@@ -73,7 +73,7 @@ func (t *traffic) sample(now time.Time, cfg *config.Cluster, connected func(cell
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sampled = now
-	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: now, Sites: sites, Silent: silent})
+	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: wall, Sites: sites, Silent: silent})
 }
 
 func (t *traffic) bySite() (sums cell.BySite[msg.Traffic]) {
@@ -109,7 +109,7 @@ func (c *controller) shareTraffic(ctx context.Context) {
 	for range clock.Every(ctx, sampleEvery) {
 		cfg := c.node.Config()
 		self, topology := c.node.Self.ID, cfg.Topology()
-		c.traffic.sample(time.Now(), cfg, c.net.Connected)
+		c.traffic.sample(time.Now(), c.node.Clock.Now(), cfg, c.net.Connected)
 		for site, sum := range c.traffic.bySite() {
 			sum.Site = cell.Site(site)
 			for id := range cell.AllMembers {
@@ -126,7 +126,7 @@ func (c *controller) getTraffic(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter after must be a Unix time in milliseconds")
 	}
-	answer, topology := admin.Traffic{Now: time.Now(), Collects: []string{}}, c.node.Config().Topology()
+	answer, topology := admin.Traffic{Now: c.node.Clock.Now(), Collects: []string{}}, c.node.Config().Topology()
 	for site := range topology.Sites().All {
 		if topology.Collector(site) == c.node.Self.ID {
 			answer.Collects = append(answer.Collects, topology.SiteNames[site])

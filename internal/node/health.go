@@ -46,7 +46,9 @@ func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 // ReportHealth tells every member of a store's or a member's Health, until ctx ends.
 func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) bool, tellMembers func(msg.Message)) {
 	for range clock.Every(ctx, healthEvery) {
-		tellMembers(new(n.Health(connected)))
+		h := n.Health(connected)
+		h.Clock = n.Clock.Reading()
+		tellMembers(&h)
 	}
 }
 

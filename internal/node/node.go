@@ -47,6 +47,7 @@ type Node struct {
 	Self    config.Node
 	Log     *slog.Logger
 	Metrics *prometheus.Registry
+	Clock   *Clock
 
 	path string
 	// configured is Self without the overrides.
@@ -97,7 +98,7 @@ func Start(ctx context.Context, configPath, name string, role cell.Role, o Optio
 	handler := slog.NewJSONHandler(logQueue, &slog.HandlerOptions{Level: o.LogLevel})
 	n := &Node{Self: self, path: configPath, logQueue: logQueue, Log: slog.New(handler).With("node", name, "site", self.SiteName)}
 	n.started, n.reloads.removed, n.reloads.learned = time.Now(), o.Removed, make(chan struct{}, 1)
-	n.up = o.Up
+	n.up, n.Clock = o.Up, newClock(self.ID, n.started)
 	// A node reloads and serves metrics through a graceful shutdown, until Close.
 	ctx, n.stop = context.WithCancel(context.WithoutCancel(ctx))
 	seen := stampKeys(configStamp, cfg, self)

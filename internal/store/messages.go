@@ -34,7 +34,10 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			continue
 		}
 		switch m := m.(type) {
+		case *msg.Health:
+			s.node.Clock.Hear(from.Node, m.Clock)
 		case *msg.Records:
+			s.node.Clock.Hear(from.Node, m.Clock)
 			enqueue(m)
 			s.hurryFor(m.Records...)
 			s.controlPlane.hearRecords(from, m)

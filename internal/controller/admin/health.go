@@ -54,6 +54,7 @@ var Rules = []Rule{
 	{"backup_unexpired", Notice, backupUnexpired},
 	{"force_unsigned", Notice, forcesUnsigned},
 	{"upgrade_unfinalized", Notice, upgradeUnfinalized},
+	{"clock_wrong", Notice, clocksWrong},
 	{"config_old", Notice, configOld},
 	{"machine_refused", Notice, machinesRefused},
 	{"gateways_missing", Notice, gatewaysMissing},

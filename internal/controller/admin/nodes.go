@@ -43,6 +43,8 @@ type Node struct {
 	ReloadFailed int `json:"reload_failed"`
 	// CertificateSeconds is the time until the first certificate in use runs out.
 	CertificateSeconds int64 `json:"certificate_seconds"`
+	// ClockSkewMillis is how far the wall clock of a member or a store is ahead of the cluster's time, if it has said.
+	ClockSkewMillis *int64 `json:"clock_skew_ms,omitempty"`
 	// Unreached lists the stores that are up, and to which none of the processes has a connection.
 	Unreached []string `json:"unreached,omitempty"`
 	// TakesPart marks a member that has joined the others, and UnreachedMembers lists such members to which this one has no connection.

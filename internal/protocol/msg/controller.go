@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/clustertime"
 )
 
 // Records gives committed records, at most one for each cell. A member sends
@@ -17,6 +18,8 @@ type Records struct {
 	Led bool
 	// Origin is the highest that a member has known any copy to report.
 	Origin cell.Epoch
+	// Clock is a member's, so that a store has the time before it can be a home.
+	Clock clustertime.Reading
 }
 
 // BusyStall is the most that a Beat's Stall says of work that is slow but moving.
@@ -204,6 +207,7 @@ func (m *Records) code(c *codec.Coder) {
 	codec.Slice(c, &m.Records, cell.Count, cell.CodeRecord)
 	codec.Bool(c, &m.Led)
 	codec.Uint(c, &m.Origin)
+	codec.Struct(c, &m.Clock, clustertime.CodeReading)
 }
 
 func (m *Consensus) code(c *codec.Coder) { codec.Bytes(c, &m.Packet) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/clustertime"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
@@ -16,7 +17,8 @@ const MaxUnreached = 1024
 const maxBuilds = 16
 
 // Health is what only a process knows of itself. No decision's safety rests on it. A store or
-// a member sends it to every member. A router's goes in its Traffic. So does a gateway's, and is summed.
+// a member sends it to every member, and a member sends its Clock to every store.
+// A router's goes in its Traffic. So does a gateway's, and is summed.
 type Health struct {
 	// Processes is 1, or the number summed. Ready counts the gateways whose /readyz passes, or is 1 for a router that is of use.
 	Processes, Ready int
@@ -44,6 +46,7 @@ type Health struct {
 	Supports, Version version.Version
 	// Outdated names up to MaxRolloutNames gateways that support less than the node to which they report.
 	Outdated []string
+	Clock    clustertime.Reading
 }
 
 // MaxStalls bounds a Health's list of them.
@@ -121,4 +124,5 @@ func codeHealth(c *codec.Coder, h *Health) {
 	codec.Uint(c, &h.Supports)
 	codec.Uint(c, &h.Version)
 	codec.Slice(c, &h.Outdated, MaxRolloutNames, codec.String)
+	codec.Struct(c, &h.Clock, clustertime.CodeReading)
 }
