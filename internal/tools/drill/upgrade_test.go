@@ -9,11 +9,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
@@ -22,7 +25,7 @@ import (
 const nextVersion = "v99.0.0"
 
 // nextRelease patches the sources into a later release. Each message, consensus packet, record, result and
-// nested value gains a field, and each message follows one of a new kind and a frame of a new kind.
+// nested value gains a field, and each message follows one of a new kind and a frame of a new kind. It supports one more version.
 var nextRelease = []struct{ file, old, new string }{
 	{"codec/wire.go", "\tc.leave(start, rest)\n}\n", `	Added(c)
 	c.leave(start, rest)
@@ -35,6 +38,7 @@ func Added(c *Coder) {
 	}
 }
 `},
+	{"internal/protocol/version/version.go", "Newest = ", "Newest = 1 + "},
 	{"internal/protocol/cell/code.go", "var flags uint64", "var flags uint64 = firstUnknownFlag"},
 	{"internal/protocol/msg/msg.go", "m.code(&c)\n", "m.code(&c)\n\tcodec.Added(&c)\n"},
 	{"internal/controller/consensus/packet.go", "p.code(&c)\n", "p.code(&c)\n\tcodec.Added(&c)\n"},
@@ -78,7 +82,7 @@ func buildNextRelease(t *testing.T) string {
 }
 
 func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
-	labtest.Binary(t)
+	present := labtest.Binary(t)
 	t.Parallel()
 	next := buildNextRelease(t)
 	pass(t, Drill{
@@ -105,8 +109,49 @@ func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 					r.awaitStatus(check.Bound, "status to show the versions", countsVersions(upgraded, len(r.nodes)-upgraded))
 				}
 			}
+			r.restartOnProgram(present, "store-a1")
+			r.protected()
+			r.awaitStatus(check.Bound, "the upgrade to wait for the store that went back", waitsFor("store-a1"))
+			r.refused(failover.CodeNotNow, failover.Request{Op: failover.OpFinalize})
+			r.restartOnProgram(next, "store-a1")
+			r.protected()
+			r.awaitStatus(check.Bound, "the upgrade to wait for nobody", waitsFor())
+			r.begin(failover.Request{Op: failover.OpFinalize})
+			r.awaitStatus(check.Bound, "every node to take the version", func(s *admin.Status) error {
+				if behind := s.Behind(version.Newest + 1); behind != "" || s.Version != version.Newest+1 {
+					return fmt.Errorf("it is %d, and these are behind: %s", s.Version, behind)
+				}
+				return nil
+			})
+
+			r.stop("store-a1")
+			r.shape.Binary = present
+			r.up()
+			r.refusesToStart("store-a1", "has been finalized")
+			r.wipe("store-a1")
+			r.start("store-a1")
+			r.finds("machine_refused")
+			r.restartOnProgram(next, "store-a1")
+			r.whole()
 		},
 	})
+}
+
+func (r *run) restartOnProgram(binary, name string) {
+	r.stop(name)
+	r.shape.Binary = binary
+	r.up()
+	r.start(name)
+}
+
+func waitsFor(names ...string) func(*admin.Status) error {
+	return func(s *admin.Status) error {
+		u := s.Upgrade()
+		if u.Next == 0 || !slices.EqualFunc(u.Waiting, names, func(n admin.WaitingNode, name string) bool { return n.Name == name && !n.Silent }) {
+			return fmt.Errorf("it stands at %+v", u)
+		}
+		return nil
+	}
 }
 
 // wireIsSound reports whether a node has found nothing malformed and, if it is among the

@@ -97,9 +97,7 @@ func codeCommand(c *codec.Coder, cmd *Command) {
 	codec.Optional(c, &cmd.Replan, codeReplan)
 	codec.Optional(c, &cmd.Backup, codeBackup)
 	codec.Optional(c, &cmd.Force, codeForce)
-	if c.More(cmd.Version != 0) {
-		codec.Uint(c, &cmd.Version)
-	}
+	codec.Uint(c, &cmd.Version)
 }
 
 func codeRequest(c *codec.Coder, cmd *Command) {
