@@ -32,6 +32,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
 | [The leader's reading of the backup](backup-reading.md) | Keeping up with a million requests a second over a long link. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
+| [One version for the cluster](cluster-version.md) | How new formats wait for an operator, and why the version travels with the incarnation. |
 | [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
 
 ## Failover and the controller

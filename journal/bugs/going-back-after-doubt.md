@@ -17,3 +17,5 @@ The payee could forget its first rejection, but those rows are append-only, and 
 **Limits.** An old store can still be started on a folder with no such row, and be given the cell later, as `TestNoStoreCanGoBackWhileAnotherHasATransferInDoubt` shows. Marking every store that sees a restore would close most of that, and was not built. No mark can guard an empty folder. A kill within a second of the first row leaves none either. The old command's `verify` still miscounts while a transfer is in doubt.
 
 **Test.** `TestAStoreThatHasHadATransferInDoubtCannotGoBack` fails without the fix.
+
+**Later.** [One version for the cluster](../cluster-version.md) replaced the mark, and closed those limits. A restore needs a finalized cluster, whose nodes refuse an earlier program on any folder. `TestNoNodeCanGoBackAfterARestore` replaces both tests.
