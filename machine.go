@@ -34,6 +34,8 @@ type Stamp struct {
 	Mark Mark
 	// UnixMicro is the cluster's time of day. One wrong wall clock does not move it, but it may still fall or jump.
 	UnixMicro int64
+	// TimeSettled says that most members' clocks have agreed on UnixMicro for minutes, so that a much later date in the state is wrong.
+	TimeSettled bool
 	// Age is the cell's own clock, by which timers go. It rises with the home's monotonic clock, and stands still
 	// while the cell has no home. A move may take it back, but never past an entry that set, cancelled or fired
 	// a timer. It is zero unless the machine is a TimedMachine.

@@ -32,6 +32,38 @@ Three of five members always span two sites, so the count of sites and stores dr
 
 Readings are fields at the ends of two messages, so they need no version of the cluster. A store beside members of b12e7723 hears none, and uses its own clock. The cost is one small message a second from each member to each store.
 
+## Accounts that are already dated ahead
+
+b12e7723 may have made some, and so can a cluster whose members all start fast. Entries never change, so only the later ones and the statements can be mended.
+
+| Option | Verdict |
+|---|---|
+| Leave them | An account that is a year ahead has wrong statements for a year |
+| Always give an entry the present time | Any clock that is behind would move a boundary that was final, and no search by halves is left |
+| Skip, in the search, entries that are dated after the account's newest | It needs no new field, but stops working when the true time passes the false one |
+| A request with which an operator mends an account | It is the only sound witness, but someone must first find the accounts |
+| **Let the time fall when it is beyond doubt, and list the falls in the account** | Built. A boundary is the last entry dated before it, found with one more read for each fall |
+
+"Beyond doubt" is over a day, which is more than any time zone, by a time that a quorum's clocks have borne out for ten minutes. Waiting costs little, since the fall also brings the entries of the wait into statements.
+The list is a new last part of the account's row, so it waits for the cluster's version. `verify` accepts a fall only if it is listed, and a recount finds the list again from the ledger.
+
+This adds an assumption. If most members are over a day slow from a cold start, or for over an hour, and ten more minutes pass, right entries are taken for misdated. Nothing in the cluster can tell that from the opposite case.
+Clocks that are that slow often fail on certificates first, and a fast one has been seen, so the choice went this way.
+
+## On real processes
+
+Eleven nodes at three sites, each with a `time.Now` that a script can step, and 12 accounts. The last two rows are from a build whose ten minutes were 15 s.
+
+| Clocks | Entries' times | Right statements |
+|---|---|---|
+| One store a year fast for 15 s | Right, with a finding. b12e7723: a year off | 12, against 8 |
+| A site with two members 30 days fast from the start | Right | 12 |
+| All 30 days fast; then a member and a store restart; then all 30 days slow | Right. A `hold` of an hour stood | 12 |
+| All 30 days fast from the start, and corrected | Wrong 5 s after that, and right 80 s after | 0, then 12. `verify` says sound |
+| Four accounts misdated by b12e7723, which is then upgraded | Wrong until `upgrade finalize`, and right after | 8, then 12. `verify` says sound |
+
 ## What is left
+
+An account that is less than a day ahead stays so until the time catches up. One that gets no further entry keeps its misdated ones out of statements.
 
 Gateways and routers take no part. A machine's own clock still checks certificates, so one that is wrong by more than their life cannot connect. A clock that creeps by under 2 s in each second, on three members, is followed.

@@ -25,6 +25,7 @@ type account struct {
 	lastReturned uint64
 	// inDoubt is the sum of its transfers in doubt.
 	inDoubt int64
+	falls   falls
 }
 
 func (a *account) codeHead(k *codec.Coder) {
@@ -42,8 +43,11 @@ func (a *account) code(k *codec.Coder) {
 		codec.Uint(k, &a.statusChanges)
 		codec.Uint(k, &a.lastReturned)
 	}
-	if k.More(a.inDoubt != 0) {
+	if k.More(a.inDoubt != 0 || a.falls != "") {
 		codec.Int(k, &a.inDoubt)
+	}
+	if k.More(a.falls != "") {
+		codec.String(k, (*string)(&a.falls))
 	}
 }
 

@@ -101,7 +101,7 @@ func (g *ledgerAudit) check(l *line) {
 		}
 	}
 	outgoing := l.Kind == KindWithdrawal || l.Kind == KindTransferOut
-	require(l.Version == g.next.version && l.Balance == g.next.balance && l.UnixMicro <= g.next.unixMicro, "does not lead to what follows it")
+	require(l.Version == g.next.version && l.Balance == g.next.balance && g.next.mayFollow(l), "does not lead to what follows it")
 	require(l.Balance >= 0 && l.Balance <= MaxBalance && l.Amount != 0 && l.Amount < 0 == outgoing, "has an impossible amount or balance")
 	require(l.currency == g.next.currency, "is not in the account's currency")
 	require(g.statusAt(l.Version).allows(l.Override || l.Kind == KindTransferReturn) == OK, "was made while the account was frozen or closed")

@@ -125,7 +125,7 @@ func (g *ledgerAudit) beginRun(l *line) {
 func (g *ledgerAudit) endRun() {
 	g.runs -= standing(g.id, g.next)
 	if g.next.version > 0 {
-		if before, _ := g.olderLine(g.next.version); before.UnixMicro > g.next.unixMicro {
+		if before, _ := g.olderLine(g.next.version); !g.next.mayFollow(&before) {
 			g.Problem("entry %d of account %q does not lead to what follows it", before.Version, g.id)
 		}
 	}

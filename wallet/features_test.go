@@ -97,7 +97,7 @@ func (h *home) edit(id string, change func(*account)) {
 
 func TestAuditCatchesEachBrokenRule(t *testing.T) {
 	forge := func(h *home, id string, e Entry) {
-		h.edit(id, func(a *account) { h.tables.post(id, a, &line{Entry: e}, 0) })
+		h.edit(id, func(a *account) { h.tables.post(id, a, &line{Entry: e}, cellgate.Stamp{}) })
 	}
 	end := func(status HoldStatus, captured int64) func(*home, string, string) {
 		return func(h *home, ann, _ string) {

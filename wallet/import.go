@@ -38,7 +38,7 @@ func (m *Machine) importAccounts(accounts []Opening, at cellgate.Stamp) (r Impor
 		if o.Balance == 0 {
 			t.putAccount(o.ID, &a)
 		} else {
-			t.post(o.ID, &a, &line{Entry: Entry{Kind: KindOpening, Amount: o.Balance}}, at.UnixMicro)
+			t.post(o.ID, &a, &line{Entry: Entry{Kind: KindOpening, Amount: o.Balance}}, at)
 		}
 	}
 	return r

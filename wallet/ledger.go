@@ -2,8 +2,8 @@ package wallet
 
 import (
 	"slices"
-	"sort"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
@@ -59,10 +59,10 @@ func (t *tables) scannedLine(key, value []byte) (l line) {
 	return l
 }
 
-// post gives l its version, balance and time, adds it to the ledger of account a, and saves
-// a. The time never falls, though the home's clock may.
-func (t *tables) post(id string, a *account, l *line, unixMicro int64) {
-	a.balance, a.version, a.unixMicro = a.balance+l.Amount, a.version+1, max(a.unixMicro, unixMicro)
+// post gives l its version, balance and time, adds it to the ledger of account a, and saves a.
+func (t *tables) post(id string, a *account, l *line, at cellgate.Stamp) {
+	a.balance, a.version = a.balance+l.Amount, a.version+1
+	a.date(at)
 	l.Balance, l.Version, l.UnixMicro, l.currency = a.balance, a.version, a.unixMicro, a.currency
 	t.putAccount(id, a)
 	t.Put(ledgerKey(t.Key, id, l.Version), l.code)
@@ -121,17 +121,4 @@ func (m *Machine) readPage(state kv.Reader, id string, next, end uint64) [][]byt
 		t.Fail(ledgerKey(t.Key, id, next), record.ErrMissing)
 	}
 	return m.page.entries
-}
-
-// boundary returns where a ledger stood before its first entry of a time or later. Times
-// never fall as versions rise, so it can search by halves.
-func (t *tables) boundary(id string, a *account, unixMicro int64) Boundary {
-	if a.unixMicro < unixMicro {
-		return Boundary{a.version, a.balance}
-	}
-	earlier := uint64(sort.Search(int(a.version), func(i int) bool { return t.line(id, uint64(i)+1).UnixMicro >= unixMicro }))
-	if earlier == 0 {
-		return Boundary{}
-	}
-	return Boundary{earlier, t.line(id, earlier).Balance}
 }

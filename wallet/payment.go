@@ -40,7 +40,7 @@ func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Co
 	if c.Op == OpTransfer {
 		m.send(c.Account, a, &l, at)
 	} else {
-		t.post(c.Account, a, &l, at.UnixMicro)
+		t.post(c.Account, a, &l, at)
 	}
 	t.putOutcome(c, &outcome{version: l.Version})
 	return l.Entry, OK

@@ -25,6 +25,10 @@ func (versions) Recount(state kv.Reader, counter []byte) ([]byte, error) {
 		if a.version == 0 {
 			a, before = account{balance: l.Balance, version: l.Version, unixMicro: l.UnixMicro, currency: l.currency}, l.Entry
 		}
+		if l.UnixMicro > before.UnixMicro {
+			a.falls = fallAt(l.Version+1) + a.falls
+		}
+		before.UnixMicro = l.UnixMicro
 		whole = whole && l.Version == before.Version && l.Balance == before.Balance
 		before.Version, before.Balance, a.lastReturned = l.Version-1, l.Balance-l.Amount, max(a.lastReturned, l.debit)
 	})

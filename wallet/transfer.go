@@ -19,7 +19,7 @@ func (m *Machine) send(id string, a *account, debit *line, at cellgate.Stamp) {
 	if envelope.To != m.id {
 		debit.message = m.outbox.Send(at, envelope, t.Encode(msg.code))
 	}
-	t.post(id, a, debit, at.UnixMicro)
+	t.post(id, a, debit, at)
 	if envelope.To == m.id {
 		if reason := m.credit(&msg, at); reason != OK {
 			m.giveBack(id, debit.Version, reason, at)
@@ -43,7 +43,7 @@ func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
 	}
 	l := line{Entry: Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from,
 		Terms: Terms{Reference: msg.reference, Fee: msg.fee}, FeeOf: msg.feeOf}}
-	m.tables.post(msg.to, &a, &l, at.UnixMicro)
+	m.tables.post(msg.to, &a, &l, at)
 	if msg.fee != (Fee{}) {
 		l = line{Entry: Entry{Kind: KindTransferOut, Amount: -msg.fee.Amount, Key: msg.key, Counterparty: msg.fee.To,
 			Terms: Terms{Reference: msg.reference}, FeeOf: l.Version}}
@@ -59,7 +59,7 @@ func (m *Machine) giveBack(id string, version uint64, reason Code, at cellgate.S
 	t.Need(accountKey(t.Key, id), a.code)
 	debit := t.line(id, version)
 	a.lastReturned = max(a.lastReturned, version)
-	t.post(id, &a, &line{Entry: returnOf(&debit.Entry, reason), debit: version}, at.UnixMicro)
+	t.post(id, &a, &line{Entry: returnOf(&debit.Entry, reason), debit: version}, at)
 	t.Put(returnKey(t.Key, id, version), func(k *codec.Coder) { codec.Uint(k, &reason) })
 	if debit.RefundOf != 0 {
 		t.addRefund(t.refunds(id, debit.RefundOf), debit.Amount)

@@ -79,7 +79,8 @@ type view struct {
 }
 
 func (c *controller) view(now time.Duration) view {
-	return view{c.member, names{c.member.Topology()}, now, c.node.Clock.At(now), time.Now()}
+	wall, _ := c.node.Clock.At(now)
+	return view{c.member, names{c.member.Topology()}, now, wall, time.Now()}
 }
 
 func (v view) status(self string) *admin.Status {

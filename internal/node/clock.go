@@ -26,15 +26,17 @@ func newClock(self cell.NodeID, started time.Time) *Clock {
 }
 
 // Now returns the time of day. It has no monotonic reading, so it is not for measuring waits.
-func (c *Clock) Now() time.Time { return c.At(clock.Now()) }
-
-// At returns the time of day at a recent reading of the monotonic clock. It takes no lock.
-func (c *Clock) At(then time.Duration) time.Time {
-	return c.estimate.Load().Time(then, wallTimeAt(then))
+func (c *Clock) Now() time.Time {
+	now, _ := c.At(clock.Now())
+	return now
 }
 
-// Settled reports whether most members' wall clocks have long borne the time out.
-func (c *Clock) Settled() bool { return c.estimate.Load().Settled }
+// At returns the time of day at a recent reading of the monotonic clock, and whether most
+// members' wall clocks have long borne it out. It takes no lock.
+func (c *Clock) At(then time.Duration) (_ time.Time, settled bool) {
+	e := c.estimate.Load()
+	return e.Time(then, wallTimeAt(then)), e.Settled
+}
 
 // Hear takes another node's reading.
 func (c *Clock) Hear(from cell.NodeID, r clustertime.Reading) {

@@ -11,7 +11,9 @@ import (
 
 func TestStampsAreAsFarApartByTheWallClockAsByAge(t *testing.T) {
 	c, set := newClock(cell.FirstStore, time.Now()), clock.Now()-time.Minute
-	if apart := c.At(set + time.Minute).Sub(c.At(set)); (apart - time.Minute).Abs() > time.Second {
+	began, _ := c.At(set)
+	ended, _ := c.At(set + time.Minute)
+	if apart := ended.Sub(began); (apart - time.Minute).Abs() > time.Second {
 		t.Errorf("two turns that began a minute apart are stamped %v apart", apart)
 	}
 }

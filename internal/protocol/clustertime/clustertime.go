@@ -134,7 +134,7 @@ func (e *Estimator) Update(now time.Duration, wall time.Time) Estimate {
 	switch lasted := now - e.clocksSince; {
 	case !e.haveClocks:
 	case e.clocks.near(e.estimate.offset):
-		e.estimate.offset, e.vote, e.estimate.Settled = e.clocks, e.clocks, lasted >= SettleTime
+		e.estimate.offset, e.vote, e.estimate.Settled = e.clocks, e.clocks, min(lasted, now-e.heldSince) >= SettleTime
 	case lasted >= min(max(e.clocksSince-e.heldSince, MinPatience), MaxPatience):
 		e.vote = e.clocks
 	}

@@ -181,6 +181,6 @@ type Host interface {
 	// SetAside keeps what a force has lost, for an operator. Unlike the other methods
 	// it waits: the copy may drop those entries once it returns.
 	SetAside(Lost)
-	// UnixMicro returns what the wall clock said at the time of the present event.
-	UnixMicro(now time.Duration) int64
+	// UnixMicro returns the time of day of the present event, and Stamp.TimeSettled.
+	UnixMicro(now time.Duration) (_ int64, settled bool)
 }

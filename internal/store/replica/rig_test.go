@@ -130,13 +130,13 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 	fmt.Fprintf(&s.out, "%s: %s\n", s.requests[reply.ID], strings.TrimSpace(status+" "+string(reply.Body)))
 }
 
-func (s *store) ClusterVersion() version.Version  { return version.Newest }
-func (s *store) Learned(cell.Record)              {}
-func (s *store) Report(r msg.Report)              { s.report = r }
-func (s *store) Route(cell.ID) cell.Route         { return cell.Route{} }
-func (s *store) CarriesParcel(cell.ID, bool) bool { return false }
-func (s *store) Relay(cell.NodeID) cell.NodeID    { return 0 }
-func (s *store) UnixMicro(time.Duration) int64    { return 0 }
+func (s *store) ClusterVersion() version.Version       { return version.Newest }
+func (s *store) Learned(cell.Record)                   {}
+func (s *store) Report(r msg.Report)                   { s.report = r }
+func (s *store) Route(cell.ID) cell.Route              { return cell.Route{} }
+func (s *store) CarriesParcel(cell.ID, bool) bool      { return false }
+func (s *store) Relay(cell.NodeID) cell.NodeID         { return 0 }
+func (s *store) UnixMicro(time.Duration) (int64, bool) { return 0, false }
 
 func (s *store) SendParcel(p replica.Parcel) {
 	for _, m := range p.Appends {

@@ -48,7 +48,7 @@ type sharingStore struct {
 	cells *sharedSpare
 }
 
-func (s sharingStore) UnixMicro(time.Duration) int64 { return s.now.Microseconds() }
+func (s sharingStore) UnixMicro(time.Duration) (int64, bool) { return s.now.Microseconds(), false }
 
 func (s sharingStore) Report(r msg.Report) {
 	c := s.cells

@@ -225,7 +225,7 @@ func (s *storeHost) Route(id cell.ID) cell.Route { return s.record(id).Route() }
 
 var unusedCell cell.Record
 
-func (s *storeHost) UnixMicro(time.Duration) int64 { return s.wall().UnixMicro() }
+func (s *storeHost) UnixMicro(time.Duration) (int64, bool) { return s.wall().UnixMicro(), false }
 
 func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
 	m, err := wallet.OpenIn(s.w.regions, id, state)
