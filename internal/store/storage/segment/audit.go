@@ -73,13 +73,13 @@ func (a *Audit) Step() (more bool, err error) {
 		a.tags = append(a.tags[:0], a.tags[last])
 		return true, nil
 	}
-	return false, g.failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator(), g.table.check(false)))
+	return false, g.Failed(cmp.Or(want.Compare(&a.found, 0, integrity.LastTable), a.checkLocator(), g.table.check(false)))
 }
 
 func (a *Audit) add(key, stored []byte, kinds *Layout) error {
 	hash, err := hashRow(key, stored)
 	if err != nil {
-		return a.segment.failed(err)
+		return a.segment.Failed(err)
 	}
 	a.found.Add(key[0], hash)
 	a.tags = appendTag(a.tags, key, kinds[key[0]])
@@ -90,7 +90,7 @@ func (a *Audit) add(key, stored []byte, kinds *Layout) error {
 }
 
 func (a *Audit) checkLocator() error {
-	sum, err := a.segment.locator.sum(a.segment.file)
+	sum, err := a.segment.locator.sum(a.segment.Pooled)
 	if err == nil && sum != a.tagSum+sumTags(a.tags) {
 		return errLocator
 	}
@@ -121,21 +121,21 @@ func (s *Set) ScrubBlocks(n Name) error {
 }
 
 func (g *Segment) checkBlocks() error {
-	_, err := g.locator.sum(g.file)
-	return g.failed(errors.Join(err, g.table.check(true)))
+	_, err := g.locator.sum(g.Pooled)
+	return g.Failed(errors.Join(err, g.table.check(true)))
 }
 
 // fromDisk opens the segment afresh, as a start would, past the kernel's cache. It relies on nothing in memory.
 func (g *Segment) fromDisk(read func(*Segment) error) error {
-	if g.obsolete.Load() { // It has been merged away, so its disk no longer matters.
+	if g.Obsolete() { // It has been merged away, so its disk no longer matters.
 		return read(g)
 	}
-	fresh, err := Dir{FS: files.FromDisk(g.fs), Path: g.fs.PathDir(g.path)}.open(g.Name)
+	fresh, err := Dir{FS: files.FromDisk(g.FS), Path: g.FS.PathDir(g.Path)}.open(g.Name)
 	if errors.Is(err, fs.ErrNotExist) { // A lost name is for CheckPlaces to find.
 		return read(g)
 	} else if err != nil {
 		return err
 	}
-	defer fresh.release()
+	defer fresh.Release()
 	return read(fresh)
 }

@@ -43,7 +43,7 @@ func (g *Segment) openCursor(t *table, from, to []byte, cached bool) (*cursor, e
 	if err == nil {
 		err = c.seekRow(from)
 	}
-	return c, g.failed(err)
+	return c, g.Failed(err)
 }
 
 // seekRow goes to the first row from a key on, in the leaf's present block or a later one.
@@ -79,14 +79,14 @@ func (c *cursor) inLastBlock() bool { return c.to != nil && !c.leaf.SeparatorLT(
 
 func (c *cursor) advance() error {
 	if row := c.rows.Next(); row != nil {
-		return c.segment.failed(c.standAt(row.K.UserKey, row.InPlaceValue()))
+		return c.segment.Failed(c.standAt(row.K.UserKey, row.InPlaceValue()))
 	}
 	if c.inLastBlock() {
 		c.key = nil
 		return nil
 	}
 	c.leaf.Next()
-	return c.segment.failed(c.seekRow(nil))
+	return c.segment.Failed(c.seekRow(nil))
 }
 
 func (c *cursor) standAt(key, stored []byte) error {

@@ -1,14 +1,8 @@
 package segment
 
-import (
-	"fmt"
-
-	"github.com/ferrowise/cellgate/internal/protocol/integrity"
-)
+import "github.com/ferrowise/cellgate/internal/store/storage/bloom"
 
 const (
-	lineBytes = 64
-	lineWords = lineBytes/8 - 1
 	// A filter of a large segment has largeLoad items in a line, and wrongly passes one key in 450. Most
 	// segments are small, and with smallLoad pass one in 20,000 for little more memory in all.
 	smallLoad, largeLoad = 16, 32
@@ -17,17 +11,8 @@ const (
 	stretchBits = 5
 )
 
-var errFilter = fmt.Errorf("%w: a segment's filter has changed in memory", integrity.ErrWrong)
-
-// filter is a Bloom filter of a segment's tags. Each lies within one line of the processor's cache.
-type filter []line
-
-// line has a bit in each word for each of its items. A bit that was lost would hide an
-// idempotency key, and let a write apply twice. So a line is checked whenever it rules a key out.
-type line struct {
-	words [lineWords]uint64
-	check uint64
-}
+// filter is a Bloom filter of a segment's tags.
+type filter []bloom.Line
 
 func filterLines(items int64) int64 {
 	return max(min(items, smallItems)/smallLoad, items/largeLoad) + 1
@@ -49,27 +34,20 @@ func (t tag) item(i int) uint64 {
 	return t.scramble()
 }
 
-func (f filter) line(t tag) *line { return &f[t.place(int64(len(f)))] }
-
-func (l *line) checksum() uint64 {
-	w := &l.words
-	return 1 + w[0] + 3*w[1] + 5*w[2] + 7*w[3] + 9*w[4] + 11*w[5] + 13*w[6]
-}
+func (f filter) line(t tag) *bloom.Line { return &f[t.place(int64(len(f)))] }
 
 func (f filter) add(tags []tag) {
 	for _, t := range tags {
 		l := f.line(t)
 		for i := range t.items() {
-			for word, item := 0, t.item(i); word < lineWords; word, item = word+1, item>>6 {
-				l.words[word] |= 1 << (item % 64)
-			}
+			l.Add(t.item(i))
 		}
 	}
 }
 
 func (f filter) finish() *filter {
 	for i := range f {
-		f[i].check = f[i].checksum()
+		f[i].Finish()
 	}
 	return &f
 }
@@ -77,23 +55,18 @@ func (f filter) finish() *filter {
 func (f filter) mayHave(t tag) (bool, error) {
 	l := f.line(t)
 	for i := range t.items() {
-		w, x := &l.words, t.item(i)
-		if 1&(w[0]>>(x%64))&(w[1]>>(x>>6%64))&(w[2]>>(x>>12%64))&(w[3]>>(x>>18%64))&
-			(w[4]>>(x>>24%64))&(w[5]>>(x>>30%64))&(w[6]>>(x>>36%64)) != 0 {
+		if l.MayHave(t.item(i)) {
 			return true, nil
 		}
 	}
-	if l.check != l.checksum() {
-		return false, errFilter
-	}
-	return false, nil
+	return false, l.Check()
 }
 
 // loadFilter makes the segment's filter from its locator.
 func (g *Segment) loadFilter() error {
 	f := make(filter, filterLines(g.filterItems))
-	if err := g.locator.each(g.file, f.add); err != nil {
-		return g.failed(err)
+	if err := g.locator.each(g.Pooled, f.add); err != nil {
+		return g.Failed(err)
 	}
 	g.filter.Store(f.finish())
 	return nil
@@ -102,7 +75,7 @@ func (g *Segment) loadFilter() error {
 // FilterBytes returns the memory that filters need for the segments that are not in the index, and what they take now.
 func (s *Set) FilterBytes() (needed, loaded int64) {
 	for _, g := range s.loose {
-		bytes := filterLines(g.filterItems) * lineBytes
+		bytes := filterLines(g.filterItems) * bloom.LineBytes
 		needed += bytes
 		if g.filter.Load() != nil {
 			loaded += bytes

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 // Index is the locators of many segments in one, so that one read tells which of them have a key. It belongs to one
 // copy, and can always be made again.
 type Index struct {
-	*sharedFile
+	*immutable.File
 	// names has the segment of each slot.
 	names   []Name
 	locator locator
@@ -36,11 +37,11 @@ func (x *Index) code(c *codec.Coder) {
 // openIndex returns nil if the folder has none that can be read. Another is then made.
 func (d Dir) openIndex() *Index {
 	x := new(Index)
-	file, err := openFile(d.FS, d.FS.PathJoin(d.Path, IndexFile), x.code)
+	file, err := immutable.Open(d.FS, d.FS.PathJoin(d.Path, IndexFile), x.code)
 	if err != nil {
 		return nil
 	}
-	x.sharedFile = file
+	x.File = file
 	return x
 }
 
@@ -71,7 +72,7 @@ func (s *Set) useIndex(x *Index) {
 func (s *Set) WithIndex(x *Index) *Set {
 	next := s.dir.newSet(s.Layout, slices.Clone(s.segments), x)
 	if x != nil {
-		x.release()
+		x.Release()
 	}
 	for _, g := range next.slots {
 		if g != nil {
@@ -103,21 +104,21 @@ func (s *Set) CheckIndex(rest func() error) (err error) {
 		return nil
 	}
 	x := new(Index)
-	x.sharedFile, err = openFile(files.FromDisk(s.dir.FS), s.index.path, x.code)
+	x.File, err = immutable.Open(files.FromDisk(s.dir.FS), s.index.Path, x.code)
 	if err != nil {
 		return err
 	}
-	defer x.release()
+	defer x.Release()
 	_, err = x.sum(rest)
 	return err
 }
 
 func (x *Index) sum(rest func() error) (sum uint64, _ error) {
-	r := tagReader{locator: &x.locator, file: x.file}
+	r := tagReader{locator: &x.locator, file: x.Pooled}
 	for {
 		tags, err := r.next()
 		if len(tags) == 0 {
-			return sum, x.failed(err)
+			return sum, x.Failed(err)
 		}
 		sum += sumTags(tags)
 		if err := rest(); err != nil {
@@ -129,7 +130,7 @@ func (x *Index) sum(rest func() error) (sum uint64, _ error) {
 // IndexBytes is about the size of what BuildIndex writes: that of all the segments' locators.
 func (s *Set) IndexBytes() (bytes int64) {
 	for _, g := range s.segments {
-		bytes += g.size - g.tableBytes
+		bytes += g.Size() - g.tableBytes
 	}
 	return bytes
 }
@@ -137,11 +138,11 @@ func (s *Set) IndexBytes() (bytes int64) {
 // BuildIndex replaces the folder's index with one of the whole set, for WithIndex. It reads no row.
 // It calls rest between steps, and gives up with that function's error.
 func (s *Set) BuildIndex(rest func() error) (*Index, error) {
-	draft, err := s.dir.newDraft()
+	draft, err := immutable.NewDraft(s.dir.FS, s.dir.Path)
 	if err != nil {
 		return nil, err
 	}
-	defer draft.discard()
+	defer draft.Discard()
 	indexed, loose := s.countTags()
 	w := newLocatorWriter(draft, indexed+loose, s.Names()...)
 	want, err := mergeTags(s.tagSources(), w, rest)
@@ -149,7 +150,7 @@ func (s *Set) BuildIndex(rest func() error) (*Index, error) {
 		return nil, err
 	}
 	x := &Index{names: s.Names(), locator: w.finish()}
-	x.sharedFile, err = draft.seal(x.code)
+	x.File, err = draft.Seal(x.code)
 	if err != nil {
 		return nil, err
 	}
@@ -158,10 +159,10 @@ func (s *Set) BuildIndex(rest func() error) (*Index, error) {
 		err = fmt.Errorf("%w: its index does not read back as it was written", integrity.ErrWrong)
 	}
 	if err == nil {
-		err = draft.publish(x.sharedFile, IndexFile)
+		err = draft.Publish(x.File, IndexFile)
 	}
 	if err != nil {
-		x.release()
+		x.Release()
 		return nil, err
 	}
 	return x, nil
@@ -169,7 +170,7 @@ func (s *Set) BuildIndex(rest func() error) (*Index, error) {
 
 // tagSource is a locator that goes into an index.
 type tagSource struct {
-	*sharedFile
+	*immutable.File
 	reader tagReader
 	// slots has the new slot for each of its own, or -1 if those tags are no longer wanted.
 	slots []int
@@ -182,18 +183,18 @@ func (s *Set) tagSources() (sources []*tagSource) {
 	for slot, g := range s.segments {
 		slotOf[g] = slot
 	}
-	add := func(f *sharedFile, l *locator, holders ...*Segment) {
-		source := &tagSource{sharedFile: f, reader: tagReader{locator: l, file: f.file}}
+	add := func(f *immutable.File, l *locator, holders ...*Segment) {
+		source := &tagSource{File: f, reader: tagReader{locator: l, file: f.Pooled}}
 		for _, g := range holders {
 			source.slots = append(source.slots, slotOf[g])
 		}
 		sources = append(sources, source)
 	}
 	for _, g := range s.loose {
-		add(g.sharedFile, &g.locator, g)
+		add(g.File, &g.locator, g)
 	}
 	if s.index != nil {
-		add(s.index.sharedFile, &s.index.locator, s.slots...)
+		add(s.index.File, &s.index.locator, s.slots...)
 	}
 	return sources
 }
@@ -203,7 +204,7 @@ func (t *tagSource) refill() (sum uint64, _ error) {
 	for len(t.left) == 0 {
 		tags, err := t.reader.next()
 		if len(tags) == 0 {
-			return 0, t.failed(err)
+			return 0, t.Failed(err)
 		}
 		t.left = tags[:0]
 		for _, old := range tags {

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -10,6 +11,12 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
+)
+
+var (
+	byteOrder  = binary.LittleEndian
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
 // tag stands for a keyed row, or for a run of numbered ones. From its highest bit it has:
@@ -157,7 +164,7 @@ func (l *locator) find(file io.ReaderAt, sought tag, visit func(tag)) error {
 	p := pages.Get().(*page)
 	defer pages.Put(p)
 	for number := sought.place(l.homes); number < l.pages; number++ {
-		if err := readFull(file, p[:], l.offset+number*pageBytes); err != nil {
+		if err := immutable.ReadFull(file, p[:], l.offset+number*pageBytes); err != nil {
 			return err
 		}
 		if err := p.check(l, number); err != nil {
@@ -192,7 +199,7 @@ func (r *tagReader) next() ([]tag, error) {
 	}
 	for r.read = r.read[:0]; len(r.read) == 0 && r.done < r.pages; {
 		buf := r.buf[:min(pagesAtOnce, r.pages-r.done)*pageBytes]
-		if err := readFull(r.file, buf, r.offset+r.done*pageBytes); err != nil {
+		if err := immutable.ReadFull(r.file, buf, r.offset+r.done*pageBytes); err != nil {
 			return nil, err
 		}
 		for ; len(buf) > 0; buf, r.done = buf[pageBytes:], r.done+1 {
@@ -228,19 +235,19 @@ func (l *locator) sum(file io.ReaderAt) (sum uint64, err error) {
 // locatorWriter takes tags in order of hash. Its draft keeps the first error, and gives it when it is sealed.
 type locatorWriter struct {
 	locator
-	to    *draft
+	to    *immutable.Draft
 	page  page
 	count int
 }
 
 // newLocatorWriter makes room for so many tags of some segments. Its pages begin at the kernel's.
-func newLocatorWriter(to *draft, tags int64, of ...Name) *locatorWriter {
+func newLocatorWriter(to *immutable.Draft, tags int64, of ...Name) *locatorWriter {
 	w := &locatorWriter{to: to}
 	for _, n := range of {
 		w.seed = crc32.Update(w.seed, castagnoli, []byte(n.String()))
 	}
-	_ = to.Write(w.page[:-to.size&(pageBytes-1)])
-	w.offset, w.homes = to.size, tags/pageLoad+1
+	_ = to.Write(w.page[:-to.Size()&(pageBytes-1)])
+	w.offset, w.homes = to.Size(), tags/pageLoad+1
 	return w
 }
 

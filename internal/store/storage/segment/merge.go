@@ -78,11 +78,11 @@ func (s *Set) NextMerge(g Grid, flushed cell.Position, fanIn int) []*Segment {
 func mergeable(run []*Segment) []*Segment {
 	var total int64
 	for _, g := range run {
-		total += g.size
+		total += g.Size()
 	}
 	var left Name
-	for len(run) > 1 && (2*run[0].size > total || run[0].sameRange(run[1].Name) || run[0].sameRange(left)) {
-		total, left, run = total-run[0].size, run[0].Name, run[1:]
+	for len(run) > 1 && (2*run[0].Size() > total || run[0].sameRange(run[1].Name) || run[0].sameRange(left)) {
+		total, left, run = total-run[0].Size(), run[0].Name, run[1:]
 	}
 	if total > maxMergedBytes {
 		return nil

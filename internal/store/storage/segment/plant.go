@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"github.com/ferrowise/cellgate/internal/store/storage/bloom"
 )
 
 // These make faults, as a bug or the hardware would, for the simulator, the drills and tests.
@@ -50,8 +51,8 @@ func (s *Set) PlantRow(key, stored []byte) (*Segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := w.draft.publish(g.sharedFile, g.String()); err != nil {
-		g.release()
+	if err := w.draft.Publish(g.File, g.String()); err != nil {
+		g.Release()
 		return nil, err
 	}
 	return g, nil
@@ -61,7 +62,7 @@ func (s *Set) PlantRow(key, stored []byte) (*Segment, error) {
 func (s *Set) PlantInFilters(key []byte) {
 	for _, g := range s.loose {
 		if f := g.filter.Load(); f != nil {
-			clear(f.line(tagOf(key, s.Layout[key[0]])).words[:])
+			*f.line(tagOf(key, s.Layout[key[0]])) = bloom.Line{}
 		}
 	}
 }

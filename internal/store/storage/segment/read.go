@@ -106,14 +106,14 @@ func (s *Set) scanLocated(sought tag, from, to []byte, wary bool, visit func(key
 	}
 	s.prefetch(sought)
 	if x := s.index; x != nil {
-		if err := x.locator.find(x.file, sought, func(t tag) { add(s.slots[t.slot()]) }); err != nil {
-			return x.failed(err)
+		if err := x.locator.find(x.Pooled, sought, func(t tag) { add(s.slots[t.slot()]) }); err != nil {
+			return x.Failed(err)
 		}
 	}
 	for _, g := range s.loose {
 		may, err := g.mayHave(sought, from, to, wary)
 		if err != nil {
-			return g.failed(err)
+			return g.Failed(err)
 		}
 		if may {
 			add(g)
@@ -130,7 +130,7 @@ func (g *Segment) mayHave(sought tag, from, to []byte, wary bool) (may bool, err
 		return f.mayHave(sought)
 	}
 	if wary || g.overlaps(from, to) {
-		err = g.locator.find(g.file, sought, func(tag) { may = true })
+		err = g.locator.find(g.Pooled, sought, func(tag) { may = true })
 	}
 	return may, err
 }

@@ -50,7 +50,7 @@ func (d Dir) Rebuild(want Name, sound []Name, from Dir, fetched []Name, rest fun
 	var sources, beside []*Segment
 	defer func() {
 		for _, g := range slices.Concat(sources, beside) {
-			g.release()
+			g.Release()
 		}
 	}()
 	open := func(list *[]*Segment, in Dir, n Name) {

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 )
 
 // Dir is the folder of one state's segments.
@@ -85,7 +86,7 @@ func (m *summary) overlaps(from, to []byte) bool {
 // Segment is an open segment. It is safe for concurrent use, for as long as a Set that has it is held.
 type Segment struct {
 	Name
-	*sharedFile
+	*immutable.File
 	summary
 	table  *table
 	filter atomic.Pointer[filter]
@@ -93,7 +94,7 @@ type Segment struct {
 
 func (d Dir) open(n Name) (_ *Segment, err error) {
 	g := &Segment{Name: n}
-	g.sharedFile, err = openFile(d.FS, d.PathOf(n), func(c *codec.Coder) {
+	g.File, err = immutable.Open(d.FS, d.PathOf(n), func(c *codec.Coder) {
 		g.code(c)
 		if g.digest() != n.Digest {
 			c.Fail()
@@ -102,27 +103,21 @@ func (d Dir) open(n Name) (_ *Segment, err error) {
 	if err != nil {
 		return nil, err
 	}
-	g.file.Join(d.Pool, g.reopen)
+	g.Share(d.Pool)
 	return g, g.openTable(d.Cache)
 }
 
 // openTable releases the file if it fails.
 func (g *Segment) openTable(cache *Cache) (err error) {
-	g.table, err = openTable(g.file, g.tableBytes, cache)
+	g.table, err = openTable(g.Pooled, g.tableBytes, cache)
 	if err != nil {
-		g.release()
+		g.Release()
 	}
-	return g.failed(err)
+	return g.Failed(err)
 }
 
-// Remove has the segment's file removed once no Set has it. Until then it may have to be opened again.
-func (g *Segment) Remove() { g.obsolete.Store(true) }
-
 // Pin keeps the segment readable though another file takes its name.
-func (g *Segment) Pin() error { return g.failed(g.file.Pin()) }
-
-// Size is that of the segment's file.
-func (g *Segment) Size() int64 { return g.size }
+func (g *Segment) Pin() error { return g.Failed(g.File.Pin()) }
 
 // Tables returns those of which the segment has rows.
 func (g *Segment) Tables() (tables []byte) {
@@ -153,7 +148,7 @@ func (d Dir) CheckBlocks(n Name) error {
 	if err != nil {
 		return err
 	}
-	defer g.release()
+	defer g.Release()
 	return g.checkBlocks()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -37,16 +38,16 @@ func (d Dir) newSet(layout *Layout, segments []*Segment, index *Index) *Set {
 	slices.SortFunc(segments, func(a, b *Segment) int { return a.compare(b.Name) })
 	s := &Set{Layout: layout, dir: d, segments: segments}
 	s.useIndex(index)
-	s.eachFile((*sharedFile).hold)
+	s.eachFile((*immutable.File).Hold)
 	return s.Hold()
 }
 
-func (s *Set) eachFile(do func(*sharedFile)) {
+func (s *Set) eachFile(do func(*immutable.File)) {
 	for _, g := range s.segments {
-		do(g.sharedFile)
+		do(g.File)
 	}
 	if s.index != nil {
-		do(s.index.sharedFile)
+		do(s.index.File)
 	}
 }
 
@@ -59,7 +60,7 @@ func (s *Set) Hold() *Set {
 // Release undoes a Hold, or the making of the set.
 func (s *Set) Release() {
 	if s.holders.Add(-1) == 0 {
-		s.eachFile((*sharedFile).release)
+		s.eachFile((*immutable.File).Release)
 	}
 }
 
@@ -84,7 +85,7 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 	var segments []*Segment
 	defer func() {
 		for _, g := range segments {
-			g.release()
+			g.Release()
 		}
 	}()
 	for _, n := range names {
@@ -100,7 +101,7 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 	}
 	index := d.openIndex()
 	if index != nil {
-		defer index.release()
+		defer index.Release()
 	}
 	s := d.newSet(layout, segments, index)
 	if err := s.Check(c.Digests); err != nil {
@@ -135,10 +136,7 @@ func (s *Set) Check(digests *integrity.Digests) error {
 // CheckPlaces makes sure that each segment's name still leads to the file that was opened.
 func (s *Set) CheckPlaces() error {
 	for _, g := range s.segments {
-		err := files.CheckPlace(s.dir.FS, g.path, g.id)
-		if errors.Is(err, files.ErrDisplaced) {
-			return g.failed(errDisplaced)
-		} else if err != nil {
+		if err := g.CheckPlace(); err != nil {
 			return err
 		}
 	}
@@ -151,7 +149,7 @@ func (s *Set) Tidy() error {
 	listed, err := d.FS.List(d.Path)
 	listed = slices.DeleteFunc(listed, func(file string) bool {
 		n, isSegment := ParseName(file)
-		return !strings.HasPrefix(file, draftPrefix) && (!isSegment || live[n] != nil)
+		return !strings.HasPrefix(file, immutable.DraftPrefix) && (!isSegment || live[n] != nil)
 	})
 	if err != nil || len(listed) == 0 {
 		return err
@@ -169,7 +167,7 @@ func (s *Set) Tidy() error {
 
 // With returns the set with one more segment, which it takes over, and without those that this was merged from.
 func (s *Set) With(g *Segment) *Set {
-	defer g.release()
+	defer g.Release()
 	others := slices.DeleteFunc(slices.Clone(s.segments), func(o *Segment) bool {
 		return o.Name == g.Name || g.From <= o.From && o.To <= g.To && !o.sameRange(g.Name)
 	})
@@ -206,6 +204,6 @@ func (s *Set) Between(after, through cell.Position) *Set {
 
 // Size is that of all the set's files.
 func (s *Set) Size() (bytes int64) {
-	s.eachFile(func(f *sharedFile) { bytes += f.size })
+	s.eachFile(func(f *immutable.File) { bytes += f.Size() })
 	return bytes
 }

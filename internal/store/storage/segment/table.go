@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 )
 
 // A segment's rows are a Pebble table, which is read here a block at a time, with Pebble's decoders. Its own iterator
@@ -39,7 +41,7 @@ type table struct {
 // openTable reads the table's footer, which begins:  checksum's type[1] metaindex root
 func openTable(file io.ReaderAt, size int64, cache *Cache) (*table, error) {
 	footer := make([]byte, tableOptions.TableFormat.FooterSize())
-	if err := readFull(file, footer, max(0, size-int64(len(footer)))); err != nil {
+	if err := immutable.ReadFull(file, footer, max(0, size-int64(len(footer)))); err != nil {
 		return nil, err
 	}
 	t := &table{file: file, size: size}
@@ -80,12 +82,12 @@ type blockReader struct {
 func (r *blockReader) fill(t *table, offset int64) error {
 	if offset != r.next || offset == 0 {
 		r.window, r.ahead, r.next = r.window[:0], nil, offset+int64(len(r.buf))
-		return readFull(t.file, r.buf, offset)
+		return immutable.ReadFull(t.file, r.buf, offset)
 	}
 	if len(r.ahead) < len(r.buf) {
 		size := max(len(r.buf), int(min(2*int64(len(r.window)), maxAheadBytes, t.size-offset)))
 		r.window, r.ahead = slices.Grow(r.window[:0], size)[:size], nil
-		if err := readFull(t.file, r.window, offset); err != nil {
+		if err := immutable.ReadFull(t.file, r.window, offset); err != nil {
 			return err
 		}
 		r.ahead = r.window
@@ -117,7 +119,7 @@ func (r *blockReader) read(t *table, h block.Handle, decode func([]byte)) (err e
 }
 
 func (t *table) ReadAt(_ context.Context, buf []byte, offset int64) error {
-	return readFull(t.file, buf, offset)
+	return immutable.ReadFull(t.file, buf, offset)
 }
 
 func (t *table) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {

@@ -9,13 +9,14 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 )
 
 // Writer makes one segment. The caller ends it with Discard, whether or not it has finished.
 type Writer struct {
 	dir    Dir
 	layout *Layout
-	draft  *draft
+	draft  *immutable.Draft
 	table  *sstable.Writer
 	summary
 	tags []tag
@@ -42,7 +43,7 @@ func hashRow(key, stored []byte) (hash uint64, err error) {
 }
 
 func (w *Writer) begin(least []byte) (err error) {
-	w.draft, err = w.dir.newDraft()
+	w.draft, err = immutable.NewDraft(w.dir.FS, w.dir.Path)
 	if err == nil {
 		w.table, w.least = sstable.NewWriter(w.draft, tableOptions), bytes.Clone(least)
 	}
@@ -90,13 +91,13 @@ func (w *Writer) Finish(from, to cell.Position, rest func() error) (*Segment, er
 		err = g.loadFilter()
 	}
 	if err == nil {
-		err = w.draft.publish(g.sharedFile, g.String())
+		err = w.draft.Publish(g.File, g.String())
 	}
 	if err != nil {
-		g.release()
+		g.Release()
 		return nil, fmt.Errorf("finish %v: %w", g.Name, err)
 	}
-	g.file.Join(w.dir.Pool, g.reopen)
+	g.Share(w.dir.Pool)
 	return g, nil
 }
 
@@ -104,7 +105,7 @@ func (w *Writer) seal(from, to cell.Position) (_ *Segment, err error) {
 	if err := w.closeTable(); err != nil {
 		return nil, err
 	}
-	w.tableBytes = w.draft.size
+	w.tableBytes = w.draft.Size()
 	sortTags(w.tags)
 	name := Name{from, to, w.digest()}
 	l := newLocatorWriter(w.draft, int64(len(w.tags)), name)
@@ -114,7 +115,7 @@ func (w *Writer) seal(from, to cell.Position) (_ *Segment, err error) {
 	}
 	w.locator, w.tags = l.finish(), nil
 	g := &Segment{Name: name, summary: w.summary}
-	g.sharedFile, err = w.draft.seal(g.code)
+	g.File, err = w.draft.Seal(g.code)
 	if err != nil {
 		return nil, err
 	}
@@ -134,6 +135,6 @@ func (w *Writer) closeTable() error {
 func (w *Writer) Discard() {
 	_ = w.closeTable() // That ends its goroutine.
 	if w.draft != nil {
-		w.draft.discard()
+		w.draft.Discard()
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
-	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 )
 
 // A state that meets damage, or cannot be read, has a fault. It then takes no
@@ -82,7 +82,7 @@ func (s *State) spoil(err error) bool {
 }
 
 func (s *State) noteSuspect(err error) {
-	if bad, ok := errors.AsType[*segment.FileError](err); ok {
+	if bad, ok := errors.AsType[*immutable.Error](err); ok {
 		s.suspects.Store(bad.Path, nil)
 	}
 }

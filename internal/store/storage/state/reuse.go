@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
@@ -84,7 +85,7 @@ func (s *Snapshot) linkAll(dir string, names []segment.Name) bool {
 }
 
 // segmentFailed sees to it that the next attempt fetches a bad segment, and keeps the others.
-func (s *Snapshot) segmentFailed(bad *segment.FileError) error {
+func (s *Snapshot) segmentFailed(bad *immutable.Error) error {
 	f := s.state.folder
 	file := f.FS.PathBase(bad.Path)
 	_ = f.FS.Remove(f.partialPath(s.state.name.cell, file)) // It need not be there.

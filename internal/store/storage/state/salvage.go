@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/salvage"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/kv"
@@ -178,7 +179,7 @@ func (v *Salvage) Finish() (*Snapshot, error) {
 	}
 	s := &Snapshot{state: f.newState(old.name.cell), base: old, applied: v.At, reused: map[segment.Name]reuse{}}
 	err := v.build(s, &header{applied: v.At, digests: *digests})
-	if bad, ok := errors.AsType[*segment.FileError](err); ok && isFault(err) {
+	if bad, ok := errors.AsType[*immutable.Error](err); ok && isFault(err) {
 		err = s.segmentFailed(bad) // A Repair then knows of it.
 	}
 	f.snapshotFailed(old.name.cell, err)

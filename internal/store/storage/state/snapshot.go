@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
@@ -106,7 +107,7 @@ func (s *Snapshot) pathOf(file listedFile) string {
 
 // failed sees to it that the next attempt does not meet the same damage.
 func (s *Snapshot) failed(err error) error {
-	if bad, ok := errors.AsType[*segment.FileError](err); ok && isFault(err) {
+	if bad, ok := errors.AsType[*immutable.Error](err); ok && isFault(err) {
 		return s.segmentFailed(bad)
 	}
 	if isDamage(err) {
