@@ -46,10 +46,17 @@ type Endpoint struct {
 }
 
 // Scopes lists, in order, the scopes that the application's endpoints name.
-func (a App) Scopes() []string {
+func (a App) Scopes() []string { return a.scopesFrom(Read) }
+
+// WritingScopes lists those of them that allow any write.
+func (a App) WritingScopes() []string { return a.scopesFrom(Write) }
+
+func (a App) scopesFrom(least Kind) []string {
 	var scopes []string
 	for _, e := range a.Endpoints {
-		scopes = append(scopes, e.Scopes...)
+		if e.Kind >= least {
+			scopes = append(scopes, e.Scopes...)
+		}
 	}
 	slices.Sort(scopes)
 	return slices.Compact(scopes)
@@ -76,6 +83,9 @@ type Request interface {
 	JSON(v any)
 	// HasBody reports whether there is a body for JSON to take.
 	HasBody() bool
+	// Caller takes the caller's tenant, by which the endpoint must keep idempotency keys apart: see StoredKey.
+	// A KeyedWrite that does not take it is refused to every tenant but the main one.
+	Caller() Caller
 	// Fail has the request answered with 400. The first reason is the one given.
 	Fail(format string, args ...any)
 }
@@ -84,6 +94,7 @@ type Request interface {
 type Command struct {
 	Cell Cell
 	// ID, if set, is the id of which Cell is the CellOf. In a cluster with regions, App.In replaces Cell by theirs for that id.
+	// A token that is limited to some accounts gets 403 unless this is one of them.
 	ID string
 	// Check, if set, is a rule that depends on the cluster's regions, with which the gateway calls it. Its error fails the request.
 	Check func(Regions) error
@@ -149,6 +160,11 @@ func (p *Problem) Error() string { return p.Code + ": " + p.Detail }
 
 // Invalid is the answer to a request that breaks a rule of the API.
 func Invalid(detail string) *Problem { return &Problem{400, "invalid_request", detail} }
+
+// NotFinalized is the answer to a request for a feature that needs a later Version than the cluster has.
+func NotFinalized(feature string) *Problem {
+	return &Problem{409, "not_finalized", feature + " needs the cluster's next version, and the request was not applied; an operator must run `cellgate upgrade finalize`"}
+}
 
 // Overloaded is the answer to a request for which there was no room.
 var Overloaded = &Problem{429, "overloaded", "the request was not applied; send it again later"}

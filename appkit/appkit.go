@@ -57,7 +57,7 @@ func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
 }
 
 // Write is a POST with an Idempotency-Key, whose body is the struct In. Its first answer,
-// a decline included, is kept for ever and given to every later request with that id and key.
+// a decline included, is kept for ever and given to every later request with that id, tenant and key.
 // That holds under any later version of the application, whatever becomes of In, but for the
 // keys that release ee73f9b recorded: see "New versions" in docs/applications.md. An answer that
 // asks for a retry, with the status 408, 425, 429 or from 500, is not kept.
@@ -171,7 +171,7 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 		}
 		if body != nil {
 			key, _ := r.Header("Idempotency-Key")
-			c.key, cost = checkName(r, "the Idempotency-Key header", string(key)), 6
+			c.key, cost = cellgate.StoredKey(r.Caller().Tenant, checkName(r, "the Idempotency-Key header", string(key))), 6
 			body(r, &c)
 		}
 		return cellgate.Command{Cell: cellgate.CellOf(c.id), ID: c.id, Body: encode(nil, c.code), Cost: cost}

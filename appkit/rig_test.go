@@ -19,7 +19,7 @@ import (
 // request is what a gateway gives Parse. Its one path parameter is the id, and any other is "x".
 type request struct {
 	cellgate.Request
-	id, key, body, failure string
+	id, tenant, key, body, failure string
 }
 
 func (r *request) Path(name string) string {
@@ -30,6 +30,7 @@ func (r *request) Path(name string) string {
 }
 
 func (r *request) Header(string) ([]byte, bool)    { return []byte(r.key), true }
+func (r *request) Caller() cellgate.Caller         { return cellgate.Caller{Tenant: r.tenant} }
 func (r *request) Fail(format string, args ...any) { r.failure += fmt.Sprintf(format, args...) }
 
 func (r *request) JSON(v any) {
@@ -46,6 +47,7 @@ type cluster struct {
 	States map[cellgate.Cell]kv.Changes
 	Last   cellgate.Mark
 	age    time.Duration
+	tenant string
 	states map[cellgate.Cell]kv.Memory
 	homes  map[cellgate.Cell]cellgate.Machine
 }
@@ -121,7 +123,7 @@ func (c *cluster) entry(id cellgate.Cell, run func(cellgate.Machine, kv.Tx, cell
 // call gives the body of the answer or its status, and marks a replay.
 func (c *cluster) call(op, id, key, body string) string {
 	e := c.gateway.Endpoints[slices.IndexFunc(c.gateway.Endpoints, func(e cellgate.Endpoint) bool { return e.Name == op })]
-	r := &request{id: id, key: key, body: body}
+	r := &request{id: id, tenant: c.tenant, key: key, body: body}
 	cmd := e.Parse(r)
 	if r.failure != "" {
 		return "400 " + r.failure

@@ -47,6 +47,7 @@ const (
 	ErrHoldLimit          Code = "hold_limit"
 	ErrNotRefundable      Code = "not_refundable"
 	ErrOverRefund         Code = "over_refund"
+	ErrNotFinalized       Code = "not_finalized"
 )
 
 // recorded reports whether the code comes from what is stored under the key, and

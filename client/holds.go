@@ -26,6 +26,8 @@ type Hold struct {
 	Status      HoldStatus `json:"status"`
 	SecondsLeft int64      `json:"seconds_left"`
 	Reference   string     `json:"reference,omitempty"`
+	// Tenant owns Key, and is empty for the main one. Only its tokens can capture or release the hold.
+	Tenant string `json:"tenant,omitempty"`
 }
 
 // PlaceHold sets money aside for a time, which is rounded up to whole seconds and is at most 31 days.

@@ -48,6 +48,10 @@ type Entry struct {
 	RefundOf uint64 `json:"refund_of,omitempty"`
 	// Reason says why a transfer came back, in a KindTransferReturn.
 	Reason Code `json:"reason,omitempty"`
+	// Tenant owns Key and Hold, and is empty for the main one.
+	Tenant string `json:"tenant,omitempty"`
+	// Caller names the token whose request caused the entry. An entry from before the cluster had tenants has none.
+	Caller string `json:"caller,omitempty"`
 }
 
 // Page selects part of a ledger. The zero Page is the newest 20 entries.

@@ -607,7 +607,7 @@ components:
     wallet:
       type: http
       scheme: bearer
-      description: The wallet token, or a named token that has one of the operation's x-scopes.
+      description: The wallet token, or a named token that has one of the operation's x-scopes. A named token may be limited to some accounts, and may expire. Every key in a request is one of the token's tenant.
     admin: {type: http, scheme: bearer}
   parameters:
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -747,12 +747,12 @@ components:
       headers: *served
       content: *problem
     WrongEpoch:
-      description: stale_epoch or unknown_epoch. Never applied.
+      description: stale_epoch, unknown_epoch or not_finalized. Never applied.
       headers:
-        Cellgate-Epoch: {required: true, description: The cell's current epoch., schema: {type: integer, format: int64, minimum: 1}}
+        Cellgate-Epoch: {description: The cell's current epoch. It comes with the first two., schema: {type: integer, format: int64, minimum: 1}}
       content: *problem
     Conflict:
-      description: currency_mismatch, stale_epoch or unknown_epoch. Not applied.
+      description: currency_mismatch, stale_epoch, unknown_epoch or not_finalized. Not applied.
       content: *problem
     Declined:
       description: One of the codes of a KeyResult, which is recorded under the key, or key_reused or key_cancelled.
@@ -784,6 +784,7 @@ components:
         id: {$ref: "#/components/schemas/Name"}
         balance: {$ref: "#/components/schemas/Balance"}
         currency: {$ref: "#/components/schemas/Currency"}
+    Tenant: {type: string, minLength: 1, description: "The tenant that owns the key, unless that is main."}
     Currency: {type: string, pattern: "^[A-Z0-9]{3,12}$"}
     Reference: {type: string, minLength: 1, maxLength: 128, description: "A Name of the caller's, which is copied to every entry that the payment causes."}
     HoldKey: {type: string, minLength: 1, maxLength: 128, description: The key of the hold that is captured. The rest of it is freed.}
@@ -823,6 +824,7 @@ components:
         status: {type: string, enum: [open, captured, released, expired]}
         seconds_left: {type: integer, minimum: 0, description: "Rounded up, and 0 once it has ended."}
         reference: {$ref: "#/components/schemas/Reference"}
+        tenant: {$ref: "#/components/schemas/Tenant"}
     Boundary:
       type: object
       required: [version, balance]
@@ -847,6 +849,8 @@ components:
         refund_of: {$ref: "#/components/schemas/RefundOf"}
         fee_of: {type: integer, format: int64, minimum: 1, description: "In a fee's entries, the version of the payee's credit that bore it."}
         reason: {$ref: "#/components/schemas/Reason"}
+        tenant: {$ref: "#/components/schemas/Tenant"}
+        caller: {type: string, description: "The name of the token whose request caused the entry. Entries from before the cluster had tenants lack it."}
     KeyResult:
       type: object
       required: [key, status]
@@ -881,6 +885,7 @@ components:
             - request_timeout
             - stale_epoch
             - unknown_epoch
+            - not_finalized
             - too_large
             - insufficient_funds
             - balance_limit

@@ -48,9 +48,16 @@ func BenchmarkDeposit(b *testing.B) {
 
 // BenchmarkTransfer covers both cells, with one message to a batch.
 func BenchmarkTransfer(b *testing.B) {
+	for _, who := range []Command{{}, {Caller: mainCaller}, {Caller: "checkout"}, {Caller: "checkout", Tenant: "shop"}} {
+		b.Run(fmt.Sprintf("caller=%s,tenant=%s", who.Caller, who.Tenant), func(b *testing.B) { benchmarkTransfer(b, who.Caller, who.Tenant) })
+	}
+}
+
+func benchmarkTransfer(b *testing.B, caller, tenant string) {
 	from, to := newHome(b, 1), newHome(b, 2)
 	from.at.UnixMicro, to.at.UnixMicro = seedStartMicro, seedStartMicro
 	c := transfer(from.fund(0, SeedBalance), uuid, to.fund(0, SeedBalance), 2500)
+	c.Caller, c.Tenant = caller, tenant
 	command, tx := c.Encode(nil), &meter{Memory: from.end}
 	tx.Memory.Put(accountKey(nil, c.To), to.end[string(accountKey(nil, c.To))])
 	for b.Loop() {

@@ -67,7 +67,7 @@ func (c Code) Final() bool {
 	return true
 }
 
-// Kind is the reason for an Entry. The numbers are stored, so add new ones at the end.
+// Kind is the reason for an Entry. The numbers are stored, so add new ones at the end. They must stay below 16: see formBits.
 type Kind uint8
 
 // The kinds of entry.

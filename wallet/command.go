@@ -5,10 +5,10 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// wireVersion begins each command and result.
-const wireVersion = 2
+// wireVersion begins each result, and each command that has no caller. callerVersion begins the others.
+const wireVersion, callerVersion = 2, 3
 
-// inquiryPrefix stands before the command in an Inquiry, and is never a wireVersion.
+// inquiryPrefix stands before the command in an Inquiry, and is never a version.
 const inquiryPrefix = "\x00"
 
 // Inquiry turns an encoded write that has an idempotency key into one that
@@ -50,11 +50,19 @@ func (op Op) Keyed() bool {
 	return op >= OpDeposit && op <= OpTransfer || op == OpHold || op == OpSetStatus
 }
 
+// UsesKey reports whether the command's Key is a caller's, and so belongs to a tenant.
+func (op Op) UsesKey() bool {
+	return op.Keyed() || op == OpTransferStatus || op == OpKeyStatus || op == OpCancel || op == OpRelease || op == OpHoldStatus
+}
+
 // Command is a client's request. Running one twice has the effect of running it
 // once, so a gateway may always send it again.
 type Command struct {
-	Op      Op
-	Account string
+	Op Op
+	// Tenant owns Key and Hold, and is empty for the main one. Caller is the name of the token, for the entries that a
+	// write makes. It is no part of what the key stands for. Both must be empty before cellgate.V2.
+	Tenant, Caller string
+	Account        string
 	// Key is the idempotency key. For OpOpen and OpImport it is a nonce that the gateway
 	// makes for each HTTP request, so that its own resend gets the first result.
 	Key    string
@@ -158,19 +166,25 @@ func (c *Command) Decode(buf []byte) error {
 	return r.Done()
 }
 
-// Subject returns the Account of an encoded command, and its Key if it has one. Unlike
-// Decode it allocates nothing: both point into command.
-func Subject(command []byte) (account, key []byte) {
-	k := codec.Reader(command)
-	codeVersion(&k)
+// Subject returns the Account of an encoded command, and any Tenant and Key. Unlike
+// Decode it allocates nothing: they point into command.
+func Subject(command []byte) (account, tenant, key []byte) {
+	k := codec.Skimmer(command)
+	if codeCommandVersion(&k, false) {
+		codec.Bytes(&k, &tenant)
+		codeCaller(&k, new(string))
+	}
 	codec.Uint(&k, new(Op))
 	codec.Bytes(&k, &account)
 	codec.Bytes(&k, &key)
-	return account, key
+	return account, tenant, key
 }
 
 func (c *Command) code(k *codec.Coder) {
-	codeVersion(k)
+	if codeCommandVersion(k, c.Tenant != "" || c.Caller != "") {
+		codec.String(k, &c.Tenant)
+		codeCaller(k, &c.Caller)
+	}
 	codec.Uint(k, &c.Op)
 	codec.String(k, &c.Account)
 	codec.String(k, &c.Key)
@@ -213,6 +227,19 @@ func codeOpening(k *codec.Coder, o *Opening) {
 	codec.String(k, &o.ID)
 	codec.Int(k, &o.Balance)
 	codec.String(k, &o.Currency)
+}
+
+// codeCommandVersion reports whether a caller follows.
+func codeCommandVersion(k *codec.Coder, hasCaller bool) bool {
+	version := uint8(wireVersion)
+	if hasCaller {
+		version = callerVersion
+	}
+	codec.Uint(k, &version)
+	if version != wireVersion && version != callerVersion {
+		k.Fail()
+	}
+	return version == callerVersion
 }
 
 func codeVersion(k *codec.Coder) {

@@ -47,7 +47,7 @@ type appeal struct {
 
 func (a *appeal) code(k *codec.Coder) {
 	codec.Uint(k, &a.round)
-	if k.More(true) {
+	if a.round != 0 && k.More(true) {
 		cellgate.CodeMark(k, &a.debited)
 		codec.Uint(k, &a.recall)
 	}

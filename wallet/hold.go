@@ -140,7 +140,7 @@ func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
 	h.account.held += c.Amount
 	t.saveHolds(h)
 	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, deadline, timerName(c.Account, c.Key)))
-	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro, currency: h.account.currency}
+	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro, caller: c.Caller, currency: h.account.currency}
 	t.putOutcome(c, &o)
 	return t.firstResult(c, &o)
 }

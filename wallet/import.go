@@ -8,7 +8,7 @@ import (
 // importOnce gives every attempt at an import the result of the first. Openings never
 // change, so a later one differs only in finding the accounts that the first one opened.
 func (m *Machine) importOnce(c *Command, at cellgate.Stamp) Result {
-	t, r := &m.tables, m.importAccounts(c.Accounts, at)
+	t, r := &m.tables, m.importAccounts(c, at)
 	codeOpened := func(k *codec.Coder) { codec.Int(k, &r.Opened) }
 	switch {
 	case c.Key == "":
@@ -21,9 +21,9 @@ func (m *Machine) importOnce(c *Command, at cellgate.Stamp) Result {
 	return Result{Imported: r}
 }
 
-func (m *Machine) importAccounts(accounts []Opening, at cellgate.Stamp) (r Imported) {
+func (m *Machine) importAccounts(c *Command, at cellgate.Stamp) (r Imported) {
 	t := &m.tables
-	for _, o := range accounts {
+	for _, o := range c.Accounts {
 		a, exists := t.account(o.ID)
 		if exists {
 			if was := m.opening(o.ID, &a); was.Balance != o.Balance || was.Currency != m.resolve(o.Currency) {
@@ -38,7 +38,7 @@ func (m *Machine) importAccounts(accounts []Opening, at cellgate.Stamp) (r Impor
 		if o.Balance == 0 {
 			t.putAccount(o.ID, &a)
 		} else {
-			t.post(o.ID, &a, &line{Entry: Entry{Kind: KindOpening, Amount: o.Balance}}, at)
+			t.post(o.ID, &a, &line{Entry: Entry{Kind: KindOpening, Amount: o.Balance, Caller: c.Caller}}, at)
 		}
 	}
 	return r

@@ -46,8 +46,9 @@ type outcome struct {
 	decline Code
 	request request
 
-	// unixMicro is when a hold or a change of status was applied, and account is as such a change left it.
+	// unixMicro and caller say when and for whom a hold or a change of status was applied, and account is as such a change left it.
 	unixMicro int64
+	caller    string
 	account   account
 	// currency repeats the account's, as in a line.
 	currency string
@@ -61,7 +62,7 @@ func (o *outcome) code(k *codec.Coder) {
 	}
 	r := &o.request
 	codec.Uint(k, &o.decline)
-	codec.Uint(k, &r.kind)
+	codeKindAndCaller(k, &r.kind, &o.caller)
 	codec.Int(k, &r.amount)
 	codec.String(k, &r.to)
 	if k.More(r.Terms != Terms{} || r.kind >= kindHold) {

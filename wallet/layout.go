@@ -29,7 +29,7 @@ const (
 	tableDebt        table = 'w'
 )
 
-// The append-only tables. An account id holds no control character, so a zero byte ends it.
+// The append-only tables. An account id holds no control character, so a zero byte ends it. A caller's key is as cellgate.StoredKey gives it.
 const (
 	tableImport   table = 'i' // the nonce of an OpImport             -> how many accounts it opened
 	tableKey      table = 'k' // id, 0, idempotency key               -> outcome

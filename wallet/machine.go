@@ -73,6 +73,8 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 	case !m.admit(c, r, command, true):
 	case inquiry:
 		*r = t.inquire(c)
+	case !c.fitVersion(at):
+		r.Code = Overloaded
 	case c.Op.Keyed():
 		*r = m.once(c, at)
 	case c.Op == OpOpen:
@@ -165,6 +167,7 @@ func (m *Machine) admit(c *Command, r *Result, command []byte, write bool) bool 
 	case c.CellIn(m.regions) != m.id:
 		detail = "the account belongs to another cell"
 	default:
+		c.storeKeys()
 		return true
 	}
 	*r = Result{Code: Invalid, Detail: detail}
@@ -174,7 +177,7 @@ func (m *Machine) admit(c *Command, r *Result, command []byte, write bool) bool 
 // answer returns the result as bytes for the caller to keep, in one allocation.
 func (m *Machine) answer(c *Command, r *Result) ([]byte, error) {
 	const numbersBytes = 32 // Usually enough.
-	size := numbersBytes + len(c.Key) + len(c.To)
+	size := numbersBytes + len(c.Key) + len(c.To) + len(c.Caller)
 	if r.page != nil {
 		size += len(m.page.buf) + len(r.page)
 	}

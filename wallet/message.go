@@ -16,8 +16,9 @@ type message struct {
 	// currency is the sender's, and so is empty for the default one.
 	currency, reference string
 	fee                 Fee
-	// feeOf is as in an Entry.
-	feeOf uint64
+	// feeOf and caller are as in an Entry.
+	feeOf  uint64
+	caller string
 	appeal
 }
 
@@ -26,20 +27,23 @@ func (m *message) code(k *codec.Coder) {
 	codec.String(k, &m.to)
 	codec.String(k, &m.key)
 	codec.Int(k, &m.amount)
-	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0) {
+	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0 || m.caller != "") {
 		codec.String(k, &m.currency)
 		codec.String(k, &m.reference)
 		m.fee.code(k)
 		codec.Uint(k, &m.feeOf)
 	}
-	if k.More(m.round != 0) {
+	if k.More(m.round != 0 || m.caller != "") {
 		m.appeal.code(k)
+	}
+	if k.More(m.caller != "") {
+		codeCaller(k, &m.caller)
 	}
 }
 
 // messageOf returns the message that a debit sends.
 func messageOf(from, currency string, debit *Entry) message {
-	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, appeal{}}
+	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, debit.Caller, appeal{}}
 }
 
 func (m *message) isNotice() bool { return m.from == "" }
@@ -68,7 +72,7 @@ func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
 		return from == namingCell && optional(m.currency, CheckCurrency) == nil
 	}
 	return regions.CellOf(m.from) == from && (m.feeOf == 0 || m.fee == Fee{}) &&
-		cmp.Or(CheckName(m.from), CheckName(m.to), CheckName(m.key), CheckAmount(m.amount),
+		cmp.Or(CheckName(m.from), CheckName(m.to), checkStoredKey(m.key), CheckAmount(m.amount), optional(m.caller, CheckName),
 			optional(m.currency, CheckCurrency), optional(m.reference, CheckName), m.fee.validate(m.to, m.amount)) == nil
 }
 

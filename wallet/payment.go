@@ -36,7 +36,7 @@ func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Co
 	if c.RefundOf != 0 {
 		t.addRefund(refunds, c.Amount)
 	}
-	l := line{Entry: Entry{Kind: req.kind, Amount: req.amount, Key: c.Key, Counterparty: req.to, Terms: c.Terms}}
+	l := line{Entry: Entry{Kind: req.kind, Amount: req.amount, Key: c.Key, Counterparty: req.to, Caller: c.Caller, Terms: c.Terms}}
 	if c.Op == OpTransfer {
 		m.send(c.Account, a, &l, at)
 	} else {

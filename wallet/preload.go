@@ -43,8 +43,11 @@ type keyGuesser struct{}
 
 func (keyGuesser) OfCommand(keys kv.Changes, command []byte) kv.Changes {
 	var buf [2*MaxNameBytes + 2]byte
-	account, key := Subject(command)
+	account, tenant, key := Subject(command)
 	keys = keys.Add(accountKey(buf[:], account), nil)
+	if len(tenant) > 0 {
+		key = []byte(cellgate.StoredKey(string(tenant), string(key)))
+	}
 	if len(key) > 0 {
 		keys = keys.Add(outcomeKey(buf[:], account, key), nil)
 	}

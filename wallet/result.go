@@ -13,9 +13,11 @@ type Entry struct {
 	// Amount is negative for money going out, and Balance is what it left.
 	Amount, Balance int64
 	// Key is empty in an opening entry, and Counterparty in all but transfers.
-	// Every entry that a transfer causes has its Key, those of its fee too.
+	// Every entry that a transfer causes has its Key, those of its fee too. It is a stored key, as Hold is.
 	Key, Counterparty string
-	UnixMicro         int64
+	// Caller names the token whose request caused the entry. It is empty before cellgate.V2.
+	Caller    string
+	UnixMicro int64
 	// Terms are all in the entry that a Command itself makes. Of the others that it causes,
 	// each has the Reference, the payee's credit has the Fee, and a return has RefundOf.
 	Terms
@@ -35,7 +37,7 @@ type Transfer struct {
 	Reference string
 }
 
-// Hold is money that an account has set aside, under the key of the OpHold that did so.
+// Hold is money that an account has set aside, under the stored key of the OpHold that did so.
 type Hold struct {
 	Key              string
 	Amount, Captured int64
@@ -235,7 +237,7 @@ func codeEntry(k *codec.Coder, e *Entry) {
 
 // codeBody leaves out the version, which a stored entry has in its key.
 func (e *Entry) codeBody(k *codec.Coder) {
-	codec.Uint(k, &e.Kind)
+	codeKindAndCaller(k, &e.Kind, &e.Caller)
 	codec.Int(k, &e.Amount)
 	codec.Int(k, &e.Balance)
 	codec.Int(k, &e.UnixMicro)

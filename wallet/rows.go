@@ -10,8 +10,10 @@ import (
 var (
 	entryColumns = []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time",
 		"currency", "reference", "reason", "hold", "override", "fee_to", "fee_amount", "fee_of", "refund_of"}
+	// callerColumns end a table, so that its other columns are where they have always been.
+	callerColumns = []string{"tenant", "caller"}
 
-	fullEntries  = cellgate.Table{Name: "entries-full", Columns: entryColumns, Row: entryRow, Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
+	fullEntries  = cellgate.Table{Name: "entries-full", Columns: slices.Concat(entryColumns, callerColumns), Row: entryRow, Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
 	fullAccounts = cellgate.Table{Name: "accounts-full", Columns: []string{"account", "balance", "version", "currency", "status", "held", "available"},
 		Row: accountRow, Prefix: string(tableAccount)}
 )
@@ -19,7 +21,7 @@ var (
 // Tables shows the state as rows. The first, which `cell lost` lists, has the writes that make no entry too.
 // A row cannot know the default currency's name, and leaves it empty.
 var Tables = []cellgate.Table{
-	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
+	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}, callerColumns), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
 	through(fullEntries, "entries", "time"), fullEntries,
 	through(fullAccounts, "accounts", "version"), fullAccounts,
 }
@@ -44,8 +46,8 @@ func entryRow(key, value []byte) ([]any, error) {
 	return l.row(key, l.Kind.String()), t.Err()
 }
 
-// row gives the values of entryColumns.
-func (l *line) row(key []byte, kind string) []any {
+// row gives the values of entryColumns, then any more, and then those of callerColumns.
+func (l *line) row(key []byte, kind string, more ...any) []any {
 	var reason string
 	var override int64
 	if l.Reason != OK {
@@ -55,8 +57,12 @@ func (l *line) row(key []byte, kind string) []any {
 		override = 1
 	}
 	id, _ := splitKey(key)
-	return []any{string(id), int64(l.Version), kind, l.Amount, l.Balance, l.Key, l.Counterparty, time.UnixMicro(l.UnixMicro).UTC(),
-		l.currency, l.Reference, reason, l.Hold, override, l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf)}
+	tenant, ownKey := cellgate.SplitKey(l.Key)
+	_, hold := cellgate.SplitKey(l.Hold)
+	row := append(make([]any, 0, len(entryColumns)+len(more)+len(callerColumns)),
+		string(id), int64(l.Version), kind, l.Amount, l.Balance, ownKey, l.Counterparty, time.UnixMicro(l.UnixMicro).UTC(),
+		l.currency, l.Reference, reason, hold, override, l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf))
+	return append(append(row, more...), tenant, l.Caller)
 }
 
 // activityRow shows an entry, the making or the end of a hold, a resending, or a change of status. Only an entry has an amount.
@@ -65,27 +71,27 @@ func activityRow(key, value []byte) (row []any, err error) {
 	_, name := splitKey(key)
 	switch key[0] {
 	case tableLedger:
-		row, err = entryRow(key, value)
-		return append(row, int64(0), int64(0), int64(0)), err
+		l := t.scannedLine(key, value)
+		row = l.row(key, l.Kind.String(), int64(0), int64(0), int64(0))
 	case tableKey:
 		var o outcome
 		t.Decode(key, value, o.code)
-		l := line{Entry: Entry{Key: string(name), UnixMicro: o.unixMicro, Terms: o.request.Terms}, currency: o.currency}
+		l := line{Entry: Entry{Key: string(name), Caller: o.caller, UnixMicro: o.unixMicro, Terms: o.request.Terms}, currency: o.currency}
 		if o.applied(kindHold) {
-			row = append(l.row(key, "hold_open"), o.request.amount, o.request.seconds, int64(0))
+			row = l.row(key, "hold_open", o.request.amount, o.request.seconds, int64(0))
 		} else if o.applied(kindStatus) {
-			row = append(l.row(key, "account_"+o.request.status.String()), int64(0), int64(0), int64(o.account.statusChanges))
+			row = l.row(key, "account_"+o.request.status.String(), int64(0), int64(0), int64(o.account.statusChanges))
 		}
 	case tableResent:
 		var r resending
 		t.Decode(key, value, r.code)
 		l := line{Entry: Entry{Key: r.key, Counterparty: r.to, UnixMicro: r.unixMicro}, currency: r.currency}
-		row = append(l.row(key, "transfer_resent"), int64(0), int64(0), int64(0))
+		row = l.row(key, "transfer_resent", int64(0), int64(0), int64(0))
 	case tableHoldEnd:
 		var e holdEnd
 		t.Decode(key, value, e.code)
 		l := line{Entry: Entry{Key: string(name), UnixMicro: e.unixMicro, Terms: Terms{Reference: e.reference}}, currency: e.currency}
-		row = append(l.row(key, "hold_"+e.status.String()), e.amount, int64(0), int64(0))
+		row = l.row(key, "hold_"+e.status.String(), e.amount, int64(0), int64(0))
 	}
 	return row, t.Err()
 }

@@ -24,7 +24,7 @@ func (m *Machine) setStatus(c *Command, a *account, at cellgate.Stamp) Result {
 	a.status = c.Status
 	a.statusChanges++
 	t.putAccount(c.Account, a)
-	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro, currency: a.currency, account: *a}
+	o := outcome{request: requestOf(c), unixMicro: at.UnixMicro, caller: c.Caller, currency: a.currency, account: *a}
 	o.account.currency = m.resolve(a.currency)
 	t.putOutcome(c, &o)
 	return t.firstResult(c, &o)

@@ -41,11 +41,11 @@ func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
 	case m.afford(msg.to, &a, msg.amount) != OK:
 		return BalanceLimit
 	}
-	l := line{Entry: Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from,
+	l := line{Entry: Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from, Caller: msg.caller,
 		Terms: Terms{Reference: msg.reference, Fee: msg.fee}, FeeOf: msg.feeOf}}
 	m.tables.post(msg.to, &a, &l, at)
 	if msg.fee != (Fee{}) {
-		l = line{Entry: Entry{Kind: KindTransferOut, Amount: -msg.fee.Amount, Key: msg.key, Counterparty: msg.fee.To,
+		l = line{Entry: Entry{Kind: KindTransferOut, Amount: -msg.fee.Amount, Key: msg.key, Counterparty: msg.fee.To, Caller: msg.caller,
 			Terms: Terms{Reference: msg.reference}, FeeOf: l.Version}}
 		m.send(msg.to, &a, &l, at)
 	}
@@ -67,7 +67,7 @@ func (m *Machine) giveBack(id string, version uint64, reason Code, at cellgate.S
 }
 
 func returnOf(debit *Entry, reason Code) Entry {
-	return Entry{Kind: KindTransferReturn, Reason: reason, Amount: -debit.Amount, Key: debit.Key, Counterparty: debit.Counterparty,
+	return Entry{Kind: KindTransferReturn, Reason: reason, Amount: -debit.Amount, Key: debit.Key, Counterparty: debit.Counterparty, Caller: debit.Caller,
 		Terms: Terms{Reference: debit.Reference, RefundOf: debit.RefundOf}, FeeOf: debit.FeeOf}
 }
 

@@ -100,6 +100,9 @@ func (c *Command) Validate() error { return c.ValidateIn(nil) }
 
 // ValidateIn returns a *FieldError if the command breaks a rule of the API.
 func (c *Command) ValidateIn(regions cellgate.Regions) error {
+	if err := cmp.Or(field("tenant", optional(c.Tenant, CheckName)), field("caller", optional(c.Caller, CheckName))); err != nil {
+		return err
+	}
 	switch c.Op {
 	case OpImport:
 		return cmp.Or(c.validateImport(regions), c.validateNonce())

@@ -43,7 +43,7 @@ func TestThePaymentRecipesWorkAndOutliveARestore(t *testing.T) {
 	script(t, l, recipes,
 		`"ann".*"KES"`, `"shop"`, `"platform"`, `"balance":5000`, `"KES","pending_cells":0`,
 		`"status":"open","seconds_left":604800`, `"balance":3200.*} completed$`, `"captured":1800,"status":"captured"`,
-		`"reference":"order 7".*} completed$`, `"balance":2170.*"refund_of":2} completed$`,
+		`"reference":"order 7".*} completed$`, `"balance":2170.*"refund_of":2,"caller":"wallet"} completed$`,
 		`^{"entries":\[{"version":1,.*"version":4,"kind":"transfer_in","amount":600`,
 		`"status":"frozen"`, `"amount":-2800.*"override":true`, `"status":"closed"`)
 	script(t, l, prelude+`call POST shop/holds week '{"amount":70,"seconds":604800}'; call POST shop/holds brief '{"amount":100,"seconds":8}'`, `"open"`, `"open"`)

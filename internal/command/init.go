@@ -32,6 +32,7 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
     - {name: eu, cells: 96, home: [a], sites: [a, b, c]}
   tokens:                               # optional; each is written to secrets/NAME.token
     - {name: reports, scopes: [read]}
+    - {name: shop, scopes: [pay], tenant: shop, accounts: [shop-], expires: 2030-01-31}
 
 There are five controllers in all, and at most two in a site. So of three sites, two
 have "controllers: [HOST, HOST]", and of seven, two have none.
@@ -75,7 +76,7 @@ func initCommand(app cellgate.App) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			spec.Application = application(cmd)
+			spec.Application, spec.WritingScopes = application(cmd), app.WritingScopes()
 			if err := cmp.Or(spec.CheckScopes(app.Scopes()), checkRegions(cmd, len(spec.Regions) > 0)); err != nil {
 				return err
 			}

@@ -62,7 +62,7 @@ func TestWallet(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/ada", "").is(200)
 	r.do(t, "GET /v1/accounts/ada/entries", "").is(200, `{"entries":[]}`)
 
-	const entry = `{"version":1,"kind":"deposit","amount":5,"balance":5,"key":"k","counterparty":"","time":"2027-01-15T08:00:00.5Z"}`
+	const entry = `{"version":1,"kind":"deposit","amount":5,"balance":5,"key":"k","counterparty":"","time":"2027-01-15T08:00:00.5Z","caller":"wallet"}`
 	r.do(t, deposit, five, key).is(200, entry).has("Idempotent-Replayed", "")
 	r.do(t, deposit, " {\n\"\\u0061mount\" : 5 } ", key).is(200, entry).has("Idempotent-Replayed", "true")
 	r.do(t, deposit, `{"amount":6}`, key).is(422, "key_reused")

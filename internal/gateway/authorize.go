@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
 )
 
@@ -27,32 +30,77 @@ func newNeed(kind config.TokenKind, scopes []string) need {
 	return need{kind, scopes, errForbidden.because("this request needs a token with the scope " + strings.Join(scopes, " or "))}
 }
 
-// authorize also returns the kind of a valid token, whether or not it will do.
-func (g *gateway) authorize(authorization []byte, n need) (config.TokenKind, *problem) {
-	if n.token == "" {
-		return "", nil
-	}
-	switch kind, scopes := g.identify(authorization); {
-	case kind == "":
-		return "", errUnauthorized
-	case n.token == kind || n.token == anyToken || slices.ContainsFunc(scopes, func(s string) bool { return slices.Contains(n.scopes, s) }):
-		return kind, nil
-	case scopes != nil:
-		return kind, n.outOfScope
-	default:
-		return kind, errForbidden
-	}
+var (
+	errExpired      = errUnauthorized.because("the token has expired")
+	errOtherAccount = errForbidden.because("the token is limited to other accounts")
+	errOneTenant    = errForbidden.because("this request takes only a token of the tenant main, since the application does not keep tenants' keys apart")
+	errNoTenants    = (*problem)(cellgate.NotFinalized("a tenant other than main"))
+	errUnheard      = refusals[route.Unavailable].because("this gateway has yet to hear from its cluster, and the request was not applied")
+)
+
+// identity is whose a token is. Its kind is empty if the token is not the cluster's, and named is nil unless it is a named one.
+type identity struct {
+	kind  config.TokenKind
+	named *config.NamedToken
 }
 
-func (g *gateway) identify(authorization []byte) (config.TokenKind, []string) {
-	scheme, token, _ := bytes.Cut(authorization, []byte(" "))
-	if !bytes.EqualFold(scheme, []byte("Bearer")) {
-		return "", nil
+func (g *gateway) identify(authorization []byte) (who identity) {
+	if scheme, token, _ := bytes.Cut(authorization, []byte(" ")); bytes.EqualFold(scheme, []byte("Bearer")) {
+		who.kind, who.named = g.config().Find(bytes.TrimLeft(token, " "))
 	}
-	return g.config().Identify(bytes.TrimLeft(token, " "))
+	return who
 }
 
 func (g *gateway) hasToken(authorization []byte) bool {
-	kind, _ := g.identify(authorization)
-	return kind != ""
+	return g.identify(authorization).meets(need{token: anyToken}, time.Now()) == nil
+}
+
+// meets returns nil if the token will do.
+func (who identity) meets(n need, now time.Time) *problem {
+	switch {
+	case n.token == "":
+		return nil
+	case who.kind == "":
+		return errUnauthorized
+	case who.named != nil && who.named.Expired(now):
+		return errExpired
+	case n.token == who.kind || n.token == anyToken:
+		return nil
+	case who.named == nil:
+		return errForbidden
+	case slices.ContainsFunc(who.named.Scopes, func(s string) bool { return slices.Contains(n.scopes, s) }):
+		return nil
+	}
+	return n.outOfScope
+}
+
+// callerOf returns what the application may know of a token, and so may send to a store.
+func (g *gateway) callerOf(who identity, e *endpoint) (c cellgate.Caller, _ *problem) {
+	unheard := g.unheard.Load() // Once this is false, the version is known.
+	if who.named != nil {
+		c.Tenant = who.named.Tenant
+	}
+	switch {
+	case g.version() >= cellgate.V2:
+		c.Name = string(who.kind)
+	case unheard && who.named != nil && (c.Tenant != "" || e.Kind != cellgate.Read):
+		// The cluster may well be at V2, where such a request must be neither called not_finalized nor made without its caller.
+		return c, errUnheard
+	case c.Tenant != "":
+		return c, errNoTenants
+	}
+	return c, nil
+}
+
+// mayAsk returns nil if the token will also do for the command that a request has turned out to be.
+func (who identity) mayAsk(r *request, now time.Time) *problem {
+	switch {
+	case who.named != nil && !who.named.Reaches(r.command.ID):
+		return errOtherAccount
+	case r.caller.Tenant != "" && r.endpoint.Kind == cellgate.KeyedWrite && !r.callerTaken:
+		return errOneTenant
+	case r.command.Scope != "":
+		return who.meets(newNeed(r.endpoint.token, []string{r.command.Scope}), now)
+	}
+	return nil
 }

@@ -18,8 +18,10 @@ var errOldConfig = refusals[route.Unavailable].because("this gateway had started
 func (g *gateway) receiver() wire.Handler {
 	var first sync.Once
 	started := g.config()
+	g.unheard.Store(true)
 	return func(from msg.Addr, batch []msg.Message) {
 		first.Do(func() {
+			g.unheard.Store(false)
 			if g.config() != started {
 				g.refuseHeld()
 			}

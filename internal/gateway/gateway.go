@@ -60,7 +60,9 @@ type Options struct {
 // environment is what a gateway takes from its process.
 type environment struct {
 	// config returns the present configuration.
-	config  func() *config.Cluster
+	config func() *config.Cluster
+	// version returns the latest that the cluster is known to have.
+	version func() cellgate.Version
 	self    config.Node
 	log     *slog.Logger
 	metrics prometheus.Registerer
@@ -86,6 +88,8 @@ type gateway struct {
 	strays    *rate.Limiter
 	// thinned counts the connections that it has closed for being full.
 	thinned atomic.Uint64
+	// unheard is set until the cluster's first message, which its version precedes.
+	unheard atomic.Bool
 	// draining is set once the gateway has been told to stop.
 	draining atomic.Bool
 }

@@ -109,14 +109,19 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 		x.answer().header("Allow", methods)
 		return errMethod
 	}
-	x.caller, p = g.authorize(r.headers.authorization, x.endpoint.need)
+	who := g.identify(r.headers.authorization)
+	x.caller = who.kind
+	p = who.meets(x.endpoint.need, x.began)
+	if p == nil && x.endpoint.needsCell() {
+		r.caller, p = g.callerOf(who, x.endpoint)
+	}
 	if p != nil {
 		return p
 	}
 	x.request, x.items, p = r.parse(x.endpoint, g.config().Topology().Regions)
 	x.awaits = r.command.Await
-	if p == nil && r.command.Scope != "" {
-		_, p = g.authorize(r.headers.authorization, newNeed(x.endpoint.token, []string{r.command.Scope}))
+	if p == nil && x.endpoint.needsCell() {
+		p = who.mayAsk(r, x.began)
 	}
 	return p
 }

@@ -28,6 +28,9 @@ type request struct {
 	headers headers
 	text    []byte
 	query   []parameter
+	caller  cellgate.Caller
+	// callerTaken says that the endpoint has asked for that.
+	callerTaken bool
 
 	problem *problem
 	// command is what the endpoint made of it.
@@ -49,7 +52,7 @@ func newRequest(a *api, target, body []byte) *request {
 
 func (r *request) release() {
 	r.path, r.headers, r.text, r.query, r.problem = path{}, headers{}, nil, r.query[:0], nil
-	r.command = cellgate.Command{}
+	r.command, r.caller, r.callerTaken = cellgate.Command{}, cellgate.Caller{}, false
 	requests.Put(r)
 }
 
@@ -223,6 +226,12 @@ func (r *request) unescape(name string, segment []byte) string {
 		r.Fail("%s has a %% that is not followed by two hexadecimal digits", name)
 	}
 	return text
+}
+
+// Caller implements cellgate.Request.
+func (r *request) Caller() cellgate.Caller {
+	r.callerTaken = true
+	return r.caller
 }
 
 // HasBody implements cellgate.Request.

@@ -11,7 +11,7 @@ func TestHoldsStatusesAndStatements(t *testing.T) {
 	r.do(t, "PUT"+ada, `{"currency":"KES"}`).is(201, `"currency":"KES"`)
 	r.do(t, "PUT"+ada, `{"currency":"USD"}`).is(409, "currency_mismatch")
 	r.do(t, "PUT"+ada, `{}`).is(200, `"currency":"KES"`)
-	r.do(t, deposit, `{"amount":100,"reference":"a \"b\""}`, key).is(200, `Z","reference":"a \"b\""}`)
+	r.do(t, deposit, `{"amount":100,"reference":"a \"b\""}`, key).is(200, `Z","reference":"a \"b\"","caller":"wallet"}`)
 
 	const hold = `{"key":"h","amount":80,"captured":0,"status":"open","seconds_left":60}`
 	r.do(t, "POST"+ada+"/holds", `{"amount":80,"seconds":60}`, "Idempotency-Key: h").is(200, hold)
@@ -22,7 +22,7 @@ func TestHoldsStatusesAndStatements(t *testing.T) {
 	r.do(t, "POST"+ada+"/withdrawals", `{"amount":1}`, "Idempotency-Key: w").is(422, "account_frozen").has("Idempotent-Replayed", "true")
 	r.do(t, "POST"+ada+"/transfers", `{"to":"bob","amount":1,"override":true,"refund_of":9}`, "Idempotency-Key: c").is(404, "entry_not_found")
 	r.do(t, "POST"+ada+"/transfers", `{"to":"bob","amount":70,"hold":"h ","override":true,"fee":{"to":"cy","amount":2}}`, "Idempotency-Key: c").
-		is(200, `"hold":"h","override":true,"fee":{"to":"cy","amount":2}}`)
+		is(200, `"hold":"h","override":true,"fee":{"to":"cy","amount":2},"caller":"wallet"}`)
 	r.do(t, "POST"+ada+"/holds/h/release", "").is(200, `{"key":"h","amount":80,"captured":70,"status":"captured","seconds_left":0}`)
 	r.do(t, "GET"+ada+"/holds/k", "").is(404, "hold_not_found")
 	r.do(t, "GET"+ada+"/holds", "").is(200, `{"holds":[]}`)

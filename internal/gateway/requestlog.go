@@ -37,12 +37,16 @@ const (
 	reasonFailed
 	// reasonRefused is for overload, or a cell that is out of reach.
 	reasonRefused
-	// reasonInvalid is for a caller's mistake, such as a bad token.
+	// reasonInvalid is for a caller's mistake.
 	reasonInvalid
+	// reasonUnknownToken is for a request with none of the cluster's tokens. Anyone can send a flood of those, so
+	// they share no budget with reasonDenied, which is for a token that has expired or lacks the right.
+	reasonUnknownToken
+	reasonDenied
 	reasons
 )
 
-var reasonNames = [reasons]string{"slow", "failed", "refused", "invalid"}
+var reasonNames = [reasons]string{"slow", "failed", "refused", "invalid", "unknown_token", "denied"}
 
 // requestLog writes a line for each slow or failed request, at a bounded rate. The
 // line has neither path nor key, as those name a person's account and payment.
@@ -67,6 +71,10 @@ func reasonFor(c *exchange, status int, took time.Duration) (r reason, logged bo
 	switch {
 	case c.endpoint != nil && c.endpoint.token == "":
 		return 0, false // A health check.
+	case status == http.StatusUnauthorized && c.caller == "":
+		return reasonUnknownToken, true
+	case (status == http.StatusUnauthorized || status == http.StatusForbidden) && c.trace.Attempts == 0:
+		return reasonDenied, true
 	case status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable:
 		return reasonRefused, true
 	case status >= http.StatusInternalServerError:
@@ -99,6 +107,10 @@ func (l *requestLog) maybeLog(now time.Time, c *exchange, status int, p *problem
 	text("caller", string(c.caller))
 	if p != nil {
 		text("code", p.Code)
+	}
+	if r == reasonUnknownToken || r == reasonDenied {
+		text("detail", p.Detail)
+		text("from", c.socket.Peer())
 	}
 	if c.endpoint != nil {
 		text("endpoint", c.endpoint.Name)

@@ -107,12 +107,14 @@ func (f *fakeCluster) run(req *msg.Request) []byte {
 		return must(f.machines[req.Cell].Query(f.states[req.Cell], req.Body))
 	}
 	f.position++
-	at := replica.Stamp{Mark: cell.Mark{Epoch: req.Epoch, Position: f.position}, UnixMicro: 1_800_000_000_500_000}
+	at := replica.Stamp{Mark: cell.Mark{Epoch: req.Epoch, Position: f.position}, UnixMicro: 1_800_000_000_500_000, Version: cellgate.V2}
 	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Body))
 }
 
 // rig is a gateway on a loopback port in front of a fakeCluster.
 type rig struct {
+	// finalized is the cluster's version.
+	finalized atomic.Uint32
 	*gateway
 	cluster       *fakeCluster
 	live          atomic.Pointer[config.Cluster]
@@ -185,9 +187,11 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 		stopped: make(chan struct{}),
 	}
 	r.live.Store(cfg)
+	r.finalized.Store(uint32(cellgate.V2))
 	log := slog.New(slog.NewJSONHandler(&r.logged, nil))
 	r.gateway = newGateway(environment{
-		config: r.presentConfig, log: log, metrics: prometheus.NewRegistry(),
+		config: r.presentConfig, version: func() cellgate.Version { return cellgate.Version(r.finalized.Load()) },
+		log: log, metrics: prometheus.NewRegistry(),
 		links: shard.Config{
 			Log: log, Layout: func() (route.Layout, <-chan struct{}) { return r.live.Load().Layout(config.Node{}), nil },
 			Threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, NewPort: func(*eventloop.Loop) shard.Port { return fakePort{r} },

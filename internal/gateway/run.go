@@ -33,6 +33,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	peers := wire.New(n)
 	g := newGateway(environment{
 		config:  n.Config,
+		version: n.ClusterVersion,
 		self:    n.Self,
 		log:     n.Log,
 		metrics: n.Metrics,

@@ -23,6 +23,7 @@ func (r *plainRequest) Query(string) ([]byte, bool)       { return nil, false }
 func (r *plainRequest) QueryNumber(string) (uint64, bool) { return 0, false }
 func (r *plainRequest) Header(name string) ([]byte, bool) { return plainKey, name == headerKey }
 func (r *plainRequest) HasBody() bool                     { return len(r.body) > 0 }
+func (r *plainRequest) Caller() cellgate.Caller           { return cellgate.Caller{Name: "wallet"} }
 func (r *plainRequest) Fail(format string, args ...any)   { r.b.Fatalf(format, args...) }
 
 func (r *plainRequest) JSON(v any) {

@@ -22,6 +22,7 @@ type importRequest struct {
 	failure string
 }
 
+func (r *importRequest) Caller() cellgate.Caller         { return cellgate.Caller{} }
 func (r *importRequest) Fail(format string, args ...any) { r.failure += fmt.Sprintf(format, args...) }
 
 func (r *importRequest) JSON(v any) {

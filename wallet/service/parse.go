@@ -34,6 +34,14 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	if !forAdmin(op) {
 		cmd.Account = r.Path("id")
 	}
+	// A command has only what it needs of its caller, so that the others' equal requests have equal bodies.
+	caller := r.Caller()
+	if op.UsesKey() {
+		cmd.Tenant = caller.Tenant
+	}
+	if op.Keyed() || op == wallet.OpImport {
+		cmd.Caller = caller.Name
+	}
 	var await []byte
 	switch op {
 	case wallet.OpDeposit:
@@ -69,7 +77,7 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 		return cellgate.Command{}
 	}
 	const framingBytes = 24
-	body := cmd.Encode(make([]byte, 0, len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
+	body := cmd.Encode(make([]byte, 0, len(cmd.Tenant)+len(cmd.Caller)+len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
 	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
 	if cmd.Override {
 		command.Scope = scopeManage
@@ -106,7 +114,7 @@ func settlement(r cellgate.Request, transfer *wallet.Command) []byte {
 	if string(wait) != "settled" {
 		r.Fail(`%s must be "settled", without the quotes`, headerWait)
 	}
-	return (&wallet.Command{Op: wallet.OpTransferStatus, Account: transfer.Account, Key: transfer.Key, Wait: true}).Encode(nil)
+	return (&wallet.Command{Op: wallet.OpTransferStatus, Tenant: transfer.Tenant, Account: transfer.Account, Key: transfer.Key, Wait: true}).Encode(nil)
 }
 
 // ifMatch reads the version that a write insists on, with or without the quotes

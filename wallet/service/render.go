@@ -133,7 +133,7 @@ func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonTe
 }
 
 func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
-	account, key := wallet.Subject(command)
+	account, _, key := wallet.Subject(command)
 	switch r.Op {
 	case wallet.OpOpen, wallet.OpAccount, wallet.OpSetStatus:
 		return renderAccount(b, account, r)
@@ -182,18 +182,20 @@ func renderRecorded(b jsonText, account []byte, r *wallet.Result) jsonText {
 }
 
 func renderEntry(b jsonText, e *wallet.Entry) jsonText {
+	tenant, key := cellgate.SplitKey(e.Key)
 	b = b.number(`{"version":`, int64(e.Version)).text(`,"kind":`, e.Kind.String()).
 		number(`,"amount":`, e.Amount).number(`,"balance":`, e.Balance).
-		text(`,"key":`, e.Key).text(`,"counterparty":`, e.Counterparty).raw(`,"time":"`)
+		text(`,"key":`, key).text(`,"counterparty":`, e.Counterparty).raw(`,"time":"`)
 	b = append(time.UnixMicro(e.UnixMicro).UTC().AppendFormat(b, time.RFC3339Nano), '"')
 	if e.Detailed() {
 		b = renderTerms(b, &e.Terms).optionalNumber(`,"fee_of":`, e.FeeOf).reason(e.Reason)
 	}
-	return b.raw("}")
+	return b.optionalText(`,"tenant":`, tenant).optionalText(`,"caller":`, e.Caller).raw("}")
 }
 
 func renderTerms(b jsonText, t *wallet.Terms) jsonText {
-	b = b.optionalText(`,"reference":`, t.Reference).optionalText(`,"hold":`, t.Hold).optionalNumber(`,"refund_of":`, t.RefundOf)
+	_, hold := cellgate.SplitKey(t.Hold)
+	b = b.optionalText(`,"reference":`, t.Reference).optionalText(`,"hold":`, hold).optionalNumber(`,"refund_of":`, t.RefundOf)
 	if t.Override {
 		b = b.raw(`,"override":true`)
 	}
@@ -204,8 +206,10 @@ func renderTerms(b jsonText, t *wallet.Terms) jsonText {
 }
 
 func renderHold(b jsonText, h *wallet.Hold) jsonText {
-	return b.text(`{"key":`, h.Key).number(`,"amount":`, h.Amount).number(`,"captured":`, h.Captured).
-		text(`,"status":`, h.Status.String()).number(`,"seconds_left":`, h.SecondsLeft).optionalText(`,"reference":`, h.Reference).raw("}")
+	tenant, key := cellgate.SplitKey(h.Key)
+	return b.text(`{"key":`, key).number(`,"amount":`, h.Amount).number(`,"captured":`, h.Captured).
+		text(`,"status":`, h.Status.String()).number(`,"seconds_left":`, h.SecondsLeft).optionalText(`,"reference":`, h.Reference).
+		optionalText(`,"tenant":`, tenant).raw("}")
 }
 
 func renderBoundary(b jsonText, at wallet.Boundary) jsonText {

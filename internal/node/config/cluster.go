@@ -125,7 +125,7 @@ func (c *Cluster) Clone() *Cluster {
 	d.Endorsements, d.Superseded = slices.Clone(c.Endorsements), slices.Clone(c.Superseded)
 	for i := range d.NamedTokens {
 		t := &d.NamedTokens[i]
-		t.Scopes, t.Hashes = slices.Clone(t.Scopes), slices.Clone(t.Hashes)
+		t.Scopes, t.Hashes, t.Accounts = slices.Clone(t.Scopes), slices.Clone(t.Hashes), slices.Clone(t.Accounts)
 	}
 	return &d
 }

@@ -92,6 +92,9 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := p.planTokens(spec.Tokens, changes); err != nil {
 		return nil, err
 	}
+	if err := p.checkTenants(spec); err != nil {
+		return nil, spec.source.locate(err)
+	}
 	return p, p.planConfiguration()
 }
 

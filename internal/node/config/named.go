@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxNamedTokens keeps the search for a request's token within about a microsecond.
@@ -13,6 +14,11 @@ const maxNamedTokens = 64
 type TokenSpec struct {
 	Name   TokenKind `yaml:"name"`
 	Scopes []string  `yaml:"scopes"`
+	// Tenant owns the token's idempotency keys. If it is empty, the token is in the main one.
+	Tenant string `yaml:"tenant"`
+	// Accounts, if there are any, are the prefixes of the only ids that the token may name in a path.
+	Accounts []string  `yaml:"accounts"`
+	Expires  time.Time `yaml:"expires"`
 }
 
 // NamedToken is a TokenSpec, with the tokens that are valid for it, oldest first.
@@ -20,9 +26,15 @@ type NamedToken struct {
 	Name   TokenKind `yaml:"name"`
 	Scopes []string  `yaml:"scopes,flow"`
 	Hashes []Hash    `yaml:"sha256"`
-	// Narrowed is the last revision that took a scope away. It tells a fork that has
-	// withdrawn a scope from one that only lacks it.
+	// Narrowed is the last revision that took a right away. It tells a fork that has
+	// withdrawn a right from one that only lacks it.
 	Narrowed uint64 `yaml:"narrowed_in,omitempty"`
+
+	// These are left out unless they are used, since b12e7723 refuses a file that has them, and its
+	// signature of a RevocationList covers the JSON. So Tenant is empty for the main one.
+	Tenant   string    `yaml:"tenant,omitempty" json:",omitempty"`
+	Accounts []string  `yaml:"accounts,flow,omitempty" json:",omitempty"`
+	Expires  time.Time `yaml:"expires,omitempty" json:",omitzero"`
 }
 
 func (c *Cluster) namedToken(name TokenKind) *NamedToken {
@@ -38,6 +50,8 @@ func (t TokenSpec) check(v *checker, p place) {
 	v.require(name == strings.ToLower(name), p.at("name"), "token name %q must be in lower case", name)
 	v.require(t.Name != WalletToken && t.Name != AdminToken, p.at("name"), "the %s token always exists, and has no scopes; choose another name", name)
 	v.require(len(t.Scopes) > 0, p, "token %q has no scopes", name)
+	t.checkTenant(v, p.at("tenant"))
+	t.checkAccounts(v, p.at("accounts"))
 }
 
 // CheckScopes refuses a token with a scope that is not among the application's.
@@ -57,7 +71,7 @@ func (s *Spec) CheckScopes(known []string) error {
 func (c *Cluster) checkNamedTokens(v *checker) {
 	taken := slices.Concat(c.WalletTokens, c.AdminTokens)
 	for i, t := range c.NamedTokens {
-		TokenSpec{t.Name, t.Scopes}.check(v, at("tokens", i))
+		TokenSpec{t.Name, t.Scopes, t.Tenant, t.Accounts, t.Expires}.check(v, at("tokens", i))
 		v.require(len(t.Hashes) > 0, at("tokens", i), "token %q has no sha256", t.Name)
 		for _, hash := range t.Hashes {
 			v.require(!slices.Contains(taken, hash), at("tokens", i), "token %q is the same as another, which has other rights", t.Name)
@@ -67,16 +81,15 @@ func (c *Cluster) checkNamedTokens(v *checker) {
 }
 
 // planTokens gives the cluster the named tokens that are wanted, and no others.
-// One that it has already stays valid, with the scopes that are now wanted.
+// One that it has already stays valid, with the rights that are now wanted.
 func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 	c := p.Cluster
 	c.NamedTokens = nil
 	for _, t := range wanted {
-		scopes := slices.Compact(slices.Sorted(slices.Values(t.Scopes)))
-		next := NamedToken{Name: t.Name, Scopes: scopes}
+		next := NamedToken{Name: t.Name, Scopes: sortedSet(t.Scopes), Tenant: t.storedTenant(), Accounts: sortedSet(t.Accounts), Expires: t.Expires.UTC()}
 		if was := p.old.namedToken(t.Name); was != nil {
 			next.Hashes, next.Narrowed = slices.Clone(was.Hashes), was.Narrowed
-			if slices.ContainsFunc(was.Scopes, func(scope string) bool { return !slices.Contains(scopes, scope) }) {
+			if !next.covers(was) {
 				next.Narrowed = p.old.Revision + 1
 			}
 		}
@@ -100,6 +113,8 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 	return nil
 }
 
+func sortedSet(items []string) []string { return slices.Compact(slices.Sorted(slices.Values(items))) }
+
 func (p *Plan) describeTokens() (lines []string) {
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	for _, t := range p.old.NamedTokens {
@@ -110,9 +125,9 @@ func (p *Plan) describeTokens() (lines []string) {
 	for _, t := range p.Cluster.NamedTokens {
 		switch was := p.old.namedToken(t.Name); {
 		case was == nil:
-			say("add token %s, with scopes %s", t.Name, t.Scopes)
-		case !slices.Equal(was.Scopes, t.Scopes):
-			say("change the scopes of token %s from %s to %s", t.Name, was.Scopes, t.Scopes)
+			say("add token %s, with scopes %s, in tenant %s", t.Name, t.describeRights(), t.tenantName())
+		case was.describeRights() != t.describeRights():
+			say("change the scopes of token %s from %s to %s", t.Name, was.describeRights(), t.describeRights())
 		}
 	}
 	for _, kind := range p.Cluster.TokenKinds() {

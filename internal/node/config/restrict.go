@@ -52,17 +52,17 @@ func (c *Cluster) restrictTokens(l *RevocationList) {
 	var named []NamedToken
 	for _, own := range c.NamedTokens {
 		for _, h := range slices.DeleteFunc(own.Hashes, ended) {
-			scopes := slices.Clone(own.Scopes)
-			if t := l.namedToken(h); t != nil && (t.Name != own.Name || !l.Forks(c) || !c.lineage().shares(l.lineage, t.Narrowed)) {
-				scopes = slices.DeleteFunc(scopes, func(scope string) bool { return !slices.Contains(t.Scopes, scope) })
+			left := own.only(h)
+			if t := tokenWith(l.Tokens, h); t != nil && (t.Name != own.Name || !l.Forks(c) || !c.lineage().shares(l.lineage, t.Narrowed)) {
+				left.narrowTo(t)
 			}
-			named = append(named, NamedToken{Name: own.Name, Scopes: scopes, Hashes: []Hash{h}})
+			named = append(named, left)
 		}
 	}
 	var wallet []Hash
 	for _, h := range slices.DeleteFunc(c.WalletTokens, ended) {
-		if t := l.namedToken(h); t != nil {
-			named = append(named, NamedToken{Name: t.Name, Scopes: t.Scopes, Hashes: []Hash{h}})
+		if t := tokenWith(l.Tokens, h); t != nil {
+			named = append(named, t.only(h))
 		} else {
 			wallet = append(wallet, h)
 		}
@@ -73,26 +73,29 @@ func (c *Cluster) restrictTokens(l *RevocationList) {
 	})
 }
 
-func (l *RevocationList) namedToken(h Hash) *NamedToken {
-	if i := slices.IndexFunc(l.Tokens, func(t NamedToken) bool { return slices.Contains(t.Hashes, h) }); i >= 0 {
-		return &l.Tokens[i]
+func tokenWith(tokens []NamedToken, h Hash) *NamedToken {
+	if i := slices.IndexFunc(tokens, func(t NamedToken) bool { return slices.Contains(t.Hashes, h) }); i >= 0 {
+		return &tokens[i]
 	}
 	return nil
 }
 
-// TakesFrom reports whether the list refuses a token, a scope, a certificate or a CA that c allows.
+// TakesFrom reports whether the list refuses a token, a right of one, a certificate or a CA that c allows.
 func (l *RevocationList) TakesFrom(c *Cluster) bool {
 	left := c.Restrict(l)
-	return !maps.Equal(left.holders(), c.holders()) || left.tokenRights() != c.tokenRights() ||
-		len(left.WalletTokens) != len(c.WalletTokens) ||
+	return !maps.Equal(left.holders(), c.holders()) || !left.coversNamedTokens(c) ||
+		len(left.WalletTokens) != len(c.WalletTokens) || len(left.AdminTokens) != len(c.AdminTokens) ||
 		slices.ContainsFunc(c.Authorities, func(h Hash) bool { return slices.Contains(left.Withdrawn, h) })
 }
 
-// tokenRights counts the valid tokens, and the scopes of each.
-func (c *Cluster) tokenRights() int {
-	n := len(c.WalletTokens) + len(c.AdminTokens)
-	for _, t := range c.NamedTokens {
-		n += len(t.Hashes) * (1 + len(t.Scopes))
+// coversNamedTokens reports whether each named token of another configuration has all its rights in this one.
+func (c *Cluster) coversNamedTokens(other *Cluster) bool {
+	for _, theirs := range other.NamedTokens {
+		for _, h := range theirs.Hashes {
+			if own := tokenWith(c.NamedTokens, h); own == nil || !own.covers(&theirs) {
+				return false
+			}
+		}
 	}
-	return n
+	return true
 }

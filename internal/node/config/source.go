@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -88,7 +89,8 @@ func (s *source) decode(v any) error {
 	// The library goes first, as it refuses aliases that expand without bound,
 	// but its complaints about types name Go types and it lets some slips by.
 	err := s.root.Decode(v)
-	if _, typed := errors.AsType[*yaml.TypeError](err); err == nil || typed {
+	_, typed := errors.AsType[*yaml.TypeError](err)
+	if _, timed := errors.AsType[*time.ParseError](err); err == nil || typed || timed {
 		if misfit := s.fit(s.root, reflect.TypeOf(v), "the file"); misfit != nil {
 			return misfit
 		}
@@ -103,6 +105,8 @@ func (s *source) decode(v any) error {
 // would read as 8.
 var wholeNumber = regexp.MustCompile(`^(0|-?[1-9][0-9]*)$`)
 
+var zonedTime = regexp.MustCompile(`^[2-9]\d{3}-\d\d-\d\d([Tt][\d:.]+(Z|[+-]\d\d:\d\d))?$`)
+
 // fit checks that n has the shape of type t. The name of n's key is what.
 func (s *source) fit(n *yaml.Node, t reflect.Type, what string) error {
 	n = resolve(n)
@@ -116,6 +120,9 @@ func (s *source) fit(n *yaml.Node, t reflect.Type, what string) error {
 		return s.errorAt(n, "%s has no value", what)
 	case t == reflect.TypeFor[Host]() && n.Kind == yaml.ScalarNode:
 		return nil
+	case t == reflect.TypeFor[time.Time]():
+		// The library would take a time with no zone for UTC, which its writer may not have meant.
+		want, ok = "a date, or a time with its zone, such as 2027-01-31 or 2027-01-31T09:30:00Z", zonedTime.MatchString(n.Value)
 	case t.Kind() == reflect.Struct && n.Kind == yaml.MappingNode:
 		return s.fitKeys(n, t)
 	case t.Kind() == reflect.Slice && n.Kind == yaml.SequenceNode:
@@ -159,8 +166,8 @@ func (s *source) fitKeys(n *yaml.Node, t reflect.Type) error {
 		if !ok {
 			return s.errorAt(key, "unknown key %q; the keys here are %s", key.Value, strings.Join(keysOf(t), ", "))
 		}
-		// That is what is left when each item is commented out. A region's limits must not end so.
-		if isNull(value) && field.Kind() == reflect.Slice && t != reflect.TypeFor[Region]() {
+		// That is what is left when each item is commented out. A region's limits must not end so, nor a token's.
+		if isNull(value) && field.Kind() == reflect.Slice && t != reflect.TypeFor[Region]() && key.Value != "accounts" {
 			continue
 		}
 		if err := s.fit(value, field, key.Value); err != nil {

@@ -26,6 +26,8 @@ type Spec struct {
 	Tokens      []TokenSpec `yaml:"tokens"`
 	// Application names the program's application. Empty means the wallet.
 	Application string `yaml:"-"`
+	// WritingScopes are those of the application that allow any write. A new token with one must name its tenant.
+	WritingScopes []string `yaml:"-"`
 
 	source *source
 }

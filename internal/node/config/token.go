@@ -84,9 +84,18 @@ func (c *Cluster) tokenHashes() (all []Hash) {
 // OlderTokens counts the valid tokens of a kind, besides the newest.
 func (c *Cluster) OlderTokens(kind TokenKind) int { return len(*c.hashes(kind)) - 1 }
 
-// Identify returns the kind of a valid token, or "", and its scopes if it is a named
-// one. Its time does not depend on how nearly a token matches, and it allocates nothing.
+// Identify returns the kind of a valid token, or "", and its scopes if it is a named one.
 func (c *Cluster) Identify(token []byte) (kind TokenKind, scopes []string) {
+	kind, named := c.Find(token)
+	if named != nil {
+		scopes = named.Scopes
+	}
+	return kind, scopes
+}
+
+// Find returns the kind of a valid token, or "", and its entry if it is a named one, which may have expired.
+// Its time does not depend on how nearly a token matches, and it allocates nothing.
+func (c *Cluster) Find(token []byte) (TokenKind, *NamedToken) {
 	sum := Hash(sha256.Sum256(token))
 	switch {
 	case sum.isAmong(c.WalletTokens):
@@ -96,7 +105,7 @@ func (c *Cluster) Identify(token []byte) (kind TokenKind, scopes []string) {
 	}
 	for i := range c.NamedTokens {
 		if t := &c.NamedTokens[i]; sum.isAmong(t.Hashes) {
-			return t.Name, t.Scopes
+			return t.Name, t
 		}
 	}
 	return "", nil

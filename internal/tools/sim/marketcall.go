@@ -136,6 +136,8 @@ func (r httpRequest) Header(name string) ([]byte, bool) {
 	return []byte(value), value != ""
 }
 
+func (r httpRequest) Caller() cellgate.Caller { return cellgate.Caller{Name: "wallet"} }
+
 func (r httpRequest) HasBody() bool { return len(r.message.Body) > 0 }
 
 func (r httpRequest) JSON(into any) {

@@ -21,7 +21,7 @@ const lingerTimeout = time.Second
 // error, and resumes where it was.
 var ErrWouldBlock error = unix.EAGAIN
 
-// Conn is one connection. Only Unheard, Nudge and ShortOfMemory may be called without holding it.
+// Conn is one connection. Only Unheard, Nudge, Peer and ShortOfMemory may be called without holding it.
 type Conn struct {
 	server *Server
 	// loop changes only at rest, to follow a later deal than dealt. Guarded by mu, unless the connection is held.
