@@ -48,3 +48,18 @@ Counts by cell would tell two simultaneous faults apart, at 256 counters in each
 | "Check its address" after a heal | The store was up before all had dialled it again | For 10 s that is `reconnecting`. Hiding it would have let a rolling restart go on too soon. Noting when stores were last down missed a new site's, so members note since when each is up |
 | The demo's Heal button moved | Findings grew above it | The buttons come first |
 | One moved cell read "2 cells" | A move can take two passages | Cells are counted |
+
+## A failback that looked like an outage, and slow links
+
+An independent tester of b12e7723 found four faults.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A healthy failback said "The outage goes on" | The page took any cell between two events for closed, and a failback nearly always has one | It takes the controller's word, which leaves out a planned move that keeps to time |
+| A lost site's failures were charged to its failback | They were the loss's only while they came without a gap of 4 s. A site that was silent reports its last ones as it returns | They are the loss's until the site has served a second without one, or is given a cell. A fault that overtakes a planned move begins a failover |
+| On a slow link, a cut-off member's view passed for a total outage | "Not live" replaced the words that said whose it was. The page also gave the leader 1.5 s after the first answer, however steadily its own was arriving | It names the member, and waits while any status is coming in |
+| A long history never loaded | It was one answer, begun again after each 30 s | It comes in pages of 512 events, the latest first |
+
+A time limit on silence alone would have loaded the history too, but the member ends an answer after 20 s, and the latest events are the ones that are wanted.
+
+Watching a real failback showed a fifth: two episodes that began in one commit shared a count, as it was kept by their start. In that run, with site c cut for 20 s, the page charged 11,015 failures to the loss and none to the failback. The callers counted 11,014.

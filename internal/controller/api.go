@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -101,14 +102,14 @@ func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 	}
 }
 
-// parameters has the one parameter of each call that takes any.
-var parameters = map[string]string{"/v1/events": "after", "/v1/traffic": "after", "/v1/locate": "id"}
+// parameters has those of each call that takes any.
+var parameters = map[string][]string{"/v1/events": {"after", "limit"}, "/v1/traffic": {"after"}, "/v1/locate": {"id"}}
 
 // checkQuery refuses what the call would ignore, such as ?dry_run=true.
 func checkQuery(r *http.Request) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	for name, values := range query {
-		if name == "" || name != parameters[r.URL.Path] || len(values) > 1 {
+		if !slices.Contains(parameters[r.URL.Path], name) || len(values) > 1 {
 			return fmt.Errorf("the parameter %.40q is unknown to this call, or given twice; a change is described in the body", name)
 		}
 	}
@@ -128,9 +129,16 @@ func (c *controller) getEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter after must be the seq of an event")
 	}
+	limit, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("limit"), "0"))
+	if err != nil || limit < 0 {
+		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter limit must be a number of events, or 0 for all")
+	}
 	events, err := inLoop(r.Context(), c, func(time.Duration) []failover.Event { return c.member.State().Events(after) })
 	if err != nil {
 		return err
+	}
+	if limit > 0 {
+		events = events[:min(limit, len(events))]
 	}
 	answer, t := admin.Events{Events: make([]admin.Event, len(events))}, names{c.node.Config().Topology()}
 	for i, e := range events {

@@ -121,6 +121,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 		{"GET", "/v1/events", must(g.cfg.Token(config.WalletToken)), "", admin.CodeUnauthorized},
 		{"POST", "/v1/changes", "wrong", `{"op":"rebalance"}`, admin.CodeUnauthorized},
 		{"GET", "/v1/events?after=-1", token, "", admin.CodeInvalid},
+		{"GET", "/v1/events?limit=-1", token, "", admin.CodeInvalid},
 		{"GET", "/v1/table", token, "", admin.CodeNotLeader},
 		{"POST", "/v1/changes", token, `{"op":"rebalance","dryrun":true}`, admin.CodeInvalid},
 		{"POST", "/v1/changes?dry_run=true", token, `{"op":"rebalance"}`, admin.CodeInvalid},

@@ -23,4 +23,9 @@ If the first address accepted and then hung, or was now another machine's, a nod
 Attempts now start 250 ms apart, as in RFC 8305. `net.Dialer` does that only between IPv6 and IPv4, and only for a lookup of its own. A command's race includes the TLS handshake, since it dials only once.
 A node's does not, as its handshake has effects: it marks the address, which then goes last for a minute. Rotating the addresses at every dial was rejected, because it would undo the order that a name server chose.
 
+| Eleven real nodes, each name with a bad first address | b12e7723 | Now |
+|---|---|---|
+| It drops packets | No command reaches a member | Up in 2.2 s; `status` takes 0.3 s |
+| It accepts and hangs | The same | Up in 27 s, as each node waits out a handshake for each port; `status` takes 0.3 s |
+
 **Tests:** `TestASlowLookupEndsAnOldAddress`, `TestADeadAddressHoldsUpOneDialBrieflyAndThenNone`, `TestAnAddressThatAcceptsAndSaysNothingIsPassedOver`.

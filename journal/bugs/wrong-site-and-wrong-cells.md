@@ -19,6 +19,7 @@ A real Prometheus now names site c, and `alerts_test.yml` has all five. The new 
 All of 400 transfers a second paid one account, and `status` named three of the payers' cells. A cell's work was its answers, and a credit has none.
 Adding log entries would have found that payee, at 190 a second. It would fail under real load, where every cell logs about once a round, however many credits share the entry.
 So a cell's work now counts each batch that arrives, and its bytes in units of about one credit. Only the application could count them exactly. Placement goes by the old figures still.
+On a real cluster with 52 payers, the payee's cell now leads with 430 units against 12. b12e7723 named three payers' cells, with 8 each.
 
 ## The events
 

@@ -1,6 +1,7 @@
 package web_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -21,9 +22,11 @@ import (
 // script is a cluster of two members whose clock, events and traffic a test sets, so that
 // minutes pass at once and every figure is exact. Its callers are at frankfurt, and it has the demo's buttons.
 type script struct {
-	mu      sync.Mutex
-	now     time.Time
-	leader  string
+	mu     sync.Mutex
+	now    time.Time
+	leader string
+	// cutOff names a member that hears nobody.
+	cutOff  string
 	members admin.Members
 	events  []admin.Event
 	samples []admin.Sample
@@ -41,7 +44,8 @@ func newScript(t *testing.T) *script {
 				w.Header().Set("Access-Control-Allow-Origin", "*")
 				w.Header().Set("Access-Control-Allow-Headers", "Authorization")
 				after, _ := strconv.ParseInt(r.FormValue("after"), 10, 64)
-				_ = json.NewEncoder(w).Encode(s.answer(name, r.PathValue("call"), after))
+				limit, _ := strconv.Atoi(r.FormValue("limit"))
+				_ = json.NewEncoder(w).Encode(s.answer(name, r.PathValue("call"), after, limit))
 			})
 		}
 		server := httptest.NewServer(mux)
@@ -51,7 +55,7 @@ func newScript(t *testing.T) *script {
 	return s
 }
 
-func (s *script) answer(member, call string, after int64) any {
+func (s *script) answer(member, call string, after int64, limit int) any {
 	if call == "events" {
 		s.withheld.RLock()
 		defer s.withheld.RUnlock()
@@ -63,12 +67,22 @@ func (s *script) answer(member, call string, after int64) any {
 		status := fullSize()
 		status.Member, status.Leader, status.LastEvent = member, s.leader, uint64(len(s.events))
 		for _, e := range s.events {
-			status.Cells[*e.Cell].State, status.Cells[*e.Cell].Closed = e.State, !e.State.Active()
+			status.Cells[*e.Cell].State, status.Cells[*e.Cell].Closed = e.State, !e.State.Active() && !e.Cause.Routine()
+		}
+		if member == s.cutOff {
+			status.Leader = ""
+			for i := range status.Sites {
+				status.Sites[i].Alive, status.Sites[i].MembersHeard = false, 0
+			}
+			for i := range status.Cells {
+				status.Cells[i].Closed = true
+			}
 		}
 		status.Findings = status.Diagnose()
 		return status
 	case "events":
-		return admin.Events{Events: s.events[after:]}
+		events := s.events[after:]
+		return admin.Events{Events: events[:min(len(events), cmp.Or(limit, len(events)))]}
 	case "traffic":
 		kept := admin.Traffic{Samples: slices.Clone(s.samples[max(0, len(s.samples)-300):]), Collects: []string{member}}
 		kept.Samples = slices.DeleteFunc(kept.Samples, func(s admin.Sample) bool { return s.Time.UnixMilli() <= after })

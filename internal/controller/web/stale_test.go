@@ -18,7 +18,7 @@ import (
 // slowLink is a listener whose connections, while it is slow, deliver 30 kB a second. A status then takes 6 s or more.
 type slowLink struct {
 	net.Listener
-	slow atomic.Bool
+	slow, cut atomic.Bool
 }
 
 type slowConn struct {
@@ -33,6 +33,9 @@ func (l *slowLink) Accept() (net.Conn, error) {
 
 func (c slowConn) Write(b []byte) (sent int, err error) {
 	for sent < len(b) && err == nil {
+		if c.link.cut.Load() {
+			return sent, net.ErrClosed
+		}
 		if c.link.slow.Load() {
 			time.Sleep(time.Second / 60)
 		}
@@ -94,4 +97,53 @@ func TestWhatIsDownIsShownAsDown(t *testing.T) {
 		b.do(chromedp.Click(chromedp.CSS(`#rows [data-cell="0"]`)))
 		b.await(`text('#cell').includes('behind), spare stockholm-store-1 (down).')`)
 	})
+}
+
+// The page comes from dublin's member, which is cut off, and near the browser. The leader is over a slow link.
+func TestACutOffMembersViewIsNamedAndGivesWayToASlowLeaders(t *testing.T) {
+	t.Parallel()
+	b, s := openBrowser(t), newScript(t)
+	s.cutOff = "dublin"
+	leader, near := s.slowly(t, 0), s.slowly(t, 1)
+	near.slow.Store(false)
+	b.do(chromedp.EmulateViewport(1440, 900), chromedp.Navigate(s.members.Members[1].URL+"/#token=any"))
+	b.await(`/frankfurt/.test(text('#headline')) && /256 \/ 256/.test(text('#figures'))`)
+
+	near.slow.Store(true)
+	leader.cut.Store(true)
+	b.await(`text('#source') == 'Not live' && text('#headline').includes('view of dublin, which may itself be cut off')`)
+	b.shoot("cut-off-slow")
+}
+
+func TestALongHistoryIsLoadedFromItsEndOverASlowLink(t *testing.T) {
+	t.Parallel()
+	b, s := openBrowser(t), newScript(t)
+	s.move(0, meta.CauseSiteDead, "madrid", wholeMove...)
+	s.pass(10, 0)
+	for i := range 2700 {
+		s.move(cell.ID(i%cell.Count), meta.CauseUneven, "milan", wholeMove...)
+	}
+	s.pass(10, 0)
+	s.move(0, meta.CauseSiteDead, "milan", wholeMove...)
+	link := s.slowly(t, 0)
+	s.members.Members = s.members.Members[:1]
+	s.open(b)
+	b.awaitEpisode("Failover: site milan lost", "1 cell")
+	b.await(`text('#episodes').includes('Loading older')`)
+	link.slow.Store(false)
+	b.awaitEpisode("Failover: site madrid lost", "1 cell")
+	b.awaitEpisode("Uneven", "256 cells")
+	b.await(`!text('#episodes').includes('Loading')`)
+}
+
+// slowly puts a slow link before a member.
+func (s *script) slowly(t *testing.T, member int) *slowLink {
+	proxy := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(must(url.Parse(s.members.Members[member].URL))))
+	link := &slowLink{Listener: proxy.Listener}
+	link.slow.Store(true)
+	proxy.Listener = link
+	proxy.Start()
+	t.Cleanup(func() { link.cut.Store(true); proxy.Close() })
+	s.members.Members[member].URL = proxy.URL
+	return link
 }

@@ -36,7 +36,7 @@ function moves(events) {
     first === last ? `${pair(last)}, spare ${last.spare_store || 'none'}` : `${pair(first)} → ${last ? pair(last) : 'not open yet'}`));
 }
 
-export function showDetail(s, events) {
+export function showDetail(s, { events, older }) {
   const cell = s.cells[picked];
   $('#cell').hidden = !cell;
   if (!cell) return;
@@ -54,7 +54,7 @@ export function showDetail(s, events) {
     cell.wait && html('p', {}, `Waiting, ${cell.wait}: ${cell.reason}`),
     cell.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(cell.remedy)),
     html('h3', {}, 'Recent moves'),
-    html('div', { id: 'moves' }, history.length ? history : html('p', { class: 'dim' }, events ? 'None among the events that are kept.' : 'Loading…')),
+    html('div', { id: 'moves' }, history.length ? history : html('p', { class: 'dim' }, events && !older ? 'None among the events that are kept.' : 'Loading…')),
     html('table', {}, tableRow('th', 'Copy', 'Part', 'Epoch', 'Last', 'Applied', 'Age'),
       cell.copies.map(copy => tableRow('td', copy.store,
         words(copy.role) + (copy.verified ? ', verified' : '') + (copy.complete ? '' : ', incomplete'),

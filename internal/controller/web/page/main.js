@@ -7,7 +7,7 @@ import { total } from './flows.js';
 import { showLoad, showMachines, showRegions } from './machines.js';
 import { showControls, showSites } from './sites.js';
 import { Invalid, knownMembers, sleep, Source, Unauthorized } from './source.js';
-import { showAttention, showFigures, showHeadline, verdict } from './summary.js';
+import { showAttention, showFigures, showHeadline, verdict, whose } from './summary.js';
 import { showTimeline } from './timeline.js';
 import { showTraffic } from './traffic.js';
 
@@ -36,12 +36,12 @@ function draw() {
   showMembers();
   if (stale) {
     const why = Date.now() - source.heardAt < staleAfter ? 'Answers reach this browser too slowly' : 'No controller member answers this browser';
-    showHeadline(['bad', why, s ? `What is below is ${duration(age)} old.` : '']);
+    showHeadline(['bad', why, s ? `What is below is ${duration(age)} old. ${whose(s)}` : '']);
     setText($('#source'), 'Not live');
   }
   if (!s) return;
   showCells(s, picked);
-  showDetail(s, source.events);
+  showDetail(s, source);
   if (!stale) {
     setText($('#source'), `${moment(source.askedAt)} · view of ${s.member}${s.leader === s.member ? `, leader in term ${s.term}` : ''}`);
     showHeadline(verdict(s));

@@ -6,7 +6,8 @@ import { Flows } from './flows.js';
 // A call that has been silent for hedgeMillis goes on while others are tried, since the link or the
 // member may only be slow. It is given up at askMillis, or when its answer is of no more use.
 const [hedgeMillis, askMillis] = [1500, 30000];
-const maxEvents = 8192;
+// The history is read in pages, each of which a slow link can carry in that time.
+const [maxEvents, pageEvents] = [8192, 512];
 
 export class Unauthorized extends Error {}
 // Invalid is a member's reason for refusing a question.
@@ -43,8 +44,9 @@ export class Source {
   heardAt = 0;
   // unanswered says that every member has been asked, to no avail.
   unanswered = false;
-  // events is null until the history has been read.
+  // events is null until the end of the history has been read, and older says that there may be more before them.
   events = null;
+  older = false;
   flows = new Flows();
   tallies = new Tallies();
   // inUse ends the calls to the member in use when another takes its place.
@@ -126,7 +128,7 @@ export class Source {
     try {
       best ||= await Promise.race([
         Promise.any(this.members.map(member => (usual && member.url === this.member.url ? usual : askLeader(member)))),
-        answered.promise.then(() => sleep(hedgeMillis)).then(bestView),
+        answered.promise.then(() => this.#silence(calls.signal)).then(bestView),
       ]);
     } catch (failure) {
       best = bestView();
@@ -142,7 +144,8 @@ export class Source {
     Object.assign(this, best);
   }
 
-  // #silence waits until no status is coming in. To ask others before then would only share a slow link among them.
+  // #silence waits until no status is coming in. To ask others before then would only share a slow link
+  // among them, and to settle for another view would cut off the leader's.
   async #silence(signal) {
     await sleep(hedgeMillis);
     while (!signal.aborted && Date.now() < this.heardAt + hedgeMillis) await sleep(this.heardAt + hedgeMillis - Date.now());
@@ -152,16 +155,25 @@ export class Source {
     return (await this.#askAny(`/v1/locate?id=${encodeURIComponent(id)}`)).cell;
   }
 
+  // readEvents begins with the latest page. From then on it reads what is new, and one older page.
   async readEvents() {
     if (!this.status) return;
-    let [kept, after] = [this.events ?? [], this.events?.at(-1)?.seq ?? 0];
+    const { last_event: last } = this.status;
+    const read = async query => (await this.ask(`${this.member.url}/v1/events?${query}`, this.#inUse)).events;
+    const newest = this.events?.at(-1)?.seq;
     // The numbers start again if the controller's disks are lost.
-    if (fromLeader(this.status) && this.status.last_event < after) [kept, after] = [[], 0];
-    if (this.status.last_event > after) {
-      const { events } = await this.ask(`${this.member.url}/v1/events?after=${after}`, this.#inUse);
-      kept = [...kept, ...events].slice(-maxEvents);
+    if (!newest || (fromLeader(this.status) && last < newest)) {
+      this.events = last > 0 ? await read(`after=${Math.max(0, last - pageEvents)}`) : [];
+      this.older = this.events[0]?.seq > 1;
+    } else if (last > newest) {
+      const limit = last - newest > pageEvents ? `&limit=${pageEvents}` : '';
+      this.events = [...this.events, ...await read(`after=${newest}${limit}`)].slice(-maxEvents);
     }
-    this.events = kept;
+    if (!this.older) return;
+    const oldest = this.events[0].seq;
+    const page = (await read(`after=${Math.max(0, oldest - 1 - pageEvents)}&limit=${pageEvents}`)).filter(event => event.seq < oldest);
+    this.events = [...page, ...this.events].slice(-maxEvents);
+    this.older = page[0]?.seq > 1 && this.events.length < maxEvents;
   }
 
   // readTraffic asks each member for its new samples, and waits for none. One that is out of reach is caught up with later.

@@ -43,6 +43,9 @@ export function verdict(s) {
   return ['warn', sentence(title), rest('Every cell takes writes', detail)];
 }
 
+// whose names the source of a view that is not live, and says how far it can be trusted.
+export const whose = s => (s.leader === s.member ? `It is from the leader, ${s.member}.` : verdict(s)[2]);
+
 export function showHeadline([tone, title, detail]) {
   $('#headline').className = tone;
   setText($('#headline strong'), title);

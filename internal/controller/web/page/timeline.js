@@ -29,6 +29,13 @@ function title(event) {
   }
 }
 
+// noteUse tells each failover when a site was first in a next pair since its loss.
+function noteUse(episodes, step, siteOf) {
+  for (const { usedAgain } of episodes.filter(episode => episode.failover)) {
+    for (const site of [step.home_store, step.standby_store].map(siteOf)) if (!usedAgain.has(site)) usedAgain.set(site, step.at);
+  }
+}
+
 // gather returns episodes, oldest first. An episode has a note, or passages: the
 // events of one cell, from leaving serving until it serves again.
 function gather(events, siteOf) {
@@ -42,19 +49,22 @@ function gather(events, siteOf) {
       continue;
     }
     let passage = underWay.get(event.cell);
-    if (event.state === 'isolated' && (!passage || passage.at(-1).state === 'open')) {
+    const overtaken = faults.includes(event.cause) && !faults.includes(passage?.[0].cause);
+    if (event.state === 'isolated' && (!passage || passage.at(-1).state === 'open' || overtaken)) {
       passage?.push({ state: 'interrupted', at: step.at });
       const name = title(event);
       if (!(step.at - latest.get(name)?.last < episodeGapMillis)) {
-        latest.set(name, { key: event.seq, title: name, failover: faults.includes(event.cause), start: step.at, passages: [], culprits: new Set() });
+        latest.set(name, { key: event.seq, title: name, failover: faults.includes(event.cause), start: step.at, passages: [], culprits: new Set(), usedAgain: new Map() });
         episodes.push(latest.get(name));
       }
       underWay.set(event.cell, passage = []);
       if (event.store || event.by) latest.get(name).culprits.add(event.by || event.store);
       latest.get(name).last = step.at;
+      if (event.cause === 'site_dead') latest.get(name).usedAgain.delete(siteOf(event.store));
       latest.get(name).passages.push(passage);
     }
     passage?.push(step);
+    if (event.state === 'catching_up') noteUse(episodes, step, siteOf);
     if (event.state === 'serving') underWay.delete(event.cell);
   }
   return episodes.map(episode => (episode.failover ? { ...episode, ...nameFailover(episode, siteOf) } : episode));
@@ -92,12 +102,14 @@ function waterfall({ start, passages }) {
     html('p', { class: 'axis' }, Array.from({ length: ticks + 1 }, (_, i) => html('span', {}, duration(tick * i)))));
 }
 
-function outcome({ passages }) {
+// closedOf returns the passages that are an outage now. The controller does not count the pause of a planned move that keeps to time.
+const closedOf = ({ passages }, status) => passages?.filter(steps => openedAt(steps) === Infinity && status.cells[steps[0].cell].closed);
+
+function outcome({ passages, closed }) {
   const opened = passages.map(steps => openedAt(steps) - steps[0].at).filter(Number.isFinite);
-  const [closed, cells] = [passages.length - opened.length, plural(byCell(passages).length, 'cell')];
-  return closed > 0
-    ? html('p', {}, html('span', { class: 'toned bad' }, `${closed} of ${cells} not open yet`))
-    : html('p', {}, `${cells}, open within ${duration(Math.max(...opened))} of each decision`);
+  const [moving, cells] = [passages.length - opened.length, plural(byCell(passages).length, 'cell')];
+  if (closed.length > 0) return html('p', {}, html('span', { class: 'toned bad' }, `${closed.length} of ${cells} not open yet`));
+  return html('p', {}, moving > 0 ? `${cells}, ${moving} still moving` : `${cells}, open within ${duration(Math.max(...opened))} of each decision`);
 }
 
 // reached says when the last cell entered each state. One that was sent back has yet to enter the later ones.
@@ -110,10 +122,10 @@ function reached({ start, passages }) {
 
 // whither lists an episode's cells by the change to their pair. A cell whose home
 // has moved is listed under that, whatever became of its standby.
-function whither({ passages }, siteOf) {
+function whither({ passages, closed }, siteOf) {
   const change = steps => {
     const [from, to] = [steps[0], steps.findLast(step => step.state === 'open')];
-    if (!to) return 'Not open yet';
+    if (!to) return steps.at(-1).state === 'interrupted' ? 'Interrupted' : closed.length > 0 ? 'Not open yet' : 'Moving';
     const [part, field] = from.home_store !== to.home_store ? ['Home', 'home_store'] : ['Standby', 'standby_store'];
     return from[field] === to[field] ? 'Same pair' : `${part} ${siteOf(from[field])} → ${siteOf(to[field])}`;
   };
@@ -135,14 +147,16 @@ function describe(episode, siteOf, tally, present) {
 
 let drawn = {};
 
-export function showTimeline({ events, status, flows, tallies }, present) {
-  if (events === drawn.events && flows.revision === drawn.revision) return;
-  drawn = { events, revision: flows.revision };
+export function showTimeline({ events, older, status, flows, tallies }, present) {
+  const closed = status.cells.filter(cell => cell.closed).length;
+  if (events === drawn.events && flows.revision === drawn.revision && closed === drawn.closed) return;
+  drawn = { events, revision: flows.revision, closed };
   if (!events) return show($('#episodes'), html('li', { class: 'dim' }, 'Loading the history…'));
   const sites = new Map(status.stores.map(store => [store.name, store.site]));
   const siteOf = name => sites.get(name) ?? name;
-  const episodes = gather(events, siteOf);
+  const episodes = gather(events, siteOf).map(episode => ({ ...episode, closed: closedOf(episode, status) }));
   const felt = tallies.update(episodes, flows, present);
-  const items = episodes.slice(-shownEpisodes).reverse().map(episode => describe(episode, siteOf, felt.get(episode.start), present));
+  const items = episodes.slice(-shownEpisodes).reverse().map(episode => describe(episode, siteOf, felt.get(episode.key), present));
+  if (older && episodes.length <= shownEpisodes) items.push(html('li', { class: 'dim' }, 'Loading older events…'));
   return show($('#episodes'), items.length ? items : html('li', { class: 'dim' }, 'No cell has moved.'));
 }
