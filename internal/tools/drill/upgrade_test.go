@@ -109,11 +109,13 @@ func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 					r.awaitStatus(check.Bound, "status to show the versions", countsVersions(upgraded, len(r.nodes)-upgraded))
 				}
 			}
-			r.restartOnProgram(present, "store-a1")
+			r.stopForProgram(present, "store-a1")
+			r.start("store-a1")
 			r.protected()
 			r.awaitStatus(check.Bound, "the upgrade to wait for the store that went back", waitsFor("store-a1"))
 			r.refused(failover.CodeNotNow, failover.Request{Op: failover.OpFinalize})
-			r.restartOnProgram(next, "store-a1")
+			r.stopForProgram(next, "store-a1")
+			r.start("store-a1")
 			r.protected()
 			r.awaitStatus(check.Bound, "the upgrade to wait for nobody", waitsFor())
 			r.begin(failover.Request{Op: failover.OpFinalize})
@@ -124,24 +126,25 @@ func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
 				return nil
 			})
 
-			r.stop("store-a1")
-			r.shape.Binary = present
-			r.up()
+			r.stopForProgram(present, "store-a1")
 			r.refusesToStart("store-a1", "has been finalized")
 			r.wipe("store-a1")
 			r.start("store-a1")
 			r.finds("machine_refused")
-			r.restartOnProgram(next, "store-a1")
+			r.kill("store-a1")
+			r.shape.Binary = next
+			r.up()
+			r.start("store-a1")
 			r.whole()
 		},
 	})
 }
 
-func (r *run) restartOnProgram(binary, name string) {
-	r.stop(name)
+// stopForProgram stops a node, whose next start will be of a program.
+func (r *run) stopForProgram(binary, name string) {
 	r.shape.Binary = binary
 	r.up()
-	r.start(name)
+	r.stop(name)
 }
 
 func waitsFor(names ...string) func(*admin.Status) error {
