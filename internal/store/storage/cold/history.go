@@ -1,0 +1,159 @@
+package cold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
+)
+
+// Config is what one copy needs for its cell's cold history.
+type Config struct {
+	Cell cell.ID
+	Keying
+	// Dir is a folder for the index and the directories.
+	Dir index.Dir
+	// Places may be nil for a caller that only asks MayHave. Keys is nil without encryption, and Cache may be.
+	Places *Places
+	Keys   *keyring.Ring
+	Cache  *Cache
+}
+
+// History is the volumes that a copy has adopted, which are the first of those that its log names. It never changes, and is
+// safe for concurrent use. Whoever makes or holds one releases it. Only one goroutine at a time may make further ones, and only from the newest.
+//
+// A method that takes a context may wait for a place, and fail with ErrUnavailable or ErrDamaged. Neither says anything against the copy.
+// A function named rest is called between the steps of long work, and ends that with its error.
+type History struct {
+	Config
+	volumes []*Volume
+	index   *index.Set
+	// tables says which have cold rows.
+	tables [integrity.LastTable + 1]bool
+}
+
+// Open takes the volumes that the log names, oldest first, and finds how many of them the folder has adopted.
+// The caller must see to it that the rows of the others are still on its disk. It writes nothing, and calls no place.
+func Open(c Config, named []*Volume) (*History, error) {
+	digests := make([]uint64, len(named))
+	for i, v := range named {
+		if err := c.Accepts(v, named[:i]); err != nil {
+			return nil, err
+		}
+		digests[i] = v.indexDigest(uint32(i + 1))
+	}
+	x, err := c.Dir.Open(digests)
+	if err != nil {
+		return nil, err
+	}
+	return c.newHistory(slices.Clone(named[:x.Volumes()]), x), nil
+}
+
+func (c *Config) newHistory(volumes []*Volume, x *index.Set) *History {
+	h := &History{Config: *c, volumes: volumes, index: x}
+	for _, v := range volumes {
+		for _, t := range v.Tables {
+			h.tables[t.Table] = true
+		}
+	}
+	return h
+}
+
+// Accepts makes sure that a volume can be the next after some others. A home asks this before its log names one.
+func (c *Config) Accepts(v *Volume, earlier []*Volume) error {
+	var why string
+	switch {
+	case v.cell != c.Cell:
+		why = "is another cell's"
+	case v.secret != c.check():
+		why = "was made with another secret"
+	case slices.ContainsFunc(v.Tables, func(t Table) bool { return t.Numbered != c.isNumbered(t.Table) }):
+		why = "has other numbered tables"
+	case v.follows != 0 && v.follows != lineage(earlier):
+		why = "follows other volumes"
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: cold volume %s %s", integrity.ErrWrong, v.Folder(), why)
+}
+
+// Hold keeps the history readable until one more Release.
+func (h *History) Hold() *History {
+	h.index.Hold()
+	return h
+}
+
+// Release undoes a Hold, or the making of the history.
+func (h *History) Release() { h.index.Release() }
+
+// Volumes returns them, oldest first. The caller does not change the list.
+func (h *History) Volumes() []*Volume { return h.volumes }
+
+// Index is for its audit, its size, and the names of the files that a snapshot must have.
+func (h *History) Index() *index.Set { return h.index }
+
+// Adopt returns the history with one more volume, which the copy's state must durably name. Once it has returned, a start finds
+// that volume adopted, and the copy's own rows can go. It first makes sure that the volume has just those. A copy that never had them passes nil.
+func (h *History) Adopt(ctx context.Context, v *Volume, own Rows, rest func() error) (*History, error) {
+	err := h.Accepts(v, h.volumes)
+	if err == nil && own != nil {
+		err = h.covers(v, own)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := h.openVolume(ctx, v)
+	if err == nil {
+		err = r.stock(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	number := uint32(len(h.volumes) + 1)
+	x, err := h.index.With(v.indexDigest(number), rest, func(add func(index.Entry) error) error {
+		for i := range r.parts {
+			p := &r.parts[i]
+			plain, err := r.fetch(ctx, p.number, p.object, p.fingerprints)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(eachEntry(plain[0], number, add), rest()); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return h.newHistory(append(slices.Clip(h.volumes), v), x), nil
+}
+
+// Compact returns the same history, in which MayHave takes one read, and at most so much memory. Call it after Open and after Adopt.
+func (h *History) Compact(memoryBytes int64, rest func() error) (*History, error) {
+	x, err := h.index.Compact(memoryBytes, rest)
+	if err != nil {
+		return nil, err
+	}
+	return h.newHistory(h.volumes, x), nil
+}
+
+// MayHave reports whether a key must be looked for with Get. It reads only the local disk. For a key that no volume has, it is
+// true once in 2^64/n times with n cold keys, or if the key's group is cold.
+func (h *History) MayHave(key []byte) (bool, error) {
+	volumes, err := h.locate(key)
+	return len(volumes) > 0, err
+}
+
+// locate returns the volumes that may have a key, newest first.
+func (h *History) locate(key []byte) ([]uint32, error) {
+	if len(key) == 0 || !h.tables[key[0]] {
+		return nil, nil
+	}
+	return h.index.Find(h.fingerprint(key))
+}

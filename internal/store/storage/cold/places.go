@@ -1,0 +1,205 @@
+package cold
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// A read also goes to the next place after hedgeAfter, and hedgeEachMiB more for each MiB.
+	hedgeAfter, hedgeEachMiB = 100 * time.Millisecond, 200 * time.Millisecond
+	// A place that has failed or been overtaken is asked last for avoidFor.
+	avoidFor = 5 * time.Second
+	// callTimeout bounds one call to a place, if the caller's context does not.
+	callTimeout = 2 * time.Minute
+)
+
+var (
+	// ErrUnavailable means that a place which may have the bytes did not answer, or that their key is not at hand. The same call may work later.
+	ErrUnavailable = errors.New("cold history is unavailable")
+	// ErrDamaged means that every place answered, and that none has an object as it was written.
+	ErrDamaged = errors.New("cold history is damaged")
+
+	errAltered = errors.New("it is not as it was written")
+)
+
+// Place is a bucket or a folder. Its calls return soon after their context ends, and make any retries themselves. Its errors name it.
+type Place interface {
+	// Put stores an object durably and as one step. It does not keep data.
+	Put(ctx context.Context, name string, data []byte) error
+	// Get returns as much of a range as the object has. Its error wraps fs.ErrNotExist only if the storage itself says that there is none.
+	Get(ctx context.Context, name string, offset, length int) ([]byte, error)
+}
+
+// Places each hold all the objects. All of a store's cells that use the same ones should share it.
+type Places struct {
+	all     []*place
+	suspect func(object string)
+}
+
+type place struct {
+	Place
+	avoidUntil atomic.Pointer[time.Time]
+}
+
+// NewPlaces takes the nearest first. suspect, unless it is nil, is told of each object that a read finds missing or altered
+// in any of them. It must be quick, and should have the volume audited.
+func NewPlaces(suspect func(object string), nearest Place, others ...Place) *Places {
+	p := &Places{suspect: suspect}
+	for _, each := range slices.Concat([]Place{nearest}, others) {
+		p.all = append(p.all, &place{Place: each})
+	}
+	return p
+}
+
+func (p *place) avoid() { p.avoidUntil.Store(new(time.Now().Add(avoidFor))) }
+
+func (p *place) put(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if err := p.Put(ctx, name, data); err != nil {
+		return fmt.Errorf("%w: write %s: %q", ErrUnavailable, name, err.Error())
+	}
+	return nil
+}
+
+func (p *place) get(ctx context.Context, name string, offset, length int, sound func([]byte) bool) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	data, err := p.Get(ctx, name, offset, length)
+	if err == nil && !sound(data) {
+		err = errAltered
+	}
+	if err != nil {
+		return nil, err
+	}
+	return data, nil
+}
+
+// isLoss reports whether a place answered, and lacks the bytes.
+func isLoss(err error) bool { return errors.Is(err, errAltered) || errors.Is(err, fs.ErrNotExist) }
+
+// verdict takes every place's failure. It quotes them and does not wrap them, lest a caller take one for its own disk's.
+func verdict(name string, failures []error) error {
+	kind := ErrDamaged
+	if slices.ContainsFunc(failures, func(err error) bool { return !isLoss(err) }) {
+		kind = ErrUnavailable
+	}
+	return fmt.Errorf("%w: read %s: %q", kind, name, failures)
+}
+
+func unavailableIfEnded(ctx context.Context) error {
+	if ctx.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+}
+
+// put stores an object in every place.
+func (p *Places) put(ctx context.Context, name string, data []byte) error {
+	all, ctx := errgroup.WithContext(ctx)
+	for _, each := range p.all {
+		all.Go(func() error { return each.put(ctx, name, data) })
+	}
+	return all.Wait()
+}
+
+// inOrder puts last those to be avoided.
+func (p *Places) inOrder() []*place {
+	var first, last []*place
+	for _, each := range p.all {
+		if until := each.avoidUntil.Load(); until != nil && time.Now().Before(*until) {
+			last = append(last, each)
+		} else {
+			first = append(first, each)
+		}
+	}
+	return append(first, last...)
+}
+
+// get returns a range from the first place whose bytes are sound. It asks the next as soon as one fails or is slow.
+func (p *Places) get(ctx context.Context, name string, offset, length int, sound func([]byte) bool) ([]byte, error) {
+	type answer struct {
+		turn int
+		data []byte
+		err  error
+	}
+	order := p.inOrder()
+	answers, lost := make(chan answer, len(order)), make([]bool, len(order))
+	calling, cancel := context.WithCancel(ctx)
+	defer cancel() // Any other call then ends by itself.
+	hedge := time.NewTimer(time.Hour)
+	defer hedge.Stop()
+	var failures []error
+	for asked := 0; len(failures) < len(order); {
+		if turn := asked; turn < len(order) {
+			go func() {
+				data, err := order[turn].get(calling, name, offset, length, sound)
+				answers <- answer{turn, data, err}
+			}()
+			asked++
+			hedge.Reset(hedgeAfter + hedgeEachMiB*time.Duration(length)>>20)
+		}
+		select {
+		case <-hedge.C:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("read %s: %w", name, unavailableIfEnded(ctx))
+		case a := <-answers:
+			if a.err == nil {
+				for turn, earlier := range order[:a.turn] {
+					if !lost[turn] {
+						earlier.avoid()
+					}
+				}
+				return a.data, nil
+			}
+			failures, lost[a.turn] = append(failures, a.err), isLoss(a.err)
+			if lost[a.turn] && p.suspect != nil {
+				p.suspect(name)
+			}
+		}
+	}
+	return nil, verdict(name, failures)
+}
+
+// mend reads an object from every place, and writes it to those that have lost it. It returns its bytes if any has them,
+// and an error unless all now do.
+func (p *Places) mend(ctx context.Context, name string, o object) (stored []byte, mended int, err error) {
+	read := func(from *place) ([]byte, error) {
+		return from.get(ctx, name, 0, o.size+1, func(data []byte) bool { return len(data) == o.size && hashOf(data) == o.hash })
+	}
+	failures := make([]error, len(p.all))
+	for i, each := range p.all {
+		var data []byte
+		data, failures[i] = read(each)
+		if failures[i] == nil {
+			stored = data
+		}
+	}
+	if stored == nil {
+		return nil, 0, verdict(name, failures)
+	}
+	for i, each := range p.all {
+		failure := failures[i]
+		if isLoss(failure) {
+			failure = each.put(ctx, name, stored)
+			if failure == nil {
+				_, failure = read(each)
+			}
+			if failure == nil {
+				mended++
+			}
+		}
+		if failure != nil {
+			err = fmt.Errorf("%w: a place does not give %s back: %q", ErrUnavailable, name, failure.Error())
+		}
+	}
+	return stored, mended, err
+}

@@ -1,0 +1,123 @@
+package cold
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// One call has at most readsAtOnce under way, each of up to readBytes.
+const readsAtOnce, readBytes = 32, 512 << 10
+
+// Get returns a key's value, or nil. Unless MayHave is true, it calls no place.
+func (h *History) Get(ctx context.Context, key []byte) ([]byte, error) {
+	rows, err := h.readGroups(ctx, []span{{key, above(key)}}, true)
+	if err != nil || len(rows[0]) == 0 || len(rows[0][0].value) == 0 {
+		return nil, err
+	}
+	return rows[0][0].value, nil
+}
+
+// ScanRun is like Scan. In a numbered table it visits only the keys that differ from from in no more than
+// their last byte, and reads only the volumes that have those, all at once.
+func (h *History) ScanRun(ctx context.Context, from, to []byte, visit func(key, value []byte) bool) error {
+	if !h.grouped(from) {
+		return h.Scan(ctx, 0, len(h.volumes), from, to, visit)
+	}
+	var spans []span
+	stem := slices.Clip(from[:len(from)-1])
+	for last := int(from[len(stem)]); last <= math.MaxUint8; last = groupStart(groupOf(byte(last)) + 1) {
+		first := append(stem, byte(last))
+		if bytes.Compare(first, to) >= 0 {
+			break
+		}
+		spans = append(spans, span{first, slices.MinFunc([][]byte{groupSpan(first).to, to}, bytes.Compare)})
+	}
+	found, err := h.readGroups(ctx, spans, true)
+	for _, r := range slices.Concat(found...) {
+		if len(r.value) > 0 && !visit(r.key, r.value) {
+			break
+		}
+	}
+	return err
+}
+
+// readGroups takes spans in order, each of one key or within one group. For each it returns the newest rows, deletes included,
+// whose keys are as long as its first. A row's source is the volume in which it was found.
+func (h *History) readGroups(ctx context.Context, spans []span, cached bool) ([][]row, error) {
+	wanted := map[uint32][]span{}
+	for _, s := range spans {
+		volumes, err := h.locate(s.from)
+		if err != nil {
+			return nil, err
+		}
+		for _, number := range volumes {
+			wanted[number] = append(wanted[number], s)
+		}
+	}
+	// Each read has a list of its own, and those of newer volumes come first.
+	var lists []*[]row
+	var failure error
+	all, reading := errgroup.WithContext(ctx)
+	all.SetLimit(readsAtOnce)
+	for _, number := range slices.Backward(slices.Sorted(maps.Keys(wanted))) {
+		r, err := h.openVolume(ctx, h.volumes[number-1])
+		if err == nil {
+			err = r.plan(ctx, wanted[number], readBytes, func(s stretch) bool {
+				list := new([]row)
+				lists = append(lists, list)
+				all.Go(func() error { return r.readRows(reading, s, cached, collector(list, wanted[number], number)) })
+				return reading.Err() == nil
+			})
+		}
+		failure = err
+		if failure != nil {
+			break
+		}
+	}
+	err := errors.Join(failure, all.Wait())
+	if err == nil {
+		err = unavailableIfEnded(ctx) // Or a plan may have stopped short.
+	}
+	if err != nil {
+		return nil, err
+	}
+	found := make([][]row, len(spans))
+	for _, list := range lists {
+		for _, r := range *list {
+			i := firstAbove(spans, r.key)
+			found[i] = append(found[i], r)
+		}
+	}
+	for i := range found {
+		found[i] = newest(found[i])
+	}
+	return found, nil
+}
+
+// firstAbove returns the first span that ends above a key.
+func firstAbove(spans []span, key []byte) int {
+	i, atEnd := slices.BinarySearchFunc(spans, key, func(s span, key []byte) int { return bytes.Compare(s.to, key) })
+	if atEnd {
+		i++
+	}
+	return i
+}
+
+// collector returns a visitor that keeps the wanted rows of a volume.
+func collector(list *[]row, wanted []span, volume uint32) func(row) {
+	return func(r row) {
+		if len(wanted) > 0 && bytes.Compare(wanted[0].to, r.key) <= 0 {
+			wanted = wanted[firstAbove(wanted, r.key):]
+		}
+		if len(wanted) > 0 && len(r.key) == len(wanted[0].from) && bytes.Compare(wanted[0].from, r.key) <= 0 {
+			r.source = volume
+			*list = append(*list, r.clone())
+		}
+	}
+}
