@@ -37,7 +37,7 @@ func (tx *Tx) Path(name string) string {
 	panic("the path has no {" + name + "} but for the id")
 }
 
-// Now is the clock of the cell's home. It may step back when the cell moves.
+// Now is the cluster's time of day. It may step back, as when the cell moves.
 func (tx *Tx) Now() time.Time {
 	tx.mustWrite()
 	return time.UnixMicro(tx.draft.at.UnixMicro).UTC()

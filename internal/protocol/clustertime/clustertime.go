@@ -31,6 +31,8 @@ const (
 	readingLife = 5 * time.Second
 	// Two monotonic clocks are taken to drift apart by at most one part in maxDrift.
 	maxDrift = 100
+	// If a peer's readings all seem late for lateLife, its monotonic clock has stood still, as in a paused virtual machine.
+	lateLife = 30 * time.Second
 )
 
 // Reading is what a node tells others of its clocks. The zero value, which an earlier release sends, says nothing.
@@ -83,6 +85,9 @@ type peer struct {
 	// lead is how far its monotonic clock is ahead of ours. A delay only makes that look
 	// smaller, so the highest is kept: a reading that was long on its way is then no less true.
 	lead time.Duration
+	// late says that its readings have seemed late since lateSince.
+	late      bool
+	lateSince time.Duration
 }
 
 func (p *peer) offset(unixNano int64) Offset { return Offset(unixNano - int64(p.Monotonic-p.lead)) }
@@ -114,11 +119,15 @@ func (e *Estimator) Hear(now time.Duration, from cell.NodeID, r Reading) {
 	if r.Wall == 0 || from == e.self {
 		return
 	}
-	lead := r.Monotonic - now
-	if p := e.peers[from]; p != nil && p.Run == r.Run {
-		lead = max(lead, p.lead-(now-p.heardAt)/maxDrift)
+	p := &peer{Reading: r, heardAt: now, lead: r.Monotonic - now, lateSince: now}
+	if was := e.peers[from]; was != nil && was.Run == r.Run && (!was.late || now-was.lateSince < lateLife) {
+		known := was.lead - (now-was.heardAt)/maxDrift
+		p.late, p.lead = known-p.lead > Tolerance/2, max(p.lead, known)
+		if was.late {
+			p.lateSince = was.lateSince
+		}
 	}
-	e.peers[from] = &peer{r, now, lead}
+	e.peers[from] = p
 }
 
 // Update works the time out from what has been heard, and from the node's own wall clock. Call it each second or more often.
@@ -174,12 +183,12 @@ func (e *Estimator) noteClocks(now time.Duration, walls []Offset) {
 
 // begin finds a first time. A member that has one knows more than any wall clock, since it has seen whether they jumped.
 func (e *Estimator) begin(now time.Duration, own Offset, walls, votes []Offset) {
-	switch {
+	switch isMember := e.self.Role() == cell.RoleController; {
 	case len(votes) > 0:
 		e.adopt(now, median(votes))
-	case e.haveClocks:
+	case e.haveClocks && (e.clocks.near(own) || !isMember): // First readings may all be late, which a member must not vote for.
 		e.adopt(now, e.clocks)
-	case e.self.Role() == cell.RoleController:
+	case isMember:
 		e.estimate = Estimate{offset: median(walls), known: len(walls) > 1}
 	default:
 		e.estimate = Estimate{offset: median(append(walls, own)), known: len(walls) > 0}

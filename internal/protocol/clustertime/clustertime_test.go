@@ -199,3 +199,31 @@ func TestANodeThatHearsNoReadingsKeepsItsOwnClock(t *testing.T) {
 		t.Errorf("the time is %v", got)
 	}
 }
+
+func TestLateFirstReadingsGetNoVote(t *testing.T) {
+	w := newWorld(t)
+	slow := w.nodes[1]
+	now, wall := w.clocks(slow)
+	for id, n := range w.nodes {
+		slow.Hear(now+5*time.Second, id, n.Reading(w.clocks(n)))
+	}
+	now, wall = now+5*time.Second, wall.Add(5*time.Second)
+	slow.Update(now, wall)
+	if vote := slow.Reading(now, wall).Vote; vote != 0 {
+		t.Errorf("it votes for a time that is off by %v", time.Unix(0, vote).Sub(wall))
+	}
+}
+
+func TestMachinesWhoseMonotonicClocksStoodStillAreSoonBelievedAgain(t *testing.T) {
+	w := newWorld(t)
+	w.run(5 * time.Second)
+	w.nodes[2].boot, w.nodes[store].boot = w.nodes[2].boot-time.Hour, w.nodes[store].boot-time.Hour
+	w.run(time.Second)
+	w.expect(0, lateLife+2*time.Second)
+	now, wall := w.clocks(w.nodes[1])
+	for _, id := range everyone {
+		if skew, ok := w.nodes[1].Skew(now, wall, id); !ok || skew.Abs() > Tolerance {
+			t.Errorf("node %d is said to be %v off", id, skew)
+		}
+	}
+}
