@@ -1,10 +1,8 @@
 package backup
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,15 +29,4 @@ func TestLargeEntriesOfManyCellsDoNotShareABundle(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestFeedTakesBackPartOfALargeRowInAFileThatWasReplaced(t *testing.T) {
-	path := t.TempDir() + "/rows"
-	must(0, os.WriteFile(path, []byte("whole\n"+strings.Repeat(`\u0001`, cellgate.MaxEntryBytes)), 0o600))
-	out := must(os.OpenFile(path, os.O_APPEND|os.O_WRONLY, 0))
-	defer out.Close()
-	must(must(asRowFile(out, CSV)).resume(new(fileEnd), true))
-	if text := must(os.ReadFile(path)); !bytes.Equal(text, []byte("whole\n")) {
-		t.Errorf("the file has %d bytes", len(text))
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/csv"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -19,12 +18,14 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// follow runs a feed of a table that only grows for a second, appending to a file.
-func (w *world) follow(path string) error {
+func growingTable() cellgate.Table {
 	table := textTable
 	table.Prefix, table.AppendOnly = "row", true
-	return w.followTable(path, table, time.Second)
+	return table
 }
+
+// follow runs a feed of a table that only grows for a second, appending to a file.
+func (w *world) follow(path string) error { return w.followTable(path, growingTable(), time.Second) }
 
 func (w *world) followTable(path string, table cellgate.Table, d time.Duration) error {
 	out := must(os.OpenFile(path, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
@@ -54,46 +55,6 @@ func (w *world) wantRows(path string, want ...string) {
 	if slices.Sort(got); records[0][0] != "key" || !slices.Equal(slices.Compact(got), want) {
 		w.Errorf("the file has %q", text)
 	}
-}
-
-func TestFeedGoesOnFromAWriteThatEndedAnywhere(t *testing.T) {
-	long.Test(t)
-	inWorld(t, time.Hour, func(w *world) {
-		path := filepath.Join(w.TempDir(), "rows.csv")
-		read := func() (rows, cursor []byte) { return must(os.ReadFile(path)), must(os.ReadFile(path + ".cursor")) }
-		// tear ends the last run's output at every byte, as if the run had not saved its cursor.
-		tear := func(from int, cursor []byte, want ...string) {
-			whole, _ := read()
-			for end := from; end <= len(whole); end++ {
-				must(0, os.WriteFile(path, slices.Concat(whole[:end], make([]byte, end%2)), 0o600)) // A power loss leaves zeros.
-				must(0, os.WriteFile(path+".cursor", cursor, 0o600))
-				must(0, w.follow(path))
-				w.wantRows(path, want...)
-			}
-		}
-		w.putRow("row1", "a")
-		must(0, w.follow(path))
-		file := must(os.Open(path))
-		defer file.Close()
-		inode := must((&rowFile{File: file}).sync()).Inode
-		first, cursor := read()
-		w.stop()
-		tear(0, fmt.Appendf(nil, `{"archive":%q,"output":{"inode":%d}}`, w.archive.ID, inode), "row1=a")
-
-		must(0, os.WriteFile(path, first, 0o600))
-		w.start()
-		w.putRow("row2", "two\n\"lines\"")
-		w.stop()
-		must(0, w.follow(path))
-		tear(len(first), cursor, "row1=a", "row2=two\n\"lines\"")
-
-		// A cursor that does not know the file.
-		must(0, os.WriteFile(path, append(first, `"row2","tw`...), 0o600))
-		must(0, os.WriteFile(path+".cursor", []byte(strings.Replace(string(cursor), `"output"`, `"other"`, 1)), 0o600))
-		interrupt(path)
-		must(0, w.follow(path))
-		w.wantRows(path, "row1=a", "row2=two\n\"lines\"")
-	})
 }
 
 func TestFeedWithdrawsWhatAForceLost(t *testing.T) {
@@ -189,46 +150,6 @@ func TestFeedEndsWhenItsArchiveIsReplaced(t *testing.T) {
 	})
 }
 
-func TestFeedKeepsItsPlaceWhenASyncFails(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "rows")
-	f := &feed{path: path + ".cursor", file: &rowFile{File: must(os.Create(path))}}
-	must(0, f.file.Close())
-	if f.commit() == nil || len(must(filepath.Glob(f.path))) > 0 {
-		t.Error("the cursor was saved")
-	}
-}
-
-func TestFeedGoesOnInAFileThatWasTruncatedAndHasGrownAgain(t *testing.T) {
-	long.Test(t)
-	inWorld(t, time.Hour, func(w *world) {
-		path := filepath.Join(w.TempDir(), "rows.csv")
-		w.putRow("row1", "a")
-		must(0, w.follow(path))
-		rotated, cursor := must(os.ReadFile(path)), must(os.ReadFile(path+".cursor"))
-		w.putRow("row2", "two\n\"lines\", which reach past the old end of the file")
-		w.putRow("row3", "c")
-		w.stop()
-		must(0, os.Truncate(path, 0))
-		must(0, w.follow(path))
-		regrown := must(os.ReadFile(path))
-		for end := range len(regrown) + 1 { // The pass is stopped at any byte, before it has saved its place.
-			must(0, os.WriteFile(path, regrown[:end], 0o600))
-			must(0, os.WriteFile(path+".cursor", cursor, 0o600))
-			interrupt(path)
-			// Just after a quote that could close the last column, no feed can tell a torn row from one that was saved so.
-			if text := string(regrown[:end]); strings.HasSuffix(text, `"`) && strings.Count(text, `"`)%2 == 0 && regrown[end] != ',' {
-				if err := w.follow(path); !errors.Is(err, errLastLine) || string(must(os.ReadFile(path))) != text {
-					w.Errorf("at %q it ends with %v", text, err)
-				}
-				continue
-			}
-			must(0, w.follow(path))
-			must(0, os.WriteFile(path+".all", slices.Concat(rotated, must(os.ReadFile(path))), 0o600))
-			w.wantRows(path+".all", "row1=a", "row2=two\n\"lines\", which reach past the old end of the file", "row3=c")
-		}
-	})
-}
-
 func TestSecondFeedOnOneCursorIsRefused(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
 		path, first := filepath.Join(w.TempDir(), "rows.csv"), make(chan error)
@@ -275,8 +196,7 @@ func (c *cutShort) Write(p []byte) (int, error) {
 
 func TestFeedWhoseFirstPassFailedKeepsNoLostRowOnceItsCutHasExpired(t *testing.T) {
 	inWorld(t, 10*time.Second, func(w *world) {
-		path, table := filepath.Join(w.TempDir(), "rows.csv"), textTable
-		table.Prefix, table.AppendOnly = "row", true
+		path, table := filepath.Join(w.TempDir(), "rows.csv"), growingTable()
 		var kept int
 		w.change(func() { kept = len(w.cells[busyCells].entries) })
 		w.putRow("row1", "lost")

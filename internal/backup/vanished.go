@@ -41,16 +41,13 @@ func (f *feed) tellVanished(ctx context.Context, r *archive.Reader) error {
 		return err
 	}
 	if f.Table.Deleted != nil {
-		f.AtRest = false
-		if err := f.commit(); err != nil {
-			return err
-		}
 		return f.write(rows)
 	}
 	if err := atomicfile.Write(f.path+withdrawnSuffix, append(f.Format.header(f.Table.Columns), rows...), 0o600); err != nil {
 		return err
 	}
-	return errors.Join(f.begin(r.Manifest), f.withdrawnError())
+	f.turnTo(r.Manifest)
+	return errors.Join(f.outlet.commit(&f.cursor), withdrawnError(f.path))
 }
 
 var errWentBack = errors.New("the archive has gone back to before it, and now holds another history")
@@ -78,7 +75,7 @@ func (f *feed) checkHistory(ctx context.Context, r *archive.Reader) error {
 // gaps returns the cells from which rows may have vanished on the way to a cut.
 func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
 	if f.Table.Deleted != nil {
-		return f.rehearse(ctx, r, f.bookmark)
+		return f.rehearse(ctx, r)
 	}
 	for id, at := range &f.Cells {
 		if at.Cut == 0 || at.Cut >= r.Cut {
@@ -95,8 +92,9 @@ func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bo
 
 // rehearse reads a cut through without giving a row, and returns the cells that have a gap. A cut that
 // failed half-way would leave rows at the reader that no sound cut has, so none could tell of their delete.
-func (f *feed) rehearse(ctx context.Context, r *archive.Reader, from bookmark) (gaps [cell.Count]bool, err error) {
+func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
 	e := &Export{Table: f.Table, Format: f.Format, Out: io.Discard, Note: func(string) {}}
+	from := f.bookmark
 	err = e.advance(ctx, r, &from)
 	return e.gaps, err
 }
@@ -106,12 +104,12 @@ var errCutGone = errors.New("its manifest has expired, or is missing or damaged"
 // untoldError ends a feed that could go on only by leaving vanished rows at its reader.
 func (f *feed) untoldError(why error) error {
 	return fmt.Errorf("rows that this feed gave may have been deleted or lost since, and only cut %d can tell which: %w\n"+
-		"put back what the archive has lost, or else empty what the feed has filled, remove %s, and run the feed again", max(f.Begun, f.Cut), why, f.path)
+		"put back what the archive has lost, or else empty what the feed has filled, and run it with a new folder or cursor", max(f.Begun, f.Cut), why)
 }
 
-func (f *feed) withdrawnError() error {
+func withdrawnError(cursorPath string) error {
 	return fmt.Errorf("the cluster has lost rows that this feed may have given, as by a force, and others may come in their place; they are in %s\n"+
-		"take them out of what the feed has filled, remove that file, and run the feed again", f.path+withdrawnSuffix)
+		"take them out of what the feed has filled, remove that file, and run the feed again", cursorPath+withdrawnSuffix)
 }
 
 // vanished returns the rows that the cells had at the given cut, and that have gone in a gap before a later one.

@@ -2,11 +2,9 @@ package command
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -22,9 +20,6 @@ import (
 
 // timeLayout is RFC 3339, as --at takes it.
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
-
-// exportBallastBytes is like a store's ballast. An export's rows are all garbage, and its heap is small.
-const exportBallastBytes = 32 << 20
 
 // source is an archive and a time in it, as flags give them.
 type source struct{ url, at string }
@@ -124,66 +119,4 @@ archive is only read; afterwards, start a backup to a new place.`,
 			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)
 		})
 	})
-}
-
-func exportCommand(app cellgate.App) *cobra.Command {
-	var names []string
-	for _, table := range app.Tables {
-		names = append(names, table.Name)
-	}
-	tables := strings.Join(names, "|")
-	var format, cursor string
-	cmd := &cobra.Command{
-		Use:   "export " + tables + " --from URL",
-		Short: "Print a table from a backup, at one cut or as a feed",
-		Long: `Print a table from a backup, at one cut or as a feed. It needs no cluster.
-
-With --follow it prints every row, and then each as it is written, until interrupted.
-It keeps its place in that file, and goes on from there when it is run again. Rows
-then come at least once.
-
-In CSV, text that starts with = + - @ ' or a space gets an apostrophe before it, so
-that no spreadsheet runs it. JSON Lines has text exactly.`,
-	}
-	for _, name := range names {
-		cmd.Example += fmt.Sprintf("  cellgate export %s --from file:///srv/backup --format jsonl\n", name)
-	}
-	cmd.Example = strings.TrimSuffix(cmd.Example, "\n")
-	from := addSource(cmd)
-	cmd.Args, cmd.ValidArgs = cobra.MaximumNArgs(1), names
-	cmd.Flags().StringVar(&format, "format", string(backup.CSV), "csv or jsonl")
-	cmd.Flags().StringVar(&cursor, "follow", "", "go on as a feed, whose place is kept in this `file`")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		i := slices.Index(names, strings.Join(args, ""))
-		switch follows := cmd.Flags().Changed("follow"); {
-		case i < 0:
-			return Usage(fmt.Errorf("name the table to export: %s", tables))
-		case format != string(backup.CSV) && format != string(backup.JSONLines):
-			return Usage(errors.New("--format is csv or jsonl"))
-		case follows && (cursor == "" || cursor[0] == '-' || cmd.Flags().Changed("at")):
-			return Usage(errors.New("--follow takes the name of a file, and cannot go with --at"))
-		}
-		a, at, err := from.open(cmd, app)
-		if cursor != "" && cmd.Context().Err() != nil {
-			return nil //nolint:nilerr // A signal is how a feed ends.
-		}
-		if err != nil {
-			return err
-		}
-		ballast = make([]byte, exportBallastBytes)
-		export := backup.Export{Archive: a, Table: app.Tables[i], Format: backup.Format(format), Out: cmd.OutOrStdout()}
-		export.Note = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
-		if cursor != "" {
-			return export.Follow(cmd.Context(), cursor)
-		}
-		m, err := a.Newest(cmd.Context(), at)
-		if err == nil {
-			err = export.At(cmd.Context(), m)
-		}
-		if err == nil {
-			export.Note(fmt.Sprint("exported ", describeCut(m)))
-		}
-		return err
-	}
-	return cmd
 }

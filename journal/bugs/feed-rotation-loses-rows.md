@@ -1,5 +1,7 @@
 # A feed lost rows when its file was rotated
 
+Ended by [a feed that owns a folder](../feed-folder.md). The rules and tests below went with that change.
+
 **Found by** a reader of this journal, which [called both ways undetectable](feed-writes-to-removed-file.md), and shown by an independent tester on 7952cbfe.
 
 **How it showed.** With 0.3 s between a copy and a truncation, 576 of 4,557 rows were in no file. In a shell loop that held a renamed file open, 856 of 1,655 were.
