@@ -10,6 +10,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
@@ -46,8 +47,11 @@ type Op struct {
 	// params names the parts of its path, but for the id.
 	params []string
 	run    func(tx *Tx) (any, error)
-	// fit makes a message one that the receiver takes, or fails.
-	fit func(c *call, work *int) error
+	// fit makes a message's input one that the receiver takes, or fails. It is nil for an endpoint.
+	fit func(input []byte) ([]byte, error)
+	// version is that of a receiver's input, and unchecked a part of it for which one has yet to be declared.
+	version   int
+	unchecked reflect.Type
 }
 
 // Read is a GET, which is answered with what run returns. It sees every write that was
@@ -62,8 +66,11 @@ func Read[Out any](name, path string, run func(tx *Tx) (Out, error)) Op {
 // keys that release ee73f9b recorded: see "New versions" in docs/applications.md. An answer that
 // asks for a retry, with the status 408, 425, 429 or from 500, is not kept.
 func Write[In, Out any](name, path string, run func(tx *Tx, in In) (Out, error)) Op {
-	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*call).decodeBody, run))
+	return endpoint(name, "POST", path, cellgate.KeyedWrite, takeBody[In], decoding((*Tx).decodeBody, run))
 }
+
+// decodeBody reads a write's input into v, and drops none of it.
+func (tx *Tx) decodeBody(v any) error { return jsonbody.Decode(tx.sent, v) }
 
 // takeBody reads a write's body. One that does not fit In may repeat a request that an earlier version took, so it is not refused here.
 func takeBody[In any](r cellgate.Request, c *command) {
@@ -106,26 +113,29 @@ var decodingLong sync.Mutex
 
 // Receive handles the messages that Tx.Send addresses to name. It cannot decline: if it
 // fails, the message is tried again, and holds up later ones between the same two cells.
-// So does a message from another version of the application, with a field that In lacks.
-// It panics if it finds that an UnmarshalJSON within In would drop such a field.
+// So does a message from a later version of the application: one with a field that In lacks, or a higher Op.Version.
 func Receive[In any](name string, run func(tx *Tx, in In) error) Op {
-	if t := lenientPart(reflect.TypeFor[In]()); t != nil {
-		panic(fmt.Sprintf("appkit: the receiver %s could lose a later version's fields: the UnmarshalJSON of %v must refuse those that it does not know", name, t))
+	return Op{
+		name: name, run: decoding((*Tx).decodeMessage, func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }),
+		fit: fit[In], version: firstVersion, unchecked: uncheckedPart(reflect.TypeFor[In](), map[reflect.Type]bool{}),
 	}
-	return Op{name: name, run: decoding((*call).decodeMessage, func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }), fit: fit[In]}
 }
 
-func decoding[In, Out any](decode func(c *call, v any, work *int) error, run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
+// During an application's upgrade, a gateway or a sender may know a field that the store's version does not.
+// Running without it would do something other than was asked, so the store refuses, and the input waits.
+var errOtherInput = errors.New("the input is for another version of the application")
+
+func decoding[In, Out any](decode func(tx *Tx, v any) error, run func(*Tx, In) (Out, error)) func(*Tx) (any, error) {
 	return func(tx *Tx) (any, error) {
 		var in In
-		if err := decode(&tx.call, &in, &tx.draft.work); err != nil {
+		if err := decode(tx, &in); err != nil {
 			return nil, fmt.Errorf("%w: %s", errOtherInput, err.Error())
 		}
 		return run(tx, in)
 	}
 }
 
-// New returns the application. It panics if two Ops share a name, or a path has no {id}.
+// New returns the application. It panics if two Ops share a name, a path has no {id}, or a receiver lacks an Op.Version that it needs.
 func New(name string, ops ...Op) cellgate.App {
 	byName := map[string]Op{}
 	app := cellgate.App{
@@ -142,12 +152,20 @@ func New(name string, ops ...Op) cellgate.App {
 		if _, taken := byName[op.name]; taken {
 			panic("appkit: two operations are named " + op.name)
 		}
+		if op.unchecked != nil {
+			panic(fmt.Sprintf("appkit: in %v, the receiver %s could drop part of a later version's message: add .Version(1) to it, and raise that whenever the type takes more", op.unchecked, op.name))
+		}
 		byName[op.name] = op
 		if op.endpoint != nil {
 			app.Endpoints = append(app.Endpoints, *op.endpoint)
 		}
 	}
 	return cellgate.Regional(app)
+}
+
+// takesPath reports whether a request's path has the parts that this version's has.
+func (op Op) takesPath(params []param) bool {
+	return slices.EqualFunc(op.params, params, func(name string, p param) bool { return name == p.name })
 }
 
 var wildcard = regexp.MustCompile(`\{(\w+)\}`)

@@ -72,8 +72,17 @@ type call struct {
 	sent []byte
 }
 
-// param is a part of a path.
+// param is a part of a path, or a mark of a message.
 type param struct{ name, value string }
+
+func (c *call) param(name string) (value string, ok bool) {
+	for _, p := range c.params {
+		if p.name == name {
+			return p.value, true
+		}
+	}
+	return "", false
+}
 
 func (c *call) code(k *codec.Coder) {
 	codec.String(k, &c.op)

@@ -161,7 +161,7 @@ func (e *entry) write(c command) ([]byte, error) {
 	}
 	a := e.answerOf(c.op, out, declined)
 	switch {
-	case a.asksForRetry():
+	case a.asksForRetry() || errors.Is(declined, errNotFinalized):
 		// The key stays unused, so that the retry can succeed.
 		return result(unrecorded, a), e.finish()
 	case declined != nil:

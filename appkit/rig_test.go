@@ -44,16 +44,17 @@ type cluster struct {
 	*testing.T
 	gateway, store cellgate.App
 	// States and Last are all that a cluster keeps.
-	States map[cellgate.Cell]kv.Changes
-	Last   cellgate.Mark
-	age    time.Duration
-	tenant string
-	states map[cellgate.Cell]kv.Memory
-	homes  map[cellgate.Cell]cellgate.Machine
+	States  map[cellgate.Cell]kv.Changes
+	Last    cellgate.Mark
+	age     time.Duration
+	tenant  string
+	version cellgate.Version
+	states  map[cellgate.Cell]kv.Memory
+	homes   map[cellgate.Cell]cellgate.Machine
 }
 
 func newCluster(t *testing.T, app cellgate.App) *cluster {
-	c := &cluster{T: t, states: map[cellgate.Cell]kv.Memory{}}
+	c := &cluster{T: t, version: cellgate.V2, states: map[cellgate.Cell]kv.Memory{}}
 	c.upgrade(app)
 	return c
 }
@@ -113,7 +114,7 @@ func (c *cluster) entry(id cellgate.Cell, run func(cellgate.Machine, kv.Tx, cell
 	home := c.home(id)
 	tx := &sizedTx{Memory: c.states[id], known: map[string]bool{}}
 	c.Last.Position++
-	answer := must(run(home, tx, cellgate.Stamp{Mark: c.Last, UnixMicro: 1, Age: c.age}))
+	answer := must(run(home, tx, cellgate.Stamp{Mark: c.Last, UnixMicro: 1, Age: c.age, Version: c.version}))
 	if size := tx.bytes + len(answer); size > cellgate.MaxEntryBytes {
 		c.Fatalf("an entry has %d bytes", size)
 	}

@@ -29,12 +29,11 @@ func (tx *Tx) ID() string { return tx.id }
 
 // Path returns the part of the path that stands for {name}.
 func (tx *Tx) Path(name string) string {
-	for _, p := range tx.params {
-		if p.name == name {
-			return p.value
-		}
+	value, ok := tx.param(name)
+	if !ok {
+		panic("the path has no {" + name + "} but for the id")
 	}
-	panic("the path has no {" + name + "} but for the id")
+	return value
 }
 
 // Now is the cluster's time of day. It may step back, as when the cell moves.
@@ -76,9 +75,7 @@ func (tx *Tx) message(receiver, id string, v any) call {
 	if op.fit == nil || !ValidName(id) {
 		panic(fmt.Sprintf("cannot send to the receiver %q for the id %q", receiver, id))
 	}
-	message := call{op: receiver, id: id, input: marshal(v)}
-	check(op.fit(&message, &tx.draft.work))
-	return message
+	return op.message(id, v, tx.draft.at.Version)
 }
 
 func (tx *Tx) mustWrite() {
@@ -113,7 +110,7 @@ type draft struct {
 	// read has the keys that readBytes counts.
 	read      map[string]bool
 	readBytes int
-	// work adds up the records that are decoded or encoded, each time, and the messages that are decoded to try out their types.
+	// work adds up the records that are decoded or encoded, each time.
 	work int
 	// late has the timers that the call has named, and that should have fired by now.
 	late cellgate.Unfired
@@ -161,7 +158,9 @@ func (d *draft) grow(bytes int) {
 // run runs a call, and returns its JSON.
 func (d *draft) run(c call) (body []byte, err error) {
 	defer func() {
-		if cause := recover(); cause != nil {
+		if cause := recover(); cause == errNotFinalized {
+			err = errNotFinalized
+		} else if cause != nil {
 			err = fmt.Errorf("%v", cause)
 		}
 	}()

@@ -2,10 +2,7 @@ package appkit
 
 import (
 	"encoding/json"
-	"errors"
-	"fmt"
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -25,7 +22,7 @@ func shop[In any](path string) cellgate.App {
 			tx.Send("bought", "bob", in)
 			return runs + 1, nil
 		}),
-		Receive("bought", func(tx *Tx, in In) error { tx.Put("last", in); return nil }),
+		Receive("bought", func(tx *Tx, in In) error { tx.Put("last", in); return nil }).Version(1),
 		Read("last", "/{id}", func(tx *Tx) (last any, _ error) { tx.Get("last", &last); return last, nil }),
 	)
 }
@@ -135,49 +132,6 @@ func TestAReceiverMayTakeLessThanItsOwnProgramSends(t *testing.T) {
 	c.expect("500", "buy", "ada", "2", `{"memo":"other"}`)
 	if left := c.carry(1); left != 0 {
 		t.Errorf("%d messages are left", left)
-	}
-}
-
-func TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks(t *testing.T) {
-	many := strings.Repeat(`,{"count":1}`, 640)
-	c := call{input: []byte(`{"sku":1,"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c","memo":2}` + many + `],"memo":"m"}`)}
-	want := `{"AMOUNT":9007199254740993,"lines":[{"sku":"\u003c"}` + strings.Repeat(",{}", 640) + `],"memo":"m"}`
-	if err := fit[order](&c, new(int)); err != nil || string(c.input) != want || len(c.params) != 2 {
-		t.Errorf("got %s, with %v and %v", c.input, c.params, err)
-	}
-}
-
-func TestAMessageIsFittedInOnePassHoweverManyFieldsItsReceiverLacks(t *testing.T) {
-	type price struct{ Cents int }
-	type bill struct {
-		Items map[string]*price
-		Raw   json.RawMessage
-		Any   any
-		When  map[time.Time]json.Number
-		price
-	}
-	var sent, want strings.Builder
-	for i := range 5000 {
-		fmt.Fprintf(&sent, `"sku%d":{"Name%d":{"a":[1]},"Cents":%d,"Note":""},`, i, i, i)
-		fmt.Fprintf(&want, `"sku%d":{"Cents":%d},`, i, i)
-	}
-	const rest = `"none":null},"Raw":{"a":{"b":1}},"Any":{"c":[{"d":2}]},"When":{"2027-01-01T00:00:00+05:30":1.50,"2027-01-02T00:00:00+05:30":2},"Cents":3`
-	c := call{input: []byte(`{"Items":{` + sent.String() + rest + `,"Fee":1}`)}
-	if err := fit[bill](&c, new(int)); err != nil || string(c.input) != `{"Items":{`+want.String()+rest+`}` || !slices.Contains(c.params, fitted) {
-		t.Errorf("got ...%s, with %v and %v", c.input[len(c.input)-200:], c.params, err)
-	}
-}
-
-// Other decoders differ from encoding/json on these tags.
-func TestFittingNeverChangesWhatAReceiverGets(t *testing.T) {
-	type odd struct {
-		Strict int `json:"amount,case:strict"`
-		Price  int `json:"€"`
-	}
-	var got odd
-	c := call{input: []byte(`{"AMOUNT":1,"Price":2,"note":3}`)}
-	if err := errors.Join(fit[odd](&c, new(int)), c.decodeMessage(&got, new(int))); err != nil || got != (odd{1, 2}) || !slices.Contains(c.params, fitted) {
-		t.Errorf("got %+v from %s, and %v", got, c.input, err)
 	}
 }
 
@@ -294,38 +248,6 @@ func TestAFunctionGetsWhatTheCallerSentThoughItsInputCannotBeEncoded(t *testing.
 	c.expect("again [1250,true]", "charge", "ada", "1", `{"allowed":[],"amount":12.50}`)
 	c.expect("422 key_reused", "charge", "ada", "1", `{"amount":99,"allowed":[]}`)
 	c.expect("422 key_reused", "charge", "ada", "1", `{}`)
-}
-
-func TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded(t *testing.T) {
-	type credit struct {
-		Amount cents `json:"amount"`
-	}
-	type feeCredit struct {
-		Amount cents `json:"amount"`
-		Fee    cents `json:"fee"`
-	}
-	version := func(receiver Op) cellgate.App {
-		return New("shop", receiver,
-			Write("buy", shopPath, func(tx *Tx, in map[string]any) (int, error) { tx.Send("credit", "bob", in); return 0, nil }),
-			Read("last", "/{id}", func(tx *Tx) (last int64, _ error) { tx.Get("last", &last); return last, nil }),
-		)
-	}
-	earlier := version(Receive("credit", func(tx *Tx, in credit) error { tx.Put("last", in.Amount.n); return nil }))
-	later := version(Receive("credit", func(tx *Tx, in feeCredit) error { tx.Put("last", in.Amount.n-in.Fee.n); return nil }))
-
-	c := newCluster(t, earlier)
-	c.expect("0", "buy", "ada", "1", `{"amount":12.34,"note":"unwanted"}`)
-	c.carry(1)
-	c.expect("1234", "last", "bob", "", "")
-
-	c.upgrade(later)
-	c.expect("0", "buy", "ada", "2", `{"Amount":5,"a/b":[1],"fee":1,"note":"unwanted"}`)
-	if c.upgrade(earlier); c.carry(2) != 1 {
-		t.Error("a receiver that lacks the fee took the message")
-	}
-	c.upgrade(later)
-	c.carry(1)
-	c.expect("400", "last", "bob", "", "")
 }
 
 func TestAStoreThatLacksAnOperationNeverDeniesItsWrites(t *testing.T) {

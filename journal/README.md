@@ -115,6 +115,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Timers by a cell's age](timers.md)
 - [An interface for applications](applications.md)
 - [appkit on the wallet's outbox](one-outbox.md)
+- [A message declares its version, and no decoder is probed](message-versions.md)
 
 ## Operating
 

@@ -22,7 +22,8 @@ func operations() []appkit.Op {
 		appkit.Read("card", "/v1/cards/{id}", showCard),
 		appkit.Read("hold", "/v1/cards/{id}/holds/{hold}", showHold),
 		appkit.Read("merchant", "/v1/merchants/{id}", showMerchant),
-		appkit.Receive("pay", pay),
+		// Raise the version if a payment comes to mean something that earlier stores must not act on. They then wait.
+		appkit.Receive("pay", pay).Version(1),
 		appkit.Receive("time_up", expire),
 	}
 }

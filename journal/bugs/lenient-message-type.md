@@ -1,5 +1,7 @@
 # A type that read itself dropped a later version's field
 
+Ended by [declared versions](../message-versions.md). The trials below went with that change, and the tests that were expected to fail now pass.
+
 Recorded when [messages were fitted](fitting-a-map.md), and left to the application's author.
 
 **How it showed.** An older store ran a message without its new field, if the field was within a type whose `UnmarshalJSON` ignores what it does not know. Most hand-written ones do.

@@ -1,5 +1,7 @@
 # Many writes with a strict UnmarshalJSON stalled store after store
 
+Ended by [declared versions](../message-versions.md). The trials below went with that change, and the tests that were expected to fail now pass.
+
 **Found by** an independent tester of [the earlier fix](strict-type-stalls-stores.md), on real processes. It was in no release.
 
 **How it showed.** 60 callers each placed one order of 3.4 KB, whose type refuses unknown fields. Homes were failed over as stalled in turn, and other ids took no write for 10 s.
