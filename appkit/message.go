@@ -43,8 +43,7 @@ const (
 	markVersion = "v"
 )
 
-var errNotFinalized = &cellgate.Problem{Status: 409, Code: "not_finalized",
-	Detail: "the request sends a message of a later version, which needs `upgrade finalize`, and was not applied"}
+var errNotFinalized = cellgate.NotFinalized("a message with a version above 1")
 
 // message returns the call of this receiver for an input, or panics.
 func (op Op) message(id string, v any, cluster cellgate.Version) call {
