@@ -19,6 +19,7 @@ type request struct {
 }
 
 func (request) Path(string) string             { return "x" }
+func (request) Caller() cellgate.Caller        { return cellgate.Caller{} }
 func (r request) Header(string) ([]byte, bool) { return []byte(r.key), true }
 func (r request) JSON(v any)                   { _ = json.Unmarshal([]byte(r.body), v) }
 
