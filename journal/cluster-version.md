@@ -43,3 +43,6 @@ They found their own commands malformed and proposed none, and four cells stayed
 ## The tests
 
 `TestALoadedClusterIsUpgradedNodeByNode` builds a program with one more version. It replaces 25 nodes under load, takes a store back, sees `finalize` refused, and finalizes. The old program must then refuse its folder, and be refused on an empty one. No request may fail.
+
+From b12e7723 itself, a lab of 25 nodes with routers and a backup was upgraded node by node at 500 requests/s. Six nodes went back and forward again, and it was finalized: 480,896 attempts, every answer right, `verify` sound, and the backup went on.
+That run showed that a leader on b12e7723 drops what the nodes support, so `upgrade status` called upgraded nodes old. It now asks a member that has been upgraded.

@@ -21,6 +21,7 @@ import (
 // Each command that has --dry-run has a line here, with its exit status. The first kind goes to the leader.
 var (
 	askedDryRuns = map[string]int{
+		"upgrade finalize":      0,
 		"cell move 17 --home e": 0, "site evacuate c": 0, "site restore c": 0, "rebalance": 0, "hold --reason x": 0, "release": 0, "stop": 0,
 		"store add store-a1": 0, "store drain store-a1": 0, "store retire store-a1": 3, "site add a": 0, "site drain a": 0, "site retire a": 3,
 		"cell force 17": 3, "cell sign-off 17 --reason x": 3, "recover": 3, "found": 3, "backup stop": 0,

@@ -27,21 +27,12 @@ func upgradeStatusCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
-		u, err := c.upgrade(ctx)
+		u, err := c.Upgrade(ctx)
 		if err != nil {
 			return err
 		}
 		return c.show(u, func(w io.Writer) { printUpgrade(w, u) })
 	})
-}
-
-// upgrade takes only the leader's word, as another member may not know of the latest version.
-func (c *console) upgrade(ctx context.Context) (admin.Upgrade, error) {
-	status, err := c.LeaderStatus(ctx)
-	if err != nil {
-		return admin.Upgrade{}, err
-	}
-	return status.Upgrade(), nil
 }
 
 func printUpgrade(w io.Writer, u admin.Upgrade) {
@@ -54,7 +45,7 @@ func printUpgrade(w io.Writer, u admin.Upgrade) {
 	default:
 		fmt.Fprintf(w, "Version %d waits for these:\n", u.Next)
 		for _, n := range u.Waiting {
-			fmt.Fprintf(w, "  %s\t%s\n", n.Name, n.Reason())
+			fmt.Fprintf(w, "  %s\t%s\n", n.Name, n.Reason)
 		}
 	}
 }
@@ -81,7 +72,7 @@ It returns when every node has taken the version, and does nothing if there is n
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		ctx, cancel := context.WithTimeout(ctx, *timeout)
 		defer cancel()
-		u, err := c.upgrade(ctx)
+		u, err := c.Upgrade(ctx)
 		if err != nil {
 			return err
 		}
@@ -99,7 +90,13 @@ It returns when every node has taken the version, and does nothing if there is n
 				return err
 			}
 		}
-		return c.show(outcome, func(w io.Writer) { printOutcome(w, outcome, false) })
+		return c.show(outcome, func(w io.Writer) {
+			if u.Next == 0 {
+				printUpgrade(w, u)
+			} else {
+				printOutcome(w, outcome, false)
+			}
+		})
 	})
 }
 
@@ -108,11 +105,11 @@ It returns when every node has taken the version, and does nothing if there is n
 func (c *console) finalize(ctx context.Context, req admin.Change) (*admin.Outcome, error) {
 	const reportsDue, poll = 4 * time.Second, 250 * time.Millisecond
 	for start := time.Now(); ; {
-		status, err := c.LeaderStatus(ctx)
+		u, err := c.Upgrade(ctx)
 		if err != nil {
 			return nil, err
 		}
-		err = status.CheckFinalize(req.Request)
+		err = u.Check(req.Request)
 		if err == nil {
 			return c.Change(ctx, req)
 		}

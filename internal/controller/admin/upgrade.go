@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -24,19 +25,9 @@ type Upgrade struct {
 type WaitingNode struct {
 	Name string    `json:"name"`
 	Role cell.Role `json:"role"`
-	// Silent says that it has not reported. Otherwise its program is too old, or that of a node through which it reports.
-	Silent bool `json:"silent"`
-}
-
-// Reason says why the upgrade waits for the node.
-func (w WaitingNode) Reason() string {
-	switch {
-	case w.Silent:
-		return "is not reporting"
-	case w.Role.KeepsData():
-		return "runs an earlier program"
-	}
-	return "runs an earlier program, or reports through a router or a member that does"
+	// Silent says that it has not reported.
+	Silent bool   `json:"silent"`
+	Reason string `json:"reason"`
 }
 
 // Upgrade compares the nodes' programs with the cluster's version.
@@ -51,25 +42,48 @@ func (s *Status) Upgrade() Upgrade {
 			continue
 		}
 		if n.Reporting < n.Configured {
-			u.Waiting = append(u.Waiting, WaitingNode{n.silentName(), n.Role, true})
+			u.Waiting = append(u.Waiting, WaitingNode{n.silentName(), n.Role, true, "is not reporting"})
 		}
 		if n.Reporting == 0 || n.Supports >= u.Next {
 			continue
 		}
-		names := n.Outdated
-		if len(names) == 0 {
-			names = []string{n.Name}
+		names, reason := []string{n.Name}, "runs an earlier program"
+		switch {
+		case len(n.Outdated) > 0:
+			names = n.Outdated
+		case s.Version == 0 && n.Role != cell.RoleController:
+			reason = "cannot be told until a member has been upgraded"
+		case !n.Role.KeepsData():
+			reason += ", or reports through a router or a member that does"
 		}
 		for _, name := range names {
-			u.Waiting = append(u.Waiting, WaitingNode{name, n.Role, false})
+			u.Waiting = append(u.Waiting, WaitingNode{name, n.Role, false, reason})
 		}
 	}
 	return u
 }
 
-// CheckFinalize refuses to finalize an upgrade that would shut out a node.
-func (s *Status) CheckFinalize(req failover.Request) error {
-	u := s.Upgrade()
+// Upgrade asks the leader. If that is on b12e7723, which does not keep what the nodes support, it asks a member that does.
+func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
+	s, err := c.LeaderStatus(ctx)
+	if err != nil {
+		return Upgrade{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	for _, n := range s.Nodes {
+		if s.Version != 0 {
+			break
+		}
+		if other := new(Status); n.TakesPart && c.call(ctx, n.Name, http.MethodGet, "/v1/status", nil, other) == nil && other.Version != 0 {
+			s = other
+		}
+	}
+	return s.Upgrade(), nil
+}
+
+// Check refuses to finalize an upgrade that would shut out a node.
+func (u Upgrade) Check(req failover.Request) error {
 	var obstacles []string
 	remedy := "; if those gateways and routers are stopped, pass --ignore-silent"
 	for _, w := range u.Waiting {
@@ -78,7 +92,7 @@ func (s *Status) CheckFinalize(req failover.Request) error {
 			remedy = "; see `cellgate upgrade status`"
 		}
 		if !ignorable || !req.IgnoreSilent {
-			obstacles = append(obstacles, w.Name+" "+w.Reason())
+			obstacles = append(obstacles, w.Name+" "+w.Reason)
 		}
 	}
 	if obstacles == nil {
@@ -87,6 +101,9 @@ func (s *Status) CheckFinalize(req failover.Request) error {
 	detail := fmt.Sprintf("not every node is known to support version %d: %s%s", u.Next, some(obstacles), remedy)
 	return &Problem{Status: http.StatusConflict, Code: string(failover.CodeNotNow), Detail: detail}
 }
+
+// CheckFinalize is the leader's own check of a request to finalize.
+func (s *Status) CheckFinalize(req failover.Request) error { return s.Upgrade().Check(req) }
 
 // CheckFound refuses to found a cluster on mixed programs, since it begins at the newest version.
 func (s *Status) CheckFound(failover.Request) error {
