@@ -69,6 +69,8 @@ type Table struct {
 	NewestFirst bool
 	// AppendOnly says that a row is never changed or deleted. A feed can then tell which rows a force has lost.
 	AppendOnly bool
+	// InFlight says that its rows are the messages which are unsettled. `restore` lists them, since they may end otherwise than they did.
+	InFlight bool
 	// Deleted, if set, is like Row, and returns the row by which a feed tells that a key has been deleted.
 	Deleted func(key []byte) ([]any, error)
 	// Omits, if set, reports whether a key's new value shows a write for which the table has no row, whatever rows its log

@@ -79,3 +79,10 @@ func (c *Client) ImportBatch(ctx context.Context, accounts []Opening) (Imported,
 	}
 	return do[Imported](ctx, c, w)
 }
+
+// NameCurrency gives the default currency its name, and is safe to repeat. It needs the admin
+// token. If that currency has another name already, the error is ErrCurrencyMismatch.
+func (c *Client) NameCurrency(ctx context.Context, currency string) error {
+	_, err := do[struct{}](ctx, c, call{method: http.MethodPut, path: "/v1/admin/currency", bulk: true, body: map[string]string{"currency": currency}})
+	return err
+}

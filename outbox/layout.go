@@ -149,9 +149,12 @@ func storedPayload(payload []byte) []byte {
 	return payload
 }
 
+// Payload returns the message in the value of a row of Tables.Messages.
+func Payload(value []byte) []byte { return bytes.TrimPrefix(value, []byte(escape)) }
+
 // storedMessage makes a message of a row of Tables.Messages.
 func (r rows) storedMessage(key, value []byte) message {
-	m := message{id: parseID(key[1:]), payload: bytes.Clone(bytes.TrimPrefix(value, []byte(escape)))}
+	m := message{id: parseID(key[1:]), payload: bytes.Clone(Payload(value))}
 	var ok bool
 	m.Envelope, ok = r.Describe(m.payload)
 	if !ok {

@@ -4,8 +4,6 @@ import (
 	"maps"
 	"testing"
 	"time"
-
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // inDoubt returns a restored market, and a capture of all of its payer's 100 whose payee was not open at the cut.
@@ -236,28 +234,4 @@ func TestACaptureThatIsSentAgainAfterARestoreIsReturnedAtOnceAndLeavesNoHold(t *
 	m.mustCall(pay)
 	m.settle()
 	m.expect(pay, Returned, 100, 0)
-}
-
-func TestARestoreChangesNoEndingOfWhatWasInFlight(t *testing.T) {
-	if knownbug.Shows(t, `(?s)"returned" now ends otherwise.*"with-fee" now ends otherwise`) {
-		return
-	}
-	tr := newTrade(t, 0)
-	ann, bob, platform := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0), tr.ids[2]
-	tr.request(transfer(ann, "returned", bob, 10))
-	tr.request(with(transfer(ann, "with-fee", tr.homes[1].fund(1, 0), 10), Terms{Fee: Fee{platform, 1}}))
-	restored := tr.restored()
-	tr.mustCall(setStatus(bob, "freeze", StatusFrozen))
-	tr.mustCall(Command{Op: OpOpen, Account: platform})
-	tr.end()
-	restored.settle()
-	restored.mustCall(Command{Op: OpOpen, Account: platform})
-	restored.mustCall(cancelOf(tr.sales[0].Command))
-	restored.mustCall(tr.sales[1].Command)
-	restored.settle()
-	for _, s := range tr.sales {
-		if restored.endingOf(s.Command) != s.ended {
-			t.Errorf("%q now ends otherwise", s.Key)
-		}
-	}
 }

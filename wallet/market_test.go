@@ -83,10 +83,10 @@ type ending struct {
 }
 
 func (m market) endingOf(c Command) (e ending) {
-	e.applied = m.call(Command{Op: OpKeyStatus, Account: c.Account, Key: c.Key}).Entry.Version != 0
+	e.applied = m.call(Command{Op: OpKeyStatus, Tenant: c.Tenant, Account: c.Account, Key: c.Key}).Entry.Version != 0
 	credit := func(id string, fee bool) uint64 {
 		for _, l := range m.ledger(id) {
-			if l.Kind == KindTransferIn && l.Key == c.Key && (l.FeeOf != 0) == fee {
+			if l.Kind == KindTransferIn && l.Key == cellgate.StoredKey(c.Tenant, c.Key) && (l.FeeOf != 0) == fee {
 				return l.Version
 			}
 		}
@@ -117,6 +117,8 @@ type sale struct {
 	Command
 	answer  Result
 	refunds *sale
+	// credit is the entry that a refund names.
+	credit Entry
 	// ended is how a payment ended, and holdEnded how a hold did.
 	ended     ending
 	holdEnded HoldStatus
@@ -132,6 +134,8 @@ type trade struct {
 	*rand.Rand
 	ids   []string
 	sales []*sale
+	// tenants says that its callers are of several.
+	tenants bool
 }
 
 func newTrade(t *testing.T, seed uint64) *trade {
@@ -143,6 +147,10 @@ func newTrade(t *testing.T, seed uint64) *trade {
 }
 
 func (tr *trade) request(c Command) *sale {
+	// Tenants take turns, and so use each key in turn. A capture is its hold's tenant's.
+	if c.Op.Keyed() && tr.tenants && c.Hold == "" {
+		c = by(tenants[len(tr.sales)%len(tenants)], c)
+	}
 	s := &sale{Command: c, answer: tr.call(c)}
 	tr.sales = append(tr.sales, s)
 	return s
@@ -166,6 +174,9 @@ func (tr *trade) anyBut(id string) string {
 // step makes a request, carries a batch, or lets time pass.
 func (tr *trade) step() {
 	id, key, amount := tr.anyBut(""), fmt.Sprint("k", len(tr.sales)), 1+tr.Int64N(60)
+	if tr.tenants {
+		key = fmt.Sprint("k", len(tr.sales)/len(tenants))
+	}
 	switch n := tr.IntN(100); {
 	case tr.account(id).Code == AccountNotFound:
 		if n < 40 {
@@ -179,7 +190,7 @@ func (tr *trade) step() {
 		tr.request(hold(id, key, amount, []int64{30, 3600}[n%2]))
 	case n < 24:
 		if h := tr.pick(func(s *sale) bool { return s.Op == OpHold }); h != nil {
-			tr.call(release(h.Account, h.Key))
+			tr.call(by(h.Tenant, release(h.Account, h.Key)))
 		}
 	case n < 38:
 		tr.request(setStatus(id, key, []AccountStatus{StatusOpen, StatusOpen, StatusFrozen}[n%3]))
@@ -206,7 +217,8 @@ func (tr *trade) debit(c Command) {
 	c.Override = tr.IntN(2) == 0
 	h := tr.pick(func(s *sale) bool { return s.Op == OpHold && s.Account == c.Account })
 	if h != nil && tr.IntN(3) == 0 {
-		c.Hold, c.Amount = h.Key, min(c.Amount, h.Amount)
+		c = by(h.Tenant, c)
+		c.Key, c.Hold, c.Amount = fmt.Sprint("c", len(tr.sales)), h.Key, min(c.Amount, h.Amount)
 	}
 	var refunds *sale
 	if c.Op == OpTransfer && tr.IntN(2) == 0 {
@@ -218,7 +230,10 @@ func (tr *trade) debit(c Command) {
 	if c.Op == OpTransfer && tr.IntN(2) == 0 {
 		c.Fee = Fee{tr.anyBut(c.To), 1 + tr.Int64N(c.Amount)}
 	}
-	tr.request(c).refunds = refunds
+	s := tr.request(c)
+	if refunds != nil {
+		s.refunds, s.credit = refunds, tr.call(Command{Op: OpEntries, Account: c.Account, Before: c.RefundOf + 1, Limit: 1}).Entries[0]
+	}
 }
 
 // end lets all settle, and notes how each request has ended.
@@ -228,7 +243,7 @@ func (tr *trade) end() {
 		if s.isPayment() {
 			s.ended = tr.endingOf(s.Command)
 		} else if s.Op == OpHold {
-			s.holdEnded = tr.call(Command{Op: OpHoldStatus, Account: s.Account, Key: s.Key}).Hold.Status
+			s.holdEnded = tr.call(Command{Op: OpHoldStatus, Tenant: s.Tenant, Account: s.Account, Key: s.Key}).Hold.Status
 		}
 	}
 }

@@ -7,11 +7,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// expectAsBefore checks that the manual's steps leave each account of a restored market as the trade left it.
+// expectAsBefore checks that a resending leaves each account of a restored market as the trade left it.
 func (tr *trade) expectAsBefore(t *testing.T, restored market, used map[string]int) {
 	t.Helper()
 	tr.end()
-	follow(restored, tr.sales, used)
+	follow(t, restored, tr.sales, used)
 	for _, id := range tr.ids {
 		got, want := restored.account(id), tr.account(id)
 		got.Version = want.Version
@@ -50,6 +50,7 @@ func inRandomTrades(t *testing.T, test func(*testing.T, *trade, market, map[stri
 	for seed := range long.Pick[uint64](60, 300) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr := newTrade(t, seed)
+			tr.tenants = seed%2 == 1
 			var restored market
 			for i, cut := 0, tr.IntN(steps); i < steps; i++ {
 				if i == cut {
@@ -72,7 +73,7 @@ func TestTheStepsAfterARestoreBringEveryAccountBack(t *testing.T) {
 	inRandomTrades(t, func(t *testing.T, tr *trade, restored market, used map[string]int) {
 		tr.expectAsBefore(t, restored, used)
 		equal(t, used["advance"]+used["transfer now returned"], 0)
-	}, "returned capture", "transfer in doubt", "transfer now paid", "fee now returned", "fee now paid")
+	}, "returned capture", "transfer in doubt", "transfer now paid", "fee now returned", "fee now paid", "interruption")
 }
 
 func TestStepsThatComeADayAfterARestoreBringEveryBalanceBack(t *testing.T) {
@@ -95,7 +96,7 @@ func TestAfterARestoreBalancesDifferOnlyByWhatCallersDoNotKnow(t *testing.T) {
 				doubtful = append(doubtful, s)
 			}
 		}
-		differences := follow(restored, tr.sales, used).advances
+		differences := follow(t, restored, tr.sales, used)
 		for _, s := range doubtful {
 			now := restored.endingOf(s.Command)
 			if s.unsettled {
@@ -109,4 +110,19 @@ func TestAfterARestoreBalancesDifferOnlyByWhatCallersDoNotKnow(t *testing.T) {
 		}
 		balanced(restored.homes...)
 	}, "advance")
+}
+
+// No restored cluster can know these endings: see journal/bugs/paid-transfer-now-returned.md.
+func TestEachEndingThatARestoreHasChangedIsListedReportedAndCorrected(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob, platform := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0), tr.ids[2]
+	tr.request(transfer(ann, "returned", bob, 10))
+	tr.request(with(transfer(ann, "with-fee", tr.homes[1].fund(1, 0), 10), Terms{Fee: Fee{platform, 1}}))
+	restored := tr.restored()
+	equal(t, len(restored.inFlight()), 2)
+	tr.request(setStatus(bob, "freeze", StatusFrozen))
+	tr.request(Command{Op: OpOpen, Account: platform})
+	used := map[string]int{}
+	tr.expectAsBefore(t, restored, used)
+	equal(t, [...]int{used["transfer now paid"], used["fee now returned"]}, [...]int{1, 1})
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/outbox"
 )
 
 var (
@@ -24,6 +25,8 @@ var Tables = []cellgate.Table{
 	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}, callerColumns), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
 	through(fullEntries, "entries", "time"), fullEntries,
 	through(fullAccounts, "accounts", "version"), fullAccounts,
+	{Name: "in-flight", Columns: slices.Concat([]string{"account", "key", "counterparty", "amount", "currency", "reference", "fee_to", "fee_amount", "fee_of"}, callerColumns),
+		Row: flightRow, Prefix: string(tableOutbox), InFlight: true},
 }
 
 // through makes a table of another's first columns.
@@ -111,6 +114,17 @@ func activityOmits(key, value []byte) bool {
 		return o.decline != OK
 	}
 	return false
+}
+
+// flightRow shows a transfer or a fee whose sender has not heard how it ended.
+func flightRow(key, value []byte) ([]any, error) {
+	var t tables
+	var m message
+	if key[0] != tableOutbox || !t.Decode(key, outbox.Payload(value), m.code) || m.isNotice() {
+		return nil, t.Err()
+	}
+	tenant, ownKey := cellgate.SplitKey(m.key)
+	return []any{m.from, ownKey, m.to, m.amount, m.currency, m.reference, m.fee.To, m.fee.Amount, int64(m.feeOf), tenant, m.caller}, nil
 }
 
 func accountRow(key, value []byte) ([]any, error) {

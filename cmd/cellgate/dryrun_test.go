@@ -28,8 +28,8 @@ var (
 	}
 	localDryRuns = map[string]int{
 		"cell accept 17 --name HOME --dir LAB": 1, "cell discard 17 --name HOME --dir LAB": 0, "import LAB/accounts.csv": 0,
-		"cell revive 17 --name HOME --dir LAB": 1,
-		"init LAB/sites.yaml --out LAB/first":  0, "init LAB/sites.yaml --out LAB/prod --new-ca --rotate-token wallet --revoke a-store-1": 0,
+		"cell revive 17 --name HOME --dir LAB": 1, "resend LAB/requests.jsonl --dir LAB": 0,
+		"init LAB/sites.yaml --out LAB/first": 0, "init LAB/sites.yaml --out LAB/prod --new-ca --rotate-token wallet --revoke a-store-1": 0,
 	}
 )
 
@@ -88,6 +88,7 @@ func TestNoDryRunChangesAnything(t *testing.T) {
 	}
 	check(os.WriteFile(filepath.Join(l.Dir(), "sites.yaml"), []byte(sites), 0o600))
 	check(os.WriteFile(filepath.Join(l.Dir(), "accounts.csv"), []byte("id,balance\nann,5\n"), 0o600))
+	check(os.WriteFile(filepath.Join(l.Dir(), "requests.jsonl"), []byte(`{"token":"wallet","method":"PUT","path":"/v1/accounts/ann","status":201}`), 0o600))
 	run("init LAB/sites.yaml --out LAB/prod", 0)
 	before := sumsUnder(t, l.Dir())
 	for line, code := range localDryRuns {

@@ -108,9 +108,7 @@ func TestLostWritesAreSentAgainAsTheManualSays(t *testing.T) {
 	c.settledBalances(nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	if err := c.sendLostWritesAgain(ctx, &old.callersRecords, cut.Before); err != nil {
-		t.Fatal(err)
-	}
+	c.sendLostWritesAgain(&old.callersRecords, cut.Before)
 	if got := c.settledBalances(old.opened); !slices.Equal(got, want) {
 		t.Errorf("the balances of %q are %v, and were %v", old.opened, got, want)
 	}
@@ -213,9 +211,7 @@ func TestLostHoldsRefundsAndClosingsAreSentAgainAsTheManualSays(t *testing.T) {
 	for must(c.wallet.Hold(ctx, "brief", lapsing.key)).Status == client.HoldOpen { // Gathering the requests takes longer.
 		clock.Sleep(ctx, time.Second)
 	}
-	if err := c.sendLostWritesAgain(ctx, &old.callersRecords, time.Time{}); err != nil {
-		t.Fatal(err)
-	}
+	c.sendLostWritesAgain(&old.callersRecords, time.Time{})
 	if got := c.describe(old.opened); !slices.Equal(got, want) {
 		t.Errorf("the accounts are\n%+v, and were\n%+v", got, want)
 	}

@@ -86,7 +86,7 @@ func restoreCommand(app cellgate.App) *cobra.Command {
 
 The cluster must be running and hold no data, and may have any number of stores. It
 serves nothing until all is loaded. If the command is interrupted, run it again. The
-archive is only read; afterwards, start a backup to a new place.`,
+archive is only read. It lists what was in flight at the cut. Afterwards, start a backup to a new place.`,
 		Example: `  cellgate restore --from file:///srv/backup --dir lab
   cellgate restore --from s3://ledger/eu --at 2027-01-31T09:30:00Z --config cluster.yaml`,
 	}
@@ -113,9 +113,20 @@ archive is only read; afterwards, start a backup to a new place.`,
 		if err != nil {
 			return err
 		}
-		cut := describeCut(m)
-		return c.show(cut, func(w io.Writer) {
-			fmt.Fprintf(w, "restored %v\nthis cluster has no backup yet: run `backup start` with a new place\n", cut)
+		restored := struct {
+			cutTaken
+			InFlight *flights `json:"in_flight,omitempty"`
+		}{cutTaken: describeCut(m)}
+		restored.InFlight, err = listFlights(ctx, app, a, m)
+		if err != nil {
+			return fmt.Errorf("restored %v, but cannot list what was in flight; run it again: %w", restored.cutTaken, err)
+		}
+		return c.show(restored, func(w io.Writer) {
+			fmt.Fprintf(w, "restored %v\n", restored.cutTaken)
+			if restored.InFlight != nil {
+				restored.InFlight.print(w, restored.cutTaken)
+			}
+			fmt.Fprintln(w, "this cluster has no backup yet: run `backup start` with a new place")
 			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)
 		})
 	})

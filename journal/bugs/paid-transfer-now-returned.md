@@ -21,7 +21,7 @@ A new step compares each transfer and fee with its first ending, and a table giv
 - A payment whose money cannot be found gets an advance, so it is made. What is left of the advance at the end is the size of the loss, at a named account.
 - An ending that no caller learned may still differ. Nothing records the first one, so the steps lead the operator to each such request.
 
-**Cost.** The old key of a corrected transfer shows the other ending. The steps are still a procedure, with no tool.
+**Cost.** The old key of a corrected transfer shows the other ending. The steps were a procedure, until [they became a command](../resend.md).
 
 ## Tests
 
@@ -60,7 +60,7 @@ On real processes, the tester's script with the repeat added found 5 transfers i
 A transfer that had been returned is paid if its payee was frozen or closed only after the cut. A fee can end otherwise in both ways.
 
 By the argument above, the only cure is to wait there too. But the cut does not show which payees were about to be frozen, so every transfer in flight would wait for a caller, against the promise that they land. No request names a fee, so nothing could end its wait.
-Step 4 corrects the balances, and `TestARestoreChangesNoEndingOfWhatWasInFlight` is expected to fail.
+So this is a limit. `restore` lists what was in flight, and [`resend`](../resend.md) corrects the balances.
 
 A force of one cell returns nothing that had read `completed`. If it is the sender's, the payee's cell repeats its verdict. If it is the payee's, the sender has settled, and the credit is among the writes that `cell lost` lists.
 

@@ -101,7 +101,7 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 		}
 	}
 	for _, kind := range slices.Concat(changes.RotateTokens, changes.RetireTokens) {
-		if !slices.Contains(c.TokenKinds(), kind) {
+		if !c.HasToken(kind) {
 			return fmt.Errorf("the kinds of token are %s, not %q", c.TokenKinds(), kind)
 		}
 	}

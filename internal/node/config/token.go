@@ -59,6 +59,9 @@ func (c *Cluster) TokenKinds() []TokenKind {
 	return kinds
 }
 
+// HasToken reports whether the cluster has a kind of token.
+func (c *Cluster) HasToken(kind TokenKind) bool { return slices.Contains(c.TokenKinds(), kind) }
+
 // hashes returns an empty list for a kind that the cluster lacks.
 func (c *Cluster) hashes(kind TokenKind) *[]Hash {
 	switch kind {

@@ -1,0 +1,41 @@
+# One command sends the lost writes again
+
+**The problem.** A restore can [change how a transfer ended](bugs/paid-transfer-now-returned.md), and no archive can prevent that. The remedy was seven steps and a table in the manual, to be
+followed for each request, in an outage. Two test files had each written the steps out in code, and no operator had either.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| What does it read? | A format of its own, which callers would have to write in the outage | HTTP requests and their answers, as a log has them. The wallet's own parser reads each, so the rules are the gateway's |
+| Where is its progress? | A file, which can be lost, or be ahead of or behind the cluster | In the cluster's keys. Each step first looks its key up |
+| How does it write? | An operator's call that sets an ending. The ledger is append-only | By the public API, with each caller's own token, so tenants and `caller` are as they were |
+| A line with no token | Take it for `main`. Another tenant's payment from before the cut would be made twice | Refused. So is an answer whose `tenant` is not its token's in the new cluster |
+| A missing account | Open it. Its currency can never be changed | Stop, and name it |
+| A refund's credit, whose version has changed | Guess from the payer and the amount | The caller gives the entry. Otherwise only an entry of the cut counts, and the refund is reported |
+
+A correction's key is a hash of the request's, so no later run or restore makes it twice. Advances and reopenings belong to no one request. They have numbered keys, which a later run reads
+until one is unused. Those carry the cluster's founding time, or a second restore would collect an advance that the first had written off.
+
+Findings come from the ledgers, and not from what a run did. So the run that finishes reports what an interrupted one had corrected.
+
+## Tests
+
+The random trades that tested the manual's steps now drive the command's package, through the Go client and the wallet's endpoints, with the same demands. Half of them have three tenants who use the same keys.
+An eighth are cut off twelve times first, before or after a write takes effect, and every trade ends with a further run that must change nothing. They found three mistakes of mine:
+
+- A run began by freezing again what an interrupted one had reopened. A transfer of that run was still in flight, and came back. The account now stays open until the end.
+- A run reopened an account for a hold before it saw that the hold was not covered, so each later run wrote two more changes of status.
+- A finding gave the money that was available, which a later hold had changed.
+
+The fuzzer found that a stray `]` hung the reader.
+
+On real processes, with three sites and three tenants, 48 callers made 11,911 requests with holds, fees, refunds, freezes and late openings. The restore lost about half, and had 17 in flight. 79 of 79 accounts differed.
+The command was killed twice and interrupted once, and then lost a store in its fourth run. That one sent 3,533 requests in 11.7 s, and no balance, held amount or status differed.
+A fifth run took 2.9 s, wrote nothing, and gave as many findings.
+
+## What is left
+
+- One account's payments go one at a time, since each must see its money. A merchant with 10,000 lost payouts takes some 30,000 round trips.
+- To check a refund it reads the account's ledger back to the credit.
+- A transfer that was already in doubt at the cut, after an earlier restore, is not in the list. `resend` handles it if a caller's line has it.

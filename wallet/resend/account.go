@@ -1,0 +1,195 @@
+package resend
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// account is one that the files name.
+type account struct {
+	*run
+	id string
+	// missed says that its absence has been reported.
+	exists, missed bool
+	// queue has its answered payments that are still to be made, in order.
+	queue []*request
+	// holds and lastStatus are to be repeated at the end.
+	holds      []*request
+	lastStatus *request
+
+	// changing guards the rest, which payers change too.
+	changing sync.Mutex
+	// Each of these is a series of the run's own writes. A thaw that no freeze follows is open, as is what is advanced and not repaid.
+	thaws, freezes, advances, repayments series
+}
+
+// series is an account's writes of one kind, whose keys are numbered from 1. So a later run finds them all.
+type series struct {
+	name  string
+	count int
+	sum   int64
+}
+
+func (a *account) keyAfter(s *series) string {
+	return fmt.Sprintf("%s%s-%s-%d", ownPrefix, a.Restore, s.name, s.count+1)
+}
+
+func (s *series) add(result client.KeyResult) { s.count, s.sum = s.count+1, s.sum+result.Entry.Amount }
+
+// read finds what earlier runs have written.
+func (a *account) read(ctx context.Context, s *series) error {
+	for {
+		result, err := a.bank.LookUp(ctx, a.id, a.keyAfter(s))
+		if err != nil {
+			return ignore(err, client.ErrKeyNotFound)
+		}
+		s.add(result)
+	}
+}
+
+// extend makes the next write of a series.
+func (a *account) extend(ctx context.Context, s *series, c wallet.Command) error {
+	c.Account, c.Key = a.id, a.keyAfter(s)
+	result, err := write(ctx, a.bank, c)
+	if err != nil {
+		return err
+	}
+	s.add(result)
+	if result.Status != client.Applied {
+		return fmt.Errorf("the write with the key %q was %s %s", c.Key, result.Status, string(result.Code))
+	}
+	return nil
+}
+
+func (a *account) survey(ctx context.Context) error {
+	if _, err := a.bank.Account(ctx, a.id); err != nil {
+		return ignore(err, client.ErrAccountNotFound)
+	}
+	a.exists = true
+	a.thaws.name, a.freezes.name, a.advances.name, a.repayments.name = "thaw", "freeze", "advance", "repay"
+	err := cmp.Or(a.read(ctx, &a.thaws), a.read(ctx, &a.advances))
+	if err == nil && a.thaws.count+a.advances.count > 0 {
+		err = cmp.Or(a.read(ctx, &a.freezes), a.read(ctx, &a.repayments))
+	}
+	return err
+}
+
+// ready returns the account, which it first reopens if that is wanted and it is frozen. It stays open until the run's end.
+func (a *account) ready(ctx context.Context, thaw bool) (client.Account, error) {
+	now, err := a.bank.Account(ctx, a.id)
+	if err != nil || !thaw || now.Status != client.AccountFrozen {
+		return now, err
+	}
+	a.changing.Lock()
+	defer a.changing.Unlock()
+	now.Status = client.AccountOpen
+	if a.thaws.count > a.freezes.count { // Another payer has just done so.
+		return now, nil
+	}
+	return now, a.extend(ctx, &a.thaws, wallet.Command{Op: wallet.OpSetStatus, Status: wallet.StatusOpen})
+}
+
+func (a *account) refreeze(ctx context.Context) error {
+	a.changing.Lock()
+	defer a.changing.Unlock()
+	if a.thaws.count == a.freezes.count {
+		return nil
+	}
+	return a.extend(ctx, &a.freezes, wallet.Command{Op: wallet.OpSetStatus, Status: wallet.StatusFrozen})
+}
+
+// covers reports whether the account can part with an amount. With insist it is advanced what it lacks.
+func (a *account) covers(ctx context.Context, amount int64, insist bool) (bool, error) {
+	now, err := a.ready(ctx, false)
+	if err != nil || now.Available >= amount || !insist {
+		return now.Available >= amount, err
+	}
+	if _, err := a.ready(ctx, true); err != nil {
+		return false, err
+	}
+	a.changing.Lock()
+	defer a.changing.Unlock()
+	return true, a.extend(ctx, &a.advances, wallet.Command{Op: wallet.OpDeposit, Amount: amount - now.Available, Terms: wallet.Terms{Reference: "advance after a restore"}})
+}
+
+func (a *account) finish(ctx context.Context) error {
+	if !a.exists {
+		return nil
+	}
+	if err := a.repay(ctx); err != nil {
+		return err
+	}
+	// Those that were answered have the first claim on the money.
+	slices.SortStableFunc(a.holds, func(r, s *request) int { return cmp.Compare(s.fate, r.fate) })
+	for _, r := range a.holds {
+		if err := a.placeHold(ctx, r); err != nil {
+			return r.blame(err)
+		}
+	}
+	if err := a.refreeze(ctx); err != nil {
+		return err
+	}
+	r := a.lastStatus
+	if r == nil || r.now.Status != "" {
+		return nil
+	}
+	if r.fate == unanswered && r.IfVersion != nil {
+		return r.blame(a.cancel(ctx, r))
+	}
+	if r.Status == wallet.StatusClosed && r.fate == applied {
+		now, err := a.ready(ctx, false)
+		if err != nil {
+			return err
+		}
+		if now.Balance != 0 {
+			a.note(r, Lost, "the account is not closed again, since it has a balance of %d", now.Balance)
+			return nil
+		}
+	}
+	return r.blame(a.send(ctx, r, r.Command))
+}
+
+// repay withdraws what has been advanced, as far as the account covers it.
+func (a *account) repay(ctx context.Context) error {
+	owed := func() int64 { return a.advances.sum + a.repayments.sum }
+	if owed() == 0 {
+		return nil
+	}
+	now, err := a.ready(ctx, false)
+	if amount := min(owed(), now.Available, wallet.MaxAmount); err == nil && amount > 0 {
+		err = a.extend(ctx, &a.repayments, wallet.Command{Op: wallet.OpWithdraw, Amount: amount, Terms: wallet.Terms{Reference: "advance after a restore", Override: true}})
+	}
+	if err == nil && owed() > 0 {
+		a.add(Finding{Kind: Advanced, Account: a.id, Amount: owed(), Detail: fmt.Sprintf("it had spent %d for which the files show no source", owed())})
+	}
+	return err
+}
+
+// placeHold repeats a hold that is not known to have ended. It lasts its whole time again.
+func (a *account) placeHold(ctx context.Context, r *request) error {
+	switch {
+	case r.now.Status != "":
+		return nil
+	case r.fate == unanswered && r.IfVersion != nil:
+		return a.cancel(ctx, r)
+	case r.fate == applied:
+		covered, err := a.covers(ctx, r.Amount, false)
+		if err == nil && !covered {
+			a.note(r, Lost, "the hold of %d is not placed again, since the account does not cover it", r.Amount)
+			return nil
+		}
+		if err == nil {
+			_, err = a.ready(ctx, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return a.send(ctx, r, r.Command)
+}

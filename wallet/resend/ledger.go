@@ -1,0 +1,113 @@
+package resend
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// creditID names a credit in a way that outlasts a restore, which its version does not.
+type creditID struct {
+	from, tenant, key string
+	fee               bool
+}
+
+// ledger is the newest part of an account's, read as far back as anyone has needed.
+type ledger struct {
+	bank *client.Client
+	id   string
+
+	mu sync.Mutex
+	// The versions from oldest through newest have been read, and began is the time of the first.
+	oldest, newest uint64
+	began          time.Time
+	credits        map[creditID]client.Entry
+	// fees has each fee that was credited, by its payer and its fee_of. feesBack has those that came back, by their fee_of.
+	fees     map[feeID]bool
+	feesBack map[uint64]bool
+	refunds  map[uint64]int64
+}
+
+type feeID struct {
+	from  string
+	feeOf uint64
+}
+
+func (x *run) ledgerOf(id string) *ledger {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.ledgers[id] == nil {
+		x.ledgers[id] = &ledger{bank: x.bank, id: id, credits: map[creditID]client.Entry{}, fees: map[feeID]bool{}, feesBack: map[uint64]bool{}, refunds: map[uint64]int64{}}
+	}
+	return x.ledgers[id]
+}
+
+// search reads the new entries, and then older ones back to a time, until found reports true.
+func (l *ledger) search(ctx context.Context, since time.Time, found func() bool) (bool, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for more := l.newest > 0; more; {
+		page, err := l.bank.EntriesAfter(ctx, l.id, l.newest, wallet.MaxPage)
+		if err != nil {
+			return false, err
+		}
+		l.take(page)
+		more = len(page) == wallet.MaxPage
+	}
+	for more := true; more && !found() && (l.newest == 0 || l.oldest > 1 && !l.began.Before(since)); {
+		page, err := l.bank.Entries(ctx, l.id, client.Page{Limit: wallet.MaxPage, Before: l.oldest})
+		if err != nil {
+			return false, ignore(err, client.ErrAccountNotFound)
+		}
+		l.take(page)
+		more = len(page) > 0
+	}
+	return found(), nil
+}
+
+func (l *ledger) take(page []client.Entry) {
+	for _, e := range page {
+		if l.oldest == 0 || e.Version < l.oldest {
+			l.oldest, l.began = e.Version, e.Time
+		}
+		l.newest = max(l.newest, e.Version)
+		if e.RefundOf != 0 {
+			l.refunds[e.RefundOf] -= e.Amount
+		}
+		if e.Kind == client.KindTransferIn {
+			l.credits[creditID{e.Counterparty, e.Tenant, e.Key, e.FeeOf != 0}] = client.Entry{Version: e.Version, Amount: e.Amount, Time: e.Time}
+		}
+		if e.FeeOf != 0 && e.Kind == client.KindTransferIn {
+			l.fees[feeID{e.Counterparty, e.FeeOf}] = true
+		} else if e.FeeOf != 0 && e.Kind == client.KindTransferReturn {
+			l.feesBack[e.FeeOf] = true
+		}
+	}
+}
+
+var errNoCredit = errors.New("the payee's ledger lacks the credit")
+
+// find returns the version, amount and time of whichever credit is there, unless it is older than a time.
+func (l *ledger) find(ctx context.Context, since time.Time, ids ...creditID) (credit client.Entry, _ error) {
+	found, err := l.search(ctx, since, func() (found bool) {
+		for i := 0; i < len(ids) && !found; i++ {
+			credit, found = l.credits[ids[i]]
+		}
+		return found
+	})
+	if err == nil && !found {
+		err = errNoCredit
+	}
+	return credit, err
+}
+
+// refunded returns how much has been paid back of a credit that find has just given.
+func (l *ledger) refunded(credit uint64) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.refunds[credit]
+}

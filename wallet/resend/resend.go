@@ -1,0 +1,297 @@
+// Package resend brings a restored wallet back to where its callers left the lost one, from their own records.
+//
+// A decline is final, so the requests cannot simply be repeated: a withdrawal that is sent before the transfer which
+// paid for it has landed is lost for good. Send repeats each once the ledgers allow it, and corrects by further
+// transfers what has ended otherwise than it did.
+//
+// It keeps no state of its own. Every write has a key that follows from the files or from earlier keys, and every
+// step first asks what its key has. So it can be interrupted anywhere, and run again.
+package resend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+const (
+	// atOnce covers the round trips between sites, and is far below what overloads a cluster.
+	atOnce = 128
+	// settleFor outlasts a failover that is followed by another.
+	settleFor, settlePause = 2 * time.Minute, 50 * time.Millisecond
+)
+
+// Target is a restored cluster.
+type Target struct {
+	// Client returns one that has the token with a name. It may be called concurrently.
+	Client func(token string) *client.Client
+	// Restore tells this restore from any other whose keys the cluster may have. It is up to 32 letters and digits.
+	Restore string
+}
+
+// run is one call of Send.
+type run struct {
+	*Log
+	Target
+	// bank has the wallet token, which reads accounts and makes the corrections.
+	bank     *client.Client
+	accounts map[string]*account
+
+	// correcting has corrections take turns, since two that share an account could count on the same money.
+	correcting sync.Mutex
+
+	mu     sync.Mutex
+	report Report
+	// ledgers is guarded by mu too.
+	ledgers map[string]*ledger
+}
+
+// Send repeats the requests. After an error the Report is incomplete, and Send can be called again with the same files.
+func (l *Log) Send(ctx context.Context, t Target) (*Report, error) {
+	l.infer()
+	x := &run{Log: l, Target: t, bank: t.Client(walletToken), accounts: map[string]*account{}, ledgers: map[string]*ledger{}}
+	var err error
+	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.endFlights, x.correctCut, x.pay, x.finish} {
+		err = step(ctx)
+		if err != nil {
+			break
+		}
+	}
+	x.report.sort()
+	return &x.report, err
+}
+
+// each works on many items side by side, until one fails.
+func each[T any](ctx context.Context, items []T, work func(context.Context, T) error) error {
+	all, running := errgroup.WithContext(ctx)
+	all.SetLimit(atOnce)
+	for i := 0; i < len(items) && running.Err() == nil; i++ {
+		all.Go(func() error { return work(running, items[i]) })
+	}
+	return cmp.Or(all.Wait(), ctx.Err())
+}
+
+// eachRequest is each, with an error that names the line.
+func eachRequest(ctx context.Context, requests []*request, work func(context.Context, *request) error) error {
+	return each(ctx, requests, func(ctx context.Context, r *request) error { return r.blame(work(ctx, r)) })
+}
+
+func (r *request) blame(err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", r.place, err)
+	}
+	return nil
+}
+
+func (x *run) eachAccount(ctx context.Context, work func(*account, context.Context) error) error {
+	return each(ctx, slices.Collect(maps.Values(x.accounts)), func(ctx context.Context, a *account) error {
+		if err := work(a, ctx); err != nil {
+			return fmt.Errorf("account %q: %w", a.id, err)
+		}
+		return nil
+	})
+}
+
+// open repeats the namings, imports and openings. An account is as its first one left it, so those that are known to have made it go first.
+func (x *run) open(ctx context.Context) error {
+	var turns [6][]*request
+	for _, r := range x.setup {
+		turn := 5
+		switch {
+		case r.Op == wallet.OpNameCurrency && r.fate == applied:
+			turn = 0
+		case r.Op == wallet.OpNameCurrency:
+			turn = 1
+		case r.created || r.Op == wallet.OpImport && r.fate == applied:
+			turn = 2
+		case r.Op == wallet.OpImport:
+			turn = 3
+		case r.Currency != "":
+			turn = 4
+		}
+		turns[turn] = append(turns[turn], r)
+	}
+	for _, turn := range turns {
+		if err := eachRequest(ctx, turn, x.setUp); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *run) setUp(ctx context.Context, r *request) (err error) {
+	switch c := x.Client(r.setupToken()); {
+	case r.Op == wallet.OpNameCurrency:
+		err = c.NameCurrency(ctx, r.Currency)
+	case r.Op == wallet.OpOpen && r.Currency == "":
+		_, err = c.Open(ctx, r.Account)
+	case r.Op == wallet.OpOpen:
+		_, err = c.OpenIn(ctx, r.Account, r.Currency)
+	case len(r.Accounts) > 0:
+		var batch []client.Opening
+		for _, o := range r.Accounts {
+			batch = append(batch, client.Opening(o))
+		}
+		var result client.Imported
+		result, err = c.ImportBatch(ctx, batch)
+		if len(result.Conflicts) > 0 && r.fate == applied {
+			x.note(r, Lost, "the import finds %d accounts opened otherwise, such as %q", len(result.Conflicts), result.Conflicts[0].ID)
+		}
+	}
+	if r.fate != applied {
+		return ignore(err, client.ErrCurrencyMismatch)
+	}
+	return err
+}
+
+func ignore(err error, harmless ...error) error {
+	if slices.ContainsFunc(harmless, func(e error) bool { return errors.Is(err, e) }) {
+		return nil
+	}
+	return err
+}
+
+// survey looks up every key and account. It stops the run if an account that took part in a payment is missing,
+// since its currency cannot be guessed, and whatever relied on the payment would get an advance.
+func (x *run) survey(ctx context.Context) error {
+	err := eachRequest(ctx, x.keyed, func(ctx context.Context, r *request) (err error) {
+		r.now, err = x.Client(r.token).LookUp(ctx, r.Account, r.Key)
+		return ignore(err, client.ErrKeyNotFound)
+	})
+	if err != nil {
+		return err
+	}
+	for _, r := range x.keyed {
+		for _, id := range []string{r.Account, r.To, r.Fee.To, r.now.Entry.Counterparty, r.now.Entry.Fee.To} {
+			if id != "" && x.accounts[id] == nil {
+				x.accounts[id] = &account{run: x, id: id}
+			}
+		}
+	}
+	if err := x.eachAccount(ctx, (*account).survey); err != nil {
+		return err
+	}
+	var missing []error
+	for _, r := range x.keyed {
+		for _, id := range r.parties(true) {
+			if a := x.accounts[id]; r.Op != 0 && r.fate == applied && !a.exists && !a.missed && len(missing) < maxMistakes {
+				a.missed, missing = true, append(missing, fmt.Errorf("%s: account %q does not exist: open or import it, or add the request that did", r.place, id))
+			}
+		}
+	}
+	return errors.Join(missing...)
+}
+
+// free keeps what took no money from taking any, frees the money of holds that had ended, and repeats the reopenings.
+func (x *run) free(ctx context.Context) error {
+	return eachRequest(ctx, x.keyed, func(ctx context.Context, r *request) error {
+		switch {
+		case r.ended == released || r.ended == expired:
+			if err := x.cancel(ctx, r); err != nil || r.now.Hold.Key == "" {
+				return err
+			}
+			_, err := x.Client(r.token).Release(ctx, r.Account, r.Key)
+			return err
+		case r.fate == declined || r.ended == returned:
+			return x.cancel(ctx, r)
+		case r.Op == wallet.OpSetStatus && r.Status == wallet.StatusOpen && r.fate == applied && r.now.Status == "":
+			// An earlier run's thaw ends first, or its freeze would undo this.
+			if err := x.accounts[r.Account].refreeze(ctx); err != nil {
+				return err
+			}
+			return x.send(ctx, r, r.Command)
+		}
+		return nil
+	})
+}
+
+// cancel takes a key that has no result.
+func (x *run) cancel(ctx context.Context, r *request) (err error) {
+	if r.now.Status != "" {
+		return nil
+	}
+	r.now, err = x.Client(r.token).Cancel(ctx, r.Account, r.Key)
+	x.count(&x.report.Cancelled, err)
+	return err
+}
+
+// send makes a write under the request's own key, unless that has a result.
+func (x *run) send(ctx context.Context, r *request, c wallet.Command) (err error) {
+	if r.now.Status != "" {
+		return nil
+	}
+	r.now, err = write(ctx, x.Client(r.token), c)
+	x.count(&x.report.Sent, err)
+	return err
+}
+
+// write makes a keyed write, and returns what its key then has: a decline is no error.
+func write(ctx context.Context, to *client.Client, c wallet.Command) (result client.KeyResult, err error) {
+	options := []client.Option{client.WithKey(c.Key)}
+	for _, o := range []struct {
+		wanted bool
+		option client.Option
+	}{
+		{c.Reference != "", client.WithReference(c.Reference)}, {c.Hold != "", client.Capturing(c.Hold)}, {c.Override, client.WithOverride()},
+		{c.Fee != wallet.Fee{}, client.WithFee(c.Fee.To, c.Fee.Amount)}, {c.RefundOf != 0, client.RefundOf(c.RefundOf)},
+	} {
+		if o.wanted {
+			options = append(options, o.option)
+		}
+	}
+	result = client.KeyResult{Key: c.Key, Status: client.Applied}
+	switch c.Op {
+	case wallet.OpDeposit:
+		result.Entry, err = to.Deposit(ctx, c.Account, c.Amount, options...)
+	case wallet.OpWithdraw:
+		result.Entry, err = to.Withdraw(ctx, c.Account, c.Amount, options...)
+	case wallet.OpTransfer:
+		result.Entry, err = to.Transfer(ctx, c.Account, c.To, c.Amount, options...)
+	case wallet.OpHold:
+		result.Hold, err = to.PlaceHold(ctx, c.Account, c.Amount, time.Duration(c.Seconds)*time.Second, options...)
+	default:
+		result.Account, err = to.SetStatus(ctx, c.Account, client.AccountStatus(c.Status.String()), options...)
+	}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Unknown && refusal.Status == http.StatusUnprocessableEntity {
+		return to.LookUp(ctx, c.Account, c.Key)
+	}
+	if err != nil {
+		return client.KeyResult{}, err
+	}
+	return result, nil
+}
+
+// finish takes the advances back, and leaves each account with the holds and the status that it had.
+func (x *run) finish(ctx context.Context) error {
+	for _, r := range x.keyed {
+		a := x.accounts[r.Account]
+		switch {
+		case r.fate == declined:
+		case r.Op == wallet.OpHold && r.ended == "":
+			a.holds = append(a.holds, r)
+		case r.Op == wallet.OpSetStatus && (a.lastStatus == nil || r.fate == unanswered || r.version >= a.lastStatus.version):
+			if a.lastStatus != nil && r.fate == unanswered {
+				r.version = a.lastStatus.version
+			}
+			a.lastStatus = r
+		}
+	}
+	err := x.eachAccount(ctx, (*account).finish)
+	for _, r := range x.keyed {
+		if err == nil {
+			x.review(r)
+		}
+	}
+	return err
+}
