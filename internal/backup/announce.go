@@ -39,8 +39,8 @@ type tenure struct {
 	checked *archive.Manifest
 	// checking is when the check of the next cut began, or zero.
 	checking time.Time
-	// recorded is the retention that this tenure has put in the archive.
-	recorded archive.Retention
+	// recorded is the setting that this tenure has put in the archive.
+	recorded recorded
 	// damage is the note in the archive.
 	damage archive.Damage
 
@@ -55,10 +55,8 @@ func (t *tenure) recent() []*archive.Manifest {
 	if t.sound == nil {
 		return nil
 	}
-	newest, _ := t.sound.Times()
 	return slices.DeleteFunc(append([]*archive.Manifest{t.sound}, t.earlier...), func(m *archive.Manifest) bool {
-		taken, _ := m.Times()
-		return newest.Sub(taken) > failover.MinRetain
+		return m.Cut+archive.CutsIn(failover.MinRetain) < t.sound.Cut
 	})
 }
 
@@ -104,7 +102,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 		err = c.load(ctx, p, a)
 	}
 	if err == nil {
-		err = c.recordRetention(ctx, p, a)
+		err = c.recordSetting(ctx, p, a)
 	}
 	if err == nil {
 		err = c.recordDamage(ctx, p, a)
@@ -186,23 +184,6 @@ func (c *Coordinator) check(ctx context.Context, t *tenure, m *archive.Manifest,
 	since(time.Now())
 	defer since(time.Time{})
 	return patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Check(ctx, m, sound, cells) })
-}
-
-func (c *Coordinator) recordRetention(ctx context.Context, p *progress, a *archive.Archive) error {
-	c.mu.Lock()
-	t, r := p.tenure, archive.Retention{Period: c.cluster.Retain, Since: c.cluster.Since}
-	done := p != c.progress || t == nil || t.recorded == r
-	c.mu.Unlock()
-	if done {
-		return nil
-	}
-	if err := c.noteWrite(p, a.PutRetention(ctx, r)); err != nil {
-		return err
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	t.recorded = r
-	return nil
 }
 
 // recordDamage has the archive keep what the members know of damage, since they may all restart.
@@ -308,7 +289,7 @@ func (c *Coordinator) condemn(p *progress, t *tenure, m *archive.Manifest, fault
 		r.spoil(m.Snapshot(id).Name)
 	}
 	t.kept.condemned++
-	p.news.Damage, p.news.DamagedUnixMicro = faults.First().Error(), time.Now().UnixMicro()
+	p.noteDamage(faults.First(), c.cluster.Backup)
 	if t.sound != nil {
 		p.tellOf(t.sound)
 	}

@@ -20,9 +20,8 @@ import (
 )
 
 const (
-	// A cut is announced after cutEvery, and sooner if a cell has a new home, which learns
-	// from the order where its log is to go on. The leader looks for that each lookEvery.
-	cutEvery, lookEvery = time.Second, 250 * time.Millisecond
+	// A cut is announced each cutEvery. A member looks at its log's state each lookEvery.
+	cutEvery, lookEvery = archive.CutEvery, 250 * time.Millisecond
 	// failureLife outlasts an upload that runs into its time limit.
 	failureLife = 75 * time.Second
 	// maxPaceThreads can read about 2 GB/s.
@@ -32,6 +31,8 @@ const (
 // Cluster is what a member knows at one moment.
 type Cluster struct {
 	failover.Backup
+	// History is that of the members' log. It changes when most of them restart.
+	History uint64
 	// Leader is zero if none is known, and Leading says that it is this member.
 	Leader  cell.NodeID
 	Leading bool
@@ -56,12 +57,12 @@ type Coordinator struct {
 	mu      sync.Mutex
 	cluster Cluster
 	// cut is the highest that has been heard of.
-	cut          uint64
-	announcedAt  time.Time
-	announcedFor [cell.Count]cell.NodeID
-	progress     *progress
-	// unmarked has the places that the backup has left, and this member has not marked, oldest first.
-	unmarked []archive.Ending
+	cut uint64
+	// cutDue is when this member may raise that next.
+	cutDue   time.Time
+	progress *progress
+	// started is the last start that an operator asked of this member.
+	started start
 }
 
 // progress is a member's knowledge of one archive in one place. Coordinator.mu guards the fields from loaded on.
@@ -122,7 +123,6 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 	share := min(max(threads.Most/2, 1), maxPaceThreads)
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
 	wg.Go(func() { c.tryAccess(ctx) })
-	wg.Go(func() { c.markEndings(ctx) })
 	upkeep := archive.Paced(ctx, share)
 	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
 	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
@@ -144,7 +144,6 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), con
 func (c *Coordinator) tick(cluster Cluster) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.noteEndingsLocked(cluster.Backup)
 	c.cluster = cluster
 	if p := c.progress; p != nil && (!cluster.On || !p.is(cluster.Archive, cluster.URL)) {
 		p.leave()
@@ -174,11 +173,14 @@ func (c *Coordinator) tick(cluster Cluster) {
 		wake(c.manifestDue)
 		return
 	}
-	if !cluster.Leading || time.Since(c.announcedAt) < cutEvery-lookEvery/2 && c.announcedFor == cluster.Homes {
+	if !cluster.Leading || time.Now().Before(c.cutDue) {
 		return
 	}
 	c.cut++
-	c.announcedAt, c.announcedFor = time.Now(), cluster.Homes
+	if time.Since(c.cutDue) > lookEvery { // Only the lateness of one look is made up for.
+		c.cutDue = time.Now()
+	}
+	c.cutDue = c.cutDue.Add(cutEvery)
 	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news, Probes: []msg.Probe{p.probe()}}
 	for id := range p.cells {
 		o.Spoilt = p.cells[id].appendSpoilt(o.Spoilt)

@@ -3,12 +3,12 @@ package backup
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func (w *world) stopBackup() {
@@ -21,7 +21,7 @@ func (w *world) startElsewhere() {
 	w.change(func() {
 		w.setting = failover.Backup{On: true, Archive: a.ID, URL: a.URL, Retain: time.Hour, Since: time.Now()}
 	})
-	time.Sleep(2 * markPause)
+	time.Sleep(10 * time.Second)
 }
 
 // whileUnreachable takes the first archive away for some steps.
@@ -50,25 +50,17 @@ func (w *world) keepsCutsUnder(old failover.Backup, cut uint64) {
 	}
 }
 
-func TestTheLeaderMarksAnArchiveThatHasEnded(t *testing.T) {
+func TestAnArchiveThatHasEndedKeepsItsCuts(t *testing.T) {
 	for name, end := range map[string]func(w *world){
 		"stopped":              (*world).stopBackup,
 		"left":                 (*world).startElsewhere,
 		"stopped out of reach": func(w *world) { w.whileUnreachable(w.stopBackup, w.restartAll) },
 		"left out of reach":    func(w *world) { w.whileUnreachable(w.startElsewhere, w.restartAll) },
-		"out of reach through two changes": func(w *world) {
-			w.whileUnreachable(w.startElsewhere, w.restartAll, w.startElsewhere, w.stopBackup, w.restartAll)
-		},
-		"out of reach through a change just after a restart": func(w *world) {
-			restartBriefly := func() { w.stop(); w.start(); time.Sleep(lookEvery + time.Millisecond) }
-			w.whileUnreachable(w.startElsewhere, restartBriefly, w.startElsewhere, w.restartAll)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, failover.MinRetain, func(w *world) {
 				old, cut := w.setting, w.status().Cut
 				end(w)
-				time.Sleep(markPause + time.Second)
 				w.keepsCutsUnder(old, cut)
 			})
 		})
@@ -79,7 +71,6 @@ func TestASettingThatIsPutBackLetsCutsExpire(t *testing.T) {
 	inWorld(t, failover.MinRetain, func(w *world) {
 		old, cut := w.setting, w.status().Cut
 		w.startElsewhere()
-		old.Since = archive.Resumed(old.Since)
 		w.change(func() { w.setting = old })
 		w.run(3 * old.Retain)
 		if why := w.status().ExpiryFailure; why != "" || w.restore(cut) == nil {
@@ -89,9 +80,6 @@ func TestASettingThatIsPutBackLetsCutsExpire(t *testing.T) {
 }
 
 func TestAnArchiveThatIsOutOfReachFromItsEndUntilTheMembersGoBackKeepsItsCuts(t *testing.T) {
-	if knownbug.Shows(t, `the ended archive has lost a cut`) {
-		return
-	}
 	inWorld(t, failover.MinRetain, func(w *world) {
 		old, cut := w.setting, w.status().Cut
 		w.whileUnreachable(w.stopBackup, w.stop)
@@ -103,7 +91,7 @@ func TestAFailedStartByAnotherPathDoesNotEndTheArchiveInUse(t *testing.T) {
 	inWorld(t, failover.MinRetain, func(w *world) {
 		old, cut := w.setting, w.status().Cut
 		w.change(func() { w.setting.URL, w.setting.Since = old.URL+".mount", time.Now() })
-		time.Sleep(markPause)
+		time.Sleep(5 * time.Second)
 		w.change(func() { w.setting = old })
 		w.run(time.Second)
 		must(0, os.Symlink(w.folder, w.folder+".mount"))
@@ -111,6 +99,52 @@ func TestAFailedStartByAnotherPathDoesNotEndTheArchiveInUse(t *testing.T) {
 		w.run(3 * old.Retain)
 		if why := w.status().ExpiryFailure; why != "" || w.restore(cut) == nil {
 			w.Errorf("cut %d does not expire: %q", cut, why)
+		}
+	})
+}
+
+func TestAfterMostMembersRestartNothingExpiresUntilAStartAndTheStatusSaysSo(t *testing.T) {
+	inWorld(t, failover.MinRetain, func(w *world) {
+		old, cut := w.setting, w.status().Cut
+		w.keepsCutsUnder(old, cut)
+		w.change(func() { w.leader = (w.leader + 1) % worldMembers })
+		w.run(5 * time.Second)
+		if why := w.status().ExpiryFailure; !strings.Contains(why, "run `backup start` again") || w.restore(cut) != nil {
+			w.Errorf("under the next leader, the status says %q, and cut %d gives %v", why, cut, w.restore(cut))
+		}
+		w.startBackup(old.Retain)
+		w.run(2 * time.Second)
+		w.change(func() { w.leader = (w.leader + 1) % worldMembers })
+		cut = w.status().Cut
+		w.run(3 * old.Retain)
+		if why := w.status().ExpiryFailure; why != "" || w.restore(cut) == nil {
+			w.Errorf("cut %d does not expire after a start and an election: %q", cut, why)
+		}
+	})
+}
+
+func TestADamagedConsentLetsNothingExpire(t *testing.T) {
+	inWorld(t, failover.MinRetain, func(w *world) {
+		old, cut := w.setting, w.status().Cut
+		harm(w.objects("consent")[0], true)
+		w.keepsCutsUnder(old, cut)
+	})
+}
+
+// That release wrote no consent, and marked an archive's end with a retention of 200 years.
+func TestAnArchiveThatB12e7723HasEndedKeepsItsCutsUntilAStart(t *testing.T) {
+	inWorld(t, failover.MinRetain, func(w *world) {
+		old, cut := w.setting, w.status().Cut
+		harm(w.objects("consent")[0], false)
+		must(0, w.archive.PutRetention(w.Context(), archive.Retention{Period: 200 * 365 * 24 * time.Hour, Since: old.Since.Add(time.Microsecond)}))
+		w.keepsCutsUnder(old, cut)
+		if why := w.status().ExpiryFailure; !strings.Contains(why, "has ended it") {
+			w.Errorf("the status does not tell of the old setting: %q", why)
+		}
+		w.startBackup(old.Retain)
+		w.run(5 * time.Second)
+		if why := w.status().ExpiryFailure; why != "" || w.restore(cut) == nil {
+			w.Errorf("cut %d does not expire after a new start: %q", cut, why)
 		}
 	})
 }

@@ -51,7 +51,7 @@ func TestEveryAnnouncedCutRestores(t *testing.T) {
 }
 
 func mendAndRestore(w *world, undo []func()) {
-	w.change(func() { w.setting.Retain, w.setting.Since = 70*time.Second, time.Now() })
+	w.startBackup(70 * time.Second)
 	for cut, at := range w.announced {
 		if time.Since(at) > 20*time.Second {
 			delete(w.announced, cut)
@@ -64,7 +64,7 @@ func mendAndRestore(w *world, undo []func()) {
 		undo[len(undo)-1-i]()
 	}
 	w.restoreAll()
-	w.change(func() { w.setting.Retain, w.setting.Since = 20*time.Second, time.Now() })
+	w.startBackup(20 * time.Second)
 }
 
 func drawFault(w *world, rng *rand.Rand) (undo func()) {
@@ -194,6 +194,7 @@ func TestRestartOnADamagedManifestGoesOnFromTheOneBefore(t *testing.T) {
 		harm(w.objects("cuts/*/*")[0], true)
 		snapshots := len(w.objects("snapshots/*/*"))
 		w.start()
+		w.startBackup(10 * time.Second)
 		w.run(30 * time.Second)
 		w.healthy()
 		w.restoreAll()
@@ -277,30 +278,5 @@ func TestCutsGoOnWhileACellIsClosed(t *testing.T) {
 		w.change(func() { w.closed[busyCells] = true })
 		w.run(10 * time.Second)
 		w.healthy()
-	})
-}
-
-func TestASettingThatGoesBackToAnEndedArchiveDeletesNothingAndSaysSo(t *testing.T) {
-	long.Test(t)
-	inWorld(t, 10*time.Second, func(w *world) {
-		w.stop()
-		ending := archive.Ending{Archive: w.setting.Archive, URL: w.setting.URL, StartedUnixMicro: w.setting.Since.UnixMicro()}
-		if err := ending.Mark(w.Context()); err != nil {
-			w.Fatal(err)
-		}
-		w.start()
-		w.run(25 * time.Second)
-		if why := w.status().ExpiryFailure; !strings.Contains(why, "has ended it") {
-			w.Errorf("the status does not tell of the old setting: %q", why)
-		}
-		w.change(func() { w.setting.Retain = time.Hour })
-		w.restoreAll()
-
-		first := w.status().Cut
-		w.change(func() { w.setting.Retain, w.setting.Since = 10*time.Second, time.Now() })
-		w.run(30 * time.Second)
-		if why := w.status().ExpiryFailure; why != "" || w.restore(first) == nil {
-			w.Errorf("cut %d does not expire after a new start: %q", first, why)
-		}
 	})
 }

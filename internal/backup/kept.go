@@ -121,9 +121,14 @@ func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, invent
 // noteLossLocked tells of an older cut's fault. The archive keeps this word, so the next leader shows it before it has looked itself.
 func (c *Coordinator) noteLossLocked(p *progress, fault error) {
 	if !p.damagedUnder(c.cluster.Backup) {
-		p.news.Damage, p.news.DamagedUnixMicro = fault.Error(), time.Now().UnixMicro()
+		p.noteDamage(fault, c.cluster.Backup)
 		c.log.Error("the backup's archive lacks what some kept cuts need", "error", fault)
 	}
+}
+
+// noteDamage dates a fault after the setting under which it was found, even if a fast clock has dated that.
+func (p *progress) noteDamage(fault error, setting failover.Backup) {
+	p.news.Damage, p.news.DamagedUnixMicro = fault.Error(), max(time.Now().UnixMicro(), setting.Since.UnixMicro()+1)
 }
 
 // damagedUnder reports whether damage was found within a setting's retention, and since it was made.

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -87,26 +87,33 @@ func TestCommandsThatFailLeaveTheBackupAsItWas(t *testing.T) {
 	}
 }
 
-func TestCommandsMarkTheArchiveThatTheyEnd(t *testing.T) {
+func TestAStartLetsCutsExpireAfterAllMembersHaveRestarted(t *testing.T) {
 	long.Test(t)
-	first, second, c := "file://"+t.TempDir(), "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1})
-	ends := func(command ...string) {
-		t.Helper()
-		was := must(c.Status(t.Context())).Backup
-		c.run(command...)
-		a := must(archive.Open(t.Context(), was.URL))
-		err := a.NewExpirer().Expire(t.Context(), archive.Retention{Period: time.Hour, Since: was.Since},
-			must(a.Newest(t.Context(), time.Time{})), time.Now(), func() error { return nil })
-		if err == nil || !strings.Contains(err.Error(), "has ended it") {
-			t.Errorf("after %q, an expiry under the old setting gives %v", command, err)
+	t.Parallel()
+	first, second, c := "file://"+t.TempDir(), "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1, Gateways: 1})
+	c.run("backup", "start", "--to", first, "--retain", "10s")
+	c.run("backup", "start", "--to", second)
+	c.refuses("give --retain", "backup", "start", "--to", first)
+	c.run("backup", "start", "--to", first, "--retain", "10s")
+	a, cut := must(archive.Open(t.Context(), first)), must(c.Status(t.Context())).Backup.Cut
+	kept := func() bool { _, err := a.Numbered(t.Context(), cut); return err == nil }
+	members := slices.DeleteFunc(must(c.Info()).Nodes, func(n lab.Node) bool { return n.Role != cell.RoleController })
+	for _, step := range []func(string) error{c.Kill, c.Start} {
+		for _, n := range members {
+			must(0, step(n.Name))
 		}
 	}
-	c.run("backup", "start", "--to", first, "--retain", "1h")
-	ends("backup", "start", "--to", second)
-	ends("backup", "start", "--to", first, "--retain", "1h")
-	c.refuses("give --retain", "backup", "start", "--to", second)
-	ends("backup", "start", "--to", second, "--retain", "1h")
-	ends("backup", "stop")
+	await(t, "the status to say that nothing expires", func() bool {
+		out, _ := c.try("status")
+		return strings.Contains(out, "run `backup start` again")
+	})
+	if !kept() {
+		t.Fatalf("cut %d has expired", cut)
+	}
+	if out := c.run("backup", "start", "--to", first); strings.Contains(out, "not expiring") {
+		t.Error(out)
+	}
+	await(t, "the cut to expire", func() bool { return !kept() })
 }
 
 func TestAFeedThatIsStoppedAsItStartsExitsCleanly(t *testing.T) {
@@ -169,29 +176,4 @@ func TestNoNodeCanGoBackAfterARestore(t *testing.T) {
 	}
 	c.repeatPending(url)
 	c.checkBooks()
-}
-
-// The new place takes cuts, so the leader marks the old one, and then fails its audit.
-func TestAStartThatFailsAfterACutLeavesTheLastArchiveUnended(t *testing.T) {
-	long.Test(t)
-	mock := s3test.NewMock(t)
-	t.Parallel()
-	url, c := "file://"+t.TempDir(), newCluster(t, lab.Options{Stores: 1, Gateways: 1})
-	c.openAccounts()
-	c.run("backup", "start", "--to", url, "--retain", "1h")
-	was := must(c.Status(t.Context())).Backup
-	var hasCut atomic.Bool
-	mock.SetProxy(func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
-		hasCut.CompareAndSwap(false, r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/cuts/"))
-		if hasCut.Load() && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/segments/") {
-			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
-		} else {
-			storage.ServeHTTP(w, r)
-		}
-	})
-	c.refuses("is back", "backup", "start", "--to", mock.URL("prefix"))
-	a, now := must(archive.Open(t.Context(), url)), must(c.Status(t.Context())).Backup
-	if marked, ended := must(a.HasEnded(t.Context(), was.Since)), must(a.HasEnded(t.Context(), now.Since)); !marked || ended {
-		t.Errorf("the first setting is marked as ended: %t, and the one that is back: %t", marked, ended)
-	}
 }

@@ -208,7 +208,7 @@ func TestRetentionKeepsASegmentWhileAnyCutNeedsIt(t *testing.T) {
 			m := b.renew()
 			must(0, b.archive.PutManifest(ctx, m))
 			removed += len(b.segmentObjects())
-			must(0, expirer.Expire(ctx, retention, m, time.Now(), func() error { return nil }))
+			must(0, expirer.Expire(ctx, retention, m, func() error { return nil }))
 			removed -= len(b.segmentObjects())
 			cuts = append(cuts[max(0, len(cuts)-2):], m)
 			for _, kept := range cuts {
@@ -254,7 +254,7 @@ func TestASnapshotReusesNothingThatIsAboutToExpire(t *testing.T) {
 				b.rounds(1)
 			}
 			next := b.renew()
-			must(0, b.archive.NewExpirer().Expire(ctx, retention, newest, time.Now(), func() error { return b.archive.PutManifest(ctx, next) }))
+			must(0, b.archive.NewExpirer().Expire(ctx, retention, newest, func() error { return b.archive.PutManifest(ctx, next) }))
 			if _, err := os.Stat(filepath.Join(b.folder, abandoned[0].Folder)); err == nil {
 				t.Error("the first segments have not expired")
 			}

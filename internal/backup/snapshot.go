@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -104,7 +105,7 @@ func snapshotDue(h *msg.Head) bool {
 		return true
 	}
 	last := h.Snapshots[len(h.Snapshots)-1]
-	return h.LogBytes > max(last.Bytes, minLogBytes) || time.Since(time.UnixMicro(last.UnixMicro)) > snapshotEvery
+	return h.LogBytes > max(last.Bytes, minLogBytes) || h.Cut > last.Cut+archive.CutsIn(snapshotEvery)
 }
 
 // errOvertaken means that a snapshot is no longer wanted from this store, or must be begun again later.

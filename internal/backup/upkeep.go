@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	// The leader lists what the newest cut needs each listEvery. It reads all of that as often too,
 	// but rests for auditRest times as long as the reading took.
 	listEvery, auditRest = 20 * time.Second, 100
-	// Old objects are removed ten times in the time for which they are kept, within these bounds.
-	minExpireEvery, maxExpireEvery = time.Second, 10 * time.Minute
 	// packEvery is about the time in which bundles fill a subfolder.
 	packEvery = time.Minute
 )
@@ -128,41 +125,5 @@ func (c *Coordinator) pack(ctx context.Context, p *progress, t *tenure) {
 		c.mu.Lock()
 		t.packFailure = textOf(err)
 		c.mu.Unlock()
-	}
-}
-
-var errUnconfirmed = errors.New("the leader or the setting has changed")
-
-// expire removes old objects. A member that was frozen may think that it leads, under a setting that
-// has been replaced. So it takes the time first, and then has both confirmed before each removal.
-func (c *Coordinator) expire(ctx context.Context, p *progress, t *tenure, confirm Confirm) {
-	var expirer *archive.Expirer
-	for last := time.Now(); clock.Sleep(ctx, minExpireEvery); {
-		now, setting, ok := c.during(p, t)
-		if !ok {
-			return
-		}
-		if now.written == nil || time.Since(last) < min(setting.Retain/10, maxExpireEvery) {
-			continue
-		}
-		last = time.Now()
-		a, err := p.open(ctx)
-		if err == nil && expirer == nil {
-			expirer = a.NewExpirer()
-		}
-		if err == nil {
-			err = expirer.Expire(ctx, now.recorded, now.written, last, func() error {
-				s, err := confirm(ctx)
-				if err != nil || !s.On || !p.is(s.Archive, s.URL) || s.Retain != now.recorded.Period {
-					return errUnconfirmed
-				}
-				return nil
-			})
-		}
-		if !errors.Is(err, errUnconfirmed) {
-			c.mu.Lock()
-			t.expiryFailure = textOf(err)
-			c.mu.Unlock()
-		}
 	}
 }

@@ -266,7 +266,7 @@ func longLog(t *testing.T) {
 	must(0, b.archive.PutManifest(t.Context(), m))
 	must(0, b.archive.PutRetention(t.Context(), archive.Retention{}))
 	must(0, b.archive.PutManifest(t.Context(), &archive.Manifest{Cut: 1, Heads: heads}))
-	must(0, b.archive.NewExpirer().Expire(t.Context(), archive.Retention{}, m, time.Now(), func() error { return nil }))
+	must(0, b.archive.NewExpirer().Expire(t.Context(), archive.Retention{}, m, func() error { return nil }))
 	b.check(1, 1)
 }
 

@@ -41,6 +41,8 @@ type world struct {
 	homes     [cell.Count]cell.NodeID
 	setting   failover.Backup
 	leader    int
+	// history is that of the members' log, which they found anew at each start.
+	history uint64
 	// fitAt is when no member was last better placed to lead.
 	fitAt time.Time
 	// believes has what a member that is out of touch still takes to be so.
@@ -112,6 +114,7 @@ func (w *world) start() {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.history++
 	for i := range w.members {
 		c := NewCoordinator(func(to msg.Addr, m msg.Message) { send(cell.Member(cell.Site(i)), to, m) }, log)
 		w.members[i] = c
@@ -132,13 +135,22 @@ func (w *world) change(f func()) {
 	f()
 }
 
+// startBackup does as `backup start` in the same place.
+func (w *world) startBackup(retain time.Duration) {
+	w.mu.Lock()
+	w.setting.On, w.setting.Retain, w.setting.Since = true, retain, time.Now()
+	leader, id, history := w.members[w.leader], w.setting.Archive, w.history
+	w.mu.Unlock()
+	leader.NoteStart(id, history)
+}
+
 func (w *world) look(i int) Cluster {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if c, ok := w.believes[i]; ok {
 		return c
 	}
-	c := Cluster{Backup: w.setting, Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
+	c := Cluster{Backup: w.setting, History: w.history, Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
 	for id, home := range w.homes {
 		c.Standbys[id] = cell.FirstStore + (home-cell.FirstStore+1)%worldStores
 	}
@@ -159,7 +171,7 @@ func (w *world) confirm(i int) (Cluster, error) {
 	if i != w.leader {
 		return Cluster{}, errors.New("not the leader")
 	}
-	c := Cluster{Backup: w.setting}
+	c := Cluster{Backup: w.setting, History: w.history}
 	for id := range c.Terms {
 		c.Terms[id] = w.cells[id].epoch
 	}

@@ -81,9 +81,7 @@ If the nodes cannot use a new place, the last setting is put back.`,
 			}
 		}
 		setting.Archive = a.ID
-		err = c.startBackup(ctx, a, setting, s.Backup, noWait)
-		c.keepIfEnded(ctx, s.Backup)
-		if err != nil {
+		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
 			return err
 		}
 		if last := s.Backup; last != nil && last.On && a.Follows == last.Archive {
@@ -92,25 +90,6 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		_, err = c.showBackup(ctx)
 		return err
 	})
-}
-
-// keepIfEnded marks the place that the backup was in, if it has left, so that members which go back to that setting delete nothing there.
-// It does so after an interrupt too. The leader does the same and keeps trying, but may have no way to the place,
-// or be stopped as soon as the command has returned.
-func (c *console) keepIfEnded(ctx context.Context, was *admin.Backup) {
-	if was == nil || !was.On {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*backupPatience)
-	defer cancel()
-	s, err := c.LeaderStatus(ctx)
-	if err != nil || s.Backup != nil && s.Backup.On && s.Backup.URL == was.URL {
-		return
-	}
-	ending := archive.Ending{Archive: was.Archive, URL: was.URL, StartedUnixMicro: was.Since.UnixMicro()}
-	if err := ending.Mark(ctx); err != nil {
-		fmt.Fprintf(c.progress, "warning: %s could not be marked as ended; the leader keeps trying, and until then members that start on older folders would let its cuts expire: %v\n", was.URL, err)
-	}
 }
 
 // mayKeepRetention fails if the last setting's retention is that of another archive or of a copy, and could delete this one's history.
@@ -178,11 +157,6 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 		}
 		return a.Abandon(ctx)
 	}
-	wasEnded := true
-	if last != nil && last.On && last.URL != setting.URL && !noWait {
-		ended, err := hasEnded(ctx, last)
-		wasEnded = ended || err != nil
-	}
 	began := time.Now()
 	if err := c.setBackup(ctx, setting); err != nil {
 		err = changeError(err)
@@ -207,29 +181,7 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 		return fmt.Errorf("%w\nthe last setting, with %s, could not be put back: %w", err, last.URL, undoing)
 	}
 	clock.Sleep(ctx, settleTime)
-	if !wasEnded {
-		err = errors.Join(err, c.passEnd(ctx, last, former))
-	}
 	return errors.Join(fmt.Errorf("%w\nthe last setting, with %s, is back", err, last.URL), abandon())
-}
-
-// passEnd lets cuts expire again under a setting that is back, if the leader had marked its place as ended meanwhile.
-func (c *console) passEnd(ctx context.Context, last *admin.Backup, setting failover.Backup) error {
-	if ended, err := hasEnded(ctx, last); !ended {
-		return err
-	}
-	setting.Since = archive.Resumed(setting.Since)
-	return c.setBackup(ctx, setting)
-}
-
-func hasEnded(ctx context.Context, b *admin.Backup) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*backupPatience)
-	defer cancel()
-	a, err := archive.OpenOwn(ctx, b.URL, b.Archive)
-	if err != nil {
-		return false, err
-	}
-	return a.HasEnded(ctx, b.Since)
 }
 
 var errUnusable = errors.New("the place does not work")
@@ -372,15 +324,10 @@ If no such cut comes, the command fails and the backup stays on.`,
 		if lacking != nil && !force {
 			return fmt.Errorf("%w\nthe backup is still on; run the command again once that is mended, or add --force to stop without those writes", lacking)
 		}
-		before, err := c.Status(ctx)
-		if err != nil {
-			return err
-		}
 		outcome, err := c.Change(ctx, *req)
 		if err != nil {
 			return changeError(err)
 		}
-		c.keepIfEnded(ctx, before.Backup)
 		if lacking != nil {
 			outcome.Warnings = append(outcome.Warnings, lacking.Error())
 		}

@@ -257,6 +257,9 @@ func (c *controller) change(ctx context.Context, change admin.Change) (admin.Out
 	results, err := inLoop(ctx, c, func(now time.Duration) chan result {
 		results := make(chan result, 1)
 		c.member.Change(now, change.Request, change.DryRun, func(made failover.Change, err error) {
+			if err == nil {
+				c.noteBackupStart(change)
+			}
 			made.Warnings = append([]string{}, made.Warnings...) // In JSON, a list and never null.
 			results <- result{admin.Outcome{Change: made, DryRun: change.DryRun, Applied: c.member.Raft().Applied}, err}
 		})

@@ -47,8 +47,8 @@ func (c *controller) confirmBackup(ctx context.Context) (backup.Cluster, error) 
 }
 
 func (c *controller) describeForBackup(time.Duration) backup.Cluster {
-	state, self := c.member.State(), c.node.Self.ID
-	cluster := backup.Cluster{Backup: state.Backup(), Leader: c.member.Raft().Leader}
+	state, raft, self := c.member.State(), c.member.Raft(), c.node.Self.ID
+	cluster := backup.Cluster{Backup: state.Backup(), History: raft.History, Leader: raft.Leader}
 	cluster.Leading = cluster.Leader == self
 	if cluster.Archive == "" {
 		return cluster
@@ -68,6 +68,13 @@ func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 		}
 	}
 	return cluster
+}
+
+// noteBackupStart takes a change that has just been committed. A setting that is put back keeps its time, and is no new start.
+func (c *controller) noteBackupStart(change admin.Change) {
+	if b := change.Backup; b != nil && b.On && b.Since.IsZero() && !change.DryRun {
+		c.backup.NoteStart(b.Archive, c.member.Raft().History)
+	}
 }
 
 func (c *controller) describeBackup(v view) *admin.Backup {

@@ -20,11 +20,11 @@
 //	ID/cuts/…             a manifest; newer ones sort first
 //	ID/packs/…            the old bundles or manifests of one subfolder, joined; see pack.go
 //	ID/packed/…           the names of a subfolder's packs, so that no short listing can hide one
-//	ID/retention/…        nothing; its name has a retention and when it was set; one without end marks a stop
+//	ID/retention/…        nothing; its name has a retention and when it was set
 //	ID/announced          the latest manifest's name, so that no short listing can hide it
 //	ID/retained           the same for the latest retention
 //	ID/damage             the latest loss that was found, and when
-//	ID/unmarked           the places that the backup has left, and could not mark as ended yet
+//	ID/consent            the history of the members' log whose leaders may remove cuts; see consent.go
 //	ID/expired            the highest cut that was removed, so that a longer retention takes none for lost
 package archive
 

@@ -173,10 +173,10 @@ func testExpiry(t *testing.T, a *Archive) {
 		t.Error("cuts are not found by number")
 	}
 	for _, before := range []uint64{first - 10, 265, last + 100} {
-		// The leader's clock is far ahead. With its grace, a cut is kept for twice the period.
+		// With its grace, a cut is kept for twice the period.
 		r := Retention{Period: max(0, second(last).Sub(second(int64(before)))) / 2, Since: second(int64(before))}
 		must(0, a.PutRetention(ctx, r))
-		must(0, a.NewExpirer().Expire(ctx, r, must(a.Numbered(ctx, last)), second(last+1000), func() error { return nil }))
+		must(0, a.NewExpirer().Expire(ctx, r, must(a.Numbered(ctx, last)), func() error { return nil }))
 		oldest := min(max(before, first), last)
 		if _, err := a.Newest(ctx, second(int64(oldest-1))); !errors.Is(err, ErrNoCut) || must(a.Newest(ctx, second(int64(oldest)))).Cut != oldest {
 			t.Errorf("after expiring %d, the oldest cut is not %d: %v", before, oldest, err)

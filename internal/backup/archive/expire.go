@@ -56,18 +56,16 @@ func noFloors() *floors {
 func (a *Archive) NewExpirer() *Expirer { return &Expirer{archive: a, seed: maphash.MakeSeed()} }
 
 // Expire removes the cuts that are past a recorded retention, and what only those need. The caller has
-// written newest. Ages count from that cut or from now, whichever is earlier, so no one clock
-// can shorten them. Before each removal, confirm must say that the setting still holds.
-func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, now time.Time, confirm func() error) error {
+// written newest. A cut's age is how far its number is beneath that one's, so no wall clock has a say.
+// Before each removal, confirm must say that the setting still holds.
+func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, confirm func() error) error {
 	a := e.archive
 	period, err := a.longestSince(ctx, r)
 	if err != nil {
 		return err
 	}
-	if taken, _ := newest.Times(); taken.Before(now) {
-		now = taken
-	}
-	kept, expired, packs, err := e.sortCuts(ctx, newest, now.Add(-period).Add(-min(period, maxGrace)))
+	keep := CutsIn(period) + CutsIn(min(period, maxGrace))
+	kept, expired, packs, err := e.sortCuts(ctx, newest, newest.Cut-min(keep, newest.Cut))
 	if err != nil || len(expired) == 0 {
 		return err
 	}
@@ -134,22 +132,22 @@ func (e *Expirer) removeBundles(ctx context.Context, end string, remove func([]s
 	return e.removeBeneath(ctx, a.packsOf(a.bundles()), a.packStem(subfolderOf(end)), func(packs []string) error { return remove(a.withLists(packs)) })
 }
 
-// sortCuts keeps newest, the cut that a restore at a time would take, and all that are later by number or by time.
-// A cut has expired only if both it and that one were listed, so a short listing expires less.
-func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, at time.Time) (kept, expired, packs []string, err error) {
+// sortCuts keeps the highest cut that is not above a number, and all that are higher.
+// A cut has expired only if it, that one and newest were listed, so a short listing expires less.
+func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, horizon uint64) (kept, expired, packs []string, err error) {
 	own, ownListed, reached := e.archive.manifestName(newest), false, false
 	loose, errLoose := e.archive.sorted(ctx, listing{folder: e.archive.manifests()})
 	packs, errPacks := e.archive.sorted(ctx, listing{folder: e.archive.packsOf(e.archive.manifests())})
 	names, err := e.archive.withMembers(ctx, loose, packs)
 	err = errors.Join(errLoose, errPacks, err)
 	for _, name := range names {
-		switch _, taken, ok := e.archive.parseManifestName(name); {
+		switch cut, _, ok := e.archive.parseManifestName(name); {
 		case !ok:
-		case reached && !taken.After(at):
+		case reached:
 			expired = append(expired, name)
 		default:
 			kept, ownListed = append(kept, name), ownListed || name == own
-			reached = reached || ownListed && !taken.After(at)
+			reached = reached || ownListed && cut <= horizon
 		}
 	}
 	if err == nil && !ownListed {

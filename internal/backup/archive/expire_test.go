@@ -64,7 +64,7 @@ func TestExpiryKeepsWhenInDoubt(t *testing.T) {
 				s.cuts[cut] = putCut(t, s.Archive, cut, cut*SeqsPerCut)
 			}
 			c.fault(s)
-			if err := s.NewExpirer().Expire(ctx, setting, s.cuts[160], time.Unix(160, 0), func() error { return s.confirm }); (err != nil) != c.fails {
+			if err := s.NewExpirer().Expire(ctx, setting, s.cuts[160], func() error { return s.confirm }); (err != nil) != c.fails {
 				t.Error("the error is", err)
 			}
 			for cut, m := range s.cuts {

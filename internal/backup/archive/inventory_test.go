@@ -84,7 +84,7 @@ func TestCutsThatHaveExpiredSinceAnInventoryAreNotLost(t *testing.T) {
 		}
 		inv, _, err := a.TakeInventory(ctx, time.Time{}, nil)
 		setting := Retention{Period: 5 * time.Second}
-		must(0, errors.Join(err, a.PutRetention(ctx, setting), a.NewExpirer().Expire(ctx, setting, newest, time.Unix(120, 0), func() error { return nil })))
+		must(0, errors.Join(err, a.PutRetention(ctx, setting), a.NewExpirer().Expire(ctx, setting, newest, func() error { return nil })))
 		must(0, a.noteExpired(ctx, 103)) // An earlier leader's word comes late.
 		var kept int
 		must(0, inv.Survey(ctx, func() time.Time { return time.Time{} }, func(v Verdict) {

@@ -122,7 +122,7 @@ func TestListingWithAHoleExpiresNothingThatIsKept(t *testing.T) {
 	setting, later := Retention{5 * time.Second, time.Unix(100, 0)}, Retention{time.Hour, time.Unix(105, 0)}
 	expireWithout := func(hidden string, kept uint64) {
 		hide(mock, hidden)
-		err := a.NewExpirer().Expire(ctx, setting, cuts[120], time.Unix(120, 0), func() error { return nil })
+		err := a.NewExpirer().Expire(ctx, setting, cuts[120], func() error { return nil })
 		if lost := a.find(ctx, partName(cuts[kept].Snapshot(0).Name, 0)); !errors.Is(err, errNotListed) || lost != nil {
 			t.Errorf("without %s, expiry gives %v, and cut %d %v", hidden, err, kept, lost)
 		}

@@ -17,6 +17,15 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
+// CutEvery is the time that a cut's number stands for. Leaders raise the number no faster than that, by
+// their monotonic clocks, so it is a clock that no jump can set, and that stands still while the backup is off.
+const CutEvery = time.Second
+
+// CutsIn returns how many numbers take at least a time.
+func CutsIn(d time.Duration) uint64 {
+	return uint64(d/CutEvery + min(d%CutEvery, 1))
+}
+
 // ErrNoCut means that the archive has no cut, or none that is early enough.
 var ErrNoCut = errors.New("no consistent cut")
 

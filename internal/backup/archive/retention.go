@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// forGood is the period of the setting that ends an archive.
+// forGood is the period of the setting with which b12e7723 ended an archive.
 const forGood = 200 * 365 * 24 * time.Hour
 
 var errEnded = errors.New("a later `backup stop` or `backup start` has ended it, and the members have gone back to an earlier setting: run that command again")
@@ -40,20 +40,6 @@ func (a *Archive) PutRetention(ctx context.Context, r Retention) error {
 	}
 	return a.putPointer(ctx, a.retained(), name)
 }
-
-// Resumed returns the time for a setting that is put back. It sorts just after the end of that setting, and so overrules no later one.
-func Resumed(started time.Time) time.Time { return started.Add(2 * time.Microsecond) }
-
-// HasEnded reports whether the backup which was started at a time is marked as having left this place.
-func (a *Archive) HasEnded(ctx context.Context, started time.Time) (bool, error) {
-	err := a.find(ctx, a.retentionName(endOf(started)))
-	if errors.Is(err, ErrMissing) {
-		return false, nil
-	}
-	return err == nil, err
-}
-
-func endOf(started time.Time) Retention { return Retention{forGood, started.Add(time.Microsecond)} }
 
 // retained points to the latest setting.
 func (a *Archive) retained() string { return a.ID + "/retained" }

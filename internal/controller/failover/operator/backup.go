@@ -11,6 +11,14 @@ const (
 	maxURLBytes = 2048
 )
 
+// backupTime dates a setting after the last one, even if a fast clock has dated that. The archive orders them so.
+func (d *draft) backupTime() time.Time {
+	if last := d.State.Backup().Since; !d.Wall.After(last) {
+		return last.Add(time.Millisecond)
+	}
+	return d.Wall
+}
+
 func (d *draft) setBackup() error {
 	switch b := d.Backup; {
 	case b == nil:
@@ -23,14 +31,14 @@ func (d *draft) setBackup() error {
 		d.backup = new(d.State.Backup())
 		if b.Archive != "" { // A start that failed gives the last archive back.
 			d.backup = new(*b)
-			d.backup.Since = cmp.Or(b.Since, d.Wall)
+			d.backup.Since = cmp.Or(b.Since, d.backupTime())
 		}
 		d.backup.On = false
 		d.say("stop the backup")
 		d.warn("writes from now on are in no backup")
 	default:
 		d.backup = new(*b)
-		d.backup.Since = cmp.Or(b.Since, d.Wall)
+		d.backup.Since = cmp.Or(b.Since, d.backupTime())
 		d.say("back up to %q, and retain %v", b.URL, b.Retain)
 	}
 	return nil
