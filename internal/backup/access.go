@@ -47,6 +47,15 @@ func (p *progress) awaitsLeader() bool {
 	return majority > 0 && time.Since(p.newsAt) > tryAfter
 }
 
+// seemsToWork reports whether a member has no cause to doubt its way to the archive. Another leader's cut says nothing of
+// one that has failed. A storage that throttles does answer, and a new leader would only add to its load by reading all again.
+func (p *progress) seemsToWork(leading bool) bool {
+	if p.failedAsLeader() {
+		return leading && !p.awaitsLeader()
+	}
+	return !p.awaitsLeader() || p.throttled()
+}
+
 func (p *progress) failedAsLeader() bool {
 	return min(time.Since(p.access.refusedAt), time.Since(p.access.failedAt)) < refusalLife
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
@@ -160,12 +161,21 @@ func (c *Coordinator) judge(ctx context.Context, p *progress, t *tenure, m *arch
 // publish makes a cut that has passed its check restorable.
 func (c *Coordinator) publish(ctx context.Context, p *progress, t *tenure, a *archive.Archive, m *archive.Manifest) error {
 	now, _, _ := c.during(p, t)
+	_, cluster := c.current()
 	m.Before = now.endName
 	if now.written != nil {
 		a.Link(m, now.written)
 	}
-	if err := c.noteWrite(p, a.PutManifest(ctx, m)); err != nil {
+	put := a.PutManifest
+	if cluster.Version >= version.V2 {
+		put = a.AppendManifest
+	}
+	if err := c.noteWrite(p, put(ctx, m)); err != nil {
 		return err
+	}
+	if cluster.Version >= version.V2 && now.written == nil && m.Before != "" {
+		// The last leader may have left its last cut with no link. A pointer that cannot move stops no cut, and pack tells of it.
+		_ = a.PointTo(ctx, m)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

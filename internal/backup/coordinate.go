@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
@@ -31,6 +32,7 @@ const (
 // Cluster is what a member knows at one moment.
 type Cluster struct {
 	failover.Backup
+	Version version.Version
 	// History is that of the members' log. It changes when most of them restart.
 	History uint64
 	// Leader is zero if none is known, and Leading says that it is this member.
@@ -159,7 +161,7 @@ func (c *Coordinator) tick(cluster Cluster) {
 		c.progress = newProgress(cluster.Archive, cluster.URL)
 	}
 	p := c.progress
-	if !p.awaitsLeader() && (cluster.Leading || !p.failedAsLeader()) { // Another leader's cut says nothing of this member.
+	if p.seemsToWork(cluster.Leading) {
 		p.access.workedAt = time.Now()
 	}
 	if !cluster.Leading && p.tenure != nil {
@@ -336,6 +338,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	if t := p.tenure; t != nil {
 		s.Audited, s.ExpiryFailure, s.Kept = t.auditedFor.Equal(setting.Since), cmp.Or(t.expiryFailure, t.packFailure), t.kept.describe()
 		s.Checking = !t.checking.IsZero() && time.Since(t.checking) > assignedFor
+		s.Throttled = p.throttled()
 		if t.auditFailure != "" && p.failures[0].text == "" {
 			s.Failures = append(s.Failures, name(0)+": "+t.auditFailure)
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -21,6 +22,8 @@ type place struct {
 	opening  sync.Mutex
 	archive  *archive.Archive
 	openedAt time.Time
+	// opened is archive, for those who must not wait while it is being checked.
+	opened atomic.Pointer[archive.Archive]
 }
 
 func newPlace(id, url string) *place {
@@ -30,6 +33,11 @@ func newPlace(id, url string) *place {
 }
 
 func (p *place) is(id, url string) bool { return p.id == id && p.url == url }
+
+func (p *place) throttled() bool {
+	a := p.opened.Load()
+	return a != nil && a.Throttled()
+}
 
 // use runs work with a context that also ends when the place is left.
 func (p *place) use(ctx context.Context, work func(context.Context)) {
@@ -53,6 +61,7 @@ func (p *place) open(ctx context.Context) (*archive.Archive, error) {
 			return nil, err
 		}
 		p.archive, p.openedAt = a, time.Now()
+		p.opened.Store(a)
 	} else if time.Since(p.openedAt) > labelEvery {
 		if err := p.archive.Check(ctx); err != nil {
 			return nil, err

@@ -165,12 +165,12 @@ func TestAnOutageOfTheWholeArchiveShutsNoMemberOut(t *testing.T) {
 	})
 }
 
-// No member can replace a folder with the pointer to the newest cut, though each can read the label.
+// No member can write the link to a new cut, where a file has replaced their folder, though each can read the label.
 func TestRefusedWritesMoveTheLeadButNotRoundAndRound(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
-		pointer := filepath.Join(w.folder, w.archive.ID, "announced")
+		links := filepath.Join(w.folder, w.archive.ID, "announced-after")
 		synctest.Wait()
-		must(0, errors.Join(os.Remove(pointer), os.MkdirAll(filepath.Join(pointer, "in"), 0o700)))
+		must(0, errors.Join(os.RemoveAll(links), os.WriteFile(links, nil, 0o600)))
 		var leaders []int
 		for range 60 {
 			w.run(time.Second)
@@ -180,7 +180,7 @@ func TestRefusedWritesMoveTheLeadButNotRoundAndRound(t *testing.T) {
 		if len(leaders) < 2 || len(leaders) > worldMembers {
 			w.Error("the leaders were", leaders)
 		}
-		must(0, os.RemoveAll(pointer))
+		must(0, os.Remove(links))
 		w.run(10 * time.Second)
 		w.staysFresh()
 	})

@@ -66,7 +66,7 @@ func objectFaults() map[string]func(path string, data []byte) {
 
 func TestANewProcessRestoresWhatAFinishedCheckHasPassed(t *testing.T) {
 	long.Test(t)
-	for _, kind := range []string{"packs/log/*/*", "packs/cuts/*/*", "packed/log/*", "packed/cuts/*", "log/*/*", "cuts/*/*", "snapshots/000/*/*", "announced", "retained", "../label"} {
+	for _, kind := range []string{"packs/log/*/*", "packs/cuts/*/*", "packed/log/*", "packed/cuts/*", "log/*/*", "cuts/*/*", "snapshots/000/*/*", "announced", "announced-after/*", "retained", "../label"} {
 		t.Run(kind, func(t *testing.T) {
 			inWorld(t, time.Hour, func(w *world) {
 				w.packAll()

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"time"
 
@@ -111,7 +112,7 @@ func (c *Coordinator) condemnUnlessReplaced(p *progress, t *tenure, m *archive.M
 	}
 }
 
-// pack joins old objects, so that the archive has few enough to list. That loses nothing, and so needs no confirmed leader.
+// pack joins old objects and trims the links, so that the archive has few enough to list. That loses nothing, and so needs no confirmed leader.
 func (c *Coordinator) pack(ctx context.Context, p *progress, t *tenure) {
 	for clock.Sleep(ctx, packEvery) {
 		now, _, ok := c.during(p, t)
@@ -120,7 +121,7 @@ func (c *Coordinator) pack(ctx context.Context, p *progress, t *tenure) {
 		}
 		a, err := p.open(ctx)
 		if err == nil {
-			err = a.Pack(ctx, now.sound.Cut)
+			err = errors.Join(a.TrimLinks(ctx, now.sound), a.Pack(ctx, now.sound.Cut))
 		}
 		c.mu.Lock()
 		t.packFailure = textOf(err)

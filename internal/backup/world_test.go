@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
@@ -43,6 +44,7 @@ type world struct {
 	leader    int
 	// history is that of the members' log, which they found anew at each start.
 	history uint64
+	version version.Version
 	// fitAt is when no member was last better placed to lead.
 	fitAt time.Time
 	// believes has what a member that is out of touch still takes to be so.
@@ -85,7 +87,7 @@ func newWorldAt(t *testing.T, url string, retain time.Duration) *world {
 // newWorldOf gives so many cells a row to begin with.
 func newWorldOf(t *testing.T, url string, retain time.Duration, filled int) *world {
 	w := &world{T: t, folder: strings.TrimPrefix(url, "file://"), believes: map[int]Cluster{}, deaf: map[cell.NodeID]bool{}, announced: map[uint64]time.Time{}}
-	w.heard = map[cell.NodeID]uint64{}
+	w.heard, w.version = map[cell.NodeID]uint64{}, version.Newest
 	w.archive = must(archive.Create(t.Context(), url, "app"))
 	w.setting = failover.Backup{On: true, Archive: w.archive.ID, URL: w.archive.URL, Retain: retain, Since: time.Now()}
 	for id := range w.cells {
@@ -150,7 +152,7 @@ func (w *world) look(i int) Cluster {
 	if c, ok := w.believes[i]; ok {
 		return c
 	}
-	c := Cluster{Backup: w.setting, History: w.history, Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
+	c := Cluster{Backup: w.setting, Version: w.version, History: w.history, Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
 	for id, home := range w.homes {
 		c.Standbys[id] = cell.FirstStore + (home-cell.FirstStore+1)%worldStores
 	}
@@ -171,7 +173,7 @@ func (w *world) confirm(i int) (Cluster, error) {
 	if i != w.leader {
 		return Cluster{}, errors.New("not the leader")
 	}
-	c := Cluster{Backup: w.setting, History: w.history}
+	c := Cluster{Backup: w.setting, Version: w.version, History: w.history}
 	for id := range c.Terms {
 		c.Terms[id] = w.cells[id].epoch
 	}

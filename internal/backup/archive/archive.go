@@ -21,8 +21,9 @@
 //	ID/packs/…            the old bundles or manifests of one subfolder, joined; see pack.go
 //	ID/packed/…           the names of a subfolder's packs, so that no short listing can hide one
 //	ID/retention/…        nothing; its name has a retention and when it was set
-//	ID/announced          the latest manifest's name, so that no short listing can hide it
-//	ID/retained           the same for the latest retention
+//	ID/announced          a recent manifest's name, so that no short listing can hide it
+//	ID/announced-after/…  the name of the manifest that follows a recent one; see announced.go
+//	ID/retained           the latest retention's name
 //	ID/damage             the latest loss that was found, and when
 //	ID/consent            the history of the members' log whose leaders may remove cuts; see consent.go
 //	ID/expired            the highest cut that was removed, so that a longer retention takes none for lost
@@ -34,6 +35,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -54,6 +56,8 @@ type Archive struct {
 	patience *patience
 	packs    packCache
 	readings readings
+	// followed is the manifest at which the links last ended.
+	followed atomic.Pointer[string]
 }
 
 // label is the first object of an archive.

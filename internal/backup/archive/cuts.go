@@ -1,35 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"time"
 )
 
-// This file adds cuts and finds them. Names of manifests sort newer cuts first.
-
-// announced points to the manifest that was written last. It sorts before those, so
-// that a copy which is made in the order of the names, while cuts go on, has that manifest.
-func (a *Archive) announced() string { return a.ID + "/announced" }
-
-// PutManifest makes a cut restorable.
-func (a *Archive) PutManifest(ctx context.Context, m *Manifest) error {
-	name := a.manifestName(m)
-	if err := a.putCoded(ctx, name, m.code); err != nil {
-		return err
-	}
-	return a.putPointer(ctx, a.announced(), name)
-}
-
-// Announced returns the cut that was written last, or zero, in one cheap call. After a change of leader there may be a newer one.
-func (a *Archive) Announced(ctx context.Context) (uint64, error) {
-	name, err := a.getPointer(ctx, a.announced())
-	if cut, _, ok := a.parseManifestName(name); ok {
-		return cut, nil
-	}
-	return 0, err
-}
+// This file finds cuts. Names of manifests sort newer cuts first.
 
 // newestNames returns so many of the newest manifests, with the announced one.
 func (a *Archive) newestNames(ctx context.Context, n int) (names []string, err error) {
@@ -43,6 +22,10 @@ func (a *Archive) newestNames(ctx context.Context, n int) (names []string, err e
 		}
 		return len(names) < n
 	})
+	if err != nil {
+		return nil, err
+	}
+	announced, err = a.followLinks(ctx, announced, cmp.Or(names...))
 	return including(names, announced), err
 }
 
@@ -188,7 +171,15 @@ func (a *Archive) search(ctx context.Context, announced string, early func(cut u
 			next = max(next, name)
 		}
 	}
-	err = a.walk(ctx, a.manifests(), "", func(name string) bool { narrow(name); return found == "" })
+	var newest string
+	err = a.walk(ctx, a.manifests(), "", func(name string) bool {
+		narrow(name)
+		newest = cmp.Or(newest, found, next)
+		return found == ""
+	})
+	if err == nil {
+		announced, err = a.followLinks(ctx, announced, newest)
+	}
 	narrow(announced)
 	for followed := ""; err == nil && next != followed; {
 		var before string

@@ -18,6 +18,7 @@ import (
 type s3 struct {
 	client         *minio.Client
 	bucket, prefix string
+	backoff        *backoff
 }
 
 // openS3 takes a resolved URL. The client calls only the endpoint, through the environment's
@@ -37,8 +38,9 @@ func openS3(u *url.URL) (bucket, error) {
 
 func newS3(u *url.URL, keys *credentials.Credentials, transport http.RoundTripper) (bucket, error) {
 	scheme, host, _ := strings.Cut(u.Query().Get("endpoint"), "://")
-	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictAnswers{ownHost{transport, host, u.Query().Get("region")}}})
-	return &s3{client, u.Host, strings.TrimLeft(u.Path+"/", "/")}, err
+	b := &backoff{RoundTripper: ownHost{transport, host, u.Query().Get("region")}}
+	client, err := minio.New(host, &minio.Options{Creds: keys, Secure: scheme == "https", Region: u.Query().Get("region"), MaxRetries: 3, Transport: strictAnswers{b}})
+	return &s3{client, u.Host, strings.TrimLeft(u.Path+"/", "/"), b}, err
 }
 
 // ownHost refuses a call to any host but the endpoint, a name beneath it, or Amazon's for the region. The library

@@ -36,6 +36,8 @@ type Backup struct {
 	Audited bool `json:"audited"`
 	// Checking says that it has been reading what the next cut needs for some seconds.
 	Checking bool `json:"checking,omitempty"`
+	// Throttled says that the storage has just asked the leader to slow down.
+	Throttled bool `json:"throttled,omitempty"`
 	// Damage is the last missing or damaged object that was found within the retention, and since the backup was started.
 	// Cuts from before DamagedAt may need it. Cut is zero until new snapshots have replaced it.
 	Damage    string    `json:"damage,omitempty"`
@@ -84,6 +86,8 @@ func (s *Status) BackupDelay() string {
 		return "the controller has no leader, which holds back every cut"
 	case len(b.Failures) > 0:
 		return fmt.Sprintf("%d nodes cannot use the archive, such as %s", len(b.Failures), b.Failures[0])
+	case b.Throttled && (b.Cut == 0 || b.Stale() || len(b.Delays) > 0):
+		return "the storage asks for fewer calls, so the backup goes slowly"
 	case len(b.Delays) > 0:
 		return fmt.Sprintf("the uploads of %d stores are held up, such as %s", len(b.Delays), b.Delays[0])
 	}
