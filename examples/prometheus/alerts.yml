@@ -44,10 +44,10 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The backup's archive has lost an object, so some cuts cannot be restored"}
       - alert: CellgateBackupOff
-        expr: (max(cellgate_controller_backup_on and on (instance) cellgate_controller_leading == 1) or max(cellgate_controller_backup_on)) < max(max_over_time(cellgate_controller_backup_on[1d]))
+        expr: max(cellgate_controller_finding{code="backup_off"} and on (instance) cellgate_controller_leading == 1) > 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "The cluster is no longer being backed up"}
+        annotations: {summary: "The cluster is not being backed up"}
       - alert: CellgateRecordsLost
         expr: max(cellgate_controller_records_lost) > 0
         for: 1m

@@ -20,8 +20,8 @@ tests:
     interval: 1m
     input_series:
       - {series: 'cellgate_controller_leading{instance="a"}', values: 1x10}
-      - {series: 'cellgate_controller_backup_on{instance="a"}', values: 1 0x9}
-      - {series: 'cellgate_controller_backup_on{instance="c"}', values: 1x10}
+      - {series: 'cellgate_controller_finding{instance="a",code="backup_off",level="notice"}', values: 0 1x9}
+      - {series: 'cellgate_controller_finding{instance="c",code="backup_off",level="notice"}', values: 0x10}
       - {series: 'cellgate_controller_store_homes{instance="a",site="c",store="c-store-1"}', values: 0x10}
       - {series: 'cellgate_build_info{instance="c1",node="c-store-1"}', values: 1x10}
       - {series: 'cellgate_store_transfers_stalled_seconds{instance="c1"}', values: 0+60x10}
@@ -31,7 +31,19 @@ tests:
         alertname: CellgateBackupOff
         exp_alerts:
           - exp_labels: {severity: ticket}
-            exp_annotations: {summary: The cluster is no longer being backed up}
+            exp_annotations: {summary: The cluster is not being backed up}
+  - name: a cluster that never had a backup still alerts after a day
+    interval: 5m
+    input_series:
+      - {series: 'cellgate_controller_leading{instance="a"}', values: 1x300}
+      - {series: 'cellgate_controller_backup_on{instance="a"}', values: 0x300}
+      - {series: 'cellgate_controller_finding{instance="a",code="backup_off",level="notice"}', values: 1x300}
+    alert_rule_test:
+      - eval_time: 25h
+        alertname: CellgateBackupOff
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: The cluster is not being backed up}
   - name: labels on the targets change nobody's name
     interval: 1m
     input_series:

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/controller/member"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -33,6 +34,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
+			s.BackupOptional = c.node.Config().Backup == config.NoBackup
 			c.describeRemains(v, s.Regions)
 			own := c.node.Incarnation().ID
 			s.Incarnation = admin.Incarnation{Founded: own.Founded(), None: own == incarnation.None, Upgrading: own == incarnation.Unstamped, Spent: c.member.Spent()}

@@ -115,6 +115,15 @@ func (s *Status) Restoring() bool {
 	return slices.ContainsFunc(s.Cells, func(c Cell) bool { return c.Restoring })
 }
 
+// backupOff takes only a leader's word, since a member that has restarted may know of no backup. Before a founding or
+// during a restore none can be started.
+func backupOff(s *Status) string {
+	if s.BackupOptional || s.Backup != nil && s.Backup.On || !s.FromLeader() || s.Incarnation.None || s.Restoring() {
+		return ""
+	}
+	return "the cluster is not being backed up: run `cellgate backup start`, or put `backup: none` in the file of sites"
+}
+
 func backupStale(s *Status) string {
 	b := s.Backup
 	if b == nil || !b.Stale() {

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -18,6 +20,25 @@ func TestStaleBackupSaysWhatHoldsItBack(t *testing.T) {
 		s.Cells, s.Backup.On, s.Backup.Cut = cells, true, 7
 		if got := backupStale(s); !strings.Contains(got, want) || (want == "") != (got == "") {
 			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+func TestALackOfBackupIsAFindingThatHoldsUpNoRestart(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Status)
+		found  bool
+	}{
+		"never started":      {func(*Status) {}, true},
+		"stopped":            {func(s *Status) { s.Backup = &Backup{Archive: "id"} }, true},
+		"on":                 {func(s *Status) { s.Backup = &Backup{On: true} }, false},
+		"meant to have none": {func(s *Status) { s.BackupOptional = true }, false},
+	} {
+		s := soundStatus()
+		c.change(s)
+		found := slices.ContainsFunc(s.Diagnose(), func(f Finding) bool { return f.Code == "backup_off" })
+		if err := errors.Join(s.Check(), s.SafeToRestart()); found != c.found || err != nil {
+			t.Errorf("%s: the findings are %v, and the checks give %v", name, s.Diagnose(), err)
 		}
 	}
 }

@@ -49,6 +49,7 @@ var Rules = []Rule{
 	{"reconnecting", Risk, nodes("connections to stores are still being made after a return", func(n Node) bool { return n.Connecting })},
 	{"unreported", Risk, unreported},
 
+	{"backup_off", Notice, backupOff},
 	{"backup_stale", Notice, backupStale},
 	{"backup_damaged", Notice, backupDamaged},
 	{"backup_unexpired", Notice, backupUnexpired},

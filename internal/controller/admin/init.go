@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // PlanInit is config.NewPlan, but takes `cellgate store retire` for the word that a
@@ -40,6 +41,9 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 			return nil, err
 		}
 	}
+	if key := plan.NewKey(); key != "" && status.Version < version.V2 {
+		return nil, fmt.Errorf("a node on b12e7723 would refuse the key %q: run `cellgate upgrade finalize` first; %w", key, ErrTooSoon)
+	}
 	err = checkStep(plan, folder, status)
 	if changes.Unchecked && errors.Is(err, errUnheard) {
 		err = nil
@@ -52,16 +56,22 @@ func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config
 
 // checkWithoutStatus refuses a step that only the members could have shown to be safe.
 func checkWithoutStatus(plan *config.Plan, changes config.Changes, failure error) error {
-	const cannot = "the members must say whether sites, members or stores may change now, and "
-	switch added, removed := plan.SiteChanges(); {
-	case len(added)+len(removed) == 0 && !plan.MovesMember() && len(leavingUnrevoked(changes)) == 0:
-		return nil
+	cannot, unless := "the members must say whether sites, members or stores may change now, and ",
+		"If none runs, every machine has had the last change, and no store that leaves holds a copy"
+	if added, removed := plan.SiteChanges(); len(added)+len(removed) == 0 && !plan.MovesMember() && len(leavingUnrevoked(changes)) == 0 {
+		if plan.NewKey() == "" {
+			return nil
+		}
+		cannot = fmt.Sprintf("the members must say whether a node may still run b12e7723, which would refuse the key %q, and ", plan.NewKey())
+		unless = "If none will"
+	}
+	switch {
 	case HasCode(failure, CodeUnauthorized):
 		return errors.New(cannot + "they do not take this folder's admin token: copy its " + config.FileName + " to them first")
 	case changes.Unchecked:
 		return nil
 	}
-	return fmt.Errorf(cannot+"they cannot be asked: %w\nIf none runs, every machine has had the last change, and no store that leaves holds a copy, pass --unchecked", failure)
+	return fmt.Errorf("%sthey cannot be asked: %w\n%s, pass --unchecked", cannot, failure, unless)
 }
 
 func retiredAmong(stores []config.Node, status *Status) (names []string) {

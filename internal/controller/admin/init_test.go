@@ -10,16 +10,22 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 func refuseTokensAt(t *testing.T, address string) {
+	answerAt(t, address, http.StatusUnauthorized, Problem{Status: http.StatusUnauthorized, Code: CodeUnauthorized})
+}
+
+func answerAt(t *testing.T, address string, status int, body any) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address)
 	if err != nil {
 		t.Fatal(err)
 	}
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.WriteHeader(http.StatusUnauthorized)
-		_ = json.NewEncoder(w).Encode(Problem{Status: http.StatusUnauthorized, Code: CodeUnauthorized})
+		w.WriteHeader(status)
+		_ = json.NewEncoder(w).Encode(body)
 	}))
 	_ = server.Listener.Close()
 	server.Listener = listener
@@ -34,6 +40,7 @@ func TestInitRefusesAStepThatNoMemberVouchesFor(t *testing.T) {
 	}{
 		"a new site":  {func(s *config.Spec) { s.Sites = append(s.Sites, config.SiteSpec{Name: "f", Stores: s.Sites[0].Stores}) }, true},
 		"a move":      {func(s *config.Spec) { s.Sites[0].Controller.Host = "127.0.0.2" }, true},
+		"no backup":   {func(s *config.Spec) { s.Backup = config.NoBackup }, true},
 		"a new token": {func(s *config.Spec) { s.Tokens = []config.TokenSpec{{Name: "shop", Scopes: []string{"read"}}} }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,4 +83,18 @@ func TestInitRemovesNoStoreThatNoMemberVouchesFor(t *testing.T) {
 	refuseTokensAt(t, cfg.Members()[2].HTTP)
 	expect("beside a member that lacks the token", config.Changes{Unchecked: true}, ErrTooSoon)
 	expect("after a break-in", config.Changes{Revoke: leaver}, nil)
+}
+
+func TestInitWritesNoNewKeyUntilTheUpgradeIsFinalized(t *testing.T) {
+	for at, want := range map[version.Version]error{0: ErrTooSoon, version.V1: ErrTooSoon, version.V2: nil} {
+		spec := configtest.Spec(1, 1)
+		spec.PlainHTTP = true
+		cfg, _ := configtest.From(t, spec)
+		member := cfg.Members()[0]
+		answerAt(t, member.HTTP, http.StatusOK, Status{Member: member.Name, Leader: member.Name, Version: at, Cells: make([]Cell, cell.Count)})
+		spec.Backup = config.NoBackup
+		if _, err := PlanInit(t.Context(), spec, cfg.KeyDir, config.Changes{}); !errors.Is(err, want) {
+			t.Errorf("at version %d: %v", at, err)
+		}
+	}
 }

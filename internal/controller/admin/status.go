@@ -49,6 +49,8 @@ type Status struct {
 	BalanceStopped bool `json:"balance_stopped,omitempty"`
 	// Backup is nil if none was ever started.
 	Backup *Backup `json:"backup,omitempty"`
+	// BackupOptional says that the member's configuration has `backup: none`.
+	BackupOptional bool `json:"backup_optional,omitempty"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
 	// Waits is what GroupWaits makes of the cells.

@@ -96,6 +96,7 @@ func (c *Cluster) check() error {
 	for i, hash := range c.AdminTokens {
 		v.require(!slices.Contains(c.WalletTokens, hash), at("admin_token_sha256", i), "an admin token is also a wallet token")
 	}
+	v.backup(c.Backup)
 	c.checkNamedTokens(&v)
 	c.checkSites(&v)
 	c.checkRegions(&v)

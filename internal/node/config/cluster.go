@@ -35,6 +35,8 @@ type Cluster struct {
 	KeyDir string `yaml:"key_dir"`
 	// PlainHTTP turns TLS off for the wallet and admin APIs, never between nodes.
 	PlainHTTP bool `yaml:"plain_http"`
+	// Backup is empty or NoBackup.
+	Backup string `yaml:"backup,omitempty"`
 	// WalletTokens and AdminTokens list the tokens that are valid, oldest first.
 	WalletTokens []Hash `yaml:"wallet_token_sha256"`
 	AdminTokens  []Hash `yaml:"admin_token_sha256"`

@@ -24,7 +24,7 @@ type slot struct {
 // configuration keeps its own, because its disk and its peers depend on them.
 func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	c := old.Clone()
-	c.PlainHTTP, c.Ports, c.Nodes = spec.PlainHTTP, spec.Ports.withDefaults(), nil
+	c.PlainHTTP, c.Backup, c.Ports, c.Nodes = spec.PlainHTTP, spec.Backup, spec.Ports.withDefaults(), nil
 	var v checker
 	c.takeSites(&v, spec, old)
 	c.takeRegions(&v, spec, old)

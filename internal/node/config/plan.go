@@ -153,6 +153,9 @@ func (p *Plan) Describe() (lines []string) {
 			say("revoke %s%s.pem: each gateways' host of site %[1]s needs its own certificate first", r.Name, gatewaysSuffix)
 		}
 	}
+	if p.old.Backup != p.Cluster.Backup {
+		say("set whether the cluster is meant to have a backup to %t", p.Cluster.Backup != NoBackup)
+	}
 	if p.old.PlainHTTP != p.Cluster.PlainHTTP {
 		say("set plain_http to %t, for each member and gateway from its next start", p.Cluster.PlainHTTP)
 	}

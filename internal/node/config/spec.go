@@ -17,6 +17,8 @@ type Spec struct {
 	PlainHTTP bool   `yaml:"plain_http"`
 	// NoMetrics gives no node a metrics address.
 	NoMetrics bool `yaml:"no_metrics"`
+	// Backup is empty or NoBackup.
+	Backup string `yaml:"backup"`
 	// PublicNames are more names for the gateways' certificates, such as that
 	// of a load balancer in front of them.
 	PublicNames []string    `yaml:"public_names"`
@@ -125,6 +127,7 @@ func parseSpec(src *source) (*Spec, error) {
 func (s *Spec) check() error {
 	var v checker
 	v.siteCount(len(s.Sites))
+	v.backup(s.Backup)
 	for i, name := range s.PublicNames {
 		v.host(at("public_names", i), name)
 	}

@@ -74,7 +74,7 @@ func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
 // spec describes the lab as an operator would describe a real cluster.
 func (l *Lab) spec() *config.Spec {
 	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: !l.HTTPS, Sites: make([]config.SiteSpec, len(l.SiteNames()))}
-	spec.Regions = l.RegionSpecs
+	spec.Regions, spec.Backup = l.RegionSpecs, l.Backup
 	for _, n := range l.nodes() {
 		site := &spec.Sites[slices.Index(l.SiteNames(), n.Site)]
 		site.Name = n.Site

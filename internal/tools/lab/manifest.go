@@ -147,6 +147,8 @@ type manifest struct {
 	shape
 	// Application is as in Options.
 	Application string `json:"application,omitempty"`
+	// Backup is as in config.Spec. It is empty in a lab that b12e7723 made, whose nodes may go back to that.
+	Backup string `json:"backup,omitempty"`
 	// Ports has each port by its use, such as "store-a1/metrics".
 	Ports       map[string]uint16 `json:"ports"`
 	RegionSpecs []config.Region   `json:"regions,omitempty"`

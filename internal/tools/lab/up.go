@@ -133,7 +133,7 @@ func (l *Lab) reshape(options Options, running bool) error {
 		if _, err := os.Stat(l.ConfigPath()); err == nil {
 			return fmt.Errorf("%s belongs to a cluster that is not a lab: use another folder", l.ConfigPath())
 		}
-		l.manifest = manifest{shape: defaultShape().with(options), Application: options.Application, Ports: map[string]uint16{}, RegionSpecs: options.regionSpecs()}
+		l.manifest = manifest{shape: defaultShape().with(options), Application: options.Application, Backup: config.NoBackup, Ports: map[string]uint16{}, RegionSpecs: options.regionSpecs()}
 		return nil
 	}
 	if err != nil {

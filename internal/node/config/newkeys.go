@@ -1,0 +1,17 @@
+package config
+
+// NewKey returns a key that b12e7723 would refuse, if the plan gives a cluster its first such one.
+// Only a cluster at version.V2 may have those. A new cluster begins there.
+func (p *Plan) NewKey() string {
+	if p.isFirst() || p.old.newKey() != "" {
+		return ""
+	}
+	return p.Cluster.newKey()
+}
+
+func (c *Cluster) newKey() string {
+	if c.Backup != "" {
+		return "backup"
+	}
+	return ""
+}
