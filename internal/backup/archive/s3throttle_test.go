@@ -56,7 +56,7 @@ func TestAThrottledCallWaitsAndOtherFaultsDoNot(t *testing.T) {
 				place := must(url.Parse("s3://bucket/prefix?endpoint=http://127.0.0.1:1&region=us-east-1"))
 				a := &Archive{bucket: must(newS3(place, credentials.NewStaticV4("key", "secret", ""), &c.grudging))}
 				err := a.put(t.Context(), "name", []byte("body"))
-				if (err != nil) != c.fails || a.Throttled() != c.throttled || c.calls > c.maxCalls {
+				if (err != nil) != c.fails || Unusable(err) || a.Throttled() != c.throttled || c.calls > c.maxCalls {
 					t.Errorf("after %d calls it gives %v, and is throttled: %t", c.calls, err, a.Throttled())
 				}
 				if !c.fails && checkSeal("name", c.stored) != nil {

@@ -18,7 +18,7 @@ var Faults = map[string]Proxy{
 	"HTML 403":     answer(http.StatusForbidden, notice),
 	"HTML 302":     answer(http.StatusFound, notice),
 	"HTML 502":     answer(http.StatusBadGateway, notice),
-	"S3's own 503": answer(http.StatusServiceUnavailable, "<Error><Code>SlowDown</Code></Error>"),
+	"S3's own 503": answer(http.StatusServiceUnavailable, "<Error><Code>ServiceUnavailable</Code></Error>"),
 	"HTML 200":     answer(http.StatusOK, notice),
 	"empty 200":    answer(http.StatusOK, ""),
 	"error in 200": answer(http.StatusOK, "<Error><Code>InternalError</Code></Error>"),
