@@ -49,10 +49,7 @@ func (a *Archive) PointTo(ctx context.Context, m *Manifest) error {
 
 // TrimLinks moves the pointer up to the newest cut if it is far behind, and removes the links that are far behind it.
 func (a *Archive) TrimLinks(ctx context.Context, newest *Manifest) error {
-	pointer, err := a.getPointer(ctx, a.announced())
-	if err != nil {
-		return err
-	}
+	pointer, _ := a.getPointer(ctx, a.announced()) // One that cannot be read is written again too.
 	cut, _, ok := a.parseManifestName(pointer)
 	if !ok || cut+pointEvery <= newest.Cut {
 		return a.PointTo(ctx, newest)

@@ -64,7 +64,7 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, con
 	if err != nil {
 		return err
 	}
-	keep := CutsIn(period) + CutsIn(min(period, maxGrace))
+	keep := CutsIn(period + min(period, maxGrace, math.MaxInt64-period))
 	kept, expired, packs, err := e.sortCuts(ctx, newest, newest.Cut-min(keep, newest.Cut))
 	if err != nil || len(expired) == 0 {
 		return err

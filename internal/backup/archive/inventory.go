@@ -153,6 +153,9 @@ func (inv *Inventory) listCuts(ctx context.Context, since time.Time, known []str
 	if err != nil {
 		return err
 	}
+	if _, err := a.getPointer(ctx, a.announced()); err != nil { // Every reader begins there.
+		return err
+	}
 	expired, err := a.expiredThrough(ctx)
 	if err != nil {
 		return err

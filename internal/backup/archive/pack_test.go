@@ -86,7 +86,7 @@ func testPacks(t *testing.T, url string) {
 	}
 
 	for _, step := range []struct{ keptFrom, oldest, packs int }{{16201, 16200, 6}, {16385, 16384, 4}} {
-		kept := time.Duration(int(a.newest().Cut)-step.keptFrom+1) * CutEvery // With its grace, that is twice the period.
+		kept := time.Duration(int(a.newest().Cut)-step.keptFrom) * CutEvery // With its grace, that is twice the period.
 		r := Retention{Period: kept / 2, Since: time.UnixMicro(int64(step.keptFrom))}
 		must(0, errors.Join(a.PutRetention(ctx, r), a.NewExpirer().Expire(ctx, r, a.newest(), func() error { return nil })))
 		a.cuts = slices.DeleteFunc(a.cuts, func(m *Manifest) bool { return int(m.Cut) < step.oldest })
