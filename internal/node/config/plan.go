@@ -153,8 +153,12 @@ func (p *Plan) Describe() (lines []string) {
 			say("revoke %s%s.pem: each gateways' host of site %[1]s needs its own certificate first", r.Name, gatewaysSuffix)
 		}
 	}
-	if p.old.Backup != p.Cluster.Backup {
-		say("set whether the cluster is meant to have a backup to %t", p.Cluster.Backup != NoBackup)
+	switch p.Cluster.Backup {
+	case p.old.Backup:
+	case NoBackup:
+		say("expect no backup, so that status does not find backup_off")
+	default:
+		say("expect a backup, so that status finds backup_off without one")
 	}
 	if p.old.PlainHTTP != p.Cluster.PlainHTTP {
 		say("set plain_http to %t, for each member and gateway from its next start", p.Cluster.PlainHTTP)
