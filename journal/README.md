@@ -50,6 +50,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [The slowest cell's outage, on real TCP](outage-on-real-tcp.md)
 - [A second new standby skips the log](skipping-log.md)
 - [What a force keeps, and what it admits to](force.md)
+- [A force is one plan, and losses are judged by lineage](force-in-one-plan.md)
 - [Three to nine sites](any-number-of-sites.md)
 - [Changing sites in a running cluster](changing-sites.md)
 - [Regions](regions.md)

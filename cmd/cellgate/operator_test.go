@@ -52,7 +52,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	o := operator{t, l.Dir()}
 	o.types("status", 0, `Leader +controller-`)
 	o.types("locate user-1", 0, `Cell +161\n`)
-	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "status --jsn", "events --since -1m"} {
+	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "cell force 17 --all --dry-run", "cell force --all --store store-a1 --dry-run", "cell sign-off --reason x", "status --jsn", "events --since -1m"} {
 		o.types(mistake, 2, "^cellgate: ")
 	}
 	o.types("cell move 17 --home a --standby a", 3, "two sites")

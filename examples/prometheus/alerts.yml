@@ -163,7 +163,7 @@ groups:
       - alert: CellgateWritesLost
         expr: time() - (cellgate_store_writes_set_aside_timestamp_seconds > 0) < 3600
         labels: {severity: page}
-        annotations: {summary: "The store at {{ $labels.instance }} set aside writes that a force lost"}
+        annotations: {summary: "The store at {{ $labels.instance }} set aside writes that a force may have lost"}
       - alert: CellgateGatewayNotReady
         expr: cellgate_gateway_ready == 0 or up{job="cellgate", role="gateway"} == 0
         for: 5m

@@ -3,7 +3,6 @@ package command
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 
@@ -16,7 +15,7 @@ import (
 )
 
 func cellCommand(app cellgate.App) *cobra.Command {
-	return commandGroup("cell", "Show, move or repair one cell",
+	return commandGroup("cell", "Show, move or repair cells",
 		cellShowCommand(), cellMoveCommand(), cellForceCommand(), cellLostCommand(app), cellSignOffCommand(), cellAcceptCommand(app), cellDiscardCommand(), cellReviveCommand())
 }
 
@@ -116,40 +115,6 @@ of a failover, while gateways hold its requests. It stays there until a rebalanc
 	})
 	cmd.Flags().StringVar(&req.Home, "home", "", "the new home: a `site` or a store")
 	cmd.Flags().StringVar(&req.Standby, "standby", "", "the new standby: a `site` or a store")
-	ifEpochFlag(cmd, req)
-	return cmd
-}
-
-func cellForceCommand() *cobra.Command {
-	var acceptLoss bool
-	req := newChange(failover.OpForce)
-	cmd := changeCommand(&cobra.Command{
-		Use:   "force CELL",
-		Short: "Reopen a stuck cell on a copy that may lack acknowledged writes",
-		Long: `Reopen a stuck cell on a copy that may lack acknowledged writes.
-
-This can lose writes: run it with --dry-run first, which shows what would be lost.
-It keeps all that the stores which are up hold between them, and stands until the
-cell opens or "cellgate stop" ends it.
-
-It is refused unless the old pair can no longer serve. Either one of the two is up
-and has sealed without restarting, or the processes that were paired have ended
-and you say so with --confirm-stopped. If they are only out of reach, that flag lets
-the cell have two homes, even if their stores have new machines.`,
-		Example: `  cellgate cell force 17 --dry-run --dir lab
-  cellgate cell force 17 --accept-loss --keeps 5/7 --if-epoch 9 --dir lab`,
-		Args: cobra.ExactArgs(1),
-	}, req, func(args []string) (err error) {
-		if (!acceptLoss || req.Keeps == "") && !req.DryRun {
-			return exitError{exitUsage, errors.New("forcing a cell can lose acknowledged writes: see which with --dry-run, then give --accept-loss, and --keeps with the entry at which its copy ends")}
-		}
-		req.Cell, err = parseCell(args[0])
-		return err
-	})
-	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "accept the loss that --dry-run shows")
-	cmd.Flags().StringVar(&req.Keeps, "keeps", "", "refuse to keep less than this `entry`, which --dry-run shows")
-	cmd.Flags().StringVar(&req.Store, "store", "", "use this `store`'s log, not the one that keeps the most")
-	cmd.Flags().BoolVar(&req.ConfirmStopped, "confirm-stopped", false, "give your word that the processes that were paired have ended")
 	ifEpochFlag(cmd, req)
 	return cmd
 }

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,13 @@ func addChangeFlags(cmd *cobra.Command, req *admin.Change) {
 // changeCommand makes cmd ask the leader for one kind of change, and wait for the
 // cells that it moves. Flags are bound to req, and prepare adds the arguments.
 func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []string) error) *cobra.Command {
+	return changeCommandBy(cmd, req, prepare, (*admin.Client).Change)
+}
+
+// changer makes a change. If it makes only a part, it returns both an outcome and an error.
+type changer func(*admin.Client, context.Context, admin.Change) (*admin.Outcome, error)
+
+func changeCommandBy(cmd *cobra.Command, req *admin.Change, prepare func(args []string) error, change changer) *cobra.Command {
 	var (
 		noWait  bool
 		timeout time.Duration
@@ -52,22 +60,22 @@ func changeCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []st
 		if req.By == "" {
 			req.By = whoAsks()
 		}
-		outcome, err := c.Change(ctx, *req)
-		if err != nil {
-			return changeError(err)
+		outcome, failure := change(c.Client, ctx, *req)
+		if outcome == nil {
+			return changeError(failure)
 		}
 		if err := c.show(outcome, func(w io.Writer) { printOutcome(w, outcome, moves) }); err != nil {
 			return err
 		}
 		if req.DryRun || noWait || !moves || len(outcome.Cells) == 0 {
-			return nil
+			return failure
 		}
 		if timeout > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
-		return c.await(ctx, req.Request, outcome)
+		return cmp.Or(c.await(ctx, req.Request, outcome), failure)
 	})
 }
 
@@ -110,6 +118,9 @@ func printOutcome(w io.Writer, o *admin.Outcome, moves bool) {
 		fmt.Fprintln(w, verb, listCells(o.Cells))
 	} else if moves {
 		fmt.Fprintln(w, "No cell has to move.")
+	}
+	if o.DryRun && o.Keeps != "" {
+		fmt.Fprintln(w, "To do just this, give --accept-loss --keeps", o.Keeps, "in place of --dry-run")
 	}
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/verify"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
@@ -64,11 +63,6 @@ func printLost(w io.Writer, l *verify.Losses, tables []cellgate.Table) {
 		fmt.Fprintln(w, "No force awaits a sign-off, and no store that answered holds lost writes.")
 	}
 	for _, f := range l.Forces {
-		if f.Missed {
-			fmt.Fprintf(w, "Cell %d may have been forced before epoch %d too, while %s was away, and its record no longer says; "+
-				"--json has %d writes to look up, under \"unsure\"\n", f.Cell, f.Epoch, strings.Join(f.Stores, " or "), len(f.Unsure))
-			continue
-		}
 		if !f.KeptKnown() {
 			fmt.Fprintf(w, "Cell %d, forced in epoch %d%s: its record does not say what it kept, so no write can be called lost; "+
 				"--json has %d from before it to look up, under \"unsure\"\n", f.Cell, f.Epoch, note(f.SignedOff, "signed off"), len(f.Unsure))
@@ -100,6 +94,9 @@ func printUnshown(w io.Writer, f verify.Force) {
 	if f.Rowless > 0 {
 		fmt.Fprintf(w, "  %d lost entries did something that changed no row, as an opening with 0, a decline, a cancel or a message between cells does\n", f.Rowless)
 	}
+	if f.Undecided != nil {
+		fmt.Fprintf(w, "  nothing shows whether the old log of %s was kept; --json has its last %d writes to look up, under \"unsure\"\n", strings.Join(f.Undecided, " or "), len(f.Unsure))
+	}
 	if f.PairUnheard {
 		fmt.Fprintln(w, "  neither of the old pair has come back with its log, so more may be lost")
 	}
@@ -118,24 +115,4 @@ func printRows(w io.Writer, columns []string, rows []audit.LostWrite) {
 		}
 		fmt.Fprintf(w, "  %s\n", strings.Join(values, "\t"))
 	}
-}
-
-func cellSignOffCommand() *cobra.Command {
-	req := newChange(failover.OpSignOff)
-	cmd := changeCommand(&cobra.Command{
-		Use:   "sign-off CELL",
-		Short: "Record that what a cell's forces have lost has been dealt with",
-		Long: `Record that what a cell's forces have lost has been dealt with.
-
-Until then verify reports the possible loss, and calls no total exact. The stores keep
-the writes that they have set aside.`,
-		Example: `  cellgate cell sign-off 17 --reason "ten withdrawals posted again" --dir lab`,
-		Args:    cobra.ExactArgs(1),
-	}, req, func(args []string) (err error) {
-		req.Cell, err = parseCell(args[0])
-		return err
-	})
-	cmd.Flags().StringVar(&req.Reason, "reason", "", "what was done about the loss, for the events")
-	ifEpochFlag(cmd, req)
-	return cmd
 }

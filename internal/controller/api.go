@@ -241,6 +241,9 @@ func (c *controller) change(ctx context.Context, change admin.Change) (admin.Out
 		outcome admin.Outcome
 		err     error
 	}
+	if change.Op == failover.OpForce && change.Keeps == "" && !change.DryRun {
+		return admin.Outcome{}, problem(http.StatusBadRequest, admin.CodeInvalid, "a force needs the keeps of its dry run")
+	}
 	ctx, cancel := context.WithTimeout(ctx, admin.CommitTimeout)
 	defer cancel()
 	if check := checksByStatus[change.Op]; check != nil {

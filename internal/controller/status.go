@@ -124,7 +124,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 	if v.member.State().UnsignedForce(id) {
 		c.Force = new(r.LastForce())
 	}
-	c.Forces, c.Forcing, c.GivenUp = r.Forces(), r.Forcing(), v.member.State().GivenUp(id)
+	c.Forces, c.Forcing, c.GivenUp = r.Forces(), r.ForcedPlan(), v.member.State().GivenUp(id)
 	c.Moving, c.Closed = known.Moving, known.Closed
 	if w := known.Wait; w != nil {
 		c.Wait, c.Reason, c.Remedy = w.Reason, w.Detail, w.Remedy

@@ -48,6 +48,6 @@ func (w *worker) SetAside(lost replica.Lost) {
 	if loss.Empty() {
 		return
 	}
-	w.node.Log.Error("writes that a force lost are set aside; see `cellgate cell lost`",
-		"cell", loss.Cell, "forced", loss.Epoch, "writes", len(loss.Writes), "unlisted_entries", loss.Unlisted)
+	w.node.Log.Error("writes that a force may have lost are set aside; see `cellgate cell lost`",
+		"cell", loss.Cell, "forced", loss.Epoch, "writes", len(loss.Writes))
 }

@@ -60,7 +60,12 @@ func fund(t *testing.T, l *lab.Lab, client *admin.Client) (account string, id ce
 
 func force(t *testing.T, client *admin.Client, id cell.ID) {
 	await(t, "the force is accepted", func() bool {
-		_, err := client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}})
+		request := failover.Request{Op: failover.OpForce, Cell: &id, ConfirmStopped: true}
+		shown, err := client.Change(t.Context(), admin.Change{Request: request, DryRun: true})
+		if err == nil {
+			request.Keeps = shown.Keeps
+			_, err = client.Change(t.Context(), admin.Change{Request: request})
+		}
 		if err != nil && !admin.HasCode(err, string(failover.CodeNotNow)) {
 			t.Fatal(err)
 		}

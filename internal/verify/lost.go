@@ -18,7 +18,7 @@ type Force struct {
 	Cell cell.ID `json:"cell"`
 	cell.Force
 	SignedOff bool `json:"signed_off"`
-	// Stores names those that held entries after Kept.
+	// Stores names those that held entries which it lost.
 	Stores []string `json:"stores"`
 	// Unlisted counts the log entries that are known to be lost, and that none of them could list.
 	Unlisted uint64 `json:"unlisted"`
@@ -34,30 +34,33 @@ type Force struct {
 	Unsearched map[string]string `json:"unsearched,omitempty"`
 	// Writes are in the order of a log, and may include some that were never acknowledged.
 	Writes []audit.LostWrite `json:"writes"`
-	// Unsure has the stores' writes instead, if the record does not say where the force cut the log. They may have been kept.
-	Unsure []audit.LostWrite `json:"unsure,omitempty"`
-	// Missed says that this stands for any forces before Epoch, which the record no longer held when the stores came back.
-	Missed bool `json:"missed,omitempty"`
+	// Undecided names the stores with entries of which nothing shows whether they were kept. Unsure has the last of their writes.
+	Undecided []string          `json:"undecided,omitempty"`
+	Unsure    []audit.LostWrite `json:"unsure,omitempty"`
 
-	// end is as far as the old log is known to have gone, and listed what the stores could read of that.
-	end             cell.Position
-	listed, rowless []audit.Run
+	// lineage is what the cell has from before the force.
+	lineage cell.Lineage
+	// lost has the positions of the entries that are known to be lost, and listed those that the stores could read.
+	lost, listed, rowless []audit.Run
 	// trimmed names the stores that could not list all of their own.
 	trimmed []string
 }
 
 // Complete reports whether nothing shows that the force may have lost more than its Writes.
 func (f Force) Complete() bool {
-	return f.KeptKnown() && f.Unlisted+f.Rowless+f.Searched == 0 && !f.PairUnheard && !f.PairUnverified
+	return f.KeptKnown() && f.Unlisted+f.Rowless+f.Searched == 0 && f.Undecided == nil && !f.PairUnheard && !f.PairUnverified
 }
 
 // Losses is what forces have lost, as far as the stores that answered know.
 type Losses struct {
 	Forces []Force `json:"forces"`
-	// Unasked has the stores that did not answer, and why. They may hold more.
+	// Unasked has the stores that did not answer, or could not yet, and why. They may hold more.
 	Unasked map[string]string `json:"unasked"`
 	// Doubt says why the controller may not know of every force. What the stores hold of those is not listed.
 	Doubt string `json:"doubt,omitempty"`
+
+	// logs has those that the stores had of each cell as they learnt of a force.
+	logs map[cell.ID][]cell.Span
 }
 
 // Complete reports whether nothing shows that more may have been lost than is listed.
@@ -82,7 +85,10 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 
 // gather merges what each store of a status holds, or its failure to answer.
 func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
-	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}, Doubt: status.Doubt()}
+	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}, Doubt: status.Doubt(), logs: map[cell.ID][]cell.Span{}}
+	for _, loss := range slices.Concat(held...) {
+		l.logs[loss.Cell] = append(l.logs[loss.Cell], loss.Log)
+	}
 	for _, f := range unsigned(status.Cells) {
 		l.force(status, f.Cell, f.Force)
 		for _, g := range status.Cells[f.Cell].GivenUp {
@@ -91,30 +97,34 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 			}
 		}
 	}
+	awaited := len(l.Forces)
 	for i, store := range status.Stores {
 		if errs[i] != nil && (store.Alive || store.Mode != failover.ModeRetired) {
 			l.Unasked[store.Name] = errs[i].Error()
 		}
 		for _, loss := range held[i] {
-			forces := status.Cells[loss.Cell].Forces
 			if force, ok := lostTo(&status.Cells[loss.Cell], loss); ok && !loss.Empty() {
-				l.force(status, loss.Cell, force).add(store.Name, loss, keptOf(forces, force))
+				l.force(status, loss.Cell, force).add(store.Name, loss)
 			}
 		}
 	}
+	// A store's doubt may have come to nothing.
+	l.Forces = append(l.Forces[:awaited], slices.DeleteFunc(l.Forces[awaited:], func(f Force) bool { return len(f.Stores)+len(f.Undecided) == 0 })...)
+	slices.SortFunc(l.Forces, func(a, b Force) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Epoch, b.Epoch)) })
+	seen := map[string]bool{}
 	for i := range l.Forces {
 		f := &l.Forces[i]
+		for _, c := range status.Cells[f.Cell].Copies {
+			if c.Epoch < f.Epoch && slices.ContainsFunc(status.Stores, func(s admin.Store) bool { return s.Name == c.Store && s.Alive }) {
+				l.Unasked[c.Store] = fmt.Sprintf("it has yet to learn of the force of cell %d", f.Cell)
+			}
+		}
 		if f.PairUnheard {
 			f.hearPair(&status.Cells[f.Cell], held)
 		}
-		f.dropRepeats()
-		if f.KeptKnown() {
-			f.count()
-		} else {
-			f.Writes, f.Unsure = []audit.LostWrite{}, f.Writes
-		}
+		f.Writes, f.Unsure = withoutRepeats(f.Cell, f.Writes, seen), withoutRepeats(f.Cell, f.Unsure, map[string]bool{})
+		f.count()
 	}
-	slices.SortFunc(l.Forces, func(a, b Force) int { return cmp.Or(cmp.Compare(a.Cell, b.Cell), cmp.Compare(a.Epoch, b.Epoch)) })
 	return l
 }
 
@@ -143,7 +153,7 @@ func (f *Force) hearPair(c *admin.Cell, held [][]audit.Loss) {
 	f.PairUnheard, f.PairUnverified = heard == 0, heard == 1 && !verified
 }
 
-// lostTo returns the force that cost the cell what a store has set aside. The next pair of a
+// lostTo returns the force by which to judge what a store has set aside. The next pair of a
 // forced plan sets entries aside before it is promoted. If it never is, only a later force can lose them.
 func lostTo(c *admin.Cell, loss audit.Loss) (cell.Force, bool) {
 	// A force that was stopped pushes an old one out of the record, and leaves no trace there itself.
@@ -155,7 +165,7 @@ func lostTo(c *admin.Cell, loss audit.Loss) (cell.Force, bool) {
 	if i < 0 {
 		return cell.Force{}, false
 	}
-	return forces[i], keptOf(forces, forces[i]).Less(loss.Last)
+	return forces[i], true
 }
 
 // keptOf returns the last entry from before a force that the cell has: a later one may have gone back for more.
@@ -197,10 +207,12 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 	if i < 0 {
 		i = len(l.Forces)
 		c := s.Cells[id]
-		f := Force{Cell: id, Force: force, SignedOff: c.Force == nil, Stores: []string{}, Writes: []audit.LostWrite{}, listed: []audit.Run{{Last: force.Kept.Position}}}
+		f := Force{Cell: id, Force: force, SignedOff: c.Force == nil, Stores: []string{}, Writes: []audit.LostWrite{}}
+		kept := keptOf(c.Forces, force)
+		f.lineage = cell.LineageOf(kept, l.logs[id]...)
 		for _, g := range c.GivenUp {
 			if g.Force == force {
-				f.end, f.PairUnheard, f.SignedOff = g.Reached, true, g.SignedOff
+				f.lost, f.PairUnheard, f.SignedOff = []audit.Run{{After: kept.Position, Last: g.Reached}}, true, g.SignedOff
 			}
 		}
 		l.Forces = append(l.Forces, f)
@@ -211,57 +223,85 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 // KeptKnown reports whether the force's record says what it kept. Those that the first release stored do not.
 func (f Force) KeptKnown() bool { return f.Kept != cell.Mark{} }
 
-// add takes a store's writes after kept.
-func (f *Force) add(store string, loss audit.Loss, kept cell.Mark) {
-	if !slices.Contains(f.Stores, store) {
-		f.Stores = append(f.Stores, store)
+// add judges what a store has set aside.
+func (f *Force) add(store string, loss audit.Loss) {
+	log := loss.Log
+	if log.Last() != loss.Last {
+		log = cell.Span{Beneath: loss.Last}
 	}
-	if loss.Unlisted > 0 && !slices.Contains(f.trimmed, store) {
-		f.trimmed = append(f.trimmed, store)
+	above, sure := f.lineage.Parting(log)
+	undecided := !sure && !f.lineage.Vouches(loss.Since)
+	if !f.KeptKnown() {
+		above, undecided = loss.Last.Position, true
 	}
-	f.end, f.Missed = max(f.end, loss.Last.Position), loss.Missed
-	for _, run := range loss.Rowless {
-		f.rowless = append(f.rowless, audit.Run{After: max(run.After, kept.Position), Last: run.Last})
-	}
-	f.listed = append(append(f.listed, audit.Run{Last: kept.Position}), loss.Runs()...)
 	for _, w := range loss.Writes {
-		if mark, err := w.Mark(); err != nil || kept.Less(mark) {
+		if mark, err := w.Mark(); f.KeptKnown() && (err != nil || f.lineage.Lacks(mark)) {
 			f.Writes = append(f.Writes, w)
+		} else if undecided {
+			f.Unsure = append(f.Unsure, w)
 		}
 	}
+	if undecided {
+		f.Undecided = with(f.Undecided, store)
+	}
+	if above == loss.Last.Position {
+		return
+	}
+	lost, listed := audit.Run{After: above, Last: loss.Last.Position}, runsAbove(loss.Runs(), above)
+	f.Stores = with(f.Stores, store)
+	if covered(listed) < covered([]audit.Run{lost}) {
+		f.trimmed = with(f.trimmed, store)
+	}
+	f.lost, f.listed, f.rowless = append(f.lost, lost), append(f.listed, listed...), append(f.rowless, runsAbove(loss.Rowless, above)...)
+}
+
+func with(names []string, name string) []string {
+	if slices.Contains(names, name) {
+		return names
+	}
+	return append(names, name)
 }
 
 // count counts the lost entries that the list does not show.
 func (f *Force) count() {
-	f.Unlisted, f.Rowless = uint64(f.end)-covered(f.listed, f.end), covered(f.rowless, f.end)
+	if f.KeptKnown() {
+		f.Unlisted, f.Rowless = covered(slices.Concat(f.lost, f.listed))-covered(f.listed), covered(f.rowless)
+	}
 }
 
-// covered counts the positions up to end that are in any run.
-func covered(runs []audit.Run, end cell.Position) (n uint64) {
+func runsAbove(runs []audit.Run, p cell.Position) (above []audit.Run) {
+	for _, run := range runs {
+		above = append(above, audit.Run{After: max(run.After, p), Last: run.Last})
+	}
+	return above
+}
+
+// covered counts the positions that are in any run.
+func covered(runs []audit.Run) (n uint64) {
 	slices.SortFunc(runs, func(a, b audit.Run) int { return cmp.Compare(a.After, b.After) })
 	var through cell.Position
 	for _, run := range runs {
-		if after, last := max(through, run.After), min(run.Last, end); after < last {
-			n, through = n+uint64(last-after), last
+		if after := max(through, run.After); after < run.Last {
+			n, through = n+uint64(run.Last-after), run.Last
 		}
 	}
 	return n
 }
 
-// dropRepeats leaves one of each write, as most are held by two stores, in the order of their entries.
-func (f *Force) dropRepeats() {
-	seen := map[string]bool{}
-	f.Writes = slices.DeleteFunc(f.Writes, func(w audit.LostWrite) bool {
-		text := fmt.Sprintf("%s", w)
+// withoutRepeats leaves the writes not seen yet, in the order of their entries. Most are held by two stores, and a later force lacks them too.
+func withoutRepeats(id cell.ID, writes []audit.LostWrite, seen map[string]bool) []audit.LostWrite {
+	writes = slices.DeleteFunc(writes, func(w audit.LostWrite) bool {
+		text := fmt.Sprintf("%d %s", id, w)
 		again := seen[text]
 		seen[text] = true
 		return again
 	})
-	slices.SortStableFunc(f.Writes, func(a, b audit.LostWrite) int {
+	slices.SortStableFunc(writes, func(a, b audit.LostWrite) int {
 		x, _ := a.Mark() // One whose entry was trimmed comes first.
 		y, _ := b.Mark()
 		return cmp.Or(cmp.Compare(x.Epoch, y.Epoch), cmp.Compare(x.Position, y.Position))
 	})
+	return writes
 }
 
 // Unsigned is a cell's latest force, which no operator has signed off.

@@ -136,7 +136,7 @@ func (s *search) ask(ctx context.Context, q audit.Survey) (*audit.Surveyed, erro
 	case !q.Aside && found.Applied.Epoch < s.force.Epoch:
 		return nil, fmt.Errorf("%s has no state from after the force", name)
 	case !q.Aside:
-	case !s.force.GivesUp(found.Applied) || s.aside != cell.Mark{} && s.aside != found.Applied:
+	case found.Applied.Epoch >= s.force.Epoch || !s.force.lineage.Lacks(found.Applied) || s.aside != cell.Mark{} && s.aside != found.Applied:
 		return nil, errors.New("the state that it has set aside is not the one that the force gave up")
 	default:
 		s.aside = found.Applied

@@ -78,9 +78,9 @@ func TestASearchOfTwoStatesFindsExactlyTheRowsThatWereLost(t *testing.T) {
 		"the home has yet to be refilled": {given, before, nil},
 	} {
 		s.aside.applied, s.live.applied = c.aside, c.live
-		l := &Losses{Forces: []Force{{Force: force}}}
+		l := &Losses{Forces: []Force{{Force: force, lineage: cell.LineageOf(force.Kept)}}}
 		f := &l.Forces[0]
-		f.add("a", audit.Loss{Force: force, Last: given, Unlisted: uint64(given.Position - force.Kept.Position)}, force.Kept)
+		f.add("a", audit.Loss{Force: force, Last: given, Unlisted: uint64(given.Position - force.Kept.Position)})
 		f.count()
 		if err := l.SearchStates(t.Context(), s, tables); err != nil {
 			t.Fatal(err)

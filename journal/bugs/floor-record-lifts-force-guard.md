@@ -18,11 +18,11 @@
 
 **Test.** The second part of the trace `force_shown`. Without the fix the force is accepted.
 
-## Still open
+## A restarted leader
 
 A second tester showed, in three runs of three, that a leader which has restarted since that store went down accepts the force, and does not name the store. Who holds what is only in each member's memory: gossip carries commits, but not their holders.
 The dry run still counts the entries that are lost, from the saved floor, and the `--keeps` of an earlier dry run is still refused.
 
 Not built: to refuse any force beneath the floor while a store of the record is down and unheard. That is every force after the loss of a pair, once the leader has restarted, so operators would learn to name a store always, which skips the guard. For the spare alone it would be half a cure.
 
-`TestARestartedLeaderStillRefusesAForcePastAStoreThatHeldMore` shows it, and is expected to fail.
+The guard and `StuckSince` have since been [replaced](../force-in-one-plan.md#what-a-leader-need-not-remember) by two that rest on no memory. The test is `TestARestartedLeaderStillRefusesAForcePastAStoreThatHeldMore`.

@@ -1,7 +1,5 @@
 # After a force onto a failed plan's marker, `cell lost` finds nothing
 
-**This is open, and no fix has been tried.**
-
 **Found by** an independent tester of [the fix for failed plans](failed-plan-hides-writes.md), on real processes, in four runs of four. That fix's parent has it too.
 
 **How it shows.** Both of a pair return on old disks, at 5/3, while the spare, at 5/4, is frozen. A plan writes its marker, 2097153/4, and fails. The spare is heard, so the cell stops as `below_floor`, and then the spare dies.
@@ -10,6 +8,6 @@ With no plan before the spare is heard, every deposit is listed.
 
 **Cause.** A force records the log's real last entry as kept, and `Force.GivesUp` takes every entry that is not later for kept. The marker is later than all of the spare's.
 
-**The likely fix** is to record the log's own end as kept. The source's marker would then count as given up, so its stores must cut it without setting the copy aside, also stores of an earlier release. That changes a safety rule, and needs the model and the simulator first.
+**Fix.** A force records the log's own end as kept, and its next home drops the marker. And no copy takes an entry for kept because its mark is earlier: see [the design](../force-in-one-plan.md). Either would do for this case. The second holds too where the members cannot tell the own end.
 
-**Test.** `TestAForceOntoAFailedPlansMarkerGivesUpWhatASpareHasBeyondIt` is expected to fail.
+**Tests.** `TestAForceOntoAFailedPlansMarkerGivesUpWhatASpareHasBeyondIt`, `TestAPlanOnTwoOldDisksHidesNoWriteThatAForceLoses` and `TestAnEntryIsKeptOnlyIfTheKeptLogHasIt`.

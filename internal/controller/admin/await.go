@@ -63,7 +63,7 @@ func progress(req failover.Request, cells []int, first, now *Status) (Progress, 
 		case !override && c.Wanted != first.Cells[c.Cell].Wanted:
 			return p, fmt.Errorf("a later change has stopped or redirected cell %d: see `cellgate events`", id)
 		case req.Op == failover.OpForce && c.Stuck && !c.Forcing:
-			return p, fmt.Errorf("the force of cell %d has ended, and the cell is stuck: see `cellgate events`", id)
+			return p, fmt.Errorf("the force of cell %d has failed or been stopped, and the cell is stuck: make a new dry run", id)
 		case c.Settled || override && c.State.Active() || hasLeft(req, c):
 			p.Done++
 		case !override && c.Wait == failover.WaitRecordsLost:

@@ -114,7 +114,7 @@ type Cell struct {
 	Restoring bool `json:"restoring,omitempty"`
 	// Force is the cell's latest force, until an operator signs it off.
 	Force *cell.Force `json:"unsigned_force,omitempty"`
-	// Forces has the latest two that took effect, and Forcing says that another stands, and has yet to.
+	// Forces has the latest two that took effect, and Forcing says that another's plan is under way.
 	Forces  []cell.Force `json:"forces"`
 	Forcing bool         `json:"forcing,omitempty"`
 	// GivenUp has the forces that may have lost more than any store will list.

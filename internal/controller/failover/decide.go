@@ -2,7 +2,6 @@ package failover
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -22,8 +21,6 @@ const (
 	// reportPatience is how long the leader puts off a plan that looks likely to fail, while a missing report
 	// may allow a better one.
 	reportPatience = time.Second
-	// forcePatience is how long a standing force waits for a store that has gone silent. It outlasts the verdict on that.
-	forcePatience = 5 * time.Second
 )
 
 // round is one call of Decide, Watch, Change or Cell: the controller's parts, at one moment.
@@ -157,7 +154,7 @@ func (d *round) seekPlan(r cell.Record) {
 		if !d.health.AwaitsSpare(r) {
 			d.placement.Propose(r, meta.Reason{Cause: rules.PlanCause(d.Moment, r)}, rules.CatchingUp(r, best.Plan))
 		}
-	} else if !d.resumeForce(r) && d.age(r) >= stuckAfter {
+	} else if d.age(r) >= stuckAfter {
 		if stuck, news := rules.Stuck(d.Moment, r); news {
 			d.placement.Propose(r, meta.Reason{Cause: meta.CauseStuck}, stuck)
 		}
@@ -180,7 +177,7 @@ func (d *round) drive(r cell.Record) {
 // judgePlan says why a plan should be given up, and notes what the next should avoid.
 func (d *round) judgePlan(r cell.Record) meta.Reason {
 	why := d.health.FirstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
-	why = cmp.Or(why, d.salvager.Outdone(r), rules.Disproved(d.Moment, r))
+	why = cmp.Or(why, d.salvager.Needless(r), rules.Disproved(d.Moment, r))
 	if _, ok := rules.CaughtUp(d.Moment, r); !ok && why.Cause == "" {
 		why = d.health.PlanFault(r)
 	}
@@ -188,29 +185,4 @@ func (d *round) judgePlan(r cell.Record) meta.Reason {
 		d.health.NoteFailedSource(r)
 	}
 	return why
-}
-
-// resumeForce starts the next plan of a standing force, and reports whether there is one.
-func (d *round) resumeForce(r cell.Record) bool {
-	// The last plan may have given a store more than it has yet reported.
-	unheard := func(s *facts.Store) bool {
-		_, sealed := d.Fresh(r, s.ID)
-		patience := reportPatience
-		if d.Now-s.ReportedAt(r.Cell) >= reportPatience {
-			patience = forcePatience
-		}
-		return s.Up() && s.Report(r.Cell).Boot != 0 && !sealed && d.age(r) < patience
-	}
-	if !r.Forcing() || slices.ContainsFunc(d.Stores, unheard) {
-		return false
-	}
-	way := d.salvager.Standing(r)
-	if way.Source == facts.Nobody || d.salvager.Unsealed(r, way) != facts.Nobody {
-		return false
-	}
-	next, ok := d.placement.ForcedPlan(r, way)
-	if ok {
-		d.placement.Propose(r, meta.Reason{Cause: meta.CauseForced}, next)
-	}
-	return ok
 }

@@ -97,7 +97,8 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 	found := d.placement.Choose(r).Found
 	switch {
 	case r.Forcing() && !found:
-		return d.explainForce(r)
+		return wait.For(wait.Forced, fmt.Sprintf("the force in epoch %d has failed, and nothing is lost by it yet", r.Forced),
+			fmt.Sprintf("bring back %s, and run `cellgate stop --cell %d` if both have restarted%s", d.Names(r.Home.Store, r.Standby.Store), r.Cell, force))
 	case len(down) == 1 && rules.Undecided(d.Moment, r):
 		return d.explainAbsentDisputant(r, down[0])
 	case len(down) == 2:
@@ -176,24 +177,6 @@ func (d *round) explainSealedPair(r cell.Record) wait.Wait {
 		detail += "; " + later.Name + " has every entry that is known to be committed, though the pair may have had more"
 	}
 	return wait.For(wait.BelowFloor, detail, "restart either on its latest data folder"+d.forceAdvice(r))
-}
-
-// explainForce says what a standing force waits for.
-func (d *round) explainForce(r cell.Record) wait.Wait {
-	remedy := fmt.Sprintf(", or end the force with `cellgate stop --cell %d`", r.Cell)
-	way := d.salvager.Standing(r)
-	if way.Source == facts.Nobody {
-		return wait.For(wait.Forced, fmt.Sprintf("a force stands, and no store that is up has the log that it was to keep, through entry %v", r.Kept),
-			"bring back the store that it chose"+remedy+d.forceAdvice(r))
-	}
-	if s := d.salvager.Unsealed(r, way); s != facts.Nobody {
-		return wait.For(wait.Forced, "a force stands, and waits for "+s.Name+" to seal", "")
-	}
-	if _, ok := d.placement.ForcedPlan(r, way); !ok {
-		why := d.explainNoSecondSite(r.Cell)
-		return wait.For(wait.Forced, "a force stands, and "+why.Detail, why.Remedy+remedy)
-	}
-	return wait.For(wait.Forced, "a force stands, and is about to be tried again", "")
 }
 
 // forceAdvice ends a remedy with the dry run of a force, if there is one that would be

@@ -1,8 +1,8 @@
 package cell
 
-// A force stands from an operator's command until a plan is promoted or the operator ends it. Each plan that
-// it makes puts its own epoch in the record's Forced. Nothing is lost unless one of those is promoted: if the
-// force ends in any other way, Forced and Kept go back to what Earlier has.
+// A force is one plan, which puts its own epoch in the record's Forced. Nothing is lost unless it is promoted. If it fails the
+// record goes on showing it, as it may have changed logs. Once the cell has reopened without it, or the operator has
+// stopped it, Forced and Kept go back to what Earlier has.
 
 // Force is a plan whose log source may lack acknowledged writes.
 type Force struct {
@@ -11,10 +11,10 @@ type Force struct {
 	Kept Mark `json:"kept"`
 }
 
-// GivesUp reports whether the force loses an entry.
+// GivesUp reports whether an entry is later than all that the force kept. An earlier one may be lost too; see Lineage.
 func (f Force) GivesUp(m Mark) bool { return f.Kept.Less(m) && m.Epoch < f.Epoch }
 
-// Forcing reports whether a force stands, and has yet to be promoted.
+// Forcing reports whether a force has been made and not promoted: its plan is under way, or has failed.
 func (r Record) Forcing() bool { return r.Forced > r.Marker.Epoch }
 
 // ForcedPlan reports whether the record is a plan that a force made.
@@ -43,20 +43,4 @@ func (r Record) Forces() []Force {
 // Abandoned reports whether the record shows that the forced plan of an earlier epoch was never promoted.
 func (r Record) Abandoned(plan Epoch) bool {
 	return plan < r.Epoch && plan > r.Earlier.Epoch && plan != r.LastForce().Epoch
-}
-
-// LostTo returns the promoted force that gave an entry up, unless a later one went back to before it.
-func (r Record) LostTo(m Mark) (Force, bool) {
-	last := r.LastForce()
-	for _, f := range r.Forces() {
-		if f.GivesUp(m) && (f == last || last.Kept.Epoch >= f.Epoch) {
-			return f, true
-		}
-	}
-	return Force{}, false
-}
-
-// MayHaveLost reports whether an entry is so old that a force which the record has no room for may have given it up.
-func (r Record) MayHaveLost(m Mark) bool {
-	return m.Position > 0 && m.Epoch < min(r.Earlier.Kept.Epoch, r.LastForce().Kept.Epoch)
 }

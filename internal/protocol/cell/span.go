@@ -6,9 +6,9 @@ import "slices"
 // entries. The zero Span is an empty log.
 type Span struct {
 	// Beneath is the entry just beneath the first one held.
-	Beneath Mark
+	Beneath Mark `json:"beneath"`
 	// Ends has the last entry of each epoch above Beneath, in order.
-	Ends []Mark
+	Ends []Mark `json:"ends"`
 }
 
 // Last is the span's last entry, or Beneath if it holds none.

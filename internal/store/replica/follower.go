@@ -133,6 +133,9 @@ func (f *follower) maybeStart(m *msg.Append) bool {
 		f.unreached = m.Start == msg.StartSnapshot
 	case m.Start == msg.StartSnapshot:
 		f.stranded = f.matched == 0
+		if f.stranded && f.part == asSpare && f.holdsLostState() {
+			f.erase(true) // The snapshot would replace it.
+		}
 		f.host.Fetch(f.id, f.source, 0, f.part != asSpare)
 	case m.Prev.Position < f.log.span.Beneath.Position:
 		// The log is further on than the tail would be, and may hold writes

@@ -2,65 +2,66 @@ package replica
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Lost is what a copy holds of the entries that a force gave up.
+// maxDoubtedEntries bounds the entries that a copy lists without knowing that they are lost. Usually they are not.
+// If those before them prove to be, their rows are found in the state that is set aside.
+const maxDoubtedEntries = 4096
+
+// Lost is what a copy holds that a force has given up, or may have. `cell lost` decides, from every copy's Log.
 type Lost struct {
 	Cell cell.ID
 	cell.Force
-	// Last is the copy's last entry. If that is Kept, the copy has lost nothing.
+	Log cell.Span
+	// Last is the copy's last entry, or Kept if the force is known to have kept all of its log.
 	Last cell.Mark
+	// Since is an epoch after which no other force came before this one.
+	Since cell.Epoch
 	// Pair is the marker's epoch of the latest pair that the store knew of before the force, and Paired says that it was one of those.
 	Pair   cell.Epoch
 	Paired bool
 	// Restarted says that it has, since it was paired, and so may be on an old disk.
 	Restarted bool
-	// Missed says that the copy was away through more forces than a record may hold. Any of
-	// its entries may then be lost. Kept is zero, and Epoch is that of the earliest that is known.
-	Missed bool
-	// Entries yields those after Kept that the log still has and can read, in order.
+	// Entries yields, in order, those that are not known to be kept, as far as the log has them and can read them.
 	// It is valid only during the call of Host.SetAside.
 	Entries iter.Seq2[cell.Mark, cell.Entry]
 }
 
-// maybeSetAside hands the host what a record's force loses. It comes before the
-// record is saved, so no crash can let the copy drop those entries unseen.
+// maybeSetAside tells the host of each force that is new to the copy [each-force]. It comes before the
+// record is saved, so no crash can let the copy drop entries unseen.
 //
-// Only the next pair can drop any before the force is promoted. The other copies wait for
-// that, since the force may yet end with nothing lost.
-//
-// One of the old pair also tells of a force that has cost it nothing: without its word, nobody knows that.
-// The next pair always tell of it. Only they are sure to know which pair was the old one: a store that was away may have missed a later one.
+// Only a plan's own stores can drop any before it is promoted. The other copies wait for that, since the force may yet fail.
+// The plan's stores tell of it even if they hold nothing: only they are sure to know which pair was the old one.
 func (c *Copy) maybeSetAside(r cell.Record) {
-	last := c.log.span.Last()
-	force, lost := r.LostTo(last)
-	missed, joins := false, false
-	switch known := c.record.LastForce().Epoch; {
-	case lost && force.Epoch > known:
-	case r.MayHaveLost(last) && r.Earlier.Epoch > known:
-		force, missed = cell.Force{Epoch: r.Earlier.Epoch}, true
-	case r.ForcedPlan() && (r.Plan.Home == c.self || r.Plan.Standby == c.self):
-		force, joins = cell.Force{Epoch: r.Forced, Kept: r.Kept}, true
-	case r.LastForce().Epoch > known && !r.LastForce().GivesUp(last):
-		force = r.LastForce()
-	default:
-		return
+	for _, f := range r.Forces() {
+		if f.Epoch > c.record.LastForce().Epoch && c.hasData() && c.log.span.Last().Epoch < f.Epoch {
+			c.setAside(f, r.Earlier.Epoch, c.record.Marker.Epoch) // What came before Earlier is not known [missed-forces].
+		}
 	}
+	if r.ForcedPlan() && slices.Contains([]cell.Proc{r.Plan.Source, r.Plan.Home, r.Plan.Standby}, c.self) {
+		c.setAside(cell.Force{Epoch: r.Forced, Kept: r.Kept}, r.Earlier.Epoch, r.Marker.Epoch)
+	}
+}
+
+func (c *Copy) setAside(f cell.Force, since, pair cell.Epoch) {
+	log, was := c.log.span.Clone(), &c.record
 	// The record has no boot id for a member whose log a forced plan may have overwritten.
 	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
-	pair, paired := c.record.Marker.Epoch, (is(c.record.Home) || is(c.record.Standby)) && !last.Less(c.record.Marker)
-	if joins && pair != r.Marker.Epoch {
-		pair, paired = r.Marker.Epoch, false
+	paired := pair == was.Marker.Epoch && (is(was.Home) || is(was.Standby)) && !log.Last().Less(was.Marker)
+	note := Lost{Cell: c.id, Force: f, Log: log, Last: log.Last(), Since: since, Pair: pair, Paired: paired}
+	note.Restarted = paired && c.self != was.Home && c.self != was.Standby
+
+	above, sure := cell.LineageOf(f.Kept, log).Parting(log)
+	if !sure {
+		above -= min(above, maxDoubtedEntries)
+	} else if above == note.Last.Position {
+		note.Last = f.Kept
 	}
-	note := Lost{c.id, force, last, pair, paired, paired && c.self != c.record.Home && c.self != c.record.Standby, missed, c.entriesAfter(force.Kept)}
-	if !force.GivesUp(last) {
-		note.Last, note.Entries = force.Kept, func(func(cell.Mark, cell.Entry) bool) {}
-	}
-	if force.GivesUp(last) || paired || joins {
-		c.host.SetAside(note)
-	}
+	note.Entries = c.entriesAbove(max(above, log.Beneath.Position))
+	c.host.SetAside(note)
 }
 
 // maybeUnmark drops the marker of a forced plan that a record shows to have failed, and the early writes
@@ -80,29 +81,24 @@ func (c *Copy) force() cell.Force {
 	return c.record.LastForce()
 }
 
-// holdsLostState reports whether the state has entries that a force gave up, or may have.
+// holdsLostState reports whether the state is from before the latest force, and not known to have been kept by it.
 func (c *Copy) holdsLostState() bool {
-	_, lost := c.record.LostTo(c.applied)
-	return lost || c.force().GivesUp(c.applied) || c.record.MayHaveLost(c.applied)
+	f := c.force()
+	return c.applied.Epoch < f.Epoch && !cell.LineageOf(f.Kept, c.log.span).Has(c.applied)
 }
 
-func (c *Copy) entriesAfter(kept cell.Mark) iter.Seq2[cell.Mark, cell.Entry] {
+func (c *Copy) entriesAbove(above cell.Position) iter.Seq2[cell.Mark, cell.Entry] {
 	return func(yield func(cell.Mark, cell.Entry) bool) {
-		next := c.log.span.Beneath.Position + 1
-		if c.log.span.Contains(kept) {
-			next = kept.Position + 1
-		}
-		for next <= c.log.last() {
+		for next := above + 1; next <= c.log.last(); {
 			entries, err := c.log.read(next, c.log.last(), maxApplyBytes)
 			if err != nil {
-				next++ // The host counts what it was not given.
+				next++ // `cell lost` counts what the host was not given.
 			}
 			for _, e := range entries {
-				mark := cell.Mark{Epoch: e.Epoch, Position: next}
-				next++
-				if kept.Less(mark) && !yield(mark, e) {
+				if !yield(cell.Mark{Epoch: e.Epoch, Position: next}, e) {
 					return
 				}
+				next++
 			}
 		}
 	}

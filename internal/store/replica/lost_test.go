@@ -21,8 +21,8 @@ func TestOnlyTheOldPairTellsOfAForceThatCostItNothing(t *testing.T) {
 func TestACopyThatMissedMoreForcesThanARecordHoldsSetsItsLogAside(t *testing.T) {
 	const force = "isolate; plan c c d forced; tell c d; run 500ms; open; tell c d; run 100ms; "
 	for forces, want := range map[int]string{
-		2: "a sets aside what the force of epoch 7 lost: 5/2\n",
-		3: "a sets aside what a force before epoch 11 may have lost: 2/1 5/2\n",
+		2: "a sets aside what the force of epoch 7 lost: 5/2\na sets aside what the force of epoch 11 may have lost: 2/1 5/2\n",
+		3: "a sets aside what the force of epoch 11 may have lost: 2/1 5/2\na sets aside what the force of epoch 15 may have lost: 2/1 5/2\n",
 	} {
 		s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 		s.play(t, strings.ReplaceAll("isolate; plan a a b; tell a b; run 50ms; open; serve spare=c; tell a b c d; run 200ms; "+

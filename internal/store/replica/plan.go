@@ -63,6 +63,9 @@ func (f *follower) maybeMark(end, first cell.Position) {
 // may the next home serve its log: without the marker, a copy of it could pass
 // for a later log than the log source's while lacking some of its entries.
 func (c *Copy) mark(above cell.Position) {
+	if kept := c.record.Kept; c.record.ForcedPlan() && kept != (cell.Mark{}) && c.log.span.Contains(kept) {
+		above = kept.Position // A force keeps just what it has said, and not a failed plan's entries above that.
+	}
 	if c.overwrite(above, []cell.Entry{c.newMarker()}) {
 		c.follower, c.home = nil, newHome(c, c.record.Epoch)
 		c.led = c.log.span.Last()

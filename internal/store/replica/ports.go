@@ -178,7 +178,7 @@ type Host interface {
 	Failed(id cell.ID, cause error)
 	// NewBoot draws a boot id for a copy that is about to drop its log.
 	NewBoot(id cell.ID) cell.BootID
-	// SetAside keeps what a force has lost, for an operator. Unlike the other methods
+	// SetAside keeps what a force may have lost, for an operator. Unlike the other methods
 	// it waits: the copy may drop those entries once it returns.
 	SetAside(Lost)
 	// UnixMicro returns the time of day of the present event, and Stamp.TimeSettled.

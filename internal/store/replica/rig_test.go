@@ -153,8 +153,8 @@ func (s *store) SetAside(lost replica.Lost) {
 		return
 	}
 	format := "%s sets aside what the force of epoch %d lost:"
-	if lost.Missed {
-		format = "%s sets aside what a force before epoch %d may have lost:"
+	if _, sure := cell.LineageOf(lost.Kept, lost.Log).Parting(lost.Log); !sure {
+		format = "%s sets aside what the force of epoch %d may have lost:"
 	}
 	fmt.Fprintf(&s.out, format, s.name, lost.Epoch)
 	for mark := range lost.Entries {

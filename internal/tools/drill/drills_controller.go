@@ -161,7 +161,7 @@ var overrideDrills = []Drill{
 		},
 	},
 	{
-		Name: "force-with-loss", Set: CI, Summary: "stuck cells are forced onto spares that are seconds behind: writes are lost, but no cell has two homes and transfers go on",
+		Name: "force-with-loss", Set: CI, Summary: "all stuck cells are forced at once onto spares that are seconds behind: writes are lost, but no cell has two homes and transfers go on",
 		only: []check.Promise{check.OneWriter, check.Fenced, check.WellFormed},
 		script: func(r *run) {
 			r.freeze(store("c"))
@@ -169,9 +169,7 @@ var overrideDrills = []Drill{
 			r.kill(store("a"), store("b"))
 			r.wake(store("c"))
 			stuck := r.waits(failover.WaitPairDown, "a", "b")
-			for _, c := range stuck {
-				r.begin(failover.Request{Op: failover.OpForce, Cell: &c.Cell, ConfirmStopped: true})
-			}
+			r.begin(failover.Request{Op: failover.OpForce, ConfirmStopped: true})
 			r.resumes()
 			r.repair()
 			r.whole()

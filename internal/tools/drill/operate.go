@@ -2,6 +2,7 @@ package drill
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
@@ -15,7 +16,22 @@ const reloadTime = 4 * time.Second
 
 func (r *run) change(request failover.Request) (*admin.Outcome, error) {
 	request.By = "drill"
-	return r.admin.Change(r.ctx, admin.Change{Request: request})
+	change := r.admin.Change
+	if request.Op == failover.OpForce {
+		if request.Cell == nil {
+			change = r.admin.ForceAll
+		}
+		shown, err := change(r.ctx, admin.Change{Request: request, DryRun: true})
+		if err != nil {
+			return nil, err
+		}
+		request.Keeps = shown.Keeps
+	}
+	outcome, err := change(r.ctx, admin.Change{Request: request})
+	if errors.Is(err, admin.ErrSomeLeft) {
+		err = &admin.Problem{Code: string(failover.CodeNotNow), Detail: err.Error()} // Some store has yet to seal.
+	}
+	return outcome, err
 }
 
 // begin makes an operator's change, asking again while it is told "not now".

@@ -16,7 +16,7 @@ const (
 	OldPairs = 22 * LargeSites
 )
 
-// The modes of those seeds. Their operator never repeats a force that can go on.
+// The modes of those seeds.
 const (
 	modeStrand  mode = "strand"
 	modeOldPair mode = "old pair"
@@ -106,8 +106,7 @@ func (w *world) startForcing() {
 			return w.faults.on
 		})
 		w.repeat(time.Second, func() bool {
-			// A standing force is replaced only by choice: once the faults have ended it must finish by itself.
-			if r := h.latest; r.Stuck && (!r.Forcing() || w.faults.on && w.chance(0.5)) {
+			if h.latest.Stuck {
 				w.ask(func(s *failover.State) failover.Request { return w.forceRequest(s.Record(h.id)) })
 			}
 			return true

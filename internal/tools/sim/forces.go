@@ -19,9 +19,10 @@ type forces struct {
 	// rewound is the epoch of the latest marker that left applied entries behind.
 	rewound  cell.Epoch
 	promoted []cell.Force
-	// named says that the operator chose a store in the latest force, and accepted what was to be kept.
-	named    bool
-	accepted cell.Mark
+	// named says that the operator chose a store in the latest force.
+	named bool
+	// logs has those that the stores had as they learnt of a force.
+	logs []cell.Span
 	// mustKeep, if set, is an acknowledged entry that the next promotion may not lose.
 	mustKeep *entry
 	// onOldDisks says that both of the pair are, so that what lies above mustKeep may be lost.
@@ -49,10 +50,10 @@ func (h *history) noteForce(was, r cell.Record) {
 	if r.Plan.Source != r.Plan.Home {
 		h.w.count("forced plans on two copies")
 	}
-	if e, ok := h.forceEvent(r); ok && e.By != "" {
-		h.named, h.accepted = e.Store != 0, r.Kept
-	} else if r.Kept.Less(h.accepted) {
-		h.fail("force", "the plan of epoch %d keeps %v, and the operator accepted no less than %v", r.Epoch, r.Kept, h.accepted)
+	if e, ok := h.forceEvent(r); ok && e.By == "" {
+		h.fail("force", "no operator asked for the forced plan of epoch %d", r.Epoch)
+	} else if ok {
+		h.named = e.Store != 0
 	}
 	held := h.heldBy(h.w.steadyStores())
 	if kept := h.kept(r); !h.named && !held.under(kept) {

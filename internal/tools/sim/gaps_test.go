@@ -74,12 +74,14 @@ func TestAForceKeepsWhatAnyPiecesHoldBetweenThem(t *testing.T) {
 	}
 }
 
-// forceAndKeep forces a cell once, and demands that it soon reopens on a log that ends in want.
+// forceAndKeep forces a cell until it opens, as a plan may fail or only hand a log on. It demands that it soon reopens on a log that ends in want.
 func (w *world) forceAndKeep(h *history, want *entry) {
-	w.ask(func(*failover.State) failover.Request {
-		return failover.Request{Op: failover.OpForce, Cell: &h.id, ConfirmStopped: w.pairHasEnded(h.latest)}
-	})
-	w.runFor(10 * time.Second)
+	for tries := 0; tries < 10 && h.forced == 0; tries++ {
+		w.ask(func(*failover.State) failover.Request {
+			return failover.Request{Op: failover.OpForce, Cell: &h.id, Keeps: fmt.Sprint(want.Mark), ConfirmStopped: w.pairHasEnded(h.latest)}
+		})
+		w.runFor(5 * time.Second)
+	}
 	if got := h.latest.LastForce().Kept; got != want.Mark {
 		h.fail("force", "it has kept %v, and not %v:%s", got, want.Mark, w.describeCells())
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,6 +120,43 @@ func TestAPlanOnTwoOldDisksHidesNoWrite(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+// The checks of lost.go fail the run if the spare does not set its deposits aside.
+func TestAPlanOnTwoOldDisksHidesNoWriteThatAForceLoses(t *testing.T) {
+	for _, deposits := range []int{1, 10} {
+		result := run(1, Trace{}, func(w *world) {
+			p := w.beginOldPlan(deposits, 5*time.Second)
+			last := p.spare.disk.Copy(p.h.id).Span.Last()
+			p.fail()
+			p.spare.start()
+			p.home.start()
+			p.standby.start()
+			p.heal()
+			p.await("a stuck cell", func() bool { return p.h.latest.Stuck })
+			p.runFor(3 * time.Second)
+			p.spare.stop()
+			p.runFor(3 * time.Second)
+			p.books.lossy = true
+			p.ask(func(*failover.State) failover.Request {
+				return failover.Request{Op: failover.OpRetire, Store: p.spare.Name}
+			})
+			p.runFor(time.Second) // With no other cell, a force would otherwise wait to hear of any restore.
+			p.ask(func(*failover.State) failover.Request {
+				return failover.Request{Op: failover.OpForce, Cell: &p.h.id, Store: p.home.Name, ConfirmStopped: true}
+			})
+			p.reopen(p.gateways)
+			p.spare.start()
+			p.runFor(3 * time.Second)
+			heard := slices.ContainsFunc(p.h.logs, func(log cell.Span) bool { return log.Contains(last) })
+			if f := p.h.latest.LastForce(); !heard || !f.GivesUp(last) {
+				t.Errorf("the force %+v hides the spare's %v", f, last)
+			}
+		})
+		if result.Violation != nil {
+			t.Error(result.Violation)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// In each, a forced plan's own entries made its next home seem to reach a later log, so the plan gave way, over and over.
+// In each, a forced plan's own entries once made its next home seem to reach a later log, so the cell never reopened.
 func TestAForcedPlanIsNotOutdoneThroughItsOwnEntries(t *testing.T) {
 	long.Test(t)
 	for _, seed := range []uint64{701562, 705097, LargeSites + 700437} {

@@ -28,14 +28,16 @@ const (
 
 var errNoTable = errors.New("the application has no table")
 
-// Loss is what one store held of the writes that one force gave up.
+// Loss is what one store held of the writes that one force gave up, or may have.
 type Loss struct {
 	Cell cell.ID `json:"cell"`
 	cell.Force
-	// Last is where the store's log ended, and At when it learnt of the force.
-	Last cell.Mark `json:"last"`
-	At   time.Time `json:"at"`
-	// Unlisted counts the log entries in between that it could not read.
+	// Log, Last and Since are as in replica.Lost. Earlier releases kept only Last. At is when the store learnt of the force.
+	Log   cell.Span  `json:"log,omitzero"`
+	Last  cell.Mark  `json:"last"`
+	Since cell.Epoch `json:"since,omitempty"`
+	At    time.Time  `json:"at"`
+	// Unlisted counts the log entries after Kept that it could not read.
 	Unlisted uint64 `json:"unlisted"`
 	// Listed has the runs of entries that it could. With none, they are taken to be the last ones.
 	Listed []Run `json:"listed,omitempty"`
@@ -45,13 +47,14 @@ type Loss struct {
 	Pair cell.Epoch `json:"pair,omitempty"`
 	// Unpaired says that the store was not of that pair, whose logs may have gone further.
 	Unpaired bool `json:"unpaired,omitempty"`
-	// Restarted and Missed are as in replica.Lost.
-	Restarted bool        `json:"restarted,omitempty"`
-	Missed    bool        `json:"missed,omitempty"`
-	Writes    []LostWrite `json:"writes"`
+	// Restarted is as in replica.Lost.
+	Restarted bool `json:"restarted,omitempty"`
+	// Missed is an earlier release's word that the list is of a whole log, for any forces before Epoch.
+	Missed bool        `json:"missed,omitempty"`
+	Writes []LostWrite `json:"writes"`
 }
 
-// Empty reports whether the store's log ended where the force cut the cell's.
+// Empty reports whether the force is known to have kept all of the store's log.
 func (l Loss) Empty() bool { return l.Last == l.Kept }
 
 // Run is the positions above After, through Last.
@@ -170,7 +173,7 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 }
 
 func (l *Losses) list(lost replica.Lost) Loss {
-	loss := Loss{Cell: lost.Cell, Force: lost.Force, Last: lost.Last, Pair: lost.Pair, Unpaired: !lost.Paired, Restarted: lost.Restarted, Missed: lost.Missed, At: time.Now().UTC()}
+	loss := Loss{Cell: lost.Cell, Force: lost.Force, Log: lost.Log, Last: lost.Last, Since: lost.Since, Pair: lost.Pair, Unpaired: !lost.Paired, Restarted: lost.Restarted, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
 		writes, rowless, err := l.rows(mark, e.Changes)
@@ -181,7 +184,10 @@ func (l *Losses) list(lost replica.Lost) Loss {
 		if rowless {
 			loss.Rowless = extend(loss.Rowless, mark.Position)
 		}
-		loss.Listed, listed = extend(loss.Listed, mark.Position), listed+1
+		loss.Listed = extend(loss.Listed, mark.Position)
+		if mark.Position > lost.Kept.Position {
+			listed++
+		}
 	}
 	loss.Unlisted = uint64(lost.Last.Position - min(lost.Last.Position, lost.Kept.Position+listed))
 	return loss

@@ -30,7 +30,7 @@ type Command struct {
 	SignOff *SignOff
 	Replan  *Replan
 	Backup  *Backup
-	// Force is set if the one step is the first plan of a force.
+	// Force is set if the one step is the plan of a force.
 	Force *Force
 	// Version, if it is later, becomes the cluster's.
 	Version version.Version

@@ -9,12 +9,12 @@ import (
 // maxForces is how many of each cell's forces are remembered.
 const maxForces = 64
 
-// Force is what an operator has asked for, and accepted, in forcing a cell. The record says what its plans keep.
+// Force is what an operator has asked for, and accepted, in forcing a cell. The record says what its plan keeps.
 type Force struct {
 	Cell cell.ID
-	// First is the epoch of its first plan, and promoted that of the plan which took effect, if one has.
+	// First is the epoch of its plan, and promoted that of the plan which took effect, if one has. Earlier releases made several.
 	First, promoted cell.Epoch
-	// Onto is the store that the operator named, or zero.
+	// Onto is the store that the operator named, or zero. Only a leader of an earlier release reads it.
 	Onto cell.NodeID
 	// GivesUp says that it goes on without a verified member's log, or beneath what is
 	// known to be committed. Reached is then how far that pair is known to have got.
@@ -54,21 +54,6 @@ func (s *State) ForceOf(id cell.ID, plan cell.Epoch) Force {
 		break
 	}
 	return Force{Cell: id, GivesUp: true}
-}
-
-// StuckSince returns the epoch in which a stuck cell got stuck. It may have been marked again since, to save a higher floor.
-func (s *State) StuckSince(id cell.ID) cell.Epoch {
-	since := s.records[id].Epoch
-	for _, e := range slices.Backward(s.events) {
-		if e.Cell != id || e.Epoch == 0 {
-			continue
-		}
-		if e.Cause != CauseStuck {
-			break
-		}
-		since = e.Epoch
-	}
-	return since
 }
 
 // MayHaveBeenMoved reports whether a planned move at the controller's pace has closed a cell since it last served.

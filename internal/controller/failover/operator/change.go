@@ -55,6 +55,7 @@ type draft struct {
 	steps    []meta.Step
 	next     *meta.Settings
 	forced   *meta.Force
+	kept     string
 	signed   *meta.SignOff
 	backup   *meta.Backup
 	version  version.Version
@@ -88,7 +89,7 @@ func Check(c Cluster, req Request) (Change, error) {
 	if req.IfEpoch != 0 {
 		cmd.IfCell, cmd.IfEpoch = *req.Cell, req.IfEpoch
 	}
-	change := Change{Summary: d.summary, Cells: []int{}}
+	change := Change{Summary: d.summary, Cells: []int{}, Keeps: d.kept}
 	held := 0
 	for _, id := range cmd.Asks {
 		change.Cells = append(change.Cells, int(id))

@@ -11,14 +11,14 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// force makes the first plan of a force, which replaces any that stands.
+// force makes the one plan of a force.
 func (d *draft) force() error {
 	r := d.record()
 	if d.State.Unconfirmed(r.Cell) {
 		return refuse(CodeNotNow, "%s", d.explain(r).Detail)
 	}
 	if !r.Stuck || d.placement.Choose(r).Found || d.Behind(r) {
-		if r.Forcing() {
+		if r.ForcedPlan() {
 			return refuse(CodeNotNow, "a force of cell %d is under way; `cellgate stop --cell %[1]d` ends it", r.Cell)
 		}
 		return refuse(CodeNotNow, "cell %d does not need forcing: it is not stuck for want of a log source", r.Cell)
@@ -37,7 +37,7 @@ func (d *draft) force() error {
 	if err != nil {
 		return err
 	}
-	if err := d.needKept(r, way); err != nil {
+	if err := d.needShown(r, way); err != nil {
 		return err
 	}
 	next, ok := d.placement.ForcedPlan(r, way)
@@ -59,8 +59,7 @@ func (d *draft) force() error {
 	}
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.Kept, d.Names(next.Plan.Standby.Store))
 	floor, paired := rules.Floor(d.Moment, r), way.Source.ID == r.Home.Store || way.Source.ID == r.Standby.Store
-	end := rules.OwnEndAt(d.Moment, r, way.Kept)
-	short := !paired || end.Less(r.Marker) || end.Position < floor
+	short := !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor
 	if short || !rules.Verified(d.Moment, r.Cell, memberOn(r, way.Source)) {
 		d.forced.GivesUp, d.forced.Reached = true, floor
 	}
@@ -79,20 +78,18 @@ func memberOn(r cell.Record, s *facts.Store) cell.Proc {
 	return r.Standby
 }
 
-// needKept refuses a way that loses more than the operator has accepted.
-func (d *draft) needKept(r cell.Record, way rules.Salvage) error {
-	if d.Keeps == "" {
+// needShown refuses a way that keeps any other log than the operator was shown. It rests on nothing that a leader remembers.
+func (d *draft) needShown(r cell.Record, way rules.Salvage) error {
+	var shown cell.Mark
+	_, _ = fmt.Sscanf(d.Keeps, "%d/%d", &shown.Epoch, &shown.Position) // What it has read must print as it was given.
+	d.kept = fmt.Sprint(way.Kept)
+	switch {
+	case d.Keeps == "" || d.Keeps == d.kept:
 		return nil
-	}
-	var least cell.Mark
-	_, _ = fmt.Sscanf(d.Keeps, "%d/%d", &least.Epoch, &least.Position) // What it has read must print as it was given.
-	if fmt.Sprint(least) != d.Keeps {
+	case fmt.Sprint(shown) != d.Keeps:
 		return refuse(CodeInvalid, "the entry to keep is written as the dry run shows it, such as 5/7")
 	}
-	if d.salvager.KeepsLess(r, way.Kept, least) {
-		return refuse(CodeUnsafe, "a force of cell %d would now end at entry %v, short of %v; bring back the store that had that, or make a new dry run", r.Cell, way.Kept, least)
-	}
-	return nil
+	return refuse(CodeUnsafe, "a force of cell %d would now end at entry %v, and not at %v; bring back any store that has gone down, or make a new dry run", r.Cell, way.Kept, shown)
 }
 
 func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
@@ -104,8 +101,8 @@ func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
 	if kept.Less(r.Marker) && kept != rules.KeptNothing && kept != way.Source.Report(r.Cell).Applied {
 		d.warn("this copy is older than the cell's last pair: writes at the end of its log that were never acknowledged take effect too")
 	}
-	if known, end := rules.Floor(d.Moment, r), rules.OwnEndAt(d.Moment, r, kept); known > end.Position {
-		d.warn("position %d was committed, so at least %d entries are lost", known, known-end.Position)
+	if known := rules.Floor(d.Moment, r); known > kept.Position {
+		d.warn("position %d was committed, so at least %d entries are lost", known, known-kept.Position)
 	}
 	for _, s := range d.holdingMore(r, kept) {
 		d.warn("%s (%s) last reported a later entry, %v", s.Name, s.Health, rules.DataEnd(d.Moment, r, s.Report(r.Cell)))
@@ -113,16 +110,18 @@ func (d *draft) warnOfLoss(r cell.Record, way rules.Salvage) {
 	if s := d.revivable(r, kept); s != nil {
 		d.warn("%s", adviseRevival(r.Cell, s))
 	}
+	if way.Relays(r.Cell) {
+		d.warn("this only hands the log of %s to %s, which has a gap, and the cell stays closed; force it again after that", way.Source.Name, way.Home.Name)
+	}
 }
 
-// revivable returns the stores with a former state that goes on past an entry, and which no force has given up. The latest comes first.
+// revivable returns the stores with a former state that goes on past an entry, and which the last force has not given up. The latest comes first.
 func (d *draft) revivable(r cell.Record, kept cell.Mark) (stores []*facts.Store) {
 	for _, s := range d.Stores {
 		last := s.FormerState(r.Cell)
-		_, gone := r.LostTo(last)
-		if d.salvager.KeepsLess(r, kept, last) && !gone && !r.MayHaveLost(last) && (s.Up() || d.State.Mode(s.ID) != meta.ModeRetired) {
+		if kept.Less(last) && !r.LastForce().GivesUp(last) && (s.Up() || d.State.Mode(s.ID) != meta.ModeRetired) {
 			i := 0
-			for i < len(stores) && !d.salvager.KeepsLess(r, stores[i].FormerState(r.Cell), last) {
+			for i < len(stores) && !stores[i].FormerState(r.Cell).Less(last) {
 				i++
 			}
 			stores = slices.Insert(stores, i, s)
@@ -153,11 +152,11 @@ func adviseRevival(id cell.ID, stores []*facts.Store) string {
 	return advice
 }
 
-// holdingMore lists the stores that last reported a log which goes on past an entry, and which no force has given up.
+// holdingMore lists the stores that last reported a log which goes on past an entry, and which the last force has not given up.
 func (d *draft) holdingMore(r cell.Record, kept cell.Mark) (stores []*facts.Store) {
 	for _, s := range d.Stores {
 		last := rules.DataEnd(d.Moment, r, s.Report(r.Cell))
-		if _, gone := r.LostTo(last); d.salvager.KeepsLess(r, kept, last) && !gone {
+		if kept.Less(last) && !r.LastForce().GivesUp(last) {
 			stores = append(stores, s)
 		}
 	}
@@ -169,7 +168,7 @@ func (d *draft) bestWay(r cell.Record) rules.Salvage {
 }
 
 // mostKept returns the way that keeps the most. An empty copy must be asked for by
-// name, and so must one that brings back what an earlier force gave up.
+// name, and so must one from before the last force.
 func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
 	way := d.bestWay(r)
 	if s := d.revivable(r, way.Kept); s != nil {
@@ -181,21 +180,22 @@ func (d *draft) mostKept(r cell.Record) (rules.Salvage, error) {
 	if s := d.salvager.Unsealed(r, way); s != facts.Nobody {
 		return way, refuse(CodeNotNow, "%s holds the most of cell %d, and has not sealed yet; try again, or name a store", s.Name, r.Cell)
 	}
-	for _, s := range d.holdingMore(r, way.Kept) {
-		// It may have been up for the dry run, and the operator has accepted only the loss that that showed.
-		if s.Report(r.Cell).Epoch >= d.State.StuckSince(r.Cell) && !s.Up() && d.State.Mode(s.ID) != meta.ModeRetired {
-			return way, refuse(CodeUnsafe, "%s holds more of cell %d than %s, and has been up since the cell got stuck; start it, or name a store to go on without it", s.Name, r.Cell, way.Source.Name)
-		}
+	if spare := d.store(r.Spare); d.needsSpare(r, way, spare) {
+		return way, refuse(CodeUnsafe, "both of the pair of cell %d lack committed entries, and their spare %s may hold them; start it, or name a store to go on without it", r.Cell, spare.Name)
 	}
-	if f, lost := r.LostTo(way.Kept); lost {
-		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but the force in epoch %d gave that copy up; "+
+	if f := r.LastForce(); way.Kept.Epoch < f.Epoch {
+		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but is older than the force in epoch %d; "+
 			"naming it would undo that force, and lose every write since", way.Source.Name, r.Cell, f.Epoch)
 	}
-	if r.MayHaveLost(way.Kept) {
-		return way, refuse(CodeUnsafe, "%s holds the most of cell %d, but is older than the force in epoch %d, and an earlier one may have given it up; "+
-			"naming it would lose every write since", way.Source.Name, r.Cell, r.Earlier.Epoch)
-	}
 	return way, nil
+}
+
+// needsSpare reports whether the pair are back without entries that are known to be committed, and their spare, which is
+// away, is not known to lack them too. A leader that has never heard from it thus refuses whatever one that has would.
+func (d *draft) needsSpare(r cell.Record, way rules.Salvage, spare *facts.Store) bool {
+	away := spare != facts.Nobody && !spare.Up() && d.State.Mode(spare.ID) != meta.ModeRetired
+	mayHold := spare.Report(r.Cell).Boot == 0 || slices.Contains(d.holdingMore(r, way.Kept), spare)
+	return away && mayHold && d.PairSealed(r) && way.Kept.Position < rules.Floor(d.Moment, r)
 }
 
 // namedCopy returns the way that keeps the most of the named store's log.
@@ -212,7 +212,7 @@ func (d *draft) namedCopy(r cell.Record) (rules.Salvage, error) {
 		return way, refuse(CodeNotNow, "the copy of cell %d on %s is damaged or cannot be read", r.Cell, s.Name)
 	}
 	all := d.salvager.Best(r, func(w rules.Salvage) bool { return d.salvager.KeepsAll(r, w) })
-	if all.Source != facts.Nobody && d.salvager.KeepsLess(r, way.Kept, all.Kept) {
+	if all.Source != facts.Nobody && way.Kept.Less(all.Kept) {
 		return way, refuse(CodeUnsafe, "%s is up with every acknowledged write of cell %d, and %s has fewer; name no store", all.Source.Name, r.Cell, s.Name)
 	}
 	if d.salvager.Unsealed(r, way) != facts.Nobody {
@@ -225,7 +225,7 @@ func (d *draft) namedCopy(r cell.Record) (rules.Salvage, error) {
 // sealed member ensures that, once its promises have run out.
 func (d *draft) needFence(r cell.Record) error {
 	if r.Forcing() {
-		return nil // The standing force has seen to that.
+		return nil // The force that failed has seen to that.
 	}
 	var awaited bool
 	var unproven []cell.NodeID
@@ -271,7 +271,7 @@ func (d *draft) signOff() error {
 	return nil
 }
 
-// endForce withdraws a standing force, and leaves the cell stuck.
+// endForce withdraws a force that has not been promoted, and leaves the cell stuck.
 func (d *draft) endForce(r cell.Record) {
 	next := rules.Unforced(rules.Isolate(d.Moment, r))
 	next.Stuck = true

@@ -25,7 +25,7 @@ const (
 	OpHold      Op = "hold"      // Cell or Site or neither; Reason, For, Failover.
 	OpRelease   Op = "release"   // Cell or Site, or neither for every hold.
 	OpStop      Op = "stop"      // Cell, or nothing for every cell.
-	OpForce     Op = "force"     // Cell; optionally Store, Keeps and ConfirmStopped.
+	OpForce     Op = "force"     // Cell and, but in a dry run, Keeps; optionally Store and ConfirmStopped.
 	OpSignOff   Op = "sign_off"  // Cell and Reason.
 	OpRecover   Op = "recover"   // Nothing.
 	OpFound     Op = "found"     // Nothing.
@@ -50,7 +50,7 @@ type Request struct {
 	Reason   string        `json:"reason,omitempty"`
 	For      time.Duration `json:"for_ns,omitempty"`
 	Failover bool          `json:"failover,omitempty"`
-	// Keeps, such as "5/7", is an entry that a force must keep: the last that its dry run did.
+	// Keeps, such as "5/7", is the last entry that a force is to keep, as its dry run gave it.
 	Keeps string `json:"keeps,omitempty"`
 	// IgnoreSilent lets an upgrade be finalized though some gateways or routers have not reported.
 	IgnoreSilent bool `json:"ignore_silent,omitempty"`
@@ -96,6 +96,8 @@ type Change struct {
 	// Cells lists the cells that will move. The change is complete once each
 	// has CellStatus.Settled or, after a force or a recovery, is active.
 	Cells []int `json:"cells"`
+	// Keeps is the last entry that a force keeps.
+	Keeps string `json:"keeps,omitempty"`
 }
 
 // Code classifies a Refusal.

@@ -31,7 +31,7 @@ func (d *draft) stop() error {
 			continue
 		}
 		if r.Forcing() && d.State.Unconfirmed(r.Cell) {
-			d.warn("the force of cell %d stands, as its record is unconfirmed", r.Cell)
+			d.warn("the force of cell %d goes on, as its record is unconfirmed", r.Cell)
 		} else if r.Forcing() {
 			d.warn("this ends the force of cell %d, which stays closed", r.Cell)
 			d.endForce(r)

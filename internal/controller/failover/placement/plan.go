@@ -434,7 +434,7 @@ func (d *Round) ForcedPlan(r cell.Record, w rules.Salvage) (cell.Record, bool) {
 			return costImpossible
 		}
 		c := d.fitness(r, s) + d.slowCost(r, s) + d.linkCost(w.Home, s) + d.retryCost(r, w.Home, s)
-		return c + when(rules.EndsSooner(d.Moment, r, w.Kept, rules.DataEnd(d.Moment, r, s.Report(r.Cell))), costUnsound/2)
+		return c + when(w.Kept.Less(rules.DataEnd(d.Moment, r, s.Report(r.Cell))), costUnsound/2)
 	})
 	plan := cell.Plan{Source: w.Source.Proc(r.Cell), Home: w.Home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}
 	// The plan may overwrite the only logs that show the floor, so that goes into the record.

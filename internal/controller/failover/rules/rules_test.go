@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // Three stores, each in the life that records name.
@@ -141,9 +140,6 @@ func TestAForceCountsNoEntryOfAPlanOnRestartedMembers(t *testing.T) {
 }
 
 func TestAForceOntoAFailedPlansMarkerGivesUpWhatASpareHasBeyondIt(t *testing.T) {
-	if knownbug.Shows(t, `takes the spare's .* for kept`) {
-		return
-	}
 	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Spare: procC.Store, Marker: mark(4, 10)}
 	marked, spare := logOf(restarted(procA), mark(6, 12), mark(6, 15), mark(7, 16)), mark(6, 16)
 	v := Salvager{afterOldPlan(t, r, marked), func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
@@ -250,42 +246,12 @@ func TestTheStartOfASparesTailIsPartOfTheFloor(t *testing.T) {
 	}
 }
 
-func TestAForcedPlanIsNotOutdoneByALateReportOfTheLastOnesMarker(t *testing.T) {
-	kept := mark(6, 20)
-	r := cell.Record{Epoch: 13, State: cell.CatchingUp, Marker: mark(4, 10), Forced: 13, Kept: kept, Plan: cell.Plan{Source: procA, Home: procA, Standby: procB}}
-	first, between := r, r
-	first.Epoch, first.Forced, between.Epoch, between.State = 11, 11, 12, cell.Isolated
-	for last, want := range map[cell.Mark]bool{mark(11, 21): false, mark(6, 21): true, mark(8, 21): true} {
-		m := having(heard{procA, msg.Report{Epoch: 13, Complete: true, Last: kept}}, heard{procB, msg.Report{Epoch: 11, Complete: true, Last: last}})
-		apply(t, m.State, meta.Command{}, meta.CauseRecovered, cell.Record{Epoch: 10})
-		apply(t, m.State, meta.Command{Settings: m.State.Settings().Next(), Force: &meta.Force{First: first.Epoch}}, meta.CauseForced, first)
-		apply(t, m.State, meta.Command{}, meta.CauseForced, between, r)
-		v := Salvager{m, func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
-		if got := v.Outdone(r).Cause != ""; got != want {
-			t.Errorf("by a log that ends at %v, the plan is outdone: %t", last, got)
-		}
-	}
-}
-
 // apply adds a step of cell 0 to a command, and commits it.
 func apply(t *testing.T, state *meta.State, cmd meta.Command, cause meta.Cause, records ...cell.Record) {
 	t.Helper()
 	cmd.Steps = []meta.Step{meta.NewStep(state.Record(0), meta.Reason{Cause: cause}, records...)}
 	if changed, err := state.Apply(cmd.Encode()); err != nil || changed == nil {
 		t.Fatalf("the step to %+v was not taken: %v", records, err)
-	}
-}
-
-func TestAForceKeepsANamedStateThoughAnotherCopyComesToReachItsLostTail(t *testing.T) {
-	r := cell.Record{Epoch: 13, State: cell.Isolated, Marker: mark(8, 11), Forced: 12, Kept: mark(4, 5), Earlier: cell.Force{Epoch: 8, Kept: mark(4, 10)}}
-	named := heard{procA, msg.Report{Epoch: 13, Applied: r.Kept, Beneath: mark(4, 9), Last: mark(4, 20)}}
-	returned := heard{procB, msg.Report{Epoch: 13, Complete: true, Applied: mark(4, 10), Last: mark(4, 10)}}
-	for _, m := range []*facts.Moment{having(named), having(named, returned)} {
-		apply(t, m.State, meta.Command{Settings: m.State.Settings().Next(), Force: &meta.Force{First: r.Forced, Onto: procA.Store}}, meta.CauseRecovered, r)
-		v := Salvager{m, func(cell.Record, cell.Proc, *facts.Store) bool { return true }}
-		if way := v.Standing(r); way.Source.ID != procA.Store || way.Kept != r.Kept {
-			t.Errorf("the force goes on with store %d, through %v", way.Source.ID, way.Kept)
-		}
 	}
 }
 

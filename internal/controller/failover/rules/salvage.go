@@ -15,23 +15,18 @@ var KeptNothing = cell.Mark{Epoch: 1}
 // Salvage is a way for a force to go on from one copy's log.
 type Salvage struct {
 	// Home copies the log of Source, unless they are one. If it has a gap, and its own log goes as far, it
-	// gives that up first. If it is still not complete it only relays the log, and a later plan goes on from there.
+	// gives that up first. If it is still not complete it only relays the log, and a later force goes on from there.
 	Source, Home *facts.Store
-	// Kept is where the log ends.
+	// Kept is the log's own end. The next home drops what lies above it.
 	Kept cell.Mark
 }
 
-// DataEnd is a log's last entry, not counting what the standing force's plans have added.
+// DataEnd is a log's last entry, not counting what the latest force or a plan on two restarted members has added.
 func DataEnd(m *facts.Moment, r cell.Record, c *msg.Report) cell.Mark {
-	if !r.Forcing() || c.Last.Epoch <= r.Marker.Epoch {
-		return c.Last
-	}
-	// A store cuts a failed plan's entries, so only a late report has those of any but the latest.
-	first := m.State.ForceOf(r.Cell, r.Forced).First
-	if c.Last.Epoch == r.Forced || c.Epoch < r.Epoch && first != 0 && c.Last.Epoch >= first {
+	if r.Forcing() && c.Last.Epoch == r.Forced {
 		return r.Kept
 	}
-	return c.Last
+	return OwnEnd(m, r, c)
 }
 
 // salvages lists, for each store that is up, the most that a force could keep by taking its log.
@@ -81,14 +76,13 @@ func statesAlone(r cell.Record, stores []*facts.Store) (ways []Salvage) {
 // nextHomeAmong returns the copy with the least to fetch among those that meet a source's log, or nobody.
 func (v *Salvager) nextHomeAmong(r cell.Record, source *facts.Store, ways []Salvage) *facts.Store {
 	log := source.Report(r.Cell)
-	_, sourceLost := r.LostTo(log.Last)
+	sourceLost := r.LastForce().GivesUp(log.Last)
 	best := Salvage{Source: facts.Nobody}
 	for _, w := range ways {
 		c := w.Source.Report(r.Cell)
 		// What a force gave up is on another branch, however far it goes.
-		_, lost := r.LostTo(c.Applied)
-		// The entries of an unpromoted plan are later than any log, and bring a copy no nearer to one.
-		meets := !OwnEndAt(v.Moment, r, w.Kept).Less(log.Beneath) && EndsSooner(v.Moment, r, w.Kept, DataEnd(v.Moment, r, log))
+		lost := r.LastForce().GivesUp(c.Applied)
+		meets := !w.Kept.Less(log.Beneath) && w.Kept.Less(DataEnd(v.Moment, r, log))
 		fits := w.Source != source && meets && (sourceLost || !lost)
 		// A plan that has relayed the log to a copy with a gap has failed only by design.
 		relayed := !c.Complete && !c.Unsound && !c.Last.Less(log.Last)
@@ -101,30 +95,20 @@ func (v *Salvager) nextHomeAmong(r cell.Record, source *facts.Store, ways []Salv
 
 // Best returns the way that keeps the most, and the simplest of equals. Its source is nobody if there is none.
 func (v *Salvager) Best(r cell.Record, allowed func(Salvage) bool) Salvage {
-	return v.bestOf(r, v.salvages(r), allowed)
-}
-
-func (v *Salvager) bestOf(r cell.Record, ways []Salvage, allowed func(Salvage) bool) Salvage {
 	best := Salvage{facts.Nobody, facts.Nobody, cell.Mark{}}
-	for _, w := range ways {
+	for _, w := range v.salvages(r) {
 		w.Kept = cmp.Or(w.Kept, KeptNothing)
-		if allowed(w) && (best.Source == facts.Nobody || v.KeepsLess(r, best.Kept, w.Kept)) {
+		if allowed(w) && (best.Source == facts.Nobody || best.Kept.Less(w.Kept)) {
 			best = w
 		}
 	}
 	return best
 }
 
-// KeepsLess orders logs by their own ends. If no report shows one, its last entry may still tell: a log that is later than
-// a committed entry, and yet too short to hold it, ends in the marker of a plan on two old disks. Only its length counts.
-func (v *Salvager) KeepsLess(r cell.Record, a, b cell.Mark) bool {
-	a, b = ranksAt(v.Moment, r, a, b)
-	committed := v.News(r.Cell).Commits.Latest()
-	short := func(m cell.Mark) bool { return committed.Less(m) && m.Position <= committed.Position }
-	if !committed.Less(r.Marker) && !a.Less(r.Marker) && !b.Less(r.Marker) && short(a) != short(b) {
-		return a.Position < b.Position || a.Position == b.Position && short(a)
-	}
-	return a.Less(b)
+// Relays reports whether a way's next home has a gap that it will not close, so that the plan can only hand it the source's log.
+func (w Salvage) Relays(id cell.ID) bool {
+	home := w.Home.Report(id)
+	return w.Home != w.Source && (home.Unsound || !home.Complete && home.Last.Less(w.Kept))
 }
 
 // Unsealed returns a store of a way that has not reported in the record's epoch, or nobody.

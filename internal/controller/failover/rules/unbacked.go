@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"slices"
-
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -55,34 +53,6 @@ func ranks(m *facts.Moment, r cell.Record, a, b *msg.Report) (ofA, ofB cell.Mark
 func Outranks(m *facts.Moment, r cell.Record, a, b *msg.Report) bool {
 	ofA, ofB := ranks(m, r, a, b)
 	return ofB.Less(ofA)
-}
-
-// OwnEndAt is OwnEnd for a log that is known only by its last entry. All logs with an entry of one epoch agree beneath it.
-func OwnEndAt(m *facts.Moment, r cell.Record, last cell.Mark) cell.Mark {
-	sameEpoch := func(e cell.Mark) bool { return e.Epoch == last.Epoch }
-	for _, s := range m.Stores {
-		if log := s.Report(r.Cell); sameEpoch(log.Last) || slices.ContainsFunc(log.Ends, sameEpoch) {
-			if end := OwnEnd(m, r, log); end.Epoch < last.Epoch {
-				return end
-			}
-		}
-	}
-	return last
-}
-
-// ranksAt is ranks for logs that are known only by their last entries.
-func ranksAt(m *facts.Moment, r cell.Record, a, b cell.Mark) (ofA, ofB cell.Mark) {
-	ofA, ofB = OwnEndAt(m, r, a), OwnEndAt(m, r, b)
-	if ofA != ofB {
-		return ofA, ofB
-	}
-	return a, b
-}
-
-// EndsSooner reports whether a log that ends at a is outranked by one that ends at b.
-func EndsSooner(m *facts.Moment, r cell.Record, a, b cell.Mark) bool {
-	a, b = ranksAt(m, r, a, b)
-	return a.Less(b)
 }
 
 // unvouched reports whether a cell has had a pair, and neither of it is verified.
