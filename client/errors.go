@@ -47,6 +47,7 @@ const (
 	ErrHoldLimit          Code = "hold_limit"
 	ErrNotRefundable      Code = "not_refundable"
 	ErrOverRefund         Code = "over_refund"
+	ErrRateLimited        Code = "rate_limited"
 	ErrNotFinalized       Code = "not_finalized"
 )
 

@@ -607,7 +607,7 @@ components:
     wallet:
       type: http
       scheme: bearer
-      description: The wallet token, or a named token that has one of the operation's x-scopes. A named token may be limited to some accounts, and may expire. Every key in a request is one of the token's tenant.
+      description: The wallet token, or a named token that has one of the operation's x-scopes. A named token may be limited to some accounts and to a rate, and may expire. Every key in a request is one of the token's tenant.
     admin: {type: http, scheme: bearer}
   parameters:
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
@@ -759,7 +759,7 @@ components:
       headers: *recorded
       content: *problem
     TryLater:
-      description: overloaded, cell_unavailable or not_ready. Never applied.
+      description: overloaded, rate_limited, cell_unavailable or not_ready. Never applied.
       headers:
         Retry-After: {required: true, description: Seconds., schema: {type: integer}}
         Cellgate-Ready: {$ref: "#/components/headers/Ready"}
@@ -904,6 +904,7 @@ components:
             - key_reused
             - key_cancelled
             - overloaded
+            - rate_limited
             - internal_error
             - cell_unavailable
             - not_ready

@@ -105,6 +105,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [The wallet's records are laid out for the fewest Gets and Puts](wallet-layout.md)
 - [Keys belong to a tenant, and entries name their caller](tenants.md)
 - [One command sends the lost writes again after a restore](resend.md)
+- [A token's rate holds over all gateways](token-rate.md)
 - [A wallet whose history never changes](wallet-append-only.md)
 - [Old pending transfers wait on disk](wallet-backlog.md)
 - [Streaming transfers](streaming-transfers.md)

@@ -32,7 +32,7 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
     - {name: eu, cells: 96, home: [a], sites: [a, b, c]}
   tokens:                               # optional; each is written to secrets/NAME.token
     - {name: reports, scopes: [read]}
-    - {name: shop, scopes: [pay], tenant: shop, accounts: [shop-], expires: 2030-01-31}
+    - {name: shop, scopes: [pay], tenant: shop, accounts: [shop-], rate: 500, expires: 2030-01-31}
 
 There are five controllers in all, and at most two in a site. So of three sites, two
 have "controllers: [HOST, HOST]", and of seven, two have none.

@@ -35,6 +35,7 @@ var (
 	errOtherAccount = errForbidden.because("the token is limited to other accounts")
 	errOneTenant    = errForbidden.because("this request takes only a token of the tenant main, since the application does not keep tenants' keys apart")
 	errNoTenants    = (*problem)(cellgate.NotFinalized("a tenant other than main"))
+	errNoRates      = (*problem)(cellgate.NotFinalized("a token with a rate"))
 	errUnheard      = refusals[route.Unavailable].because("this gateway has yet to hear from its cluster, and the request was not applied")
 )
 
@@ -53,6 +54,14 @@ func (g *gateway) identify(authorization []byte) (who identity) {
 
 func (g *gateway) hasToken(authorization []byte) bool {
 	return g.identify(authorization).meets(need{token: anyToken}, time.Now()) == nil
+}
+
+// rate is zero for a token that has none.
+func (who identity) rate() int {
+	if who.named == nil {
+		return 0
+	}
+	return who.named.Rate
 }
 
 // meets returns nil if the token will do.
@@ -83,11 +92,13 @@ func (g *gateway) callerOf(who identity, e *endpoint) (c cellgate.Caller, _ *pro
 	switch {
 	case g.version() >= cellgate.V2:
 		c.Name = string(who.kind)
-	case unheard && who.named != nil && (c.Tenant != "" || e.Kind != cellgate.Read):
+	case unheard && who.named != nil && (c.Tenant != "" || who.rate() > 0 || e.Kind != cellgate.Read):
 		// The cluster may well be at V2, where such a request must be neither called not_finalized nor made without its caller.
 		return c, errUnheard
 	case c.Tenant != "":
 		return c, errNoTenants
+	case who.rate() > 0:
+		return c, errNoRates
 	}
 	return c, nil
 }

@@ -53,7 +53,7 @@ func (c *counts) count(e *endpoint, p *problem, took time.Duration) {
 	times.buckets[bucket]++
 	times.sum += took.Seconds()
 	c.answered, c.slowest = c.answered+1, max(c.slowest, took)
-	if p != nil && (p.Status == http.StatusTooManyRequests || p.Status >= http.StatusInternalServerError) {
+	if p != nil && p != errRate && (p.Status == http.StatusTooManyRequests || p.Status >= http.StatusInternalServerError) {
 		c.failed++
 	}
 }

@@ -30,7 +30,9 @@ func (d *dispatcher) fetch(letters []shard.Letter) {
 		}
 	}
 	for _, j := range jobs {
-		prefetch.Value(j.Caller().(*exchange))
+		if x, ok := j.Caller().(*exchange); ok {
+			prefetch.Value(x)
+		}
 	}
 }
 

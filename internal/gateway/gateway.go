@@ -15,6 +15,7 @@ package gateway
 import (
 	"cmp"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -78,6 +79,8 @@ type gateway struct {
 	clients  *eventloop.Server
 	meters   *meters
 	requests *requestLog
+	// limiters has a *limiter for the name of each token that has a rate.
+	limiters sync.Map
 	// cells is the last table that was asked for, or nil.
 	cells atomic.Pointer[cellTable]
 	// large counts the large requests in progress, and multiplexed the HTTP/2 connections.

@@ -61,6 +61,8 @@ type progress struct {
 	// awaits is its Command.Await, and wait is set once it waits for that.
 	awaits []byte
 	wait   *wait
+	// rate is its token's, or zero.
+	rate int
 	// pageBytes is its part in the pageWindow.
 	pageBytes int
 	// These are for the log: how long the request took to arrive, who sent it, and what the dispatcher did.
@@ -110,7 +112,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 		return errMethod
 	}
 	who := g.identify(r.headers.authorization)
-	x.caller = who.kind
+	x.caller, x.rate = who.kind, who.rate()
 	p = who.meets(x.endpoint.need, x.began)
 	if p == nil && x.endpoint.needsCell() {
 		r.caller, p = g.callerOf(who, x.endpoint)

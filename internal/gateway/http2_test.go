@@ -32,6 +32,7 @@ func TestHTTP2KeepsEveryRuleOfTheAPI(t *testing.T) {
 	for _, test := range []func(*testing.T){
 		TestWallet, TestAwkwardIDsAreDistinct, TestInvalidRequestsNameTheirFault, TestUnknownRoutes, TestTokens, TestImport, TestRefusals,
 		TestEqualHeldWritesGiveOneResultAndReplays, TestNothingThatAnApplicationReturnsStopsTheGateway, TestANamedTokenDoesOnlyWhatItsScopesAllow,
+		TestATokenIsHeldToItsRate, TestNoRequestWaitsForEverForAStoreThatGivesNoPermits,
 		TestAProvisionalAnswerWaitsAndThenGivesTheCommandsResultWhateverHappens, TestAnApplicationsHeaderCannotSplitAnAnswerOrReplaceTheGateways,
 		TestACommandMayNeedAFurtherScope, TestNoAnswerMayBeCached, TestTheLargestTracingHeadersAreTaken, TestAKeyMeansTheSameInAHeaderAndInAPath,
 		TestAnIDMeansTheSameInAPathAndInABody, TestHoldsStatusesAndStatements, TestNoPartOfARequestIsIgnored, TestWhatClientsAndProxiesAddIsAccepted,

@@ -40,7 +40,7 @@ const (
 	// reasonInvalid is for a caller's mistake.
 	reasonInvalid
 	// reasonUnknownToken is for a request with none of the cluster's tokens. Anyone can send a flood of those, so
-	// they share no budget with reasonDenied, which is for a token that has expired or lacks the right.
+	// they share no budget with reasonDenied, which is for a token that has expired, lacks the right or is past its rate.
 	reasonUnknownToken
 	reasonDenied
 	reasons
@@ -67,13 +67,13 @@ func newRequestLog(m *meters) *requestLog {
 }
 
 // reasonFor takes a result from a cell, such as a decline, for no failure.
-func reasonFor(c *exchange, status int, took time.Duration) (r reason, logged bool) {
+func reasonFor(c *exchange, status int, p *problem, took time.Duration) (r reason, logged bool) {
 	switch {
 	case c.endpoint != nil && c.endpoint.token == "":
 		return 0, false // A health check.
 	case status == http.StatusUnauthorized && c.caller == "":
 		return reasonUnknownToken, true
-	case (status == http.StatusUnauthorized || status == http.StatusForbidden) && c.trace.Attempts == 0:
+	case p == errRate, (status == http.StatusUnauthorized || status == http.StatusForbidden) && c.trace.Attempts == 0:
 		return reasonDenied, true
 	case status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable:
 		return reasonRefused, true
@@ -88,7 +88,7 @@ func reasonFor(c *exchange, status int, took time.Duration) (r reason, logged bo
 // maybeLog is called only for a request that is slow, or is answered with a problem.
 func (l *requestLog) maybeLog(now time.Time, c *exchange, status int, p *problem) {
 	took := c.took(now)
-	r, logged := reasonFor(c, status, took)
+	r, logged := reasonFor(c, status, p, took)
 	if !logged {
 		return
 	}

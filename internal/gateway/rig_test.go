@@ -20,12 +20,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/admission/quota"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 	"github.com/ferrowise/cellgate/internal/transport/shard"
@@ -61,6 +63,9 @@ type fakeCluster struct {
 	position cell.Position
 	// spoil, if set, may change a reply, or lose it by returning false.
 	spoil func(*msg.Reply) bool
+	// buckets gives permits, unless mute is set.
+	buckets quota.Buckets
+	mute    atomic.Bool
 }
 
 func newFakeCluster(t *cell.Topology) *fakeCluster {
@@ -89,7 +94,11 @@ func (f *fakeCluster) answer(m msg.Message) msg.Message {
 		return f.routes()
 	}
 	reply := &msg.Reply{ID: req.ID, Cell: req.Cell, Status: msg.Unavailable}
-	if req.Epoch == f.route.Epoch && f.route.State.Active() {
+	if req.Permit && f.mute.Load() {
+		return nil
+	} else if req.Permit {
+		reply.Status, reply.Body = msg.Done, f.buckets.Grant(clock.Now(), msg.DecodePermits(req.Body)).Encode()
+	} else if req.Epoch == f.route.Epoch && f.route.State.Active() {
 		reply.Status, reply.Body = msg.Done, f.run(req)
 	}
 	if f.spoil != nil && !f.spoil(reply) {

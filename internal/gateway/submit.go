@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission/quota"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
@@ -43,6 +44,16 @@ func (x *exchange) submit(inTurn bool) {
 		x.failure = errUnknown
 	}
 	x.driver = driverOf(x.socket) // A stream's connection may have moved since it began.
+	if x.rate > 0 {
+		switch x.gateway.limiterOf(x.caller).take(x) {
+		case quota.Wait:
+			return
+		case quota.Refuse:
+			x.respond(errRate)
+			return
+		case quota.Pass:
+		}
+	}
 	if d := x.driver; inTurn {
 		d.gathered = append(d.gathered, x)
 	} else {

@@ -29,6 +29,10 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 			continue
 		}
+		if r, ok := m.(*msg.Request); ok && r.Permit {
+			s.net.Send(from, s.permits.answer(now, r))
+			continue
+		}
 		if _, ok := replica.CellOf(m); ok {
 			enqueue(m)
 			continue

@@ -52,6 +52,7 @@ type store struct {
 	net      *wire.Net
 	pump     *wire.Pump
 	pacer    *pacer
+	permits  permits
 	grid     gridSwitch
 	agenda   agenda
 	// everyWorker has the workers, and then aside, which takes no part in rounds.

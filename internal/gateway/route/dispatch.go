@@ -144,7 +144,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	}
 	l := d.link(store)
 	m := d.newRequest()
-	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Timeout: left, Body: j.Body, Cost: j.Cost}
+	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost}
 	if j.Declared {
 		m.Patience = j.Timeout
 	}

@@ -18,6 +18,8 @@ type Request struct {
 	Urgent bool
 	// Await says that a read is to be answered only once its result is not empty.
 	Await bool
+	// Permit says that it is an ask for a token's permits, and not for the cell's machine.
+	Permit bool
 	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
 	Stamped bool
 	Stamp   cell.Epoch

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,8 @@ type TokenSpec struct {
 	// Accounts, if there are any, are the prefixes of the only ids that the token may name in a path.
 	Accounts []string  `yaml:"accounts"`
 	Expires  time.Time `yaml:"expires"`
+	// Rate is the token's requests a second, over all gateways.
+	Rate *int `yaml:"rate"`
 }
 
 // NamedToken is a TokenSpec, with the tokens that are valid for it, oldest first.
@@ -35,6 +38,7 @@ type NamedToken struct {
 	Tenant   string    `yaml:"tenant,omitempty" json:",omitempty"`
 	Accounts []string  `yaml:"accounts,flow,omitempty" json:",omitempty"`
 	Expires  time.Time `yaml:"expires,omitempty" json:",omitzero"`
+	Rate     int       `yaml:"rate,omitempty" json:",omitempty"`
 }
 
 func (c *Cluster) namedToken(name TokenKind) *NamedToken {
@@ -52,6 +56,7 @@ func (t TokenSpec) check(v *checker, p place) {
 	v.require(len(t.Scopes) > 0, p, "token %q has no scopes", name)
 	t.checkTenant(v, p.at("tenant"))
 	t.checkAccounts(v, p.at("accounts"))
+	v.require(t.Rate == nil || *t.Rate >= 1 && *t.Rate <= maxRate, p.at("rate"), "a rate must be from 1 to %d requests a second; leave the key out for no limit", maxRate)
 }
 
 // CheckScopes refuses a token with a scope that is not among the application's.
@@ -71,7 +76,7 @@ func (s *Spec) CheckScopes(known []string) error {
 func (c *Cluster) checkNamedTokens(v *checker) {
 	taken := slices.Concat(c.WalletTokens, c.AdminTokens)
 	for i, t := range c.NamedTokens {
-		TokenSpec{t.Name, t.Scopes, t.Tenant, t.Accounts, t.Expires}.check(v, at("tokens", i))
+		TokenSpec{t.Name, t.Scopes, t.Tenant, t.Accounts, t.Expires, new(cmp.Or(t.Rate, maxRate))}.check(v, at("tokens", i))
 		v.require(len(t.Hashes) > 0, at("tokens", i), "token %q has no sha256", t.Name)
 		for _, hash := range t.Hashes {
 			v.require(!slices.Contains(taken, hash), at("tokens", i), "token %q is the same as another, which has other rights", t.Name)
@@ -87,6 +92,9 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 	c.NamedTokens = nil
 	for _, t := range wanted {
 		next := NamedToken{Name: t.Name, Scopes: sortedSet(t.Scopes), Tenant: t.storedTenant(), Accounts: sortedSet(t.Accounts), Expires: t.Expires.UTC()}
+		if t.Rate != nil {
+			next.Rate = *t.Rate
+		}
 		if was := p.old.namedToken(t.Name); was != nil {
 			next.Hashes, next.Narrowed = slices.Clone(was.Hashes), was.Narrowed
 			if !next.covers(was) {

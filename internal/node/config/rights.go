@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,6 +11,9 @@ import (
 
 // maxPrefixes keeps the check of a request's account within about a microsecond.
 const maxPrefixes = 256
+
+// maxRate is beyond any cluster.
+const maxRate = 100_000_000
 
 // Reaches reports whether the token may name an id in a path.
 func (t *NamedToken) Reaches(id string) bool {
@@ -34,7 +38,7 @@ func (t TokenSpec) checkAccounts(v *checker, p place) {
 func (t *NamedToken) covers(other *NamedToken) bool {
 	return !slices.ContainsFunc(other.Scopes, func(scope string) bool { return !slices.Contains(t.Scopes, scope) }) &&
 		!slices.ContainsFunc(other.prefixes(), func(prefix string) bool { return !t.Reaches(prefix) }) &&
-		(t.Expires.IsZero() || other.Expired(t.Expires))
+		(t.Expires.IsZero() || other.Expired(t.Expires)) && cmp.Or(t.Rate, maxRate) >= cmp.Or(other.Rate, maxRate)
 }
 
 // prefixes has the empty one for a token that reaches every id.
@@ -58,6 +62,9 @@ func (t *NamedToken) narrowTo(other *NamedToken) {
 	if t.Expires.IsZero() || other.Expired(t.Expires) {
 		t.Expires = other.Expires
 	}
+	if other.Rate > 0 {
+		t.Rate = min(cmp.Or(t.Rate, maxRate), other.Rate)
+	}
 	if len(t.Accounts)+len(other.Accounts) == 0 {
 		return
 	}
@@ -73,6 +80,9 @@ func (t *NamedToken) describeRights() string {
 	text := fmt.Sprint(t.Scopes)
 	if len(t.Accounts) > 0 {
 		text += fmt.Sprintf(" for ids that begin with %q", t.Accounts)
+	}
+	if t.Rate > 0 {
+		text += fmt.Sprintf(" at %d a second", t.Rate)
 	}
 	if !t.Expires.IsZero() {
 		text += " until " + t.Expires.Format(time.RFC3339)

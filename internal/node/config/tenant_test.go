@@ -36,6 +36,8 @@ func TestATokenStaysInTheTenantThatItMustName(t *testing.T) {
 		"{name: shop, scopes: [pay], tenant: main}":         "write `tenant: shop`",
 		"{name: new, scopes: [pay], tenant: Main}":          "lower-case",
 		`{name: new, scopes: [pay], tenant: "a\x1fb"}`:      "lower-case",
+		"{name: new, scopes: [read], rate: 0}":              "a rate must be from 1",
+		"{name: new, scopes: [read], rate: 100/s}":          "rate must be a whole number",
 		"{name: new, scopes: [read], accounts: []}":         "lists no accounts",
 		"{name: new, scopes: [read], accounts: }":           "accounts has no value",
 		"{name: new, scopes: [read], accounts: p-}":         "must be a list",
@@ -63,7 +65,7 @@ func TestATokenOfTheMainTenantAddsNothingThatTheReleaseLacks(t *testing.T) {
 	dir := t.TempDir()
 	c := must(initTokens(t, dir, "{name: shop, scopes: [pay], tenant: main}", Changes{}))
 	text := strings.ToLower(string(must(os.ReadFile(filepath.Join(dir, FileName)))) + string(c.RevocationList().Bytes()))
-	for _, key := range []string{"tenant", "accounts", "expires"} {
+	for _, key := range []string{"tenant", "accounts", "expires", "rate:", `"rate"`} {
 		if strings.Contains(text, key) {
 			t.Errorf("the file or the list has %q", key)
 		}
@@ -93,6 +95,9 @@ func TestANodeThatLacksTheFileNarrowsATokenAllTheSame(t *testing.T) {
 	}
 	if got := left("accounts: [z]", true); len(got.Scopes) > 0 {
 		t.Errorf("with no prefix left, the token is %+v", got)
+	}
+	if got := left("rate: 5", true); got.Rate != 5 {
+		t.Errorf("got the rate %d", got.Rate)
 	}
 	ends := time.Date(2030, 1, 1, 7, 0, 0, 0, time.UTC)
 	if got := left("expires: 2030-01-01T09:00:00+02:00", true); !got.Expired(ends) || got.Expired(ends.Add(-time.Second)) {

@@ -37,6 +37,8 @@ type Request struct {
 	Opened bool
 	// Await says that an empty result of this read means "not yet". The home then answers Awaiting.
 	Await bool
+	// Permit says that Body is Permits, which the store answers by itself. Cell only picks that store. It needs version.V2.
+	Permit bool
 }
 
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
@@ -190,6 +192,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bool(c, &m.MayShare)
 	codec.Bool(c, &m.Opened)
 	codec.Bool(c, &m.Await)
+	codec.Bool(c, &m.Permit)
 }
 
 func (m *Reply) code(c *codec.Coder) {

@@ -26,7 +26,7 @@ type Verified struct {
 // to its router or its site's collector. Routers pass sums up, and a collector sends each site's to the other members.
 type Traffic struct {
 	// Answered counts the requests answered in the last Span, and Failed those
-	// of them that got 429 or a status from 500 up.
+	// of them that got 429 or a status from 500 up, unless it was for their token's rate.
 	Span             time.Duration
 	Answered, Failed uint64
 	Slowest          time.Duration
