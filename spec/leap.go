@@ -67,16 +67,16 @@ func (g *Gen) listLeaps() {
 // assumedKnown is the epoch of a plan that members on backups are taken to know of, or zero. If one of a pair is missing
 // and the other is on an old disk too, nothing in reach differs from a power cut.
 func (g *Gen) assumedKnown(missing int) uint8 {
-	if g.thin || missing < 0 || g.s.aged&^(1<<missing) == 0 {
+	if g.unattended || missing < 0 || g.s.aged&^(1<<missing) == 0 {
 		return 0
 	}
 	return uint8(g.s.st[missing].log.last() >> 8)
 }
 
-// awaitsWitness says whether members that know their disks to have been emptied must wait for the
+// awaitsWitness says whether members that have no operator's word must wait for the
 // missing store, since another may have restarted after their record was made.
 func (g *Gen) awaitsWitness(r *Slot, missing int) bool {
-	if !g.thin || missing < 0 || !g.on(restartedIsMissing) {
+	if !g.unattended || missing < 0 || !g.on(restartedIsMissing) {
 		return false
 	}
 	for i := range g.stores {

@@ -19,7 +19,7 @@ type Config struct {
 	stores, writes, isolations, crashes, disks, bumps, trims, disputes, damages, epochs int
 	standbys, moves, leaps, forces                                                      int
 	old, first, filling, refill, joint, held, narrow, skip, eager                       bool
-	rivals, cuts, twins, holes, thin                                                    bool
+	rivals, cuts, twins, holes, unattended                                              bool
 	off                                                                                 [ruleCount]bool
 	only                                                                                uint8
 	walks                                                                               int64
@@ -86,7 +86,7 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.skip, "skip", false, "let a next standby start its tail above the base")
 	f.BoolVar(&c.eager, "eager", false, "let a next pair act on its plan before that is durable")
 	f.IntVar(&c.leaps, "leaps", 0, "times that the controller loses its latest records")
-	f.BoolVar(&c.thin, "thin", false, "it loses them with emptied disks, and knows that")
+	f.BoolVar(&c.unattended, "unattended", false, "it then leaps with no operator's word for the stores' folders")
 	f.BoolVar(&c.rivals, "rivals", false, "it may then have a proposal that was never committed")
 	f.IntVar(&c.forces, "forces", 0, "forced plans, which are never promoted")
 	f.BoolVar(&c.cuts, "cuts", false, "let a home give a standstill for a cut of the backup")

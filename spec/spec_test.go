@@ -25,7 +25,7 @@ const (
 
 	leapPromoted = "-leaps 1 -writes 0 -from promoted"
 	leapBadDisk  = leapPromoted + " -disks 1 -old"
-	leapThin     = "-leaps 1 -writes 0 -disks 1 -old -thin -from copied-promoted"
+	leapAlone    = "-leaps 1 -writes 0 -disks 1 -old -unattended -from copied-promoted"
 	leapHole     = leapPromoted + " -disks 1 -damages 1 -holes"
 	leapRival    = "-leaps 1 -writes 0 -joint -rivals -failovers 2 -from promotion-rival"
 	leapAgain    = "-leaps 2 -writes 0 -joint -from leapt"
@@ -77,10 +77,10 @@ func TestProtocolHolds(t *testing.T) {
 		{"-eager -crashes 1 -bits 26", true},
 		{leapPromoted, false},
 		{leapBadDisk, false},
-		{leapThin, false},
+		{leapAlone, false},
 		{leapHole, true},
 		{"-held -joint -walks 3000 -trims 4 -filling -damages 4 -holes" + deep, false},
-		{"-joint -walks 2000 -thin -damages 4 -holes" + leapDeep + deep, false},
+		{"-joint -walks 2000 -unattended -damages 4 -holes" + leapDeep + deep, false},
 		{"-joint -walks 2000" + leapDeep + deep, false},
 		{"-joint -walks 1000 -stores 4 -forces 2" + deep, false},
 		{forceTwin, false},
@@ -191,7 +191,7 @@ var removals = []removal{
 	{"leap-boot", "member-lacks", leapBadDisk, false},
 	{"blank-is-missing", "member-lacks", leapBadDisk, false},
 	{"damaged-is-blank", "member-lacks", leapHole, false},
-	{"restarted-is-missing", "member-lacks", leapThin, false},
+	{"restarted-is-missing", "member-lacks", leapAlone, false},
 	{"promotion-on-both", "member-lacks", leapBadDisk, false},
 	{"force-lease", "stale-read", "-forces 1", false},
 	{"force-fence", "stale-read", forceTwin, false},

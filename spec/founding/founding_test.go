@@ -106,24 +106,52 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 	}
 }
 
-func TestNoRuleThatKeepsTheFourthPromiseSurvivesARetiredStoresReturn(t *testing.T) {
-	for _, returns := range []bool{false, true} {
-		rules := growthRules{sites: 3, onlyAsPromised: true, retiredReturn: returns}
-		checkSearch(t, growth{}, rules.steps, growth.sound, !returns)
+func TestNoRetiredStoreThatRestartsHidesANewOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules growthRules
+		sound bool
+	}{
+		"every rule":                 {growthRules{sites: 4, retiredReturn: true, restartedIsMissing: true, retiredAreSilent: true}, true},
+		"every rule, on three sites": {growthRules{sites: 3, retiredReturn: true, restartedIsMissing: true, retiredAreSilent: true}, true},
+		"a restarted store counts beside a silent one":   {growthRules{sites: 3, retiredReturn: true, retiredAreSilent: true}, false},
+		"to retire the silent one ends the wait":         {growthRules{sites: 3, retiredReturn: true, restartedIsMissing: true}, false},
+		"one that runs is retired, and a node has heard": {growthRules{sites: 3, retiredRunOn: true, rumoured: true}, true},
+		"a store is retired while it runs":               {growthRules{sites: 3, retiredRunOn: true, restartedIsMissing: true, retiredAreSilent: true}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, growth{}, test.rules.steps, growth.sound, test.sound) })
 	}
 }
 
-func TestNoEmptyDisksHideARecordFromALeap(t *testing.T) {
+func TestNoEmptyOrOldDisksHideARecordFromALeap(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules witnessRules
 		sound bool
 	}{
-		"every rule":                                {witnessRules{4, true, true}, true},
-		"every rule, on three sites":                {witnessRules{3, true, true}, true},
-		"a blank store counts beside a missing one": {witnessRules{3, false, true}, false},
-		"two blank stores count if none is missing": {witnessRules{3, true, false}, false},
+		"every rule":                                {witnessRules{4, false, true, true, true}, true},
+		"every rule, on old folders":                {witnessRules{4, true, true, true, true}, true},
+		"every rule, on three sites":                {witnessRules{3, false, true, true, true}, true},
+		"a blank store counts beside a missing one": {witnessRules{3, false, false, true, true}, false},
+		"an old folder counts beside a missing one": {witnessRules{3, true, false, true, true}, false},
+		"two blank stores count if none is missing": {witnessRules{3, false, true, false, true}, false},
+		"a leader vouches for any process":          {witnessRules{3, true, true, true, false}, false},
 	} {
-		t.Run(name, func(t *testing.T) { checkSearch(t, trail{}, test.rules.steps, trail.sound, test.sound) })
+		t.Run(name, func(t *testing.T) { checkSearch(t, test.rules.first(), test.rules.steps, trail.sound, test.sound) })
+	}
+}
+
+func TestNoOldDisksHideAWriteThatTheBackupHas(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules archiveRules
+		sound bool
+	}{
+		"every rule":                    {archiveRules{true, true, true, true, true}, true},
+		"the archive is only a floor":   {archiveRules{false, true, true, true, true}, false},
+		"the cut is no floor":           {archiveRules{true, false, true, true, true}, false},
+		"the archive is not waited for": {archiveRules{true, true, false, true, true}, false},
+		"it holds up running stores":    {archiveRules{true, true, true, false, true}, false},
+		"an earlier reading counts":     {archiveRules{true, true, true, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, witnessed{}, test.rules.steps, witnessed.sound, test.sound) })
 	}
 }
 

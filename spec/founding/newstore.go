@@ -18,6 +18,11 @@ type growthRules struct {
 	sites int
 	// retiredReturn lets a retired store's machine boot again, on the file that it had.
 	retiredReturn bool
+	// retiredRunOn lets one be retired that is only cut off, and so comes back with no restart.
+	retiredRunOn bool
+	// restartedIsMissing leaves the leap to an operator if a store is silent, and one at another site has restarted.
+	// retiredAreSilent counts a store as silent even if the operator has retired it.
+	restartedIsMissing, retiredAreSilent bool
 	// rumoured says that some node in the members' reach, of any role, has heard that there is a later file.
 	rumoured bool
 	// twoMayLag lets two sites lack the file, and not one. twoWitnesses is content if two have it.
@@ -26,8 +31,6 @@ type growthRules struct {
 	oneSiteLeaps bool
 	// retiredAreHeard has members that know of a later file overlook the silence of retired stores.
 	retiredAreHeard bool
-	// onlyAsPromised replaces the rules by the most cautious that keep the fourth promise. Any others allow each of their steps.
-	onlyAsPromised bool
 }
 
 func storesAt(site int) set { return (1<<storesAtSite - 1) << (site * storesAtSite) }
@@ -50,16 +53,32 @@ func (r growthRules) steps(g growth, visit func(growth)) {
 	visit(growth{g.informed, g.retired, g.used || r.mayUse(g), g.missed || g.used && r.mayLeapUninformed(g)})
 }
 
-// mayLeapUninformed has the members hear just the stores that do not have the later file.
+// mayLeapUninformed has the members hear just the stores that do not have the later file, with any of those that are retired.
 func (r growthRules) mayLeapUninformed(g growth) bool {
-	silent, missing := g.informed, g.informed&^g.retired
-	if !r.retiredReturn {
-		silent |= g.retired
+	gone := g.retired &^ g.informed
+	if !r.retiredReturn && !r.retiredRunOn {
+		return r.mayLeap(g, 0)
 	}
-	if r.onlyAsPromised { // The members see just what they would after a power cut and the loss of one site, with no new store.
-		return r.sitesOf(silent) <= 1 && !r.rumoured
+	for returned := gone; ; returned = (returned - 1) & gone {
+		if r.mayLeap(g, returned) {
+			return true
+		}
+		if returned == 0 {
+			return false
+		}
 	}
+}
+
+func (r growthRules) mayLeap(g growth, returned set) bool {
+	silent, missing := g.informed|g.retired&^returned, g.informed&^g.retired
 	if r.rumoured && (missing != 0 || silent != 0 && !r.retiredAreHeard) {
+		return false
+	}
+	away := missing
+	if r.retiredAreSilent {
+		away = silent
+	}
+	if r.restartedIsMissing && !r.retiredRunOn && away != 0 && returned != 0 && r.sitesOf(away|returned) > 1 {
 		return false
 	}
 	heard := r.sitesOf(^silent)
@@ -67,9 +86,6 @@ func (r growthRules) mayLeapUninformed(g growth) bool {
 }
 
 func (r growthRules) mayUse(g growth) bool {
-	if r.onlyAsPromised { // One site is left, which has the file, and the operator has given up every other older store.
-		return g.informed == storesAt(1) && r.sitesOf(^(g.informed|g.retired)) == 0
-	}
 	if r.twoWitnesses {
 		return r.sitesOf(g.informed&^g.retired) >= 2
 	}
