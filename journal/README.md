@@ -177,6 +177,7 @@ Each feature was measured on the commit that brought it:
 - [Which promises have had an independent tester](testers.md)
 - [Seeds, mutants and drills on the confirmed code](confirmation.md)
 - [Who says that a cluster is new](founding.md)
+- [What a founding cannot prove, it leaves to an operator](unproven-foundings.md)
 - [Faults of single machines in the simulator](single-machines.md)
 - [What the fixes since 7952cbfe cost](cost-of-fixes-since-7952cbfe.md)
 - [Failures that were never explained](unexplained.md)

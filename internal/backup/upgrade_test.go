@@ -84,6 +84,12 @@ func (c released) startAll(names ...string) {
 	}
 }
 
+// goOnWithoutOne gives the word that members need after everything has restarted but one store.
+func (c released) goOnWithoutOne() {
+	c.t.Helper()
+	await(c.t, "a recovery", func() bool { _, err := c.try("recover", "--no-wait"); return err == nil })
+}
+
 func (c released) expectPresent() {
 	c.t.Helper()
 	for i := range 32 {
@@ -121,6 +127,7 @@ func TestAnUpgradeGuessesNothingOfFoldersFromBothSidesOfARestore(t *testing.T) {
 func TestANodeBringsOneFolderThroughAnUpgrade(t *testing.T) {
 	c := newReleased(t)
 	c.startOn("present", c.keepersExcept("controller-e", "store-e1")...)
+	c.goOnWithoutOne()
 	await(t, "the upgrade", func() bool {
 		s, err := c.Status(t.Context())
 		return err == nil && s.FromLeader() && !s.Incarnation.Upgrading
@@ -161,6 +168,7 @@ func TestFoldersThatAreUpgradedAgainCountOnlyOnceNothingKnowsOfTheFirstTime(t *t
 	for _, side := range []string{"before", "present"} {
 		c.stop(most...)
 		c.startOn(side, most...)
+		c.goOnWithoutOne()
 		await(t, "the second upgrade", func() bool {
 			s, err := c.Status(t.Context())
 			return err == nil && s.FromLeader() && !s.Incarnation.Upgrading
@@ -202,6 +210,7 @@ func TestAnUpgradeOfFoldersWithNoReservationGoesOnWithoutOneStore(t *testing.T) 
 		must(0, os.RemoveAll(filepath.Join(c.folderOf(name), "reservation")))
 	}
 	c.startAll(up...)
+	c.goOnWithoutOne()
 	for i, end := 0, time.Now().Add(30*time.Second); time.Now().Before(end); i++ {
 		if _, err := c.account(time.Second, fmt.Sprint("u", i%32)); err == nil {
 			return

@@ -57,13 +57,14 @@ func rebalanceCommand() *cobra.Command {
 func recoverCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use:   "recover",
-		Short: "Rebuild the controller's records from the stores, after its disks were lost",
-		Long: `Rebuild the controller's records from the stores, after its disks were lost.
+		Short: "Let cells move again, after the controller has lost its records or cannot confirm them",
+		Long: `Let cells move again, after the controller has lost its records or cannot confirm them.
 
-Every store must be up, or retired with "cellgate store retire". Each cell is sealed
-in an epoch far above any that was used, and reopens by the usual rules. It is
-refused unless the controller seems to have lost records. Run it with --dry-run
-first, which warns if stores seem to have lost writes too.`,
+If records seem lost, it rebuilds them from the stores, which must all be up, or retired
+with "cellgate store retire". If members that have restarted only lack word from one site
+or from the backup, it goes on without that. Each cell is sealed in an epoch far above any
+that was used, and reopens by the usual rules. Run it with --dry-run first, which warns
+of what may be lost.`,
 		Example: `  cellgate recover --dry-run --dir lab
   cellgate recover --dir lab`,
 		Args: cobra.NoArgs,

@@ -128,6 +128,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { c.fanOut(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })
 	group.Go(func() error { c.runBackup(ctx); return nil })
+	group.Go(func() error { c.witnessFoundings(ctx); return nil })
 	group.Go(func() error { c.shareTraffic(ctx); return nil })
 	group.Go(func() error { n.ReportHealth(ctx, c.net.Connected, c.sendHealth); return nil })
 	return errors.Join(group.Wait(), c.net.Close())

@@ -47,7 +47,7 @@ An old folder looks like one that was switched off. But the members can see thei
 a store whose process the surviving records do not name counts as blank (`restarted-is-missing`), so a missing store is waited for.
 The fact is in the history's id, which every log and packet has already, and then in the state. So it outlasts a second founding, in which the emptied members have the first one's seed.
 
-With `-thin` the model assumes nothing. Without the rule it loses an entry in 6 steps; with it, it has no violation in 4,177,597 states from the opening `copied-promoted`.
+[Every founding now does so](../unproven-foundings.md). With `-unattended` the model assumes nothing. Without the rule it loses an entry in 6 steps; with it, it has no violation in 4,177,597 states from the opening `copied-promoted`.
 **A wrong guess:** the opening `promoted` showed no loss even without the rule, since every old disk that it allows was copied after the plan.
 
 | Option, argued and not built | Why not |
@@ -58,7 +58,7 @@ With `-thin` the model assumes nothing. Without the rule it loses an entry in 6 
 
 **Cost.** After a founding with fewer than three logs, a restarted store, or one that is in no pair, and a missing store at another site stop all moves until that returns or is retired. A leader of 7952cbfe does not know the rule.
 
-**Tests.** `TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers`, `TestTwoEmptiedMembersWaitForNoMissingStoreBesideStoresThatHaveRunOn` and `TestAThinFoundingIsRememberedUntilEveryCellHasLeapt`.
+**Tests.** `TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers`, `TestTwoEmptiedMembersWaitForNoMissingStoreBesideStoresThatHaveRunOn` and `TestAPowerCutBesideALostSiteWaitsForThatOrAnOperator`.
 
 ## Faults that the guarantees cover, and the models left out
 

@@ -25,7 +25,7 @@ It cannot be automatic. Without the operator's word both lost stores may return,
 Take two runs. In both, sites c and b go down, and later return beside members on backups, while a is lost. In the first, a meanwhile went on with a new store. In the second, nothing happened.
 The members' state and file, and the running stores, are equal in both, field for field (`TestNoRunningNodeCanTellAHiddenStoreFromALostSite`). The fourth promise demands that the first use the new store, and that the second reopen its cells. So the first reopens them too.
 
-`TestNoRuleThatKeepsTheFourthPromiseSurvivesARetiredStoresReturn` searches a model that takes only the steps which that promise demands. It is sound if retired stores stay down, and unsound if they return.
+A model that took only the steps which that promise demands was sound if retired stores stayed down, and unsound if they returned.
 
 | Option | Verdict |
 |---|---|
@@ -36,4 +36,4 @@ The members' state and file, and the running stores, are equal in both, field fo
 | A store that has been down for long is no witness | Not built. The new store would have to wait as long, and safety would rest on wall clocks. |
 | Members tell a restored folder by its inodes | Not built. A disk's snapshot keeps them. |
 
-So the assumption stays. `store retire` now states it when the store is down, since that is where the operator gives the word.
+So the assumption stayed, and `store retire` states it when the store is down. Later we [narrowed the promise](../unproven-foundings.md) instead: the second run now waits for an operator.

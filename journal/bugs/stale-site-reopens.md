@@ -20,7 +20,7 @@ The cell's model spoils one disk at a time, so it could not show this. `spec/fou
 
 **Cost.** If most members restart while two sites' stores are empty, every cell waits for an operator. Those that had a whole copy used to reopen, and rightly if the members were on their true folders, which they cannot know. So the simulator's operator, who forces a wiped pair's cells, now first follows that remedy if `status` gives it.
 
-**Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird`, `TestMembersBesideTwoEmptySitesAwaitATrueFolder`, `TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss`, `TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair`, `TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding` and `TestNoEmptyDisksHideARecordFromALeap`.
+**Tests.** `TestTwoEmptySitesReopenNoCellOnTheOldCopyOfAThird`, `TestMembersBesideTwoEmptySitesAwaitATrueFolder`, `TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss`, `TestMembersSuspectABlankStoreThatWasInNoPair`, `TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding` and `TestNoEmptyOrOldDisksHideARecordFromALeap`.
 
 ### Stores that the members' records have in no pair
 
@@ -86,7 +86,7 @@ A store that finds its log damaged now says so in its beats, until it is vouched
 
 Take two runs. In one, the power fails, and one site stays down with its gateways. In the other, the cluster ran on, went back to folders from that moment, and only that site's gateways still know, behind a cut. Every node in reach has the same disk and gets the same messages. The fourth promise has cells reopen within 30 s in the first run, so they do in the second. The model shows that loss without `gatewaysAwaited`.
 
-A longer wait only moves the limit, and adds to every power cut. To close cells on a late word would come after the wrong answers, and after new writes. `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed` is expected to fail.
+A longer wait only moves the limit, and adds to every power cut. To close cells on a late word would come after the wrong answers, and after new writes. [The backup](../unproven-foundings.md#the-backup-as-a-witness) is outside this proof, and with one `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed` now passes.
 
 Members of 7952cbfe have no such wait, so they probably vouch during it, and leap if they lead; we did not test that. So gateways protect a cluster only once its members are upgraded.
 
@@ -94,4 +94,4 @@ Members of 7952cbfe have no such wait, so they probably vouch during it, and lea
 
 Members that have lost most of their disks see two blank stores that no record names. Those may be new. Or lost records paired them, and both then started without their volumes. The beats are the same, and `spec/founding/witness.go` loses writes without `twoBlankWait`. A mark that says "new" would have to outlast an unmounted volume, so it cannot be in the data folder, and `cluster.yaml` is the same in both runs.
 
-So the wait stays. A leader vouches for a new store as soon as it hears it, which keeps the case narrow. `TestNewStoresHoldUpNoMembersThatLostTheirDisks` is expected to fail.
+That overlooked the store whose log the pair took. [The rule now asks for its loss too](../unproven-foundings.md#two-empty-stores), and `TestNewStoresHoldUpNoMembersThatLostTheirDisks` passes.

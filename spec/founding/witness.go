@@ -5,7 +5,7 @@ const (
 	maxMoves     = 2
 )
 
-// trail is a state of one cell that moves among stores at different sites, any number of which start on empty or old folders.
+// trail is a state of one cell that moves among stores in use at different sites, any number of which start on empty or old folders.
 // Members that have lost its latest records must not go on by themselves from an earlier one.
 type trail struct {
 	// pairs has that of each record. The latest is number moves.

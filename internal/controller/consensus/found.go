@@ -92,7 +92,7 @@ func (n *Node) maybeOffer(now time.Duration) {
 		return
 	}
 	last := seed.last()
-	o := offer{newHistory(n.cfg.Rand.Uint64(), all), nextTerm(all), last, seed.extent().maker(last.index)}
+	o := offer{n.cfg.Rand.Uint64(), nextTerm(all), last, seed.extent().maker(last.index)}
 	for _, id := range takers {
 		n.send(id, &packet{kind: kindOffer, nonce: b.answers[id].phase, offer: o})
 	}

@@ -12,27 +12,6 @@ import (
 // maxLineage is how many histories a log remembers, besides any that its snapshot does not cover yet.
 const maxLineage = 32
 
-// A history is thin if its founders had too few logs to be sure of all that was committed, though every one of those were
-// sound. Its id then begins with thinTag, so that each log and packet carries the fact. One id in 2^24 does so by chance, which only makes it cautious.
-const thinTag, thinTagShift = 0x7417ab, 40
-
-// newHistory returns the id of a history, given random bits and the founders' logs.
-func newHistory(random uint64, all []extent) uint64 {
-	written, _ := sift(all)
-	if len(written) == 0 || len(slices.DeleteFunc(written, extent.isThinSeed)) >= quorum {
-		return random
-	}
-	return thinTag<<thinTagShift | random>>(64-thinTagShift)
-}
-
-func isThin(history uint64) bool { return history>>thinTagShift == thinTag }
-
-// isThinSeed reports whether a log may be no more than a copy of a thin history's seed, which adds nothing to that.
-func (e extent) isThinSeed() bool {
-	f := e.lineage.latest()
-	return isThin(f.history) && e.commit.index <= f.seed
-}
-
 // founding says that the entries above index seed were made in a history, up to the next founding.
 type founding struct{ history, seed uint64 }
 

@@ -44,8 +44,7 @@ type Machine interface {
 	Apply(entries [][]byte) error
 	// Doubt comes between the entries of one history and the next. It says that
 	// those so far may be a backup's, and that later ones may have been lost.
-	// thin says that the founders had too few logs to rule that out, even on sound disks.
-	Doubt(thin bool)
+	Doubt()
 	// Snapshot encodes the state, and Restore replaces it with such an encoding.
 	Snapshot() []byte
 	Restore(snapshot []byte) error
@@ -320,7 +319,7 @@ func (n *Node) apply(entries []*pb.Entry) error {
 				return err
 			}
 			batch = nil
-			n.cfg.Machine.Doubt(isThin(n.log.lineage.through(e.GetIndex()).history()))
+			n.cfg.Machine.Doubt()
 		}
 		n.applied = position{e.GetTerm(), e.GetIndex()}
 		if len(e.GetData()) > 0 {

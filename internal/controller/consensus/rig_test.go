@@ -317,7 +317,7 @@ func (m *member) Apply(entries [][]byte) error {
 	return nil
 }
 
-func (m *member) Doubt(bool) { m.doubts++ }
+func (m *member) Doubt() { m.doubts++ }
 
 func (m *member) Snapshot() []byte { return fmt.Append(nil, m.applied) }
 

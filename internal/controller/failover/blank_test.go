@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // unmount restarts a store on an empty folder, and returns what restarts it on its true one.
@@ -74,14 +73,13 @@ func TestARecoveryBesideTwoEmptySitesWarnsOfItsLoss(t *testing.T) {
 	c.runUntilNo("closed", func(r cell.Record) bool { return r.Home.Store == c.stores[0].ID && notActive(r) })
 }
 
-func TestMembersThatLostTheirDisksSuspectABlankStoreThatWasInNoPair(t *testing.T) {
+func TestMembersSuspectABlankStoreThatWasInNoPair(t *testing.T) {
 	t.Parallel()
 	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
 	c.runUntilNo("not serving", notServing)
 	c.stores[2].down = true
 	c.run(2 * time.Second)
 	c.restartController(c.state.Snapshot())
-	c.state.Doubt(true)
 	c.unmount(c.stores[1])
 	c.unmount(c.stores[2])
 	c.run(4 * time.Second)
@@ -118,6 +116,11 @@ func TestBlankStoresThatCanHaveForgottenNothingHoldUpNoFounding(t *testing.T) {
 				c.restart(s)
 			}
 			return c.stores
+		},
+		"one is new, and one has lost its disk": func(c *script) []*puppet {
+			fresh := c.list("a2")
+			c.unmount(c.stores[1])
+			return []*puppet{fresh}
 		},
 		"they are not in use yet": func(c *script) []*puppet { return []*puppet{c.list("a2"), c.list("b2")} },
 	} {
@@ -157,14 +160,11 @@ func TestTwoDamagedLogsThatKeepTheirEarlierMarkersHoldUpALeap(t *testing.T) {
 }
 
 func TestNewStoresHoldUpNoMembersThatLostTheirDisks(t *testing.T) {
-	if knownbug.Shows(t, `have not leapt`) {
-		return
-	}
+	t.Parallel()
 	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
 	c.runUntilNo("not serving", notServing)
 	c.list("a2").blank, c.list("b2").blank = true, true
 	c.restartController(c.state.Snapshot())
-	c.state.Doubt(true)
 	c.run(8 * time.Second)
 	if !c.anyRecord(hasLeapt) {
 		t.Error("the members have not leapt, though a2 and b2 never had a copy")

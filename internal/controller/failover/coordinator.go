@@ -81,6 +81,9 @@ func (b *Coordinator) HearRecords(now time.Duration, from cell.NodeID, m *msg.Re
 // HearGateways takes the epochs that gateways and routers know.
 func (b *Coordinator) HearGateways(c msg.RouteCoverage) { b.heard.HearGateways(c) }
 
+// HearArchive takes what this member has read of the backup.
+func (b *Coordinator) HearArchive(r Reading) { b.heard.HearArchive(r) }
+
 // HearOrigin takes an origin from this member's disk.
 func (b *Coordinator) HearOrigin(origin cell.Epoch) { b.heard.HearOrigin(origin) }
 

@@ -103,7 +103,7 @@ func (d *round) age(r cell.Record) time.Duration { return d.health.Clock() - d.h
 // confirm leaps over the epochs that lost records may have used, once the rules allow it.
 func (d *round) confirm(r cell.Record) {
 	if !d.placement.Proposed(r.Cell) && d.leap.MayConfirm(r) {
-		d.placement.Propose(r, meta.Reason{Cause: meta.CauseRecovered}, d.leap.Seal(r))
+		d.placement.Propose(r, meta.Reason{Cause: meta.CauseRecovered}, d.leap.SealOnArchived(r))
 	}
 }
 

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -74,7 +75,7 @@ func (d *round) recoverAdvice() string {
 	if blank := d.leap.Forgetful(); blank != nil {
 		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, or the stores are new, `cellgate recover` goes on without any writes that only they had"
 	}
-	if d.leap.GatewaysKnowMore() {
+	if d.leap.GatewaysKnowMore() || d.leap.ArchiveKnowsMore() {
 		return "restart any stores that are on old folders on their latest. If there are none later, `cellgate recover` goes on without any writes since"
 	}
 	return "run `cellgate recover`"
@@ -207,10 +208,13 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 		}
 		detail := "more stores have reported their records; missing: " + d.Names(missing...)
 		if blank := d.leap.BlankBeside(missing); blank != nil {
-			detail += "; on disks that are new, damaged or perhaps old, and so may have forgotten: " + d.Names(blank...)
+			detail += "; on disks that are new or damaged, and so may have forgotten: " + d.Names(blank...)
 		}
 		return wait.For(wait.Unconfirmed, cause+detail,
 			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before")
+	}
+	if d.leap.ArchiveKnowsMore() {
+		return wait.For(wait.Unconfirmed, cause+"its stores are known to be on their latest folders; the backup has writes that no store has", d.recoverAdvice())
 	}
 	if blank := d.leap.Forgetful(); blank != nil {
 		return wait.For(wait.Unconfirmed, cause+"its record is known to be the latest; "+d.Names(blank...)+" are on empty or damaged disks, and may have forgotten a later one",
@@ -223,7 +227,31 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 	if h := d.Hold(r); h != nil && h.Failover {
 		return d.placement.ExplainHold(h)
 	}
+	if d.leap.Unproven() {
+		w := d.explainUnproven()
+		w.Detail = cause + w.Detail
+		return w
+	}
 	return wait.For(wait.Unconfirmed, cause+"its record is confirmed, which takes a few seconds", "")
+}
+
+// explainUnproven says whose word the members lack, and how to go on without it.
+func (d *round) explainUnproven() wait.Wait {
+	const otherwise = ". If that cannot be done, and no node was put back on an old folder, run `cellgate recover`"
+	var detail, remedy string
+	if restarted := d.leap.RestartedBesideSilent(); restarted != nil {
+		silent := d.Names(d.leap.Silent()...)
+		detail = "there is word from " + silent + "; " + d.Names(restarted...) + " restarted too, and cannot show that nothing later happened"
+		remedy = "start " + silent + otherwise
+	} else {
+		detail = "the backup has shown that the stores, which restarted too, are on their latest folders; "
+		detail += d.State.Backup().URL + " has not been read: " + cmp.Or(d.ArchiveFault(), "it has yet to answer")
+		remedy = "let the members reach the backup" + otherwise
+	}
+	if d.leap.AwaitsRecovery() {
+		remedy = d.recoverAdvice()
+	}
+	return wait.For(wait.Unconfirmed, detail, remedy)
 }
 
 func (d *round) explainUnlisted() wait.Wait {

@@ -34,8 +34,9 @@ type (
 
 // What a member knows.
 type (
-	Health = facts.Health
-	Wait   = wait.Wait
+	Health  = facts.Health
+	Reading = facts.Reading
+	Wait    = wait.Wait
 )
 
 // NewState returns the state before any command.

@@ -431,25 +431,51 @@ func TestAStoresLaterFileHoldsUpALeapOnlyIfItMayListANewStore(t *testing.T) {
 }
 
 func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
-	if knownbug.Shows(t, `the members have leapt`) {
-		return
-	}
+	t.Parallel()
 	c := afterTwoSitesReturn(t, true)
 	if c.run(10 * time.Second); c.anyRecord(hasLeapt) {
-		t.Error("the members have leapt past the records of a1 and b2")
+		t.Fatal("the members have leapt past the records of a1 and b2")
+	}
+	c.operate(failover.OpRetire, c.stores[0])
+	if c.run(time.Second); c.anyRecord(hasLeapt) {
+		t.Error("they have leapt, with no warning, on the retirement of a1")
 	}
 }
 
-// So the test above can pass only if the fourth promise is broken.
 func TestNoRunningNodeCanTellAHiddenStoreFromALostSite(t *testing.T) {
 	t.Parallel()
-	hidden, plain := afterTwoSitesReturn(t, true), afterTwoSitesReturn(t, false)
+	hidden, c := afterTwoSitesReturn(t, true), afterTwoSitesReturn(t, false)
 	running := func(c *script) []any { return []any{c.now, c.state, c.topology, c.stores[1:3]} }
-	if !reflect.DeepEqual(running(hidden), running(plain)) {
+	if !reflect.DeepEqual(running(hidden), running(c)) {
 		t.Error("some running node differs, so a rule could use that")
 	}
-	plain.run(10 * time.Second)
-	if !plain.anyRecord(hasLeapt) {
-		t.Error("the members wait, though every store outside one site has reported")
+	c.run(5 * time.Second)
+	w := c.coordinators[c.leader].Cell(c.now, c.wall(), c.state, 0).Wait
+	if !strings.Contains(w.Detail, "b1 and c1 restarted") || !strings.HasPrefix(w.Remedy, "start a1") || !strings.HasSuffix(w.Remedy, "and then recover") {
+		t.Errorf("the cell waits with %+v", w)
 	}
+	c.operate(failover.OpRetire, c.stores[0])
+	change, err := c.coordinators[c.leader].Change(c.now, c.wall(), c.state, failover.Request{Op: failover.OpRecover})
+	if err != nil || !strings.Contains(strings.Join(change.Warnings, ""), "no word from a1") {
+		t.Fatalf("a recovery gives %v, and the warnings %q", err, change.Warnings)
+	}
+	if err := c.apply(change.Command); err != nil || c.state.InDoubt() {
+		t.Errorf("it gives %v, or leaves cells in doubt", err)
+	}
+}
+
+func TestAStoreThatWasRetiredLongAgoHoldsUpNoPowerCut(t *testing.T) {
+	t.Parallel()
+	c := &script{cluster: newClusterAt(t, "abcd", 1), t: t}
+	retired := c.stores[3]
+	c.runUntilNo("not serving", notServing)
+	retired.down = true
+	c.runUntilNo("at d", retired.isIn)
+	c.operate(failover.OpRetire, retired)
+	c.runUntilNo("not serving", notServing)
+	c.restartController(c.state.Snapshot())
+	for _, s := range c.stores[:3] {
+		c.restart(s)
+	}
+	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 }

@@ -14,7 +14,7 @@ func TestAForceWaitsForAnAbsentStoreThoughTheMembersKnowAnEarlierOrigin(t *testi
 	for _, coordinator := range s.coordinators {
 		coordinator.HearOrigin(5)
 	}
-	if got := s.lines("run 8s", "ask force cell=0 store=a1 confirm-stopped"); !strings.Contains(got, "refused, unsafe") || !strings.Contains(got, "start e1") {
+	if got := s.lines("run 8s", "ask recover", "run 3s", "ask force cell=0 store=a1 confirm-stopped"); !strings.Contains(got, "refused, unsafe") || !strings.Contains(got, "start e1") {
 		t.Errorf("the force is answered:\n%s", got)
 	}
 }

@@ -87,5 +87,13 @@ func (b *Coordinator) Unreported(now time.Duration, state *State) []cell.NodeID 
 	return b.newRound(now, time.Time{}, state).leap.Unreported()
 }
 
+// ArchiveUnread reports whether this member should read the backup's newest cut, and tell HearArchive.
+func (b *Coordinator) ArchiveUnread(state *State) bool { return b.beside(state).ArchiveUnread() }
+
+// AwaitsArchive reports whether no cell can leap by itself until it has.
+func (b *Coordinator) AwaitsArchive(state *State) bool {
+	return (&rules.Leap{Moment: b.beside(state)}).AwaitsArchive()
+}
+
 // Outdated reports whether this member's configuration is too old for a leader's work.
 func (b *Coordinator) Outdated(state *State) bool { return rules.Outdated(b.beside(state)) }

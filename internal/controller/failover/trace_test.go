@@ -214,7 +214,7 @@ func (s *script) restartController(disk []byte) {
 	if err := s.state.Restore(disk); err != nil {
 		s.t.Fatal(err)
 	}
-	s.state.Doubt(false)
+	s.state.Doubt()
 	s.shown = s.state.LastEvent()
 }
 

@@ -7,6 +7,3 @@ func (m *Member) Confirm() uint64 { return m.raft.Confirm() }
 func (m *Member) Confirmed(ticket uint64) bool {
 	return m.raft.Leading() && m.raft.Confirmed() >= ticket
 }
-
-// SetHampered says whether another member would do better as leader, since this one cannot use the backup's archive.
-func (m *Member) SetHampered(hampered bool) { m.raft.SetHampered(hampered) }

@@ -9,13 +9,15 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // restartAfterAFailover restarts every member and store, on folders from before the failover if onOldFolders
 // is set. It returns the sum of the epochs that a gateway has learnt.
 func restartAfterAFailover(t *testing.T, onOldFolders bool) (c *cluster, sum uint64) {
-	c = newCluster(t)
+	return newCluster(t).failOverAndRestart(onOldFolders)
+}
+
+func (c *cluster) failOverAndRestart(onOldFolders bool) (_ *cluster, sum uint64) {
 	c.run(time.Second)
 	disks, stores := c.images(), c.stores
 	c.cut[0] = true
@@ -23,14 +25,12 @@ func restartAfterAFailover(t *testing.T, onOldFolders bool) (c *cluster, sum uin
 	for _, r := range c.leader().state.Records() {
 		sum += uint64(r.Epoch)
 	}
+	c.makeCut()
 	if onOldFolders {
 		c.disks, c.stores = disks, stores
 	}
-	for site := range c.reboots {
-		c.reboots[site]++
-	}
-	c.cut[0], c.inTransit = false, nil
-	c.restart(everySite...)
+	c.cut[0] = false
+	c.cutPower()
 	return c, sum
 }
 
@@ -78,7 +78,6 @@ func TestMembersOnOldFoldersAwaitARecoveryIfAGatewayKnowsMore(t *testing.T) {
 func TestGatewaysStopNoMembersThatKeptTheirFolders(t *testing.T) {
 	t.Parallel()
 	c, sum := restartAfterAFailover(t, false)
-	c.cut[0] = true
 	epochs := new(cell.Epochs)
 	for id, r := range c.stores[1] {
 		epochs[id] = r.Epoch
@@ -174,10 +173,8 @@ func TestMovesThatAGatewayMissedHideNoLaterEpoch(t *testing.T) {
 }
 
 func TestAGatewayThatIsHeardLateKeepsOldFoldersClosed(t *testing.T) {
-	if knownbug.Shows(t, `have reopened`) {
-		return
-	}
-	c, sum := restartAfterAFailover(t, true)
+	t.Parallel()
+	c, sum := newBackedUpCluster(t).failOverAndRestart(true)
 	c.run(6 * time.Second)
 	c.hearGateway(sum)
 	if c.leapt() {

@@ -73,6 +73,8 @@ type Member struct {
 	moving, calm bool
 	// ledTerm is the term that this member leads, or zero.
 	ledTerm uint64
+	// hampered is as SetHampered last said.
+	hampered bool
 	// spent says that a first boot has been withheld; see Spent.
 	spent bool
 	// foundUntil is when the operator's word runs out; see Found.
@@ -185,6 +187,7 @@ func (m *Member) Tick(now time.Duration) {
 		m.due, m.scannedAt = true, now
 		m.raft.SetSight(uint8(m.coordinator.Sight(now)))
 		m.raft.SetOutdated(m.coordinator.Outdated(m.state))
+		m.raft.SetHampered(m.hampered || m.coordinator.AwaitsArchive(m.state))
 		m.requestBeats(now)
 	}
 	if m.state.ConfirmsNone(m.cfg.Topology) {

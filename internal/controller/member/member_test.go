@@ -36,6 +36,11 @@ type cluster struct {
 	cut       [celltest.Sites]bool
 	storeDown [celltest.Sites]bool
 	reboots   [celltest.Sites]cell.BootID
+	// vouched has the last process of each store that was vouched for.
+	vouched [celltest.Sites]cell.BootID
+	// archive is the backup's newest cut, which the members in shutOut cannot read.
+	archive   [cell.Count]cell.Mark
+	shutOut   [celltest.Sites]bool
 	inTransit []envelope
 	// toGateways has what gateways were sent, and published every record sent to a store.
 	toGateways []envelope
@@ -103,6 +108,7 @@ func (c *cluster) tick() {
 		c.deliver(l)
 	}
 	for site := range cell.Site(celltest.Sites) {
+		c.readArchive(site)
 		c.members[site].Tick(c.now)
 		if err := c.members[site].Flush(c.now); err != nil {
 			c.t.Fatal(err)
@@ -154,6 +160,7 @@ func (c *cluster) learn(site cell.Site, r cell.Record) {
 
 func (c *cluster) reserve(site cell.Site, m *msg.Reserve) {
 	c.reserved[site] = c.reserved[site].After(m, 1+c.reboots[site])
+	c.vouched[site] = cmp.Or(m.Vouch, c.vouched[site])
 	for _, h := range m.Halts {
 		c.halted[site][h.Cell] = c.halted[site][h.Cell] || c.stores[site][h.Cell].Epoch == h.Epoch
 	}
@@ -161,6 +168,7 @@ func (c *cluster) reserve(site cell.Site, m *msg.Reserve) {
 
 func (c *cluster) beat(site cell.Site) {
 	id, beat, sum := storeAt(site), &msg.Beat{Boot: 1 + c.reboots[site], Seq: uint64(c.now), Whole: true, Reserved: c.reserved[site].Reservation, Blank: !c.reserved[site].Vouched, Revision: c.topology.Revision}, uint64(0)
+	beat.Vouched = c.vouched[site] == beat.Boot
 	for _, r := range c.stores[site] {
 		if sum += uint64(r.Epoch); !r.Names(id) {
 			continue

@@ -37,8 +37,8 @@ func (m machine) Apply(entries [][]byte) error {
 	return nil
 }
 
-func (m machine) Doubt(thin bool) {
-	m.state.Doubt(thin)
+func (m machine) Doubt() {
+	m.state.Doubt()
 	m.due = true
 }
 

@@ -74,6 +74,8 @@ type Beat struct {
 	ReadExcess time.Duration
 	// LogDamaged, which comes with each whole beat, says that the store is Blank because a start found its log damaged.
 	LogDamaged bool
+	// Vouched, which comes with each whole beat, says that a controller has vouched for this process, and not only for its disk.
+	Vouched bool
 }
 
 // FormerState is one that a store has erased or set aside, and still has on its disk.
@@ -240,6 +242,7 @@ func (m *Beat) code(c *codec.Coder) {
 	})
 	codec.Int(c, &m.ReadExcess)
 	codec.Bool(c, &m.LogDamaged)
+	codec.Bool(c, &m.Vouched)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

@@ -63,6 +63,8 @@ type Heartbeater struct {
 	usage *msg.Usage
 	// reserved is the highest reservation on the store's disk.
 	reserved msg.SavedReservation
+	// vouched says that a controller has vouched for this process. The next may be on another folder, so it is never saved.
+	vouched bool
 
 	seq                      uint64
 	beatAt, wholeAt, judgeAt time.Duration
@@ -155,7 +157,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		beat.Reports = make([]msg.Report, 0, h.wholeReports)
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
-		beat.LogDamaged = h.reserved.LogDamaged
+		beat.LogDamaged, beat.Vouched = h.reserved.LogDamaged, h.vouched
 		beat.Unlinked, beat.Localities = h.unlinked(v.Connected), h.topology.NamedLocalities()
 		beat.Former = h.formerStates(v.Former)
 	}
@@ -226,8 +228,10 @@ func (h *Heartbeater) HearBeatRequest(now time.Duration) {
 }
 
 // Accept returns what the driver should save on getting m, and whether that is news.
+// A voucher counts for the process only if it brings none, so the controller repeats one that does.
 func (h *Heartbeater) Accept(m *msg.Reserve) (msg.SavedReservation, bool) {
 	next := h.reserved.After(m, h.self.Boot)
+	h.vouched = h.vouched || m.Vouch == h.self.Boot && next == h.reserved
 	return next, next != h.reserved
 }
 

@@ -26,6 +26,7 @@ func TestARestartedLeaderLearnsTheFloorFromMembersThatKeptRunning(t *testing.T) 
 			for _, n := range except(lost, spare) {
 				n.start()
 			}
+			w.giveWordWhenAsked()
 			w.runFor(20 * time.Second)
 			m := w.leader()
 			shown = shown || slices.Contains(lost, m.node)

@@ -59,6 +59,7 @@ func (m *memberHost) boot() {
 		if m.core.Topology() != m.file {
 			m.core.SetTopology(m.clock(), m.file)
 		}
+		m.readArchive()
 		m.core.Tick(m.clock())
 	})
 }

@@ -30,6 +30,9 @@ func (w *world) beginOldPlan(deposits int, pause time.Duration) oldPlan {
 	w.depositMany(deposits)
 	w.await("the spare", func() bool { return spare.disk.Image().Copy(h.id).Span.Last() == a.disk.Copy(h.id).Span.Last() })
 	w.runFor(pause)
+	if pause > 0 {
+		spare.copies[h.id].Flush() // A crash keeps its state only by chance.
+	}
 	w.stopAll(w.nodes)
 	w.runFor(time.Second) // The last beats must reach no new member.
 	right := map[*storeHost]*memdisk.Disk{a: a.disk, b: b.disk}
@@ -39,6 +42,7 @@ func (w *world) beginOldPlan(deposits int, pause time.Duration) oldPlan {
 	for _, n := range except(w.nodes, spare.node) {
 		n.start()
 	}
+	w.giveWordWhenAsked()
 	w.await("a marker", func() bool {
 		r := h.latest
 		return r.State == cell.CatchingUp && w.store(r.Plan.Home.Store).disk.Image().Copy(h.id).Span.Last().Epoch == r.Epoch

@@ -73,7 +73,7 @@ func (w *world) startDisaster() {
 	w.repeat(time.Second, func() bool {
 		switch {
 		case w.mode == modeRecover || w.mode == modeRestore:
-			w.ask(recovery)
+			w.ask(w.recoveryOfLostRecords)
 		case w.mode == modeForce:
 			w.forceStuckCells()
 		case !w.faults.on:
@@ -86,13 +86,29 @@ func (w *world) startDisaster() {
 
 func recovery(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} }
 
+// recoveryOfLostRecords never gives the word that no node is on an old folder, since here that may be false.
+func (w *world) recoveryOfLostRecords(state *failover.State) failover.Request {
+	if w.statusSays(asksForWord) {
+		return failover.Request{}
+	}
+	return recovery(state)
+}
+
+// asksForWord is in the remedy of a cell whose members can neither show a loss nor rule it out.
+const asksForWord = "no node was put back on an old folder"
+
+// statusSays reports whether the leader gives some cell a wait with a phrase.
+func (w *world) statusSays(phrase string) bool {
+	m := w.leader()
+	return m != nil && slices.ContainsFunc(w.histories, func(h *history) bool {
+		wait := m.cellStatus(h.id).Wait
+		return wait != nil && strings.Contains(wait.Detail+wait.Remedy, phrase)
+	})
+}
+
 // recoverBesideWipedPair gives the two folders up if members that have restarted wait for them, and for no other reason.
 func (w *world) recoverBesideWipedPair() {
-	m := w.leader()
-	if m != nil && slices.ContainsFunc(w.histories, func(h *history) bool {
-		wait := m.cellStatus(h.id).Wait
-		return wait != nil && strings.Contains(wait.Detail, "may have forgotten a later one")
-	}) {
+	if w.statusSays("may have forgotten a later one") {
 		w.ask(recovery)
 	}
 }

@@ -18,9 +18,11 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 				oldHome, oldStandby := home.disk.Image(), standby.disk.Image()
 				w.depositMany(10)
 				w.runFor(time.Second)
+				w.store(spare.ID).copies[h.id].Flush() // Its state then shows the writes to be committed.
 				w.stopAll(w.nodes)
 				trueHome := home.disk
 				home.disk, standby.disk = oldHome, oldStandby
+				w.giveWordWhenAsked()
 				start := func(nodes ...*node) {
 					for _, n := range nodes {
 						n.start()

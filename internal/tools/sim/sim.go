@@ -136,6 +136,7 @@ type world struct {
 	moves     moves
 	// images has backups of the members' machines.
 	images  []backup
+	archive archive
 	books   books
 	clients clients
 	trade   trade
@@ -162,6 +163,9 @@ func Run(seed uint64, trace Trace) Result {
 		}
 		if seed/LargeSites == WithCuts/LargeSites || seed/LargeSites == UnfinishedPlans/LargeSites {
 			w.startCuts()
+		}
+		if w.mode == modeRestore || w.mode == modeSafe && seed/LargeSites == WithCuts/LargeSites {
+			w.startArchive()
 		}
 		if hasMarket(seed) {
 			w.startMarket(seed)

@@ -29,6 +29,7 @@ type Heard struct {
 	// gatewaySum and gatewayEpochs are the highest shown. They outlive the gateway, as News does the store.
 	gatewaySum    uint64
 	gatewayEpochs *cell.Epochs
+	reading       Reading
 }
 
 // News has the highest epoch, record and base that any store has reported for a cell. It outlives the store.

@@ -43,10 +43,11 @@ type Store struct {
 	// wholeSeq is the latest whole beat, if whole says that there has been one.
 	whole    bool
 	wholeSeq uint64
-	// The next five are from that beat.
+	// The next six are from that beat.
 	reserved     msg.Reservation
 	blank        bool
 	logDamaged   bool
+	vouched      bool
 	file         File
 	formerStates []msg.FormerState
 	reports      [cell.Count]report
@@ -122,7 +123,7 @@ func (s *Store) hear(now time.Duration, b *msg.Beat) (a Arrival) {
 	if b.Whole {
 		a.Whole = b.Seq > s.wholeSeq
 		s.whole, s.wholeSeq, s.reserved, s.blank, s.file = true, b.Seq, b.Reserved, b.Blank, File{b.Revision, b.Localities}
-		s.logDamaged, s.formerStates = b.LogDamaged, b.Former
+		s.logDamaged, s.vouched, s.formerStates = b.LogDamaged, b.Vouched, b.Former
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}
@@ -217,6 +218,9 @@ func (s *Store) Reserved() msg.Reservation { return s.reserved }
 
 // Blank reports whether that disk has been empty, and no controller has vouched for it since.
 func (s *Store) Blank() bool { return s.blank }
+
+// Vouched reports whether a controller has vouched for the store's present process.
+func (s *Store) Vouched() bool { return s.vouched }
 
 // LogDamaged reports whether the store is Blank because it found its log damaged.
 func (s *Store) LogDamaged() bool { return s.logDamaged }

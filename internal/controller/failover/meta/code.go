@@ -64,9 +64,9 @@ func codeState(c *codec.Coder, s *State) {
 	codec.Struct(c, &s.backup, codeBackup)
 	versioned := s.version != 0
 	unbacked := s.unbackedFrom != [cell.Count]cell.Epoch{} || versioned
-	if c.More(s.thin || unbacked) { // No command reads these, so a member that skips them stays in step.
-		codec.Bool(c, &s.thin)
-		codec.Slice(c, &s.seedBoots, maxSeedBoots, codec.Uint[cell.BootID])
+	if c.More(unbacked) { // Earlier releases kept these two, which no command reads.
+		codec.Bool(c, new(bool))
+		codec.Slice(c, new([]cell.BootID), maxSeedBoots, codec.Uint[cell.BootID])
 	}
 	if c.More(unbacked) {
 		eachCell(c, func(c *codec.Coder, id int) { codec.Uint(c, &s.unbackedFrom[id]) })

@@ -6,14 +6,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Doubt says that the state may be a backup's. thin says that too many members' disks were empty for it to be relied on, even if it is not.
-func (s *State) Doubt(thin bool) {
-	if !s.inDoubt() || !s.thin {
-		s.thin, s.seedBoots = thin, nil
-		if thin {
-			s.seedBoots = cell.BootsOf(s.records[:], maxSeedBoots)
-		}
-	}
+// Doubt says that the state may be a backup's.
+func (s *State) Doubt() {
 	s.doubtRecords()
 	s.settings.modes = slices.Clone(s.settings.modes)
 	for i, m := range s.settings.modes {
@@ -29,14 +23,8 @@ func (s *State) doubtRecords() {
 	}
 }
 
-func (s *State) inDoubt() bool { return slices.Contains(s.unconfirmed[:], true) }
-
-// MayHaveForgotten reports whether the state is in doubt after a thin founding, and a store's process may have started
-// after the records that were lost. Its disk could then be from before them.
-func (s *State) MayHaveForgotten(boot cell.BootID) bool {
-	_, named := slices.BinarySearch(s.seedBoots, boot)
-	return s.thin && !named && s.inDoubt()
-}
+// InDoubt reports whether any cell is Unconfirmed.
+func (s *State) InDoubt() bool { return slices.Contains(s.unconfirmed[:], true) }
 
 // Unconfirmed reports whether a cell's record is from an earlier history, and has yet to be shown to be the newest.
 func (s *State) Unconfirmed(id cell.ID) bool { return s.unconfirmed[id] }

@@ -35,9 +35,6 @@ type State struct {
 	events    []Event
 	// unconfirmed marks the records that may not be the newest; see Doubt.
 	unconfirmed [cell.Count]bool
-	// thin says that those come from a founding with too few logs, and seedBoots has the boot ids that they then named, in order.
-	thin      bool
-	seedBoots []cell.BootID
 	// from has the epoch that each cell's latest step began in.
 	from [cell.Count]cell.Epoch
 	// forces has each cell's latest, the oldest first.

@@ -14,6 +14,9 @@ import (
 // store makes a record durable before it acts on it, so a record that none of
 // them knows has had no effect. Every cell is sealed, and reopens by the usual rules.
 func (d *draft) recoverRecords() error {
+	if d.leap.Unproven() && !d.leap.AwaitsRecovery() {
+		return d.confirmOnWord()
+	}
 	if err := d.needEveryStore(); err != nil {
 		return err
 	}
@@ -46,10 +49,55 @@ func (d *draft) recoverRecords() error {
 	if d.leap.GatewaysKnowMore() {
 		d.warn("gateways know later epochs than any member or store: if stores at two sites are on old folders, cells lose their writes since")
 	}
+	if d.leap.ArchiveKnowsMore() {
+		d.warn("the backup has writes that no store has: the cells go on without them, and only a restore of a cut from before now brings them back")
+	}
+	d.warnOfUnproven()
 	if vanished > 0 {
 		d.warn("%d cells had a later record on a store that has since lost its disk, or been retired", vanished)
 	}
 	return nil
+}
+
+// confirmOnWord has those cells leap that wait only for what is unproven. It keeps the records and the settings.
+func (d *draft) confirmOnWord() error {
+	var left []cell.Record
+	for _, r := range d.Records {
+		switch {
+		case !d.State.Unconfirmed(r.Cell):
+		case d.leap.MayConfirmOnWord(r):
+			d.steps = append(d.steps, meta.NewStep(r, meta.Reason{Cause: meta.CauseRecovered}, d.leap.SealOnArchived(r)))
+		default:
+			left = append(left, r)
+		}
+	}
+	if d.steps == nil {
+		return d.refuseWord(left[0])
+	}
+	d.say("take the members' records for the latest, sealing %d cells in epoch %d", len(d.steps), d.leap.Reservation().Epoch)
+	d.warnOfUnproven()
+	if left != nil {
+		d.warn("%d cells go on waiting, such as cell %d; `cellgate status` says why", len(left), left[0].Cell)
+	}
+	return nil
+}
+
+func (d *draft) refuseWord(r cell.Record) error {
+	if h := d.Hold(r); h != nil && h.Failover || d.leap.MayHideRecord(r, d.leap.MissingFor(r.Cell)) {
+		w := d.explain(r)
+		return refuse(CodeNotNow, "%s; %s", w.Detail, w.Remedy)
+	}
+	return refuse(CodeNotNow, "stores and gateways may have yet to report; try again in a few seconds")
+}
+
+func (d *draft) warnOfUnproven() {
+	if restarted := d.leap.RestartedBesideSilent(); restarted != nil {
+		d.warn("there is no word from %s, and %s restarted: if the members are on old folders, and a store that restarted is too or had been retired, cells lose their writes since",
+			d.Names(d.leap.Silent()...), d.Names(restarted...))
+	}
+	if d.leap.AwaitsArchive() {
+		d.warn("the backup has not been read: if stores at two sites are on old folders, cells lose their writes since")
+	}
 }
 
 // heldAbove reports whether a store that is not excused has a later record than this. That one once had is no reason to wait:

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -14,11 +15,9 @@ import (
 
 // BlankBeside lists the stores that count as missing too [blankIsMissing]. There are none if no store is really
 // missing, which is left to Forgetful, nor in a new cluster, where every disk is empty.
-//
-// Members that have lost too many disks cannot tell an old folder from a whole one, so any store that has restarted is among them [restarted-is-missing].
 func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
 	for _, s := range l.Stores {
-		if len(missing) > 0 && l.State.Started() && (s.Blank() || s.Whole() && l.State.MayHaveForgotten(s.Life().Boot)) && !l.State.Excused(s.ID) {
+		if len(missing) > 0 && l.State.Started() && s.Blank() && !l.State.Excused(s.ID) {
 			ids = append(ids, s.ID)
 		}
 	}
@@ -27,16 +26,23 @@ func (l *Leap) BlankBeside(missing []cell.NodeID) (ids []cell.NodeID) {
 
 // Forgetful lists the blank stores that may have lost records, if they are at two sites. They may have been a pair, and the only
 // ones to know of its writes. Their true folders may yet come back, so only an operator's recovery leaps meanwhile.
-// See spec/founding/witness.go [twoBlankWait].
+//
+// A store is also blank while faults keep a leader from vouching for it. But the first lost move took the log of one of a
+// known pair, which would show the move unless it had lost that log. See spec/founding/witness.go [twoBlankWait].
 func (l *Leap) Forgetful() []cell.NodeID {
 	if l.forgetful == nil {
-		l.forgetful = new(l.atTwoSites(l.mayHaveLostRecords))
+		blank := l.atTwoSites(func(s *facts.Store) bool { return s.Blank() && (l.hasLostALog(s) || l.isEmptyThoughUsed(s)) })
+		if blank != nil && !slices.ContainsFunc(l.Stores, l.hasLostALog) {
+			blank = nil
+		}
+		l.forgetful = &blank
 	}
 	return *l.forgetful
 }
 
-func (l *Leap) mayHaveLostRecords(s *facts.Store) bool {
-	return s.Blank() && (!l.State.Started() || s.LogDamaged() || l.State.MayHaveForgotten(s.Life().Boot) || l.hasLostALog(s))
+func (l *Leap) isEmptyThoughUsed(s *facts.Store) bool {
+	return slices.ContainsFunc(l.Records, func(r cell.Record) bool { return r.Names(s.ID) }) &&
+		!slices.ContainsFunc(l.Records, func(r cell.Record) bool { return s.Report(r.Cell).Last.Position > 0 })
 }
 
 // atTwoSites lists the stores that match and are not excused, or none if they are all at one site.
@@ -54,13 +60,11 @@ func (l *Leap) atTwoSites(match func(*facts.Store) bool) (ids []cell.NodeID) {
 	return ids
 }
 
-// hasLostALog reports whether a store lacks the marker of a pair that a doubted record, or a store's later one, has it in. Members that kept
-// their disks need that sign, since a store stays blank for as long as faults keep a leader from vouching for it.
+// hasLostALog reports whether a store has found its log damaged, or lacks the marker of a pair that a doubted record,
+// or a store's later one, has it in. Members with no records cannot tell, and suspect any that is blank.
 func (l *Leap) hasLostALog(s *facts.Store) bool {
-	lacks := func(r cell.Record) bool {
-		return (r.Home.Store == s.ID || r.Standby.Store == s.ID) && s.Report(r.Cell).Last.Less(r.Marker)
-	}
-	return slices.ContainsFunc(l.Records, func(r cell.Record) bool {
+	lacks := func(r cell.Record) bool { return inPair(r, s.ID) && s.Report(r.Cell).Last.Less(r.Marker) }
+	return s.LogDamaged() || s.Blank() && !l.State.Started() || s.Whole() && slices.ContainsFunc(l.Records, func(r cell.Record) bool {
 		return l.State.Unconfirmed(r.Cell) && (lacks(r) || lacks(l.Held(r.Cell)))
 	})
 }
@@ -79,16 +83,17 @@ func Witnesses(s *facts.Store, r msg.Reservation) bool {
 	return !s.Blank() && s.Reserved().Epoch >= r.Epoch
 }
 
-// ToVouchFor lists the stores that are no witnesses of Last, and have saved the record of each pair that they
-// are in. A leader must show afterwards that it still leads [leaderConfirms], and names their boots [voucherNamesBoot].
+// ToVouchFor lists the processes that are not vouched for, or are no witnesses of Last, and have saved the record of each pair that they are
+// in [voucherNeedsRecord]. A leader must show afterwards that it still leads [leaderConfirms], and names their boots [voucherNamesBoot].
+// A retired store must first have the leader's configuration, since new stores are used without its knowing.
 func (l *Leap) ToVouchFor() (stores []cell.Proc) {
 	last := l.Last()
 	for _, s := range l.Stores {
 		lacks := func(r cell.Record) bool {
-			paired := r.Home.Store == s.ID || r.Standby.Store == s.ID
-			return l.MayBeOutdated(r) || l.Behind(r) || paired && s.Report(r.Cell).Epoch < r.Marker.Epoch
+			return l.MayBeOutdated(r) || l.Behind(r) || inPair(r, s.ID) && s.Report(r.Cell).Epoch < r.Marker.Epoch
 		}
-		if s.Up() && !Witnesses(s, last) && !slices.ContainsFunc(l.Records, lacks) {
+		uninformed := l.State.Mode(s.ID) == meta.ModeRetired && s.Revision() < l.Topology.Revision
+		if s.Up() && (!s.Vouched() || !Witnesses(s, last)) && !uninformed && !slices.ContainsFunc(l.Records, lacks) {
 			stores = append(stores, s.Life())
 		}
 	}

@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -35,15 +33,6 @@ func (l *Leap) gatewaysWord() hearsay {
 		}
 	}
 	return *l.hearsay
-}
-
-// pairMayBeOld reports whether two sites each have a store that is not known to have run since the records were made [twoMayBeOld].
-func (l *Leap) pairMayBeOld() bool {
-	boots := cell.BootsOf(l.Records, math.MaxInt)
-	return l.atTwoSites(func(s *facts.Store) bool {
-		_, named := slices.BinarySearch(boots, s.Life().Boot)
-		return !named
-	}) != nil
 }
 
 func (l *Leap) knownEpoch(id cell.ID) cell.Epoch {

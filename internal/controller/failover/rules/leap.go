@@ -36,10 +36,11 @@ type Leap struct {
 	History uint64
 	// MayTrail says that records which the stores know of, and the state lacks, may yet come from that log.
 	MayTrail bool
-	// reserving, forgetful and hearsay are worked out when first needed.
-	reserving *msg.Reservation
-	forgetful *[]cell.NodeID
-	hearsay   *hearsay
+	// The rest is worked out when first needed.
+	reserving                  *msg.Reservation
+	forgetful                  *[]cell.NodeID
+	hearsay                    *hearsay
+	unproven, archiveKnowsMore *bool
 }
 
 // Reservation returns what the next leap needs. It follows from the beats, so a new leader carries on.
@@ -77,7 +78,7 @@ func (l *Leap) highestToPass() cell.Epoch {
 	recovers := false
 	for id := range l.Records {
 		r := &l.Records[id]
-		known := max(r.Epoch, l.News(r.Cell).Epoch)
+		known := max(r.Epoch, l.News(r.Cell).Epoch, l.Archived(r.Cell).Epoch)
 		highest = max(highest, known)
 		if l.MayBeOutdated(*r) {
 			doubted, recovers = max(doubted, known), recovers || l.seemsLost(*r)

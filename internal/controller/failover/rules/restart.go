@@ -18,7 +18,10 @@ import (
 
 // MayConfirm reports whether an unconfirmed cell may leap, since no store can be acting
 // on a lost record. A cell of which a store knows more is left to an operator.
-func (l *Leap) MayConfirm(r cell.Record) bool {
+func (l *Leap) MayConfirm(r cell.Record) bool { return !l.Unproven() && l.MayConfirmOnWord(r) }
+
+// MayConfirmOnWord is MayConfirm, given an operator's word for what is Unproven.
+func (l *Leap) MayConfirmOnWord(r cell.Record) bool {
 	return !l.needsRecover(r) && l.leapsOnceHalted(r) && !l.Unhalted(r.Cell)
 }
 
@@ -52,7 +55,7 @@ func (l *Leap) AwaitedAndDown() []cell.NodeID {
 
 // seemsLost reports whether a store holds a successor or a rival of a record, or the only two that did may have forgotten it.
 func (l *Leap) seemsLost(r cell.Record) bool {
-	return l.Behind(r) || l.Rivalled(r) || l.State.Unconfirmed(r.Cell) && (l.Forgetful() != nil || l.GatewaysKnowMore())
+	return l.Behind(r) || l.Rivalled(r) || l.State.Unconfirmed(r.Cell) && (l.Forgetful() != nil || l.GatewaysKnowMore() || l.ArchiveKnowsMore())
 }
 
 // AwaitsRecovery reports whether an operator has anything to recover.

@@ -31,10 +31,10 @@ func TestALeapWaitsForAPlanThatMayNotHaveBeenGivenUp(t *testing.T) {
 		m := having()
 		apply(t, m.State, meta.Command{}, meta.CauseRecovered, planned)
 		apply(t, m.State, meta.Command{}, meta.CauseNoProgress, c.last)
-		m.State.Doubt(false)
+		m.State.Doubt()
 		for site := range celltest.Sites - 1 {
 			report := msg.Report{Epoch: planned.Epoch, Last: promotion.Marker, Halted: true}
-			m.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Reserved: msg.Reservation{Epoch: 2 * msg.LeapSpan}, Reports: []msg.Report{report}})
+			m.HearBeat(0, proc(site).Store, &msg.Beat{Boot: 1, Seq: 1, Whole: true, Vouched: true, Reserved: msg.Reservation{Epoch: 2 * msg.LeapSpan}, Reports: []msg.Report{report}})
 		}
 		m.HearRecords(0, proc(0).Store, &msg.Records{Records: []cell.Record{c.held}})
 		if leap := (Leap{Moment: m}); leap.MayConfirm(c.last) == c.waits {

@@ -1,0 +1,56 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// The backup lies outside every data folder, and its newest cut has an entry that each cell committed seconds ago. So it shows
+// folders that have all gone back, even within one epoch. Names in brackets are those of spec/founding/archive.go.
+
+// AwaitsArchive reports whether a running backup has yet to be read, and a pair may be on old folders [archiveAwaited, twoMayBeOld].
+func (l *Leap) AwaitsArchive() bool {
+	return l.State.Backup().On && l.ArchiveUnread() && l.pairMayBeOld()
+}
+
+// ArchiveKnowsMore reports whether the backup has writes that the stores have lost [archiveObjects].
+// One such cell holds up all, since the same folders may lack others' writes from after the cut.
+func (l *Leap) ArchiveKnowsMore() bool {
+	if l.archiveKnowsMore == nil {
+		l.archiveKnowsMore = new(slices.ContainsFunc(l.Records, l.lacksArchived))
+	}
+	return *l.archiveKnowsMore
+}
+
+func (l *Leap) lacksArchived(r cell.Record) bool {
+	archived := l.Archived(r.Cell)
+	switch {
+	case !l.State.Unconfirmed(r.Cell) || archived.Position == 0:
+		return false
+	case archived.Epoch > l.knownEpoch(r.Cell):
+		return true
+	case archived.Epoch < r.Marker.Epoch, l.pairIsVerified(r): // A force may have given up an earlier pair's entries.
+		return false
+	case r.Stuck || r.Forcing() || !l.Store(r.Home.Store).Whole() || !l.Store(r.Standby.Store).Whole():
+		return false // The cell stays closed by the usual rules.
+	}
+	return !slices.ContainsFunc(l.Stores, func(s *facts.Store) bool {
+		last := s.Report(r.Cell).Last
+		return last.Epoch >= archived.Epoch && last.Position >= archived.Position
+	})
+}
+
+// pairIsVerified reports whether either of a pair holds all that the two have acknowledged.
+func (l *Leap) pairIsVerified(r cell.Record) bool {
+	return Verified(l.Moment, r.Cell, r.Home) || Verified(l.Moment, r.Cell, r.Standby)
+}
+
+// SealOnArchived is Seal, and holds the next home to the backup's entry. The only log that has it may yet be lost [cutIsFloor].
+func (l *Leap) SealOnArchived(r cell.Record) cell.Record {
+	if l.pairIsVerified(r) {
+		return l.Seal(r)
+	}
+	return rebased(l.Seal(r), l.Archived(r.Cell))
+}

@@ -1,0 +1,156 @@
+package member
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
+)
+
+var noneCanRead = [celltest.Sites]bool{true, true, true, true, true}
+
+func newBackedUpCluster(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.must(failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{On: true, Archive: "id", URL: "s3://bucket", Retain: time.Hour}})
+	c.run(time.Second)
+	c.makeCut()
+	return c
+}
+
+func (c *cluster) makeCut() {
+	for id, r := range c.leader().state.Records() {
+		c.archive[id] = r.Marker
+	}
+}
+
+func (c *cluster) readArchive(site cell.Site) {
+	setting, history, due := c.members[site].ArchiveToRead()
+	if !due || c.now/TickEvery%25 != 0 {
+		return
+	}
+	reading := failover.Reading{Archive: setting.Archive, URL: setting.URL, Fault: "no route"}
+	if !c.shutOut[site] {
+		reading.Marks, reading.Fault = c.archive, ""
+	}
+	c.members[site].HearArchive(history, reading)
+}
+
+// cutPower restarts every member and store.
+func (c *cluster) cutPower() {
+	for site := range c.reboots {
+		c.reboots[site]++
+	}
+	c.inTransit = nil
+	c.restart(everySite...)
+}
+
+// awaitsRecovery demands that cells wait for a reason, and leap on a recovery that gives a warning.
+func (c *cluster) awaitsRecovery(reason, warning string) {
+	c.t.Helper()
+	c.staysPut()
+	m, recovery := c.leader(), failover.Request{Op: failover.OpRecover}
+	if w := m.coordinator.Cell(c.now, m.cfg.Wall(), m.state, 0).Wait; !strings.Contains(w.Detail, reason) || !strings.Contains(w.Remedy, "`cellgate recover`") {
+		c.t.Errorf("the cell waits with %+v", w)
+	}
+	change, err := m.coordinator.Change(c.now, m.cfg.Wall(), m.state, recovery)
+	if err != nil || !slices.ContainsFunc(change.Warnings, func(w string) bool { return strings.Contains(w, warning) }) {
+		c.t.Errorf("a recovery gives %v, and the warnings %q", err, change.Warnings)
+	}
+	c.must(recovery)
+	c.await("every cell leaps", func() bool { return !c.leader().state.InDoubt() })
+}
+
+func TestFoldersThatGoBackWithinOneEpochAwaitARecovery(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	c.archive[9].Position++
+	c.cutPower()
+	c.awaitsRecovery("the backup has writes that no store has", "the backup has writes")
+	c.await("every cell serves", c.leapt)
+}
+
+func TestARecoveryPassesTheEpochsOfTheBackupThatItGivesUp(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	c.archive[9].Epoch = 1<<52 + 1<<30
+	c.cutPower()
+	c.awaitsRecovery("the backup has writes", "the backup has writes")
+	c.await("every cell serves", c.leapt)
+	c.cutPower()
+	c.await("the next power cut needs no operator", func() bool { return c.leapt() && c.leader().state.Record(0).Home.Boot == 3 })
+}
+
+func TestAPowerCutWaitsForTheBackupUntilOneMemberCanReadIt(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	c.shutOut = noneCanRead
+	c.cutPower()
+	c.staysPut()
+	c.shutOut[(c.leader().site()+1)%celltest.Sites] = false
+	c.await("every cell serves", c.leapt)
+}
+
+func TestARecoveryGoesOnWithoutABackupThatIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	c.shutOut = noneCanRead
+	c.cutPower()
+	c.awaitsRecovery("s3://bucket has not been read: no route", "the backup has not been read")
+	c.await("every cell serves", c.leapt)
+}
+
+func TestAStoppedBackupThatIsOutOfReachHoldsUpNoPowerCut(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	c.must(failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{}})
+	c.shutOut = noneCanRead
+	c.cutPower()
+	c.await("every cell serves", c.leapt)
+}
+
+func TestAReadingFromAnEarlierHistoryIsVoid(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	earlier := c.leader().Raft().History
+	c.shutOut = noneCanRead
+	c.cutPower()
+	c.staysPut()
+	c.leader().HearArchive(earlier, failover.Reading{Archive: "id", URL: "s3://bucket"})
+	c.staysPut()
+}
+
+// Site b is evacuated, so no record names its store's process.
+func TestTheControllersCrashInASitesLossNeedsNeitherAnOperatorNorTheBackup(t *testing.T) {
+	t.Parallel()
+	c := newBackedUpCluster(t)
+	c.must(failover.Request{Op: failover.OpEvacuate, Site: "b"})
+	c.await("b is in no pair", func() bool {
+		return c.serving() && !slices.ContainsFunc(c.leader().state.Records(), func(r cell.Record) bool {
+			return r.Home.Store == storeAt(1) || r.Standby.Store == storeAt(1)
+		})
+	})
+	c.cut[0], c.shutOut = true, noneCanRead
+	c.restart(everySite...)
+	c.await("every cell serves", c.leapt)
+}
+
+func TestAPowerCutBesideALostSiteWaitsForThatOrAnOperator(t *testing.T) {
+	t.Parallel()
+	for _, returns := range []bool{false, true} {
+		c := newCluster(t)
+		c.run(time.Second)
+		c.cut[0] = true
+		c.cutPower()
+		if !returns {
+			c.awaitsRecovery("there is word from a-store", "no word from a-store")
+			continue
+		}
+		c.staysPut()
+		c.cut[0] = false
+		c.await("every cell serves", c.leapt)
+	}
+}

@@ -1,0 +1,76 @@
+# What a founding cannot prove, it leaves to an operator
+
+Two known losses had a proof that no rule could prevent them: [a retired store that returns](bugs/new-store-never-second-site.md#no-rule-can-lift-that-limit),
+and [two sites on old folders](bugs/stale-site-reopens.md#no-rule-can-wait-for-a-silent-gateway). Each proof rested on something that we had chosen.
+The first took it that a power cut beside a lost site must reopen unattended. The second looked only at nodes, and the backup is none.
+
+## A store that has restarted, beside a silent one
+
+[Thin foundings](bugs/lost-promotion-loses-writes.md#an-old-disk-beside-a-missing-store-and-two-emptied-members) already waited in that case. Now every founding does, and
+the tag in histories' ids, the flag in the state and its list of boot ids are gone. Snapshots keep room for the last two.
+
+The old sign that a store had kept running was that a record named its process. Applied to every founding, that would stop a sound cluster: a store that is
+evacuated, new or only a spare is in no pair, and the controller's crash during a site's loss must need no operator.
+
+| Sign that a store kept running | Verdict |
+|---|---|
+| Every store's boot id in the state | Not built. It needs a new command, so it would protect no cluster until its upgrade is finalized. |
+| The process is older than the members' | Not built. A retired store may return a minute before the members do, and it would rest on clocks. |
+| **A leader has vouched for the process** | Chosen. Vouchers existed for empty disks, name the boot, and need a confirmed leader that doubts nothing. The store keeps one more bit in memory, and shows it in its beats. |
+
+A process that a doubted record names still counts, which covers the first moments of a life, and stores of b12e7723.
+
+The model corrected the first plan, in which retiring the silent store ended the wait. The loss then came one command later, with no warning (`retiredAreSilent`).
+So a retired store counts while a doubted record has it in a pair. One that was retired long ago is in none, and holds up no power cut.
+
+`recover` now takes the operator's word with one site away, and keeps the settings. It does just what the members used to do by themselves, and warns.
+If anything shows a loss, it still needs every store.
+
+**Cost.** After a power cut everywhere, with a site that stays down, cells wait for one command. So do they if one site's machines restart, members and stores, while another is lost and that leaves fewer than three members.
+
+### Two empty stores
+
+Thin foundings also suspected any two blank stores. At every founding that [left 30 seeds stuck](bugs/stale-site-reopens.md), so it could not simply be widened.
+But the first lost move took the log of one of the pair that the members know. That store shows the move unless it has lost its log. So members now wait if two sites have blank stores
+that lack the copies which the records give them, and some store has lost one. That is stricter than before for members on backups, and it ends the needless wait for [two new stores](bugs/stale-site-reopens.md#new-stores).
+At first a new store counted too. Seed 3011000000000006 then stuck, with one emptied disk, a site that was just joining, and a power cut.
+
+Counting the stores that are added did not help, as its operator added them during the wait. So two cases are given up, in which most members have lost their disks as well as two stores. One of those has no copy by the members' records, or the log came from a third that is on an old folder. Gateways and the backup may still show either.
+
+### The wait for a later file stays
+
+[That rule](bugs/rumour-of-file-stops-failover.md#the-wait-that-stays) looked redundant, as it guards the same loss. It is not. A store that is retired while it is only cut off comes back with no restart,
+and then the rumour is the only sign. The model loses writes without it (`retiredRunOn`), so `TestAFileThatNoMemberEverHadHoldsUpNoFounding` still fails.
+
+## The backup as a witness
+
+After a founding each member reads the newest manifest, which has an entry that every cell committed about 2 s before.
+
+| Option | Verdict |
+|---|---|
+| Treat each entry only as a floor | It misses a lost failover whose positions the old logs happen to reach. Every cell would also leap first, and then need a force of its own. |
+| Only stop the leap | A spare may have the entry, and be lost before the plan. The model loses writes so. |
+| **Stop the leap if no log reaches the entry, and else save it as the sealed record's base** | Chosen. Nothing changes while cells wait, so the true folders reopen them by themselves. |
+| Stop only the cells that show a loss | The same folders may lack other cells' writes from after the cut. |
+| Go on after some seconds without the archive | A slow bucket would then cost writes. |
+| Always wait for the archive | Stores that kept running prove more than it could. So members wait only if stores at two sites have restarted or are silent. |
+| Gossip the reading | Not needed: a leader that cannot read already yields to a member that can. |
+
+A place that is empty, or holds another archive, may be a volume that is not mounted, so it counts as out of reach. Folders that name an earlier place are from before the backup left it, so its last cut shows them to be old too.
+A restored cluster has a new archive, and one is opened by its id, so no other incarnation's cuts are read. A stopped backup is read and never waited for.
+A leap passes the archive's epochs, or a history that `recover` gave up would stop the next power cut too.
+
+**Cost.** If everything restarts while a running backup is out of every member's reach, cells wait for it or for `recover`. Two old disks beside a whole spare now always need a force, which keeps all that the spare has.
+
+## What is left
+
+These are [assumptions](../docs/guarantees.md#assumptions), since the nodes in reach see just what they would after a sound start.
+
+- Members and stores at two sites go back to folders that name no running backup, and no gateway that knows of a later move is heard.
+- They go back to folders that have all of the newest cut in the place that they name.
+- A store is retired while it runs behind a cut, and stays there until the members have gone back. Or one that they take for retired was added again, and is away while its partner is on an old folder.
+
+While members of b12e7723 remain, one that leads applies neither rule, nor its own for thin foundings if a newer member made the offer.
+
+**Tests.** `TestARetiredStoreThatReturnsHidesNoNewOne`, `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed`, `TestNewStoresHoldUpNoMembersThatLostTheirDisks`, `TestTheControllersCrashInASitesLossNeedsNeitherAnOperatorNorTheBackup`,
+`TestNoCellReopensOnOldFoldersWithoutWritesThatTheBackupHas` on real processes, and the models `witness.go`, `newstore.go` and `archive.go` in `spec/founding`. The simulator's restored members read a backup too.
