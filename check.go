@@ -47,6 +47,7 @@ func (a App) Check() error {
 	}
 	for _, t := range a.Tables {
 		require(t.Name != "" && len(t.Columns) > 0 && t.Row != nil, "table %q needs a Name, Columns and Row", t.Name)
+		require(!t.InFlight || t.Prefix != "", "table %q is InFlight, and so needs a Prefix", t.Name)
 	}
 	return errors.Join(errs...)
 }

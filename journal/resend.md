@@ -19,6 +19,8 @@ until one is unused. Those carry the cluster's founding time, or a second restor
 
 Findings come from the ledgers, and not from what a run did. So the run that finishes reports what an interrupted one had corrected.
 
+`restore` gathers what was in flight from the rows that it loads. A first version ran an export afterwards, which fetched the logs and the hot state a second time, and could fail a restore that had succeeded.
+
 ## Tests
 
 The random trades that tested the manual's steps now drive the command's package, through the Go client and the wallet's endpoints, with the same demands. Half of them have three tenants who use the same keys.

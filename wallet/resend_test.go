@@ -126,3 +126,24 @@ func TestEachEndingThatARestoreHasChangedIsListedReportedAndCorrected(t *testing
 	tr.expectAsBefore(t, restored, used)
 	equal(t, [...]int{used["transfer now paid"], used["fee now returned"]}, [...]int{1, 1})
 }
+
+func TestARequestThatIsFoundLaterPaysOffItsAdvance(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob := tr.homes[0].fund(0, 0), tr.homes[1].fund(0, 0)
+	restored := tr.restored()
+	lost := []*sale{tr.request(deposit(ann, "in", 70)), tr.request(deposit(bob, "in", 5)), tr.request(withdraw(bob, "out", 5))}
+	tr.request(withdraw(ann, "out", 60))
+	tr.request(setStatus(bob, "close", StatusClosed))
+	tr.end()
+	for _, s := range lost {
+		s.unrecorded = true
+	}
+	equal(t, follow(t, restored, tr.sales, map[string]int{})[ann], 60)
+	for _, s := range lost {
+		s.unrecorded = false
+	}
+	// Bob's account has been closed again, so his two can only be reported.
+	used := map[string]int{}
+	equal(t, [...]int64{follow(t, restored, tr.sales, used)[ann], restored.account(ann).Balance, int64(used["lost"])}, [...]int64{0, 10, 2})
+	balanced(restored.homes...)
+}

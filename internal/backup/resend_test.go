@@ -1,11 +1,13 @@
 package backup_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"sync"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -102,9 +105,19 @@ func TestLostWritesAreSentAgainAsTheManualSays(t *testing.T) {
 
 	c := newCluster(t, lab.Options{Stores: 1})
 	var cut struct {
-		Before time.Time `json:"acknowledged_before"`
+		Before   time.Time              `json:"acknowledged_before"`
+		InFlight struct{ Rows [][]any } `json:"in_flight"`
 	}
+	exported := exportedFlights(c, url, at)
 	must(0, json.Unmarshal([]byte(c.run("restore", "--json", "--from", url, "--at", at.Format(time.RFC3339Nano))), &cut))
+	var listed []string
+	for _, row := range cut.InFlight.Rows {
+		listed = append(listed, row[1].(string))
+	}
+	if slices.Sort(listed); !slices.Equal(listed, exported) {
+		t.Errorf("the restore lists the keys %q in flight, and the export %q", listed, exported)
+	}
+	t.Logf("%d were in flight", len(exported))
 	c.settledBalances(nil)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
@@ -130,6 +143,17 @@ func TestLostWritesAreSentAgainAsTheManualSays(t *testing.T) {
 		t.Errorf("of %d lost payments: %v", lost, err)
 	}
 	t.Logf("%d requests, of which at least %d were applied and then lost", len(old.records), lost)
+}
+
+func exportedFlights(c *cluster, url string, at time.Time) (keys []string) {
+	export := exec.CommandContext(c.t.Context(), labtest.Binary(c.t), "export", "in-flight", "--format", "jsonl", "--from", url, "--at", at.Format(time.RFC3339Nano))
+	for line := range bytes.Lines(must(export.Output())) {
+		var row struct{ Key string }
+		must(0, json.Unmarshal(line, &row))
+		keys = append(keys, row.Key)
+	}
+	slices.Sort(keys)
+	return keys
 }
 
 // settledBalances waits until no transfer is in flight.

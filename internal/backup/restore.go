@@ -45,6 +45,9 @@ type Restore struct {
 	MemoryBytes int64
 	// Progress is told of the bytes done and expected, one call at a time.
 	Progress func(done, total int64)
+	// Found, if set, is shown each row of the cut whose key has Prefix, one call at a time. A cell's are in memory until it is loaded.
+	Prefix string
+	Found  func(key, value []byte)
 
 	// restUntil holds back every new step while a store is overloaded, since it takes other homes' entries too.
 	restUntil atomic.Pointer[time.Time]
@@ -168,8 +171,9 @@ func (r *Restore) close(ctx context.Context, id cell.ID) error {
 
 // load sends a cell its snapshot and then its log, less what it already has.
 func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) error {
+	wanted := wantedRows{r, map[string][]byte{}}
 	if r.finished(id) {
-		return nil
+		return wanted.reread(ctx, reader, id)
 	}
 	var batch kv.Changes
 	var seen uint64
@@ -195,6 +199,7 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 				return err
 			}
 		}
+		wanted.note(key, value)
 		seen++
 		if seen <= c.Loaded {
 			r.advance(len(key) + len(value))
@@ -210,6 +215,7 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 	if err != nil {
 		return err
 	}
+	wanted.show()
 	return send() // Even with nothing to send, to learn that no other restore has taken the cell.
 }
 

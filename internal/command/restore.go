@@ -108,6 +108,7 @@ archive is only read. It lists what was in flight at the cut. Afterwards, start 
 			}
 			_ = bar.Set64(done)
 		}}
+		inFlight := watchFlights(app, &restore)
 		m, err := restore.Run(ctx)
 		_ = bar.Clear()
 		if err != nil {
@@ -116,11 +117,7 @@ archive is only read. It lists what was in flight at the cut. Afterwards, start 
 		restored := struct {
 			cutTaken
 			InFlight *flights `json:"in_flight,omitempty"`
-		}{cutTaken: describeCut(m)}
-		restored.InFlight, err = listFlights(ctx, app, a, m)
-		if err != nil {
-			return fmt.Errorf("restored %v, but cannot list what was in flight; run it again: %w", restored.cutTaken, err)
-		}
+		}{describeCut(m), inFlight}
 		return c.show(restored, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %v\n", restored.cutTaken)
 			if restored.InFlight != nil {

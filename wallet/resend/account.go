@@ -105,10 +105,11 @@ func (a *account) refreeze(ctx context.Context) error {
 }
 
 // covers reports whether the account can part with an amount. With insist it is advanced what it lacks.
+// A closed account is not waited for: its payment is to be declined, and reported.
 func (a *account) covers(ctx context.Context, amount int64, insist bool) (bool, error) {
 	now, err := a.ready(ctx, false)
-	if err != nil || now.Available >= amount || !insist {
-		return now.Available >= amount, err
+	if covered := now.Available >= amount || now.Status == client.AccountClosed; err != nil || covered || !insist {
+		return covered, err
 	}
 	if _, err := a.ready(ctx, true); err != nil {
 		return false, err
