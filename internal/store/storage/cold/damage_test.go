@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 )
 
@@ -125,6 +126,18 @@ func TestADamagedLocalDirectoryOnlyCostsReads(t *testing.T) {
 			t.Fatalf("after %s and a restock, a page took %d reads", what, reads)
 		}
 	})
+}
+
+func TestBadMemoryHidesNoKey(t *testing.T) {
+	r := newRig(t, 1, nil)
+	r.goCold(payments("ann", 1, 3), true)
+	for _, bit := range []*byte{&r.Secret[3], &r.tables[1]} {
+		*bit ^= 2
+		if _, err := r.MayHave(ledgerKey("ann", 1)); !errors.Is(err, integrity.ErrWrong) {
+			t.Errorf("it gave %v", err)
+		}
+		*bit ^= 2
+	}
 }
 
 func TestNoVolumeIsBuiltUnlessEveryPlaceGivesItBack(t *testing.T) {

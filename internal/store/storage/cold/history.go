@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
 )
+
+var errGuard = fmt.Errorf("%w: the secret of its cold keys has changed in memory", integrity.ErrWrong)
 
 // Config is what one copy needs for its cell's cold history.
 type Config struct {
@@ -33,19 +37,22 @@ type History struct {
 	Config
 	volumes []*Volume
 	index   *index.Set
-	// tables says which have cold rows.
-	tables [integrity.LastTable + 1]bool
+	// tables lists those that have cold rows.
+	tables []byte
+	// guard shows that they or the Keying have changed in memory, which would hide keys.
+	guard uint64
 }
 
 // Open takes the volumes that the log names, oldest first, and finds how many of them the folder has adopted.
 // The caller must see to it that the rows of the others are still on its disk. It writes nothing, and calls no place.
 func Open(c Config, named []*Volume) (*History, error) {
 	digests := make([]uint64, len(named))
+	var earlier uint64
 	for i, v := range named {
-		if err := c.Accepts(v, named[:i]); err != nil {
+		if err := c.accepts(v, earlier); err != nil {
 			return nil, err
 		}
-		digests[i] = v.indexDigest(uint32(i + 1))
+		digests[i], earlier = v.indexDigest(uint32(i+1)), v.extend(earlier)
 	}
 	x, err := c.Dir.Open(digests)
 	if err != nil {
@@ -58,14 +65,23 @@ func (c *Config) newHistory(volumes []*Volume, x *index.Set) *History {
 	h := &History{Config: *c, volumes: volumes, index: x}
 	for _, v := range volumes {
 		for _, t := range v.Tables {
-			h.tables[t.Table] = true
+			if !slices.Contains(h.tables, t.Table) {
+				h.tables = append(h.tables, t.Table)
+			}
 		}
 	}
+	h.guard = h.checksum()
 	return h
 }
 
+func (h *History) checksum() uint64 {
+	return xxhash.Sum64(h.Secret[:]) + 3*xxhash.Sum64String(h.Numbered) + 5*xxhash.Sum64(h.tables)
+}
+
 // Accepts makes sure that a volume can be the next after some others. A home asks this before its log names one.
-func (c *Config) Accepts(v *Volume, earlier []*Volume) error {
+func (c *Config) Accepts(v *Volume, earlier []*Volume) error { return c.accepts(v, lineage(earlier)) }
+
+func (c *Config) accepts(v *Volume, earlier uint64) error {
 	var why string
 	switch {
 	case v.cell != c.Cell:
@@ -74,7 +90,7 @@ func (c *Config) Accepts(v *Volume, earlier []*Volume) error {
 		why = "was made with another secret"
 	case slices.ContainsFunc(v.Tables, func(t Table) bool { return t.Numbered != c.isNumbered(t.Table) }):
 		why = "has other numbered tables"
-	case v.follows != 0 && v.follows != lineage(earlier):
+	case v.follows != 0 && v.follows != earlier:
 		why = "follows other volumes"
 	default:
 		return nil
@@ -140,7 +156,9 @@ func (h *History) Compact(memoryBytes int64, rest func() error) (*History, error
 	if err != nil {
 		return nil, err
 	}
-	return h.newHistory(h.volumes, x), nil
+	next := *h
+	next.index = x
+	return &next, nil
 }
 
 // MayHave reports whether a key must be looked for with Get. It reads only the local disk. For a key that no volume has, it is
@@ -152,7 +170,9 @@ func (h *History) MayHave(key []byte) (bool, error) {
 
 // locate returns the volumes that may have a key, newest first.
 func (h *History) locate(key []byte) ([]uint32, error) {
-	if len(key) == 0 || !h.tables[key[0]] {
+	if h.guard != h.checksum() {
+		return nil, errGuard
+	} else if len(key) == 0 || !slices.Contains(h.tables, key[0]) {
 		return nil, nil
 	}
 	return h.index.Find(h.fingerprint(key))

@@ -106,13 +106,16 @@ func (v *Volume) holds(s span) bool {
 	})
 }
 
-// lineage stands for a list of volumes, and is never zero.
-func lineage(volumes []*Volume) uint64 {
-	h := xxhash.New()
+// lineage stands for a list of volumes, and is zero only for none.
+func lineage(volumes []*Volume) (sum uint64) {
 	for _, v := range volumes {
-		_, _ = h.Write(v.id[:]) // It cannot fail.
+		sum = v.extend(sum)
 	}
-	return h.Sum64() | 1
+	return sum
+}
+
+func (v *Volume) extend(lineage uint64) uint64 {
+	return xxhash.Sum64(byteOrder.AppendUint64(v.id[:], lineage)) | 1
 }
 
 // sameOwn compares all that does not depend on what was carried.

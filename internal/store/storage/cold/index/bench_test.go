@@ -68,8 +68,23 @@ func BenchmarkDepth(b *testing.B) {
 			must(b, files.DropCache(file))
 			b.ReportMetric(microsEach(1000), "uncached-µs")
 			b.ReportMetric(float64(r.Size())/float64(r.entries), "B/entry")
+			if entries < 1e8 { // A merge takes twice the room.
+				measureAMonth(b, s)
+			}
 		})
 	}
+}
+
+// measureAMonth adds a volume of a cell's full size, and merges it with all the rest.
+func measureAMonth(b *testing.B, s *Set) {
+	r := &rig{TB: b, Set: s.Hold(), rng: rand.New(rand.NewPCG(2, 2))}
+	entries, began := r.fresh(14_000_000), time.Now()
+	r.replace(r.With(digestOf(entries), noRest, filler(entries)))
+	b.ReportMetric(float64(time.Since(began))/float64(len(entries)), "add-ns/entry")
+	began = time.Now()
+	r.replace(r.Compact(0, noRest))
+	b.ReportMetric(float64(time.Since(began))/float64(r.runs[0].entries), "merge-ns/entry")
+	r.Release()
 }
 
 // BenchmarkGrowth adds 12 million entries in equal volumes, with filters of up to some bits for each of them all. Use -benchtime=1x.

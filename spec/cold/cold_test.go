@@ -1,0 +1,35 @@
+package cold
+
+import (
+	"testing"
+
+	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/spec/explore"
+)
+
+func TestGoingColdLosesNoRow(t *testing.T) {
+	long.Test(t)
+	reached := false
+	states, ok := explore.All(cell{}, model{}.steps, func(c cell) bool {
+		reached = reached || c.copies[0].inUse == periods && c.copies[0].segments == [periods]row{} && c.setBack
+		return c.sound()
+	})
+	t.Log(states, "states")
+	if !ok || !reached {
+		t.Errorf("sound is %t, and all has gone cold: %t", ok, reached)
+	}
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	long.Test(t)
+	for name, r := range map[string]rule{
+		"read-back": readBack, "same-period": samePeriod, "fresh-name": freshName, "keep-objects": keepObjects, "flush-first": flushFirst,
+		"index-first": indexFirst, "start-adds-up": startAddsUp, "one-instant": oneInstant, "archive-first": archiveFirst,
+	} {
+		t.Run(name, func(t *testing.T) {
+			if states, ok := explore.All(cell{}, model{without: r}.steps, cell.sound); ok {
+				t.Errorf("nothing goes wrong without it in %d states", states)
+			}
+		})
+	}
+}
