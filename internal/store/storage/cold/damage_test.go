@@ -233,3 +233,46 @@ func TestTheCacheSparesReadsAndChecksItself(t *testing.T) {
 		t.Errorf("it has %d bytes in %d blocks of %d", c.bytes, c.order.Len(), len(c.byHash))
 	}
 }
+
+func TestACallerThatGivesUpGetsNoShortAnswer(t *testing.T) {
+	r := newRig(t, 1, func(c *Config) { c.Cache = NewCache(1 << 20) })
+	r.goCold(payments("ann", 1, 200), true)
+	r.page("ann", 200, 200)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := r.ScanRun(ctx, ledgerKey("ann", 200), ledgerKey("ann", 0), func(_, _ []byte) bool { return true }); !errors.Is(err, ErrUnavailable) {
+		t.Errorf("it gave %v", err)
+	}
+}
+
+// Each of these volumes has all its hashes right.
+func TestAnAuditFindsWhatABuilderGotWrong(t *testing.T) {
+	for what, slip := range map[string]func(*writer){
+		"nothing":       func(*writer) {},
+		"a value":       func(w *writer) { w.rows.values[0]++ },
+		"a fingerprint": func(w *writer) { w.tally.entries[0]++ },
+		"a block's end": func(w *writer) { must(t, w.endBlock(t.Context(), w.rows.take(), []byte("k"), false)) },
+	} {
+		r := newRig(t, 1, nil)
+		w, err := r.newWriter(usualSizes)
+		must(t, errors.Join(err, w.add(t.Context(), row{key: []byte("ka"), value: []byte{1}})))
+		slip(w)
+		must(t, w.add(t.Context(), row{key: []byte("kb"), value: []byte{1}}))
+		v, err := w.finish(t.Context())
+		must(t, err)
+		if _, err := r.AuditVolume(t.Context(), v, noRest); errors.Is(err, ErrDamaged) == (what == "nothing") {
+			t.Errorf("with %s wrong, it gave %v", what, err)
+		}
+	}
+}
+
+func TestNoVolumeIsBuiltFromASegmentThatLacksARow(t *testing.T) {
+	set := segmentsOf(t, []changes{payments("ann", 1, 5)})
+	g, err := set.PlantRow(ledgerKey("ann", 3), nil)
+	must(t, err)
+	wrong := set.With(g)
+	defer wrong.Release()
+	if _, err := newRig(t, 1, nil).Build(t.Context(), wrong.Changes); !errors.Is(err, integrity.ErrWrong) {
+		t.Errorf("it gave %v", err)
+	}
+}

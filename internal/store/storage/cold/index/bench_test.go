@@ -91,31 +91,33 @@ func measureAMonth(b *testing.B, s *Set) {
 // It reports how often each was written, the time that all took for each, and a new key's most reads after any volume.
 func BenchmarkGrowth(b *testing.B) {
 	const total, keys = 12_000_000, 2000
-	for _, volumes := range []int{60, 600} {
-		for _, bits := range []float64{0, 0.33, 1} {
-			b.Run(fmt.Sprintf("volumes=%d,bits=%v", volumes, bits), func(b *testing.B) {
-				disk := &meter{FS: vfs.NewMem()}
-				r := newRig(b, disk, 1)
-				var took time.Duration
-				var reads int64
-				for range volumes {
-					entries, began := r.fresh(total/volumes), time.Now()
-					r.replace(r.With(digestOf(entries), noRest, filler(entries)))
-					r.replace(r.Compact(int64(total*bits/8), noRest))
-					took += time.Since(began)
-					disk.reads.Store(0)
-					for _, e := range r.fresh(keys) {
-						if found, err := r.Find(e.Fingerprint); err != nil || found != nil {
-							b.Fatal(found, err)
-						}
+	for _, shape := range []struct {
+		volumes int
+		bits    float64
+	}{{60, 0}, {60, 0.33}, {60, 1}, {600, 1}} {
+		volumes, bits := shape.volumes, shape.bits
+		b.Run(fmt.Sprintf("volumes=%d,bits=%v", volumes, bits), func(b *testing.B) {
+			disk := &meter{FS: vfs.NewMem()}
+			r := newRig(b, disk, 1)
+			var took time.Duration
+			var reads int64
+			for range volumes {
+				entries, began := r.fresh(total/volumes), time.Now()
+				r.replace(r.With(digestOf(entries), noRest, filler(entries)))
+				r.replace(r.Compact(int64(total*bits/8), noRest))
+				took += time.Since(began)
+				disk.reads.Store(0)
+				for _, e := range r.fresh(keys) {
+					if found, err := r.Find(e.Fingerprint); err != nil || found != nil {
+						b.Fatal(found, err)
 					}
-					reads = max(reads, disk.reads.Load())
 				}
-				size, _ := r.Usage()
-				b.ReportMetric(float64(disk.written.Load())/float64(size), "writes/entry")
-				b.ReportMetric(float64(took)/total, "ns/entry")
-				b.ReportMetric(float64(reads)/keys, "most-reads")
-			})
-		}
+				reads = max(reads, disk.reads.Load())
+			}
+			size, _ := r.Usage()
+			b.ReportMetric(float64(disk.written.Load())/float64(size), "writes/entry")
+			b.ReportMetric(float64(took)/total, "ns/entry")
+			b.ReportMetric(float64(reads)/keys, "most-reads")
+		})
 	}
 }

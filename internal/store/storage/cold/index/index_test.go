@@ -304,6 +304,20 @@ func TestEntriesThatAreNotTheLogsAreRefused(t *testing.T) {
 	}
 }
 
+func TestARunIsRefusedIfALookupWouldMissAnEntry(t *testing.T) {
+	r := newRig(t, vfs.NewMem(), 1)
+	low, high := Entry{1, 1, false}, Entry{math.MaxUint64, 1, false}
+	for what, fill := range map[string]func(*writer){
+		"after its home":  func(w *writer) { w.endPage(false); w.add(low); w.add(high) },
+		"before its home": func(w *writer) { w.add(low); w.endPage(true); w.entries = []Entry{high} },
+	} {
+		_, err := r.dir.write(name{0, 1, low.Digest() + high.Digest()}, 1000, true, noRest, func(w *writer) error { fill(w); return nil })
+		if !errors.Is(err, errPage) {
+			t.Errorf("an entry %s gave %v", what, err)
+		}
+	}
+}
+
 func TestRunsOfAnotherHistoryAreNotUsed(t *testing.T) {
 	r := newRig(t, vfs.NewMem(), 1)
 	r.add(r.fresh(10), ample)
