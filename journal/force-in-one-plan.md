@@ -41,6 +41,9 @@ The third is common, for a spare that was down for long. Such entries are excuse
 A copy lists at most 4,096 entries in doubt, or a stale spare would write minutes of log as JSON in a worker's turn. Beyond those, lost entries are counted and their rows are searched for in the state, as trimmed ones are.
 Reading the code for this showed two more holes. A spare that was refilled from a snapshot deleted its lost state, and a store that was up and had yet to learn of the force counted as heard.
 
+**What real processes corrected.** With the bug staged and the spare still down, the list counted two lost entries of three. Entries known to be committed were ticked off by position, and the failed plan's marker, which was now listed, stood in one.
+With a single deposit and the spare gone for good, that was "0 writes" again. Only a log that reaches the old pair's epoch now accounts for them, and only beneath a later plan's marker. A marker is told by being empty and the first of its epoch, so a mistake counts too many, never too few.
+
 ## All cells at once
 
 `cell force --all` is made of single forces, since a command has room for one, and so needs no new format. Its `--keeps` is a digest of each cell's epoch and entry. With two of the lab's five sites killed and a third store restarted, it reopened 41 cells in 5.1 and 7.1 s, of which 1.8 s are the dry runs. One by one, 26 had taken 17 s. Signing off the 41 took 8.6 s.

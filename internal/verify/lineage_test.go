@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
@@ -91,6 +92,30 @@ func TestAListIsNotCompleteBeforeEveryCopyHasLearntOfTheForce(t *testing.T) {
 		status := &admin.Status{Member: "m", Leader: "m", Cells: []admin.Cell{c}, Stores: []admin.Store{{Name: "a", Alive: true}}}
 		if l := gather(status, make([][]audit.Loss, 1), make([]error, 1)); l.Complete() != want {
 			t.Errorf("with a copy in epoch %d: %+v", epoch, l)
+		}
+	}
+}
+
+// The only copy of the committed entry at position 4 is gone, and another store has set an entry of that position aside.
+func TestOnlyTheOldPairsLogAccountsForWhatItCommitted(t *testing.T) {
+	force := cell.Force{Epoch: 20, Kept: cell.Mark{Epoch: 5, Position: 3}}
+	for name, c := range map[string]struct {
+		log      cell.Span
+		pair     cell.Epoch
+		planFrom cell.Position
+		want     uint64
+	}{
+		"the pair's own":            {span("5/3", "5/4"), 5, 0, 0},
+		"a failed plan's marker":    {span("5/3", "9/4"), 5, 4, 1},
+		"left from an earlier pair": {span("5/3", "5/4"), 7, 0, 1},
+	} {
+		forced := admin.Cell{Force: &force, Forces: []cell.Force{force}, GivenUp: []failover.GivenUp{{Force: force, Reached: 4}}}
+		status := &admin.Status{Cells: []admin.Cell{forced}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}
+		loss := wholeLog(force, c.log, 0)
+		loss.PlanFrom = c.planFrom
+		held := [][]audit.Loss{{{Force: force, Last: force.Kept, Pair: c.pair}}, {loss}}
+		if got := gather(status, held, make([]error, 2)).Forces[0].Unlisted; got != c.want {
+			t.Errorf("%s: %d entries are unlisted, want %d", name, got, c.want)
 		}
 	}
 }

@@ -40,8 +40,14 @@ type Force struct {
 
 	// lineage is what the cell has from before the force.
 	lineage cell.Lineage
-	// lost has the positions of the entries that are known to be lost, and listed those that the stores could read.
+	// pair is the marker's epoch of the latest pair that any store knew of before the force.
+	pair cell.Epoch
+	// lost has the positions of the entries that the stores held and the cell lacks, and listed those that they could read.
 	lost, listed, rowless []audit.Run
+	// committed has those that the old pair is known to have committed after the last that was kept. shown has the
+	// listed ones that can be those very entries, and not another log's in the same positions.
+	committed audit.Run
+	shown     []audit.Run
 	// trimmed names the stores that could not list all of their own.
 	trimmed []string
 }
@@ -59,8 +65,8 @@ type Losses struct {
 	// Doubt says why the controller may not know of every force. What the stores hold of those is not listed.
 	Doubt string `json:"doubt,omitempty"`
 
-	// logs has those that the stores had of each cell as they learnt of a force.
-	logs map[cell.ID][]cell.Span
+	// held has what the stores have set aside of each cell.
+	held map[cell.ID][]audit.Loss
 }
 
 // Complete reports whether nothing shows that more may have been lost than is listed.
@@ -85,9 +91,9 @@ func ListLost(ctx context.Context, cluster Cluster) (*Losses, error) {
 
 // gather merges what each store of a status holds, or its failure to answer.
 func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
-	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}, Doubt: status.Doubt(), logs: map[cell.ID][]cell.Span{}}
+	l := &Losses{Forces: []Force{}, Unasked: map[string]string{}, Doubt: status.Doubt(), held: map[cell.ID][]audit.Loss{}}
 	for _, loss := range slices.Concat(held...) {
-		l.logs[loss.Cell] = append(l.logs[loss.Cell], loss.Log)
+		l.held[loss.Cell] = append(l.held[loss.Cell], loss)
 	}
 	for _, f := range unsigned(status.Cells) {
 		l.force(status, f.Cell, f.Force)
@@ -135,16 +141,10 @@ func (f *Force) hearPair(c *admin.Cell, held [][]audit.Loss) {
 		force, _ := lostTo(c, loss)
 		return loss.Cell == f.Cell && force == f.Force
 	}
-	var latest cell.Epoch
-	for _, loss := range slices.Concat(held...) {
-		if concerns(loss) {
-			latest = max(latest, loss.Pair)
-		}
-	}
 	heard, verified := 0, false
 	for _, losses := range held {
 		i := slices.IndexFunc(losses, func(loss audit.Loss) bool {
-			return concerns(loss) && !loss.Unpaired && cmp.Or(loss.Pair, latest) == latest
+			return concerns(loss) && !loss.Unpaired && cmp.Or(loss.Pair, f.pair) == f.pair
 		})
 		if i >= 0 {
 			heard, verified = heard+1, verified || !losses[i].Restarted
@@ -209,10 +209,17 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 		c := s.Cells[id]
 		f := Force{Cell: id, Force: force, SignedOff: c.Force == nil, Stores: []string{}, Writes: []audit.LostWrite{}}
 		kept := keptOf(c.Forces, force)
-		f.lineage = cell.LineageOf(kept, l.logs[id]...)
+		var logs []cell.Span
+		for _, loss := range l.held[id] {
+			logs = append(logs, loss.Log)
+			if to, _ := lostTo(&c, loss); to == force {
+				f.pair = max(f.pair, loss.Pair)
+			}
+		}
+		f.lineage = cell.LineageOf(kept, logs...)
 		for _, g := range c.GivenUp {
 			if g.Force == force {
-				f.lost, f.PairUnheard, f.SignedOff = []audit.Run{{After: kept.Position, Last: g.Reached}}, true, g.SignedOff
+				f.committed, f.PairUnheard, f.SignedOff = audit.Run{After: kept.Position, Last: g.Reached}, true, g.SignedOff
 			}
 		}
 		l.Forces = append(l.Forces, f)
@@ -249,8 +256,16 @@ func (f *Force) add(store string, loss audit.Loss) {
 	}
 	lost, listed := audit.Run{After: above, Last: loss.Last.Position}, runsAbove(loss.Runs(), above)
 	f.Stores = with(f.Stores, store)
-	if covered(listed) < covered([]audit.Run{lost}) {
+	if missing(listed, lost) > 0 {
 		f.trimmed = with(f.trimmed, store)
+	}
+	for _, run := range listed {
+		if loss.PlanFrom != 0 {
+			run.Last = min(run.Last, loss.PlanFrom-1)
+		}
+		if loss.Last.Epoch >= f.pair {
+			f.shown = append(f.shown, run)
+		}
 	}
 	f.lost, f.listed, f.rowless = append(f.lost, lost), append(f.listed, listed...), append(f.rowless, runsAbove(loss.Rowless, above)...)
 }
@@ -265,8 +280,13 @@ func with(names []string, name string) []string {
 // count counts the lost entries that the list does not show.
 func (f *Force) count() {
 	if f.KeptKnown() {
-		f.Unlisted, f.Rowless = covered(slices.Concat(f.lost, f.listed))-covered(f.listed), covered(f.rowless)
+		f.Unlisted, f.Rowless = max(missing(f.listed, f.lost...), missing(f.shown, f.committed)), covered(f.rowless)
 	}
+}
+
+// missing counts the positions of some runs that no listed run has.
+func missing(listed []audit.Run, runs ...audit.Run) uint64 {
+	return covered(slices.Concat(runs, listed)) - covered(listed)
 }
 
 func runsAbove(runs []audit.Run, p cell.Position) (above []audit.Run) {

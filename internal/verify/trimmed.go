@@ -42,7 +42,8 @@ func (l *Losses) SearchStates(ctx context.Context, cluster Cluster, tables []cel
 				slices.Reverse(s.rows)
 			}
 			f.Writes = append(l.unlisted(f.Cell, s.rows), f.Writes...)
-			f.listed = append(f.listed, audit.Run{Last: s.aside.Position})
+			searched := audit.Run{Last: s.aside.Position}
+			f.listed, f.shown = append(f.listed, searched), append(f.shown, searched)
 			unlisted := f.Unlisted
 			f.count()
 			f.Searched += unlisted - f.Unlisted

@@ -25,6 +25,8 @@ type Lost struct {
 	Paired bool
 	// Restarted says that it has, since it was paired, and so may be on an old disk.
 	Restarted bool
+	// Closed says that the cell was in a move, so the log may end in the entries of a plan that was never promoted.
+	Closed bool
 	// Entries yields, in order, those that are not known to be kept, as far as the log has them and can read them.
 	// It is valid only during the call of Host.SetAside.
 	Entries iter.Seq2[cell.Mark, cell.Entry]
@@ -51,7 +53,7 @@ func (c *Copy) setAside(f cell.Force, since, pair cell.Epoch) {
 	// The record has no boot id for a member whose log a forced plan may have overwritten.
 	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
 	paired := pair == was.Marker.Epoch && (is(was.Home) || is(was.Standby)) && !log.Last().Less(was.Marker)
-	note := Lost{Cell: c.id, Force: f, Log: log, Last: log.Last(), Since: since, Pair: pair, Paired: paired}
+	note := Lost{Cell: c.id, Force: f, Log: log, Last: log.Last(), Since: since, Pair: pair, Paired: paired, Closed: !was.State.Active()}
 	note.Restarted = paired && c.self != was.Home && c.self != was.Standby
 
 	above, sure := cell.LineageOf(f.Kept, log).Parting(log)

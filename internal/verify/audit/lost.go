@@ -43,6 +43,8 @@ type Loss struct {
 	Listed []Run `json:"listed,omitempty"`
 	// Rowless has those of them that changed the application's state in a way that no row shows.
 	Rowless []Run `json:"rowless,omitempty"`
+	// PlanFrom is the position of the first marker among them that is later than Pair's, or zero.
+	PlanFrom cell.Position `json:"plan_from,omitempty"`
 	// Pair is as in replica.Lost, or zero if the store did not say.
 	Pair cell.Epoch `json:"pair,omitempty"`
 	// Unpaired says that the store was not of that pair, whose logs may have gone further.
@@ -176,6 +178,9 @@ func (l *Losses) list(lost replica.Lost) Loss {
 	loss := Loss{Cell: lost.Cell, Force: lost.Force, Log: lost.Log, Last: lost.Last, Since: lost.Since, Pair: lost.Pair, Unpaired: !lost.Paired, Restarted: lost.Restarted, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
+		if beneath, _ := lost.Log.At(mark.Position - 1); lost.Closed && loss.PlanFrom == 0 && mark.Epoch > max(beneath.Epoch, lost.Pair) && len(e.Changes)+len(e.Digest) == 0 {
+			loss.PlanFrom = mark.Position
+		}
 		writes, rowless, err := l.rows(mark, e.Changes)
 		loss.Writes = append(loss.Writes, writes...)
 		if err != nil {

@@ -102,3 +102,18 @@ func TestOneRowDoesNotVouchForAWholeImport(t *testing.T) {
 		t.Errorf("the list %s passes for whole", loss.Writes)
 	}
 }
+
+func TestAListSaysWhereAFailedPlansEntriesBegin(t *testing.T) {
+	log := cell.Span{Beneath: cell.Mark{Epoch: 2, Position: 1}, Ends: []cell.Mark{{Epoch: 5, Position: 3}, {Epoch: 9, Position: 5}}}
+	entries := func(yield func(cell.Mark, cell.Entry) bool) {
+		for i, changes := range []kv.Changes{kv.Changes{}.Add([]byte("r"), []byte("1")), nil, nil, nil} {
+			mark, _ := log.At(cell.Position(i + 2))
+			yield(mark, cell.Entry{Changes: changes})
+		}
+	}
+	for closed, want := range map[bool]cell.Position{true: 4, false: 0} {
+		if got := new(Losses).list(replica.Lost{Log: log, Last: log.Last(), Pair: 2, Closed: closed, Entries: entries}).PlanFrom; got != want {
+			t.Errorf("with the cell closed %t, they begin at %d", closed, got)
+		}
+	}
+}
