@@ -56,7 +56,7 @@ An old next home does not drop a failed plan's entries, which are then listed th
 
 ## Size
 
-The mechanism is hardly shorter, where 450 lines fewer had been hoped for. Without tests and `--all`, which is 160 lines, it lost about 25. The failover rules lost 120, and exact judging took most of that back.
+The mechanism is no shorter, where 450 lines fewer had been hoped for. The failover rules lost 120 lines, and exact judging took them back. `--all` adds 160 more.
 
 `Record.Earlier` stays: it is a stored format, and with it a copy that missed two forces gets an exact list. So does the search of states, which is the only way to the rows of trimmed entries.
 
