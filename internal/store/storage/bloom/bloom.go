@@ -16,9 +16,11 @@ var errChanged = fmt.Errorf("%w: a filter has changed in memory", integrity.ErrW
 // in 20,000, and with 32 one in 450. A bit that was lost would hide an idempotency key, and let a write apply twice.
 // So whoever rules a key out calls Check.
 type Line struct {
-	words [LineBytes/8 - 1]uint64
+	words
 	check uint64
 }
+
+type words [LineBytes/8 - 1]uint64
 
 // Add comes before Finish.
 func (l *Line) Add(item uint64) {
@@ -31,9 +33,8 @@ func (l *Line) Add(item uint64) {
 // Finish sets the checksum.
 func (l *Line) Finish() { l.check = l.checksum() }
 
-// MayHave is true for every item that was added.
-func (l *Line) MayHave(x uint64) bool {
-	w := &l.words
+// MayHave is true for every item that was added. As a method of the words, it is just short enough to be inlined.
+func (w *words) MayHave(x uint64) bool {
 	return 1&(w[0]>>(x%64))&(w[1]>>(x>>6%64))&(w[2]>>(x>>12%64))&(w[3]>>(x>>18%64))&
 		(w[4]>>(x>>24%64))&(w[5]>>(x>>30%64))&(w[6]>>(x>>36%64)) != 0
 }

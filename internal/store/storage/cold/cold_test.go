@@ -8,12 +8,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
 	"github.com/ferrowise/cellgate/kv"
@@ -196,6 +198,26 @@ func TestCopiesWithOtherSegmentsAdoptOneVolume(t *testing.T) {
 		must(t, step.rows()(func(key, value []byte) error { spare.rows.Put(key, value); return nil }))
 	}
 	must(t, errors.Join(spare.compare(), spare.compareGet(ledgerKey("ann", 3))))
+}
+
+func TestAHeldHistoryStaysReadableWhileItsFilesAreMergedAway(t *testing.T) {
+	r := newRig(t, 2, func(c *Config) { c.Cache, c.Dir.Pool = NewCache(10_000), files.NewPool(1) })
+	var readers sync.WaitGroup
+	for step := range 12 {
+		r.goCold(payments("ann", 7*step+1, 7*step+7), true)
+		held := &rig{TB: t, History: r.Hold(), rows: maps.Clone(r.rows)}
+		readers.Go(func() {
+			defer held.Release()
+			if err := held.compare(); err != nil {
+				t.Error(err)
+			}
+		})
+		r.replace(r.Compact(0, noRest))
+	}
+	readers.Wait()
+	if listed, _ := r.Dir.FS.List("/"); len(listed) != len(r.volumes)+1 {
+		t.Errorf("it leaves %v", listed)
+	}
 }
 
 func TestARefilledOrRestoredCopyNeedsNoRows(t *testing.T) {
