@@ -114,7 +114,7 @@ func (m model) snapshotSteps(c cell, try trier) {
 	try(!m.has(oneInstant), func(c *cell) { c.listed, c.listing = first.index, true })
 	try(c.listing, func(c *cell) { install(c, 1, disk{first.flushed, first.segments, c.listed}) })
 	held := true
-	for p := range first.disk.adopted() {
+	for p := range first.adopted() {
 		held = held && c.objects[archive][first.flushed.names[p]] != 0
 	}
 	try(c.cut == disk{} && (held || !m.has(archiveFirst)), func(c *cell) { c.cut = first.disk })
