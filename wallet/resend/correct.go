@@ -214,15 +214,13 @@ func (x *run) substitute(ctx context.Context, r *request, insist bool) (done boo
 func (x *run) makeOwn(ctx context.Context, r *request, why string, own wallet.Command, prepare func() (wallet.Command, bool, error)) (done bool, _ error) {
 	result, err := x.bank.LookUp(ctx, own.Account, own.Key)
 	if errors.Is(err, client.ErrKeyNotFound) {
-		c, ready, err := prepare()
-		if err != nil || !ready {
-			return false, err
+		c, ready, unready := prepare()
+		if unready != nil || !ready {
+			return false, unready
 		}
 		result, err = write(ctx, x.bank, c)
-		if err != nil {
-			return false, err
-		}
-	} else if err != nil {
+	}
+	if err != nil {
 		return false, err
 	}
 	now := ending{transfer: string(result.Status), reason: result.Code}
