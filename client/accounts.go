@@ -82,7 +82,11 @@ func (c *Client) ImportBatch(ctx context.Context, accounts []Opening) (Imported,
 
 // NameCurrency gives the default currency its name, and is safe to repeat. It needs the admin
 // token. If that currency has another name already, the error is ErrCurrencyMismatch.
-func (c *Client) NameCurrency(ctx context.Context, currency string) error {
-	_, err := do[struct{}](ctx, c, call{method: http.MethodPut, path: "/v1/admin/currency", bulk: true, body: map[string]string{"currency": currency}})
-	return err
+// It returns how many cells have yet to confirm the name. Call it again until that is zero.
+func (c *Client) NameCurrency(ctx context.Context, currency string) (pendingCells int, err error) {
+	type naming struct {
+		PendingCells int `json:"pending_cells"`
+	}
+	answer, err := do[naming](ctx, c, call{method: http.MethodPut, path: "/v1/admin/currency", bulk: true, body: map[string]string{"currency": currency}})
+	return answer.PendingCells, err
 }

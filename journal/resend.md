@@ -24,10 +24,12 @@ Findings come from the ledgers, and not from what a run did. So the run that fin
 ## Tests
 
 The random trades that tested the manual's steps now drive the command's package, through the Go client and the wallet's endpoints, with the same demands. Half of them have three tenants who use the same keys.
-An eighth are cut off twelve times first, before or after a write takes effect, and every trade ends with a further run that must change nothing. They found three mistakes of mine:
+An eighth are cut off twelve times first, before or after a write takes effect, and a quarter end with a further run that must change nothing. They and their like found five mistakes of mine:
 
 - A run began by freezing again what an interrupted one had reopened. A transfer of that run was still in flight, and came back. The account now stays open until the end.
 - A run reopened an account for a hold before it saw that the hold was not covered, so each later run wrote two more changes of status.
+- It went on as soon as the default currency had its name, before every cell had heard. A transfer then came back for `currency_mismatch`. This showed only under the race detector's timing.
+- A deposit that was made under a new key ended the run, since a lookup's error outlived it. The random trades never need one.
 - A finding gave the money that was available, which a later hold had changed.
 
 The fuzzer found that a stray `]` hung the reader.

@@ -71,11 +71,9 @@ func serve(w http.ResponseWriter, r *http.Request, e cellgate.Endpoint, cluster 
 	if err != nil {
 		panic(err)
 	}
-	if p := answer.Problem; p != nil && p.Status != http.StatusGatewayTimeout { // A naming is made once its notices land.
+	if p := answer.Problem; p != nil {
 		w.WriteHeader(p.Status)
 		answer.Body, _ = json.Marshal(p)
-	} else if p != nil {
-		answer.Body = []byte("{}")
 	}
 	_, _ = w.Write(answer.Body)
 }

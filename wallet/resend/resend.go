@@ -133,7 +133,11 @@ func (x *run) open(ctx context.Context) error {
 func (x *run) setUp(ctx context.Context, r *request) (err error) {
 	switch c := x.Client(r.setupToken()); {
 	case r.Op == wallet.OpNameCurrency:
-		err = c.NameCurrency(ctx, r.Currency)
+		// A cell that lacks the name would return a transfer between an account that states it and one that does not.
+		err = await(ctx, "the currency's name", func() (bool, error) {
+			pending, err := c.NameCurrency(ctx, r.Currency)
+			return pending == 0, err
+		})
 	case r.Op == wallet.OpOpen && r.Currency == "":
 		_, err = c.Open(ctx, r.Account)
 	case r.Op == wallet.OpOpen:
