@@ -128,7 +128,7 @@ func (w *worker) turn(out *wire.SendBuffer) (more bool) {
 	}
 	defer w.timeTurn(time.Now())
 
-	w.group.SetDiskFull(w.engine.Room().Exhausted())
+	w.group.SetDiskFull(w.engine.Room().RefusesWrites())
 	now, _ := w.stepFrom(&w.inbox.replication, maxMessages)
 	w.group.Postpone(w.postponer.get())
 	w.hearReads(now)

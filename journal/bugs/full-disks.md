@@ -62,6 +62,20 @@ A store whose flush waits, as under a quota, also told the controller that it ha
 A store with 2.6% free, just above half its reserve, was once seen to refuse writes for 45 s. Two disks of 1,900 MiB were held at that level for 45 s under a hot cell. 84 of about 7,500 probes were refused, and no cell went over 4.2 s without a write.
 Left alone at 2.7 and 2.9%, both fell to 2.3% within seconds, and then refused as they should. A flush whose claim does not fit, as described above, remains a possible cause on a disk of a few GB.
 
+## Writes stayed refused after room returned
+
+**Found by** a tester who ran `verify` on full disks with syncs of 10 ms. All cells refused writes for 49 s after the room was back. It may be the lead above.
+
+**Cause.** The store refused writes until every flush that had not fitted was done, and those counted as flushes that can wait, with a rest after each.
+
+| Option | Verdict |
+|---|---|
+| Make those flushes urgent | By arithmetic, 256 of them on two flushers still take 13 s at that speed, and two minutes with syncs of 100 ms |
+| Go by the disk's free space alone | A quota does not show there, and the buffers would grow without end |
+| **Try the largest first, and let its success stand for all that are smaller** | Built. The others are flushed at the usual pace, and one that fails again closes the store again |
+
+**Test.** `TestWritesResumeWithTheFirstFlushesAfterRoomReturns`.
+
 ## A lack of room at a sync
 
 This stays open, as `TestALackOfRoomThatShowsOnlyAtASyncDoesNotEndTheStore` shows. After a failed sync the kernel may have dropped any page, and a second one can pass all the same.

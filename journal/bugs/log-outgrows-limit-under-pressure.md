@@ -45,7 +45,7 @@ The tester's own script, on two cores of a crowded machine, then left the store 
 
 **Tests.** `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` fails without the further flushers. `TestRecordsThatWaitForASlowDiskKeepWithinTheLogsSlack` and `TestCellsThatCannotTrimShareTheSyncsOfTheirMoves` fail without theirs. `TestFlushesThatHangHoldUpNoAppend` is the opposite.
 
-## Still open
+## Appends that waited
 
 The runs above also had appends wait for late flushes, which bounded the log at any speed. Two independent testers then slowed every store's syncs alike. The wait was in the store's worker, for seconds at a time, so sound stores were taken for stalled or cut off, and failed over to others that were just as slow.
 
@@ -54,8 +54,22 @@ The runs above also had appends wait for late flushes, which bounded the log at 
 | 100 ms, 1,500 transfers a second, 32 MiB | 3,665 failed attempts, no failover; the log at 61 MiB and rising | 31,223 and 44,640 failed; 43 and 171 cells failed over | None failed, no failover |
 | 150 ms, 3 MB a second, 192 MiB | A gap of 4.6 s in a cell's writes; the log past 420 MiB | 10.6 s | 4.0 s |
 
-Each figure is one run. An outage of sound stores is worse than a long log, which ends at the [reserve of a full disk](full-disks.md), so the wait was taken out. The right backpressure is to refuse new writes at admission, but a standby's entries are admitted at their homes, which would have to be told. That was not built.
+Each figure is one run. An outage of sound stores is worse than a long log, which ends at the [reserve of a full disk](full-disks.md), so the wait was taken out.
 
 The first tester's script was run once more with the wait, and once without. Both runs ended after about three minutes with no verdict, as the starved store did not give its metrics in 10 s. Until then its log had peaked at 29 and 28 MiB.
 
-`TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow` has flushes of 6 s, and is expected to fail.
+## Refusing new writes
+
+A full disk already has homes refuse writes, by a flag in the standby's answers, and has a store drop its spares' entries. A store now does both once flushes that wait for a flusher keep the whole slack in use. No worker waits, so it looks neither stalled nor cut off, and the wire is unchanged.
+
+| Question | Choice |
+|---|---|
+| Should its cells fail over at once, as from a full disk? | No. Where all disks are alike, stores cross the line at different moments, and would pass their cells round |
+| Should they stay for ever? | No. Flushes that hang would then close cells beside sound stores. After 15 s on end the disk counts as having no room, which leaves half of the 30 s for the failover |
+| Should the controller hear of it before that? | Yes, as a store that takes no more copies. It would otherwise blame the link for the silent spares |
+
+These were weighed by argument.
+
+**Cost.** Callers get 503 where the log used to grow. The first refusal can last a whole round of flushes, since every copy then keeps the oldest segment. `status` and the alert say "short of disk", and only the store's log says "too slow".
+
+**Tests.** `TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow` was an expected failure. Its writer now heeds the refusal, as a home does, and its bound is unchanged. The tests with quicker or hung flushes now also demand that nothing is refused. `TestADiskThatStaysOutrunCountsAsExhaustedUntilItCatchesUp` has the 15 s.

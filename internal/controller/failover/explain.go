@@ -269,8 +269,8 @@ func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *wait.Wait {
 	if h.DiskFull {
 		return new(wait.For(
 			wait.NotCommitting,
-			fmt.Sprintf("the disk of %s or %s is full, so the cell serves only reads", d.Names(r.Home.Store), d.Names(r.Standby.Store)),
-			"if this lasts, no store has room to take over: grow the disks that are full, or add stores",
+			fmt.Sprintf("the disk of %s or %s is full or too slow, so the cell serves only reads", d.Names(r.Home.Store), d.Names(r.Standby.Store)),
+			"if this lasts, no store has room to take over: get larger or quicker disks, or add stores",
 		))
 	}
 	if health.PairDelay(h) < stoppedAfter {

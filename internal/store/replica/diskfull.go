@@ -7,7 +7,7 @@ import (
 )
 
 // A store ends if its log finds the disk full, and a follower cannot refuse an entry without stopping its cell's reads too. So a home
-// adds nothing to the state while any store that must have its entries is short of disk. Reads, moves and the backup's cuts go on.
+// adds nothing to the state while any store that must have its entries is short of disk, or of the speed to trim its log. Reads, moves and the backup's cuts go on.
 
 // SetDiskFull says whether this store is, from the next event on.
 func (g *Group) SetDiskFull(full bool) { g.diskFull = full }

@@ -154,6 +154,8 @@ type Engine struct {
 	checkRoomAt atomic.Uint64
 	// flushesLate is what flushesAreLate said at the last sync.
 	flushesLate atomic.Bool
+	// outrunSince is when the room last became Outrun, unless that is over.
+	outrunSince atomic.Pointer[time.Time]
 	// moveAt is how much the log must have written before the log collector moves
 	// entries again.
 	moveAt uint64
@@ -218,10 +220,10 @@ func (e *Engine) Submit() bool { return e.log.Submit() }
 // Stall is the age of the oldest write that is not yet durable.
 func (e *Engine) Stall() time.Duration { return e.log.Stall() }
 
-// Full reports whether the disk has too little room for more copies.
+// Full reports whether the disk has too little room for more copies, or is too slow for those that it has.
 func (e *Engine) Full() bool {
 	r := e.Room()
-	return r.Free < r.Reserve() || r.Refusing || r.Unflushed
+	return r.Free < r.Reserve() || r.Refusing || r.Unflushed || r.Outrun
 }
 
 // Room returns the disk's space, as of a moment ago.
@@ -232,9 +234,13 @@ func (e *Engine) checkRoom() {
 	if e.lastRoom.starved() {
 		r.Free = 0
 	}
+	lasted, outrun := e.outrunFor()
+	r.Outrun, r.Unflushed = outrun, r.Unflushed || lasted >= hopelessAfter
 	e.checkRoomAt.Store(e.log.Written() + r.Reserve()/checksInReserve)
 	switch old := e.room.Swap(&r); {
-	case r.Exhausted() == (old != nil && old.Exhausted()):
+	case r.RefusesWrites() == (old != nil && old.RefusesWrites()):
+	case r.Outrun:
+		e.opts.Log.Error("the disk is too slow to keep the log within --log-mib, so this store's cells take no writes until flushes have caught up")
 	case r.Exhausted():
 		e.opts.Log.Error("the disk is out of space or inodes, so this store's cells take no writes until it has room or they have moved", "free_mib", r.Free>>20)
 	default:
@@ -251,7 +257,7 @@ func (e *Engine) onSynced(ticket uint64) {
 		return
 	}
 	e.flushesLate.Store(e.logIsOverLimit() && e.flushesAreLate())
-	if e.log.Written() >= at {
+	if e.log.Written() >= at || e.flushesLate.Load() && !e.Room().Outrun && e.LogOverrun() {
 		e.checkRoom()
 	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math"
+	"time"
 )
 
 const (
@@ -10,6 +11,8 @@ const (
 	// Records that wait for the disk may take this share of the slack, up to maxQueuedBytes. No
 	// segment is dropped until they are all durable, and the log grows by as much again meanwhile.
 	queueShare, maxQueuedBytes = 4, 64 << 20
+	// A disk that has been outrun for hopelessAfter on end counts as having no room, so that its cells can fail over in time.
+	hopelessAfter = 15 * time.Second
 )
 
 // logSlack is how far the log may pass its limit while it is being trimmed.
@@ -21,9 +24,26 @@ func (e *Engine) LogOverrun() bool {
 	return int64(held) > e.opts.LogBytes+e.logSlack()
 }
 
-// flushesAreLate reports whether flushes that no flusher is free to begin keep over half of the log's slack in use.
-// It leaves out what more flushers would not end: a cell that cannot trim, a state with a fault or without room, and a flush that has begun.
-func (e *Engine) flushesAreLate() bool {
+// flushesAreLate reports whether more flushes should run at once.
+func (e *Engine) flushesAreLate() bool { return e.heldByFlushes() > e.opts.LogBytes+e.logSlack()/2 }
+
+// outrunFor is how long flushes have kept all of the log's slack in use, and whether they do now.
+func (e *Engine) outrunFor() (_ time.Duration, outrun bool) {
+	if !e.LogOverrun() || e.heldByFlushes() <= e.opts.LogBytes+e.logSlack() {
+		e.outrunSince.Store(nil)
+		return 0, false
+	}
+	since := e.outrunSince.Load()
+	if since == nil {
+		since = new(time.Now())
+		e.outrunSince.Store(since)
+	}
+	return time.Since(*since), true
+}
+
+// heldByFlushes is how much of the log is kept for flushes that no flusher is free to begin. It leaves out what a quicker
+// disk would not end: a cell that cannot trim, a state with a fault or without room, and a flush that has begun.
+func (e *Engine) heldByFlushes() int64 {
 	oldest := uint32(math.MaxUint32)
 	for id := range e.copies {
 		c := &e.copies[id]
@@ -31,10 +51,11 @@ func (e *Engine) flushesAreLate() bool {
 			oldest = min(oldest, segment)
 		}
 	}
-	return e.log.BytesFrom(oldest) > e.opts.LogBytes+e.logSlack()/2
+	return e.log.BytesFrom(oldest)
 }
 
 // hurryFlushes gives late flushes one more flusher. No append waits for them: that would stall its worker, and fail a sound store over.
+// If all flushers are too few, the disk is state.Room.Outrun, and homes refuse new writes.
 func (e *Engine) hurryFlushes() {
 	if e.flushesLate.Load() && e.flushesAreLate() {
 		e.states.AddFlusher()

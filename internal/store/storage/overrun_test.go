@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -36,17 +35,22 @@ func TestLogIsOverrunUntilItIsTrimmed(t *testing.T) {
 // steadyLoad is the result of writeSteadily.
 type steadyLoad struct {
 	mostHeld uint64
-	waited   time.Duration
+	// waited is the time spent in appends, and refused that for which a home would have taken no write.
+	waited, refused time.Duration
 }
 
 const steadyLimit, steadyBytesPerSecond = 1 << 20, 1 << 20
 
-// writeSteadily writes twice the log's slack to so many cells in turn, and lets them trim it. It runs in a bubble.
+// writeSteadily writes twice the log's slack to so many cells in turn, and lets them trim it. Like a home, it adds
+// nothing while the room says so. It runs in a bubble.
 func writeSteadily(t *testing.T, e *Engine, cells int) (load steadyLoad) {
 	const entryBytes = 32 << 10
 	e.statesSynced.Store(true) // That sync would wait for a sleeping flush's mutex, which stops a bubble's clock.
 	entries := []cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("key"), make([]byte, entryBytes))}}
 	for i := range 2 * minLogSlack / entryBytes {
+		for ; e.Room().RefusesWrites(); load.refused += collectInterval {
+			time.Sleep(collectInterval)
+		}
 		c, at, began := &e.copies[i%cells], cell.Position(i/cells+1), time.Now()
 		c.Append(at, entries)
 		load.waited += time.Since(began)
@@ -59,14 +63,14 @@ func writeSteadily(t *testing.T, e *Engine, cells int) (load steadyLoad) {
 	return load
 }
 
-func keepsToItsSlack(t *testing.T, flushTime time.Duration) {
+func keepsToItsSlack(t *testing.T, flushTime, mostRefused time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		e, err := Open(dataDir, Options{LogBytes: steadyLimit, FS: beforeFlush(func() error { time.Sleep(flushTime); return nil })})
 		must(t, err)
 		defer e.Close()
 		load := writeSteadily(t, e, 64)
-		if load.waited > 0 {
-			t.Fatalf("appends waited for %v", load.waited)
+		if load.waited > 0 || load.refused > mostRefused {
+			t.Fatalf("appends waited for %v, and writes were refused for %v", load.waited, load.refused)
 		}
 		// The log still grows during the last flushes.
 		if most := steadyLimit + minLogSlack + (flushTime+collectInterval).Seconds()*steadyBytesPerSecond; float64(load.mostHeld) > most {
@@ -75,12 +79,36 @@ func keepsToItsSlack(t *testing.T, flushTime time.Duration) {
 	})
 }
 
-func TestTheLogKeepsToItsSlackThoughFlushesAreSlow(t *testing.T) { keepsToItsSlack(t, time.Second) }
+func TestTheLogKeepsToItsSlackThoughFlushesAreSlow(t *testing.T) { keepsToItsSlack(t, time.Second, 0) }
 
 func TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow(t *testing.T) {
-	if !knownbug.Shows(t, `the log reached`) {
-		keepsToItsSlack(t, 6*time.Second)
-	}
+	const flushTime, round = 6 * time.Second, 64 / 16
+	keepsToItsSlack(t, flushTime, round*flushTime)
+}
+
+func TestADiskThatStaysOutrunCountsAsExhaustedUntilItCatchesUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mended := make(chan struct{})
+		e, err := Open(dataDir, Options{LogBytes: steadyLimit, FS: beforeFlush(func() error { <-mended; return nil })})
+		must(t, err)
+		defer e.Close()
+		go func() {
+			defer close(mended)
+			for !e.Room().Outrun {
+				time.Sleep(collectInterval)
+			}
+			if !e.Full() || e.Room().Exhausted() || e.Room().ForCopies() == 0 {
+				t.Errorf("its cells would fail over at once, with %+v", e.Room())
+			}
+			time.Sleep(hopelessAfter + collectInterval)
+			if !e.Room().Exhausted() || e.Room().ForCopies() > 0 {
+				t.Errorf("its cells would stay, with %+v", e.Room())
+			}
+		}()
+		if load := writeSteadily(t, e, 64); load.refused > hopelessAfter+2*time.Second || e.Full() {
+			t.Errorf("writes were refused for %v, and it ends with %+v", load.refused, e.Room())
+		}
+	})
 }
 
 func TestFlushesThatHangHoldUpNoAppend(t *testing.T) {
@@ -96,7 +124,7 @@ func TestFlushesThatHangHoldUpNoAppend(t *testing.T) {
 		must(t, err)
 		defer e.Close()
 		defer close(mended)
-		if load := writeSteadily(t, e, 4); load.waited > 0 || !e.LogOverrun() {
+		if load := writeSteadily(t, e, 4); load.waited+load.refused > 0 || !e.LogOverrun() {
 			t.Errorf("appends waited for %v, and the log reached %d KiB", load.waited, load.mostHeld>>10)
 		}
 	})

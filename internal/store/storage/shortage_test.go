@@ -140,6 +140,38 @@ func TestAFullDiskDoesNotEndTheStore(t *testing.T) {
 	}
 }
 
+func TestWritesResumeWithTheFirstFlushesAfterRoomReturns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const cells, flushTime = 64, time.Second
+		var room atomic.Bool
+		e := open(t, Options{Slowdown: func() time.Duration { return 8 }, FS: beforeFlush(func() error {
+			if !room.Load() {
+				return syscall.ENOSPC
+			}
+			time.Sleep(flushTime)
+			return nil
+		})})
+		defer e.Close()
+		for id := range cell.ID(cells) {
+			write(t, e, id, 1+int(id))
+			e.copies[id].state().FlushSoon()
+		}
+		time.Sleep(2 * time.Minute)
+		if !e.States().Room().Exhausted() {
+			t.Fatal("it takes writes with no room")
+		}
+		room.Store(true)
+		time.Sleep(3*time.Second + flushTime)
+		if e.States().Room().Exhausted() {
+			t.Errorf("after %d flushes it still refuses writes", e.Stats().Flushes)
+		}
+		time.Sleep(2 * time.Minute)
+		if n := e.Stats().Flushes; n != cells {
+			t.Errorf("%d of %d copies were flushed in the end", n, cells)
+		}
+	})
+}
+
 func TestEveryCopyIsFlushedUnderPressure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var flushes atomic.Int64

@@ -121,9 +121,10 @@ func (f *Folder) flushRest(took time.Duration) time.Duration {
 
 // nextToFlush prefers the largest buffer, which frees the most memory for the
 // least rewriting of the tables beneath it. While memory is not short, flushes go in the order in which they were asked for.
+// But writes wait for those that were put off for lack of room, so the largest of those goes first.
 func (f *Folder) nextToFlush() (_ *State, urgent bool) {
-	var largest, wanted *State
-	var most int64
+	var largest, wanted, putOff *State
+	var most, mostPutOff int64
 	var since time.Time
 	for id := range f.current {
 		s := f.current[id].Load()
@@ -133,9 +134,15 @@ func (f *Folder) nextToFlush() (_ *State, urgent bool) {
 		if size := s.buffered.Load(); size > most {
 			largest, most = s, size
 		}
+		if p := s.putOff.Load(); p != nil && p.bytes >= mostPutOff {
+			putOff, mostPutOff = s, p.bytes
+		}
 		if at := s.wantedAt.Load(); at != nil && (wanted == nil || at.Before(since)) {
 			wanted, since = s, *at
 		}
+	}
+	if putOff != nil {
+		return putOff, true
 	}
 	if most >= maxBufferBytes || most > 0 && f.buffered.Load() > f.budget {
 		return largest, true
@@ -219,13 +226,14 @@ func (s *State) flushOneLocked() error {
 	}
 	err = s.folder.withRoom(b.bytes, func() error { return s.ingest(h, &b.trail, fill) })
 	if awaitsRoom(err) {
-		s.putOffFlush()
+		s.noteNoRoom(b.bytes)
 		return err
 	} else if err != nil {
 		s.report(err)
 		return err
 	}
-	s.noRoomAt.Store(nil)
+	s.putOff.Store(nil)
+	s.folder.noteRoom(b.bytes)
 	if image != nil {
 		image = image.update(resident)
 	}

@@ -53,6 +53,8 @@ type Room struct {
 	Reclaimable uint64
 	// Refusing says that a snapshot has lately not fitted, and Unflushed that a flush has not.
 	Refusing, Unflushed bool
+	// Outrun says that the log has used up its slack, because the disk cannot flush as fast as writes come.
+	Outrun bool
 }
 
 // Reserve is the free space beneath which the disk is full. No copy is made into it.
@@ -60,8 +62,11 @@ func (r Room) Reserve() uint64 { return min(fullBelowBytes, r.Total/100*fullBelo
 
 func (r Room) short() bool { return r.Free < shortFactor*r.Reserve() }
 
-// Exhausted reports whether the store must take no more writes.
+// Exhausted reports whether the disk can take no more writes, so that its cells are better off elsewhere.
 func (r Room) Exhausted() bool { return r.Free < r.Reserve()/2 || r.Unflushed }
+
+// RefusesWrites reports whether the store must add nothing to its log for callers, or as a spare.
+func (r Room) RefusesWrites() bool { return r.Exhausted() || r.Outrun }
 
 // ForCopies is what more copies may take.
 func (r Room) ForCopies() uint64 {
@@ -100,7 +105,7 @@ func (f *Folder) Room() Room {
 	for id := range f.current {
 		s := f.current[id].Load()
 		r.Reclaimable += uint64(s.history.bytes.Load()) + f.Kept(cell.ID(id))
-		r.Unflushed = r.Unflushed || s.noRoomAt.Load() != nil && s.Sound()
+		r.Unflushed = r.Unflushed || s.putOff.Load() != nil && s.Sound()
 	}
 	return r
 }
@@ -146,16 +151,33 @@ func IsVital(file string) bool {
 	return strings.HasPrefix(file, manifestPrefix) || strings.HasPrefix(file, manifestMarkerPrefix)
 }
 
-// putOffFlush has a flush that did not fit tried again. Its changes stay in memory, and in the log.
-func (s *State) putOffFlush() {
-	s.noRoomAt.Store(new(time.Now()))
+// putOffFlush is a frozen buffer that did not fit on the disk. Its changes stay in memory, and in the log.
+type putOffFlush struct {
+	at    time.Time
+	bytes int64
+}
+
+// noteNoRoom has a flush of so many bytes tried again. The store takes no writes meanwhile.
+func (s *State) noteNoRoom(bytes int64) {
+	s.putOff.Store(&putOffFlush{time.Now(), bytes})
 	s.wantFlush()
+}
+
+// noteRoom follows a flush of so many bytes. No smaller one holds up writes any longer: to wait for each of
+// them would take hundreds of flushes, however much room there is.
+func (f *Folder) noteRoom(bytes int64) {
+	for id := range f.current {
+		s := f.current[id].Load()
+		if p := s.putOff.Load(); p != nil && p.bytes <= bytes {
+			s.putOff.CompareAndSwap(p, nil)
+		}
+	}
 }
 
 // mayFlush reports whether a flush is worth trying now.
 func (s *State) mayFlush() bool {
-	at := s.noRoomAt.Load()
-	return s.Sound() && (at == nil || time.Since(*at) >= roomRetry)
+	p := s.putOff.Load()
+	return s.Sound() && (p == nil || time.Since(p.at) >= roomRetry)
 }
 
 // checkRoom returns ErrNoRoom unless the disk can take all that the snapshots on

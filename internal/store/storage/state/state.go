@@ -80,8 +80,8 @@ type State struct {
 	// wantedAt is since when a flush has been asked for, whatever the size. claimed says that a flusher has it.
 	wantedAt atomic.Pointer[time.Time]
 	claimed  atomic.Bool
-	// noRoomAt is when the frozen buffer last did not fit on the disk, until it has.
-	noRoomAt atomic.Pointer[time.Time]
+	// putOff is set from when the frozen buffer has not fitted on the disk, until it or a larger one has.
+	putOff atomic.Pointer[putOffFlush]
 	// writable says that db is open for writing, and that nothing else has its files open.
 	writable       atomic.Bool
 	lastUnreadable atomic.Pointer[error]
