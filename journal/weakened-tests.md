@@ -239,7 +239,7 @@ A model that had written none of them read what tests, traces, the simulator and
 | Test | What it lost | Verdict |
 |---|---|---|
 | `TestDamagedLogIsSetAside` | Deleted. Its successors cut no power after a start on a damaged log | Only its demand that sound entries go too was wrong. It is back, and demands that they stay; that has had no second reader. So is its demand that the file in `log.damaged/` outlast a power cut, which failed until `setAside` synced that folder and its parent |
-| `TestAReturnNeitherFetchesNorReadsWhatItHas`, renamed | A return may read its whole history once | **Weaker,** as the [cost of a fix](bugs/kept-state-unchecked.md). The bounds on fetching and on the source's reads stand |
+| `TestAReturnNeitherFetchesNorReadsWhatItHas`, renamed | A return may read its whole history once | **Weaker,** as the [cost of a fix](bugs/kept-state-unchecked.md). The bounds on fetching and on the source's reads stand. [A second reader](bugs/kept-state-unchecked.md#a-second-reading-of-the-bound) found the old bound wrong |
 | `TestATransferThatHadCompletedIsPaidAfterARestore` | It was expected to fail, and passes as it now sends a correcting transfer itself | **Weaker.** It proves [the manual's new step](bugs/paid-transfer-now-returned.md). A restore still returns the transfer |
 | `TestTheViewIsSteadyAndHonestWhileCellsCannotFailOver` | The page may stop being live after a stall of 0.5 s | **Weaker:** a member's own slow answer excuses it, as a starved browser does. A live view must still be steady |
 
@@ -323,7 +323,7 @@ These are as strict, or stricter:
 |---|---|
 | Traces `promise`, `forced-tail` and `forced-abandoned` | They follow `MaxLease`. `promise` fails if a start assumes 400 ms |
 | Six traces with an entry of the plan's epoch | The answers and states are the same. `early-abandoned` still catches `early-commit` |
-| `TestFaultsOfSingleMachines` | At most 60 s, where it had 90 |
+| `TestFaultsOfSingleMachines` | At most 60 s, where it had 90. It is now [held to 30](bugs/slow-syncs-close-cells.md#held-to-30-s) |
 | The steps after a restore | The old remedy has a test of its own. They fail if no transfer is kept in doubt |
 | The tests of `cell accept` | The mended row must be exact, and one that cannot be mended is still refused |
 | `TestTheDefaultCurrencyIsNamedOnceDespiteAForce` | It demanded a refusal that the true name also got. There must still be one name |
@@ -442,4 +442,4 @@ With a pause put into that window, the old test hung and the new one passed 20 o
 ## Tests that went with a design
 
 The [encoding of what a receiver has read](bugs/strict-writes-stall.md) was taken out, and two tests of it went too. One had shown a dropped field late in a long list, which is again the known bug `TestNoVariantDropsAFieldLateInAListThatReadsItself`.
-The case of `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` that needed appends to wait is now [an expected failure](bugs/log-outgrows-limit-under-pressure.md#still-open).
+The case of `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` that needed appends to wait is now [an expected failure](bugs/log-outgrows-limit-under-pressure.md#appends-that-waited).

@@ -33,3 +33,15 @@ The test is `TestDamageToAKeptStatesSegmentIsFoundAsItIsReused`.
 ## Reading them all
 
 That gap is now closed by the first option: every segment of a kept state is read from the disk before the install. A return's time so grows with its history. With 4.3 MB of it, `TestAReturnFetchesOnlyWhatItLacksAndReadsTheRestOnce` (renamed, with a higher bound on reading) reads 4.4 MB and fetches 81 kB.
+
+## A second reading of the bound
+
+A reader who had not written that change put the old bound back, which allows a return to read about 8,000 payments' worth whatever its history.
+
+| Code | The old bound | `TestDamageToAKeptStatesSegmentIsFoundAsItIsReused` |
+|---|---|---|
+| As it is | Fails: it reads 4,382,080 bytes of 4,343,443 | Passes |
+| Without the reading of a kept state's segments | Passes | Fails: the damaged copy is installed |
+
+No code can pass both, since damage to a byte shows only when that byte is read. And once the copy is installed, the controller may erase another, which is how the tester lost a sound one. To read after the install and hold that erasure back would keep the cell waiting for the same reads.
+So the old bound demanded the bug, and the new one stands. It still fails a return that reads its history twice. The price is real: a return takes as long as its disk needs to read the history that it holds, and only a shorter local history can lower that.

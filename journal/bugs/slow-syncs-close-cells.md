@@ -51,3 +51,12 @@ Two other seeds of the same 1,000 then missed 30 s. Both now pass (`TestACellReo
 - In 549 the home was starved as well as slow. After standing still it answered all its probes at once, and a router left its detour for whichever came first. That gave up the writes under way.
   A detour is now kept if it answers within 75 ms of another path, and the seed takes 26.8 s. A failed detour may be left one probe later. Passing late answers on was not built, as each hop below has forgotten the attempt by then.
 - In 669, links that flap every few seconds cost a cell three plans in a row, each of about 6 s. It takes 28.8 s since [probes back off](plans-flood-thin-link.md). That changed its timing, and removed no cause: other such draws can still miss.
+
+## Held to 30 s
+
+The drawn test still allowed 20 of the slowest syncs, which is up to 60 s, though the manual cites it for 30. That allowance is gone. Of seeds 1 to 1,600, two then fail, and the slowest of the others takes 28.9 s.
+
+Both have a lost site, syncs of over 2.5 s at members and stores, and flapping links. In 1018 the first plan comes 5.4 s after the loss, and takes 5.9 s. Its pair's link then flaps, which takes 5 s to believe, and a second plan takes 7.6 s. The first write needs up to 11 s more. In 1246 the cell is on its 17th epoch when the time is up.
+
+**Not fixed.** No one of those steps waits in vain. A plan needs a sync at the members and at each store, and a write needs one at each store in turn, each after the sync under way. To choose better the first time, the controller would have to know of a link's flapping before it flaps.
+Syncing a write at both stores at once would save up to 6 s, but the home syncs only what its standby has checked, and that is a safety rule. `TestACellReopensInTimeThoughSlowSyncsCostItSeveralPlans` holds both seeds as a known issue.

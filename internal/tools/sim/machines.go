@@ -16,9 +16,6 @@ const quickestSlowSync, slowestSync = 100 * time.Millisecond, 3 * time.Second
 // slowWait is a caller's patience with such disks. A write can wait for two syncs at each of its stores.
 const slowWait = 5 * slowestSync
 
-// lateSyncs is how many of the slowest syncs a cell may take to reopen, if that is over the promised time. The excess is a known issue.
-const lateSyncs = 20
-
 // ailments is what has been done to the machines.
 type ailments struct {
 	*world
@@ -27,12 +24,10 @@ type ailments struct {
 }
 
 // RunMachines runs a cluster under the faults that a seed draws. The result is as for RunLasting.
-func RunMachines(seed uint64, trace Trace) Result { return runMachines(seed, trace, lateSyncs) }
-
-func runMachines(seed uint64, trace Trace, syncs int) Result {
+func RunMachines(seed uint64, trace Trace) Result {
 	return run(seed, trace, func(w *world) {
 		a := w.startMachines(seed)
-		callers, lost := a.draw(syncs)
+		callers, lost := a.draw()
 		w.keepWritingTo(slices.DeleteFunc(slices.Clone(w.histories), func(h *history) bool { return !a.promised(h) }), callers, lost)
 	})
 }
@@ -50,12 +45,12 @@ func (w *world) startMachines(seed uint64) ailments {
 }
 
 // draw begins the faults. It returns what callers may expect, and the cuts of a site that is lost.
-func (a ailments) draw(syncs int) (callers Lasting, lost Cuts) {
+func (a ailments) draw() (callers Lasting, lost Cuts) {
 	if a.chance(0.5) {
 		lost = a.loseSite(pick(a.world, a.leader().Site, cell.Site(a.rand.IntN(a.sites))))
 	}
 	if a.chance(0.6) {
-		callers = a.slowDisks(syncs)
+		callers = a.slowDisks()
 	}
 	if a.chance(0.3) {
 		a.hinderLoop()
@@ -75,8 +70,7 @@ func (w *world) loseSite(site cell.Site) (cuts Cuts) {
 }
 
 // slowDisks returns what callers may expect of them.
-func (a ailments) slowDisks(syncs int) Lasting {
-	callers := Lasting{Wait: slowWait, Limit: reopenLimit}
+func (a ailments) slowDisks() Lasting {
 	share := pick(a.world, 0.15, 0.4, 1)
 	draw := func(n *node) time.Duration {
 		if !a.chance(share) {
@@ -84,7 +78,6 @@ func (a ailments) slowDisks(syncs int) Lasting {
 		}
 		each := quickestSlowSync + a.upTo(slowestSync-quickestSlowSync)
 		a.logf("FAULT slow disk: each sync of %s takes %v", n.Name, each)
-		callers.Limit = max(callers.Limit, time.Duration(syncs)*each)
 		return each
 	}
 	for _, m := range a.members {
@@ -93,7 +86,7 @@ func (a ailments) slowDisks(syncs int) Lasting {
 	for _, s := range a.stores {
 		s.slowBy = draw(s.node)
 	}
-	return callers
+	return Lasting{Wait: slowWait, Limit: reopenLimit}
 }
 
 func (a ailments) hinderLoop() {

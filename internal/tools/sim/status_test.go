@@ -34,7 +34,7 @@ func RunStatus(seed uint64, trace Trace) Result {
 			shutDown(w, pick(w, w.stores...).node)
 		}
 		w.runFor(w.upTo(time.Second))
-		a.draw(0)
+		a.draw()
 
 		probes := make([]probe, len(w.histories))
 		for id := range probes {
