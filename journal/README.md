@@ -68,6 +68,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Returning by difference](difference.md)
 - [Where a transfer's bytes go](bytes-to-disk.md)
 - [Preloading by a dry run, and old log off the loop](dry-runs.md)
+- [A surge on accounts beyond memory](beyond-memory.md)
 - [An hour of faults, and what a long history costs](ageing.md)
 - [History that leaves the stores](cold-history.md): formats that no role uses yet, with their [index](cold-index.md) and [pages](cold-pages.md)
 

@@ -13,8 +13,7 @@ import (
 const (
 	// maxReaders keep a fast disk busy, and leave a slow one's queue short enough for the log.
 	maxReaders = 32
-	// A query is refused once it has waited maxReadWait for a reader. Any message is, past maxQueuedReads.
-	maxReadWait    = 100 * time.Millisecond
+	// Any message is refused once so many reads wait in its queue.
 	maxQueuedReads = 1 << 14
 	// A disk serves in turn, so a write's read waits for all that are under way. Queries therefore have only minQueries
 	// there, and as many more as the disk has lately got through in queueTime. That is judged over about rateTime.
@@ -22,13 +21,35 @@ const (
 	queueTime, rateTime = 10 * time.Millisecond, 200 * time.Millisecond
 )
 
-// diskReaders fetch what the loops have missed in memory, the writes' first.
+// The reads wait in these queues, and a reader takes from the first that has any. So however many requests come, they
+// hold up no work that has been accepted, and a standby goes on answering its home.
+const (
+	acceptedReads = iota
+	newWriteReads
+	begunQueryReads
+	newQueryReads
+	readQueues
+)
+
+// readRules has each class's queue, and the wait there after which its message is refused. A new write gives up before
+// its gateway would send it again. Batches share its queue and wait longer, so that credits keep up with debits.
+var readRules = [...]struct {
+	queue    int
+	patience time.Duration
+}{
+	replica.ForAccepted:   {acceptedReads, math.MaxInt64},
+	replica.ForNewWrite:   {newWriteReads, 250 * time.Millisecond},
+	replica.ForNewBatch:   {newWriteReads, time.Second},
+	replica.ForBegunQuery: {begunQueryReads, time.Second},
+	replica.ForNewQuery:   {newQueryReads, 100 * time.Millisecond},
+}
+
+// diskReaders fetch what the loops have missed in memory.
 type diskReaders struct {
 	running sync.WaitGroup
 
-	mu sync.Mutex
-	// begun has the queries that the disk has already worked for.
-	writes, begun, others []diskRead
+	mu     sync.Mutex
+	queues [readQueues][]diskRead
 	// queries counts the readers that work for one.
 	readers, queries int
 	// lately counts the reads that have ended, each for less as it ages.
@@ -48,18 +69,14 @@ type diskRead struct {
 
 // StartRead implements replica.Host.
 func (w *worker) StartRead(r replica.DiskRead) bool {
+	w.misses++
 	return w.readers.start(diskRead{DiskRead: r, worker: w, at: clock.Now()})
 }
 
 func (d *diskReaders) start(r diskRead) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	queue := &d.others
-	if r.Urgent && r.Query {
-		queue = &d.begun
-	} else if r.Urgent {
-		queue = &d.writes
-	}
+	queue := &d.queues[readRules[r.For].queue]
 	if len(*queue) >= maxQueuedReads {
 		return false
 	}
@@ -78,29 +95,29 @@ func (d *diskReaders) moveLocked(now time.Duration) {
 	d.lately, d.movedAt = d.lately*math.Exp(-float64(max(0, now-d.movedAt))/float64(rateTime)), now
 }
 
-// nextLocked returns the queue whose turn it is, or nil.
-func (d *diskReaders) nextLocked() *[]diskRead {
-	switch {
-	case len(d.writes) > 0:
-		return &d.writes
-	case d.queries >= minQueries+int(d.lately*float64(queueTime)/float64(rateTime)):
-	case len(d.begun) > 0:
-		return &d.begun
-	case len(d.others) > 0:
-		return &d.others
+// takeLocked returns the read whose turn it is, if any. One that is late goes first, to be refused.
+func (d *diskReaders) takeLocked() (r diskRead, late, ok bool) {
+	for i := range d.queues {
+		if q := &d.queues[i]; len(*q) > 0 && d.movedAt-(*q)[0].at > readRules[(*q)[0].For].patience {
+			return takeFirst(q), true, true
+		}
 	}
-	return nil
+	roomForQuery := d.queries < minQueries+int(d.lately*float64(queueTime)/float64(rateTime))
+	for i := range d.queues {
+		if q := &d.queues[i]; len(*q) > 0 && (i < begunQueryReads || roomForQuery) {
+			return takeFirst(q), false, true
+		}
+	}
+	return r, false, false
 }
 
 // read is a reader. It ends when it may take nothing.
 func (d *diskReaders) read() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for queue := d.nextLocked(); queue != nil; queue = d.nextLocked() {
-		r := (*queue)[0]
-		(*queue)[0], *queue = diskRead{}, (*queue)[1:]
-		late, query := !r.Urgent && d.movedAt-r.at > maxReadWait, 0
-		if queue != &d.writes {
+	for r, late, ok := d.takeLocked(); ok; r, late, ok = d.takeLocked() {
+		query := 0
+		if readRules[r.For].queue >= begunQueryReads {
 			query = 1
 		}
 		d.queries += query

@@ -14,6 +14,11 @@ import (
 // wait for the core, so it goes on to leastBatchCost, for up to longestBatch.
 const batchTime, leastBatchCost, longestBatch = 5 * time.Millisecond, 4096, 50 * time.Millisecond
 
+// They also end once their workers have started batchMisses reads of the disk since their last batches. Most of the cost of
+// a request that misses comes in later turns, here and at other stores. So a batch that went by time alone would empty the
+// queue into work that can no longer be refused. For the same reason a run that follows a miss has only coldRunMessages.
+const batchMisses, coldRunMessages = 96, 4
+
 // shedder is the admission.Shedder that the workers share. Each consults it once in a turn.
 type shedder struct {
 	mu   sync.Mutex
@@ -88,7 +93,7 @@ func (w *worker) serveRequests() time.Duration {
 // serveBatch gives runs of requests to serve, which returns how long the batch has taken so far.
 func (w *worker) serveBatch(serve func(run []arrival) time.Duration) {
 	turns := max(int(w.dealer.active.Load())/threads.Most, 1)
-	for cost, took, limit := 0, time.Duration(0), longestBatch; took < limit; {
+	for cost, took, limit := 0, time.Duration(0), longestBatch; took < limit && (cost == 0 || w.misses*turns < batchMisses); {
 		runCost := w.popRun()
 		if runCost == 0 {
 			break
@@ -100,11 +105,16 @@ func (w *worker) serveBatch(serve func(run []arrival) time.Duration) {
 			limit = batchTime / time.Duration(turns)
 		}
 	}
+	w.misses = 0
 }
 
 // popRun takes the next few requests into batch, and returns their cost.
 func (w *worker) popRun() (cost int) {
-	for w.batch = w.batch[:0]; len(w.batch) < runMessages && cost < 10*runMessages; {
+	most := runMessages
+	if w.misses > 0 {
+		most = coldRunMessages
+	}
+	for w.batch = w.batch[:0]; len(w.batch) < most && cost < 10*runMessages; {
 		a, ok := w.queue.Pop()
 		if !ok {
 			break

@@ -213,7 +213,7 @@ func (s *store) openCopies() {
 	for i := range cell.Count {
 		id := cell.ID(i)
 		disk, saved := s.engine.Copy(id)
-		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved, Schema: s.app.Schema})
+		shares[s.workerOf(id)] = append(shares[s.workerOf(id)], replica.Stored{Cell: id, Disk: disk, Saved: saved, Schema: s.app.Schema, Guesser: s.app.AccessHints.Keys})
 	}
 	seed := maphash.MakeSeed()
 	for _, w := range s.everyWorker {

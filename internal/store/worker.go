@@ -80,6 +80,8 @@ type worker struct {
 	prefetcher  state.Prefetcher
 	keys        kv.Changes
 	wall        wallReading
+	// misses counts the reads of the disk that it has started since its last batch ended.
+	misses int
 	// work counts each cell's since the last tick.
 	work [cell.Count]int32
 	// unwanted has the cells whose copies are to be erased once their records are durable.

@@ -19,6 +19,8 @@ type Copy struct {
 	drafts *drafts
 	disk   Disk
 	schema kv.Schema
+	// guesser may be nil.
+	guesser kv.KeyGuesser
 	// hashKey is for the copy's overlays.
 	hashKey func(key []byte) uint64
 	// now is the time of the event being handled.
@@ -96,7 +98,7 @@ type Copy struct {
 
 func (g *Group) open(now time.Duration, self cell.Proc, s Stored) *Copy {
 	c := &Copy{
-		id: s.Cell, self: self, host: g.host, drafts: g.drafts, disk: s.Disk, schema: s.Schema, now: now,
+		id: s.Cell, self: self, host: g.host, drafts: g.drafts, disk: s.Disk, schema: s.Schema, guesser: s.Guesser, now: now,
 		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts, unsound: s.Saved.Unsound,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.

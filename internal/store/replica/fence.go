@@ -37,7 +37,7 @@ type envelope struct {
 	until time.Duration
 	// tries counts the times that it has waited for the disk.
 	tries int
-	// preloading says that all of an Append's reads have been tried, and missed has those that have missed each time.
+	// preloading says that the rows of an Append or a batch have been listed, and missed has those not yet found in memory.
 	preloading bool
 	missed     [][]byte
 }

@@ -15,6 +15,8 @@ type Stored struct {
 	Disk   Disk
 	Saved  Saved
 	Schema kv.Schema
+	// Guesser is the application's, if it has one.
+	Guesser kv.KeyGuesser
 }
 
 // Group is the copies that one loop drives. It ignores messages for other cells.

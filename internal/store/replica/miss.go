@@ -19,18 +19,50 @@ import (
 // maxTries is far more than any request needs, unless its rows leave memory as fast as they come.
 const maxTries = 256
 
+// Most batches have one message, and need no guesses. A longer one has guessesTogether rows fetched at a time, so that
+// it leaves the disk's queue short.
+const triesBeforeGuessing, guessesTogether = 2, 16
+
 // ErrDiskBusy ends a DiskRead for which the disk had no time. Its message is refused.
 var ErrDiskBusy = errors.New("too many reads wait for the disk")
 
 // DiskRead is a Miss for which a message waits.
 type DiskRead struct {
 	Miss
-	Cell cell.ID
-	// Urgent says that it is for a write, or for a query that the disk has already worked for.
-	Urgent bool
-	// Query says that no write waits for it.
-	Query   bool
+	Cell    cell.ID
+	For     ReadClass
 	message *coldMessage
+}
+
+// ReadClass says what waits for a DiskRead.
+type ReadClass uint8
+
+const (
+	// ForAccepted is work that some store has already paid for: a standby's check, old log, timers, and the later
+	// reads of a write or a batch. It is never refused.
+	ForAccepted ReadClass = iota
+	// ForNewWrite is the first read of a caller's write, and ForNewBatch that of a batch or its acknowledgement.
+	ForNewWrite
+	ForNewBatch
+	// ForBegunQuery is a later read of a query, and ForNewQuery the first.
+	ForBegunQuery
+	ForNewQuery
+)
+
+// readClass is that of a message's next reads.
+func (l *envelope) readClass() ReadClass {
+	r, isRequest := l.m.(*msg.Request)
+	switch {
+	case isRequest && !r.Write && l.tries == 0:
+		return ForNewQuery
+	case isRequest && !r.Write:
+		return ForBegunQuery
+	case l.tries > 0 || l.isAppend():
+		return ForAccepted
+	case isRequest:
+		return ForNewWrite
+	}
+	return ForNewBatch
 }
 
 // coldMessage waits for so many DiskReads.
@@ -68,10 +100,10 @@ func (c *Copy) try(tries int, read func()) Miss {
 }
 
 // warm is like try, and reports whether nothing was missed. Otherwise the message waits.
-func (c *Copy) warm(l envelope, urgent bool, read func()) bool {
+func (c *Copy) warm(l envelope, read func()) bool {
 	miss := c.try(l.tries, read)
 	if miss != nil {
-		c.awaitReads(l, urgent, miss)
+		c.awaitReads(l, miss)
 	}
 	return miss == nil
 }
@@ -79,7 +111,7 @@ func (c *Copy) warm(l envelope, urgent bool, read func()) bool {
 // preloaded reports whether a write, an outbox batch or its acknowledgement can run now. Otherwise it waits.
 func (h *home) preloaded(l envelope) bool {
 	machine := h.preloader
-	ready := machine == nil || !h.disk.MayMiss() || h.warm(l, true, func() {
+	ready := machine == nil || !h.disk.MayMiss() || h.preloadedGuesses(&l) && h.warm(l, func() {
 		switch m := l.m.(type) {
 		case *msg.Request:
 			machine.Preload(h.dryTx(), h.nextStamp(), m.Body)
@@ -94,6 +126,35 @@ func (h *home) preloaded(l envelope) bool {
 		return false
 	}
 	return ready
+}
+
+// preloadedGuesses reports whether the rows that a batch will probably read have been fetched. Otherwise it waits for some.
+//
+// A dry run ends at its first miss, so a batch for many cold accounts would be run again, and wait a turn, for each.
+func (h *home) preloadedGuesses(l *envelope) bool {
+	m, isBatch := l.m.(*msg.OutboxBatch)
+	if !isBatch || h.guesser == nil || l.tries < triesBeforeGuessing {
+		return true
+	}
+	if !l.preloading {
+		l.preloading = true
+		_ = h.guesser.OfBatch(nil, m.Body).Each(func(key, _ []byte) { l.missed = append(l.missed, key) }) // A guess may be cut short.
+	}
+	var misses []Miss
+	var missed [][]byte
+	for len(l.missed) > 0 && len(misses) < guessesTogether {
+		key := l.missed[0]
+		l.missed = l.missed[1:]
+		if miss := h.try(l.tries, func() { preloadRead(h.disk, key) }); miss != nil {
+			misses, missed = append(misses, miss), append(missed, key)
+		}
+	}
+	if len(misses) == 0 {
+		return true
+	}
+	l.missed = append(missed, l.missed...) // A row may take more than one read.
+	h.awaitReads(*l, misses...)
+	return false
 }
 
 // dryTx returns a Tx over the state at the end of the log. It reads what h.tx would, and makes no entry.
@@ -139,7 +200,7 @@ func (f *follower) preloaded(l envelope, m *msg.Append) bool {
 	if len(misses) == 0 && !f.cold.hasAppend {
 		return true
 	}
-	f.awaitReads(l, true, misses...)
+	f.awaitReads(l, misses...)
 	return false
 }
 
@@ -153,11 +214,11 @@ func preloadRead(state kv.Reader, key []byte) {
 }
 
 // awaitReads has a message wait, or refuses it if too much does.
-func (c *Copy) awaitReads(l envelope, urgent bool, misses ...Miss) {
+func (c *Copy) awaitReads(l envelope, misses ...Miss) {
 	w := &coldMessage{l, len(misses)}
 	room := c.cold.bytes <= maxParkedBytes
 	for _, miss := range misses {
-		room = room && c.host.StartRead(DiskRead{miss, c.id, urgent || l.tries > 0, !urgent, w})
+		room = room && c.host.StartRead(DiskRead{miss, c.id, l.readClass(), w})
 	}
 	if !room {
 		c.turnAway(l, msg.Overloaded)
@@ -178,7 +239,8 @@ func (c *Copy) readDone(w *coldMessage, err error) {
 	c.cold.ready = c.cold.ready || w.reads == 0
 }
 
-// retryCold runs the messages whose reads are done, and refuses those whose time is up.
+// retryCold runs the messages whose reads are done, and refuses those whose time is up. An Append goes on with its
+// reads while it waits behind another. Otherwise the standby would take one in each turn, and fall ever further behind.
 func (c *Copy) retryCold() {
 	all := c.cold.all
 	c.cold = coldMessages{}
@@ -186,7 +248,7 @@ func (c *Copy) retryCold() {
 		switch {
 		case c.now >= w.until:
 			c.turnAway(w.envelope, msg.Overloaded)
-		case w.reads > 0 || w.isAppend() && c.cold.hasAppend:
+		case w.reads > 0 || w.isAppend() && c.cold.hasAppend && len(w.missed) == 0:
 			c.cold.add(w)
 		default:
 			c.fence(w.envelope)
@@ -207,7 +269,7 @@ func (c *Copy) warmWork(w *coldWork, read func()) bool {
 	} else if !w.waits() {
 		w.tries++
 	}
-	if c.host.StartRead(DiskRead{Miss: miss, Cell: c.id, Urgent: true, message: &w.coldMessage}) {
+	if c.host.StartRead(DiskRead{Miss: miss, Cell: c.id, For: ForAccepted, message: &w.coldMessage}) {
 		w.reads++
 	}
 	return false

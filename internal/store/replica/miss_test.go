@@ -166,3 +166,103 @@ func TestOldLogIsFetchedWhileWritesGoOn(t *testing.T) {
 		t.Errorf("the spare is at %v, and the home at %v", spare.report.Last, a.report.Last)
 	}
 }
+
+func TestAStandbyReadsForAllItsWaitingAppendsAtOnce(t *testing.T) {
+	s := idleCell(t)
+	b := s.named("b")
+	b.disk.Copy(theCell).Misses = func() bool { return true }
+	s.play(t, "write a y!\nrun 5ms\nwrite a z!\nrun 60ms")
+	first := len(b.reads)
+	b.endReads(nil)
+	if s.play(t, "run 10ms"); first < 2 || len(b.reads) != first {
+		t.Errorf("the Appends began with %d reads, and went on with %d", first, len(b.reads))
+	}
+	for _, r := range b.reads {
+		if r.For != replica.ForAccepted {
+			t.Errorf("a standby's read has class %d", r.For)
+		}
+	}
+}
+
+// payees has a batch read a row for each of its bytes, and counts its runs.
+type payees struct {
+	*store
+	appender
+	dryRuns, runs int
+}
+
+func (p *payees) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return p, nil }
+
+func (*payees) OfCommand(keys kv.Changes, _ []byte) kv.Changes { return keys }
+
+func (*payees) OfBatch(keys kv.Changes, batch []byte) kv.Changes {
+	for _, payee := range batch {
+		keys = keys.Add([]byte{'p', payee}, nil)
+	}
+	return keys
+}
+
+func (p *payees) PreloadBatch(tx kv.Tx, _ replica.Stamp, _ cell.ID, batch []byte) {
+	p.dryRuns++
+	_ = p.OfBatch(nil, batch).Each(func(key, _ []byte) { _, _ = tx.Get(key) })
+}
+
+func (p *payees) Receive(kv.Tx, replica.Stamp, cell.ID, []byte) ([]byte, error) {
+	p.runs++
+	return nil, nil
+}
+
+// coldDisk has a row in memory once a read that missed it has ended.
+type coldDisk struct {
+	replica.Disk
+	warm   map[string]bool
+	trying bool
+	miss   replica.Miss
+}
+
+type coldRow struct {
+	disk *coldDisk
+	key  string
+}
+
+func (r coldRow) Fetch() error { r.disk.warm[r.key] = true; return nil }
+
+func (d *coldDisk) MayMiss() bool        { return true }
+func (d *coldDisk) BeginTry()            { d.trying, d.miss = true, nil }
+func (d *coldDisk) EndTry() replica.Miss { d.trying = false; return d.miss }
+
+func (d *coldDisk) Get(key []byte) ([]byte, error) {
+	if d.trying && d.miss == nil && key[0] == 'p' && !d.warm[string(key)] {
+		d.miss = coldRow{d, string(key)}
+	}
+	if d.trying && d.miss != nil {
+		return nil, errors.New("not in memory")
+	}
+	return d.Disk.Get(key)
+}
+
+func TestABatchForManyColdRowsIsNotRunAgainForEach(t *testing.T) {
+	const rows = 200
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	a := s.named("a")
+	app, stored := &payees{store: a}, a.disk.Stored(theCell)
+	stored.Disk, stored.Guesser = &coldDisk{Disk: stored.Disk, warm: map[string]bool{}}, app
+	a.group = replica.NewGroup(s.now, a.self, app, []replica.Stored{stored})
+	s.play(t, "run 500ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve\ntell a b\nrun 100ms")
+	batch := &msg.OutboxBatch{Cell: theCell, Epoch: s.record.Epoch, From: theCell + 1}
+	for payee := range byte(rows) {
+		batch.Body = append(batch.Body, payee)
+	}
+	a.group.Step(s.now, msg.To(s.named("c").self.Store), batch)
+	waits, fetched := 0, 0
+	for s.play(t, "run 10ms"); len(a.reads) > 0; s.play(t, "run 10ms") {
+		waits, fetched = waits+1, fetched+len(a.reads)
+		for _, r := range a.reads {
+			_ = r.Fetch()
+		}
+		a.endReads(nil)
+	}
+	if app.runs != 1 || app.dryRuns > 3 || waits > rows/10 || fetched != rows {
+		t.Errorf("it ran %d times, after %d dry runs and %d waits for %d rows", app.runs, app.dryRuns, waits, fetched)
+	}
+}

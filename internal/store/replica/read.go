@@ -42,7 +42,7 @@ func (h *home) query(l envelope, r *msg.Request) {
 		return
 	}
 	if r.Await {
-		if !h.disk.MayMiss() || h.warm(l, false, func() { _, _ = h.machine.Query(h.disk, r.Body) }) {
+		if !h.disk.MayMiss() || h.warm(l, func() { _, _ = h.machine.Query(h.disk, r.Body) }) {
 			h.await(from, *r)
 		}
 		return
@@ -50,7 +50,7 @@ func (h *home) query(l envelope, r *msg.Request) {
 	h.witness.unproven = false
 	var result []byte
 	var err error
-	if !h.warm(l, false, func() { result, err = h.machine.Query(&h.witness, r.Body) }) {
+	if !h.warm(l, func() { result, err = h.machine.Query(&h.witness, r.Body) }) {
 		return
 	}
 	if err != nil && !h.mayFire() {

@@ -29,7 +29,7 @@ func (c *copyDisk) drawMisses() {
 func (s *storeHost) StartRead(r replica.DiskRead) bool {
 	var err error
 	switch w := s.w; {
-	case r.Urgent:
+	case r.For == replica.ForAccepted:
 	case w.chance(readTrouble):
 		return false
 	case w.chance(readTrouble):

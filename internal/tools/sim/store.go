@@ -66,6 +66,7 @@ func (s *storeHost) boot() {
 	var stored []replica.Stored
 	for _, h := range s.w.histories {
 		found := s.disk.Stored(h.id)
+		found.Guesser = wallet.AccessHints.Keys
 		c := &copyDisk{Copy: s.disk.Copy(h.id), store: s, history: h, self: self, span: found.Saved.Log.Clone()}
 		found.Disk = s.engine.beneath(c)
 		s.copies, stored = append(s.copies, c), append(stored, found)

@@ -169,7 +169,7 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 		return files.ErrMiss
 	}
 	s.mu.Lock()
-	seeker, seekers, db := s.mu.seeker, s.mu.seekers, s.mu.db
+	seeker, seekers, db, fits := s.mu.seeker, s.mu.seekers, s.mu.db, s.mu.image != nil
 	s.mu.seeker = nil
 	readers := s.mu.readers
 	if readers != nil {
@@ -179,7 +179,7 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 	s.mu.Unlock()
 
 	var err error
-	if s.probe(func() { seeker, err = lend(seeker, db, from, to, read) }) {
+	if s.probe(func() { seeker, err = lend(seeker, db, fits, from, to, read) }) {
 		err = files.ErrMiss
 	}
 
@@ -212,14 +212,16 @@ func (s *State) withSegments(read func(*segment.Set) error) (err error) {
 	return err
 }
 
-// lend has read use a seeker, which it opens if need be.
-func lend(seeker *pebble.Iterator, db *pebble.DB, from, to []byte, read func(*pebble.Iterator) error) (_ *pebble.Iterator, err error) {
+// lend has read use a seeker, which it opens if need be. fits says that the state's resident keys are in memory.
+//
+// If so, most of the keys that are sought are absent, and the filters of the bottom level are worth asking. If not, most
+// are there, and each such filter that has left the cache costs a read twenty times as long as the row's.
+func lend(seeker *pebble.Iterator, db *pebble.DB, fits bool, from, to []byte, read func(*pebble.Iterator) error) (_ *pebble.Iterator, err error) {
 	if db == nil {
 		return nil, read(nil)
 	}
 	if seeker == nil {
-		// Unlike Pebble's Get, it asks the filters of the bottom level too.
-		seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+		seeker, err = db.NewIter(&pebble.IterOptions{UseL6Filters: fits})
 		if err != nil {
 			return nil, err
 		}
