@@ -54,3 +54,7 @@ The members may go back before any leader has reached the place. The archive is 
 
 When the command and the leader came to share `Ending.Mark`, the command gained the leader's look for a first cut. An independent tester then had a bucket's listings hang. That look used up the whole time limit, the mark was not written, and after the members went back 13 of 13 cuts expired.
 The look now has 3 s of its own, and if it fails the mark is written. `TestAnArchiveWhoseListingsHangIsStillMarkedAsEnded` fails without that.
+
+## The marks are gone
+
+The case that was left is closed, and the marks are deleted: [no founding may expire cuts](../backup-expiry.md#the-consent-is-the-operators-for-one-history) until an operator starts the backup again.

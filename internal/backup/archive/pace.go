@@ -17,13 +17,15 @@ const minRest, maxRest = 2 * time.Millisecond, 250 * time.Millisecond
 type pace struct {
 	// turn holds, for each thread that is not at work, the rest that it owes.
 	turn chan time.Duration
+	// calls has an item for each call that is under way to a storage that throttles.
+	calls chan struct{}
 }
 
 type paceKey struct{}
 
 // Paced returns a context under which all reads, together, use so many threads, and leave them to others between objects.
 func Paced(ctx context.Context, threads int) context.Context {
-	p := pace{make(chan time.Duration, threads)}
+	p := pace{make(chan time.Duration, threads), make(chan struct{}, throttledCalls)}
 	for range threads {
 		p.turn <- 0
 	}

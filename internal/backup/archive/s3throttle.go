@@ -20,6 +20,10 @@ import (
 // The pauses of one call double between these bounds.
 const firstBackoff, maxBackoff = 100 * time.Millisecond, 3 * time.Second
 
+// throttledCalls bounds those of one pace that are under way while the storage throttles. A check
+// or a listing has dozens otherwise, which take the room from the stores' uploads.
+const throttledCalls = 4
+
 const maxErrorBytes = 64 << 10
 
 // slowDownCodes come with status 503. MinIO's SlowDownRead and SlowDownWrite mean that it lacks a quorum of disks, which is an outage.
@@ -44,8 +48,18 @@ func (t *backoff) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 		body = buffer.Bytes()
 	}
-	for pause := firstBackoff; ; pause = min(2*pause, maxBackoff) {
-		try := req.Clone(req.Context())
+	ctx, calls := req.Context(), paceOf(req.Context()).calls
+	for pause, queued := firstBackoff, false; ; pause = min(2*pause, maxBackoff) {
+		if !queued && calls != nil && t.active() {
+			select {
+			case calls <- struct{}{}:
+				defer func() { <-calls }()
+				queued = true
+			case <-ctx.Done():
+				return nil, fmt.Errorf("%w: %w", errThrottled, ctx.Err())
+			}
+		}
+		try := req.Clone(ctx)
 		if len(body) > 0 {
 			try.Body = io.NopCloser(bytes.NewReader(body))
 		}
@@ -54,8 +68,8 @@ func (t *backoff) RoundTrip(req *http.Request) (*http.Response, error) {
 			return resp, err
 		}
 		t.throttledAt.Store(new(time.Now()))
-		if !clock.Sleep(req.Context(), pause/2+rand.N(pause/2)) {
-			return nil, fmt.Errorf("%w: %w", errThrottled, req.Context().Err())
+		if !clock.Sleep(ctx, pause/2+rand.N(pause/2)) {
+			return nil, fmt.Errorf("%w: %w", errThrottled, ctx.Err())
 		}
 	}
 }
