@@ -31,6 +31,8 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
 | [The leader's reading of the backup](backup-reading.md) | Keeping up with a million requests a second over a long link. |
+| [What may delete a cut](backup-expiry.md) | Why expiry counts in cuts' numbers, and waits for an operator after a founding. |
+| [Two changes to the backup that are not built](backup-next.md) | A keeper that is not Raft's leader, and partial cuts beside a lost cell. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 | [One version for the cluster](cluster-version.md) | How new formats wait for an operator, and why the version travels with the incarnation. |
 | [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
