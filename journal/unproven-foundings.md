@@ -62,6 +62,20 @@ A leap passes the archive's epochs, or a history that `recover` gave up would st
 
 **Cost.** If everything restarts while a running backup is out of every member's reach, cells wait for it or for `recover`. Two old disks beside a whole spare now always need a force, which keeps all that the spare has.
 
+## On real processes
+
+Each node had a network namespace of its own, on four shared cores, and a caller wrote to every cell.
+
+| Run | Outcome |
+|---|---|
+| A retired store returns beside restored members | b12e7723 leaps in all 256 cells. Now none does, and no write is lost once the hidden stores return. |
+| The controller crashes as a site is lost. Another is evacuated, and the archive hangs | All cells take writes after 3.5 s, with no operator. The same with stores of b12e7723, and a sound archive. |
+| A power cut, with a backup | 5.0 s |
+| The same while the archive hangs | Cells wait, and reopen 13.5 s after it is mended: a reading that hangs takes 20 s to end. |
+| The same, and a site stays down | After `recover`, 141 cells reopen. The other 115 have that site in their pair, and wait for it as before. |
+
+The simulator passed its usual seeds, and 900 more of `TestSeeds` with their share of four other families.
+
 ## What is left
 
 These are [assumptions](../docs/guarantees.md#assumptions), since the nodes in reach see just what they would after a sound start.
