@@ -115,9 +115,11 @@ var decodingLong sync.Mutex
 // fails, the message is tried again, and holds up later ones between the same two cells.
 // So does a message from a later version of the application: one with a field that In lacks, or a higher Op.Version.
 func Receive[In any](name string, run func(tx *Tx, in In) error) Op {
+	unchecked := uncheckedPart(reflect.TypeFor[In](), map[reflect.Type]bool{})
 	return Op{
 		name: name, run: decoding((*Tx).decodeMessage, func(tx *Tx, in In) (any, error) { return nil, run(tx, in) }),
-		fit: fit[In], version: firstVersion, unchecked: uncheckedPart(reflect.TypeFor[In](), map[reflect.Type]bool{}),
+		fit:     func(input []byte) ([]byte, error) { return fit[In](input, unchecked != nil) },
+		version: firstVersion, unchecked: unchecked,
 	}
 }
 

@@ -35,12 +35,14 @@ func (op Op) Version(n int) Op {
 	return op
 }
 
-// A message has no path, so its params are marks. Release b12e7723 also set one named "p", which no longer matters.
+// A message has no path, so its params are marks.
 const (
 	// markFitted says that the sender's own version of the receiver takes every field. Releases before 7952cbfe did not see to that.
 	markFitted = ""
 	// markVersion has the number, unless that is firstVersion. Release b12e7723 would pass over it.
 	markVersion = "v"
+	// markProbe has that release, which knows no versions, try whether its own type drops a part of the message, and wait if so.
+	markProbe = "p"
 )
 
 var errNotFinalized = cellgate.NotFinalized("a message with a version above 1")
@@ -50,10 +52,12 @@ func (op Op) message(id string, v any, cluster cellgate.Version) call {
 	input, err := op.fit(marshal(v))
 	check(err)
 	c := call{op: op.name, id: id, input: input, params: []param{{name: markFitted}}}
-	if op.version > firstVersion {
-		if cluster < cellgate.V2 {
-			panic(errNotFinalized)
-		}
+	switch {
+	case cluster < cellgate.V2 && op.version > firstVersion:
+		panic(errNotFinalized)
+	case cluster < cellgate.V2:
+		c.params = append(c.params, param{name: markProbe})
+	case op.version > firstVersion:
 		c.params = append(c.params, param{markVersion, strconv.Itoa(op.version)})
 	}
 	return c
@@ -79,22 +83,14 @@ func unmarshalKnown(text []byte, v any) error {
 	return d.Decode(v)
 }
 
-// fit returns a message without the fields that In lacks, so that any which a receiver lacks must come from another version.
-// A message that has some is encoded anew from an In, provided that its receiver then reads just the same.
-func fit[In any](text []byte) ([]byte, error) {
-	surplus := unmarshalKnown(text, new(In))
-	if surplus == nil {
+// fit returns a message without the fields and array items that In lacks, so that any which a receiver lacks must come from
+// another version. The rest keeps its text: In may not encode what it reads. unchecked says that In has an uncheckedPart.
+func fit[In any](text []byte, unchecked bool) ([]byte, error) {
+	if !unchecked && unmarshalKnown(text, new(In)) == nil {
 		return text, nil
 	}
-	var in, again In
-	if err := json.Unmarshal(text, &in); err != nil {
-		return nil, err
-	}
-	less, err := json.Marshal(&in)
-	if err != nil || unmarshalKnown(less, &again) != nil || !reflect.DeepEqual(in, again) {
-		return nil, fmt.Errorf("%v does not encode all that it reads, so send it only fields that it has: %w", reflect.TypeFor[In](), surplus)
-	}
-	return less, nil
+	text = withoutSurplus[In](text)
+	return text, unmarshalKnown(text, new(In))
 }
 
 // keepAll has the types with an UnmarshalJSON that are known to drop nothing.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/big"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -244,24 +245,12 @@ func TestAMessageIsDecodedOnceAtEachEnd(t *testing.T) {
 	}
 }
 
-func TestAMessageLosesOnlyTheFieldsThatItsReceiverLacks(t *testing.T) {
-	type bill struct {
-		Amount int64 `json:"amount,case:strict"`
-		Items  map[string]*struct{ Cents int }
-		Raw    json.RawMessage
-		When   time.Time
+// Without that mark, b12e7723 would run a message whose array has grown since, and drop its last items.
+func TestAMessageAsksToBeProbedWhileAStoreMayRunB12e7723(t *testing.T) {
+	for cluster, want := range map[cellgate.Version]bool{cellgate.V1: true, cellgate.V2: false} {
+		c := taker[[3]int]().Version(1).message("bob", [3]int{1, 2, 3}, cluster)
+		if slices.Contains(c.params, param{name: "p"}) != want {
+			t.Errorf("at version %d its marks are %v", cluster, c.params)
+		}
 	}
-	const rest = `"Raw":{"a":{"b":1}},"When":"2027-01-01T00:00:00+05:30"`
-	got, err := fit[bill]([]byte(`{"sku":1,"AMOUNT":9007199254740993,"Items":{"a":{"Cents":1,"Note":""},"b":null},` + rest + `}`))
-	if want := `{"amount":9007199254740993,"Items":{"a":{"Cents":1},"b":null},` + rest + `}`; err != nil || string(got) != want {
-		t.Errorf("got %s and %v", got, err)
-	}
-}
-
-func TestAReceiverGetsWhatWasSentOrNothingIfItsInputCannotBeEncoded(t *testing.T) {
-	c := newCluster(t, relay(taker[struct{ Amount cents }]().Version(1)))
-	c.expect("0", "send", "ada", "1", enclose(`{"amount":12.34}`))
-	c.expect("500", "send", "ada", "2", enclose(`{"amount":12.34,"note":"unwanted"}`))
-	c.carry(1)
-	c.expect(`["{{1234}}"]`, "taken", "bob", "", "")
 }

@@ -49,6 +49,8 @@ func parseTree(text []byte) *tree {
 // An arrangement picks and orders the members of an object. It may reuse the slice.
 type arrangement func(members []*tree) []*tree
 
+func asWritten(members []*tree) []*tree { return members }
+
 // appendAs appends compact JSON, with each object's members arranged.
 func (t *tree) appendAs(buf []byte, arrange arrangement) []byte {
 	children := t.children

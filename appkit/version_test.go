@@ -250,6 +250,38 @@ func TestAFunctionGetsWhatTheCallerSentThoughItsInputCannotBeEncoded(t *testing.
 	c.expect("422 key_reused", "charge", "ada", "1", `{}`)
 }
 
+func TestAReceiverGetsWhatWasSentThoughItsInputCannotBeEncoded(t *testing.T) {
+	type credit struct {
+		Amount cents `json:"amount"`
+	}
+	type feeCredit struct {
+		Amount cents `json:"amount"`
+		Fee    cents `json:"fee"`
+	}
+	version := func(receiver Op) cellgate.App {
+		return New("shop", receiver,
+			Write("buy", shopPath, func(tx *Tx, in map[string]any) (int, error) { tx.Send("credit", "bob", in); return 0, nil }),
+			Read("last", "/{id}", func(tx *Tx) (last int64, _ error) { tx.Get("last", &last); return last, nil }),
+		)
+	}
+	earlier := version(Receive("credit", func(tx *Tx, in credit) error { tx.Put("last", in.Amount.n); return nil }).Version(1))
+	later := version(Receive("credit", func(tx *Tx, in feeCredit) error { tx.Put("last", in.Amount.n-in.Fee.n); return nil }).Version(1))
+
+	c := newCluster(t, earlier)
+	c.expect("0", "buy", "ada", "1", `{"amount":12.34,"note":"unwanted"}`)
+	c.carry(1)
+	c.expect("1234", "last", "bob", "", "")
+
+	c.upgrade(later)
+	c.expect("0", "buy", "ada", "2", `{"Amount":5,"a/b":[1],"fee":1,"note":"unwanted"}`)
+	if c.upgrade(earlier); c.carry(2) != 1 {
+		t.Error("a receiver that lacks the fee took the message")
+	}
+	c.upgrade(later)
+	c.carry(1)
+	c.expect("400", "last", "bob", "", "")
+}
+
 func TestAStoreThatLacksAnOperationNeverDeniesItsWrites(t *testing.T) {
 	c := newCluster(t, shop[order](shopPath))
 	c.placeOrders()

@@ -21,12 +21,13 @@ Plain types keep `DisallowUnknownFields`, with or without a number. A type that 
 ## Beside b12e7723
 
 That release passes over a mark that it does not know, and would run the message. So version 1 is written as no mark, which is also what every stored message has, and a higher one is refused until the cluster is finalized. The refusal leaves the key unused.
+Until then messages also keep the mark that has that release probe them, since [an author may change the type and write `Version(1)`](bugs/grown-array-meets-b12e7723.md).
 A name such as `pay@2` would have made that release wait without any such rule, but a cluster that then went back would keep those messages, and all behind them, for good.
 
 ## Fields that the sender's own receiver lacks
 
 `Send` has always let a program send more than its receiver takes. It cut the surplus out of the text, by building stand-in structs to learn `encoding/json`'s rules. To refuse any surplus would have turned sound programs' writes into 500s after an upgrade.
-It now decodes into the receiver's type, encodes that, and checks that the result reads back as equal. That fails for a type which does not encode what it reads, and for an absent `json.RawMessage`, which comes back as `null`. Only a message with a surplus goes that way.
+Encoding the receiver's type in place of that was shorter, but [failed by the message's values](bugs/send-fails-on-an-empty-list.md), so the cutting stays. It runs none of the application's code.
 
 ## Gain
 
