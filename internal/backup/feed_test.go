@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -148,6 +149,52 @@ func TestFeedEndsWhenItsArchiveIsReplaced(t *testing.T) {
 			w.Error("the feed ends with", err)
 		}
 	})
+}
+
+// brimming takes so many bytes, and then fails.
+type brimming struct{ room int }
+
+func (b *brimming) Write(p []byte) (int, error) {
+	n := min(len(p), b.room)
+	if b.room -= n; n < len(p) {
+		return n, syscall.ENOSPC
+	}
+	return n, nil
+}
+
+func TestFeedGivesEveryRowAgainAfterAWriteThatEndedAnywhere(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		const rows = "row2,\"two\n\"\"lines\"\"\"\n"
+		path := filepath.Join(w.TempDir(), "rows.csv")
+		w.putRow("row1", "a")
+		must(0, w.follow(path))
+		file, cursor := must(os.ReadFile(path)), must(os.ReadFile(path+".cursor"))
+		w.putRow("row2", "two\n\"lines\"")
+		w.stop()
+		for room := range len(rows) {
+			must(0, errors.Join(os.WriteFile(path, file, 0o600), os.WriteFile(path+".cursor", cursor, 0o600)))
+			ctx, cancel := context.WithTimeout(w.Context(), time.Second)
+			torn := &Export{Archive: w.archive, Table: growingTable(), Format: CSV, Out: &brimming{room}, Note: func(string) {}}
+			if err := torn.Follow(ctx, path+".cursor"); !errors.Is(err, syscall.ENOSPC) {
+				w.Errorf("with room for %d bytes it ends with %v", room, err)
+			}
+			cancel()
+			must(0, w.follow(path))
+			w.wantRows(path, "row1=a", "row2=two\n\"lines\"")
+		}
+	})
+}
+
+func TestFeedKeepsItsPlaceWhenASyncFails(t *testing.T) {
+	unsyncable, err := os.Open("/proc/self/stat")
+	if err != nil {
+		t.Skip("needs a regular file that cannot be synced:", err)
+	}
+	defer unsyncable.Close()
+	path := filepath.Join(t.TempDir(), "cursor")
+	if (stream{unsyncable, path}).commit(new(cursor)) == nil || len(must(filepath.Glob(path))) > 0 {
+		t.Error("the cursor was saved")
+	}
 }
 
 func TestSecondFeedOnOneCursorIsRefused(t *testing.T) {

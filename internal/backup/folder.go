@@ -205,10 +205,18 @@ func (f *folder) commit(c *cursor) error {
 		return err
 	}
 	err := f.publish(c.Files, f.format)
-	if errors.Is(err, fs.ErrNotExist) { // Someone has removed the draft, and the next run would take it as given.
-		return errors.Join(fmt.Errorf("only the feed may change %s: %w", ownFolder, err), f.save(ownFolder, before))
+	if errors.Is(err, fs.ErrNotExist) {
+		return errors.Join(fmt.Errorf("only the feed may change %s: %w", ownFolder, err), f.uncount(before))
 	}
 	return err
+}
+
+// uncount goes back to the cursor before a draft that someone has removed, or the next run would take that as given.
+func (f *folder) uncount(before cursor) error {
+	if err := f.save(ownFolder, before); err != nil {
+		return fmt.Errorf("the rows of %s may be lost, so empty what the feed has filled, and start with a new folder: %w", fileName(before.Files+1, f.format), err)
+	}
+	return nil
 }
 
 // save durably replaces the cursor in a subfolder.

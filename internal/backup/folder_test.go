@@ -182,6 +182,15 @@ func TestAFolderLosesAndDoublesNoRowWhereverAStepFails(t *testing.T) {
 	})
 }
 
+func TestAFolderThatCannotUncountARemovedDraftSaysThatRowsAreLost(t *testing.T) {
+	out := must(lockFolder(t.TempDir())) // It has no subfolder in which to save.
+	defer out.close()
+	out.format = CSV
+	if err := out.uncount(cursor{Files: 6}); err == nil || !strings.Contains(err.Error(), "000000000007.csv may be lost") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestASecondFeedOnOneFolderIsRefused(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
 		b, first := w.newInbox(), make(chan error)
