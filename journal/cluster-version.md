@@ -40,6 +40,8 @@ The version, its two commands and its finding added about 470.
 The command's new field was at first left out when zero, to keep the released bytes. The drill of an upgrade appends a field of its own to every struct, and its members then read that field's length as a version.
 They found their own commands malformed and proposed none, and four cells stayed `open` for good. A field that may be left out must be written whenever a later one is, which the author of the later one can forget. So this one is always written.
 
+Tests with b12e7723 itself found that [the archive had no version](bugs/old-program-restores-a-later-cut.md), and [two wrong promises of the way back](bugs/going-back-promised-wrongly.md).
+
 ## The tests
 
 `TestALoadedClusterIsUpgradedNodeByNode` builds a program with one more version. It replaces 25 nodes under load, takes a store back, sees `finalize` refused, and finalizes. The old program must then refuse its folder, and be refused on an empty one. No request may fail.

@@ -162,18 +162,18 @@ func (c *Coordinator) judge(ctx context.Context, p *progress, t *tenure, m *arch
 func (c *Coordinator) publish(ctx context.Context, p *progress, t *tenure, a *archive.Archive, m *archive.Manifest) error {
 	now, _, _ := c.during(p, t)
 	_, cluster := c.current()
-	m.Before = now.endName
+	m.Before, m.Finalized = now.endName, cluster.Version >= version.V2
 	if now.written != nil {
 		a.Link(m, now.written)
 	}
 	put := a.PutManifest
-	if cluster.Version >= version.V2 {
+	if m.Finalized {
 		put = a.AppendManifest
 	}
 	if err := c.noteWrite(p, put(ctx, m)); err != nil {
 		return err
 	}
-	if cluster.Version >= version.V2 && now.written == nil && m.Before != "" {
+	if m.Finalized && now.written == nil && m.Before != "" {
 		// The last leader may have left its last cut with no link. A pointer that cannot move stops no cut, and pack tells of it.
 		_ = a.PointTo(ctx, m)
 	}

@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -46,6 +48,21 @@ func TestAStorageThatThrottlesFailsNothingAndMovesNoLead(t *testing.T) {
 		w.run(200 * time.Millisecond)
 	}
 	must(0, w.restore(w.status().Cut))
+}
+
+// That release reads only format 1. It would restore a later cut, and then serve none of its cells.
+func TestB12e7723ReadsTheCutsFromBeforeAFinalizeAndNoLaterOne(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		for _, at := range []version.Version{version.V1, version.V2} {
+			w.change(func() { w.version = at })
+			w.run(3 * time.Second)
+			newest := must(os.ReadFile(w.objects("cuts/*/*")[0]))
+			if line, _, _ := strings.Cut(string(newest), "\n"); line != fmt.Sprint("cellgate-archive ", at) {
+				w.Errorf("at version %d, a manifest begins with %q", at, line)
+			}
+			must(0, w.restore(w.status().Cut))
+		}
+	})
 }
 
 func TestOnlyAFinalizedClusterLeavesThePointerBehind(t *testing.T) {

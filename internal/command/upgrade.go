@@ -61,7 +61,8 @@ the cluster writes nothing that the program before could not read, and refuses t
 that would. Afterwards it refuses a node that runs that program.
 
 It is refused while any node but a retired store is silent or runs an earlier program.
-It returns when every node has taken the version, and does nothing if there is no next one.`,
+It returns when every node that is up has taken the version, and does nothing if there is
+no next one.`,
 		Example: "  cellgate upgrade finalize --dir prod",
 		Args:    cobra.NoArgs,
 	}

@@ -48,7 +48,7 @@ func (c *controller) confirmBackup(ctx context.Context) (backup.Cluster, error) 
 
 func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 	state, raft, self := c.member.State(), c.member.Raft(), c.node.Self.ID
-	cluster := backup.Cluster{Backup: state.Backup(), Version: state.Version(), History: raft.History, Leader: raft.Leader}
+	cluster := backup.Cluster{Backup: state.Backup(), Version: c.member.Version(), History: raft.History, Leader: raft.Leader}
 	cluster.Leading = cluster.Leader == self
 	if cluster.Archive == "" {
 		return cluster

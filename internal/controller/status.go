@@ -89,7 +89,7 @@ func (v view) status(self string) *admin.Status {
 	raft, gateways := v.member.Raft(), v.member.Gateways(v.now)
 	s := &admin.Status{
 		Leader: v.node(v.member.Leader()), Member: self, Term: raft.Term, Applied: raft.Applied,
-		Version:   v.member.State().Version(),
+		Version:   v.member.Version(),
 		LastEvent: v.member.State().LastEvent(), Booting: raft.Booting, Lost: v.member.Lost(),
 		Gateways: admin.Gateways{Count: gateways.Count, Current: gateways.Current, SpreadMillis: gateways.Spread.Seconds() * 1000},
 		Cells:    make([]admin.Cell, cell.Count), Links: v.cutLinks(), Holds: v.holds(),

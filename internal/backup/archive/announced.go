@@ -35,8 +35,11 @@ func (a *Archive) AppendManifest(ctx context.Context, m *Manifest) error {
 }
 
 func (a *Archive) putManifest(ctx context.Context, m *Manifest, pointer string) error {
-	name := a.manifestName(m)
-	if err := a.putCoded(ctx, name, m.code); err != nil {
+	name, format := a.manifestName(m), magic
+	if m.Finalized {
+		format = finalizedMagic
+	}
+	if err := a.putSealed(ctx, name, sealAs(format, name, encode(m.code))); err != nil {
 		return err
 	}
 	return a.putPointer(ctx, pointer, name)

@@ -9,8 +9,8 @@
 //
 // # Objects
 //
-// An object is the line "cellgate-archive 1", a body compressed with S2, and a SHA-256 of its name
-// and of those. The storage may list objects in any order.
+// An object is the line "cellgate-archive 1", a body compressed with S2, and a SHA-256 of its name and of those.
+// A manifest has a 2 in that line from the cluster's version 2. The storage may list objects in any order.
 //
 //	label                 the archive's id, its application, and the id of the cluster's archive before it
 //	claim-ID              nothing; it reserves the place while the label is written

@@ -41,6 +41,8 @@ type Manifest struct {
 	Earliest, Latest int64
 	// Before names the last manifest that its writer knew of, if any, so that the loss of that one shows.
 	Before string
+	// Finalized is set by a writer whose cluster is past version.V1. It is not read back.
+	Finalized bool
 
 	// marks is not stored. It has each head's marks from that of Cut on, as a check has found them.
 	marks map[cell.ID][]markTaken

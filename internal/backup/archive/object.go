@@ -22,6 +22,8 @@ import (
 const (
 	// magic starts every object, and holds the version of the format.
 	magic = "cellgate-archive 1\n"
+	// finalizedMagic starts a manifest of a cluster past version.V1. So b12e7723, which could not read its rows, refuses the cut.
+	finalizedMagic = "cellgate-archive 2\n"
 	// maxObjectBytes is several times the largest object that is written.
 	maxObjectBytes = 256 << 20
 	// callTimeout bounds one call to the storage.
@@ -63,7 +65,9 @@ func checksum(name string, data []byte) []byte {
 }
 
 // seal returns the bytes that are stored for an object.
-func seal(name string, body []byte) []byte {
+func seal(name string, body []byte) []byte { return sealAs(magic, name, body) }
+
+func sealAs(magic, name string, body []byte) []byte {
 	data := make([]byte, len(magic), len(magic)+s2.MaxEncodedLen(len(body))+sha256.Size)
 	copy(data, magic)
 	data = append(data, s2.Encode(data[len(magic):cap(data)], body)...)
@@ -122,6 +126,10 @@ func (a *Archive) useLoose(ctx context.Context, name string, use func(data []byt
 	return cmp.Or(err, a.fault(name, outcome))
 }
 
+func hasMagic(data []byte) bool {
+	return bytes.HasPrefix(data, []byte(magic)) || bytes.HasPrefix(data, []byte(finalizedMagic))
+}
+
 func checkSeal(name string, data []byte) error {
 	return useChecked(name, data, func([]byte) error { return nil })
 }
@@ -131,8 +139,8 @@ func useChecked(name string, data []byte, use func(compressed []byte) error) err
 	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
 		return errChecksum
 	}
-	compressed, ok := bytes.CutPrefix(data[:end], []byte(magic))
-	if size, err := s2.DecodedLen(compressed); !ok || err != nil || size > maxObjectBytes {
+	compressed := data[min(len(magic), end):end]
+	if size, err := s2.DecodedLen(compressed); !hasMagic(data[:end]) || err != nil || size > maxObjectBytes {
 		return errors.New("it is in a format that this release does not read")
 	}
 	return use(compressed)

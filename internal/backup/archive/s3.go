@@ -65,9 +65,9 @@ func (t ownHost) RoundTrip(req *http.Request) (*http.Response, error) {
 // find reads an object's first bytes. The answer to a HEAD has no body, by which to tell that it is the storage's.
 func (s *s3) find(ctx context.Context, name string) error {
 	data, err := s.getSpan(ctx, name, span{size: uint32(len(magic))})
-	if err == nil && string(data) != magic {
+	if err == nil && !hasMagic(data) {
 		data, err = s.get(ctx, name)
-		if err == nil && !bytes.HasPrefix(data, []byte(magic)) {
+		if err == nil && !hasMagic(data) {
 			err = s.confirm(ctx, name, data)
 		}
 	}

@@ -67,7 +67,7 @@ func (s *s3) confirm(ctx context.Context, name string, data []byte) error {
 		return err
 	case !bytes.Equal(again, data):
 		return errGarbled
-	case bytes.HasPrefix(data, []byte(magic)) && etag == fmt.Sprintf("%x", md5.Sum(data)): //nolint:gosec // As above.
+	case hasMagic(data) && etag == fmt.Sprintf("%x", md5.Sum(data)): //nolint:gosec // As above.
 		return nil
 	}
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + name, Recursive: true}) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
@@ -95,6 +96,17 @@ func TestInitWritesNoNewKeyUntilTheUpgradeIsFinalized(t *testing.T) {
 		spec.Backup = config.NoBackup
 		if _, err := PlanInit(t.Context(), spec, cfg.KeyDir, config.Changes{}); !errors.Is(err, want) {
 			t.Errorf("at version %d: %v", at, err)
+		}
+		spec.Backup = ""
+		for _, token := range []config.TokenSpec{{Tenant: "shop"}, {Accounts: []string{"shop-"}}, {Expires: time.Unix(4e9, 0)}, {Rate: new(100)}, {Tenant: "main"}} {
+			if token.Tenant == "main" { // The file does not name that one.
+				want = nil
+			}
+			token.Name, token.Scopes = "shop", []string{"read"}
+			spec.Tokens = []config.TokenSpec{token}
+			if _, err := PlanInit(t.Context(), spec, cfg.KeyDir, config.Changes{}); !errors.Is(err, want) {
+				t.Errorf("at version %d, with %+v: %v", at, token, err)
+			}
 		}
 	}
 }

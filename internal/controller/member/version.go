@@ -5,6 +5,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
+// Version returns the cluster's. The folder has it even while the log, having been lost, does not.
+func (m *Member) Version() version.Version {
+	return max(m.state.Version(), m.cfg.Folder.ClusterVersion())
+}
+
 // maybeRecommitVersion gives the log a version that it has lost, as it does when most members go back to
 // old folders. Other nodes' stamps still have that version, and only a committed entry can have put it there.
 func (m *Member) maybeRecommitVersion() {

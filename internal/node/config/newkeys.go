@@ -13,5 +13,17 @@ func (c *Cluster) newKey() string {
 	if c.Backup != "" {
 		return "backup"
 	}
+	for _, t := range c.NamedTokens {
+		switch {
+		case t.Tenant != "":
+			return "tenant"
+		case len(t.Accounts) > 0:
+			return "accounts"
+		case !t.Expires.IsZero():
+			return "expires"
+		case t.Rate != 0:
+			return "rate"
+		}
+	}
 	return ""
 }
