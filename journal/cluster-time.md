@@ -24,7 +24,7 @@ Three of five members always span two sites, so the count of sites and stores dr
 
 - **A jump of all clocks cannot be told from their correction.** So the reading that has lasted longer wins, within a minute and an hour. A fixed wait was the first idea: a short one lets a bad time source through, and a long one
   keeps a cluster that started wrong on its wrong time for that long. Believing steps backwards at once was the second, since a late date does the lasting harm. But then a slow jump's correction is a step forwards, and waits.
-- **A member that restarts during a jump must not vote its own clock.** So a reading has two values, the wall clock and the vote, and a node without a time takes any member's vote before any clock.
+- **A member that restarts during a jump must not vote its own clock.** So a reading has two values, the wall clock and the vote, and a node without a time takes any member's vote before any clock. Three that restart [need more](bugs/restarts-let-a-clock-jump-in.md).
 - **A late message looks like a slow clock.** A store that was paused for a minute would read five queued readings that all agree. Each therefore carries its sender's monotonic clock, and the receiver keeps the least delay that it has seen,
   forgetting 1% of the time for drift. That needs no round trip. But a paused virtual machine's monotonic clock stands still, and by that rule alone it was called fast for a hundred times its pause. So lateness that lasts 30 s is believed.
   First readings have no such history, so a member begins only on a quorum that its own clock is near.

@@ -42,6 +42,8 @@ type Reading struct {
 	Monotonic time.Duration
 	// Wall is the node's wall clock in Unix nanoseconds. Vote is the time as it would have it, or zero while it has none from a quorum.
 	Wall, Vote int64
+	// Held is how long Vote has been the cluster's time. It is passed on, so that restarts shorten no wait.
+	Held time.Duration
 }
 
 // CodeReading gives the layout of a Reading.
@@ -50,6 +52,7 @@ func CodeReading(c *codec.Coder, r *Reading) {
 	codec.Int(c, &r.Monotonic)
 	codec.Int(c, &r.Wall)
 	codec.Int(c, &r.Vote)
+	codec.Int(c, &r.Held)
 }
 
 // Offset is a time of day, in Unix nanoseconds, less the monotonic clock.
@@ -99,7 +102,7 @@ type Estimator struct {
 	peers map[cell.NodeID]*peer
 
 	estimate Estimate
-	// agreed says that the estimate came from a quorum, at heldSince. It then changes only on a quorum's word.
+	// agreed says that the estimate came from a quorum, which has held it from heldSince. It then changes only on a quorum's word.
 	agreed    bool
 	heldSince time.Duration
 	// clocks is where a quorum's wall clocks have stood since clocksSince, if haveClocks.
@@ -183,10 +186,12 @@ func (e *Estimator) noteClocks(now time.Duration, walls []Offset) {
 
 // begin finds a first time. A member that has one knows more than any wall clock, since it has seen whether they jumped.
 func (e *Estimator) begin(now time.Duration, own Offset, walls, votes []Offset) {
+	// First readings may all be late, which a member must not vote for. And one that it has yet to hear may have a time.
+	mayVote := e.clocks.near(own) && (len(walls) == cell.Members || now-e.clocksSince >= MinPatience)
 	switch isMember := e.self.Role() == cell.RoleController; {
 	case len(votes) > 0:
 		e.adopt(now, median(votes))
-	case e.haveClocks && (e.clocks.near(own) || !isMember): // First readings may all be late, which a member must not vote for.
+	case e.haveClocks && (mayVote || !isMember):
 		e.adopt(now, e.clocks)
 	case isMember:
 		e.estimate = Estimate{offset: median(walls), known: len(walls) > 1}
@@ -197,8 +202,14 @@ func (e *Estimator) begin(now time.Duration, own Offset, walls, votes []Offset) 
 
 // adopt ignores a small difference, or each delay between members would be added to the last.
 func (e *Estimator) adopt(now time.Duration, offset Offset) {
-	if !e.agreed || !offset.near(e.estimate.offset) {
-		e.estimate, e.agreed, e.heldSince = Estimate{offset: offset, known: true}, true, now
+	if e.agreed && offset.near(e.estimate.offset) {
+		return
+	}
+	e.estimate, e.agreed, e.heldSince = Estimate{offset: offset, known: true}, true, now
+	for id := range cell.AllMembers {
+		if p := e.peers[id]; p != nil && p.Vote != 0 && offset.near(p.offset(p.Vote)) {
+			e.heldSince = min(e.heldSince, p.heardAt-p.Held)
+		}
 	}
 }
 
@@ -207,6 +218,9 @@ func (e *Estimator) Reading(now time.Duration, wall time.Time) Reading {
 	r := Reading{Run: e.run, Monotonic: now, Wall: wall.UnixNano()}
 	if e.agreed {
 		r.Vote = e.vote.at(now)
+	}
+	if e.agreed && e.vote.near(e.estimate.offset) {
+		r.Held = now - e.heldSince
 	}
 	return r
 }

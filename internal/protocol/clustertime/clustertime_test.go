@@ -227,3 +227,41 @@ func TestMachinesWhoseMonotonicClocksStoodStillAreSoonBelievedAgain(t *testing.T
 		}
 	}
 }
+
+func TestMembersThatRestartKnowHowLongTheTimeHasBeenHeld(t *testing.T) {
+	for _, beforeJump := range []bool{true, false} {
+		w := newWorld(t)
+		w.run(2 * MaxPatience)
+		if !beforeJump {
+			w.set(year, everyone...)
+		}
+		for id := range cell.AllMembers {
+			w.restart(id)
+			w.run(2 * time.Second)
+		}
+		w.set(year, everyone...)
+		w.expect(0, MaxPatience-time.Minute)
+		w.run(2 * time.Minute)
+		w.expect(year, time.Minute)
+	}
+}
+
+func TestAQuorumThatRestartsInAJumpWaitsToHearTheOthers(t *testing.T) {
+	w := newWorld(t)
+	w.run(2 * MaxPatience)
+	w.set(year, everyone...)
+	w.restart(1, 2, 3)
+	w.nodes[4].away, w.nodes[5].away = true, true
+	w.run(MinPatience / 2)
+	w.nodes[4].away, w.nodes[5].away = false, false
+	w.run(time.Second)
+	w.expect(0, MaxPatience-time.Minute)
+}
+
+func TestAQuorumThatStartsWithoutTheOthersComesToHoldItsTime(t *testing.T) {
+	w := newWorld(t)
+	w.nodes[4].away, w.nodes[5].away = true, true
+	w.run(10 * MinPatience)
+	w.set(year, 1, 2, 3, store)
+	w.expect(0, 8*MinPatience)
+}
