@@ -141,7 +141,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 	if view.Applied().Less(c.head.Last) || meta.Closed || view.Provisional() {
 		return nil, errOvertaken
 	}
-	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: time.Now().UnixMicro()}
+	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: u.store.Now().UnixMicro()}
 	rest := u.rests(ctx, j, &c)
 	segments, err := uploadSegments(ctx, a, &c.head, view, rest)
 	if err == nil {

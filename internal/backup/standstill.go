@@ -40,10 +40,11 @@ func (u *Uploader) noteStandstills(ctx context.Context, j *job) {
 }
 
 func (u *Uploader) unmarked(j *job) (heads []msg.Head) {
+	now := u.store.Now()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for id := range j.cells {
-		if c := &j.cells[id]; c.assigned() && c.head.Seq != 0 && time.Since(time.UnixMicro(c.head.UnixMicro)) > standstillAfter {
+		if c := &j.cells[id]; c.assigned() && c.head.Seq != 0 && now.Sub(time.UnixMicro(c.head.UnixMicro)) > standstillAfter {
 			heads = append(heads, c.head)
 		}
 	}
@@ -52,7 +53,7 @@ func (u *Uploader) unmarked(j *job) (heads []msg.Head) {
 
 // standstill gives none for a copy that cannot be read, is not of the head's history, or is in the middle of a restore. markedAt is the time of its last mark.
 func (u *Uploader) standstill(ctx context.Context, h *msg.Head) (_ msg.Standstill, markedAt int64, ok bool) {
-	id, at := h.Cell, time.Now()
+	id, at := h.Cell, u.store.Now()
 	applied, cut, err := u.store.Standstill(ctx, id)
 	if err != nil || cut <= h.Cut || applied != h.Last {
 		return msg.Standstill{}, 0, false

@@ -55,6 +55,27 @@ func TestStandstillOfAHomeThatMayHaveBeenReplacedMakesNoCut(t *testing.T) {
 	}
 }
 
+func TestCutsBesideAClosedCellGoByTheClustersTime(t *testing.T) {
+	for _, ahead := range []time.Duration{30 * 24 * time.Hour, -30 * 24 * time.Hour} { // of the machines' clocks
+		t.Run(ahead.String(), func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				w.change(func() {
+					for id := range w.cells {
+						w.cells[id].ahead = ahead
+					}
+				})
+				w.run(3 * time.Second)
+				w.change(func() { w.closed[0] = true })
+				w.run(15 * time.Second)
+				earliest, latest := must(w.archive.Newest(w.Context(), time.Time{})).Times()
+				if now := time.Now().Add(ahead); now.Sub(earliest) > 5*time.Second || latest.After(now) {
+					w.Errorf("at %v the newest cut is of %v to %v", now, earliest, latest)
+				}
+			})
+		})
+	}
+}
+
 // A write that the home logged as its cell closed is dated then, and may commit when the cell opens.
 func TestCutBesideAClosedCellVouchesForNoWriteDatedAfterItClosed(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {

@@ -70,6 +70,8 @@ type Store interface {
 	Cut(n uint64)
 	// Standstill is like replica.Group.Standstill.
 	Standstill(ctx context.Context, id cell.ID) (applied cell.Mark, cut uint64, err error)
+	// Now returns the cluster's time of day, by which cuts are marked. The machine's own may be wrong.
+	Now() time.Time
 	// Tell sends a message to every member.
 	Tell(m msg.Message)
 }

@@ -116,6 +116,8 @@ func (h *history) Standstill(context.Context, cell.ID) (cell.Mark, uint64, error
 	return h.Applied(), 0, nil
 }
 
+func (h *history) Now() time.Time { return time.Now().Add(h.ahead) }
+
 func (h *history) Tell(m msg.Message) { h.told = m.(*msg.BackupReport) }
 
 // bench runs an Uploader a step at a time, and a feed on what it uploads.

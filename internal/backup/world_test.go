@@ -467,6 +467,11 @@ func appState(state kv.Memory) map[string]string {
 	return app
 }
 
+func (s worldStore) Now() (now time.Time) {
+	s.w.change(func() { now = s.w.cells[0].Now() })
+	return now
+}
+
 func (s worldStore) Tell(m msg.Message) {
 	for site := range cell.Site(worldMembers) {
 		s.send(s.id, msg.To(cell.Member(site)), m)

@@ -49,6 +49,8 @@ func (a archived) Homes(ctx context.Context) ([cell.Count]bool, error) {
 	return homes, nil
 }
 
+func (a archived) Now() time.Time { return a.node.Clock.Now() }
+
 func (a archived) Tell(m msg.Message) {
 	for id := range cell.AllMembers {
 		a.net.Send(msg.To(id), m)
