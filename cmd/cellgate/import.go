@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/command"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/wallet/importer"
 )
 
@@ -26,6 +28,7 @@ type importRun struct {
 	Error  string            `json:"error,omitempty"`
 
 	cluster        *command.Target
+	cfg            *config.Cluster
 	options        importer.Options
 	dryRun, asJSON bool
 }
@@ -86,11 +89,11 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 	// A wrong configuration should not wait for a large file to be checked.
 	var gateways importer.Target
 	if !r.dryRun {
-		cfg, err := r.cluster.Load()
+		r.cfg, err = r.cluster.Load()
 		if err != nil {
 			return err
 		}
-		gateways, err = importer.TargetOf(cfg)
+		gateways, err = importer.TargetOf(r.cfg)
 		if err != nil {
 			return err
 		}
@@ -110,6 +113,7 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 	if r.dryRun {
 		return nil
 	}
+	noted := r.note(cmd, path, "begins: %d accounts, %v in all", r.File.Accounts, r.File.Total)
 	bar := command.ProgressBar("importing", r.File.Accounts+r.File.Repeats, progressbar.OptionShowCount())
 	summary, err := r.File.Send(cmd.Context(), gateways, func(done int64) { _ = bar.Set64(done) })
 	_ = bar.Clear()
@@ -117,10 +121,23 @@ func (r *importRun) run(cmd *cobra.Command, path string) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w; the import is incomplete, and safe to run again", err)
 	}
+	if noted {
+		r.note(cmd, path, "is complete: %d opened, %d already there, %d in conflict", summary.Opened, summary.Existing, summary.Conflicts.Count)
+	}
 	if n := summary.Conflicts.Count; n > 0 {
 		return fmt.Errorf("%s: rows that conflict with an existing account: %d; those accounts were not changed", path, n)
 	}
 	return nil
+}
+
+// note records a step of the import, or warns that it cannot. An import needs no controller, and gateways tell of it later.
+func (r *importRun) note(cmd *cobra.Command, path, format string, args ...any) (noted bool) {
+	name := strconv.QuoteToASCII(filepath.Base(path)) // A note is one short line.
+	err := command.Note(cmd.Context(), r.cfg, fmt.Sprintf("the import of %.100s ", name)+fmt.Sprintf(format, args...))
+	if err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Warning: `cellgate events --operators` may lack this import's file and who ran it:", err)
+	}
+	return err == nil
 }
 
 func (r *importRun) read(cmd *cobra.Command, path string) (*importer.File, error) {

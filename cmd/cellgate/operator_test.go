@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -39,6 +41,17 @@ func (o operator) types(line string, code int, want string) string {
 	return out.String()
 }
 
+// awaits runs a command line until it prints something like want.
+func (o operator) awaits(line, want string) {
+	o.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if regexp.MustCompile(want).MatchString(o.types(line, 0, "")) {
+			return
+		}
+	}
+	o.types(line, 0, want)
+}
+
 func (o operator) cell(id int) (c admin.Cell) {
 	o.Helper()
 	if err := json.Unmarshal([]byte(o.types(fmt.Sprint("cell show --json ", id), 0, "")), &c); err != nil {
@@ -52,7 +65,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	o := operator{t, l.Dir()}
 	o.types("status", 0, `Leader +controller-`)
 	o.types("locate user-1", 0, `Cell +161\n`)
-	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "cell force 17 --all --dry-run", "cell force --all --store store-a1 --dry-run", "cell sign-off --reason x", "status --jsn", "events --since -1m"} {
+	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "cell force 17 --all --dry-run", "cell force --all --store store-a1 --dry-run", "cell sign-off --reason x", "status --jsn", "events --since -1m", "events --operators --cell 1"} {
 		o.types(mistake, 2, "^cellgate: ")
 	}
 	o.types("cell move 17 --home a --standby a", 3, "two sites")
@@ -68,6 +81,14 @@ func TestAnOperatorsDay(t *testing.T) {
 		t.Errorf("after the move: %+v", c)
 	}
 	o.types("events --cell 17", 0, `isolated .* operator, asked by ana`)
+
+	accounts := filepath.Join(t.TempDir(), "new.csv")
+	if err := os.WriteFile(accounts, []byte("id,balance\nann,900000000000\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	o.types("import --expect-count 1 --expect-total 900000000000 "+accounts, 0, "1 opened")
+	o.types("events --operators", 0, `(?s)ana: move.*"new.csv" begins: 1 accounts, 900000000000 in all.*is complete: 1 opened`)
+	o.awaits("events --operators", `admin token: POST /v1/admin/import .* at least 1, for an amount of 900000000000\n`)
 
 	o.types("hold --reason disks --by bo", 0, "Recorded")
 	o.types("site evacuate c --timeout 300ms", 1, `(?s)a hold covers.*The work goes on`)

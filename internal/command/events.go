@@ -11,7 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
@@ -21,20 +23,23 @@ const followEventsEvery = 500 * time.Millisecond
 type eventFilter struct {
 	cell  *cell.ID
 	since time.Duration
+	// operators asks for the lasting record of operators' actions.
+	operators bool
 	// last is the most to print of those that have happened already.
 	last uint
 }
 
 // apply returns the events to print, out of one or more. If others that were asked for are missing, it also says why.
 func (f eventFilter) apply(events []admin.Event) (shown []admin.Event, missing string) {
-	oldest := events[0]
+	oldest, full := events[0], len(events) >= failover.MaxActions
 	shown = slices.DeleteFunc(events, func(e admin.Event) bool {
 		return f.cell != nil && (e.Cell == nil || *e.Cell != *f.cell) || f.since > 0 && time.Since(e.Time) > f.since
 	})
 	switch n := uint(len(shown)); {
 	case f.last > 0 && n > f.last:
 		return shown[n-f.last:], fmt.Sprintf("These are the last %d of %d events: --last 0 prints all.", f.last, n)
-	case f.since > 0 && oldest.Seq > 1 && time.Since(oldest.Time) < f.since:
+	case f.operators && full && (f.since == 0 || time.Since(oldest.Time) < f.since),
+		!f.operators && f.since > 0 && oldest.Seq > 1 && time.Since(oldest.Time) < f.since:
 		return shown, "Events before " + oldest.Time.Local().Format(time.DateTime) + " are no longer kept. The log of the member that led then has them."
 	}
 	return shown, ""
@@ -51,6 +56,7 @@ func eventsCommand() *cobra.Command {
 		Use:   "events",
 		Short: "List the cells' moves and operators' changes, with cause, time and who asked",
 		Example: `  cellgate events --dir lab
+  cellgate events --operators --dir lab
   cellgate events --cell 17 --follow --dir lab
   cellgate events --since 10m --json --dir lab   # one object on each line`,
 		Args: cobra.NoArgs,
@@ -58,7 +64,10 @@ func eventsCommand() *cobra.Command {
 		if filter.since < 0 {
 			return exitError{exitUsage, errors.New("--since is how far back to look, such as 10m")}
 		}
-		if filter.since > 0 && !cmd.Flags().Changed("last") {
+		if filter.operators && id != "" {
+			return exitError{exitUsage, errors.New("--operators lists no moves, so it takes no --cell")}
+		}
+		if (filter.since > 0 || filter.operators) && !cmd.Flags().Changed("last") {
 			filter.last = 0
 		}
 		if id != "" {
@@ -67,19 +76,24 @@ func eventsCommand() *cobra.Command {
 				return err
 			}
 		}
-		if _, err := c.view(ctx); err != nil {
+		status, err := c.view(ctx)
+		if err != nil {
 			return err
+		}
+		if filter.operators && status.Version < version.V2 {
+			fmt.Fprintln(c.progress, "Until `cellgate upgrade finalize`, moves still push these out, and gateways' imports are not recorded.")
 		}
 		after, err := c.printEvents(ctx, 0, filter)
 		if err != nil || !follow {
 			return err
 		}
-		return c.followEvents(ctx, after, eventFilter{cell: filter.cell})
+		return c.followEvents(ctx, after, eventFilter{cell: filter.cell, operators: filter.operators})
 	})
 	flags := cmd.Flags()
 	flags.StringVar(&id, "cell", "", "only this `cell`'s moves")
+	flags.BoolVar(&filter.operators, "operators", false, "only operators' changes and imports, which no number of moves pushes out")
 	flags.DurationVar(&filter.since, "since", 0, "only events this recent")
-	flags.UintVar(&filter.last, "last", 50, "only the latest `N`; 0, which is the default with --since, for all that are kept")
+	flags.UintVar(&filter.last, "last", 50, "only the latest `N`; 0, which is the default with --since or --operators, for all that are kept")
 	flags.BoolVarP(&follow, "follow", "f", false, "go on printing events as they happen")
 	return cmd
 }
@@ -99,7 +113,11 @@ func (c *console) followEvents(ctx context.Context, after uint64, filter eventFi
 
 // printEvents prints the events above a Seq, and returns the latest Seq.
 func (c *console) printEvents(ctx context.Context, after uint64, filter eventFilter) (uint64, error) {
-	events, err := c.Events(ctx, after)
+	list := c.Events
+	if filter.operators {
+		list = c.Actions
+	}
+	events, err := list(ctx, after)
 	if err != nil || len(events) == 0 {
 		return after, err
 	}

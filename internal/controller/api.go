@@ -45,7 +45,8 @@ func (c *controller) routes() *http.ServeMux {
 	mux, slots := http.NewServeMux(), make(chan struct{}, maxAdminCalls)
 	for pattern, h := range map[string]handler{
 		"GET /v1/status":                  c.getStatus,
-		"GET /v1/events":                  c.getEvents,
+		"GET /v1/events":                  c.getEvents((*failover.State).Events),
+		"GET /v1/events/operators":        c.getEvents((*failover.State).Actions),
 		"GET /v1/table":                   c.getTable,
 		"GET /v1/table.map":               c.getTableMap,
 		"GET /v1/traffic":                 c.getTraffic,
@@ -103,7 +104,7 @@ func (c *controller) guard(slots chan struct{}, h handler) http.HandlerFunc {
 }
 
 // parameters has those of each call that takes any.
-var parameters = map[string][]string{"/v1/events": {"after", "limit"}, "/v1/traffic": {"after"}, "/v1/locate": {"id"}}
+var parameters = map[string][]string{"/v1/events": {"after", "limit"}, "/v1/events/operators": {"after", "limit"}, "/v1/traffic": {"after"}, "/v1/locate": {"id"}}
 
 // checkQuery refuses what the call would ignore, such as ?dry_run=true.
 func checkQuery(r *http.Request) error {
@@ -124,7 +125,14 @@ func (c *controller) getStatus(w http.ResponseWriter, r *http.Request) error {
 	return err
 }
 
-func (c *controller) getEvents(w http.ResponseWriter, r *http.Request) error {
+// eventList is one of the state's lists of events.
+type eventList func(s *failover.State, after uint64) []failover.Event
+
+func (c *controller) getEvents(list eventList) handler {
+	return func(w http.ResponseWriter, r *http.Request) error { return c.writeEvents(w, r, list) }
+}
+
+func (c *controller) writeEvents(w http.ResponseWriter, r *http.Request, list eventList) error {
 	after, err := strconv.ParseUint(cmp.Or(r.URL.Query().Get("after"), "0"), 10, 64)
 	if err != nil {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter after must be the seq of an event")
@@ -133,7 +141,7 @@ func (c *controller) getEvents(w http.ResponseWriter, r *http.Request) error {
 	if err != nil || limit < 0 {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the parameter limit must be a number of events, or 0 for all")
 	}
-	events, err := inLoop(r.Context(), c, func(time.Duration) []failover.Event { return c.member.State().Events(after) })
+	events, err := inLoop(r.Context(), c, func(time.Duration) []failover.Event { return list(c.member.State(), after) })
 	if err != nil {
 		return err
 	}

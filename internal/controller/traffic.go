@@ -104,19 +104,26 @@ func (t *traffic) failedShare() float64 {
 	return least
 }
 
-// shareTraffic samples the traffic, and tells the other members of the sites that this one collects for.
+// shareTraffic samples the traffic, tells the other members of the sites that this one collects for, and has imports recorded.
 func (c *controller) shareTraffic(ctx context.Context) {
 	for range clock.Every(ctx, sampleEvery) {
 		cfg := c.node.Config()
 		self, topology := c.node.Self.ID, cfg.Topology()
 		c.traffic.sample(time.Now(), c.node.Clock.Now(), cfg, c.net.Connected)
+		var tallies []msg.Tally
 		for site, sum := range c.traffic.bySite() {
 			sum.Site = cell.Site(site)
+			for _, t := range sum.Tallies {
+				tallies = msg.AddTally(tallies, t)
+			}
 			for id := range cell.AllMembers {
 				if sum.Span > 0 && id != self && topology.Collector(sum.Site) == self {
 					c.net.Send(msg.To(id), &sum)
 				}
 			}
+		}
+		if len(tallies) > 0 {
+			_, _ = inLoop(ctx, c, func(time.Duration) bool { c.member.RecordTallies(tallies); return true }) // It fails only as the member stops.
 		}
 	}
 }

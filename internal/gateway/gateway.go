@@ -72,13 +72,14 @@ type environment struct {
 
 type gateway struct {
 	environment
-	shards   *shard.Set[*dispatcher]
-	app      cellgate.App
-	api      *api
-	options  Options
-	clients  *eventloop.Server
-	meters   *meters
-	requests *requestLog
+	shards      *shard.Set[*dispatcher]
+	app         cellgate.App
+	api         *api
+	options     Options
+	clients     *eventloop.Server
+	meters      *meters
+	requests    *requestLog
+	adminWrites adminWrites
 	// limiters has a *limiter for the name of each token that has a rate.
 	limiters sync.Map
 	// cells is the last table that was asked for, or nil.
@@ -104,6 +105,6 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 	o.Idle, o.Slow = cmp.Or(o.Idle, DefaultIdle), cmp.Or(o.Slow, DefaultSlow)
 	g := &gateway{strays: newStrayHangUps(), environment: env, app: app, api: newAPI(app), options: o}
 	g.shards, g.meters = shard.NewSet[*dispatcher](env.links), newMeters(env.metrics)
-	g.requests = newRequestLog(g.meters)
+	g.requests, g.adminWrites.started = newRequestLog(g.meters), time.Now()
 	return g
 }

@@ -125,6 +125,9 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	if p == nil && x.endpoint.needsCell() {
 		p = who.mayAsk(r, x.began)
 	}
+	if p == nil && x.endpoint.Admin && x.request.Write {
+		g.noteAdminWrite(x.began, x.endpoint, r.command.Amount)
+	}
 	return p
 }
 

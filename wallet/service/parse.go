@@ -84,6 +84,9 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	}
 	if op == wallet.OpImport {
 		command.Check = new(*cmd).ValidateIn // cmd goes back to the pool.
+		for _, o := range cmd.Accounts {
+			command.Amount += uint64(o.Balance)
+		}
 	}
 	return command
 }

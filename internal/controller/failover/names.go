@@ -51,6 +51,7 @@ var ErrOvertaken = meta.ErrOvertaken
 // Limits.
 const (
 	MaxEvents   = meta.MaxEvents
+	MaxActions  = meta.MaxActions
 	MaxSwitches = placement.MaxSwitches
 	MinRetain   = operator.MinRetain
 )
@@ -72,6 +73,7 @@ const (
 	OpFound     = operator.OpFound
 	OpRecover   = operator.OpRecover
 	OpFinalize  = operator.OpFinalize
+	OpNote      = operator.OpNote
 	OpBackup    = operator.OpBackup
 
 	CodeInvalid = operator.CodeInvalid

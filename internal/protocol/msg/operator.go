@@ -36,6 +36,8 @@ type Traffic struct {
 	Routers []RouterHealth
 	// Site is that of the gateways.
 	Site cell.Site
+	// Tallies has the last hour's writes with the admin token, whatever the Span.
+	Tallies []Tally
 }
 
 // RouterHealth is what a router says of itself.
@@ -60,6 +62,9 @@ func (m *Traffic) Add(o Traffic) {
 	m.Answered += uint64(float64(o.Answered) * scale)
 	m.Failed += uint64(float64(o.Failed) * scale)
 	m.Routers = append(m.Routers, o.Routers[:min(len(o.Routers), maxRouters-len(m.Routers))]...)
+	for _, t := range o.Tallies {
+		m.Tallies = AddTally(m.Tallies, t)
+	}
 }
 
 func (*Verify) kind() kind   { return kindVerify }
@@ -88,6 +93,7 @@ func (m *Traffic) code(c *codec.Coder) {
 		codec.Int(c, &r.Age)
 	})
 	codec.Uint(c, &m.Site)
+	codec.Slice(c, &m.Tallies, MaxTallies, CodeTally)
 }
 
 // Aged returns the report as it is after it has been kept for a time.

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // formatVersion is the first byte of every command and snapshot. The whole and each of its parts have a
@@ -73,6 +74,7 @@ func codeState(c *codec.Coder, s *State) {
 	}
 	if c.More(versioned) {
 		codec.Uint(c, &s.version)
+		codec.Slice(c, &s.actions, MaxActions, codeAction)
 	}
 }
 
@@ -98,6 +100,7 @@ func codeCommand(c *codec.Coder, cmd *Command) {
 	codec.Optional(c, &cmd.Backup, codeBackup)
 	codec.Optional(c, &cmd.Force, codeForce)
 	codec.Uint(c, &cmd.Version)
+	codec.Slice(c, &cmd.Tallies, msg.MaxTallies, msg.CodeTally)
 }
 
 func codeRequest(c *codec.Coder, cmd *Command) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
@@ -34,6 +35,8 @@ type Command struct {
 	Force *Force
 	// Version, if it is later, becomes the cluster's.
 	Version version.Version
+	// Tallies are added to the record of operators' actions.
+	Tallies []msg.Tally
 }
 
 // Replan is the planner's own change of the wanted placement. It is dropped if an operator

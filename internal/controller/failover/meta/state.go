@@ -33,6 +33,8 @@ type State struct {
 	// displaced marks the cells that a fault has moved, until they are back.
 	displaced [cell.Count]bool
 	events    []Event
+	// actions has the events that are no moves, for longer.
+	actions []action
 	// unconfirmed marks the records that may not be the newest; see Doubt.
 	unconfirmed [cell.Count]bool
 	// from has the epoch that each cell's latest step began in.
@@ -80,7 +82,10 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 		}
 		s.applySettings(&cmd)
 	}
-	s.version = max(s.version, cmd.Version)
+	s.advance(cmd.Version)
+	for _, t := range cmd.Tallies {
+		s.applyTally(cmd.Time, t)
+	}
 	if cmd.Replan != nil && cmd.Replan.Revision == s.settings.Revision {
 		for _, m := range cmd.Replan.Moves {
 			s.ask(m.Cell, cmp.Or(s.asked[m.Cell], ByPlanner))
@@ -121,7 +126,7 @@ func (s *State) applySettings(cmd *Command) {
 		s.signedOff[cmd.SignOff.Cell] = cmd.SignOff.Forced
 	}
 	if cmd.Note != "" {
-		s.log(Event{Time: cmd.Time, Cause: CauseOperator, By: cmd.By, Note: cmd.Note})
+		s.logAction(Event{Time: cmd.Time, By: cmd.By, Note: cmd.Note}, nil)
 	}
 }
 

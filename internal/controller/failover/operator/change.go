@@ -68,7 +68,7 @@ var operations = map[Op]func(*draft) error{
 	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
 	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
 	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords, OpBackup: (*draft).setBackup,
-	OpFound: (*draft).found, OpFinalize: (*draft).finalize,
+	OpFound: (*draft).found, OpFinalize: (*draft).finalize, OpNote: (*draft).note,
 }
 
 // Check checks an operator's request against the state and the health of the
@@ -137,7 +137,7 @@ func plainText(s string) bool {
 
 // redirected lists the cells that the new settings send somewhere they are not.
 func (d *draft) redirected() []cell.ID {
-	if d.steps != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup || d.Op == OpFinalize {
+	if d.steps != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup || d.Op == OpFinalize || d.Op == OpNote {
 		return nil
 	}
 	// A retirement is a step towards `recover`, before which no cell moves.

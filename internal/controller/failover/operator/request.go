@@ -30,6 +30,7 @@ const (
 	OpRecover   Op = "recover"   // Nothing.
 	OpFound     Op = "found"     // Nothing.
 	OpFinalize  Op = "finalize"  // Optionally IgnoreSilent.
+	OpNote      Op = "note"      // Reason.
 	OpBackup    Op = "backup"    // Backup.
 )
 
@@ -46,7 +47,7 @@ type Request struct {
 	// Home and Standby each name a store, or a site to choose one from.
 	Home    string `json:"home,omitempty"`
 	Standby string `json:"standby,omitempty"`
-	// Reason, For and Failover describe a Hold. A sign-off has a Reason too.
+	// Reason, For and Failover describe a Hold. A sign-off and a note have a Reason too.
 	Reason   string        `json:"reason,omitempty"`
 	For      time.Duration `json:"for_ns,omitempty"`
 	Failover bool          `json:"failover,omitempty"`
@@ -72,7 +73,7 @@ func (r Request) unread() string {
 		{"site", r.Site != "", []Op{OpEvacuate, OpRestore, OpAdd, OpDrain, OpRetire, OpHold, OpRelease, OpStop}},
 		{"store", r.Store != "", []Op{OpAdd, OpDrain, OpRetire, OpForce}},
 		{"home or standby", r.Home != "" || r.Standby != "", []Op{OpMove}},
-		{"reason", r.Reason != "", []Op{OpHold, OpSignOff}},
+		{"reason", r.Reason != "", []Op{OpHold, OpSignOff, OpNote}},
 		{"for_ns or failover", r.For != 0 || r.Failover, []Op{OpHold}},
 		{"keeps", r.Keeps != "", []Op{OpForce}},
 		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
