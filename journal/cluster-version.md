@@ -48,3 +48,17 @@ Tests with b12e7723 itself found that [the archive had no version](bugs/old-prog
 
 From b12e7723 itself, a lab of 25 nodes with routers and a backup was upgraded node by node at 500 requests/s. Six nodes went back and forward again, and it was finalized: 480,896 attempts, every answer right, `verify` sound, and the backup went on.
 That run showed that a leader on b12e7723 drops what the nodes support, so `upgrade status` called upgraded nodes old. It now asks a member that has been upgraded.
+
+## Tried with b12e7723 itself
+
+A second reader ran these on processes, in five sites.
+
+| Trial | Result |
+|---|---|
+| Three runs of 20 or 22 nodes, upgraded and taken back one by one under load, with a backup | 450,000 attempts, and `check` passed each. 12 failed: all were unsent, each as a gateway of its site restarted. The generator does not watch `/readyz` |
+| A force, a rotated token and a restart of all members at version 1, and then every node back | That release read the folders, the log, `cell lost` and the archive |
+| `finalize` with a store, a member, a gateway or a router paused | Refused |
+| A member, a store and a gateway go back just as it runs; the leader is killed as it runs | Finalized. Those nodes were shut out with their folders at format 4, and returned once upgraded |
+| Members on empty or old folders, before it and after | The version did not change |
+| A store and a member with no room | They drop out. The store returned within 10 s of getting room. A nearly full disk does not refuse `finalize`, since the next version may be its cure |
+| Folders of the four earlier releases, after a stop | Opened and finalized, with no write lost |
