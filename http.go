@@ -106,6 +106,8 @@ type Command struct {
 	Cost uint32
 	// Items is the most that the result may list. Gateways ask for few long lists at once.
 	Items int
+	// AtStandby lets a read go to the cell's standby, if that is nearer. The Machine should be a StandbyReader.
+	AtStandby bool
 	// Urgent keeps gateways from shedding it in an overload, though a full queue still refuses it.
 	// It is for rare commands that end a doubt, such as a cancel.
 	Urgent bool

@@ -60,7 +60,7 @@ var ErrMachine = errors.New("the state is intact, and this program cannot use it
 const MaxEntryBytes = 7 << 20
 
 // Machine is the application in one cell, for as long as one store is its home.
-// Only the home runs it, one call at a time: a log entry holds the changes that
+// But for a StandbyReader's queries, only the home runs it, one call at a time: a log entry holds the changes that
 // it made, which the other copies apply. It must not wait, or do any I/O.
 //
 // A write runs when it is appended, against the state at the end of the log,
@@ -97,6 +97,18 @@ type Preloader interface {
 	PreloadAck(tx kv.Tx, at Stamp, from Cell, ack []byte)
 	PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte)
 }
+
+// StandbyReader is a Machine whose queries a cell's standby can answer too, for callers who are nearer to that. Such reads are
+// still linearizable: the standby leaves to the home any that asks for a key which a write under way changes.
+// Gateways send it the reads that have Command.AtStandby, once the cluster is at V2.
+type StandbyReader interface {
+	// QueryAtStandby is like Query, but is called on a Machine that was opened on an empty state, and is given no
+	// write. So its result must follow from state alone. Any error, such as ErrAskHome, has the home run the query.
+	QueryAtStandby(state kv.Reader, query []byte) (result []byte, err error)
+}
+
+// ErrAskHome is for a query that only the home can answer.
+var ErrAskHome = errors.New("only the cell's home can answer this query")
 
 // ForceAware is a Machine that can get back from other cells some of what a force has lost.
 type ForceAware interface {

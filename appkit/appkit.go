@@ -194,7 +194,7 @@ func endpoint(name, method, path string, kind cellgate.Kind, body func(cellgate.
 			c.key, cost = cellgate.StoredKey(r.Caller().Tenant, checkName(r, "the Idempotency-Key header", string(key))), 6
 			body(r, &c)
 		}
-		return cellgate.Command{Cell: cellgate.CellOf(c.id), ID: c.id, Body: encode(nil, c.code), Cost: cost}
+		return cellgate.Command{Cell: cellgate.CellOf(c.id), ID: c.id, Body: encode(nil, c.code), Cost: cost, AtStandby: kind == cellgate.Read}
 	}
 	return Op{
 		name: name, run: run, params: slices.DeleteFunc(slices.Clone(wildcards), func(w string) bool { return w == "id" }),

@@ -109,6 +109,24 @@ func (m *machine) Query(state kv.Reader, query []byte) ([]byte, error) {
 }
 
 func (m *machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]byte, error) {
+	return m.query(state, m.newDraft(cellgate.Stamp{Age: age}), query)
+}
+
+// QueryAtStandby leaves to the home a read of a timer, since a standby does not know the cell's age. So too
+// one that its own program does not have, since the home's may.
+func (m *machine) QueryAtStandby(state kv.Reader, query []byte) ([]byte, error) {
+	if c, ok := m.admit(query); ok && !m.serves(c.call, cellgate.Read) {
+		return nil, cellgate.ErrAskHome
+	}
+	d := m.newDraft(cellgate.Stamp{})
+	result, err := m.query(state, d, query)
+	if err == nil && d.readsAge {
+		return nil, cellgate.ErrAskHome
+	}
+	return result, err
+}
+
+func (m *machine) query(state kv.Reader, d *draft, query []byte) ([]byte, error) {
 	c, ok := m.admit(query)
 	if !ok {
 		return refusal(unrecorded, errCommand), nil
@@ -116,7 +134,7 @@ func (m *machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 		return refusal(unrecorded, errVersion), nil
 	}
 	m.rows.Reading(state)
-	body, err := m.newDraft(cellgate.Stamp{Age: age}).run(c.call)
+	body, err := d.run(c.call)
 	return result(unrecorded, m.answerOf(c.op, body, err)), m.rows.Err()
 }
 

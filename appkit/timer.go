@@ -54,6 +54,7 @@ func (tx *Tx) CancelTimer(name string) bool {
 // it is dropped, the timer fires, and it runs again. A read or a receiver sees such a timer as set, with no time left.
 func (tx *Tx) TimeLeft(name string) (left time.Duration, set bool) {
 	t, set := tx.draft.timer(keyOf(tableTimer, tx.id, name))
+	tx.draft.readsAge = tx.draft.readsAge || set
 	return max(t.due-tx.draft.at.Age, 0), set
 }
 

@@ -114,6 +114,8 @@ type draft struct {
 	work int
 	// late has the timers that the call has named, and that should have fired by now.
 	late cellgate.Unfired
+	// readsAge says that its result depends on at.Age.
+	readsAge bool
 }
 
 func (d *draft) writes() bool { return d.at.Mark != cellgate.Mark{} }

@@ -52,7 +52,7 @@ func (m *Machine) resolve(currency string) string { return cmp.Or(currency, m.cu
 // shownCurrency gives a query the default currency. It keeps no cache: some queries run on the end of the
 // log, and would pass the others a name that may yet be lost.
 func (m *Machine) shownCurrency(a *account) string {
-	if m.currency == "" || a.currency != "" {
+	if m.currency == "" && !m.atStandby || a.currency != "" {
 		return ""
 	}
 	return m.tables.naming().currency

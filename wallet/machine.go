@@ -27,6 +27,8 @@ type Machine struct {
 	asking bool
 	// unprobed has the cells that have yet to answer a probe. It is never changed in place, for the sake of dry runs.
 	unprobed []cellgate.Cell
+	// atStandby says that it only runs a standby's queries, and so knows none of those.
+	atStandby bool
 	// doubted says that the last Settle put a transfer in doubt.
 	doubted bool
 	// These are reused from call to call.
@@ -105,6 +107,8 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	var overdue cellgate.Unfired
 	switch {
 	case !m.admit(c, r, query, false):
+	case m.atStandby && !c.Op.AtStandby():
+		return nil, cellgate.ErrAskHome
 	case c.Op == OpTransferStatus:
 		*r = m.transferStatus(c)
 		pending = r.Code == OK && r.Transfer.Status == Pending

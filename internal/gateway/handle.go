@@ -121,6 +121,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 		return p
 	}
 	x.request, x.items, p = r.parse(x.endpoint, g.config().Topology().Regions)
+	x.request.AtStandby = x.request.AtStandby && g.version() >= cellgate.V2
 	x.awaits = r.command.Await
 	if p == nil && x.endpoint.needsCell() {
 		p = who.mayAsk(r, x.began)
@@ -202,7 +203,12 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	if a.Outcome != route.Served {
 		return refusals[a.Outcome]
 	}
-	h.header(headerSite, g.siteOf(a))
+	site := g.siteOf(a)
+	h.header(headerSite, site)
+	if a.Standby != 0 {
+		site = g.config().Topology().SiteNameOf(a.Standby)
+	}
+	h.header(headerServedBy, site)
 	return g.render(x, a, nil)
 }
 

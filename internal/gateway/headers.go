@@ -20,6 +20,7 @@ const (
 	headerCell     = "Cellgate-Cell"
 	headerRegion   = "Cellgate-Region"
 	headerSite     = "Cellgate-Site"
+	headerServedBy = "Cellgate-Served-By"
 	// These repeat the path's {id} and {key}.
 	headerAccount = "Cellgate-Account"
 	headerPathKey = "Cellgate-Key"
@@ -30,7 +31,7 @@ const (
 
 // reservedHeaders are those of an answer that an application may not set.
 var reservedHeaders = []string{
-	headerReplayed, headerEpoch, headerCell, headerRegion, headerSite, headerGatewaySite, headerReady,
+	headerReplayed, headerEpoch, headerCell, headerRegion, headerSite, headerServedBy, headerGatewaySite, headerReady,
 	"Cache-Control", "Connection", "Content-Encoding", "Content-Length", "Content-Type", "Date", "Keep-Alive",
 	"Retry-After", "Trailer", "Transfer-Encoding", "Upgrade", "Www-Authenticate",
 }

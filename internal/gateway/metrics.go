@@ -133,6 +133,8 @@ func (m *meters) watch(g *gateway) {
 	counter("attempts", "Attempts sent to stores.", func(s route.Stats) uint64 { return s.Attempts })
 	counter("resent", "Attempts after a request's first.", func(s route.Stats) uint64 { return s.Resent })
 	counter("early", "Attempts sent to a next home before it opened.", func(s route.Stats) uint64 { return s.Early })
+	counter("standby_reads", "Reads sent to a standby.", func(s route.Stats) uint64 { return s.AtStandby })
+	counter("passed_home", "Reads sent to the home after their standby had not answered them.", func(s route.Stats) uint64 { return s.PassedHome })
 	counter("held", "Requests that waited for a switch.", func(s route.Stats) uint64 { return s.Held })
 	counter("shed", "New requests refused because their store, or the path to it, was full.", func(s route.Stats) uint64 { return s.Shed })
 	counter("full", "Requests refused because too many were waiting.", func(s route.Stats) uint64 { return s.Full })

@@ -9,6 +9,8 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec/jsonbody"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
@@ -100,16 +102,18 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 		return route.Request{}, 0, errTooLarge.because("the request is too large for a cell")
 	}
 	return route.Request{
-		Cell:     cmd.Cell,
-		Write:    e.Kind != cellgate.Read,
-		Keyed:    e.Kind == cellgate.KeyedWrite,
-		Urgent:   cmd.Urgent,
-		Stamped:  stamped,
-		Stamp:    cell.Epoch(stamp),
-		Timeout:  timeout,
-		Declared: declared,
-		Cost:     max(cmd.Cost, 1),
-		Body:     cmd.Body,
+		Cell:      cmd.Cell,
+		Write:     e.Kind != cellgate.Read,
+		Keyed:     e.Kind == cellgate.KeyedWrite,
+		Urgent:    cmd.Urgent,
+		AtStandby: cmd.AtStandby && e.Kind == cellgate.Read,
+		Subject:   uint32(xxhash.Sum64String(cmd.ID)),
+		Stamped:   stamped,
+		Stamp:     cell.Epoch(stamp),
+		Timeout:   timeout,
+		Declared:  declared,
+		Cost:      max(cmd.Cost, 1),
+		Body:      cmd.Body,
 	}, min(cmd.Items, pageWindowBytes), nil
 }
 

@@ -79,6 +79,7 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Tenant)+len(cmd.Caller)+len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
 	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
+	command.AtStandby = op.AtStandby()
 	if cmd.Override {
 		command.Scope = scopeManage
 	}

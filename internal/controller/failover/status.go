@@ -55,6 +55,9 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	if home := d.Store(r.Home.Store); home.Up() {
 		status.Usage = *home.Usage(id)
 	}
+	if standby := d.Store(r.Standby.Store); standby.Up() {
+		status.Usage.Answers += standby.Usage(id).Answers
+	}
 	down := func(p cell.Proc) bool {
 		return b.Store(now, p.Store).Health != HealthUp && !d.health.LagsOnlyInReads(p.Store)
 	}

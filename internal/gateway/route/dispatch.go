@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -142,9 +143,13 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		d.sleep(j, min(j.awaitedFor(d.now), goneEvery))
 		return // Its caller is about to be dropped, and must not be left in doubt.
 	}
-	l := d.link(store)
+	l, home := d.link(store), cell.NodeID(0)
+	if standby := d.nearerStandby(j, l); standby != nil {
+		l, store, home = standby, standby.store, store
+	}
 	m := d.newRequest()
 	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost}
+	m.AtStandby = home != 0
 	if j.Declared {
 		m.Patience = j.Timeout
 	}
@@ -154,7 +159,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		return
 	}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
-	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, inMove: !m.Opened}
+	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, home: home, inMove: !m.Opened}
 	if j.inquires(j.current) {
 		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
 		if m.Body == nil {
@@ -171,10 +176,13 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	j.since, j.resendFrom = d.now, 0
 	d.attempts.add(j.current.id, j)
 
-	if j.sent {
+	if j.sent && !j.atStandby {
 		d.stats.Resent++
 	}
-	j.sent = true
+	if m.AtStandby {
+		d.stats.AtStandby++
+	}
+	j.sent, j.atStandby = true, m.AtStandby
 	if d.early(j) {
 		d.stats.Early++
 		d.markHeld(j)
@@ -187,6 +195,10 @@ func (d *Dispatcher) early(j *job) bool { return j.current.epoch > d.routes[j.Ce
 // chase handles an attempt that is overdue: it asks for a newer route, and in time sends another attempt.
 func (d *Dispatcher) chase(j *job) {
 	l := d.link(j.current.store)
+	if j.current.home != 0 {
+		d.giveUpOnStandby(j, l)
+		return
+	}
 	resendAt := max(j.since+backoff(d.resendAfter(l), j.setbacks, maxResendAfter), j.resendFrom)
 	if d.early(j) {
 		d.way.ask(j.Cell)
@@ -228,8 +240,8 @@ func (d *Dispatcher) rerouted(id cell.ID) {
 			// Forwarded early, and it is there already.
 			j.since = d.now
 			continue
-		case a.store == store && route.State.Active() && epoch-a.epoch < switchEpochs:
-			// The home has not sealed, so it will answer.
+		case cmp.Or(a.home, a.store) == store && route.State.Active() && epoch-a.epoch < switchEpochs:
+			// The pair has not sealed, so it will answer.
 			continue
 		default:
 			d.markHeld(j)

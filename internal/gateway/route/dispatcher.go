@@ -20,6 +20,9 @@ type Request struct {
 	Await bool
 	// Permit says that it is an ask for a token's permits, and not for the cell's machine.
 	Permit bool
+	// AtStandby lets a read go to the cell's standby. Subject is then a hash of what it is about, as it is of what a write changes.
+	AtStandby bool
+	Subject   uint32
 	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
 	Stamped bool
 	Stamp   cell.Epoch
@@ -73,6 +76,8 @@ type Answer struct {
 	Store      cell.NodeID
 	SiteNumber uint8
 	Body       []byte
+	// Standby, unless it is zero, has answered in the home's place.
+	Standby cell.NodeID
 	// Shared says that the result is that of an earlier, equal write, so to this caller it is a replay.
 	Shared bool
 	Trace  Trace
@@ -117,6 +122,8 @@ type cellState struct {
 	// pairAskAt is when its pair may next be asked about a stamp. homeSaid and
 	// standbySaid are when the latest question that each has answered was asked.
 	pairAskAt, homeSaid, standbySaid time.Duration
+	// standbyFrom is when its standby may next be given reads.
+	standbyFrom time.Duration
 }
 
 // Dispatcher routes one gateway's requests. It is not safe for concurrent use.
@@ -129,7 +136,8 @@ type Dispatcher struct {
 	// attempts finds the job of each attempt that has had no reply.
 	attempts attemptTable[*job]
 	// spare has jobs that have ended. The last is the likeliest to be in the cache.
-	spare []*job
+	spare    []*job
+	nearness nearness
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.
@@ -150,6 +158,9 @@ func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	case req.Waited > 0 && req.Waited >= req.Timeout, !d.admit(c):
 		caller.Answer(Answer{Outcome: Overloaded, Epoch: epoch})
 		return
+	}
+	if req.Write {
+		d.nearness.noteWrite(now, req.Subject)
 	}
 	c.waiting++
 	d.stats.Waiting++

@@ -53,6 +53,8 @@ type job struct {
 	refusal Outcome
 	// held says that the job has met a switch, and sent that it has had an attempt.
 	held, sent bool
+	// atStandby says that its last attempt went to the standby, so that the next is no repeat.
+	atStandby bool
 	// alone says that it was given a shared result which need not hold for it, and so must be run itself.
 	alone bool
 	sends sends
@@ -74,6 +76,8 @@ type attempt struct {
 	epoch, known cell.Epoch
 	// hop is where it was sent: to the store, or to a router.
 	store, hop cell.NodeID
+	// home is the cell's, if store is its standby, and otherwise zero.
+	home cell.NodeID
 	// sealed says that the attempt was answered with Unknown: the home appended it and then sealed, or a
 	// router lost its next hop. It may yet be applied, and only the result of a later attempt can tell.
 	sealed bool

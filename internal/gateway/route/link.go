@@ -34,6 +34,8 @@ type link struct {
 	usual msg.Addr
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
+	// readsFrom is when it may next be given reads as a standby.
+	readsFrom time.Duration
 	// path caches the uplink's path to the address pathTo.
 	path   *admission.Path
 	pathTo msg.Addr

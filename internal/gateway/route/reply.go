@@ -60,12 +60,17 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	case m.Status == msg.Done && !outdated:
 		if wasCurrent && !j.held && !a.kept {
 			d.noteLatency(d.link(a.store), d.now-j.since)
+			if j.AtStandby {
+				d.nearness.noteReadTime(d.link(a.store).site, d.now-j.since)
+			}
 		}
 		d.onResult(j, a, m)
 	case d.outlived(j.Request) && !j.inDoubt():
 		d.finish(j, d.refuse(j, StaleEpoch))
 	case j.verdict != nil:
 		d.conclude(j, *j.verdict)
+	case wasCurrent && a.home != 0:
+		d.onStandbySetback(j, m.Status)
 	case wasCurrent && m.TooLarge:
 		d.conclude(j, d.refuse(j, TooLarge))
 	case wasCurrent && m.DiskFull:
@@ -79,7 +84,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 
 // refusal lists the statuses that mean "not appended". Any other leaves doubt.
 func refusal(s msg.Status) bool {
-	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded
+	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded || s == msg.AskHome
 }
 
 func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
@@ -87,6 +92,9 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	if m.Route != nil {
 		// The cell serves jointly, and may never open in the epoch that was predicted.
 		answer.Epoch = min(a.epoch, max(a.known, m.Route.Epoch))
+	}
+	if a.home != 0 {
+		answer.Store, answer.SiteNumber, answer.Standby = a.home, 0, a.store
 	}
 	answer.Shared = m.Shared
 	lasting := !j.Write || d.cfg.Lasting(m.Body)

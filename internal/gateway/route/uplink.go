@@ -87,6 +87,8 @@ type Stats struct {
 	// Attempts were sent: Resent of them after a first, and Early of them to a
 	// home whose epoch had not yet opened.
 	Attempts, Resent, Early uint64
+	// AtStandby reads were sent to a standby, and PassedHome of them then to the home.
+	AtStandby, PassedHome uint64
 	// Held requests waited for a switch.
 	Held uint64
 	// Shed requests were refused for a store's band or a full path, and Full ones by Limits.

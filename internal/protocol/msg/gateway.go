@@ -39,6 +39,8 @@ type Request struct {
 	Await bool
 	// Permit says that Body is Permits, which the store answers by itself. Cell only picks that store. It needs version.V2.
 	Permit bool
+	// AtStandby says that Store is the cell's standby, which is asked to answer this read if it can.
+	AtStandby bool
 }
 
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
@@ -68,6 +70,8 @@ const (
 	Queued
 	// Awaiting means that the home keeps the read. Another Reply follows if it has a result within AwaitTime.
 	Awaiting
+	// AskHome means that a standby leaves this read to the home, above all since a row that it needs is changing.
+	AskHome
 )
 
 // Reply answers a Request.
@@ -193,6 +197,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bool(c, &m.Opened)
 	codec.Bool(c, &m.Await)
 	codec.Bool(c, &m.Permit)
+	codec.Bool(c, &m.AtStandby)
 }
 
 func (m *Reply) code(c *codec.Coder) {

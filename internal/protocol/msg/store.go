@@ -61,6 +61,8 @@ type Append struct {
 	Settle bool
 	// First is the first entry that a log source holds, if it says.
 	First cell.Position
+	// Granted is how long a standby may answer reads, from the time Asked of one of its Acks. Zero ends its lease.
+	Asked, Granted time.Duration
 }
 
 // Gap is the log above one position, through another. The zero Gap is none.
@@ -105,6 +107,8 @@ type Ack struct {
 	Gap Gap
 	// Settled answers Settle: the state has all of the log that the sender shares, and no crash can undo that.
 	Settled bool
+	// Asked is a standby's clock, as it asks for a lease.
+	Asked time.Duration
 }
 
 // OutboxHopDelay is how long an OutboxBatch or an OutboxAck may wait for others to share its packet, on each of two hops.
@@ -175,6 +179,8 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Bool(c, &m.Beneath)
 	codec.Bool(c, &m.Settle)
 	codec.Uint(c, &m.First)
+	codec.Int(c, &m.Asked)
+	codec.Int(c, &m.Granted)
 }
 
 func codeRefusal(c *codec.Coder, r *Refusal) {
@@ -205,6 +211,7 @@ func (m *Ack) code(c *codec.Coder) {
 	codec.Uint(c, &m.Gap.Above)
 	codec.Uint(c, &m.Gap.Through)
 	codec.Bool(c, &m.Settled)
+	codec.Int(c, &m.Asked)
 }
 
 func (m *OutboxBatch) code(c *codec.Coder) {

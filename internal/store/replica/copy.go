@@ -47,7 +47,7 @@ type Copy struct {
 	unsound bool
 	// stoodDown is the last epoch in which the copy met an error, or zero.
 	stoodDown cell.Epoch
-	// promise is when the last read lease that this process granted to a home runs out. It is kept through
+	// promise is when the last read lease that this process granted, as home or as standby, runs out. It is kept through
 	// every change of epoch and role.
 	promise time.Duration
 	// seq numbers the Appends and OutboxBatches sent.
@@ -62,6 +62,8 @@ type Copy struct {
 	// The roles. With none the copy is sealed.
 	home     *home
 	follower *follower
+	// querier runs the standby's queries, once there has been one.
+	querier *guard
 	// handover sends the source's log to the next home.
 	handover *sender
 	// unreached says that this copy, as next home, cannot bring its state to the end of the source's log.

@@ -95,6 +95,8 @@ func (c *Copy) fence(l envelope) {
 		c.deliver(l)
 	case epoch > c.record.Epoch, c.awaitsRecord(), forHome && c.saving != 0:
 		c.park(l)
+	case c.readsAsStandby(l.m):
+		c.follower.read(l, l.m.(*msg.Request))
 	case forHome && (c.home == nil || !c.record.State.Active()):
 		c.turnAway(l, msg.Unavailable)
 	case forHome && !c.home.open:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
@@ -41,6 +42,9 @@ type follower struct {
 	// bridging says that a next home waits for the log in its gap. offBranch says that such log does not lead on from its state.
 	bridging, offBranch bool
 	checker
+	// readsUntil is the end of a standby's lease, which goes with the follower [ends-at-seal]. untouched is reused by its reads.
+	readsUntil time.Duration
+	untouched  untouched
 	// garbled and badSnapshot are for the next Ack.
 	garbled     cell.Position
 	badSnapshot bool
@@ -95,6 +99,7 @@ func (f *follower) take(m *msg.Append) {
 	ack.Settled = m.Settle && f.complete() && f.applied.Position >= f.matched && f.disk.Settle()
 	if ack.Seq > f.latest.Seq {
 		f.latest, f.owed = ack, true
+		f.borrow(m)
 	}
 	if end < m.Prev.Position+cell.Position(len(m.Entries)) {
 		f.reject(ack)
@@ -194,6 +199,9 @@ func (f *follower) send(ack msg.Ack) {
 	ack.Refusal, ack.CannotCheck, ack.DiskFull = f.refusal(), f.checks() && !f.canCheck(), f.diskFull
 	ack.Garbled, ack.BadSnapshot, f.garbled, f.badSnapshot = f.garbled, f.badSnapshot, 0, false
 	ack.Gap = f.wantedGap()
+	if f.part == asStandby {
+		ack.Asked = f.now
+	}
 	f.drafts.ack = ack
 	f.drafts.send(msg.To(f.source), &f.drafts.ack)
 }

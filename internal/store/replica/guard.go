@@ -20,12 +20,15 @@ var errPanicked = fmt.Errorf("%w: the application panicked", ErrMachine)
 //
 // It has the methods of every optional interface. The home calls only those that the application has.
 type guard struct {
+	owner *Copy
+	// home is nil if the machine only runs a standby's queries.
 	home      *home
 	machine   Machine
 	timed     cellgate.TimedMachine
 	preloader cellgate.Preloader
 	stream    cellgate.StreamingOutbox
 	repeats   cellgate.RepeatAware
+	atStandby cellgate.StandbyReader
 	state     appState
 	// spoilt says that a write or its dry run has panicked, so that the machine's memory may be half changed.
 	spoilt bool
@@ -34,18 +37,21 @@ type guard struct {
 	noteCell func(cell.ID)
 }
 
-// openGuarded opens the application's machine on the state at the end of the log.
-func (h *home) openGuarded() (_ *guard, err error) {
-	g := &guard{home: h}
+// openGuarded opens the application's machine on a state: for a home, that at the end of the log.
+func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
+	g = &guard{owner: c, home: c.home}
 	g.noteCell = func(to cell.ID) { g.cells = append(g.cells, to) }
 	defer g.catch(&err, false)
-	g.machine, err = h.host.OpenMachine(h.id, g.state.reading(&h.tx))
+	g.machine, err = c.host.OpenMachine(c.id, g.state.reading(state))
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
 	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
 	g.repeats, _ = unwrap(g.machine).(cellgate.RepeatAware)
-	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && h.record.Forced != 0 {
+	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && c.home != nil && c.record.Forced != 0 {
 		aware.Forced()
+	}
+	if err == nil {
+		g.atStandby, _ = unwrap(g.machine).(cellgate.StandbyReader)
 	}
 	return g, g.plain(err)
 }
@@ -59,7 +65,7 @@ func (g *guard) catch(err *error, writes bool) {
 	if cause == nil {
 		return
 	}
-	g.home.host.Panicked(g.home.id, cause)
+	g.owner.host.Panicked(g.owner.id, cause)
 	g.spoilt = g.spoilt || writes
 	if err != nil {
 		*err = errPanicked
@@ -134,6 +140,12 @@ func (g *guard) Query(state kv.Reader, query []byte) (_ []byte, err error) {
 func (g *guard) QueryAt(state kv.Reader, age time.Duration, query []byte) (_ []byte, err error) {
 	defer g.catch(&err, false)
 	result, err := g.timed.QueryAt(g.state.reading(state), age, query)
+	return result, g.plain(err)
+}
+
+func (g *guard) QueryAtStandby(state kv.Reader, query []byte) (_ []byte, err error) {
+	defer g.catch(&err, false)
+	result, err := g.atStandby.QueryAtStandby(g.state.reading(state), query)
 	return result, g.plain(err)
 }
 

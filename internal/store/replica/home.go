@@ -66,6 +66,7 @@ type home struct {
 	// lease is until when the standby's promise lets this home answer reads.
 	lease time.Duration
 	reads []waitingRead
+	lending
 	// awaited has the reads that have no result yet.
 	awaited awaitedReads
 	// usedAt is about when the cell was last read or written.

@@ -45,7 +45,7 @@ func (h *home) startMachine() error {
 	meta, err := ReadMeta(&h.tx)
 	var g *guard
 	if err == nil && !meta.Closed {
-		g, err = h.openGuarded()
+		g, err = h.openGuarded(&h.tx)
 	}
 	if err != nil {
 		return err
@@ -53,7 +53,7 @@ func (h *home) startMachine() error {
 	h.meta, h.machine, h.origin = meta, closedMachine{}, meta.Origin.Epoch
 	h.preloader, h.stream = nil, nil
 	if g != nil {
-		h.machine = g
+		h.machine, h.queriesAtStandby = g, h.queriesAtStandby || g.atStandby != nil
 		if g.preloader != nil {
 			h.preloader = g
 		}

@@ -43,7 +43,8 @@ type sender struct {
 	// answered says that the follower has this epoch's record.
 	answered bool
 	// backs says that it has agreed to joint commits.
-	backs bool
+	backs   bool
+	request leaseRequest
 	progress
 }
 
@@ -161,12 +162,16 @@ func (s *sender) draftAppend(from cell.Position, entries []cell.Entry) *msg.Appe
 }
 
 func (s *sender) emit(entries []cell.Entry) (bytes int) {
-	m := s.draftAppend(s.next, entries)
+	m, probeGap := s.draftAppend(s.next, entries), pulseInterval
 	if s.part == asStandby {
 		m.Lease, s.restUntil = s.leaseFor(pulseInterval), 0
 	}
 	if long := s.leaseFor(idleProbeInterval); s.idle && long <= ShortLease {
 		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
+		probeGap = idleProbeInterval
+	}
+	if h := s.home; h != nil && s.part != asSpare {
+		h.lend(s, m, probeGap)
 	}
 	s.next += cell.Position(len(entries))
 	m.Final = s.part == asNextHome && s.next > s.log.last()
@@ -210,6 +215,7 @@ func (s *sender) level() bool { return s.theirsComplete && s.theirApplied == s.l
 func (s *sender) acked(m *msg.Ack) {
 	s.answered = true
 	s.note(s.now, m)
+	s.request.hear(s.now, m)
 	if m.Seq == s.seen {
 		s.gap.wanted = m.Gap
 	}

@@ -2,11 +2,13 @@ package sim
 
 import (
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/wallet"
 )
 
@@ -163,7 +165,13 @@ func (w *world) submit(o *order, g *gatewayHost) {
 	c := &call{order: o, gateway: g, before: *w.books.accounts[o.Account], gone: w.chance(0.02), request: route.Request{
 		Cell: o.CellIn(w.regions), Write: o.Op.Writes(), Keyed: o.Op.Keyed(),
 		Timeout: pick(w, 300*time.Millisecond, 2*time.Second, 2*time.Second), Body: o.Encode(nil),
+		AtStandby: o.Op.AtStandby() && g.folder.ClusterVersion() >= version.V2,
 	}}
+	if w.chance(0.2) { // Most subjects are unknown, so that reads keep meeting writes at the standby.
+		c.request.Subject = crc32.ChecksumIEEE([]byte(o.Account))
+	} else {
+		c.request.Subject = w.rand.Uint32()
+	}
 	if epoch := w.histories[o.CellIn(w.regions)].latest.Epoch; epoch > 0 && w.chance(0.05) {
 		c.request.Stamped, c.request.Stamp = true, epoch+pick[cell.Epoch](w, 0, 1, 1, 3)-1
 	}

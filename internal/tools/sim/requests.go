@@ -47,6 +47,8 @@ type attempt struct {
 	answered bool
 	// ranAt is when a home ran it as a write.
 	ranAt time.Duration
+	// atStandby is set once a standby has run it as a query.
+	atStandby *standbyRead
 }
 
 // arrive notes a request, and tags its body so that it is known again in the machine.
@@ -114,6 +116,9 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 		delete(h.byName, attemptName{to, r.ID})
 	}
 	a.answered = true
+	if a.atStandby != nil && r.Status == msg.Done {
+		h.readAtStandby(a)
+	}
 	if r.Shared {
 		h.shared(a)
 		return
@@ -155,12 +160,12 @@ func (h *history) shared(a *attempt) {
 func (h *history) answer(a route.Answer) {
 	r := h.records[a.Epoch]
 	home := cmp.Or(r.Plan.Home, r.Home)
-	if r.State == cell.Isolated || home.Store != a.Store {
+	if r.State == cell.Isolated || home.Store != a.Store || a.Standby != 0 && a.Standby != r.Standby.Store {
 		h.fail("false-answer", "%s serves a caller in epoch %d, but the record is %s", h.w.name(a.Store), a.Epoch, h.w.describe(r))
 	}
 }
 
-// spyOnOldHomes reads from each store that still takes itself for the home, at
+// spyOnOldHomes reads from each store that still takes itself for the home or the standby, at
 // the first moment when it must not answer. Clients would seldom hit that moment.
 func (h *history) spyOnOldHomes() {
 	query := wallet.Command{Op: wallet.OpAccount, Account: h.w.accountNames[h.id][0]}
@@ -172,10 +177,10 @@ func (h *history) spyOnOldHomes() {
 		if r.State == cell.CatchingUp && r.Epoch < h.pairMarker.Epoch && h.servesJointly(r.Epoch) {
 			r.State, r.Epoch, r.Home = cell.Open, r.Epoch+2, r.Plan.Home
 		}
-		if r.State.Active() && r.Home.Store == s.ID {
-			h.w.count("reads from a replaced home")
+		if isHome := r.Home.Store == s.ID; r.State.Active() && (isHome || r.Standby.Store == s.ID) {
+			h.w.count(map[bool]string{true: "reads from a replaced home", false: "reads from a replaced standby"}[isHome])
 			h.w.add(h.w.now, event{node: s.node, from: msg.To(spy), m: &msg.Request{
-				ID: h.w.rand.Uint64(), Cell: h.id, Epoch: r.Epoch, Timeout: time.Second, Body: query.Encode(nil),
+				ID: h.w.rand.Uint64(), Cell: h.id, Epoch: r.Epoch, Timeout: time.Second, Body: query.Encode(nil), AtStandby: !isHome,
 			}})
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"time"
@@ -357,6 +358,14 @@ func (m watchedMachine) QueryAt(state kv.Reader, age time.Duration, tagged []byt
 	if err == nil {
 		m.at.history.read(m.at, a)
 	}
+	return m.lend(result, err)
+}
+
+func (m watchedMachine) QueryAtStandby(state kv.Reader, tagged []byte) ([]byte, error) {
+	a, body := m.at.history.untag(tagged)
+	a.atStandby = &standbyRead{by: m.at, query: body}
+	result, err := m.Machine.QueryAtStandby(state, body)
+	a.atStandby.result = bytes.Clone(result)
 	return m.lend(result, err)
 }
 

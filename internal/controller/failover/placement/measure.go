@@ -84,7 +84,7 @@ func (d *Round) sample() bool {
 		// A home also sends each entry twice. A spare takes them in batches, and checks none.
 		used, sum := d.Store(r.Home.Store).Usage(r.Cell), &l.sums[r.Cell]
 		entries := float64(used.Entries)
-		sum[0], sum[1], sum[2] = sum[0]+float64(used.Answers)+1.5*entries, sum[1]+entries, sum[2]+entries/2
+		sum[0], sum[1], sum[2] = sum[0]+float64(used.Answers)+1.5*entries, sum[1]+entries+float64(d.Store(r.Standby.Store).Usage(r.Cell).Answers), sum[2]+entries/2
 	}
 	d.sampleStores()
 	l.samples++

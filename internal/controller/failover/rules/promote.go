@@ -15,7 +15,15 @@ func CaughtUp(m *facts.Moment, r cell.Record) (marker cell.Mark, ok bool) {
 	homeMarked := homeOK && home.Marked          // [home-marker]
 	standbyMarked := standbyOK && standby.Marked // [standby-marker]
 	leaseOver := sourceOK && source.LeaseOver    // [lease-wait]
-	return home.Last, homeMarked && standbyMarked && leaseOver
+	return home.Last, homeMarked && standbyMarked && (leaseOver || sourceOK && givenBack(m, r))
+}
+
+// givenBack reports whether both of the pair have sealed, and so read no more [all-give-back]. A report
+// from another process under the same name says nothing of the one that held a lease [give-back-boot].
+func givenBack(m *facts.Moment, r cell.Record) bool {
+	_, homeSealed := m.FreshFrom(r, r.Home)
+	_, standbySealed := m.FreshFrom(r, r.Standby)
+	return homeSealed && standbySealed
 }
 
 // Ready reports whether an open cell's standby is complete [serving-complete].

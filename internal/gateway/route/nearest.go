@@ -1,0 +1,134 @@
+package route
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+)
+
+// A read's first attempt goes to the cell's standby if that is nearer than its home. The standby leaves to the home any read
+// of a row that is changing, which then costs both trips. So a gateway remembers which subjects are busy, and sends those straight home.
+// Only speed depends on this file: a standby decides for itself what it may answer.
+
+const (
+	// nearerBy is how much quicker another site must answer to be worth that risk.
+	nearerBy = 5 * time.Millisecond
+	// One in exploreEvery of the reads for a distant standby goes to the home, so that every site is still timed.
+	exploreEvery = 128
+	// afterWrite covers a write's way to both stores, and the news of its commit.
+	afterWrite = 400 * time.Millisecond
+	// A subject that a standby has left to the home stays busy for firstBusy, doubling to longestBusy while that keeps happening.
+	firstBusy, longestBusy = time.Second, 32 * time.Second
+	// A standby that cannot read, or does not answer, is passed over for standbyRest.
+	standbyRest = 2 * time.Second
+	busySlots   = 2048
+)
+
+// nearness is what a gateway knows of where reads are answered soonest.
+type nearness struct {
+	// readTime is the smoothed time in which each site answers a read, or zero.
+	readTime cell.BySite[time.Duration]
+	distant  uint
+	busy     [busySlots]busySubject
+}
+
+type busySubject struct {
+	until   time.Duration
+	subject uint32
+	// strikes counts the times in a row that it was left to the home.
+	strikes uint8
+}
+
+// nearerStandby returns the store that should have a job's first attempt in place of its home, or nil.
+func (d *Dispatcher) nearerStandby(j *job, home *link) *link {
+	route := &d.routes[j.Cell]
+	if !j.AtStandby || j.sent || j.held || j.Stamped || route.State != cell.Serving || d.now < d.cells[j.Cell].standbyFrom {
+		return nil
+	}
+	standby, n := d.link(route.Standby), &d.nearness
+	if standby.site == cell.NoSite || home.site == cell.NoSite || home.site == d.layout.Site || standby.addr.Node == 0 || d.now < standby.readsFrom {
+		return nil
+	}
+	theirs, homes := n.readTime[standby.site], n.readTime[home.site]
+	isLocal := standby.site == d.layout.Site
+	if isLocal && homes != 0 && theirs > homes+nearerBy || !isLocal && (theirs == 0 || theirs+nearerBy > homes) {
+		// A standby at this site that has been slow is still timed, by the reads of the cells whose homes are here.
+		return nil
+	}
+	if slot := n.slot(j.Subject); slot.subject == j.Subject && d.now < slot.until {
+		return nil
+	}
+	// In an overload, reads meet only their homes' bands. Two would let through what either alone would shed.
+	if d.bands.Sheds(d.now, standby.store) || d.bands.Sheds(d.now, home.store) {
+		return nil
+	}
+	if !isLocal {
+		n.distant++
+		if n.distant%exploreEvery == 0 {
+			return nil
+		}
+	}
+	return standby
+}
+
+func (n *nearness) slot(subject uint32) *busySubject { return &n.busy[subject%busySlots] }
+
+// noteWrite keeps a caller's next reads of what it is changing from the standby.
+func (n *nearness) noteWrite(now time.Duration, subject uint32) {
+	switch slot := n.slot(subject); {
+	case slot.subject == subject:
+		slot.until = max(slot.until, now+afterWrite)
+	case slot.until < now+afterWrite:
+		*slot = busySubject{until: now + afterWrite, subject: subject}
+	}
+}
+
+func (n *nearness) noteBusy(now time.Duration, subject uint32) {
+	slot := n.slot(subject)
+	switch {
+	case slot.subject != subject || now > slot.until+longestBusy:
+		*slot = busySubject{subject: subject}
+	case now < slot.until:
+		return // It was sent before the last was noted.
+	}
+	rest := firstBusy << slot.strikes
+	slot.until = now + rest
+	if rest < longestBusy {
+		slot.strikes++
+	}
+}
+
+// noteReadTime falls quickly and rises slowly, since a read may also have waited for a disk or a lease.
+func (n *nearness) noteReadTime(site cell.Site, took time.Duration) {
+	if site == cell.NoSite {
+		return
+	}
+	switch smoothed := &n.readTime[site]; {
+	case *smoothed == 0:
+		*smoothed = max(took, 1)
+	case took < *smoothed:
+		*smoothed -= (*smoothed - took) / 4
+	default:
+		*smoothed += (took - *smoothed) / 32
+	}
+}
+
+// onStandbySetback sends a read home that its standby has not answered.
+func (d *Dispatcher) onStandbySetback(j *job, status msg.Status) {
+	d.stats.PassedHome++
+	if status == msg.AskHome {
+		d.nearness.noteBusy(d.now, j.Subject)
+	} else if status != msg.Stale {
+		d.cells[j.Cell].standbyFrom = d.now + standbyRest
+	}
+	d.retry(j)
+}
+
+// giveUpOnStandby sends a read home whose standby is slow to answer. Its way there is mended as any other.
+func (d *Dispatcher) giveUpOnStandby(j *job, standby *link) {
+	d.stats.PassedHome++
+	d.way.overdue(standby, j.since)
+	standby.readsFrom = d.now + standbyRest
+	d.retry(j)
+}
