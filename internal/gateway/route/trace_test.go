@@ -17,7 +17,7 @@ import (
 // TestTraces runs the scripts in testdata, which all concern testCell. Rewrite
 // their output with -rewrite. The input of "run" has one step on each line:
 //
-//	write|read CALLER [stamp=N] [timeout=D]       all writes are equal
+//	write|read CALLER [stamp=N] [timeout=D] [about=N]      all writes are equal; a read about something may go to the standby
 //	reply ATTEMPT STATUS [result=TEXT] [route] [predates]    "route" adds the true route
 //	move EPOCH STATE [home=S standby=S next=S] [stuck] [unpushed]
 //	kill|cut|heal NODE...
@@ -114,6 +114,9 @@ func (s *script) submit(name string, write bool, options map[string]string) {
 	if stamp, ok := options["stamp"]; ok {
 		req.Stamped, req.Stamp = true, cell.Epoch(s.number(stamp))
 	}
+	if subject, ok := options["about"]; ok {
+		req.AtStandby, req.Subject = !write, uint32(s.number(subject))
+	}
 	if timeout, ok := options["timeout"]; ok {
 		req.Timeout = s.duration(timeout)
 	}
@@ -121,6 +124,9 @@ func (s *script) submit(name string, write bool, options map[string]string) {
 		text := fmt.Sprintf("%s gets %s, epoch %d", name, a.Outcome, a.Epoch)
 		if a.Outcome == Served {
 			text += fmt.Sprintf(": %s from %s", a.Body, s.name(msg.To(a.Store)))
+		}
+		if a.Standby != 0 {
+			text += ", by " + s.name(msg.To(a.Standby))
 		}
 		if a.Shared {
 			text += ", shared"
@@ -131,7 +137,7 @@ func (s *script) submit(name string, write bool, options map[string]string) {
 }
 
 func (s *script) reply(to packet, status string, options map[string]string) {
-	i := slices.Index([]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown"}, status)
+	i := slices.Index([]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown", msg.AskHome: "ask-home"}, status)
 	if i < 0 {
 		s.t.Fatalf("unknown status %q", status)
 	}

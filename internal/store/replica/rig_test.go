@@ -31,7 +31,9 @@ type rig struct {
 	flying []flight
 	// requests describes each request sent, by id.
 	requests []string
-	out      strings.Builder
+	// standbyReads makes the machine a StandbyReader.
+	standbyReads bool
+	out          strings.Builder
 }
 
 type flight struct {
@@ -123,7 +125,7 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 		slices.SortStableFunc(s.flying, func(a, b flight) int { return cmp.Compare(a.at, b.at) })
 		return
 	}
-	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown"}[reply.Status]
+	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown", msg.AskHome: "ask the home"}[reply.Status]
 	if reply.Status == msg.Done && reply.Route != nil {
 		status += fmt.Sprint(" in epoch ", reply.Route.Epoch)
 	}
@@ -165,7 +167,28 @@ func (s *store) SetAside(lost replica.Lost) {
 
 func (s *store) Fetch(_ cell.ID, from cell.NodeID, _ cell.Position, _ bool) { s.source = from }
 
-func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return appender{}, nil }
+func (s *store) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) {
+	if s.standbyReads {
+		return standbyAppender{}, nil
+	}
+	return appender{}, nil
+}
+
+// allowStandbyReads begins afresh with a standbyAppender, whose table N is append-only.
+func (r *rig) allowStandbyReads() {
+	r.standbyReads = true
+	for _, s := range r.stores {
+		s.boot(&memdisk.Disk{Schema: kv.Schema{AppendOnly: "N"}})
+	}
+	r.run(replica.MaxLease)
+}
+
+// standbyAppender is an appender whose queries a standby may answer.
+type standbyAppender struct{ appender }
+
+func (a standbyAppender) QueryAtStandby(state kv.Reader, query []byte) ([]byte, error) {
+	return a.Query(state, query)
+}
 
 func (s *store) Damaged(_ cell.ID, cause error) {
 	verb := "discards"

@@ -19,16 +19,20 @@ import (
 //	isolate | open | serve [spare=S]     the next record (open passes promoted)
 //	plan SOURCE HOME STANDBY [base=N] [holder=S] [forced]
 //	tell STORE...                        hand the newest record to stores
-//	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N]
+//	write STORE TEXT [epoch=N] | read STORE [TEXT] [epoch=N] [as=standby]
 //	run DURATION | report STORE...
 //	cut | heal | stall | unstall | crash | wipe | damage | recover | falsify | unload | trickle | trim | fetch STORE
 //	starve STORE                         delay all that it sends by half a second
 //	detain | release STORE               hold back what it has in flight, and deliver that
 //
+// In files that are named for standby-reads, the machine allows those.
 // Regenerate with -rewrite, and read the diff.
 func TestTraces(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+		if strings.Contains(path, "standby-reads") {
+			s.allowStandbyReads()
+		}
 		// Each trace starts in epoch 5, serving on a and b with c as spare.
 		s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve spare=c\ntell a b c d\nrun 200ms")
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string { return s.play(t, d.Input) })
@@ -121,7 +125,7 @@ func (s *script) request(st step, line string) {
 	s.named(st.words[1]).group.Step(s.now, msg.To(cell.FirstGuest), &msg.Request{
 		ID: uint64(len(s.requests) - 1), Cell: theCell, Epoch: cell.Epoch(st.number("epoch", uint64(s.record.Epoch))),
 		Write: st.words[0] == "write", Timeout: time.Second, Body: []byte(st.words[len(st.words)-1]),
-		Opened: st.number("opened", 0) == 1,
+		Opened: st.number("opened", 0) == 1, AtStandby: st.options["as"] == "standby",
 	})
 }
 
