@@ -82,6 +82,7 @@ paths:
             Cellgate-Cell: {$ref: "#/components/headers/Cell"}
             Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
             Cellgate-Site: {$ref: "#/components/headers/Site"}
+            Cellgate-Served-By: {$ref: "#/components/headers/ServedBy"}
             Cellgate-Region: {$ref: "#/components/headers/Region"}
             Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
           content:
@@ -652,7 +653,8 @@ components:
   headers:
     Cell: {required: true, description: The account's cell., schema: {type: integer, minimum: 0, maximum: 255}}
     ServedEpoch: {required: true, description: The epoch in which the store took the request., schema: {type: integer, format: int64, minimum: 1}}
-    Site: {required: true, description: That store's site. It is unlisted-N if the gateway's configuration lacks the site., schema: {type: string}}
+    ServedBy: {required: true, description: "The site that answered: the home's, or for a read perhaps the standby's.", schema: {type: string}}
+    Site: {required: true, description: The site of the cell's home. It is unlisted-N if the gateway's configuration lacks the site., schema: {type: string}}
     Region: {description: "The account's region, if the cluster has regions.", schema: {type: string}}
     GatewaySite: {description: The gateway's own site. Every answer has it., schema: {type: string}}
     Ready: {description: This gateway is cut off or full or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}
@@ -665,6 +667,7 @@ components:
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
         Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
         Cellgate-Site: {$ref: "#/components/headers/Site"}
+        Cellgate-Served-By: {$ref: "#/components/headers/ServedBy"}
         Cellgate-Region: {$ref: "#/components/headers/Region"}
         Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
         Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}
@@ -677,6 +680,7 @@ components:
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
         Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
         Cellgate-Site: {$ref: "#/components/headers/Site"}
+        Cellgate-Served-By: {$ref: "#/components/headers/ServedBy"}
         Cellgate-Region: {$ref: "#/components/headers/Region"}
         Cellgate-Gateway-Site: {$ref: "#/components/headers/GatewaySite"}
         Idempotent-Replayed: {$ref: "#/components/headers/Replayed"}

@@ -56,7 +56,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Three to nine sites](any-number-of-sites.md)
 - [Changing sites in a running cluster](changing-sites.md)
 - [Regions](regions.md)
-- [Reads at any member of the commit set](reads-at-any-member.md) (modelled, not built)
+- [Reads at any member of the commit set](reads-at-any-member.md)
 - [Two standbys, and moves that widen and then switch](two-standbys.md) (modelled, not built)
 
 ## Storage and copying

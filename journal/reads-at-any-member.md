@@ -1,6 +1,6 @@
 # Reads at any member of the commit set
 
-**Modelled, and not built.** [The model](../spec/README.md#not-built-reads-at-any-member) has 19 rules, each with a mutant.
+**Built for pairs, and modelled for three members too.** [The model](../spec/README.md#reads-at-any-member) has 19 rules, each with a mutant.
 
 ## The problem
 
@@ -32,11 +32,39 @@ That must be every member, since the home's seal does not end its subleases, and
 It answers from its applied state if no entry above that changes a key which the query read or looked for. A write that a caller has seen was acknowledged by this standby, so it is either applied or among those entries.
 In the other direction, the home tells of a commit only once it has applied it. So whatever one member shows, every other shows it too or passes the read on.
 
+**It needs an application with no memory.** A follower has no `Machine`, since that follows the writes which it has run. A second function in `App` would have bypassed any program that wraps `Open`, and the wrapper for regions too.
+So the standby calls the same `Open` on an empty state, and uses the result only if it has `QueryAtStandby`. Such a machine can remember nothing that goes stale, and its opening reads no disk.
+The keys that are changing cost nothing to keep: the standby already holds them, to check the next entry.
+
+## Where a gateway sends a read
+
+Each gateway keeps a smoothed time of reads for each site. It picks the standby if that is at its own site, or 5 ms quicker than the home's. One in 128 of the distant ones goes home all the same, or a site that had once been slow would never be timed again.
+
+A read that the standby passes on costs both trips, and would set p99. So a gateway sends home the reads of an account for 400 ms after its own write to it, and for 1 to 32 s after the standby has passed one on.
+Having the standby wait for the commit instead would cost its round trip to the home and a pulse, which is no better. While either store sheds, reads go home, so that overload behaves as it was tuned to.
+
+A store whose accounts do not fit in memory can vouch for none. It would first have read each from its disk, only to pass the read on, in just the state where the disk is the limit. It now refuses at the first row that it cannot prove, and gateways rest such a store for up to 32 s.
+
+## What it gains
+
+`cellgate bench` with the reference mix, on 32 AMD EPYC vCPUs, alternately with b12e7723 and three times each. Every run passed the check, and no request failed at a surviving site. The new program also has this release's other changes.
+
+| | Reads, median: old; new | Reads, p99 | Writes, median | Outage, s | Server CPU a request, µs |
+|---|---|---|---|---|---|
+| 500/s | 43.0 to 43.5; **31.6 to 31.9** | 93.9; 82.5 to 83.3 | 104 to 105 for both | | 1,964, 1,672, 1,835; 2,082, 1,684, 1,808 |
+| 20,000/s, HTTP/2 | 51.0 to 51.5; **38.2 to 38.6** | 101.7; 92.0 | 117 for both | 0.52, 0.48, 0.51; 0.52, 0.53, 0.52 | 170, 155, 158; 173, 157, 168 |
+| 150,000/s, HTTP/2 | 50.5 to 51.5; **38.6 to 39.0** | 100.7 to 101.7; 96.8 to 97.7 | 117 to 118 for both | 0.50, 0.54, 0.50; 0.49, 0.56, 0.53 | 61, 50, 57; 53, 52, 57 |
+
+The network's floor for the median is 30 ms. What is above it under load is the stores' rounds, as before. The outage is about 0.02 s longer, which fits the home's new promise. CPU is 1 to 6% higher in most pairs, within the runs' own spread.
+
+Not measured: the mean, the bytes between sites, and what the memory of busy accounts gains by itself. With thousands of gateways each sees little of any account, so more reads will be passed on than with the ten here.
+
 ## What I guessed wrong
 
 - **That a sublease needs a second margin for drift.** I had the home pass on nine tenths of what it had left. The mutant without that margin broke nothing: the standby's clock is bounded by the other standby's directly, so the home can pass on all that it may use itself. The rule went.
 - **That an entry which a standby has refused or not yet checked must count.** It cannot have been committed, as every member must acknowledge it, so the model needs no such rule. A refusal matters for another reason: it says that one of the two states is wrong, and a suspect copy must not read.
 - **That ending a lease at its holder's seal was only tidy.** Its mutant passed while every promotion waited all leases out. It fails once a seal counts as giving the lease back, so the two rules stand together.
+- **That a drill could read at leisure.** Its first form wrote to every cell and then read at the cut-off site, whose gateway by then refused everything. It would have passed with no lease at all. Each read now follows its own cell's write at once, and with `standby-lease` removed it shows a stale balance in half a second.
 
 The model also confirms one trap that the design did not list. In joint service a next standby sees its marker committed, though its plan is not promoted. If its home granted it a lease, a later plan would take its log source from the old pair, and wait for nobody who knew of that lease (`grant-when-open`). It takes two plans to show.
 

@@ -1,4 +1,4 @@
-// Package lease models reads at any member of a cell's commit set, which are not built yet. It shares no code
+// Package lease models reads at any member of a cell's commit set. Only sets of two are built. It shares no code
 // with the product. Its tests search every state, with all the rules and without each one.
 //
 // There are two models. That of clocks.go has time, and shows that no member of a set can read once the next

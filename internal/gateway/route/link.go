@@ -34,8 +34,8 @@ type link struct {
 	usual msg.Addr
 	// latency is the smoothed time from a request to its result.
 	latency time.Duration
-	// readsFrom is when it may next be given reads as a standby.
-	readsFrom time.Duration
+	// rest keeps it from being given reads as a standby.
+	rest rest
 	// path caches the uplink's path to the address pathTo.
 	path   *admission.Path
 	pathTo msg.Addr

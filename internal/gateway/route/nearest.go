@@ -20,9 +20,10 @@ const (
 	afterWrite = 400 * time.Millisecond
 	// A subject that a standby has left to the home stays busy for firstBusy, doubling to longestBusy while that keeps happening.
 	firstBusy, longestBusy = time.Second, 32 * time.Second
-	// A standby that cannot read, or does not answer, is passed over for standbyRest.
-	standbyRest = 2 * time.Second
-	busySlots   = 2048
+	// A standby that cannot read is given none of that cell's reads for cellRest. If it can read no other cell's either, or is
+	// silent, it is given none at all for a time, which doubles from firstRest. A gateway with few requests learns only so.
+	cellRest, firstRest = 2 * time.Second, 250 * time.Millisecond
+	busySlots           = 2048
 )
 
 // nearness is what a gateway knows of where reads are answered soonest.
@@ -34,10 +35,26 @@ type nearness struct {
 }
 
 type busySubject struct {
-	until   time.Duration
+	rest
 	subject uint32
-	// strikes counts the times in a row that it was left to the home.
+}
+
+// rest is a time for which something is kept from standbys.
+type rest struct {
+	until time.Duration
+	// strikes counts the rests in a row.
 	strikes uint8
+}
+
+// begin starts a rest, unless the setback is of a read that was sent before the present one began.
+func (r *rest) begin(now, first time.Duration) {
+	if now < r.until {
+		return
+	}
+	r.until = now + min(first<<r.strikes, longestBusy)
+	if r.until < now+longestBusy {
+		r.strikes++
+	}
 }
 
 // nearerStandby returns the store that should have a job's first attempt in place of its home, or nil.
@@ -47,7 +64,7 @@ func (d *Dispatcher) nearerStandby(j *job, home *link) *link {
 		return nil
 	}
 	standby, n := d.link(route.Standby), &d.nearness
-	if standby.site == cell.NoSite || home.site == cell.NoSite || home.site == d.layout.Site || standby.addr.Node == 0 || d.now < standby.readsFrom {
+	if standby.site == cell.NoSite || home.site == cell.NoSite || home.site == d.layout.Site || standby.addr.Node == 0 || d.now < standby.rest.until {
 		return nil
 	}
 	theirs, homes := n.readTime[standby.site], n.readTime[home.site]
@@ -80,23 +97,16 @@ func (n *nearness) noteWrite(now time.Duration, subject uint32) {
 	case slot.subject == subject:
 		slot.until = max(slot.until, now+afterWrite)
 	case slot.until < now+afterWrite:
-		*slot = busySubject{until: now + afterWrite, subject: subject}
+		*slot = busySubject{rest{until: now + afterWrite}, subject}
 	}
 }
 
 func (n *nearness) noteBusy(now time.Duration, subject uint32) {
 	slot := n.slot(subject)
-	switch {
-	case slot.subject != subject || now > slot.until+longestBusy:
+	if slot.subject != subject || now > slot.until+longestBusy {
 		*slot = busySubject{subject: subject}
-	case now < slot.until:
-		return // It was sent before the last was noted.
 	}
-	rest := firstBusy << slot.strikes
-	slot.until = now + rest
-	if rest < longestBusy {
-		slot.strikes++
-	}
+	slot.begin(now, firstBusy)
 }
 
 // noteReadTime falls quickly and rises slowly, since a read may also have waited for a disk or a lease.
@@ -115,12 +125,13 @@ func (n *nearness) noteReadTime(site cell.Site, took time.Duration) {
 }
 
 // onStandbySetback sends a read home that its standby has not answered.
-func (d *Dispatcher) onStandbySetback(j *job, status msg.Status) {
+func (d *Dispatcher) onStandbySetback(j *job, standby *link, status msg.Status) {
 	d.stats.PassedHome++
 	if status == msg.AskHome {
 		d.nearness.noteBusy(d.now, j.Subject)
 	} else if status != msg.Stale {
-		d.cells[j.Cell].standbyFrom = d.now + standbyRest
+		d.cells[j.Cell].standbyFrom = d.now + cellRest
+		standby.rest.begin(d.now, firstRest)
 	}
 	d.retry(j)
 }
@@ -129,6 +140,6 @@ func (d *Dispatcher) onStandbySetback(j *job, status msg.Status) {
 func (d *Dispatcher) giveUpOnStandby(j *job, standby *link) {
 	d.stats.PassedHome++
 	d.way.overdue(standby, j.since)
-	standby.readsFrom = d.now + standbyRest
+	standby.rest.begin(d.now, cellRest)
 	d.retry(j)
 }

@@ -70,7 +70,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 	case j.verdict != nil:
 		d.conclude(j, *j.verdict)
 	case wasCurrent && a.home != 0:
-		d.onStandbySetback(j, m.Status)
+		d.onStandbySetback(j, d.link(a.store), m.Status)
 	case wasCurrent && m.TooLarge:
 		d.conclude(j, d.refuse(j, TooLarge))
 	case wasCurrent && m.DiskFull:
@@ -95,6 +95,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	}
 	if a.home != 0 {
 		answer.Store, answer.SiteNumber, answer.Standby = a.home, 0, a.store
+		d.link(a.store).rest.strikes = 0
 	}
 	answer.Shared = m.Shared
 	lasting := !j.Write || d.cfg.Lasting(m.Body)

@@ -119,6 +119,9 @@ func (s *store) release() {
 }
 
 func (s *store) Send(to msg.Addr, m msg.Message) {
+	if a, ok := m.(*msg.Append); ok && a.Granted > 0 && a.Commit > s.disk.Copy(theCell).State().Mark.Position {
+		fmt.Fprintln(&s.out, s.name, "tells a standby that reads of a commit that it has not applied")
+	}
 	reply, ok := m.(*msg.Reply)
 	if !ok {
 		s.flying = append(s.flying, flight{s.now + oneWay + s.lag, s, s.stores[to.Node-cell.FirstStore], m})

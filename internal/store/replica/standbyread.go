@@ -93,19 +93,22 @@ func (f *follower) read(l envelope, r *msg.Request) {
 	*state = untouched{witness: witness{disk: f.disk, schema: f.schema}, ahead: &f.ahead.pending}
 	var result []byte
 	var err error
-	if !f.warm(l, false, func() {
+	miss := f.try(l.tries, func() {
 		err = f.moveTo(f.Copy, f.disk, f.log.last())
 		if err == nil {
 			result, err = machine.QueryAtStandby(state, r.Body)
 		}
-	}) {
-		return
-	}
+	})
 	switch {
+	case state.unproven && (miss != nil || err == nil):
+		// Most likely the hot state does not fit in memory. The disk is then not read for an answer that could not be given.
+		f.fail(l.from, r.ID, msg.Unavailable)
+	case miss != nil:
+		f.awaitReads(l, miss)
 	case err != nil && !errors.Is(err, ErrMachine):
 		f.fail(l.from, r.ID, msg.Unavailable)
 		f.discard(err)
-	case err != nil, state.touched, state.unproven, len(result) > cellgate.MaxEntryBytes:
+	case err != nil, state.touched, len(result) > cellgate.MaxEntryBytes:
 		f.host.Send(l.from, &msg.Reply{ID: r.ID, Cell: f.id, Status: msg.AskHome})
 	default:
 		f.drafts.reply, f.drafts.answered = msg.Reply{ID: r.ID, Cell: f.id, Body: result}, r

@@ -59,7 +59,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, commerceDrills, routerDrills, operationDrills, geographyDrills, randomDrills)
+	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, readDrills, commerceDrills, routerDrills, operationDrills, geographyDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.

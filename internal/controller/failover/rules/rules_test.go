@@ -196,6 +196,23 @@ func TestPromotionNeedsEveryReport(t *testing.T) {
 	}
 }
 
+func TestAPromotionWaitsOutNoLeaseOnceBothOfThePairHaveSealed(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Home: procA, Standby: procB, Plan: cell.Plan{Source: procA, Home: procA, Standby: procC}}
+	marked := msg.Report{Epoch: 9, Marked: true, Last: mark(9, 21)}
+	for name, c := range map[string]struct {
+		standby heard
+		want    bool
+	}{
+		"sealed":          {heard{procB, msg.Report{Epoch: 9}}, true},
+		"still serving":   {heard{procB, msg.Report{Epoch: 7}}, false},
+		"another process": {heard{restarted(procB), msg.Report{Epoch: 9}}, false},
+	} {
+		if _, ok := CaughtUp(having(heard{procA, marked}, heard{procC, marked}, c.standby), r); ok != c.want {
+			t.Errorf("with the old standby %s, promoted is %t", name, ok)
+		}
+	}
+}
+
 func TestBase(t *testing.T) {
 	r := cell.Record{Epoch: 9, State: cell.Serving, Marker: mark(6, 10)}
 	for heard, want := range map[cell.Mark]cell.Position{{}: 10, mark(8, 7): 10, mark(9, 25): 25, mark(5, 99): 10} {
