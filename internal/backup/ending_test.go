@@ -148,3 +148,20 @@ func TestAnArchiveThatB12e7723HasEndedKeepsItsCutsUntilAStart(t *testing.T) {
 		}
 	})
 }
+
+// The command puts the last setting back, and here that is one which the members found in older folders.
+func TestAStartThatFailsInACopyLetsNothingExpireInTheOriginal(t *testing.T) {
+	inWorld(t, failover.MinRetain, func(w *world) {
+		old, cut := w.setting, w.status().Cut
+		w.stopBackup()
+		w.keepsCutsUnder(old, cut)
+		w.change(func() { w.setting.URL += ".copy" })
+		w.startBackup(time.Hour)
+		time.Sleep(5 * time.Second)
+		w.change(func() { w.setting = old })
+		w.run(3 * old.Retain)
+		if err := w.restore(cut); err != nil {
+			w.Error("the ended archive has lost a cut:", err)
+		}
+	})
+}

@@ -6,24 +6,30 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // Old objects are removed ten times in the time for which they are kept, within these bounds.
 const minExpireEvery, maxExpireEvery = time.Second, 10 * time.Minute
 
-// start is an operator's request to back up to an archive, made in a history of the members' log.
+// start is an operator's request, made in a history of the members' log. It is no consent to another place or retention.
 type start struct {
-	archive string
-	history uint64
+	archive, url string
+	retain       time.Duration
+	history      uint64
+}
+
+func startOf(b failover.Backup, history uint64) start {
+	return start{b.Archive, b.URL, b.Retain, history}
 }
 
 // NoteStart takes an operator's start once it is committed. Only that lets cuts expire after most members have restarted,
 // since a setting that was merely found in their folders may have been ended since.
-func (c *Coordinator) NoteStart(archiveID string, history uint64) {
+func (c *Coordinator) NoteStart(setting failover.Backup, history uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.started = start{archiveID, history}
+	c.started = startOf(setting, history)
 }
 
 // recorded is what the archive is told of a setting. consent says that an operator gave it in history.
@@ -37,7 +43,7 @@ type recorded struct {
 func (c *Coordinator) recordSetting(ctx context.Context, p *progress, a *archive.Archive) error {
 	c.mu.Lock()
 	t, history := p.tenure, c.cluster.History
-	r := recorded{archive.Retention{Period: c.cluster.Retain, Since: c.cluster.Since}, history, c.started == start{p.id, history}}
+	r := recorded{archive.Retention{Period: c.cluster.Retain, Since: c.cluster.Since}, history, c.started == startOf(c.cluster.Backup, history)}
 	done := p != c.progress || t == nil || t.recorded == r
 	c.mu.Unlock()
 	if done {

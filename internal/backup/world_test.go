@@ -141,9 +141,9 @@ func (w *world) change(f func()) {
 func (w *world) startBackup(retain time.Duration) {
 	w.mu.Lock()
 	w.setting.On, w.setting.Retain, w.setting.Since = true, retain, time.Now()
-	leader, id, history := w.members[w.leader], w.setting.Archive, w.history
+	leader, setting, history := w.members[w.leader], w.setting, w.history
 	w.mu.Unlock()
-	leader.NoteStart(id, history)
+	leader.NoteStart(setting, history)
 }
 
 func (w *world) look(i int) Cluster {

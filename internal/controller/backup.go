@@ -73,7 +73,7 @@ func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 // noteBackupStart takes a change that has just been committed. A setting that is put back keeps its time, and is no new start.
 func (c *controller) noteBackupStart(change admin.Change) {
 	if b := change.Backup; b != nil && b.On && b.Since.IsZero() && !change.DryRun {
-		c.backup.NoteStart(b.Archive, c.member.Raft().History)
+		c.backup.NoteStart(*b, c.member.Raft().History)
 	}
 }
 
