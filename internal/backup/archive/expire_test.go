@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -83,4 +84,23 @@ func putCut(t *testing.T, a *Archive, cut, seq uint64) *Manifest {
 	m, _ := ManifestOf(slices.Repeat([]msg.Head{{Cut: cut, UnixMicro: int64(cut) * 1e6, Snapshots: []msg.Snapshot{s}}}, cell.Count))
 	must(0, a.PutManifest(t.Context(), m))
 	return m
+}
+
+// That release raised the number up to four times a second while cells moved.
+func TestCutsThatB12e7723NumberedQuicklyStayForTheRetention(t *testing.T) {
+	if knownbug.Shows(t, `within the retention, is gone`) {
+		return
+	}
+	ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+	var newest *Manifest
+	for cut := uint64(1); cut <= 13; cut++ {
+		s := msg.Snapshot{Name: a.NameSnapshot(0, 1), Parts: 1, Seq: 1}
+		newest, _ = ManifestOf(slices.Repeat([]msg.Head{{Cut: cut, UnixMicro: int64(cut) * 250_000, Snapshots: []msg.Snapshot{s}}}, cell.Count))
+		must(0, a.PutManifest(ctx, newest))
+	}
+	setting := Retention{Period: 4 * time.Second}
+	must(0, errors.Join(a.PutRetention(ctx, setting), a.NewExpirer().Expire(ctx, setting, newest, func() error { return nil })))
+	if _, err := a.Numbered(ctx, 1); err != nil {
+		t.Error("a cut of 3 s ago, within the retention, is gone:", err)
+	}
 }
