@@ -119,3 +119,23 @@ func TestOnlyTheOldPairsLogAccountsForWhatItCommitted(t *testing.T) {
 		}
 	}
 }
+
+// A record has room for two forces, so only the stores can say what an earlier one kept.
+func TestAForceThatHasLeftTheRecordIsListedOnce(t *testing.T) {
+	first := cell.Force{Epoch: 9, Kept: cell.Mark{Epoch: 5, Position: 3}}
+	later := []cell.Force{{Epoch: 20, Kept: cell.Mark{Epoch: 9, Position: 8}}, {Epoch: 30, Kept: cell.Mark{Epoch: 20, Position: 9}}}
+	forced := admin.Cell{Force: &later[1], Forces: later, GivenUp: []failover.GivenUp{{Force: cell.Force{Epoch: first.Epoch}, Reached: 5}}}
+	status := &admin.Status{Cells: []admin.Cell{forced}, Stores: []admin.Store{{Name: "a"}}}
+	spare := wholeLog(first, span("5/3", "5/4"), 0)
+	spare.Unpaired = true
+	for want, held := range map[string][]audit.Loss{
+		"5/4 5/5 lost, 0 unlisted, 0 unsure, whole true;": {wholeLog(first, span("5/3", "5/5"), 0)},
+		"5/4 lost, 1 unlisted, 0 unsure, whole false;":    {spare},
+		"lost, 0 unlisted, 0 unsure, whole false;":        nil,
+	} {
+		forces := gather(status, [][]audit.Loss{held}, make([]error, 1)).Forces
+		if got := describe(forces[:len(forces)-1]); got != want {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}

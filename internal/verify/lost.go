@@ -99,7 +99,7 @@ func gather(status *admin.Status, held [][]audit.Loss, errs []error) *Losses {
 		l.force(status, f.Cell, f.Force)
 		for _, g := range status.Cells[f.Cell].GivenUp {
 			if !g.SignedOff {
-				l.force(status, f.Cell, g.Force)
+				l.force(status, f.Cell, l.withKept(f.Cell, g.Force))
 			}
 		}
 	}
@@ -201,6 +201,16 @@ func askOnce(ctx context.Context, cluster Cluster, s *admin.Status, store admin.
 	return report, err
 }
 
+// withKept completes a force that has left its cell's record, if a store has noted what it kept.
+func (l *Losses) withKept(id cell.ID, force cell.Force) cell.Force {
+	for _, loss := range l.held[id] {
+		if loss.Epoch == force.Epoch {
+			force.Kept = cmp.Or(force.Kept, loss.Kept)
+		}
+	}
+	return force
+}
+
 // force finds or adds a force. A sign-off covers all of a cell's forces so far.
 func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 	i := slices.IndexFunc(l.Forces, func(f Force) bool { return f.Cell == id && f.Force == force })
@@ -218,7 +228,7 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 		}
 		f.lineage = cell.LineageOf(kept, logs...)
 		for _, g := range c.GivenUp {
-			if g.Force == force {
+			if g.Epoch == force.Epoch {
 				f.committed, f.PairUnheard, f.SignedOff = audit.Run{After: kept.Position, Last: g.Reached}, true, g.SignedOff
 			}
 		}
