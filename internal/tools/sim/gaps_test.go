@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,7 @@ func TestAForceCarriesAStateAcrossItsGap(t *testing.T) {
 			t.Run(fmt.Sprint(c.name, ",seed=", seed), func(t *testing.T) {
 				result := run(seed, Trace{}, func(w *world) {
 					h := w.scatter(c.pieces)
-					w.forceAndKeep(h, h.chosen[c.kept])
+					w.forceAndKeep(h, h.chosen[c.kept], "", 0)
 				})
 				if result.Violation != nil {
 					t.Fatal(result.Violation)
@@ -62,11 +63,12 @@ func TestAForceKeepsWhatAnyPiecesHoldBetweenThem(t *testing.T) {
 				}
 			}
 			h := w.scatter(pieces)
-			up := w.steadyStores()
+			up, faults := w.steadyStores(), 0
 			if s := pick(w, up...); w.chance(0.5) {
+				faults++
 				w.after(100*time.Millisecond+w.upTo(time.Second), func() { s.stop(); s.start() })
 			}
-			w.forceAndKeep(h, h.heldBy(up))
+			w.forceAndKeep(h, h.heldBy(up), "", faults)
 		})
 		if result.Violation != nil {
 			t.Errorf("seed %d: %v", seed, result.Violation)
@@ -74,11 +76,38 @@ func TestAForceKeepsWhatAnyPiecesHoldBetweenThem(t *testing.T) {
 	}
 }
 
-// forceAndKeep forces a cell until it opens, as a plan may fail or only hand a log on. It demands that it soon reopens on a log that ends in want.
-func (w *world) forceAndKeep(h *history, want *entry) {
-	for tries := 0; tries < 10 && h.forced == 0; tries++ {
-		w.ask(func(*failover.State) failover.Request {
-			return failover.Request{Op: failover.OpForce, Cell: &h.id, Keeps: fmt.Sprint(want.Mark), ConfirmStopped: w.pairHasEnded(h.latest)}
+// A standby that must give its state up counts as restarted, which ends the plan.
+func TestAForceWarnsThatItsStandbyMustSetAStateAside(t *testing.T) {
+	result := run(1, Trace{}, func(w *world) {
+		h := w.scatter([]piece{{3, 2, 3, false}, {9, 8, 9, false}})
+		var shorter string
+		for _, s := range w.steadyStores() {
+			switch s.disk.Copy(h.id).Span.Last().Position {
+			case 0:
+				s.stop()
+			case 3:
+				shorter = s.Name
+			}
+		}
+		w.runFor(2 * steadyFor)
+		w.forceAndKeep(h, h.chosen[3], shorter, 0)
+	})
+	if result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}
+
+// forceAndKeep demands that a force soon reopens a cell on a log that ends in want. It forces again only after a warning that says to, or for a fault.
+func (w *world) forceAndKeep(h *history, want *entry, store string, faults int) {
+	for tries, allowed := 0, 1+faults; tries < min(allowed, 5) && h.forced == 0; tries++ {
+		m := w.leader()
+		m.later(0, func() {
+			r := failover.Request{Op: failover.OpForce, Cell: &h.id, Store: store, Keeps: fmt.Sprint(want.Mark), ConfirmStopped: w.pairHasEnded(h.latest)}
+			m.core.Change(m.clock(), r, false, func(c failover.Change, _ error) {
+				if strings.Contains(fmt.Sprint(c.Warnings), "force it again") {
+					allowed++
+				}
+			})
 		})
 		w.runFor(5 * time.Second)
 	}

@@ -67,7 +67,16 @@ func (d *draft) force() error {
 		d.summary += fmt.Sprint("; its pair had reached at least position ", floor)
 	}
 	d.warnOfLoss(r, way)
+	if standby := d.store(next.Plan.Standby.Store); givesUp(r, way.Kept, standby.Report(r.Cell).Applied) {
+		d.warn("%s must first set its own state aside, which will probably end this plan; if the cell is then stuck, force it again", standby.Name)
+	}
 	return nil
+}
+
+// givesUp reports whether a force that keeps one entry is known to go on without another.
+func givesUp(r cell.Record, kept, entry cell.Mark) bool {
+	lostEarlier := func(f cell.Force) bool { return f.Epoch <= kept.Epoch && f.GivesUp(entry) }
+	return kept.Less(entry) || slices.ContainsFunc(r.Forces(), lostEarlier)
 }
 
 // memberOn returns the process that was paired on a store of the pair.
