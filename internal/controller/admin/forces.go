@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -36,7 +37,7 @@ func (c *Client) ForceAll(ctx context.Context, change Change) (*Outcome, error) 
 		fmt.Fprintln(digest, *try.Cell, try.IfEpoch, try.Keeps)
 	})
 	switch {
-	case shown == nil:
+	case err != nil && !errors.Is(err, ErrSomeLeft):
 		return nil, err
 	case plans[0].Keeps == "":
 		return nil, refusal(failover.CodeNotNow, "the leader runs an earlier release, so force the cells one by one")
@@ -53,9 +54,8 @@ func (c *Client) ForceAll(ctx context.Context, change Change) (*Outcome, error) 
 	made, madeErr := c.changeEach(ctx, "force", plans, nil)
 	if made != nil && err != nil {
 		made.Warnings = append(made.Warnings, fmt.Sprintf("%d stuck cells were refused in the dry run, and stay closed", len(tries)-len(plans)))
-		return made, ErrSomeLeft
 	}
-	return made, madeErr
+	return made, cmp.Or(madeErr, err)
 }
 
 // SignOffAll signs off every cell that awaits that.
@@ -78,16 +78,17 @@ func (c *Client) SignOffAll(ctx context.Context, change Change) (*Outcome, error
 // returns only an error. It goes on past a refusal, and stops at any other failure.
 func (c *Client) changeEach(ctx context.Context, verb string, changes []Change, accepted func(Change, *Outcome)) (*Outcome, error) {
 	all := &Outcome{Change: failover.Change{Cells: []int{}, Warnings: []string{}}}
-	var failure error
+	var refused, failure error
 	done := 0
-	for _, change := range changes {
+	for i, change := range changes {
 		o, err := c.Change(ctx, change)
-		if err != nil {
-			failure = err
+		if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
+			refused = err
 			all.Warnings = append(all.Warnings, fmt.Sprintf("cell %d is left out: %v", *change.Cell, err))
-			if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusConflict {
-				continue
-			}
+			continue
+		}
+		if err != nil {
+			failure = fmt.Errorf("stopped at cell %d, with %d more not tried: %w", *change.Cell, len(changes)-i-1, err)
 			break
 		}
 		done++
@@ -104,11 +105,11 @@ func (c *Client) changeEach(ctx context.Context, verb string, changes []Change, 
 	case len(changes) == 0:
 		return nil, refusal(failover.CodeNotNow, "there is no cell to "+verb)
 	case done == 0:
-		return nil, failure
-	case failure != nil:
-		return all, ErrSomeLeft
+		return nil, cmp.Or(failure, refused)
+	case refused != nil:
+		return all, cmp.Or(failure, ErrSomeLeft)
 	}
-	return all, nil
+	return all, failure
 }
 
 func refusal(code failover.Code, detail string) *Problem {
