@@ -212,6 +212,9 @@ func (d *Dispatcher) maybeDrop(j *job) bool {
 		d.reviewBy(j, j.deadline)
 		return false
 	}
+	if j.current.home != 0 {
+		d.noteDropAtStandby(j)
+	}
 	outcome := j.refusal
 	if j.inDoubt() {
 		outcome = Unknown

@@ -143,3 +143,11 @@ func (d *Dispatcher) giveUpOnStandby(j *job, standby *link) {
 	standby.rest.begin(d.now, cellRest)
 	d.retry(j)
 }
+
+// noteDropAtStandby rests a standby that has kept a read for longer than its home would have. A caller with
+// a short timeout is gone before the standby is overdue, and no late reply is timed, so nothing else would show it.
+func (d *Dispatcher) noteDropAtStandby(j *job) {
+	if homes := d.nearness.readTime[d.link(j.current.home).site]; homes != 0 && d.now-j.since > homes {
+		d.link(j.current.store).rest.begin(d.now, cellRest)
+	}
+}

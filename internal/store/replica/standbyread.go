@@ -110,6 +110,9 @@ func (f *follower) read(l envelope, r *msg.Request) {
 		f.discard(err)
 	case err != nil, state.touched, len(result) > cellgate.MaxEntryBytes:
 		f.host.Send(l.from, &msg.Reply{ID: r.ID, Cell: f.id, Status: msg.AskHome})
+		if errors.Is(err, kv.ErrMissing) {
+			f.takePrecaution()
+		}
 	default:
 		f.drafts.reply, f.drafts.answered = msg.Reply{ID: r.ID, Cell: f.id, Body: result}, r
 		f.drafts.send(l.from, &f.drafts.reply)

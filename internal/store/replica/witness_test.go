@@ -97,3 +97,13 @@ func TestAReadThatAwaitsTheStandbyShowsNoWriteThatIsLost(t *testing.T) {
 		t.Errorf("got %q", out)
 	}
 }
+
+func TestAStandbyThatMissesANumberedRowAuditsItself(t *testing.T) {
+	s := seeded(numbered, false)
+	s.standbyReads = true
+	s.do(t, openOnAB+"; run 300ms")
+	s.named("b").copy().State().Delete(row(7))
+	if out := s.do(t, "read b a00007! as=standby; run 1s"); strings.Contains(out, ": done") || !strings.Contains(out, "b stands down") {
+		t.Errorf("got:\n%s", out)
+	}
+}
