@@ -82,6 +82,8 @@ func TestAnOperatorsDay(t *testing.T) {
 	}
 	o.types("events --cell 17", 0, `isolated .* operator, asked by ana`)
 
+	o.awaits("status --json", `"if_lost":.*"measured":true,"state_bytes":[0-9]+,"free_bytes":[1-9]`)
+
 	accounts := filepath.Join(t.TempDir(), "new.csv")
 	if err := os.WriteFile(accounts, []byte("id,balance\nann,900000000000\n"), 0o600); err != nil {
 		t.Fatal(err)

@@ -97,7 +97,7 @@ func (v view) status(self string) *admin.Status {
 	for id := range s.Cells {
 		s.Cells[id] = v.cell(cell.ID(id))
 	}
-	s.Sites, s.Stores = v.sitesAndStores()
+	s.Sites, s.Stores = v.sitesAndStores(s.FromLeader())
 	s.Regions = v.regions()
 	s.BalanceStopped = v.member.State().Paused()
 	s.Operations = operations(s)
@@ -168,7 +168,7 @@ func role(r cell.Record, store cell.NodeID) string {
 	return []string{"next_home", "next_standby", "witness", "home", "standby", "spare", "none"}[slices.Index(parts, store)]
 }
 
-func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
+func (v view) sitesAndStores(leads bool) ([]admin.Site, []admin.Store) {
 	coordinator, state := v.member.Coordinator(), v.member.State()
 	var loads cell.BySite[admin.Load]
 	var stores []admin.Store
@@ -180,17 +180,22 @@ func (v view) sitesAndStores() ([]admin.Site, []admin.Store) {
 			Mode: state.Mode(n.ID), Leaving: known.Leaving, Full: known.Full, StallMillis: known.Stall.Milliseconds(),
 			DiskFault: known.DiskFault, Slow: known.Slow, Remote: coordinator.Remote(v.now, state, n.ID), Work: known.Load.Work, CPU: known.Load.CPU.Seconds(), WaitMillis: known.Load.Wait.Milliseconds(),
 		}
-		store.Unused, store.FreeBytes = !state.Added(n.ID), known.FreeBytes
+		store.Unused = !state.Added(n.ID)
+		store.Measured, store.StateBytes, store.FreeBytes = known.Measured, known.StateBytes, known.FreeBytes
 		store.Witness = coordinator.Witnesses(state, n.ID)
 		addLoad(&store.Load, records, n.ID)
 		addLoad(&loads[n.Site], records, n.ID)
 		stores = append(stores, store)
 	}
 	var sites []admin.Site
-	unabsorbed := coordinator.Unabsorbed(v.now, state)
+	losses := coordinator.Losses(v.now, state)
+	foretold := leads && state.Started() && !slices.ContainsFunc(stores, func(s admin.Store) bool { return s.Alive && !s.Measured })
 	for id := range v.Sites().All {
 		site := v.site(id)
-		site.Load, site.Unabsorbed = loads[id], unabsorbed[id]
+		site.Load, site.Unabsorbed = loads[id], losses[id].Unabsorbed
+		if foretold {
+			site.IfLost = v.loss(losses[id])
+		}
 		sites = append(sites, site)
 	}
 	return sites, stores

@@ -188,6 +188,8 @@ type Site struct {
 	Evacuated  bool `json:"evacuated"`
 	// Unabsorbed counts the cells for which no disk would have room for a third copy, if the site were lost.
 	Unabsorbed int `json:"unabsorbed_cells"`
+	// IfLost is only in a leader's view, once every store that is up has reported.
+	IfLost *Loss `json:"if_lost,omitempty"`
 	Load
 }
 
@@ -215,8 +217,10 @@ type Store struct {
 	Unused bool `json:"unused,omitempty"`
 	// Witness says that it has saved the controller's last leap, and counts towards the next.
 	Witness bool `json:"witness"`
-	// FreeBytes is what more copies may take of its disk, once it has said.
-	FreeBytes uint64 `json:"free_bytes"`
+	// Once it is Measured, StateBytes is the size of its copies, and FreeBytes what more may take of its disk.
+	Measured   bool   `json:"measured"`
+	StateBytes uint64 `json:"state_bytes"`
+	FreeBytes  uint64 `json:"free_bytes"`
 	// Leaving says that the store is shutting down, and Full that its disk has
 	// no room for more copies.
 	Leaving bool `json:"leaving"`

@@ -35,6 +35,7 @@ type (
 // What a member knows.
 type (
 	Health  = facts.Health
+	Loss    = placement.Loss
 	Reading = facts.Reading
 	Wait    = wait.Wait
 )

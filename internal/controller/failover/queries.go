@@ -46,9 +46,9 @@ func (b *Coordinator) Remote(now time.Duration, state *State, id cell.NodeID) bo
 	return b.newRound(now, time.Time{}, state).health.Of(b.heard.Store(id)).Has(health.Remote | health.BadLinks)
 }
 
-// Unabsorbed counts, for each site, the cells that would find no room for a third copy if it were lost.
-func (b *Coordinator) Unabsorbed(now time.Duration, state *State) []int {
-	return b.newRound(now, time.Time{}, state).placement.Unabsorbed()
+// Losses foretells what the loss of each site would leave. Only a leader has measured the cells' loads.
+func (b *Coordinator) Losses(now time.Duration, state *State) []Loss {
+	return b.newRound(now, time.Time{}, state).placement.Losses()
 }
 
 // Origin returns the highest origin heard, which is zero unless the cluster was restored.

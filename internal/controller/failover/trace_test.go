@@ -183,6 +183,8 @@ func (s *script) do(words []string) {
 		for _, name := range args[1:] {
 			s.named(name).diskBytes = s.cellBytes * must(strconv.ParseUint(args[0], 10, 64))
 		}
+	case "losses":
+		s.showLosses()
 	case "stores":
 		s.showStores()
 	case "load":
@@ -377,7 +379,18 @@ func (s *script) showStores() {
 		s.printf("%s %3d %v", store.Name, roles, store.load.CPU.Round(10*time.Millisecond))
 	}
 	if s.cellBytes > 0 {
-		s.printf("no room after each site's loss: %v; overfull: %t", s.coordinators[s.leader].Unabsorbed(s.now, s.state), s.overfull > 0)
+		var unabsorbed []int
+		for _, loss := range s.coordinators[s.leader].Losses(s.now, s.state) {
+			unabsorbed = append(unabsorbed, loss.Unabsorbed)
+		}
+		s.printf("no room after each site's loss: %v; overfull: %t", unabsorbed, s.overfull > 0)
+	}
+}
+
+func (s *script) showLosses() {
+	for site, l := range s.coordinators[s.leader].Losses(s.now, s.state) {
+		s.printf("without %s: %s uses %.2f cores, %.0f%%; overloaded: %d; %s has room for %d cells; unabsorbed: %d",
+			siteNames[site], s.name(l.Busiest), l.Cores, 100*l.Busy, len(l.Overloaded), s.name(l.Fullest), l.Room/max(s.cellBytes, 1), l.Unabsorbed)
 	}
 }
 

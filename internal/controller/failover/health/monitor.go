@@ -114,7 +114,9 @@ type StoreStatus struct {
 	// Stall is from its latest beat, and Age is the time since that.
 	Stall, Age time.Duration
 	DiskFault  bool
-	FreeBytes  uint64
+	// Measured says that it has told of its disk: of its FreeBytes, and of the StateBytes of its copies.
+	Measured              bool
+	FreeBytes, StateBytes uint64
 }
 
 // Status describes a store.
@@ -124,5 +126,5 @@ func (m *Monitor) Status(now time.Duration, id cell.NodeID) StoreStatus {
 	if s.lagging {
 		health = facts.HealthStalled
 	}
-	return StoreStatus{health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Load, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.freeBytes}
+	return StoreStatus{health, s.beat.Leaving, s.beat.Full, s.slow, s.beat.Load, s.beat.Stall, now - s.beatAt, s.beat.DiskFault, s.cores > 0, s.freeBytes, s.stateBytes}
 }

@@ -20,8 +20,8 @@ type store struct {
 	beat              msg.Beat
 	beatAt, leavingAt time.Duration
 	// These are from its latest msg.Usage.
-	cores, busyPercent uint32
-	freeBytes          uint64
+	cores, busyPercent    uint32
+	freeBytes, stateBytes uint64
 
 	// unlinked is from its latest whole beat, and bootedAt is when its first arrived.
 	unlinked []cell.NodeID
@@ -66,6 +66,10 @@ func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves
 	}
 	if u := beat.Usage; a.Current && u != nil {
 		s.cores, s.busyPercent, s.freeBytes = u.Cores, u.BusyPercent, u.FreeBytes
+		s.stateBytes = 0
+		for _, c := range u.Copies {
+			s.stateBytes += c.Bytes
+		}
 		s.noteRoom(now)
 	}
 	if a.Opened {

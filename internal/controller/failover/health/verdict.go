@@ -14,6 +14,9 @@ const LoadWindow = 20 * time.Second
 // nearFullPercent is how busy a machine is before its host may be keeping the processor from the store.
 const nearFullPercent = 85
 
+// NearFull is that as a share.
+const NearFull = nearFullPercent / 100.0
+
 // Judge gives the verdicts of one moment.
 type Judge struct {
 	*facts.Moment
@@ -230,12 +233,14 @@ type Gauges struct {
 	Room uint64
 	// Wait is how long its replication has usually waited in the last few seconds.
 	Wait time.Duration
+	// MachineBusy is like Busy, with the kernel's and other processes' work.
+	MachineBusy float64
 }
 
 // Gauges returns a store's.
 func (j *Judge) Gauges(heard *facts.Store) Gauges {
 	s := j.store(heard.ID)
-	return Gauges{s.busy(), float64(s.cores), s.busyPercent >= nearFullPercent, s.atEase, s.beat.Paired, s.room(), s.queue.usual}
+	return Gauges{s.busy(), float64(s.cores), s.busyPercent >= nearFullPercent, s.atEase, s.beat.Paired, s.room(), s.queue.usual, float64(s.busyPercent) / 100}
 }
 
 // SiteDead reports whether a majority of members hear nothing from a site.

@@ -1,8 +1,6 @@
 package placement
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -58,45 +56,6 @@ func (d *Round) promise(r cell.Record, s *facts.Store) {
 	if d.promised != nil && !s.HasCopy(r.Cell) {
 		d.promised[s.ID] += d.copyBytes(r)
 	}
-}
-
-// Unabsorbed counts, for each site, the cells that would find no room for a third copy if it were lost.
-func (d *Round) Unabsorbed() []int {
-	cells := make([]int, len(d.Topology.SiteNames))
-	type sized struct {
-		bytes uint64
-		sites cell.SiteSet
-		cell.Locality
-	}
-	all := make([]sized, d.Topology.Cells())
-	for i, r := range d.Records {
-		all[i].bytes, all[i].Locality = d.copyBytes(r), d.Topology.Locality(r.Cell)
-		for _, id := range place.Of(r).Stores() {
-			all[i].sites.Add(d.Store(id).Site)
-		}
-	}
-	slices.SortStableFunc(all, func(x, y sized) int { return cmp.Compare(y.bytes, x.bytes) })
-	takers := slices.DeleteFunc(slices.Clone(d.Stores), func(s *facts.Store) bool { return !s.Up() || d.State.Settings().Limit(s.Node) == place.NoCopies })
-	for lost := range d.Topology.Sites().All {
-		room := make([]uint64, len(takers))
-		for i, s := range takers {
-			room[i] = d.health.Gauges(s).Room
-		}
-		for _, c := range all {
-			roomiest := -1
-			for i, s := range takers {
-				if c.sites.Has(lost) && !c.sites.Has(s.Site) && c.Allows(s.Site) && (roomiest < 0 || room[i] > room[roomiest]) {
-					roomiest = i
-				}
-			}
-			if roomiest >= 0 && c.bytes <= room[roomiest] {
-				room[roomiest] -= c.bytes
-			} else if roomiest >= 0 {
-				cells[lost]++
-			}
-		}
-	}
-	return cells
 }
 
 // A store refuses writes when it runs out of room, so one that its cells' growth has taken into its reserve
