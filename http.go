@@ -96,6 +96,8 @@ type Command struct {
 	// ID, if set, is the id of which Cell is the CellOf. In a cluster with regions, App.In replaces Cell by theirs for that id.
 	// A token that is limited to some accounts gets 403 unless this is one of them.
 	ID string
+	// Payee, if set, is the id that ID pays. `cellgate top` counts requests by both.
+	Payee string
 	// Amount, if set, is what a write to an Admin endpoint brings in. `cellgate events --operators` adds these up.
 	Amount uint64
 	// Check, if set, is a rule that depends on the cluster's regions, with which the gateway calls it. Its error fails the request.

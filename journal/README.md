@@ -128,6 +128,7 @@ The folder [bugs](bugs) has an entry for each bug.
 
 - [A lasting record of operators' actions](operators-record.md)
 - [Foretelling a site's loss](capacity.md)
+- [Finding the busiest accounts](top.md)
 - [A feed owns a folder, and guesses nothing about files](feed-folder.md)
 - [One list of findings](findings.md)
 - [A time of day that no one clock can move](cluster-time.md)

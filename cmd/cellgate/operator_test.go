@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
@@ -65,7 +66,7 @@ func TestAnOperatorsDay(t *testing.T) {
 	o := operator{t, l.Dir()}
 	o.types("status", 0, `Leader +controller-`)
 	o.types("locate user-1", 0, `Cell +161\n`)
-	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "cell force 17 --all --dry-run", "cell force --all --store store-a1 --dry-run", "cell sign-off --reason x", "status --jsn", "events --since -1m", "events --operators --cell 1"} {
+	for _, mistake := range []string{"stats", "store drian x", "cell show", "cell show 256", "cell move 17 --home z", "hold", "cell force 17", "cell force 17 --all --dry-run", "cell force --all --store store-a1 --dry-run", "cell sign-off --reason x", "status --jsn", "events --since -1m", "events --operators --cell 1", "top --limit 0"} {
 		o.types(mistake, 2, "^cellgate: ")
 	}
 	o.types("cell move 17 --home a --standby a", 3, "two sites")
@@ -91,6 +92,20 @@ func TestAnOperatorsDay(t *testing.T) {
 	o.types("import --expect-count 1 --expect-total 900000000000 "+accounts, 0, "1 opened")
 	o.types("events --operators", 0, `(?s)ana: move.*"new.csv" begins: 1 accounts, 900000000000 in all.*is complete: 1 opened`)
 	o.awaits("events --operators", `admin token: POST /v1/admin/import .* at least 1, for an amount of 900000000000\n`)
+
+	info, err := l.Info()
+	if err != nil {
+		t.Fatal(err)
+	}
+	caller, err := client.New(client.Config{Gateways: []string{info.Gateways()[0].URL}, Token: info.Token})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Close()
+	if _, err := caller.Transfer(t.Context(), "ann", "shop", 1); err != nil {
+		t.Fatal(err)
+	}
+	o.awaits("top", `(?s)PAYER\n[^\n]*"ann".*PAYEE\n[^\n]*"shop".*TOKEN\n[^\n]*"wallet"`)
 
 	o.types("hold --reason disks --by bo", 0, "Recorded")
 	o.types("site evacuate c --timeout 300ms", 1, `(?s)a hold covers.*The work goes on`)

@@ -50,6 +50,7 @@ func (c *controller) routes() *http.ServeMux {
 		"GET /v1/table":                   c.getTable,
 		"GET /v1/table.map":               c.getTableMap,
 		"GET /v1/traffic":                 c.getTraffic,
+		"GET /v1/top":                     c.getTop,
 		"GET /v1/locate":                  c.getLocate,
 		"GET /v1/members":                 c.getMembers,
 		"POST /v1/changes":                c.postChange,

@@ -34,6 +34,8 @@ type traffic struct {
 	// sums has each site's reports, at the latest sample.
 	sums    cell.BySite[msg.Traffic]
 	sampled time.Time
+	// tops has all sites' together, at each of the latest topSamples.
+	tops []msg.Top
 }
 
 // hear takes a report on a site, if it is to or from that site's collector.
@@ -57,7 +59,9 @@ func (t *traffic) sample(now, wall time.Time, cfg *config.Cluster, connected fun
 		}
 	}
 	sites := map[string]admin.Flow{}
+	var top msg.Top
 	for site, sum := range sums {
+		top.Add(sum.Top, 1)
 		if sum.Health.Processes > 0 {
 			sites[topology.SiteNames[site]] = admin.Flow{
 				Answered: float64(sum.Answered) / sum.Span.Seconds(), Failed: float64(sum.Failed) / sum.Span.Seconds(), SlowestMillis: sum.Slowest.Milliseconds(),
@@ -72,7 +76,7 @@ func (t *traffic) sample(now, wall time.Time, cfg *config.Cluster, connected fun
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.sampled = now
+	t.sampled, t.tops = now, append(t.tops[max(len(t.tops)+1-topSamples, 0):], top)
 	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: wall, Sites: sites, Silent: silent})
 }
 

@@ -80,6 +80,7 @@ type gateway struct {
 	meters      *meters
 	requests    *requestLog
 	adminWrites adminWrites
+	sampler     sampler
 	// limiters has a *limiter for the name of each token that has a rate.
 	limiters sync.Map
 	// cells is the last table that was asked for, or nil.

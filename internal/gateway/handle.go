@@ -126,7 +126,11 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	if p == nil && x.endpoint.needsCell() {
 		p = who.mayAsk(r, x.began)
 	}
-	if p == nil && x.endpoint.Admin && x.request.Write {
+	switch {
+	case p != nil || !x.endpoint.needsCell():
+	case !x.endpoint.Admin:
+		g.sampler.maybeCount(&r.command, string(who.kind))
+	case x.request.Write:
 		g.noteAdminWrite(x.began, x.endpoint, r.command.Amount)
 	}
 	return p

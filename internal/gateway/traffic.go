@@ -16,7 +16,7 @@ func (g *gateway) reportTraffic(ctx context.Context, n *node.Node) {
 	since := time.Now()
 	for range clock.Every(ctx, reportEvery) {
 		report := &msg.Traffic{Span: time.Since(since), Health: n.Health(g.links.Connected), Site: n.Self.Site}
-		report.Tallies = g.adminWrites.recent(time.Now())
+		report.Tallies, report.Top = g.adminWrites.recent(time.Now()), g.sampler.take(g.config().Topology())
 		if g.ready() {
 			report.Health.Ready = 1
 		}

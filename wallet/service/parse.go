@@ -80,6 +80,9 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	body := cmd.Encode(make([]byte, 0, len(cmd.Tenant)+len(cmd.Caller)+len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
 	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
 	command.AtStandby = op.AtStandby()
+	if op == wallet.OpTransfer {
+		command.Payee = cmd.To
+	}
 	if cmd.Override {
 		command.Scope = scopeManage
 	}

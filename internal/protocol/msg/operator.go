@@ -38,6 +38,8 @@ type Traffic struct {
 	Site cell.Site
 	// Tallies has the last hour's writes with the admin token, whatever the Span.
 	Tallies []Tally
+	// Top estimates who made the most requests in the last Span.
+	Top Top
 }
 
 // RouterHealth is what a router says of itself.
@@ -62,6 +64,7 @@ func (m *Traffic) Add(o Traffic) {
 	m.Answered += uint64(float64(o.Answered) * scale)
 	m.Failed += uint64(float64(o.Failed) * scale)
 	m.Routers = append(m.Routers, o.Routers[:min(len(o.Routers), maxRouters-len(m.Routers))]...)
+	m.Top.Add(o.Top, scale)
 	for _, t := range o.Tallies {
 		m.Tallies = AddTally(m.Tallies, t)
 	}
@@ -94,6 +97,7 @@ func (m *Traffic) code(c *codec.Coder) {
 	})
 	codec.Uint(c, &m.Site)
 	codec.Slice(c, &m.Tallies, MaxTallies, CodeTally)
+	codec.Struct(c, &m.Top, codeTop)
 }
 
 // Aged returns the report as it is after it has been kept for a time.
