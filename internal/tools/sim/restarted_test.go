@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -50,7 +49,10 @@ func hideFailover(t *testing.T, foundsAgain bool) {
 		}
 		healSpare()
 		w.repeat(time.Second, func() bool {
-			w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} })
+			// Until the spare is heard, a recovery would be the operator's word that no folder is old, which is false.
+			if w.leader() != nil && !w.statusSays(asksForWord) {
+				w.ask(recovery)
+			}
 			return true
 		})
 		w.reopen(w.gateways)
