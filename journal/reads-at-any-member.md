@@ -57,6 +57,9 @@ A store whose accounts do not fit in memory can vouch for none. It would first h
 
 The network's floor for the median is 30 ms. What is above it under load is the stores' rounds, as before. The outage is about 0.02 s longer, which fits the home's new promise. CPU is 1 to 6% higher in most pairs, within the runs' own spread.
 
+An independent tester found two cases in which p99 is worse, each in one run. On 40 accounts that every site read just after each write, it was 94 to 144 ms against 65 to 95 over 12 s, since each gateway must have a read passed on before it rests an account.
+With 3 million accounts beyond memory it was 112 to 173 ms against 64 to 97 for the first 5 s, and then equal. The same tester checked 500,000 reads through cuts, freezes, old disks, a force and a restore, and found none stale.
+
 Not measured: the mean, the bytes between sites, and what the memory of busy accounts gains by itself. With thousands of gateways each sees little of any account, so more reads will be passed on than with the ten here.
 
 ## What I guessed wrong

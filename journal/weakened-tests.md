@@ -443,3 +443,9 @@ With a pause put into that window, the old test hung and the new one passed 20 o
 
 The [encoding of what a receiver has read](bugs/strict-writes-stall.md) was taken out, and two tests of it went too. One had shown a dropped field late in a long list, which is again the known bug `TestNoVariantDropsAFieldLateInAListThatReadsItself`.
 The case of `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` that needed appends to wait is now [an expected failure](bugs/log-outgrows-limit-under-pressure.md#appends-that-waited).
+
+## A recovery in a loop
+
+`TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers` asked for `recover` every second from the moment that it healed the missing store. That was safe while `recover` was refused with a store missing.
+It is now the operator's word that no folder is old, so a request 59 ms after the heal lost the write, as its warning said it might. The test's operator now waits until `status` no longer asks for that word.
+A second reader agreed that the test is as strict about what the cluster does by itself. What it no longer shows is that `recover` is safe in a loop, which is no longer true, and the changelog says so.
