@@ -9,6 +9,7 @@
 **Sampling.** A gateway draws every request at first, and halves the chance after each 1,024 samples; a sample counts for all that it stands for. A fixed share would miss a quiet cluster's accounts, and one set by the last second would let a sudden flood through a mutex.
 
 **Cost.** `BenchmarkSampler`, at 100,000 requests a second for as many accounts and with the reports, takes 25 ns a request on one core. Below some 1,000 requests a second a gateway draws them all, at up to four small allocations each.
+In four labs with it and four without, at 2,000 requests a second for each gateway, a request took 50.4 µs of gateways' processor time (49.5 to 51.0) against 49.6 (49.0 to 50.6). If that difference is real it is 0.2% of a core, and does not grow with the load. `BenchmarkRequest` mostly waits, and could not tell.
 
 **On a lab,** beside 4,000 requests a second of the reference workload: a payee sent 200 transfers a second showed 198, and an account read 40 times a second showed 28.
 
