@@ -15,7 +15,7 @@ followed for each request, in an outage. Two test files had each written the ste
 | A refund's credit, whose version has changed | Guess from the payer and the amount | The caller gives the entry. Otherwise only an entry of the cut counts, and the refund is reported |
 
 A correction's key is a hash of the request's, so no later run or restore makes it twice. Advances and reopenings belong to no one request. They have numbered keys, which a later run reads
-until one is unused. Those carry the cluster's founding time, or a second restore would collect an advance that the first had written off.
+until one is unused. An advance's reference has the cluster's founding time, so that a second restore [only reports](bugs/resend-made-money.md) one that the first may have written off.
 
 Findings come from the ledgers, and not from what a run did. So the run that finishes reports what an interrupted one had corrected.
 

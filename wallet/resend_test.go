@@ -2,6 +2,9 @@ package wallet
 
 import (
 	"fmt"
+	"maps"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -146,4 +149,89 @@ func TestARequestThatIsFoundLaterPaysOffItsAdvance(t *testing.T) {
 	used := map[string]int{}
 	equal(t, [...]int64{follow(t, restored, tr.sales, used)[ann], restored.account(ann).Balance, int64(used["lost"])}, [...]int64{0, 10, 2})
 	balanced(restored.homes...)
+}
+
+// resend runs once, after the restore with this name, on a market whose messages land at once.
+func (m market) resend(restore string, sales ...*sale) ([]Finding, error) {
+	var lines []string
+	for _, s := range sales {
+		lines = append(lines, s.line())
+	}
+	var mu sync.Mutex
+	findings, _, err := Resend(restore, strings.Join(lines, "\n"), func(c Command) *Result {
+		mu.Lock()
+		defer mu.Unlock()
+		m.settle()
+		return new(m.call(c))
+	})
+	return findings, err
+}
+
+func TestALineThatTheLedgerContradictsIsNotPaidAgain(t *testing.T) {
+	for want, mistake := range map[string]func(*sale){
+		"already made another payment, a deposit of 500": func(s *sale) { s.Amount = 5000 },
+		"in tenant shop, but token \"wallet\"":           func(s *sale) { s.Tenant = "" },
+	} {
+		tr := newTrade(t, 0)
+		ann := tr.homes[0].fund(0, 0)
+		early := tr.request(by("shop", deposit(ann, "early", 500)))
+		restored := tr.restored()
+		tr.request(deposit(ann, "late", 1))
+		before := restored.accounts()
+		mistake(early)
+		if _, err := restored.resend("1", tr.sales...); err == nil || !strings.Contains(err.Error(), want) || !maps.Equal(restored.accounts(), before) {
+			t.Errorf("the balance is %d, and the run ends with %v; want 500, and %q", restored.account(ann).Balance, err, want)
+		}
+	}
+}
+
+func TestEqualPaymentsOfTwoTenantsAreBothMadeThoughTheirVersionsShift(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann := tr.homes[0].fund(0, 0)
+	restored := tr.restored()
+	tr.request(by("shop", deposit(ann, "1001", 500)))
+	second := tr.request(deposit(ann, "1001", 500))
+	for _, lines := range [][]*sale{{second}, tr.sales} {
+		_, err := restored.resend("1", lines...)
+		must(t, err)
+	}
+	equal(t, restored.account(ann).Balance, 1000)
+}
+
+func TestAnAdvanceIsReportedAfterASecondRestore(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann := tr.homes[0].fund(0, 0)
+	first := tr.restored()
+	tr.request(deposit(ann, "in", 70))
+	_, err := first.resend("1", tr.request(withdraw(ann, "out", 60)))
+	must(t, err)
+	second := first.restored()
+	findings, err := second.resend("2", tr.sales...)
+	must(t, err)
+	equal(t, second.account(ann).Balance-tr.account(ann).Balance, 60)
+	if len(findings) != 1 || findings[0].Kind != "advanced" || findings[0].Amount != 60 {
+		t.Errorf("the findings are %+v, and the account has 60 too much", findings)
+	}
+}
+
+func TestAnAccountThatARunHadReopenedIsFrozenAgainAfterASecondRestore(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann := tr.homes[0].fund(0, 0)
+	tr.request(setStatus(ann, "freeze", StatusFrozen))
+	first := tr.restored()
+	tr.mustCall(setStatus(ann, "unlogged", StatusOpen))
+	in := tr.request(deposit(ann, "in", 70))
+	var second market
+	_, _, err := Resend("1", in.line(), func(c Command) *Result {
+		if c.Op == OpDeposit {
+			second = first.restored()
+		}
+		return new(first.call(c))
+	})
+	must(t, err)
+	equal(t, second.account(ann).Status, StatusOpen)
+	_, err = second.resend("2", in)
+	must(t, err)
+	equal(t, second.account(ann).Status, StatusFrozen)
+	equal(t, second.account(ann).Balance, 70)
 }

@@ -26,7 +26,7 @@ func tenantOf(token string) (string, error) {
 }
 
 func init() {
-	wallet.Resend = func(file string, cluster func(wallet.Command) *wallet.Result) (findings []wallet.Finding, writes int, _ error) {
+	wallet.Resend = func(restore, file string, cluster func(wallet.Command) *wallet.Result) (findings []wallet.Finding, writes int, _ error) {
 		log := &resend.Log{TenantOf: tenantOf}
 		if err := log.Read("requests", strings.NewReader(file)); err != nil {
 			return nil, 0, err
@@ -35,7 +35,7 @@ func init() {
 		for _, e := range service.App.Endpoints {
 			g.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) { serve(w, r, e, cluster) })
 		}
-		report, err := log.Send(context.Background(), resend.Target{Restore: "1", Client: func(token string) *client.Client {
+		report, err := log.Send(context.Background(), resend.Target{Restore: restore, Client: func(token string) *client.Client {
 			c, _ := client.New(client.Config{Gateways: []string{"http://gateway"}, Token: token, Transport: g, RetryFor: -1}) // These are valid.
 			return c
 		}})

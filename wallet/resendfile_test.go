@@ -20,7 +20,7 @@ type Finding struct {
 
 // Resend runs package resend on a file, against a cluster that answers commands, or is out of reach if it gives nil.
 // That package imports this one, so the tests of package wallet_test provide it.
-var Resend func(file string, cluster func(Command) *Result) (findings []Finding, writes int, err error)
+var Resend func(restore, file string, cluster func(Command) *Result) (findings []Finding, writes int, err error)
 
 // follow has package resend work on a restored market, and returns what is left of its advances. In some trades the first runs
 // are cut off at some call, before or after that takes effect. In those and more, a further run must change nothing.
@@ -43,7 +43,7 @@ func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (
 	var writesLeft int
 	var asked bool
 	run := func() ([]Finding, int, error) {
-		return Resend(strings.Join(lines, "\n"), func(c Command) *Result {
+		return Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
 			mu.Lock()
 			defer mu.Unlock()
 			if writesLeft == 0 {

@@ -3,8 +3,10 @@ package backup_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -19,6 +22,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
 )
 
 // twoCuts is an archive in whose later cut the first account has one more than in the earlier.
@@ -72,8 +76,33 @@ func anotherRestoreOpensACell(c *cluster, from twoCuts) {
 		c.t.Fatalf("the second restore ends with %v, and %d cells are open that were never loaded", err, cell.Count-1-closed)
 	}
 	c.refuses("without --at", "restore", "--from", from.url, "--at", from.between.Format(time.RFC3339Nano))
+	c.showsEveryAccount(from)
 	c.run("restore", "--from", from.url)
 	c.holds(opening + 1)
+}
+
+// showsEveryAccount demands each once from Restore.Found, which lists what was in flight, as the later cut has it. It opens no cell.
+func (c *cluster) showsEveryAccount(from twoCuts) {
+	ctx, interrupt := context.WithCancel(c.t.Context())
+	defer interrupt()
+	client := must(c.Admin())
+	defer client.Close()
+	table := wallet.Tables[slices.IndexFunc(wallet.Tables, func(t cellgate.Table) bool { return t.Name == "accounts" })]
+	got, want := map[any]int64{}, map[any]int64{}
+	for i := range accounts {
+		want[account(i)] = opening
+	}
+	want[account(0)]++
+	r := backup.Restore{Cluster: client, Archive: from.archive, Progress: func(int64, int64) {}, Prefix: table.Prefix, Found: func(key, value []byte) {
+		row := must(table.Row(key, value))
+		got[row[0]] += row[1].(int64)
+		if len(got) == accounts {
+			interrupt()
+		}
+	}}
+	if _, err := r.Run(ctx); !maps.Equal(got, want) {
+		c.t.Errorf("the resumed restore shows %d of %d accounts, with %d in the open cell's, and ends with %v", len(got), accounts, got[account(0)], err)
+	}
 }
 
 func backupStartsMeanwhile(c *cluster, from twoCuts) {

@@ -17,6 +17,8 @@ type account struct {
 	id string
 	// missed says that its absence has been reported.
 	exists, missed bool
+	// version is that of its last entry before the run.
+	version uint64
 	// queue has its answered payments that are still to be made, in order.
 	queue []*request
 	// holds and lastStatus are to be repeated at the end.
@@ -29,38 +31,47 @@ type account struct {
 	thaws, freezes, advances, repayments series
 }
 
-// series is an account's writes of one kind, whose keys are numbered from 1. So a later run finds them all.
+// series is an account's writes of one kind, whose keys are numbered from 1. So a later run finds them all, even after another restore.
 type series struct {
 	name  string
 	count int
-	sum   int64
+	// sum is the money that this restore's runs have moved, and earlier that of other restores'.
+	sum, earlier int64
 }
 
-func (a *account) keyAfter(s *series) string {
-	return fmt.Sprintf("%s%s-%s-%d", ownPrefix, a.Restore, s.name, s.count+1)
-}
+func (s *series) nextKey() string { return fmt.Sprintf("%s%s-%d", ownPrefix, s.name, s.count+1) }
 
-func (s *series) add(result client.KeyResult) { s.count, s.sum = s.count+1, s.sum+result.Entry.Amount }
+// advanceReference marks this restore's advances and repayments.
+func (x *run) advanceReference() string { return "advance after restore " + x.Restore }
+
+func (a *account) tally(s *series, result client.KeyResult) {
+	s.count++
+	if result.Entry.Reference == a.advanceReference() {
+		s.sum += result.Entry.Amount
+	} else {
+		s.earlier += result.Entry.Amount
+	}
+}
 
 // read finds what earlier runs have written.
 func (a *account) read(ctx context.Context, s *series) error {
 	for {
-		result, err := a.bank.LookUp(ctx, a.id, a.keyAfter(s))
+		result, err := a.bank.LookUp(ctx, a.id, s.nextKey())
 		if err != nil {
 			return ignore(err, client.ErrKeyNotFound)
 		}
-		s.add(result)
+		a.tally(s, result)
 	}
 }
 
 // extend makes the next write of a series.
 func (a *account) extend(ctx context.Context, s *series, c wallet.Command) error {
-	c.Account, c.Key = a.id, a.keyAfter(s)
+	c.Account, c.Key = a.id, s.nextKey()
 	result, err := write(ctx, a.bank, c)
 	if err != nil {
 		return err
 	}
-	s.add(result)
+	a.tally(s, result)
 	if result.Status != client.Applied {
 		return fmt.Errorf("the write with the key %q was %s %s", c.Key, result.Status, string(result.Code))
 	}
@@ -68,12 +79,13 @@ func (a *account) extend(ctx context.Context, s *series, c wallet.Command) error
 }
 
 func (a *account) survey(ctx context.Context) error {
-	if _, err := a.bank.Account(ctx, a.id); err != nil {
+	now, err := a.bank.Account(ctx, a.id)
+	if err != nil {
 		return ignore(err, client.ErrAccountNotFound)
 	}
-	a.exists = true
+	a.exists, a.version = true, now.Version
 	a.thaws.name, a.freezes.name, a.advances.name, a.repayments.name = "thaw", "freeze", "advance", "repay"
-	err := cmp.Or(a.read(ctx, &a.thaws), a.read(ctx, &a.advances))
+	err = cmp.Or(a.read(ctx, &a.thaws), a.read(ctx, &a.advances))
 	if err == nil && a.thaws.count+a.advances.count > 0 {
 		err = cmp.Or(a.read(ctx, &a.freezes), a.read(ctx, &a.repayments))
 	}
@@ -116,7 +128,7 @@ func (a *account) covers(ctx context.Context, amount int64, insist bool) (bool, 
 	}
 	a.changing.Lock()
 	defer a.changing.Unlock()
-	return true, a.extend(ctx, &a.advances, wallet.Command{Op: wallet.OpDeposit, Amount: amount - now.Available, Terms: wallet.Terms{Reference: "advance after a restore"}})
+	return true, a.extend(ctx, &a.advances, wallet.Command{Op: wallet.OpDeposit, Amount: amount - now.Available, Terms: wallet.Terms{Reference: a.advanceReference()}})
 }
 
 func (a *account) finish(ctx context.Context) error {
@@ -156,15 +168,20 @@ func (a *account) finish(ctx context.Context) error {
 	return r.blame(a.send(ctx, r, r.Command))
 }
 
-// repay withdraws what has been advanced, as far as the account covers it.
+// repay withdraws what has been advanced, as far as the account covers it. What an earlier restore left it only
+// reports, since that may have been written off.
 func (a *account) repay(ctx context.Context) error {
+	if left := a.advances.earlier + a.repayments.earlier; left > 0 {
+		a.add(Finding{Kind: Advanced, Account: a.id, Amount: left,
+			Detail: fmt.Sprintf("an earlier restore had advanced it %d: withdraw that, unless it has been withdrawn or written off", left)})
+	}
 	owed := func() int64 { return a.advances.sum + a.repayments.sum }
 	if owed() == 0 {
 		return nil
 	}
 	now, err := a.ready(ctx, false)
 	if amount := min(owed(), now.Available, wallet.MaxAmount); err == nil && amount > 0 {
-		err = a.extend(ctx, &a.repayments, wallet.Command{Op: wallet.OpWithdraw, Amount: amount, Terms: wallet.Terms{Reference: "advance after a restore", Override: true}})
+		err = a.extend(ctx, &a.repayments, wallet.Command{Op: wallet.OpWithdraw, Amount: amount, Terms: wallet.Terms{Reference: a.advanceReference(), Override: true}})
 	}
 	if err == nil && owed() > 0 {
 		a.add(Finding{Kind: Advanced, Account: a.id, Amount: owed(), Detail: fmt.Sprintf("it had spent %d for which the files show no source", owed())})

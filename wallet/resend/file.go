@@ -47,6 +47,7 @@ type answer struct {
 	Code      client.Code      `json:"code"`
 	Status    any              `json:"status"` // A problem's is a number.
 	Kind      string           `json:"kind"`
+	Amount    int64            `json:"amount"`
 	Version   uint64           `json:"version"`
 	Time      time.Time        `json:"time"`
 	Tenant    string           `json:"tenant"`

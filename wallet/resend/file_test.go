@@ -100,6 +100,8 @@ func TestABadLineIsNamed(t *testing.T) {
 		change(":5}", ":5.0}"):               "amount",
 		change(`"version":7,`, ""):           "needs its answer's version",
 		change(`:7`, ":8"):                   "f:1 has another answer",
+		change(":5}", ":6}"):                 "f:1 has another answered request",
+		change(`:7`, `:7,"amount":-50`):      "the amount 5, and the answer -50",
 		change(`"shop"`, `"shoq"`):           "no such token",
 		change(`"shop"`, `"wallet"`):         "of tenant shop, but token \"wallet\" is in tenant main",
 		change(`,"tenant":"shop"`, ""):       "of tenant main, but token \"shop\" is in tenant shop",

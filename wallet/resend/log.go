@@ -46,6 +46,8 @@ type request struct {
 	credit *client.Entry
 	// created says that an opening made its account. The others say that a cancel or a release was sent, and not answered.
 	created, cancelling, releasing bool
+	// answered says that a line has the Command itself as applied, and not only its key.
+	answered bool
 	// inFlight says that the cut had the transfer unsettled.
 	inFlight bool
 
@@ -214,6 +216,13 @@ func (r *request) noteWrite(attempt *request, in *line, got *answer) error {
 	if r.Op != 0 && r.fate == applied && attempt.fate == applied && r.version != 0 && got.Version != 0 && got.Version != r.version {
 		return fmt.Errorf("%s has another answer for this account, tenant and key", r.place)
 	}
+	if r.answered && attempt.fate == applied && (r.Op != attempt.Op || r.Amount != attempt.Amount || r.To != attempt.To) {
+		return fmt.Errorf("%s has another answered request for this account, tenant and key", r.place)
+	}
+	if got.Amount != 0 && attempt.fate == applied && max(got.Amount, -got.Amount) != attempt.Amount {
+		return fmt.Errorf("the body has the amount %d, and the answer %d", attempt.Amount, got.Amount)
+	}
+	r.answered = r.answered || attempt.fate == applied
 	// A key's answered request displaces any other that was sent under it.
 	if r.Op == 0 || attempt.fate > unanswered {
 		r.Command, r.place, r.token = attempt.Command, attempt.place, attempt.token

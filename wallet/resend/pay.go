@@ -34,10 +34,12 @@ func (r *request) parties(own bool) (ids []string) {
 }
 
 // taken reports whether a payment's key has any result but that payment.
-func (r *request) taken() bool {
-	e := r.now.Entry
+func (r *request) taken() bool { return r.now.Status != "" && !r.made(r.now.Entry) }
+
+// made reports whether an entry is one that the payment would make.
+func (r *request) made(e client.Entry) bool {
 	kind := map[wallet.Op]client.Kind{wallet.OpDeposit: client.KindDeposit, wallet.OpWithdraw: client.KindWithdrawal, wallet.OpTransfer: client.KindTransferOut}[r.Op]
-	return r.now.Status != "" && (e.Kind != kind || max(e.Amount, -e.Amount) != r.Amount || e.Counterparty != r.To)
+	return e.Kind == kind && max(e.Amount, -e.Amount) == r.Amount && e.Counterparty == r.To
 }
 
 // pay makes each account's answered payments in their order, and each once the account covers it. When all accounts wait

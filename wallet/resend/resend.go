@@ -21,6 +21,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/wallet"
 )
@@ -194,7 +195,33 @@ func (x *run) survey(ctx context.Context) error {
 			}
 		}
 	}
-	return errors.Join(missing...)
+	if len(missing) > 0 {
+		return errors.Join(missing...)
+	}
+	return eachRequest(ctx, x.keyed, x.refuseDouble)
+}
+
+// refuseDouble stops at an answered payment that the ledger has already, but otherwise than its line says. Sending it would pay twice.
+func (x *run) refuseDouble(ctx context.Context, r *request) error {
+	switch e := r.now.Entry; {
+	case !r.owed():
+		return nil
+	case r.taken() && e.Version != 0:
+		return fmt.Errorf("this key has already made another payment, a %s of %d at version %d: correct the line, or remove it", e.Kind, e.Amount, e.Version)
+	case r.now.Status != "" || r.version == 0 || r.version > x.accounts[r.Account].version:
+		return nil
+	}
+	page, err := x.bank.Entries(ctx, r.Account, client.Page{Limit: 1, Before: r.version + 1})
+	if err != nil || len(page) == 0 {
+		return err
+	}
+	// An earlier run may have given that version to another tenant's line with the same key.
+	e := page[0]
+	if other := x.byKey[keyID{r.Account, e.Tenant, e.Key}]; e.Key == r.Key && r.made(e) && (other == nil || other.Op == 0 || other.version == r.version) {
+		return fmt.Errorf("the ledger has this payment at version %d in tenant %s, but token %q is in tenant %s here, where it would miss its keys; if they are two payments, add the other's line",
+			e.Version, cmp.Or(e.Tenant, cellgate.MainTenant), r.token, cmp.Or(r.Tenant, cellgate.MainTenant))
+	}
+	return nil
 }
 
 // free keeps what took no money from taking any, frees the money of holds that had ended, and repeats the reopenings.
