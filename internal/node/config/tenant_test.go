@@ -43,6 +43,7 @@ func TestATokenStaysInTheTenantThatItMustName(t *testing.T) {
 		"{name: new, scopes: [read], accounts: p-}":         "must be a list",
 		`{name: new, scopes: [read], accounts: [""]}`:       "must not be empty",
 		"{name: new, scopes: [read], accounts: [p-*]}":      "not as a pattern",
+		`{name: n, scopes: [a], expires: "2030-01-31"}`:     "written without quotes",
 		"{name: new, scopes: [read], expires: 30d}":         "sites.yaml:7: expires must be a date",
 		"{name: new, scopes: [read], expires: 2030-02-30}":  "sites.yaml:7: expires must be a date",
 		"{name: n, scopes: [a], expires: 2030-01-01 9:0:0}": "with its zone",
