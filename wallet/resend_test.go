@@ -235,3 +235,23 @@ func TestAnAccountThatARunHadReopenedIsFrozenAgainAfterASecondRestore(t *testing
 	equal(t, second.account(ann).Status, StatusFrozen)
 	equal(t, second.account(ann).Balance, 70)
 }
+
+func TestARunMakesEveryPaymentThoughAnotherTakesTheKeyOfItsAdvance(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann := tr.homes[0].fund(0, 0)
+	restored := tr.restored()
+	tr.mustCall(deposit(ann, "unlogged", 100))
+	file := tr.request(withdraw(ann, "first", 10)).line() + tr.request(withdraw(ann, "second", 20)).line()
+	// The other run makes an advance just after this one has found its key free.
+	findings, _, err := Resend("1", file, func(c Command) *Result {
+		r := restored.call(c)
+		if c.Key == "resend-advance-1" && r.Code == KeyUnused {
+			restored.mustCall(with(deposit(ann, c.Key, 10), Terms{Reference: "advance after restore 1"}))
+		}
+		return &r
+	})
+	must(t, err)
+	if len(findings) != 1 || findings[0].Amount != 30 {
+		t.Errorf("the findings are %+v, and should be an advance of 30", findings)
+	}
+}

@@ -86,8 +86,8 @@ func (a *account) survey(ctx context.Context) error {
 	a.exists, a.version = true, now.Version
 	a.thaws.name, a.freezes.name, a.advances.name, a.repayments.name = "thaw", "freeze", "advance", "repay"
 	err = cmp.Or(a.read(ctx, &a.thaws), a.read(ctx, &a.advances))
-	if err == nil && a.thaws.count+a.advances.count > 0 {
-		err = cmp.Or(a.read(ctx, &a.freezes), a.read(ctx, &a.repayments))
+	if err == nil && a.thaws.count > 0 {
+		err = a.read(ctx, &a.freezes)
 	}
 	return err
 }
@@ -119,16 +119,24 @@ func (a *account) refreeze(ctx context.Context) error {
 // covers reports whether the account can part with an amount. With insist it is advanced what it lacks.
 // A closed account is not waited for: its payment is to be declined, and reported.
 func (a *account) covers(ctx context.Context, amount int64, insist bool) (bool, error) {
-	now, err := a.ready(ctx, false)
-	if covered := now.Available >= amount || now.Status == client.AccountClosed; err != nil || covered || !insist {
-		return covered, err
+	for { // The advance's key may turn out to have one of another run's, which has been spent.
+		now, err := a.ready(ctx, false)
+		if covered := now.Available >= amount || now.Status == client.AccountClosed; err != nil || covered || !insist {
+			return covered, err
+		}
+		if err := a.advance(ctx, amount-now.Available); err != nil {
+			return false, err
+		}
 	}
+}
+
+func (a *account) advance(ctx context.Context, amount int64) error {
 	if _, err := a.ready(ctx, true); err != nil {
-		return false, err
+		return err
 	}
 	a.changing.Lock()
 	defer a.changing.Unlock()
-	return true, a.extend(ctx, &a.advances, wallet.Command{Op: wallet.OpDeposit, Amount: amount - now.Available, Terms: wallet.Terms{Reference: a.advanceReference()}})
+	return a.extend(ctx, &a.advances, wallet.Command{Op: wallet.OpDeposit, Amount: amount, Terms: wallet.Terms{Reference: a.advanceReference()}})
 }
 
 func (a *account) finish(ctx context.Context) error {
@@ -171,6 +179,13 @@ func (a *account) finish(ctx context.Context) error {
 // repay withdraws what has been advanced, as far as the account covers it. What an earlier restore left it only
 // reports, since that may have been written off.
 func (a *account) repay(ctx context.Context) error {
+	if a.advances.count == 0 {
+		return nil
+	}
+	// Another run may have added to either. The repayments are read first, so that none is known without its advance.
+	if err := cmp.Or(a.read(ctx, &a.repayments), a.read(ctx, &a.advances)); err != nil {
+		return err
+	}
 	if left := a.advances.earlier + a.repayments.earlier; left > 0 {
 		a.add(Finding{Kind: Advanced, Account: a.id, Amount: left,
 			Detail: fmt.Sprintf("an earlier restore had advanced it %d: withdraw that, unless it has been withdrawn or written off", left)})
