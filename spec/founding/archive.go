@@ -18,6 +18,8 @@ type witnessed struct {
 	founded, read bool
 	seed          uint8
 	heard         place
+	// ended says that an operator has since stopped the backup, or begun another.
+	ended bool
 	// leapt says that they have sealed the cell, with floor as the position that a next home must reach.
 	leapt bool
 	floor uint8
@@ -33,6 +35,8 @@ type archiveRules struct {
 	archiveAwaited, twoMayBeOld bool
 	// readsAfresh voids what was read before the founding.
 	readsAfresh bool
+	// witnessStays refuses to end the backup before the leap, if stores at two sites have restarted.
+	witnessStays bool
 }
 
 func (r archiveRules) steps(s witnessed, visit func(witnessed)) {
@@ -44,6 +48,10 @@ func (r archiveRules) steps(s witnessed, visit func(witnessed)) {
 	case s.founded:
 		visit(reading)
 		r.leap(s, visit)
+		if next := s; s.restarted.size() < 2 || !r.witnessStays {
+			next.ended = true
+			visit(next)
+		}
 	default:
 		visit(reading)
 		r.serve(s, visit)
@@ -93,7 +101,7 @@ func (r archiveRules) leap(s witnessed, visit func(witnessed)) {
 	}
 	next, twoRestarted := s, s.restarted.size() >= 2
 	switch {
-	case r.archiveAwaited && !s.read && (twoRestarted || !r.twoMayBeOld):
+	case r.archiveAwaited && !s.read && !s.ended && (twoRestarted || !r.twoMayBeOld):
 		next.needless = !twoRestarted
 	case r.archiveObjects && !reached:
 		next.needless = s.seed == s.last.term && s.logs[1] == s.last

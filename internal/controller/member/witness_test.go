@@ -112,6 +112,29 @@ func TestAStoppedBackupThatIsOutOfReachHoldsUpNoPowerCut(t *testing.T) {
 	c.await("every cell serves", c.leapt)
 }
 
+func TestNoChangeOfTheBackupEndsTheWaitForIt(t *testing.T) {
+	t.Parallel()
+	for name, setting := range map[string]*failover.Backup{
+		"a stop":          {},
+		"another archive": {On: true, Archive: "other", URL: "s3://other", Retain: time.Hour},
+	} {
+		for _, shutOut := range [][celltest.Sites]bool{noneCanRead, {}} {
+			c, request := newBackedUpCluster(t), failover.Request{Op: failover.OpBackup, Backup: setting}
+			c.archive[9].Position++
+			c.shutOut = shutOut
+			c.cutPower()
+			c.staysPut()
+			m := c.leader()
+			if _, err := m.coordinator.Change(c.now, m.cfg.Wall(), m.state, request); err == nil {
+				t.Fatalf("%s is accepted while the members %v cannot read the backup", name, shutOut)
+			}
+			c.must(failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{On: true, Archive: "id", URL: "s3://moved", Retain: time.Hour}})
+			c.awaitsRecovery("the backup has", "the backup has")
+			c.must(request)
+		}
+	}
+}
+
 func TestAReadingFromAnEarlierHistoryIsVoid(t *testing.T) {
 	t.Parallel()
 	c := newBackedUpCluster(t)

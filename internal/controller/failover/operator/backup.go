@@ -27,6 +27,9 @@ func (d *draft) setBackup() error {
 		return refuse(CodeInvalid, "a backup needs an archive, and a URL of at most %d bytes", maxURLBytes)
 	case b.Archive != "" && b.Retain < MinRetain:
 		return refuse(CodeInvalid, "a backup is retained for at least %v", MinRetain)
+	case (!b.On || b.Archive != d.State.Backup().Archive) && d.leap.NeedsArchive():
+		return refuse(CodeNotNow, "most members have restarted, and the running backup must show that the stores are on their latest folders; "+
+			"stop or replace it once no cell is unconfirmed. `cellgate status` says what they wait for")
 	case !b.On:
 		d.backup = new(d.State.Backup())
 		if b.Archive != "" { // A start that failed gives the last archive back.

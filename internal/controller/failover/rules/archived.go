@@ -11,8 +11,12 @@ import (
 // folders that have all gone back, even within one epoch. Names in brackets are those of spec/founding/archive.go.
 
 // AwaitsArchive reports whether a running backup has yet to be read, and a pair may be on old folders [archiveAwaited, twoMayBeOld].
-func (l *Leap) AwaitsArchive() bool {
-	return l.State.Backup().On && l.ArchiveUnread() && l.pairMayBeOld()
+func (l *Leap) AwaitsArchive() bool { return l.ArchiveUnread() && l.NeedsArchive() }
+
+// NeedsArchive reports whether only a running backup can show that no pair is on old folders. It must then go on running, even
+// if it has been read, since another leader or founding would not wait for one that has ended [witnessStays].
+func (l *Leap) NeedsArchive() bool {
+	return l.State.Backup().On && l.State.InDoubt() && l.pairMayBeOld()
 }
 
 // ArchiveKnowsMore reports whether the backup has writes that the stores have lost [archiveObjects].
