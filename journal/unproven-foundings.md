@@ -76,6 +76,8 @@ Each node had a network namespace of its own, on four shared cores, and a caller
 
 The simulator passed its usual seeds, and 900 more of `TestSeeds` with their share of four other families.
 
+A second round, with an archive on MinIO, found that [stopping the backup ended the wait for it](bugs/stopped-backup-ends-wait.md), and [two waits](bugs/founding-waits-too-long.md) that were not foreseen.
+
 ## What is left
 
 These are [assumptions](../docs/guarantees.md#assumptions), since the nodes in reach see just what they would after a sound start.

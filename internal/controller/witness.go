@@ -15,8 +15,8 @@ import (
 const (
 	// witnessEvery paces the look for a founding, and witnessRetry the readings that fail.
 	witnessEvery, witnessRetry = 250 * time.Millisecond, time.Second
-	// witnessTimeout ends a reading that hangs. It takes four calls.
-	witnessTimeout = 20 * time.Second
+	// witnessTimeout ends a reading that hangs. The calls after its first, usually three, also get the time of witnessCalls such as that.
+	witnessTimeout, witnessCalls = 20 * time.Second, 10
 )
 
 func (c *controller) witnessFoundings(ctx context.Context) {
@@ -41,12 +41,28 @@ func (c *controller) witnessFoundings(ctx context.Context) {
 
 // readNewestCut fills in a reading's marks.
 func readNewestCut(ctx context.Context, setting failover.Backup, reading *failover.Reading) error {
-	ctx, cancel := context.WithTimeout(ctx, witnessTimeout)
-	defer cancel()
-	a, err := archive.OpenOwn(ctx, setting.URL, setting.Archive)
-	if err != nil {
+	var a *archive.Archive
+	return atPaceOfFirst(ctx, func(ctx context.Context) (err error) {
+		a, err = archive.OpenOwn(ctx, setting.URL, setting.Archive)
+		return err
+	}, func(ctx context.Context) error { return readMarks(ctx, a, reading) })
+}
+
+// atPaceOfFirst runs one call and then the rest, with deadlines that end a hang and spare a storage that is only slow.
+func atPaceOfFirst(ctx context.Context, first, rest func(context.Context) error) error {
+	within := func(limit time.Duration, step func(context.Context) error) error {
+		ctx, cancel := context.WithTimeout(ctx, limit)
+		defer cancel()
+		return step(ctx)
+	}
+	began := time.Now()
+	if err := within(witnessTimeout, first); err != nil {
 		return err
 	}
+	return within(witnessTimeout+witnessCalls*time.Since(began), rest)
+}
+
+func readMarks(ctx context.Context, a *archive.Archive, reading *failover.Reading) error {
 	cut, manifest, err := a.End(ctx)
 	switch {
 	case err != nil:

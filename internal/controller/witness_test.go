@@ -1,16 +1,19 @@
 package controller
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 func TestAReadingFailsUnlessItFindsTheNewestCutOfItsOwnArchive(t *testing.T) {
@@ -44,6 +47,27 @@ func TestAReadingFailsUnlessItFindsTheNewestCutOfItsOwnArchive(t *testing.T) {
 			}
 			if err := readNewestCut(t.Context(), setting, &reading); (err != nil) != test.fails || reading.Marks[7] != test.want {
 				t.Errorf("it has entry %v, and the error %v", reading.Marks[7], err)
+			}
+		})
+	}
+}
+
+func TestAReadingOutlastsASlowArchiveAndGivesUpOnAHungOne(t *testing.T) {
+	taking := func(d time.Duration) func(context.Context) error {
+		return func(ctx context.Context) error { clock.Sleep(ctx, d); return ctx.Err() }
+	}
+	for name, test := range map[string]struct {
+		first, rest, took time.Duration
+		fails             bool
+	}{
+		"each call takes 10 s": {10 * time.Second, 30 * time.Second, 40 * time.Second, false},
+		"the first hangs":      {time.Hour, 0, 20 * time.Second, true},
+		"a later one hangs":    {0, time.Hour, 20 * time.Second, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			if err := atPaceOfFirst(t.Context(), taking(test.first), taking(test.rest)); (err != nil) != test.fails || time.Since(began) != test.took {
+				t.Errorf("if %s, it gives %v after %v", name, err, time.Since(began))
 			}
 		})
 	}
