@@ -17,14 +17,20 @@ func restartAfterAFailover(t *testing.T, onOldFolders bool) (c *cluster, sum uin
 	return newCluster(t).failOverAndRestart(onOldFolders)
 }
 
-func (c *cluster) failOverAndRestart(onOldFolders bool) (_ *cluster, sum uint64) {
-	c.run(time.Second)
-	disks, stores := c.images(), c.stores
+// failOver cuts the first site off, and returns the sum of the epochs once its cells have moved.
+func (c *cluster) failOver() (sum uint64) {
 	c.cut[0] = true
 	c.await("the site's cells fail over", c.serving)
 	for _, r := range c.leader().state.Records() {
 		sum += uint64(r.Epoch)
 	}
+	return sum
+}
+
+func (c *cluster) failOverAndRestart(onOldFolders bool) (_ *cluster, sum uint64) {
+	c.run(time.Second)
+	disks, stores := c.images(), c.stores
+	sum = c.failOver()
 	c.makeCut()
 	if onOldFolders {
 		c.disks, c.stores = disks, stores
@@ -77,17 +83,29 @@ func TestMembersOnOldFoldersAwaitARecoveryIfAGatewayKnowsMore(t *testing.T) {
 
 func TestGatewaysStopNoMembersThatKeptTheirFolders(t *testing.T) {
 	t.Parallel()
-	c, sum := restartAfterAFailover(t, false)
-	epochs := new(cell.Epochs)
-	for id, r := range c.stores[1] {
-		epochs[id] = r.Epoch
-	}
-	c.await("every cell serves", func() bool {
-		for _, m := range c.members {
-			m.Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum, Gateways: msg.RouteCoverage{Later: epochs}})
+	for name, fault := range map[string]func(*cluster){
+		"a power cut": (*cluster).cutPower,
+		"the controller's crash in a site's loss": func(c *cluster) {
+			c.cut[0], c.inTransit = true, nil
+			c.restart(everySite...)
+		},
+	} {
+		c := newCluster(t)
+		c.run(time.Second)
+		sum := c.failOver()
+		c.cut[0] = false
+		fault(c)
+		epochs := new(cell.Epochs)
+		for id, r := range c.stores[1] {
+			epochs[id] = r.Epoch
 		}
-		return c.leapt()
-	})
+		c.await("every cell serves after "+name, func() bool {
+			for _, m := range c.members {
+				m.Step(c.now, msg.To(cell.FirstGuest), &msg.Subscribe{Sum: sum, Gateways: msg.RouteCoverage{Later: epochs}})
+			}
+			return c.leapt()
+		})
+	}
 }
 
 // hearGateway has a gateway tell every member of its epochs for ten seconds.

@@ -72,7 +72,7 @@ func swapDisk(w *world, n *node) (string, func()) {
 	}
 	s.stop()
 	w.expose(s, w.histories...)
-	s.disk = pick(w, append(s.backups, &memdisk.Disk{})...).Image()
+	s.swapped, s.disk = true, pick(w, append(s.backups, &memdisk.Disk{})...).Image()
 	return s.Name, s.start
 }
 

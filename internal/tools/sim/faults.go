@@ -67,6 +67,7 @@ func (w *world) stopFaults() {
 		n.start()
 	}
 	callAll(w.faults.ends)
+	w.recoverBesideTwoEmptySites()
 }
 
 // anyVictim favours the nodes that matter.

@@ -113,6 +113,23 @@ func (w *world) recoverBesideWipedPair() {
 	}
 }
 
+// recoverBesideTwoEmptySites calls the operator to a run with no disaster, but only while stores at two sites truly are on empty disks
+// that no leader has vouched for. Even if one was only a spare, members that have restarted cannot tell that the two were no pair.
+func (w *world) recoverBesideTwoEmptySites() {
+	var sites cell.SiteSet
+	for _, s := range w.stores {
+		if s.swapped && !s.disk.Reserved.Vouched {
+			sites.Add(s.Site)
+		}
+	}
+	if w.mode == modeSafe && sites.Count() >= 2 {
+		w.after(time.Second, func() {
+			w.recoverBesideWipedPair()
+			w.recoverBesideTwoEmptySites()
+		})
+	}
+}
+
 func (w *world) anyPair() []*node {
 	r := pick(w, w.histories...).latest
 	return []*node{w.node(r.Home.Store), w.node(r.Standby.Store)}

@@ -22,7 +22,6 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 				w.stopAll(w.nodes)
 				trueHome := home.disk
 				home.disk, standby.disk = oldHome, oldStandby
-				w.giveWordWhenAsked()
 				start := func(nodes ...*node) {
 					for _, n := range nodes {
 						n.start()
@@ -36,6 +35,7 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 					}
 				}
 				if pairLate { // The cell is stuck before anyone knows the floor.
+					w.giveWordWhenAsked()
 					start(except(except(w.nodes, spare), home.node)...)
 					start(spare)
 					start(home.node)
@@ -45,6 +45,9 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 				expectClosed("beside the spare")
 				w.stopAll(w.nodes)
 				w.runFor(time.Second) // The spare's last beats must reach no new member.
+				if !pairLate { // With every store back it has needed no operator so far.
+					w.giveWordWhenAsked()
+				}
 				start(except(w.nodes, spare)...)
 				expectClosed("without the spare")
 				home.stop()

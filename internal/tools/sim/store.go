@@ -26,6 +26,8 @@ type storeHost struct {
 	// copies is by cell, and nil while the process is down.
 	copies        []*copyDisk
 	leaving, full bool
+	// swapped says that a fault has replaced its disk.
+	swapped bool
 	// starved counts the faults that take its processor away.
 	starved int
 	// asleep says that no loop runs its copies, though it goes on beating.
