@@ -15,7 +15,7 @@ import (
 const (
 	// witnessEvery paces the look for a founding, and witnessRetry the readings that fail.
 	witnessEvery, witnessRetry = 250 * time.Millisecond, time.Second
-	// witnessTimeout ends a reading that hangs. The calls after its first, usually three, also get the time of witnessCalls such as that.
+	// witnessTimeout ends a reading that hangs. The few calls after its first also get the time of witnessCalls such as that.
 	witnessTimeout, witnessCalls = 20 * time.Second, 10
 )
 

@@ -2,7 +2,7 @@
 
 ## A slow archive was never read
 
-A reading takes four calls, and had 20 s for all of them. With 6 s for each call, every reading failed in its last one. After a power cut from which
+A reading had 20 s for all its calls. With 6 s for each, it failed in the fourth. After a power cut from which
 everything returned, no cell took a write in the 55 s that we watched, and `status` told us to let the members reach a backup that they did reach.
 
 | Option | Verdict |
@@ -10,6 +10,8 @@ everything returned, no cell took a write in the 55 s that we watched, and `stat
 | Leave it to each call's limit of a minute | No. Cells would reopen up to a minute after a hung archive is mended, where it now takes at most 20 s. |
 | Double the limit after each failure | No, for the same reason. |
 | **Give the later calls ten times what the first took, beside the 20 s** | Chosen. A hang costs what it did. A first call of over 20 s still counts as out of reach. |
+
+On the same archive, cells now take writes 43 s after the power cut, with no operator.
 
 **Test.** `TestAReadingOutlastsASlowArchiveAndGivesUpOnAHungOne`.
 
