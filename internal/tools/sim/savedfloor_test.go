@@ -45,7 +45,7 @@ func TestACellBelowItsFloorStaysClosedThroughAnotherPowerCut(t *testing.T) {
 				expectClosed("beside the spare")
 				w.stopAll(w.nodes)
 				w.runFor(time.Second) // The spare's last beats must reach no new member.
-				if !pairLate { // With every store back it has needed no operator so far.
+				if !pairLate {        // With every store back it has needed no operator so far.
 					w.giveWordWhenAsked()
 				}
 				start(except(w.nodes, spare)...)
