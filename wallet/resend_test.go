@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -157,10 +156,7 @@ func (m market) resend(restore string, sales ...*sale) ([]Finding, error) {
 	for _, s := range sales {
 		lines = append(lines, s.line())
 	}
-	var mu sync.Mutex
 	findings, _, err := Resend(restore, strings.Join(lines, "\n"), func(c Command) *Result {
-		mu.Lock()
-		defer mu.Unlock()
 		m.settle()
 		return new(m.call(c))
 	})

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/client"
@@ -31,9 +32,15 @@ func init() {
 		if err := log.Read("requests", strings.NewReader(file)); err != nil {
 			return nil, 0, err
 		}
+		var mu sync.Mutex
+		inTurn := func(c wallet.Command) *wallet.Result {
+			mu.Lock()
+			defer mu.Unlock()
+			return cluster(c)
+		}
 		g := gateway{http.NewServeMux()}
 		for _, e := range service.App.Endpoints {
-			g.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) { serve(w, r, e, cluster) })
+			g.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) { serve(w, r, e, inTurn) })
 		}
 		report, err := log.Send(context.Background(), resend.Target{Restore: restore, Client: func(token string) *client.Client {
 			c, _ := client.New(client.Config{Gateways: []string{"http://gateway"}, Token: token, Transport: g, RetryFor: -1}) // These are valid.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/ferrowise/cellgate"
@@ -18,7 +17,7 @@ type Finding struct {
 	Amount                int64
 }
 
-// Resend runs package resend on a file, against a cluster that answers commands, or is out of reach if it gives nil.
+// Resend runs package resend on a file, against a cluster that answers one command at a time, or is out of reach if it gives nil.
 // That package imports this one, so the tests of package wallet_test provide it.
 var Resend func(restore, file string, cluster func(Command) *Result) (findings []Finding, writes int, err error)
 
@@ -39,13 +38,10 @@ func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (
 			used["transfer in doubt"]++
 		}
 	}
-	var mu sync.Mutex
 	var writesLeft int
 	var asked bool
 	run := func() ([]Finding, int, error) {
 		return Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
-			mu.Lock()
-			defer mu.Unlock()
 			if writesLeft == 0 {
 				return nil
 			}
