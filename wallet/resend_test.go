@@ -61,6 +61,7 @@ func inRandomTrades(t *testing.T, test func(*testing.T, *trade, market, map[stri
 				tr.step()
 			}
 			test(t, tr, restored, used)
+			equal(t, used["answered payment declined"], 0) // A new key would hide that from the balances.
 		})
 	}
 	t.Log(used)

@@ -93,6 +93,9 @@ func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (
 	for _, f := range findings {
 		advances[f.Account] += f.Amount
 		used[f.Kind]++
+		if strings.Contains(f.Detail, "its key now has another result") {
+			used["answered payment declined"]++
+		}
 		for remedy, words := range map[string]string{
 			"transfer now paid": "transfer had been returned", "transfer now returned": "transfer had completed",
 			"fee now paid": "fee had not been paid", "fee now returned": "fee had been paid",
