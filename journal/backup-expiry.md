@@ -23,6 +23,7 @@ The two runs that matter, a power cut and a going back past a `stop` that never 
 | **The number alone** | Chosen. It is in every name of every release's archive, and already passes between leaders. |
 
 Leaders raised the number once a second, and sooner when a cell had a new home. That early cut is gone, so the number is a lower bound on real time, but for one at each election. The cost is up to 0.75 s more in the backup's age after a move.
+That bound failed in [two cases](bugs/quick-cuts-expire-early.md), so the dates may now lower each gap between two cuts.
 A number stands still while there is no leader or no backup, which only keeps cuts longer. It goes on through an outage of the storage, as real time does.
 
 The age of a snapshot, and the sound cuts that a check may rest on, count in numbers too. Otherwise a snapshot dated four days ahead would have pinned the log for as long. A setting is dated after the one before it, and damage after its setting: under a setting from a fast clock, a shorter retention was ignored and damage was not shown.

@@ -1,10 +1,15 @@
-# Cuts of b12e7723 can expire early after an upgrade
+# Cuts expired early where their numbers outran time
 
-**Found by** an independent tester, who counted an old leader's cuts on real processes. It is open.
+**Found by** an independent tester, who looked for ways in which a number [is not a second](../backup-expiry.md), and staged two on real processes.
 
-**How it shows.** While sites were evacuated and restored, b12e7723 made 91 cuts in 49 s. Its limit is four a second. Expiry now [takes each number for a second](../backup-expiry.md), so it finds older cuts that much too old.
-The grace of an hour covers 3,600 such cuts: 70 minutes of moves at the measured rate, and 20 at the limit. Beyond that, as many seconds go from the far end of the retention. It ends one retention after the upgrade.
+**How it showed.**
 
-**Why it is open.** Nothing in a manifest says which release numbered it. Asking the wall clock too would cure it, but for all cuts that lets a wrong clock stop expiry in silence. It would take a record of the first cut that a new leader made.
+- All folders went back to a time when archive A was in use, and the backup went on there. It was then started in B, which the undone history had taken further, and in A again. The numbers leapt from 29 to 79, and all six cuts of 11 to 15 s ago were gone under `--retain 20s`.
+- While sites were evacuated and restored, b12e7723 made 91 cuts in 49 s. Its limit is four a second. After an upgrade, 20 to 70 minutes of such moves would use up the hour of grace.
 
-**Test:** `TestCutsThatB12e7723NumberedQuicklyStayForTheRetention`, expected to fail.
+**Fix.** An age is the sum of the gaps between cuts, and each gap is the less of what the numbers and the dates show. Both are in the manifests' names.
+To compare whole ages would let one cut that is dated ahead hold expiry up for days. Taken gap by gap, a clock that leaps either way changes nothing. Dates under 100 ms apart are ignored, so one that sticks stops no expiry either.
+
+**The price.** Jitter in the dates only ever lowers a gap, so cuts stay a little longer. A wrong clock at the very moment of a leap in the numbers is not covered.
+
+**Test:** `TestACutIsNoOlderThanItsNumberOrItsDateShows`.

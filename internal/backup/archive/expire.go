@@ -19,6 +19,8 @@ const (
 	removeAtOnce = 1000
 	// maxGrace is how long a cut outlasts its retention, so that a restore which began in time can end.
 	maxGrace = time.Hour
+	// minDatedGap is less than any leader leaves between two cuts. Dates that are closer come from a clock that has stuck.
+	minDatedGap = 100 * time.Millisecond
 )
 
 // Expirer removes what no kept cut needs. It reads every kept manifest to know that, and
@@ -56,7 +58,7 @@ func noFloors() *floors {
 func (a *Archive) NewExpirer() *Expirer { return &Expirer{archive: a, seed: maphash.MakeSeed()} }
 
 // Expire removes the cuts that are past a recorded retention, and what only those need. The caller has
-// written newest. A cut's age is how far its number is beneath that one's, so no wall clock has a say.
+// written newest. A cut's age is the sum of the gaps from there to that one, so no wall clock can raise it.
 // Before each removal, confirm must say that the setting still holds.
 func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, confirm func() error) error {
 	a := e.archive
@@ -64,8 +66,7 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, con
 	if err != nil {
 		return err
 	}
-	keep := CutsIn(period + min(period, maxGrace, math.MaxInt64-period))
-	kept, expired, packs, err := e.sortCuts(ctx, newest, newest.Cut-min(keep, newest.Cut))
+	kept, expired, packs, err := e.sortCuts(ctx, newest, period+min(period, maxGrace, math.MaxInt64-period))
 	if err != nil || len(expired) == 0 {
 		return err
 	}
@@ -132,22 +133,38 @@ func (e *Expirer) removeBundles(ctx context.Context, end string, remove func([]s
 	return e.removeBeneath(ctx, a.packsOf(a.bundles()), a.packStem(subfolderOf(end)), func(packs []string) error { return remove(a.withLists(packs)) })
 }
 
-// sortCuts keeps the highest cut that is not above a number, and all that are higher.
+// gap returns how long before one manifest's cut another's was, at least. That is a second for each number, unless their dates show less:
+// numbers leap when the backup comes back from an archive that is further on, and b12e7723 raised them faster while cells moved.
+func (a *Archive) gap(earlier, later string) time.Duration {
+	from, fromDate, _ := a.parseManifestName(earlier)
+	to, toDate, _ := a.parseManifestName(later)
+	numbered := time.Duration(to-from) * CutEvery
+	if dated := toDate.Sub(fromDate); dated >= minDatedGap {
+		return min(numbered, dated)
+	}
+	return numbered
+}
+
+// sortCuts keeps the highest cut that has reached an age, and all that are higher.
 // A cut has expired only if it, that one and newest were listed, so a short listing expires less.
-func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, horizon uint64) (kept, expired, packs []string, err error) {
+func (e *Expirer) sortCuts(ctx context.Context, newest *Manifest, keep time.Duration) (kept, expired, packs []string, err error) {
 	own, ownListed, reached := e.archive.manifestName(newest), false, false
 	loose, errLoose := e.archive.sorted(ctx, listing{folder: e.archive.manifests()})
 	packs, errPacks := e.archive.sorted(ctx, listing{folder: e.archive.packsOf(e.archive.manifests())})
 	names, err := e.archive.withMembers(ctx, loose, packs)
 	err = errors.Join(errLoose, errPacks, err)
+	var age time.Duration
 	for _, name := range names {
-		switch cut, _, ok := e.archive.parseManifestName(name); {
+		switch _, _, ok := e.archive.parseManifestName(name); {
 		case !ok:
 		case reached:
 			expired = append(expired, name)
 		default:
+			if ownListed {
+				age += e.archive.gap(name, kept[len(kept)-1])
+			}
 			kept, ownListed = append(kept, name), ownListed || name == own
-			reached = reached || ownListed && cut <= horizon
+			reached = ownListed && age >= keep
 		}
 	}
 	if err == nil && !ownListed {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -86,21 +85,34 @@ func putCut(t *testing.T, a *Archive, cut, seq uint64) *Manifest {
 	return m
 }
 
-// That release raised the number up to four times a second while cells moved.
-func TestCutsThatB12e7723NumberedQuicklyStayForTheRetention(t *testing.T) {
-	if knownbug.Shows(t, `within the retention, is gone`) {
-		return
-	}
-	ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
-	var newest *Manifest
-	for cut := uint64(1); cut <= 13; cut++ {
-		s := msg.Snapshot{Name: a.NameSnapshot(0, 1), Parts: 1, Seq: 1}
-		newest, _ = ManifestOf(slices.Repeat([]msg.Head{{Cut: cut, UnixMicro: int64(cut) * 250_000, Snapshots: []msg.Snapshot{s}}}, cell.Count))
-		must(0, a.PutManifest(ctx, newest))
-	}
-	setting := Retention{Period: 4 * time.Second}
-	must(0, errors.Join(a.PutRetention(ctx, setting), a.NewExpirer().Expire(ctx, setting, newest, func() error { return nil })))
-	if _, err := a.Numbered(ctx, 1); err != nil {
-		t.Error("a cut of 3 s ago, within the retention, is gone:", err)
+// Of 13 cuts, those of the last 8 s are to be kept, and the one before.
+func TestACutIsNoOlderThanItsNumberOrItsDateShows(t *testing.T) {
+	for name, c := range map[string]struct {
+		// step is how far the dates are apart, and leap is added to the last number.
+		step time.Duration
+		leap uint64
+		kept int
+	}{
+		"a second apart":                {time.Second, 0, 9},
+		"b12e7723's, while cells moved": {250 * time.Millisecond, 0, 13},
+		"back from a later archive":     {time.Second, 300_000, 9},
+		"a clock that races":            {time.Hour, 0, 9},
+		"one that has stuck":            {time.Microsecond, 0, 9},
+		"one that goes back":            {-time.Hour, 0, 9},
+	} {
+		ctx, a := t.Context(), must(Create(t.Context(), "file://"+t.TempDir(), "app"))
+		var cuts []*Manifest
+		for i := range 13 {
+			head := msg.Head{Cut: uint64(i+1) + uint64(i/12)*c.leap, UnixMicro: time.Unix(1e9, 0).Add(time.Duration(i) * c.step).UnixMicro()}
+			head.Snapshots = []msg.Snapshot{{Name: a.NameSnapshot(0, 1), Parts: 1, Seq: 1}}
+			m, _ := ManifestOf(slices.Repeat([]msg.Head{head}, cell.Count))
+			must(0, a.PutManifest(ctx, m))
+			cuts = append(cuts, m)
+		}
+		setting := Retention{Period: 4 * time.Second}
+		must(0, errors.Join(a.PutRetention(ctx, setting), a.NewExpirer().Expire(ctx, setting, cuts[12], func() error { return nil })))
+		if kept := slices.DeleteFunc(cuts, func(m *Manifest) bool { return a.find(ctx, a.manifestName(m)) != nil }); len(kept) != c.kept {
+			t.Errorf("%s: %d cuts are kept, want %d", name, len(kept), c.kept)
+		}
 	}
 }
