@@ -45,6 +45,24 @@ Six labs ran side by side on 32 cores and one disk, so they were harsher than on
 
 So Batches cures a lack of CPU, and Queues a lack of disk. Appends shows no gain in these figures. It is kept since it is one condition, and with it no Append expired in a lab that ran alone. The run with 340 failovers led to the second version of Batches.
 
+## As it is now
+
+Four labs ran side by side, and old and new alternated. The host was quiet for the first old and new runs and the second old one. The cores waited for it for 52 s in all in the second new run, and for about 300 s in each third run.
+
+| Short of | Changes | Transfers/s in the surge's last 10 s | Their p99, s | % that fail 6 to 12 s after it | False failovers |
+|---|---|---|---|---|---|
+| CPU | None | 940, 215, 98 | 5.0, 5.1, 5.0 | 78, 9, 91 | 187, 103, 787 |
+| | Filters alone | 1,725, 2,553, 172 | 5.0, 4.9, 5.0 | 0.3, 0, 85 | 0, 0, 409 |
+| | Batches alone | 2,647, 1,579, 834 | 1.8, 2.5, 4.5 | 0, 0, 0 | 0, 0, 0 |
+| | All | 3,221, 1,718, 1,016 | 1.6, 2.4, 3.9 | 0, 0, 0 | 0, 0, 0 |
+| Disk | None | 125, 90, 32 | 5.0, 5.0, 5.0 | 44, 23, 13 | 153, 153, 210 |
+| | All | 2,023, 1,667, 937 | 1.7, 2.7, 4.5 | 0, 0, 0 | 0, 0, 0 |
+| Neither: 3,000 MiB | None | 4,802, 4,778, 4,798 | 0.22, 0.23, 1.8 | 0, 0, 0 | 0, 0, 0 |
+| | All | 4,791, 4,899, 4,469 | 0.21, 0.41, 2.6 | 0, 0, 0 | 0, 0, 0 |
+
+"None" is the same program with each change switched off. Filters raises the capacity, but alone it only moves the cliff.
+With the accounts in memory, the stores used 1.79 cores against 1.74 in the quiet pair. In the three pairs before, they used 2.08 to 2.16 against 1.99 to 2.14.
+
 ## What is left
 
 - While writes fill the disk, queries for rows that are not in memory get none of it.

@@ -59,4 +59,6 @@ The drawn test still allowed 20 of the slowest syncs, which is up to 60 s, thoug
 Both have a lost site, syncs of over 2.5 s at members and stores, and flapping links. In 1018 the first plan comes 5.4 s after the loss, and takes 5.9 s. Its pair's link then flaps, which takes 5 s to believe, and a second plan takes 7.6 s. The first write needs up to 11 s more. In 1246 the cell is on its 17th epoch when the time is up.
 
 **Not fixed.** No one of those steps waits in vain. A plan needs a sync at the members and at each store, and a write needs one at each store in turn, each after the sync under way. To choose better the first time, the controller would have to know of a link's flapping before it flaps.
-Syncing a write at both stores at once would save up to 6 s, but the home syncs only what its standby has checked, and that is a safety rule. `TestACellReopensInTimeThoughSlowSyncsCostItSeveralPlans` holds both seeds as a known issue.
+Syncing a write at both stores at once would save up to 6 s, but the home syncs only what its standby has checked, and that is a safety rule.
+
+Both seeds were made an expected failure, and passed within the hour, once unrelated commits had changed what they draw. That removed no cause, so the issue stays open without a test.

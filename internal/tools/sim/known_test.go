@@ -112,13 +112,6 @@ func TestACellReopensInTimeThoughSlowSyncsMeetFlappingLinks(t *testing.T) {
 	reopenInTime(t, 669, 549)
 }
 
-func TestACellReopensInTimeThoughSlowSyncsCostItSeveralPlans(t *testing.T) {
-	long.Test(t)
-	if !knownbug.Shows(t, `take no write for 30s`) {
-		reopenInTime(t, 1018, 1246)
-	}
-}
-
 func reopenInTime(t *testing.T, seeds ...uint64) {
 	for _, seed := range seeds {
 		if v := RunMachines(seed, Trace{}).Violation; v != nil {
