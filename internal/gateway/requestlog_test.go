@@ -93,9 +93,9 @@ func TestFailuresAreLoggedAtABoundedRateAndNothingElseIs(t *testing.T) {
 		r.do(t, "GET /v1/accounts/ada", "", "Authorization: Bearer secret-token", "X-Request-Id: "+odd+strings.Repeat("x", 1000)).is(401)
 	}
 	eventually(t, "each is logged or counted", func() bool {
-		return len(r.logged.with(`"invalid"`))+int(testutil.ToFloat64(r.requests.unlogged[reasonInvalid])) == flood
+		return len(r.logged.with(`"unknown_token"`))+int(testutil.ToFloat64(r.requests.unlogged[reasonUnknownToken])) == flood
 	})
-	lines := r.logged.with(`"invalid"`)
+	lines := r.logged.with(`"unknown_token"`)
 	if most := burstLines + 1 + int(linesPerSecond*time.Since(began).Seconds()); len(lines) < burstLines || len(lines) > most {
 		t.Errorf("%d lines were logged, want %d to %d", len(lines), burstLines, most)
 	}
