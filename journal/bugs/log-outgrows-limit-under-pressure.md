@@ -60,16 +60,29 @@ The first tester's script was run once more with the wait, and once without. Bot
 
 ## Refusing new writes
 
-A full disk already has homes refuse writes, by a flag in the standby's answers, and has a store drop its spares' entries. A store now does both once flushes that wait for a flusher keep the whole slack in use. No worker waits, so it looks neither stalled nor cut off, and the wire is unchanged.
+A full disk already has homes refuse writes, by a flag in the standby's answers. A store now does the same once flushes that wait for a flusher keep the whole slack in use. No worker waits, and the wire is unchanged.
 
 | Question | Choice |
 |---|---|
 | Should its cells fail over at once, as from a full disk? | No. Where all disks are alike, stores cross the line at different moments, and would pass their cells round |
 | Should they stay for ever? | No. Flushes that hang would then close cells beside sound stores. After 15 s on end the disk counts as having no room, which leaves half of the 30 s for the failover |
-| Should the controller hear of it before that? | Yes, as a store that takes no more copies. It would otherwise blame the link for the silent spares |
+| Should the controller hear of it before that? | Yes, as a store that takes no more copies. More would only lengthen its round of flushes |
 
 These were weighed by argument.
 
 **Cost.** Callers get 503 where the log used to grow. The first refusal can last a whole round of flushes, since every copy then keeps the oldest segment. `status` and the alert say "short of disk", and only the store's log says "too slow".
 
 **Tests.** `TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow` was an expected failure. Its writer now heeds the refusal, as a home does, and its bound is unchanged. The tests with quicker or hung flushes now also demand that nothing is refused. `TestADiskThatStaysOutrunCountsAsExhaustedUntilItCatchesUp` has the 15 s.
+
+### On real processes
+
+Five stores with a limit of 16 MiB took 2,400 transfers a second for two minutes, with every sync slowed alike. These are single runs, and none lost a write.
+
+| Syncs | Spares' entries are dropped | Peak of one log, MiB | Refusals | Failovers for `link_cut` |
+|---|---|---|---|---|
+| 100 ms | At the refusal | 33 | None | 0 |
+| 170 ms | At the refusal | 33 | For about 25 s, and 10 to 27% still failed at the end | 241 |
+| 170 ms | Only after the 15 s (kept) | 33 | For about 25 s, and then 0.5% failed at most | 102 |
+
+The last row's failovers are not explained. The likely cause is the spares' catching up, in a log that is itself near its greatest rate: it changes files 64 times within its limit, with syncs for each.
+That also makes a limit of 1 MiB useless on such a disk. With syncs of 150 ms, 5,000 transfers a second were offered and none was served, though no store refused for its log.

@@ -14,7 +14,7 @@ const retryRoomTicks = int(10 * time.Second / tick)
 // Refused reports whether the store has no room to be a cell's spare. It must then
 // take none of the cell's log: without a state to apply it to, that could only grow.
 func (s *Service) Refused(id cell.ID) bool {
-	if s.engine.Room().RefusesWrites() {
+	if s.engine.Room().Exhausted() {
 		return true
 	}
 	at := s.refusedAt[id].Load()

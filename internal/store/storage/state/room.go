@@ -65,7 +65,7 @@ func (r Room) short() bool { return r.Free < shortFactor*r.Reserve() }
 // Exhausted reports whether the disk can take no more writes, so that its cells are better off elsewhere.
 func (r Room) Exhausted() bool { return r.Free < r.Reserve()/2 || r.Unflushed }
 
-// RefusesWrites reports whether the store must add nothing to its log for callers, or as a spare.
+// RefusesWrites reports whether the store must take no more writes from callers. Only an Exhausted one drops its spares' log too.
 func (r Room) RefusesWrites() bool { return r.Exhausted() || r.Outrun }
 
 // ForCopies is what more copies may take.
