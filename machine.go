@@ -60,8 +60,8 @@ var ErrMachine = errors.New("the state is intact, and this program cannot use it
 const MaxEntryBytes = 7 << 20
 
 // Machine is the application in one cell, for as long as one store is its home.
-// But for a StandbyReader's queries, only the home runs it, one call at a time: a log entry holds the changes that
-// it made, which the other copies apply. It must not wait, or do any I/O.
+// But for a StandbyReader's queries, only the home runs it, one call at a time: a log entry holds
+// the changes that it made, which the other copies apply. It must not wait, or do any I/O.
 //
 // A write runs when it is appended, against the state at the end of the log,
 // and its result is held back until the entry is durable at two sites. The Machine

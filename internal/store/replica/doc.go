@@ -10,12 +10,13 @@
 //  3. call Flush, which writes, applies and sends in batches.
 //
 // What a copy does follows from its record alone. On each new record it drops
-// its roles, saves the record, and only then takes up the roles that the record
-// gives it (copy.go):
+// its roles, saves the record, and takes up the roles that the record gives it
+// (copy.go). It waits for the save first, but in the usual failover: there the next pair
+// begin as they learn the plan, and go on while they save its opening (plan.go).
 //
 //	state           named as          role
 //	open, serving   home              home (home.go), with a sender for each follower
-//	open, serving   standby, spare    follower (follower.go)
+//	open, serving   standby, spare    follower (follower.go); a standby also answers reads (standbyread.go)
 //	catching up     log source        sender to the next home (sender.go)
 //	catching up     next home         follower of the log source; from its marker on, a home that commits only jointly (joint.go)
 //	catching up     next standby      follower of the next home
