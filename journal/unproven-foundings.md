@@ -78,6 +78,11 @@ The simulator passed its usual seeds, and 900 more of `TestSeeds` with their sha
 
 A second round, with an archive on MinIO, found that [stopping the backup ended the wait for it](bugs/stopped-backup-ends-wait.md), and [two waits](bugs/founding-waits-too-long.md) that were not foreseen.
 
+## A site that is lost within the founding
+
+The simulator's last step loses a site as soon as every pair is verified, and demands writes within 30 s. In seed 1000000000000130 that came 0.55 s after most members and a store on an old disk had started, before the lost site's store had saved the reservation.
+That is the case above, so the cells waited, where b12e7723 would have gone on. The window is about a second after such a start. The step now first waits for the records to be confirmed, but only while some store's process has not been vouched for. A loss within a founding beside stores that kept running is still tried.
+
 ## What is left
 
 These are [assumptions](../docs/guarantees.md#assumptions), since the nodes in reach see just what they would after a sound start.

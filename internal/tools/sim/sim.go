@@ -249,6 +249,7 @@ func (w *world) play() {
 	w.awaitSiteChanges()
 	w.await("a complete pair for every cell", w.allServing)
 	if w.chance(0.4) {
+		w.await("the end of a founding beside a store that has restarted", w.bearsASilentStore)
 		w.outlast(pick(w, lastingKinds...))
 	}
 	w.tradeCalmly()
@@ -257,6 +258,13 @@ func (w *world) play() {
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
 	w.checkRest()
+}
+
+// bearsASilentStore is false in the one state in which the fourth promise lets a site's loss wait for an operator:
+// the members have yet to confirm their records, and a store's process is one that no controller has vouched for.
+func (w *world) bearsASilentStore() bool {
+	leader := w.leader()
+	return leader != nil && (!leader.core.State().InDoubt() || !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return s.copies != nil && !s.vouched }))
 }
 
 // awaitAggregation outlasts the time for which stores that have just started go direct.

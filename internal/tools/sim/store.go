@@ -28,6 +28,9 @@ type storeHost struct {
 	leaving, full bool
 	// swapped says that a fault has replaced its disk.
 	swapped bool
+	// vouched says that a controller has vouched for its present process.
+	vouched bool
+	bootID  cell.BootID
 	// starved counts the faults that take its processor away.
 	starved int
 	// asleep says that no loop runs its copies, though it goes on beating.
@@ -64,6 +67,7 @@ func (w *world) newBoot() cell.BootID {
 
 func (s *storeHost) boot() {
 	self := cell.Proc{Store: s.ID, Boot: s.w.newBoot()}
+	s.bootID, s.vouched = self.Boot, false
 	s.engine.start()
 	s.disk.Schema = wallet.Schema
 	var stored []replica.Stored
@@ -166,6 +170,7 @@ func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 // reserve saves a reservation, which takes a while, and is dropped by a stalled disk.
 func (s *storeHost) reserve(m *msg.Reserve) {
 	s.later(s.w.upTo(2*s.w.syncTime), func() {
+		s.vouched = s.vouched || m.Vouch == s.bootID
 		if r, news := s.heartbeater.Accept(m); news && s.stalls == 0 {
 			s.disk.Reserved = r
 			s.effect()
