@@ -60,7 +60,7 @@ The first tester's script was run once more with the wait, and once without. Bot
 
 ## Refusing new writes
 
-A full disk already has homes refuse writes, by a flag in the standby's answers. A store now does the same once flushes that wait for a flusher keep the whole slack in use. No worker waits, and the wire is unchanged.
+A full disk already has homes refuse writes, by a flag in the standby's answers. A store now does the same once flushes that wait for a flusher keep the whole slack in use ([later](#refusing-too-soon), twice the limit). No worker waits, and the wire is unchanged.
 
 | Question | Choice |
 |---|---|
@@ -86,3 +86,26 @@ Five stores with a limit of 16 MiB took 2,400 transfers a second for two minutes
 
 The last row's failovers are not explained. The likely cause is the spares' catching up, in a log that is itself near its greatest rate: it changes files 64 times within its limit, with syncs for each.
 That also makes a limit of 1 MiB useless on such a disk. With syncs of 150 ms, 5,000 transfers a second were offered and none was served, though no store refused for its log.
+b12e7723 serves next to none there either: 1,387 attempts of 297,503.
+
+## Refusing too soon
+
+An independent tester ran the same load on b12e7723, with syncs of 170 ms, and it refused nothing. Its log rose to a little over the slack, and fell again when the round of flushes ended. So the refusal had stopped a cluster that was keeping up.
+On such a disk a round takes about 20 s, mostly in syncs. A limit that holds the advised minute of writes has a slack of 15 s to 32 s, and the further flushers begin only halfway through that.
+
+| Limit, MiB | Writes are refused at | Peak, MiB | Attempts refused for the disk | Longest gap in a cell's writes, s |
+|---|---|---|---|---|
+| 16 | Never (b12e7723) | 36 | 0 | 5.8 |
+| 16 | The slack, or twice the limit: they are the same | 33 | 171,358 | 32 |
+| 32, a minute of writes | The slack | 49 | 84,509 | 21 |
+| 32 | Twice the limit (kept) | 51 | 0 | 14, early on, beside a third lab |
+
+These are single runs on a crowded machine, with probes 5 s apart and the log measured every 10 s. `check` passed in each, and no cell failed over.
+
+**Fix.** Writes are refused at twice the limit, and at least 16 MiB over it. That gives a round the whole minute. More flushers begin where they did, so a disk that keeps up has no longer a log than before.
+
+**Rejected,** by argument. A grace of some seconds would still refuse where the log settles above the slack. A higher floor would cure the second row, but leave a small limit with no meaning.
+
+**Cost.** At the default limit, a slow disk's log can take 2 GiB and not 1.25.
+
+**Test.** `TestARoundOfFlushesThatOutlastsTheSlackRefusesNoWrite` had writes refused for 8 s before.

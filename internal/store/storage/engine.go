@@ -257,7 +257,7 @@ func (e *Engine) onSynced(ticket uint64) {
 		return
 	}
 	e.flushesLate.Store(e.logIsOverLimit() && e.flushesAreLate())
-	if e.log.Written() >= at || e.flushesLate.Load() && !e.Room().Outrun && e.LogOverrun() {
+	if e.log.Written() >= at || e.flushesLate.Load() && !e.Room().Outrun && e.isOutrun() {
 		e.checkRoom()
 	}
 }

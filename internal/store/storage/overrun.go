@@ -27,9 +27,16 @@ func (e *Engine) LogOverrun() bool {
 // flushesAreLate reports whether more flushes should run at once.
 func (e *Engine) flushesAreLate() bool { return e.heldByFlushes() > e.opts.LogBytes+e.logSlack()/2 }
 
-// outrunFor is how long flushes have kept all of the log's slack in use, and whether they do now.
+// logCeiling is the size past which a log that waits for flushes takes no more writes. On a slow disk a round of flushes
+// outlasts the slack, and yet ends. A limit holds a minute of writes or more, so this gives the round that long.
+func (e *Engine) logCeiling() int64 { return e.opts.LogBytes + max(e.opts.LogBytes, minLogSlack) }
+
+// isOutrun reports whether flushes keep the log above its ceiling.
+func (e *Engine) isOutrun() bool { return e.LogOverrun() && e.heldByFlushes() > e.logCeiling() }
+
+// outrunFor is how long they have done so, and whether they do now.
 func (e *Engine) outrunFor() (_ time.Duration, outrun bool) {
-	if !e.LogOverrun() || e.heldByFlushes() <= e.opts.LogBytes+e.logSlack() {
+	if !e.isOutrun() {
 		e.outrunSince.Store(nil)
 		return 0, false
 	}

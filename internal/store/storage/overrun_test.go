@@ -41,13 +41,13 @@ type steadyLoad struct {
 
 const steadyLimit, steadyBytesPerSecond = 1 << 20, 1 << 20
 
-// writeSteadily writes twice the log's slack to so many cells in turn, and lets them trim it. Like a home, it adds
-// nothing while the room says so. It runs in a bubble.
+// writeSteadily writes twice the log's slack, or thrice its limit, to so many cells in turn, and lets them trim it.
+// Like a home, it adds nothing while the room says so. It runs in a bubble.
 func writeSteadily(t *testing.T, e *Engine, cells int) (load steadyLoad) {
 	const entryBytes = 32 << 10
 	e.statesSynced.Store(true) // That sync would wait for a sleeping flush's mutex, which stops a bubble's clock.
 	entries := []cell.Entry{{Epoch: 2, Changes: kv.Changes{}.Add([]byte("key"), make([]byte, entryBytes))}}
-	for i := range 2 * minLogSlack / entryBytes {
+	for i := range int(max(2*minLogSlack, 3*e.opts.LogBytes) / entryBytes) {
 		for ; e.Room().RefusesWrites(); load.refused += collectInterval {
 			time.Sleep(collectInterval)
 		}
@@ -84,6 +84,19 @@ func TestTheLogKeepsToItsSlackThoughFlushesAreSlow(t *testing.T) { keepsToItsSla
 func TestTheLogKeepsToItsSlackThoughAllFlushersAreTooSlow(t *testing.T) {
 	const flushTime, round = 6 * time.Second, 64 / 16
 	keepsToItsSlack(t, flushTime, round*flushTime)
+}
+
+func TestARoundOfFlushesThatOutlastsTheSlackRefusesNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, flushTime = 2 * minLogSlack, 5 * time.Second
+		e, err := Open(dataDir, Options{LogBytes: limit, FS: beforeFlush(func() error { time.Sleep(flushTime); return nil })})
+		must(t, err)
+		defer e.Close()
+		load := writeSteadily(t, e, 64)
+		if load.waited+load.refused > 0 || load.mostHeld <= limit+minLogSlack || load.mostHeld > 2*limit {
+			t.Errorf("appends waited for %v, writes were refused for %v, and the log reached %d KiB", load.waited, load.refused, load.mostHeld>>10)
+		}
+	})
 }
 
 func TestADiskThatStaysOutrunCountsAsExhaustedUntilItCatchesUp(t *testing.T) {

@@ -53,7 +53,7 @@ type Room struct {
 	Reclaimable uint64
 	// Refusing says that a snapshot has lately not fitted, and Unflushed that a flush has not.
 	Refusing, Unflushed bool
-	// Outrun says that the log has used up its slack, because the disk cannot flush as fast as writes come.
+	// Outrun says that the log has passed its ceiling, because the disk cannot flush as fast as writes come.
 	Outrun bool
 }
 
