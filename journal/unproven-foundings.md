@@ -81,7 +81,8 @@ A second round, with an archive on MinIO, found that [stopping the backup ended 
 ## A site that is lost within the founding
 
 The simulator's last step loses a site as soon as every pair is verified, and demands writes within 30 s. In seed 1000000000000130 that came 0.55 s after most members and a store on an old disk had started, before the lost site's store had saved the reservation.
-That is the case above, so the cells waited, where b12e7723 would have gone on. The window is about a second after such a start. The step now first waits for the records to be confirmed, but only while some store's process has not been vouched for. A loss within a founding beside stores that kept running is still tried.
+That is the case above, so the cells waited, where b12e7723 would have gone on. The window is about a second after such a start. The step now first waits for the records to be confirmed, but only if its fault would silence a store while one at another site has not been vouched for.
+A second reader found that this seed alone of 2,100 waits there, and narrowed the wait, whose first form ignored the fault and its victim. That step draws no other loss within a founding: `TestTheControllersCrashInASitesLossNeedsNeitherAnOperatorNorTheBackup` covers the one beside stores that kept running.
 
 ## What is left
 

@@ -249,7 +249,6 @@ func (w *world) play() {
 	w.awaitSiteChanges()
 	w.await("a complete pair for every cell", w.allServing)
 	if w.chance(0.4) {
-		w.await("the end of a founding beside a store that has restarted", w.bearsASilentStore)
 		w.outlast(pick(w, lastingKinds...))
 	}
 	w.tradeCalmly()
@@ -258,13 +257,6 @@ func (w *world) play() {
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
 	w.checkRest()
-}
-
-// bearsASilentStore is false in the one state in which the fourth promise lets a site's loss wait for an operator:
-// the members have yet to confirm their records, and a store's process is one that no controller has vouched for.
-func (w *world) bearsASilentStore() bool {
-	leader := w.leader()
-	return leader != nil && (!leader.core.State().InDoubt() || !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return s.copies != nil && !s.vouched }))
 }
 
 // awaitAggregation outlasts the time for which stores that have just started go direct.
@@ -288,6 +280,10 @@ func (w *world) outlast(kind faultKind) {
 	if w.chance(0.6) {
 		n = w.catchMidMove()
 	}
+	wholeSite := kind.name == "site cut" || kind.name == "site down"
+	if silencesAStore := wholeSite || kind.name != "link cut" && n.ID.Role() == cell.RoleStore; silencesAStore && w.unprovenWithout(n.Site) {
+		w.await("the end of a founding beside a store that has restarted", func() bool { return !w.unprovenWithout(n.Site) })
+	}
 	what, end := kind.inject(w, n)
 	w.logf("FAULT %s, until the cells reopen: %s", kind.name, what)
 	w.count("lasting fault: " + kind.name)
@@ -299,6 +295,14 @@ func (w *world) outlast(kind faultKind) {
 	debited := slices.DeleteFunc(slices.Clone(w.clients.writes), func(o *order) bool { return !o.unpaid() })
 	w.await("transfers during the fault", func() bool { return !slices.ContainsFunc(debited, (*order).unpaid) })
 	end()
+}
+
+// unprovenWithout reports whether the fourth promise would let cells wait for an operator, if a store at a site fell silent:
+// the members have yet to confirm their records, and no controller has vouched for the process of a store at another site.
+func (w *world) unprovenWithout(site cell.Site) bool {
+	leader := w.leader()
+	restarted := func(s *storeHost) bool { return s.Site != site && s.copies != nil && !s.vouched }
+	return leader != nil && leader.core.State().InDoubt() && slices.ContainsFunc(w.stores, restarted)
 }
 
 // allServing reports whether every cell is serving on a verified pair, and a leader knows it.
