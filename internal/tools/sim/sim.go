@@ -282,7 +282,7 @@ func (w *world) outlast(kind faultKind) {
 	}
 	wholeSite := kind.name == "site cut" || kind.name == "site down"
 	if silencesAStore := wholeSite || kind.name != "link cut" && n.ID.Role() == cell.RoleStore; silencesAStore && w.unprovenWithout(n.Site) {
-		w.await("the end of a founding beside a store that has restarted", func() bool { return !w.unprovenWithout(n.Site) })
+		w.await("the end of a founding beside a store that has restarted", func() bool { return w.leader() != nil && !w.unprovenWithout(n.Site) })
 	}
 	what, end := kind.inject(w, n)
 	w.logf("FAULT %s, until the cells reopen: %s", kind.name, what)
