@@ -17,3 +17,5 @@ Running the planner's `Repair` for each site would place the new spares exactly.
 The first estimate was low, because it dropped the lost site's spares' work. Counting that adds 6% with five sites. A lightly loaded store mostly pays fixed costs, and batches better as it gets more, so the estimate should err high there.
 
 **Not checked.** The lab's stores share one disk and the same cores, so free disk and the machine's share could not be compared with a real loss. The simulator's traces cover the packing. No real cluster was taken to 85%.
+
+An independent tester found that it first judged only load and disk. With one of three sites down it said that a second loss fits, which then closed all 256 cells. It now also counts the members and sites that would be left.

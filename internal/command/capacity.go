@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // siteLoss is a line of `cellgate capacity`.
@@ -19,6 +21,24 @@ type siteLoss struct {
 	Site string `json:"site"`
 	admin.Loss
 	Unabsorbed int `json:"unabsorbed_cells"`
+	// TooFewLeft says that no cell could fail over, whatever the load.
+	TooFewLeft bool `json:"too_few_left"`
+}
+
+// tooFewLeft reports whether a site's loss would leave fewer than a quorum of members, or stores at fewer than two sites.
+func tooFewLeft(s *admin.Status, lost string) bool {
+	members, sites := 0, map[string]bool{}
+	for _, n := range s.Nodes {
+		if n.TakesPart && n.Site != lost {
+			members++
+		}
+	}
+	for _, store := range s.Stores {
+		if store.Alive && store.Mode != failover.ModeRetired && store.Site != lost {
+			sites[store.Site] = true
+		}
+	}
+	return members < cell.Quorum || len(sites) < 2
 }
 
 func capacityCommand() *cobra.Command {
@@ -47,7 +67,9 @@ func lossesOf(s *admin.Status) (losses []siteLoss, _ error) {
 		if site.IfLost == nil {
 			return nil, errors.New("there is no estimate: it needs a leader that runs this release, and a report from every store that is up")
 		}
-		losses = append(losses, siteLoss{site.Name, *site.IfLost, site.Unabsorbed})
+		loss := siteLoss{site.Name, *site.IfLost, site.Unabsorbed, tooFewLeft(s, site.Name)}
+		loss.Fits = loss.Fits && !loss.TooFewLeft
+		losses = append(losses, loss)
 	}
 	return losses, nil
 }
@@ -70,7 +92,8 @@ func printLosses(w io.Writer, losses []siteLoss) {
 	for _, l := range losses {
 		verdict := "yes"
 		if !l.Fits {
-			verdict = "NO" + note(len(l.Overloaded) > 0, fmt.Sprint("stores overloaded: ", len(l.Overloaded))) +
+			verdict = "NO" + note(l.TooFewLeft, "too few sites or members would be left") +
+				note(len(l.Overloaded) > 0, fmt.Sprint("stores overloaded: ", len(l.Overloaded))) +
 				note(l.Unabsorbed > 0, fmt.Sprint("cells with no room for a third copy: ", l.Unabsorbed))
 		}
 		fmt.Fprintf(w, "%s\t%s\t%.2f\t%.0f%%\t%s\t%s\t%s\n", l.Site, l.Busiest, l.CPU, 100*l.Busy, l.Fullest, humanize.IBytes(l.FreeBytes), verdict)

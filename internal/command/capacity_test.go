@@ -12,6 +12,9 @@ func TestCapacityFailsIfALossWouldNotFitOrIsUnknown(t *testing.T) {
 		{Name: "a", IfLost: &admin.Loss{Fits: true}},
 		{Name: "b", IfLost: &admin.Loss{Overloaded: []string{"store-a1"}}, Unabsorbed: 7},
 	}}
+	for _, site := range []string{"a", "a", "b", "b", "c"} {
+		s.Nodes, s.Stores = append(s.Nodes, admin.Node{Site: site, TakesPart: true}), append(s.Stores, admin.Store{Site: site, Alive: true})
+	}
 	losses, err := lossesOf(s)
 	if err != nil || checkLosses(losses[:1]) != nil {
 		t.Fatalf("%+v, %v", losses, err)
@@ -21,6 +24,13 @@ func TestCapacityFailsIfALossWouldNotFitOrIsUnknown(t *testing.T) {
 	err = checkLosses(losses)
 	if err == nil || !strings.HasSuffix(err.Error(), "site b") || !strings.Contains(out.String(), "NO, stores overloaded: 1, cells with no room for a third copy: 7") {
 		t.Errorf("%v:\n%s", err, &out)
+	}
+	for name, up := range map[string]*bool{"member": &s.Nodes[4].TakesPart, "store": &s.Stores[4].Alive} {
+		*up = false
+		if losses, _ := lossesOf(s); losses[0].Fits || !losses[0].TooFewLeft {
+			t.Errorf("with site c's %s down, the loss of a is %+v", name, losses[0])
+		}
+		*up = true
 	}
 	s.Sites[0].IfLost = nil
 	if _, err := lossesOf(s); err == nil {
