@@ -143,6 +143,7 @@ Each feature was measured on the commit that brought it:
 [long histories](segments.md), [transfers](streaming-transfers.md), [a store's cores](a-loop-for-each-core.md), [a gateway's cores](gateway-loops.md), [TLS](http2.md#with-and-without-tls),
 [low rates](fixed-costs.md), [regions](regions.md#measured), [counts of sites](any-number-of-sites.md), and [backup and restore](backup.md#measured).
 
+- [Where the time goes](where-the-time-goes.md), at full size and beyond
 - [The baseline](baseline.md)
 - [The cost of a request](cost-per-request.md)
 - [Everything else that users call](every-call.md)

@@ -56,6 +56,8 @@ func (r *report) survivors(p part) (all, outside check.Survivors) {
 
 func p99(h check.Histogram) float64 { return 1000 * h.Quantile(0.99).Seconds() }
 
+func median(h check.Histogram) float64 { return 1000 * h.Quantile(0.5).Seconds() }
+
 // figure writes a whole number, of which zero means that nothing was measured.
 func figure(value float64) string {
 	if value == 0 {

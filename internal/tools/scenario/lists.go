@@ -42,6 +42,16 @@ func spread[T any](items []T, decimals int, value func(T) float64) string {
 	return fmt.Sprintf("%.*f/%.*f", decimals, (v[(len(v)-1)/2]+v[len(v)/2])/2, decimals, v[len(v)-1])
 }
 
+// progress gives the time by which half of the items had finished, nine tenths of them, and all.
+func progress[T any](items []T, finished func(T) float64) string {
+	v := each(items, finished)
+	slices.Sort(v)
+	if len(v) == 0 {
+		return "n/a"
+	}
+	return fmt.Sprintf("%.2f/%.2f/%.2f", v[(len(v)-1)/2], v[(9*len(v)-1)/10], v[len(v)-1])
+}
+
 // counted lists counts, the largest first.
 func counted[N int64 | float64](counts map[string]N) string {
 	names := top(slices.Sorted(maps.Keys(counts)), len(counts), func(name string) float64 { return float64(counts[name]) })

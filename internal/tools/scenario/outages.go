@@ -52,7 +52,12 @@ func (r *report) outage(step Step, fault int) {
 	if step.Do == "outside" { // A wait counts from the fault's instant, which is then unknown.
 		return
 	}
-	r.ranks("wait for a first write", each(cells, func(o cellOutage) float64 { return o.first }))
+	moved := where(cells, func(o cellOutage) bool {
+		return slices.ContainsFunc(r.events, func(e admin.Event) bool {
+			return e.Cell != nil && *e.Cell == o.id && e.State == cell.Isolated && period{float64(step.At), float64(step.At) + o.first}.has(r.at(e))
+		})
+	})
+	r.line(" first write of the %d cells that waited for a move: %s", len(moved), progress(moved, func(o cellOutage) float64 { return o.first }))
 	wait := func(o cellOutage) float64 { return o.wait }
 	r.ranks("wait", each(cells, wait))
 	for _, o := range top(cells, slowestCells, wait) {

@@ -21,6 +21,8 @@ const (
 	legend = `Times are s from the step's start. x/y is median/most, over hosts or over seconds. A role's columns:
   hosts' % busy, steal, kernel, iowait | MB/s read, written | TCP segments/s in, out, resent | a process's CPU %, most MiB
 busiest: a store (b3 is b-store-3), its host's % busy, steal, its CPU %, replies/s, of them shed, and segments/s both ways
+time: where a role's hosts' cores went, in mean %: its own code, its system calls, other programs and interrupts, stolen, idle on the disk, idle | disks' % busy
+a/b/c is when half, nine tenths and all of the cells had got that far
 survivors: requests whose first attempt went to a site that was not lost, without the seconds of an outage
 cell: its gap, or its wait by stages; home+standby (host % busy) at its start > end; its probes that failed in the step; the most that one left late
 longest write: any attempt from a surviving site. A planned move's is its cell's longest probe, sent in the second around it`
@@ -128,7 +130,8 @@ func (r *report) callers(p part) {
 	r.line(" failed %d, at survivors %d%s; generator dropped %d, late %d, probes late ms %s",
 		failed, atSurvivors, causes, dropped, late, spread(series, 0, probesLate))
 	_, outside := r.survivors(p)
-	r.line(" survivors' p99 ms: read %s, write %s", figure(p99(outside.Reads)), figure(p99(outside.Writes)))
+	r.line(" survivors' p99 ms: read %s, write %s; median: read %s, write %s",
+		figure(p99(outside.Reads)), figure(p99(outside.Writes)), figure(median(outside.Reads)), figure(median(outside.Writes)))
 	r.out.WriteString(shortfall(series))
 }
 
@@ -181,6 +184,7 @@ func (r *report) role(role cell.Role, p period) {
 		columns = append(columns, fmt.Sprintf("%s %.0f", cpu, slices.Max(each(seen, func(s sighting) float64 { return s.MiB }))))
 	}
 	r.line(" %-10s %s", role, strings.Join(columns, " | "))
+	r.timeSpent(role, p)
 }
 
 func (r *report) stores(p period) {
@@ -242,7 +246,7 @@ func (r *report) control(p period) {
 	causes, decided := figures{}, ""
 	for _, state := range []cell.State{cell.Isolated, cell.Open} {
 		if times := each(where(moves, func(e admin.Event) bool { return e.State == state }), r.at); len(times) > 0 {
-			decided += fmt.Sprintf("; %s %.2f to %.2f", state, slices.Min(times)-p.begin, slices.Max(times)-p.begin)
+			decided += fmt.Sprintf("; %s %s", state, progress(times, func(at float64) float64 { return at - p.begin }))
 		}
 	}
 	for _, e := range where(moves, func(e admin.Event) bool { return e.State == cell.Isolated }) {

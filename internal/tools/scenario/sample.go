@@ -32,8 +32,10 @@ type sample struct {
 }
 
 type nodeSample struct {
-	CPU float64 `json:"cpu"`
-	MiB float64 `json:"mib"`
+	// CPU is in seconds, of which Kernel were in the node's system calls and page faults.
+	CPU    float64 `json:"cpu"`
+	Kernel float64 `json:"kernel"`
+	MiB    float64 `json:"mib"`
 	// Metrics is empty for a gateway, and for a node that did not answer.
 	Metrics figures `json:"metrics,omitempty"`
 }
@@ -101,6 +103,7 @@ func counters(disks []string) figures {
 		stat := words(filepath.Join(filepath.Dir(device), "stat"))
 		c["read"] += sectorBytes * number(stat, 2)
 		c["written"] += sectorBytes * number(stat, 6)
+		c["disk"] += number(stat, 9) / 1000 // Seconds with a request in flight.
 	}
 	snmp, _ := os.ReadFile("/proc/net/snmp")
 	if parts := strings.Split(string(snmp), "\nTcp:"); len(parts) == 3 { // A line of names, and one of values.
@@ -129,7 +132,8 @@ func watch(ctx context.Context, timer stopwatch, every time.Duration, machine la
 		var scrapes []func() error
 		for i, n := range nodes {
 			stat, _ := ProcessStat(machine.PID(n.Name)) // It is zero for a node that is down.
-			own[i] = nodeSample{CPU: stat.CPUTime(), MiB: float64(stat.ResidentMemory() >> 20)}
+			kernel := procfs.ProcStat{STime: stat.STime}
+			own[i] = nodeSample{CPU: stat.CPUTime(), Kernel: kernel.CPUTime(), MiB: float64(stat.ResidentMemory() >> 20)}
 			if n.Role != cell.RoleGateway {
 				scrapes = append(scrapes, func() error { own[i].Metrics = scrape(ctx, n); return nil })
 			}

@@ -101,6 +101,7 @@ func TestTrialOnManyHosts(t *testing.T) {
 		`cut 127\S+ at 0\.`, `froze e-\S+ at 0\.\d+, and 1 more`, `killed .-controller after it isolated cell`, `moves: .*store_dead \d+`,
 		`cells' longest wait: slowest`, `cell \d+: .* via [a-d]; .1\(\d+\)\+.1`, `write latency above floor: p50`, `check: PASS`,
 		`cell \d+: \S+ via [a-d] = `, `MISSED outage of site e`, `met +answered`, `met +server cores: [1-9]`, `survivors' p99 ms: read [1-9]`,
+		`first write of the [1-9]\d* cells that waited for a move: \d\S+/\S+/\d`, `(?m)^  time +\d`,
 	} {
 		if !regexp.MustCompile(want).MatchString(out) {
 			t.Errorf("the report lacks %s", want)
