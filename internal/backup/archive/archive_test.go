@@ -101,7 +101,7 @@ func TestFolderWithoutItsLabelIsNotWrittenTo(t *testing.T) {
 
 func TestHungFolderHoldsUpNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		hung, answers := folder(t.TempDir()), make(chan struct{})
+		hung, answers := folder{t.TempDir(), labelName}, make(chan struct{})
 		defer close(answers)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()

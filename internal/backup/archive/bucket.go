@@ -81,14 +81,17 @@ func Resolve(location string) (string, error) {
 	return u.String(), nil
 }
 
-func openBucket(location string) (bucket, error) {
+func openBucket(location string) (bucket, error) { return openMarked(location, labelName) }
+
+// openMarked takes the name of a folder's marker.
+func openMarked(location, marker string) (bucket, error) {
 	location, err := Resolve(location)
 	if err != nil {
 		return nil, err
 	}
 	u, _ := url.Parse(location) // Resolve has made it.
 	if u.Scheme == "file" {
-		return folder(u.Path), nil
+		return folder{u.Path, marker}, nil
 	}
 	b, err := openS3(u)
 	if err != nil {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,9 +20,13 @@ import (
 )
 
 // folder is a bucket in a file system, which every store and member must share.
-type folder string
+type folder struct {
+	root string
+	// marker is a file that it has from its beginning. An unmounted folder is still there, but lacks that.
+	marker string
+}
 
-func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+func (f folder) path(name string) string { return filepath.Join(f.root, filepath.FromSlash(name)) }
 
 // detached runs work that a dead network file system may block for ever, so that the
 // caller can give up. maxBlocked bounds what is left behind in each folder.
@@ -30,7 +35,7 @@ func detached[T any](ctx context.Context, f folder, work func() (T, error)) (res
 		result T
 		err    error
 	}
-	slots, _ := fileCalls.LoadOrStore(f, make(chan struct{}, maxBlocked))
+	slots, _ := fileCalls.LoadOrStore(f.root, make(chan struct{}, maxBlocked))
 	done, calls := make(chan outcome, 1), slots.(chan struct{})
 	select {
 	case calls <- struct{}{}:
@@ -57,7 +62,7 @@ var fileCalls sync.Map
 
 func (f folder) put(ctx context.Context, name string, data []byte) error {
 	_, err := detached(ctx, f, func() (_ struct{}, err error) {
-		if name == labelName || strings.HasPrefix(name, claimPrefix) {
+		if name == f.marker || strings.HasPrefix(name, claimPrefix) {
 			return struct{}{}, f.begin(name, data)
 		}
 		return struct{}{}, f.add(name, data)
@@ -66,15 +71,15 @@ func (f folder) put(ctx context.Context, name string, data []byte) error {
 }
 
 func (f folder) begin(name string, data []byte) error {
-	if err := os.MkdirAll(string(f), 0o700); err != nil {
+	if err := os.MkdirAll(f.root, 0o700); err != nil {
 		return err
 	}
 	return atomicfile.Write(f.path(name), data, 0o600)
 }
 
-// add writes only beside a label. An unmounted folder is still there, but is not the archive.
+// add writes only beside the marker.
 func (f folder) add(name string, data []byte) error {
-	if err := f.labelled(); err != nil {
+	if err := f.mounted(); err != nil {
 		return err
 	}
 	if err := f.makeDir(filepath.Dir(f.path(name))); err != nil {
@@ -83,20 +88,35 @@ func (f folder) add(name string, data []byte) error {
 	if err := atomicfile.Write(f.path(name), data, 0o600); err != nil {
 		return err
 	}
-	return f.labelled()
+	return f.mounted()
 }
 
-func (f folder) labelled() error {
-	if _, err := os.Stat(f.path(labelName)); err != nil {
-		return fmt.Errorf("the folder may be unmounted: %w", err)
+var errUnmounted = errors.New("the folder may be unmounted")
+
+func (f folder) mounted() error {
+	if _, err := os.Stat(f.path(f.marker)); err != nil {
+		return fmt.Errorf("%w: %s", errUnmounted, err.Error()) // Not wrapped, as it is no verdict on an object.
 	}
 	return nil
 }
 
-// makeDir makes a folder durably. It never makes the archive's own.
+// explainMissing looks again for an object that was not found. It returns ErrMissing only if the folder has its marker on both sides of that look.
+func (f folder) explainMissing(ctx context.Context, name string) error {
+	_, err := detached(ctx, f, func() (_ struct{}, err error) {
+		before := f.mounted()
+		_, err = os.Stat(f.path(name))
+		if errors.Is(err, fs.ErrNotExist) {
+			err = ErrMissing
+		}
+		return struct{}{}, cmp.Or(before, f.mounted(), err, errGarbled)
+	})
+	return err
+}
+
+// makeDir makes a folder durably. It never makes the root.
 func (f folder) makeDir(dir string) error {
 	_, err := os.Stat(dir)
-	if !errors.Is(err, fs.ErrNotExist) || dir == string(f) {
+	if !errors.Is(err, fs.ErrNotExist) || dir == f.root {
 		return err
 	}
 	if err := f.makeDir(filepath.Dir(dir)); err != nil {

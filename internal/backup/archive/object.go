@@ -48,11 +48,13 @@ func parseNumbered(name string) (uint64, bool) {
 	return n, err == nil && len(digits) == 16
 }
 
-func (a *Archive) fault(name string, err error) error {
+func (a *Archive) fault(name string, err error) error { return faultAt(a.URL, name, err) }
+
+func faultAt(url, name string, err error) error {
 	if err == nil {
 		return nil
 	}
-	place, _, _ := strings.Cut(a.URL, "?")
+	place, _, _ := strings.Cut(url, "?")
 	return &PlaceError{fmt.Errorf("%s/%s: %w", strings.TrimRight(place, "/"), name, err), name}
 }
 

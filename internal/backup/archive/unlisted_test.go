@@ -23,8 +23,8 @@ func copyReleased(t *testing.T, release string) released {
 	ctx, dir, r := t.Context(), t.TempDir(), released{mock: s3test.NewMock(t)}
 	must(exec.CommandContext(ctx, "tar", "xzf", "../testdata/"+release+".tar.gz", "-C", dir).Output())
 	to := must(openBucket(r.mock.URL("prefix")))
-	must(0, folder(dir).list(ctx, listing{}, func(name string) bool {
-		return must(true, to.put(ctx, name, must(folder(dir).get(ctx, name))))
+	must(0, folder{dir, labelName}.list(ctx, listing{}, func(name string) bool {
+		return must(true, to.put(ctx, name, must(folder{dir, labelName}.get(ctx, name))))
 	}))
 	r.Archive = must(Open(ctx, r.mock.URL("prefix")))
 	r.names = must(r.sorted(ctx, listing{folder: r.manifests()}))

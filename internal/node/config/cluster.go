@@ -33,6 +33,8 @@ type Cluster struct {
 	Revision uint64 `yaml:"revision,omitempty"`
 	// KeyDir holds the certificates and tokens. Load makes it absolute.
 	KeyDir string `yaml:"key_dir"`
+	// ArchiveKey is empty, or names the file that ArchiveKeys reads.
+	ArchiveKey string `yaml:"archive_key,omitempty"`
 	// PlainHTTP turns TLS off for the wallet and admin APIs, never between nodes.
 	PlainHTTP bool `yaml:"plain_http"`
 	// Backup is empty or NoBackup.

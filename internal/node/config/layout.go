@@ -26,6 +26,7 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	c := old.Clone()
 	c.PlainHTTP, c.Backup, c.Ports, c.Nodes = spec.PlainHTTP, spec.Backup, spec.Ports.withDefaults(), nil
 	var v checker
+	c.takeArchiveKey(&v, spec)
 	c.takeSites(&v, spec, old)
 	c.takeRegions(&v, spec, old)
 	slots := slotsOf(spec)

@@ -13,6 +13,9 @@ func (c *Cluster) newKey() string {
 	if c.Backup != "" {
 		return "backup"
 	}
+	if c.ArchiveKey != "" {
+		return "archive_key"
+	}
 	for _, t := range c.NamedTokens {
 		switch {
 		case t.Tenant != "":

@@ -160,6 +160,9 @@ func (p *Plan) Describe() (lines []string) {
 	default:
 		say("expect a backup, so that status finds backup_off without one")
 	}
+	if change := p.describeArchiveKey(); change != "" {
+		say("%s", change)
+	}
 	if p.old.PlainHTTP != p.Cluster.PlainHTTP {
 		say("set plain_http to %t, for each member and gateway from its next start", p.Cluster.PlainHTTP)
 	}

@@ -15,6 +15,8 @@ type Spec struct {
 	// at the folder of cluster.yaml. The default is DefaultDataDir.
 	DataDir   string `yaml:"data_dir"`
 	PlainHTTP bool   `yaml:"plain_http"`
+	// ArchiveKey names a file of keys, with which the backup and cold history are encrypted. A relative path starts as DataDir's does.
+	ArchiveKey string `yaml:"archive_key"`
 	// NoMetrics gives no node a metrics address.
 	NoMetrics bool `yaml:"no_metrics"`
 	// Backup is empty or NoBackup.

@@ -89,12 +89,20 @@ func (m *Mock) serve(w http.ResponseWriter, r *http.Request) {
 			m.byAge = append(m.byAge, name)
 		}
 		w.Header().Set("ETag", `"opaque"`)
+	case found && startsBeyond(r, data):
+		http.Error(w, "<Error><Code>InvalidRange</Code></Error>", http.StatusRequestedRangeNotSatisfiable)
 	case found:
 		w.Header().Set("ETag", `"opaque"`)
 		http.ServeContent(w, r, "", time.Now(), bytes.NewReader(data))
 	default:
 		http.Error(w, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
 	}
+}
+
+func startsBeyond(r *http.Request, data []byte) bool {
+	var first int
+	_, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-", &first)
+	return err == nil && first >= len(data)
 }
 
 type object struct {
