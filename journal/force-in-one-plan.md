@@ -44,6 +44,8 @@ Reading the code for this showed two more holes. A spare that was refilled from 
 **What real processes corrected.** With the bug staged and the spare still down, the list counted two lost entries of three. Entries known to be committed were ticked off by position, and the failed plan's marker, which was now listed, stood in one.
 With a single deposit and the spare gone for good, that was "0 writes" again. Only a log that reaches the old pair's epoch now accounts for them, and only beneath a later plan's marker. A marker is told by being empty and the first of its epoch, so a mistake counts too many, never too few.
 
+**Writes that came back.** A force onto a named store can return to a branch that an earlier force had left. The earlier list was shortened only if the later force's last entry lay between the earlier one's and its epoch, which is the order of marks again: a failed plan's marker on either branch defeated it. Each log is now also held against the later forces' lineages, and the latest that can tell decides. Asking only the very latest would list the writes again once a third force had trimmed past them.
+
 ## All cells at once
 
 `cell force --all` is made of single forces, since a command has room for one, and so needs no new format. Its `--keeps` is a digest of each cell's epoch and entry. With two of the lab's five sites killed and a third store restarted, it reopened 41 cells in 5.1 and 7.1 s, of which 1.8 s are the dry runs. One by one, 26 had taken 17 s. Signing off the 41 took 8.6 s.

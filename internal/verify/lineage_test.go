@@ -139,3 +139,36 @@ func TestAForceThatHasLeftTheRecordIsListedOnce(t *testing.T) {
 		}
 	}
 }
+
+// The first force kept a log that ends in a failed plan's marker. The store with 5/4 to 5/6 is then forced by name.
+func TestWritesThatALaterForceBroughtBackAreNotListed(t *testing.T) {
+	mark := func(text string) cell.Mark { return span(text).Beneath }
+	first, away := cell.Force{Epoch: 12, Kept: mark("9/4")}, span("5/2", "5/6")
+	const none = "lost, 0 unlisted, 0 unsure, whole true;"
+	for name, c := range map[string]struct {
+		// later has the log that each later force kept.
+		later []cell.Span
+		want  string
+	}{
+		"all":                     {[]cell.Span{away}, none},
+		"some":                    {[]cell.Span{span("5/2", "5/5")}, "5/6 " + none},
+		"beneath a later marker":  {[]cell.Span{span("5/2", "5/6", "15/7")}, none},
+		"none":                    {[]cell.Span{span("5/2", "5/3", "9/4", "12/9")}, "5/4 5/5 5/6 " + none},
+		"and a third went on":     {[]cell.Span{away, span("20/8", "20/9")}, none},
+		"and a third lost them":   {[]cell.Span{away, span("5/2", "5/3", "9/4")}, "5/4 5/5 5/6 " + none},
+		"a longer log lacks them": {[]cell.Span{span("5/1", "15/9")}, "5/4 5/5 5/6 " + none},
+	} {
+		forces := []cell.Force{first}
+		source := []audit.Loss{{Force: first, Log: span("5/1", "5/3", "9/4"), Last: first.Kept}}
+		for i, log := range c.later {
+			f := cell.Force{Epoch: cell.Epoch(20 + 10*i), Kept: log.Last()}
+			forces, source = append(forces, f), append(source, audit.Loss{Force: f, Log: log, Last: f.Kept})
+		}
+		forced := admin.Cell{Force: &forces[len(forces)-1], Forces: forces[len(forces)-2:], GivenUp: []failover.GivenUp{{Force: first, Reached: 6}}}
+		status := &admin.Status{Cells: []admin.Cell{forced}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}
+		listed := gather(status, [][]audit.Loss{source, {wholeLog(first, away, 0)}}, make([]error, 2)).Forces
+		if got := describe(listed[:1]); got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}

@@ -40,6 +40,8 @@ type Force struct {
 
 	// lineage is what the cell has from before the force.
 	lineage cell.Lineage
+	// later has the same for each force since, the latest first.
+	later []cell.Lineage
 	// pair is the marker's epoch of the latest pair that any store knew of before the force.
 	pair cell.Epoch
 	// lost has the positions of the entries that the stores held and the cell lacks, and listed those that they could read.
@@ -227,6 +229,11 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 			}
 		}
 		f.lineage = cell.LineageOf(kept, logs...)
+		for _, later := range slices.Backward(c.Forces) {
+			if later.Epoch > force.Epoch {
+				f.later = append(f.later, cell.LineageOf(later.Kept, logs...))
+			}
+		}
 		for _, g := range c.GivenUp {
 			if g.Epoch == force.Epoch {
 				f.committed, f.PairUnheard, f.SignedOff = audit.Run{After: kept.Position, Last: g.Reached}, true, g.SignedOff
@@ -240,6 +247,19 @@ func (l *Losses) force(s *admin.Status, id cell.ID, force cell.Force) *Force {
 // KeptKnown reports whether the force's record says what it kept. Those that the first release stored do not.
 func (f Force) KeptKnown() bool { return f.Kept != cell.Mark{} }
 
+// regained returns how far later forces have brought a log back, or zero. The latest that can tell decides.
+func (f *Force) regained(log cell.Span) cell.Position {
+	for _, later := range f.later {
+		above, sure := later.Parting(log)
+		if m, held := log.At(above); held && later.Has(m) {
+			return above
+		} else if sure {
+			break
+		}
+	}
+	return 0
+}
+
 // add judges what a store has set aside.
 func (f *Force) add(store string, loss audit.Loss) {
 	log := loss.Log
@@ -251,10 +271,17 @@ func (f *Force) add(store string, loss audit.Loss) {
 	if !f.KeptKnown() {
 		above, undecided = loss.Last.Position, true
 	}
+	regained := f.regained(log)
+	if regained >= above && regained > 0 && f.KeptKnown() {
+		f.show(loss, audit.Run{After: above, Last: regained})
+		above, undecided = regained, false
+	}
 	for _, w := range loss.Writes {
-		if mark, err := w.Mark(); f.KeptKnown() && (err != nil || f.lineage.Lacks(mark)) {
+		switch mark, err := w.Mark(); {
+		case err == nil && mark.Position <= regained:
+		case f.KeptKnown() && (err != nil || f.lineage.Lacks(mark)):
 			f.Writes = append(f.Writes, w)
-		} else if undecided {
+		case undecided:
 			f.Unsure = append(f.Unsure, w)
 		}
 	}
@@ -270,14 +297,19 @@ func (f *Force) add(store string, loss audit.Loss) {
 		f.trimmed = with(f.trimmed, store)
 	}
 	for _, run := range listed {
-		if loss.PlanFrom != 0 {
-			run.Last = min(run.Last, loss.PlanFrom-1)
-		}
-		if loss.Last.Epoch >= f.pair {
-			f.shown = append(f.shown, run)
-		}
+		f.show(loss, run)
 	}
 	f.lost, f.listed, f.rowless = append(f.lost, lost), append(f.listed, listed...), append(f.rowless, runsAbove(loss.Rowless, above)...)
+}
+
+// show accounts for the entries of a run that can be the old pair's own.
+func (f *Force) show(loss audit.Loss, run audit.Run) {
+	if loss.PlanFrom != 0 {
+		run.Last = min(run.Last, loss.PlanFrom-1)
+	}
+	if loss.Last.Epoch >= f.pair {
+		f.shown = append(f.shown, run)
+	}
 }
 
 func with(names []string, name string) []string {
