@@ -23,23 +23,24 @@ import (
 // Plan is a load and its timed faults. Times are whole seconds from the start.
 // docs/plans.md describes each key.
 type Plan struct {
-	Users        int         `json:"users"`
-	Entries      int         `json:"entries"`
-	Gateways     int         `json:"gateways,omitempty"`
-	Rate         float64     `json:"rate"`
-	Seconds      int         `json:"seconds"`
-	Steady       []int       `json:"steady"`
-	Steps        []Step      `json:"steps"`
-	ProbeEvery   string      `json:"probe_every,omitempty"`
-	ProbeHosts   int         `json:"probe_hosts,omitempty"`
-	HangUpMillis int         `json:"hang_up_ms,omitempty"`
-	Balance      bool        `json:"balance,omitempty"`
-	PlainHTTP    bool        `json:"plain_http,omitempty"`
-	HTTP2        bool        `json:"http2,omitempty"`
-	SkewMillis   int         `json:"skew_ms,omitempty"`
-	CheckSeconds int         `json:"check_seconds,omitempty"`
-	RoundTrips   [][]float64 `json:"round_trips_ms,omitempty"`
-	Aims         Aims        `json:"aims,omitzero"`
+	Users        int           `json:"users"`
+	Entries      int           `json:"entries"`
+	Gateways     int           `json:"gateways,omitempty"`
+	Rate         float64       `json:"rate"`
+	Workload     load.Workload `json:"workload,omitempty"`
+	Seconds      int           `json:"seconds"`
+	Steady       []int         `json:"steady"`
+	Steps        []Step        `json:"steps"`
+	ProbeEvery   string        `json:"probe_every,omitempty"`
+	ProbeHosts   int           `json:"probe_hosts,omitempty"`
+	HangUpMillis int           `json:"hang_up_ms,omitempty"`
+	Balance      bool          `json:"balance,omitempty"`
+	PlainHTTP    bool          `json:"plain_http,omitempty"`
+	HTTP2        bool          `json:"http2,omitempty"`
+	SkewMillis   int           `json:"skew_ms,omitempty"`
+	CheckSeconds int           `json:"check_seconds,omitempty"`
+	RoundTrips   [][]float64   `json:"round_trips_ms,omitempty"`
+	Aims         Aims          `json:"aims,omitzero"`
 }
 
 // Step is one thing that happens from At to Until.
@@ -176,7 +177,7 @@ func sitesOf(nodes []Node) (sites []string) {
 func (p Plan) traffic() load.Options {
 	probeEvery, _ := time.ParseDuration(cmp.Or(p.ProbeEvery, "100ms")) // validate has parsed it.
 	o := load.Options{
-		Users: p.Users, Rate: p.Rate, Duration: seconds(p.Seconds), HangUp: millis(p.HangUpMillis),
+		Users: p.Users, Rate: p.Rate, Workload: p.Workload, Duration: seconds(p.Seconds), HangUp: millis(p.HangUpMillis),
 		ProbeEvery: probeEvery, Probers: p.ProbeHosts, LeastBusy: p.Balance, HTTP2: p.HTTP2,
 	}
 	for _, s := range p.Steps {

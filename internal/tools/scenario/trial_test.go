@@ -134,6 +134,7 @@ func TestAWrongTrialIsRefusedAndWritesNothing(t *testing.T) {
 		{`["e"]`, `["f"]`, "not a site"},
 		{`"surge"`, `"storm"`, "one storm"},
 		{`"3s"`, `"3"`, "probe_every"},
+		{`"balance": true`, `"workload": "idle"`, "unknown workload"},
 		{`"balance": true`, `"probe_hosts": 2`, "fewer than the load hosts"},
 		{`"do": "cut"`, `"do": "block-push"`, "only a lab"},
 		{"a store", "a shop", "HOST SITE ROLE"},
