@@ -109,7 +109,7 @@ func initCommand(app cellgate.App) *cobra.Command {
 	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `name` valid")
 	flags.StringSliceVar(&changes.RemoveStores, "remove-store", nil, "let this `store`, which the file of sites no longer has, leave the cluster")
 	flags.StringSliceVar(&changes.RestoreStores, "restore-store", nil, "undo the removal of this `store`, which the file of sites has again")
-	flags.BoolVar(&changes.Unchecked, "unchecked", false, "change sites or members, or remove a store, though too few members answer, or revoke several stopped members; every machine that may run again must have had the last change")
+	flags.BoolVar(&changes.Unchecked, "unchecked", false, "change sites or members, or remove a store, though too few members answer; revoke several stopped members; or replace all the places of history; every machine that may run again must have had the last change")
 	flags.BoolVar(&dryRun, "dry-run", false, "say what would change, and write nothing")
 	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")
 	return cmd

@@ -103,6 +103,8 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	flags.IntVar(&options.Routers, "routers", 0, "run `N` routers in each site (default none)")
 	flags.IntVar(&options.GatewaysPerHost, "gateways-per-host", 0, "with --routers, give each `N` gateways a further router, as on one host")
 	flags.BoolVar(&options.HTTPS, "https", false, "have a new lab serve its APIs with TLS, as a real cluster does")
+	flags.DurationVar(&options.HistoryLocal, "history-local", 0, "with --history-at, keep history on the stores for this `long`, at least 1s (default 720h)")
+	flags.StringArrayVar(&options.HistoryAt, "history-at", nil, "move older history to this `URL`, file:///FOLDER or s3://BUCKET/PREFIX; repeat it for more places")
 	flags.Float64Var(&options.PushShare, "push-share", 0, "the `share` of gateways, 0 to 1, that \"lab push\" acts on")
 	return func() (lab.Options, error) {
 		switch {
@@ -112,6 +114,8 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 			return options, exitError{exitUsage, errors.New("a site needs at least one store and one gateway")}
 		case options.DelayScale < 0:
 			return options, exitError{exitUsage, errors.New("--delay-scale must not be negative")}
+		case flags.Changed("history-local") && options.HistoryLocal == 0:
+			return options, exitError{exitUsage, errors.New("--history-local must be at least 1s")}
 		case options.Routers < 0:
 			return options, exitError{exitUsage, errors.New("--routers must not be negative")}
 		case flags.Changed("delay-scale") && options.DelayScale == 0:

@@ -97,6 +97,7 @@ func (c *Cluster) check() error {
 		v.require(!slices.Contains(c.WalletTokens, hash), at("admin_token_sha256", i), "an admin token is also a wallet token")
 	}
 	v.backup(c.Backup)
+	v.history(at("cold_history"), c.ColdHistory)
 	c.checkNamedTokens(&v)
 	c.checkSites(&v)
 	c.checkRegions(&v)

@@ -39,6 +39,8 @@ type Cluster struct {
 	PlainHTTP bool `yaml:"plain_http"`
 	// Backup is empty or NoBackup.
 	Backup string `yaml:"backup,omitempty"`
+	// ColdHistory is the Spec's History. HistoryOf gives a cell's.
+	ColdHistory *History `yaml:"cold_history,omitempty"`
 	// WalletTokens and AdminTokens list the tokens that are valid, oldest first.
 	WalletTokens []Hash `yaml:"wallet_token_sha256"`
 	AdminTokens  []Hash `yaml:"admin_token_sha256"`

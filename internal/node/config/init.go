@@ -31,7 +31,7 @@ type Changes struct {
 	// RestoreStores names removed stores that come back, with their ids.
 	RestoreStores []string
 	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so,
-	// and that the processes of the members in Revoke have ended.
+	// that the processes of the members in Revoke have ended, and that no place which leaves has history that is only there.
 	Unchecked bool
 }
 
@@ -82,7 +82,7 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(c.checkRollout(base, changes), c.checkUnrouted(base)); err != nil {
+	if err := cmp.Or(c.checkRollout(base, changes), c.checkUnrouted(base), c.checkOnePlaceStays(base, changes)); err != nil {
 		return nil, err
 	}
 	p.noteMovedMembers(changes)

@@ -29,6 +29,7 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	c.takeArchiveKey(&v, spec)
 	c.takeSites(&v, spec, old)
 	c.takeRegions(&v, spec, old)
+	c.takeHistory(spec)
 	slots := slotsOf(spec)
 	c.retire(recognise(&v, slots, old))
 	c.name(slots)

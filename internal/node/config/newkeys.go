@@ -16,6 +16,9 @@ func (c *Cluster) newKey() string {
 	if c.ArchiveKey != "" {
 		return "archive_key"
 	}
+	if c.hasHistory() {
+		return "history"
+	}
 	for _, t := range c.NamedTokens {
 		switch {
 		case t.Tenant != "":

@@ -19,6 +19,8 @@ type Region struct {
 	Home  []string `yaml:"home,flow"`
 	Near  []string `yaml:"near,flow,omitempty"`
 	Sites []string `yaml:"sites,flow,omitempty"`
+	// History, if set, takes the place of the cluster's. A region with Sites has only its own.
+	History *History `yaml:"history,omitempty" json:",omitempty"`
 }
 
 // minRegionSites leaves a pair after the loss of any one.
@@ -56,6 +58,7 @@ func (v *checker) regions(regions []Region, sites []string) {
 		v.regionSites(p, r, "sites", r.Sites, sites)
 		v.require(r.Sites == nil || len(r.Sites) >= minRegionSites, p.at("sites"),
 			"region %q lists %d sites, and needs at least %d to survive the loss of one", r.Name, len(r.Sites), minRegionSites)
+		v.history(p.at("history"), r.History)
 		allowed := sites
 		if r.Sites != nil {
 			allowed = r.Sites

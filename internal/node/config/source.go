@@ -123,6 +123,8 @@ func (s *source) fit(n *yaml.Node, t reflect.Type, what string) error {
 	case t == reflect.TypeFor[time.Time]():
 		// The library would take a time with no zone for UTC, which its writer may not have meant.
 		want, ok = "a date written without quotes, or a time with its zone, such as 2027-01-31 or 2027-01-31T09:30:00Z", zonedTime.MatchString(n.Value)
+	case t == reflect.TypeFor[time.Duration]():
+		want, ok = "a time in hours, minutes or seconds, such as 720h for 30 days", true
 	case t.Kind() == reflect.Struct && n.Kind == yaml.MappingNode:
 		return s.fitKeys(n, t)
 	case t.Kind() == reflect.Slice && n.Kind == yaml.SequenceNode:

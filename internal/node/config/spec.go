@@ -21,6 +21,8 @@ type Spec struct {
 	NoMetrics bool `yaml:"no_metrics"`
 	// Backup is empty or NoBackup.
 	Backup string `yaml:"backup"`
+	// History is nil if all of it stays on the stores.
+	History *History `yaml:"history"`
 	// PublicNames are more names for the gateways' certificates, such as that
 	// of a load balancer in front of them.
 	PublicNames []string    `yaml:"public_names"`
@@ -130,6 +132,7 @@ func (s *Spec) check() error {
 	var v checker
 	v.siteCount(len(s.Sites))
 	v.backup(s.Backup)
+	v.history(at("history"), s.History)
 	for i, name := range s.PublicNames {
 		v.host(at("public_names", i), name)
 	}

@@ -74,7 +74,12 @@ func (l *Lab) writeKeys(changes config.Changes) (*config.Cluster, error) {
 // spec describes the lab as an operator would describe a real cluster.
 func (l *Lab) spec() *config.Spec {
 	spec := &config.Spec{Application: l.Application, DataDir: dataFolder, PlainHTTP: !l.HTTPS, Sites: make([]config.SiteSpec, len(l.SiteNames()))}
-	spec.Regions, spec.Backup = l.RegionSpecs, l.Backup
+	spec.Regions, spec.Backup, spec.History = slices.Clone(l.RegionSpecs), l.Backup, l.History
+	for i, r := range spec.Regions {
+		if r.Sites != nil { // A lab has no places of a region's own.
+			spec.Regions[i].History = l.History
+		}
+	}
 	for _, n := range l.nodes() {
 		site := &spec.Sites[slices.Index(l.SiteNames(), n.Site)]
 		site.Name = n.Site

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/netip"
 	"runtime"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -54,6 +55,9 @@ type Options struct {
 	PushShare float64
 	// HTTPS has a new lab serve its wallet and admin APIs with TLS, as a real cluster does.
 	HTTPS bool
+	// HistoryLocal and HistoryAt are as in config.History. One place is enough for a lab. The default is to keep all on the stores.
+	HistoryLocal time.Duration
+	HistoryAt    []string
 	// Binary is the cellgate program that the nodes run. The default is this one.
 	Binary string
 	// Application names the one that Binary is built for. Empty means the wallet.
@@ -149,6 +153,8 @@ type manifest struct {
 	Application string `json:"application,omitempty"`
 	// Backup is as in config.Spec. It is empty in a lab that b12e7723 made, whose nodes may go back to that.
 	Backup string `json:"backup,omitempty"`
+	// History is nil if all of it stays on the stores.
+	History *config.History `json:"history,omitempty"`
 	// Ports has each port by its use, such as "store-a1/metrics".
 	Ports       map[string]uint16 `json:"ports"`
 	RegionSpecs []config.Region   `json:"regions,omitempty"`

@@ -1,0 +1,62 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
+)
+
+const defaultHistoryLocal = 30 * 24 * time.Hour
+
+// takeHistory applies the options for cold history to the manifest, and makes the folders that are new to it.
+func (l *Lab) takeHistory(o Options) error {
+	if o.HistoryLocal == 0 && len(o.HistoryAt) == 0 {
+		return nil
+	} else if !l.finalized() {
+		return fmt.Errorf("%w: a node on b12e7723 would refuse the key \"history\": run `cellgate upgrade finalize` first", ErrInvalid)
+	}
+	was := cmp.Or(l.History, &config.History{Local: defaultHistoryLocal})
+	next := &config.History{Local: cmp.Or(o.HistoryLocal, was.Local), At: o.HistoryAt}
+	if len(next.At) == 0 {
+		next.At = was.At
+	}
+	next.MultiSite = len(next.At) == 1
+	if err := next.Check(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	for _, url := range next.At {
+		if slices.Contains(was.At, url) {
+			continue
+		}
+		place, err := archive.NewPlace(url)
+		if err == nil {
+			err = place.Begin(context.Background())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	l.History = next
+	// The manifest is written first, and must not keep a setting that is then refused.
+	_, err := config.NewPlan(l.spec(), l.dir, config.Changes{})
+	return err
+}
+
+// finalized reports whether no node can go back to b12e7723. A lab that a later program made never could.
+func (l *Lab) finalized() bool {
+	return l.Backup != "" || slices.ContainsFunc(l.nodes(), func(n Node) bool {
+		var stamp struct {
+			Incarnation incarnation.Stamp `json:"incarnation"`
+		}
+		return readFile(filepath.Join(n.DataDir, node.StampFile), &stamp) == nil && stamp.Incarnation.Version >= version.V2
+	})
+}
