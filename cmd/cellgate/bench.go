@@ -33,7 +33,7 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.Processes, "processes", 0, "the number of load processes; 0 suits it to the rate")
 	flags.DurationVar(&options.Warmup, "warmup", 5*time.Second, "how long the load runs before the steady phase")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "the length of the steady phase")
-	flags.StringVar(&options.Cut, "cut", bench.CutLeader, "the `site` to cut after the steady phase: its name, each, leader or none")
+	flags.StringVar(&options.Cut, "cut", bench.CutLeader, "the `site` to cut after the steady phase: its name, each, leader, hot (the home of user-0) or none")
 	flags.IntVar(&options.Cuts, "cuts", 0, "the number of cuts; 0 means one, or one a site with --cut each")
 	flags.DurationVar(&options.CutFor, "cut-for", 6*time.Second, "the least time that a cut lasts")
 	flags.DurationVar(&options.Failback, "failback", 2*time.Minute, "the most time to wait, after each cut, for the cells to return")

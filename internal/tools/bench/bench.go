@@ -22,6 +22,8 @@ const (
 	CutNone   = "none"
 	CutEach   = "each"
 	CutLeader = "leader"
+	// CutHot is the site that is home to history.Hot.
+	CutHot = "hot"
 )
 
 // Options describes a benchmark.
@@ -49,8 +51,8 @@ type Options struct {
 // Validate reports what is wrong with the options.
 func (o Options) Validate() error {
 	switch sites := o.Lab.SiteNames(); {
-	case !slices.Contains(append(sites, CutNone, CutEach, CutLeader), o.Cut):
-		return fmt.Errorf("cannot cut %q: name a site from a to %s, or %s, %s or %s", o.Cut, sites[len(sites)-1], CutEach, CutLeader, CutNone)
+	case !slices.Contains(append(sites, CutNone, CutEach, CutLeader, CutHot), o.Cut):
+		return fmt.Errorf("cannot cut %q: name a site from a to %s, or %s, %s, %s or %s", o.Cut, sites[len(sites)-1], CutEach, CutLeader, CutHot, CutNone)
 	case o.Duration <= 0 || o.CutFor <= 0 || o.Warmup < 0 || o.Failback < 0:
 		return errors.New("the steady phase and each cut must last some time, and no duration can be negative")
 	case o.Cuts < 0 || o.Entries < 0 || o.Processes < 0:

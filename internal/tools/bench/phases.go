@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/check"
+	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/load/follow"
 	"github.com/ferrowise/cellgate/internal/tools/scenario"
@@ -84,7 +85,7 @@ func (r run) cut(ctx context.Context, i int) error {
 	if err != nil {
 		return err
 	}
-	cut := r.chooseCut(i, before.Leader)
+	cut := r.chooseCut(i, before)
 	name := fmt.Sprintf("cut %d (site %s, leader %s)", i+1, cut.Site, map[bool]string{true: "there", false: "elsewhere"}[cut.LeaderThere])
 	callers, err := follow.Start(ctx, r.Info.Target())
 	if err != nil {
@@ -117,9 +118,9 @@ func (r run) cut(ctx context.Context, i int) error {
 	return r.SleepUntil(ctx, healed+check.Rejoin)
 }
 
-func (r run) chooseCut(i int, leader string) Cut {
+func (r run) chooseCut(i int, now *admin.Status) Cut {
 	var leaderSite string
-	if n := slices.IndexFunc(r.Info.Nodes, func(n lab.Node) bool { return n.Name == leader }); n >= 0 {
+	if n := slices.IndexFunc(r.Info.Nodes, func(n lab.Node) bool { return n.Name == now.Leader }); n >= 0 {
 		leaderSite = r.Info.Nodes[n].Site
 	}
 	site := r.opts.Cut
@@ -128,6 +129,8 @@ func (r run) chooseCut(i int, leader string) Cut {
 		site = r.Lab.SiteNames()[i%r.Lab.Sites]
 	case CutLeader:
 		site = leaderSite
+	case CutHot:
+		site = now.Cells[history.Hot.Cell(r.Info.Target().Regions)].Home
 	}
 	return Cut{Site: site, LeaderThere: site == leaderSite}
 }

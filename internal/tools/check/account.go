@@ -19,6 +19,8 @@ type account struct {
 	attempts, lowerBound []*history.Attempt
 	// notices are the transfers that clients sent to this account.
 	notices map[history.Key]*history.Attempt
+	// answered has those that say when their payers were answered.
+	answered []*history.Attempt
 	// ledger runs from before the run's first entry to the newest.
 	ledger []history.Entry
 	books  Books
@@ -32,6 +34,9 @@ func newAccount(c *cellCheck, id history.Account, bySent []*history.Attempt) *ac
 				a.notices = map[history.Key]*history.Attempt{}
 			}
 			a.notices[at.Key] = at
+			if at.Sent != 0 {
+				a.answered = append(a.answered, at)
+			}
 		}
 		return at.Op == history.Notice
 	})
@@ -129,6 +134,7 @@ func (a *account) check() {
 	defer a.mu.Unlock()
 	a.books.Accounts, a.books.Entries = 1, int64(len(a.ledger))
 	a.summary.Books.add(a.books)
+	a.measureCredits()
 }
 
 func (a *account) checkChain() {

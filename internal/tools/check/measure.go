@@ -140,6 +140,7 @@ func (c *cellCheck) measure(attempts []*history.Attempt) {
 		second, counts := s.second(a.Received), c.count(a)
 		callers.count(a, s.Scenario.lost(c.Sites[a.From], a.Sent, a.Received), &second.Survivors)
 		second.Counts.add(counts)
+		c.measureParty(a, counts)
 		if c.survivorsWrite(a) {
 			longest := &second.LongestWrite
 			if a.Code == history.UnknownEpoch {

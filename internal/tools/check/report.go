@@ -35,6 +35,8 @@ type Report struct {
 	Writes            Percentiles `json:"writes"`
 	ReadsAboveFloor   Percentiles `json:"reads_above_floor"`
 	WritesAboveFloor  Percentiles `json:"writes_above_floor"`
+	// Parties is empty unless the scenario has a hot account.
+	Parties []PartyReport `json:"parties,omitempty"`
 
 	Cells  []CellSummary `json:"-"`
 	Series []Second      `json:"-"`
@@ -51,7 +53,7 @@ func (h Histogram) percentiles() Percentiles { return Percentiles{h.Quantile(0.5
 func (s *Summary) report() *Report {
 	r := &Report{
 		Failures: s.Failures, Books: s.Books, Cells: s.Cells, Series: s.Series,
-		Requests: s.Requests, Unchecked: s.Unchecked,
+		Requests: s.Requests, Unchecked: s.Unchecked, Parties: s.reportParties(),
 		Reads: s.Steady.Reads.percentiles(), ReadsAboveFloor: s.AboveFloor.Reads.percentiles(),
 		Writes: s.Steady.Writes.percentiles(), WritesAboveFloor: s.AboveFloor.Writes.percentiles(),
 	}
@@ -151,6 +153,9 @@ func (r *Report) Print(w io.Writer, extra ...string) {
 	line("read latency above floor: %s", r.ReadsAboveFloor)
 	line("write latency above floor: %s", r.WritesAboveFloor)
 	line("requests/s: %.0f", r.RequestsPerSecond)
+	for _, p := range r.Parties {
+		line("%s", p)
+	}
 	for _, text := range extra {
 		line("%s", text)
 	}

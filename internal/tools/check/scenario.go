@@ -32,6 +32,8 @@ type Scenario struct {
 	// phase, give the network's floor under each request.
 	RoundTrips map[string]map[string]time.Duration `json:"round_trips_ns,omitempty"`
 	Standbys   []string                            `json:"standbys,omitempty"`
+	// Hot has the requests of history.Hot, its cell-mates and the others reported apart.
+	Hot bool `json:"hot,omitempty"`
 	// Skew bounds how far apart two machines' clocks were. Zero means DefaultSkew.
 	Skew time.Duration `json:"skew_ns,omitempty"`
 }

@@ -39,6 +39,7 @@ type Summary struct {
 	Steady     Latencies     `json:"steady"`
 	AboveFloor Latencies     `json:"above_floor"`
 	Series     []Second      `json:"series"`
+	Parties    Parties       `json:"parties,omitempty"`
 }
 
 func newSummary(run history.Run, scenario Scenario) *Summary {
@@ -86,6 +87,7 @@ func (s *Summary) add(o *Summary) error {
 	s.Cells, s.End = append(s.Cells, o.Cells...), max(s.End, o.End)
 	s.Requests += o.Requests
 	s.Books.add(o.Books)
+	s.Parties.add(o.Parties)
 	s.Steady.add(o.Steady)
 	s.AboveFloor.add(o.AboveFloor)
 	return nil

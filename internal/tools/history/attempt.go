@@ -25,6 +25,7 @@ const (
 	Transfer
 	// Notice is not a request. It tells a recipient's cell that a transfer was
 	// sent its way, so that each cell can be checked from its own files.
+	// A second one may follow, whose Sent is when the payer was answered.
 	Notice
 	// LookUp and Cancel ask what became of a write's key. Their 200 is recorded as
 	// the answer that the write itself would get, with its code, entry and digest.
@@ -198,6 +199,7 @@ func codeAttempt(c *codec.Coder, a *Attempt) {
 		codec.Uint(c, &a.Other)
 	}
 	if a.Op == Notice {
+		codec.Int(c, &a.Sent)
 		return
 	}
 	codec.Uint(c, &a.Purpose)

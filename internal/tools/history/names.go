@@ -31,6 +31,9 @@ var classPrefixes = [...]string{"other-", "user-", "probe-", "missing-"}
 // Account returns the class's account with this index.
 func (c Class) Account(index uint64) Account { return Account(index<<2 | uint64(c)) }
 
+// Hot is the account of the workloads that single one out.
+var Hot = Users.Account(0)
+
 // Class returns the account's family.
 func (a Account) Class() Class { return Class(a & 3) }
 

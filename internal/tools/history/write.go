@@ -24,7 +24,7 @@ import (
 // Each file stands alone, so machines can trade them with any copying tool, and
 // a file that was cut short is known by its missing end.
 const (
-	magic      = "cellgate history 1\n"
+	magic      = "cellgate history 2\n"
 	flushBytes = 32 << 10
 )
 

@@ -280,4 +280,7 @@ func (l *loop) record(g *gateway, j *job, answer history.Answer, sent, received 
 	a := history.Attempt{Request: j.Request, Answer: answer, Try: j.try, From: g.site, Sent: sent, Received: received}
 	l.recorder.add(&a)
 	l.count(&a)
+	if j.timed && answer.Code == history.OK {
+		l.recorder.add(j.notice(received))
+	}
 }

@@ -39,12 +39,17 @@ const (
 	Transfers Workload = "transfers"
 	// Hot is a closed loop of deposits to one account, from its home site.
 	Hot Workload = "hot"
+	// Payee is transfers to one account, and Payer is transfers from it. A few requests concern its cell-mates, or other cells.
+	Payee Workload = "payee"
+	Payer Workload = "payer"
 	// Regional is the Reference mix, for a cluster with regions. User i is in the region i modulo their
 	// number, like eu:user-0, and each request goes to its cell's home site.
 	Regional Workload = "regional"
 	// Commerce uses every feature of the wallet, on accounts that it opens. It is for finding bugs, and not for measuring.
 	Commerce Workload = "commerce"
 )
+
+var workloads = []Workload{Reference, Peers, Transfers, Hot, Payee, Payer, Regional, Commerce}
 
 // DefaultConnections leaves room for the record's files in a process that may open 20,000.
 const DefaultConnections = 16_000
@@ -128,8 +133,10 @@ func (o Options) withDefaults() Options {
 func (o Options) Validate() error {
 	o = o.withDefaults()
 	switch {
-	case !slices.Contains([]Workload{Reference, Peers, Transfers, Hot, Regional, Commerce}, o.Workload):
-		return fmt.Errorf("unknown workload %q: use %s, %s, %s, %s, %s or %s", o.Workload, Reference, Peers, Transfers, Hot, Regional, Commerce)
+	case !slices.Contains(workloads, o.Workload):
+		return fmt.Errorf("unknown workload %q: use one of %v", o.Workload, workloads)
+	case o.Workload.SinglesOut() && o.Users < leastUsersBesideHot:
+		return fmt.Errorf("the %s workload needs at least %d users", o.Workload, leastUsersBesideHot)
 	case o.Workload == Commerce && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
 		return errors.New("the commerce workload has no storm, surge or balancing")
 	case o.Users < 2:

@@ -10,9 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/history"
 )
 
-// hotAccount is the account of the Hot workload.
-var hotAccount = history.Users.Account(0)
-
 // schedule is when the next request and the next probe fall due, which no answer
 // has a say in.
 type schedule struct {
@@ -65,9 +62,7 @@ func (l *loop) sendTraffic(now time.Duration) time.Duration {
 	for n := 0; l.trafficDue <= now && n < turnRequests; n++ {
 		j := l.requests.next(l.trafficDue)
 		if j.Op == history.Transfer {
-			l.recorder.add(&history.Attempt{Request: history.Request{
-				Op: history.Notice, Account: j.Other, Other: j.Account, Key: j.Key, Amount: j.Amount,
-			}})
+			l.recorder.add(j.notice(0))
 		}
 		if j.race {
 			l.later.add(pending{job: j.question(), at: now})
@@ -122,6 +117,6 @@ func (r *Run) probeAccounts() (accounts []history.Account) {
 // waits for the answer to the last.
 func (l *loop) callHot(g *gateway, due time.Duration) {
 	if l.within(due) != never {
-		l.later.add(pending{l.requests.deposit(hotAccount, history.Traffic, due), g, due})
+		l.later.add(pending{l.requests.deposit(history.Hot, history.Traffic, due), g, due})
 	}
 }

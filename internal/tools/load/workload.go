@@ -34,6 +34,13 @@ type job struct {
 	race bool
 	// hangUp is when an impatient caller gives up the present attempt, and otherwise zero.
 	hangUp time.Duration
+	// timed has a transfer's answer recorded at its payee's cell too, so that the checker can tell how late the credit was.
+	timed bool
+}
+
+// notice returns a transfer's, for the time at which it was answered, or zero.
+func (j *job) notice(answered time.Duration) *history.Attempt {
+	return &history.Attempt{Request: history.Request{Op: history.Notice, Account: j.Other, Other: j.Account, Key: j.Key, Amount: j.Amount}, Sent: answered}
 }
 
 // question returns the job that asks about a write's key.
@@ -50,6 +57,8 @@ type generator struct {
 	epochs [cell.Count]cell.Epoch
 	// span and power are the constants of the inverse of Zipf's distribution.
 	span, power float64
+	// mates share the hot account's cell, if the workload has one.
+	mates []history.Account
 }
 
 func newGenerator(opts *Options) *generator {
@@ -62,6 +71,7 @@ func newGenerator(opts *Options) *generator {
 		random: rand.New(rand.NewPCG(opts.Seed, uint64(opts.Client))),
 		span:   math.Pow(float64(opts.Users)+1, 1-skew) - 1,
 		power:  1 / (1 - skew),
+		mates:  opts.mates(),
 	}
 }
 
@@ -92,6 +102,9 @@ func (g *generator) op() history.Op {
 }
 
 func (g *generator) next(due time.Duration) job {
+	if g.opts.Workload.SinglesOut() {
+		return g.nextBesideHot(due)
+	}
 	j := job{Request: history.Request{Op: g.op(), Account: g.user(), Due: due}}
 	if j.Op.Writes() {
 		j.Key, j.Amount = g.newKey(), 1+g.random.Int64N(maxAmount)

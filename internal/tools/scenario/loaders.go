@@ -100,6 +100,7 @@ func (r *Run) UnderLoad(ctx context.Context, o load.Options, processes int, f fu
 		lead = handshakesLead
 	}
 	r.start, o.Clients = time.Now().Add(lead), cmp.Or(processes, r.processesFor(o))
+	r.Known.Hot = o.Workload.SinglesOut()
 	r.Say("starting the load: %d processes, seed %d", o.Clients, o.Seed)
 	var running sync.WaitGroup
 	errs := make([]error, o.Clients)
