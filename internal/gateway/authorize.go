@@ -84,16 +84,16 @@ func (who identity) meets(n need, now time.Time) *problem {
 }
 
 // callerOf returns what the application may know of a token, and so may send to a store.
-func (g *gateway) callerOf(who identity, e *endpoint) (c cellgate.Caller, _ *problem) {
-	unheard := g.unheard.Load() // Once this is false, the version is known.
+// unheard must have been read first: once it is false, the version is known.
+func (g *gateway) callerOf(who identity, unheard bool) (c cellgate.Caller, _ *problem) {
 	if who.named != nil {
 		c.Tenant = who.named.Tenant
 	}
 	switch {
 	case g.version() >= cellgate.V2:
 		c.Name = string(who.kind)
-	case unheard && who.named != nil && (c.Tenant != "" || who.rate() > 0 || e.Kind != cellgate.Read):
-		// The cluster may well be at V2, where such a request must be neither called not_finalized nor made without its caller.
+	case unheard && (c.Tenant != "" || who.rate() > 0):
+		// The cluster may well be at V2, where such a request must not be called not_finalized.
 		return c, errUnheard
 	case c.Tenant != "":
 		return c, errNoTenants

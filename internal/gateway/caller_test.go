@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -72,9 +73,30 @@ func TestNoCallerReachesAStoreBeforeTheClusterIsFinalized(t *testing.T) {
 
 	r.unheard.Store(true)
 	r.do(t, deposit, five, key, shop).is(503, "yet to hear")
-	r.do(t, deposit, five, key, old).is(503, "yet to hear")
 	if r.writesRun() != 2 {
 		t.Errorf("%d writes have run, want 2", r.writesRun())
+	}
+}
+
+func TestAWriteThatComesBeforeTheClustersFirstWordHasItsCallerIfTheVersionAllows(t *testing.T) {
+	for heard, ending := range map[cellgate.Version][2]string{cellgate.V1: {`Z"}`, `Z"}`}, cellgate.V2: {`"caller":"wallet"}`, `"caller":"old"}`}} {
+		r := newRig(t, Options{})
+		r.do(t, "PUT /v1/accounts/ada", "").is(201)
+		r.move(6, cell.Isolated, false)
+		r.finalized.Store(uint32(cellgate.V1))
+		tokens := []string{"Authorization: Bearer " + r.wallet, r.grant(config.NamedToken{Name: "old"})}
+		receive := r.receiver()
+		var wg sync.WaitGroup
+		for i, token := range tokens {
+			wg.Go(func() {
+				r.do(t, deposit, five, "Idempotency-Key: "+strconv.Itoa(i), token, "Cellgate-Timeout-Ms: 60000").is(200, ending[i])
+			})
+		}
+		r.awaitWaiting(t, 2)
+		r.finalized.Store(uint32(heard))
+		receive(msg.Addr{}, nil)
+		r.move(7, cell.Serving, false)
+		wg.Wait()
 	}
 }
 

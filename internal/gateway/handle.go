@@ -58,6 +58,8 @@ type progress struct {
 	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
 	items   int
+	// namedBody replaces its Body if the cluster, which had not been heard when it came, turns out to be at V2.
+	namedBody []byte
 	// awaits is its Command.Await, and wait is set once it waits for that.
 	awaits []byte
 	wait   *wait
@@ -114,14 +116,18 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	who := g.identify(r.headers.authorization)
 	x.caller, x.rate = who.kind, who.rate()
 	p = who.meets(x.endpoint.need, x.began)
+	unheard := g.unheard.Load()
 	if p == nil && x.endpoint.needsCell() {
-		r.caller, p = g.callerOf(who, x.endpoint)
+		r.caller, p = g.callerOf(who, unheard)
 	}
 	if p != nil {
 		return p
 	}
+	if unheard && x.endpoint.needsCell() && x.endpoint.Kind != cellgate.Read {
+		x.namedBody = r.bodyFor(cellgate.Caller{Name: string(who.kind), Tenant: r.caller.Tenant}, x.endpoint, g.config().Topology().Regions)
+	}
 	x.request, x.items, p = r.parse(x.endpoint, g.config().Topology().Regions)
-	x.request.AtStandby = x.request.AtStandby && g.version() >= cellgate.V2
+	x.request.AtStandby = r.command.AtStandby && !x.request.Write && g.version() >= cellgate.V2
 	x.awaits = r.command.Await
 	if p == nil && x.endpoint.needsCell() {
 		p = who.mayAsk(r, x.began)

@@ -102,18 +102,17 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 		return route.Request{}, 0, errTooLarge.because("the request is too large for a cell")
 	}
 	return route.Request{
-		Cell:      cmd.Cell,
-		Write:     e.Kind != cellgate.Read,
-		Keyed:     e.Kind == cellgate.KeyedWrite,
-		Urgent:    cmd.Urgent,
-		AtStandby: cmd.AtStandby && e.Kind == cellgate.Read,
-		Subject:   uint32(xxhash.Sum64String(cmd.ID)),
-		Stamped:   stamped,
-		Stamp:     cell.Epoch(stamp),
-		Timeout:   timeout,
-		Declared:  declared,
-		Cost:      max(cmd.Cost, 1),
-		Body:      cmd.Body,
+		Cell:     cmd.Cell,
+		Write:    e.Kind != cellgate.Read,
+		Keyed:    e.Kind == cellgate.KeyedWrite,
+		Urgent:   cmd.Urgent,
+		Subject:  uint32(xxhash.Sum64String(cmd.ID)),
+		Stamped:  stamped,
+		Stamp:    cell.Epoch(stamp),
+		Timeout:  timeout,
+		Declared: declared,
+		Cost:     max(cmd.Cost, 1),
+		Body:     cmd.Body,
 	}, min(cmd.Items, pageWindowBytes), nil
 }
 

@@ -218,6 +218,18 @@ func (d *Dispatcher) Reincarnate(now time.Duration) {
 	d.letGo(Unavailable)
 }
 
+// Reword gives each request that has yet to be sent the body that its caller now has, unless that is nil.
+func (d *Dispatcher) Reword(bodyOf func(Caller) []byte) {
+	d.eachJob(func(j *job) {
+		if j.sent {
+			return
+		}
+		if body := bodyOf(j.caller); body != nil {
+			j.Body = body
+		}
+	})
+}
+
 func (d *Dispatcher) letGo(refusal Outcome) {
 	d.eachJob(func(j *job) {
 		outcome := refusal
