@@ -28,7 +28,7 @@ func tenantOf(token string) (string, error) {
 
 func init() {
 	wallet.Resend = func(restore, file string, cluster func(wallet.Command) *wallet.Result) (findings []wallet.Finding, writes int, _ error) {
-		log := &resend.Log{TenantOf: tenantOf}
+		log := &resend.Log{TenantOf: tenantOf, Payer: func(tenant, _ string) string { return tenant }}
 		if err := log.Read("requests", strings.NewReader(file)); err != nil {
 			return nil, 0, err
 		}

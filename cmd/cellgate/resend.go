@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,7 +31,7 @@ type resendRun struct {
 	cluster        *command.Target
 	dryRun, asJSON bool
 	cfg            *config.Cluster
-	// secrets has each token that the files need, by its name.
+	// secrets has each token that is known to be usable, by its name.
 	secrets map[string]string
 }
 
@@ -82,7 +83,7 @@ func (r *resendRun) run(cmd *cobra.Command, paths []string) (err error) {
 	if _, err := r.tenantOf(string(config.WalletToken)); err != nil {
 		return err
 	}
-	log := &resend.Log{TenantOf: r.tenantOf}
+	log := &resend.Log{TenantOf: r.tenantOf, Payer: r.payer}
 	for _, path := range paths {
 		err = errors.Join(err, readRequests(cmd, log, path))
 	}
@@ -132,6 +133,17 @@ func (r *resendRun) tenantOf(name string) (string, error) {
 	return named.Tenant, nil
 }
 
+// payer is a resend.Log's Payer. Of those that will do, it prefers one with no rate.
+func (r *resendRun) payer(tenant, account string) (name string) {
+	for _, t := range r.cfg.NamedTokens {
+		_, usable := r.secrets[string(t.Name)]
+		if usable && t.Tenant == tenant && slices.Contains(t.Scopes, "pay") && t.Reaches(account) && (name == "" || t.Rate == 0) {
+			name = string(t.Name)
+		}
+	}
+	return name
+}
+
 func (r *resendRun) send(ctx context.Context, log *resend.Log) error {
 	founded, err := foundingOf(ctx, r.cfg)
 	if err != nil {
@@ -140,6 +152,9 @@ func (r *resendRun) send(ctx context.Context, log *resend.Log) error {
 	target, err := importer.TargetOf(r.cfg)
 	if err != nil {
 		return err
+	}
+	for _, t := range r.cfg.NamedTokens {
+		_, _ = r.tenantOf(string(t.Name)) // payer may choose any that can be used.
 	}
 	clients := map[string]*client.Client{}
 	for name, secret := range r.secrets {

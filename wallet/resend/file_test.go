@@ -23,7 +23,7 @@ func read(text string) (*Log, error) {
 			return "", errors.New("no such token")
 		}
 		return tenant, nil
-	}}
+	}, Payer: func(string, string) string { return "" }}
 	err := l.Read("f", strings.NewReader(text))
 	l.infer()
 	return l, err

@@ -65,6 +65,8 @@ type keyID struct{ account, tenant, key string }
 type Log struct {
 	// TenantOf returns the tenant of the token with a name, which is empty for the main one, or why that token cannot be used.
 	TenantOf func(token string) (string, error)
+	// Payer returns the name of a tenant's token that may pay from an account, or "" if there is none.
+	Payer func(tenant, account string) string
 
 	// setup has the namings, imports and openings, and keyed the rest. Both are in the order of the files.
 	setup, keyed []*request
@@ -170,7 +172,7 @@ func (l *Log) note(attempt *request, in *line, got *answer) error {
 		return err
 	}
 	r := l.about(attempt, attempt.Key)
-	if r.Op == 0 && attempt.Op.Writes() { // A token that has only looked may lack the right to cancel.
+	if r.Op == 0 && attempt.Op.Writes() {
 		r.token = attempt.token
 	}
 	status, _ := got.Status.(string)
@@ -297,8 +299,13 @@ func (l *Log) infer() {
 		}
 	}
 	for _, r := range l.keyed {
-		if r.Op == 0 && r.Tenant == "" {
+		// With no request of its own in the files, the key may have the token of a lookup, which can neither cancel nor release.
+		switch {
+		case r.Op != 0:
+		case r.Tenant == "":
 			r.token = walletToken
+		default:
+			r.token = cmp.Or(l.Payer(r.Tenant, r.Account), r.token)
 		}
 		switch {
 		case r.releasing && r.ended == "":

@@ -37,6 +37,9 @@ var (
 // Lab is a handle on a lab's folder. It is safe for concurrent use, and keeps
 // the sizes and ports that the lab had when it was opened.
 type Lab struct {
+	// Tokens are the named ones that UpdateKeys gives the lab. Its folder does not keep the list.
+	Tokens []config.TokenSpec
+
 	dir      string // absolute
 	tethered bool
 	// storeFlags is Options.StoreFlags.
