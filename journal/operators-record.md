@@ -16,4 +16,4 @@
 Reports are summed by routers and never acknowledged. So a tally is named by endpoint and minute, which sums can keep, and is repeated for an hour. The state keeps the highest figures, so a repeat or a new leader adds nothing twice. A tally for each gateway would have made 64 lines of one import.
 At first a restarted gateway counted under the same minute, and a lab's one later request vanished beneath the 205 before it. So a gateway's first tally now begins at the second of its start.
 
-**What it misses.** Reports go through the site's collector: with that member killed, a lab recorded 205 of 257 requests, and the rest wait for its return. A gateway that stops before the leader has heard, or is unheard for an hour, leaves only its log line and the ledger's entries. One that stops within the minute can make that minute's figures too low, so they say "at least". The list goes back with the members' folders, and is no proof against whoever holds those or the admin token.
+**What it misses.** Reports went only through the site's collector: with that member killed, a lab recorded 205 of 257 requests, and a gateway that then stopped took the rest with it. Now a report with tallies goes to every member while the collector is out of reach, and a stopping gateway stays for 5 s after its last such write. One stand-in would be fewer messages, but it may be down too, and gateways would have to agree on it. A gateway that crashes before the leader has heard, or is unheard for an hour, leaves only its log line and the ledger's entries. One that stops within the minute can make that minute's figures too low, so they say "at least". The list goes back with the members' folders, and is no proof against whoever holds those or the admin token.

@@ -28,6 +28,8 @@ const (
 type traffic struct {
 	// reports has the latest from each gateway or router that this member collects for, and from each other member.
 	reports cell.BySite[node.Reports]
+	// strays has the latest from each one that cannot reach its collector. Only their tallies are used.
+	strays cell.BySite[node.Reports]
 
 	mu      sync.Mutex
 	samples []admin.Sample
@@ -38,15 +40,36 @@ type traffic struct {
 	tops []msg.Top
 }
 
-// hear takes a report on a site, if it is to or from that site's collector.
+// hear takes a report on a site.
 func (t *traffic) hear(self, from cell.NodeID, topology *cell.Topology, report *msg.Traffic) {
 	collector := self
 	if from.Role() == cell.RoleController {
 		collector = from
 	}
-	if topology.Sites().Has(report.Site) && topology.Collector(report.Site) == collector {
+	switch {
+	case !topology.Sites().Has(report.Site):
+	case topology.Collector(report.Site) == collector:
 		t.reports[report.Site].Hear(time.Now(), from, report)
+	case collector == self:
+		t.strays[report.Site].Hear(time.Now(), from, report)
 	}
+}
+
+// tallies adds up all sites'. A site's strays count only while its collector tells of none, so none counts twice.
+func (t *traffic) tallies(now time.Time, connected func(cell.NodeID) bool) []msg.Tally {
+	var all []msg.Tally
+	for site, sum := range t.bySite() {
+		tallies := slices.Clip(sum.Tallies)
+		if len(tallies) == 0 {
+			for _, report := range t.strays[site].Fresh(now, connected) {
+				tallies = append(tallies, report.Tallies...)
+			}
+		}
+		for _, tally := range tallies {
+			all = msg.AddTally(all, tally)
+		}
+	}
+	return all
 }
 
 // sample adds a sample. wall is the cluster's time, by which the page joins several members' samples.
@@ -114,19 +137,15 @@ func (c *controller) shareTraffic(ctx context.Context) {
 		cfg := c.node.Config()
 		self, topology := c.node.Self.ID, cfg.Topology()
 		c.traffic.sample(time.Now(), c.node.Clock.Now(), cfg, c.net.Connected)
-		var tallies []msg.Tally
 		for site, sum := range c.traffic.bySite() {
 			sum.Site = cell.Site(site)
-			for _, t := range sum.Tallies {
-				tallies = msg.AddTally(tallies, t)
-			}
 			for id := range cell.AllMembers {
 				if sum.Span > 0 && id != self && topology.Collector(sum.Site) == self {
 					c.net.Send(msg.To(id), &sum)
 				}
 			}
 		}
-		if len(tallies) > 0 {
+		if tallies := c.traffic.tallies(time.Now(), c.net.Connected); len(tallies) > 0 {
 			_, _ = inLoop(ctx, c, func(time.Duration) bool { c.member.RecordTallies(tallies); return true }) // It fails only as the member stops.
 		}
 	}

@@ -5,12 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
 // repeatTallies is how long a tally stays in the gateway's reports. No report is acknowledged, so this is
 // what carries it over a lost message or a controller without a leader.
 const repeatTallies = time.Hour
+
+// lingerForTally is how long after such a write a stopping gateway goes on reporting. A report ends with its
+// connection, and one that went to a member which has just failed must lapse before the others use theirs.
+const lingerForTally = 2 * node.ReportLife
 
 // adminWrites counts the writes that take the admin token, for the controller's record of operators' actions.
 type adminWrites struct {
@@ -19,6 +24,7 @@ type adminWrites struct {
 	mu sync.Mutex
 	// byMinute is keyed by Tally.From.
 	byMinute map[int64]*adminMinute
+	latest   time.Time
 }
 
 type adminMinute struct {
@@ -54,6 +60,7 @@ func (w *adminWrites) add(now time.Time, t msg.Tally) (first bool) {
 		w.byMinute[t.From] = &adminMinute{began: now}
 	}
 	minute := w.byMinute[t.From]
+	w.latest = now
 	before := len(minute.tallies)
 	minute.tallies = msg.AddTally(minute.tallies, t)
 	return len(minute.tallies) > before
@@ -69,4 +76,12 @@ func (w *adminWrites) recent(now time.Time) (tallies []msg.Tally) {
 		}
 	}
 	return tallies
+}
+
+// linger returns once the latest write has had time to reach the controller's record.
+func (w *adminWrites) linger() {
+	w.mu.Lock()
+	latest := w.latest
+	w.mu.Unlock()
+	time.Sleep(time.Until(latest.Add(lingerForTally)))
 }

@@ -59,6 +59,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)
 	g.serve(ctx)
+	g.adminWrites.linger()
 	stop()
 	wg.Wait()
 	return peers.Close()

@@ -172,9 +172,21 @@ func (set *Set[C]) Route(id cell.ID) (known cell.Route) {
 	return known
 }
 
-// Report sends the site's collector a report.
+// Report sends the site's collector a report. While that is a member and out of reach, one with tallies goes to all
+// the members, since a gateway may stop before the collector returns.
 func (set *Set[C]) Report(m *msg.Traffic) {
-	set.First.Step(func(core C, _ time.Duration) { set.First.port.Send(msg.To(core.Collector()), m) })
+	set.First.Step(func(core C, _ time.Duration) {
+		collector := core.Collector()
+		set.First.port.Send(msg.To(collector), m)
+		if len(m.Tallies) == 0 || collector == 0 || collector.Role() != cell.RoleController || set.cfg.Connected(collector) {
+			return
+		}
+		for id := range cell.AllMembers {
+			if id != collector {
+				set.First.port.Send(msg.To(id), m)
+			}
+		}
+	})
 }
 
 // agree gives each loop the first one's latest count.
