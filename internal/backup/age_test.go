@@ -158,7 +158,7 @@ func TestOnlyAHomeWithAWholeHeadVouchesForACut(t *testing.T) {
 		"not whole":           func(r *msg.BackupRelay) { r.Report.Whole = nil },
 		"no mark in the log":  func(r *msg.BackupRelay) { r.Report.Heads[0].Cut = 0 },
 	} {
-		c := NewCoordinator(nil, slog.New(slog.DiscardHandler))
+		c := NewCoordinator(nil, time.Now, slog.New(slog.DiscardHandler))
 		c.progress, c.cluster.Homes[0] = newProgress("id", "url"), home
 		r := &msg.BackupRelay{Store: home, Report: msg.BackupReport{
 			Archive: "id", URL: "url", Heads: []msg.Head{{Seq: 1, Last: cell.Mark{Epoch: 1, Position: 9}, Cut: 7}},

@@ -53,6 +53,8 @@ type Confirm func(context.Context) (Cluster, error)
 type Coordinator struct {
 	log  *slog.Logger
 	send func(msg.Addr, msg.Message)
+	// wall reads the cluster's time.
+	wall func() time.Time
 	// manifestDue wakes the goroutine that writes manifests.
 	manifestDue chan struct{}
 
@@ -114,8 +116,8 @@ type failure struct {
 }
 
 // NewCoordinator returns a Coordinator, which Run sets going.
-func NewCoordinator(send func(msg.Addr, msg.Message), log *slog.Logger) *Coordinator {
-	return &Coordinator{log: log, send: send, manifestDue: make(chan struct{}, 1)}
+func NewCoordinator(send func(msg.Addr, msg.Message), wall func() time.Time, log *slog.Logger) *Coordinator {
+	return &Coordinator{log: log, send: send, wall: wall, manifestDue: make(chan struct{}, 1)}
 }
 
 // Run works until ctx ends. look must fail only then.

@@ -16,14 +16,14 @@ import (
 )
 
 func TestClusterWithNoBackupSendsNothing(t *testing.T) {
-	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { t.Errorf("sent %+v", m) }, slog.New(slog.DiscardHandler))
+	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { t.Errorf("sent %+v", m) }, time.Now, slog.New(slog.DiscardHandler))
 	c.tick(Cluster{Leading: true, Stores: []cell.NodeID{cell.FirstStore}, Members: []cell.NodeID{cell.Member(1)}})
 }
 
 func TestCutsGoOnAboveThoseThatCellsHaveMarked(t *testing.T) {
 	a := must(archive.Create(t.Context(), "file://"+t.TempDir(), "app"))
 	var order *msg.BackupOrder
-	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { order = m.(*msg.BackupOrder) }, slog.New(slog.DiscardHandler))
+	c := NewCoordinator(func(_ msg.Addr, m msg.Message) { order = m.(*msg.BackupOrder) }, time.Now, slog.New(slog.DiscardHandler))
 	cluster := Cluster{Backup: failover.Backup{On: true, Archive: a.ID, URL: a.URL}, Leading: true, Stores: []cell.NodeID{cell.FirstStore}}
 	c.tick(cluster)
 	must(0, c.writeManifest(t.Context(), c.progress, nil))
@@ -65,7 +65,7 @@ func TestOldHomeDoesNotDisplaceItsSuccessor(t *testing.T) {
 
 func TestALeadersReadingEndsWithItsTenure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := NewCoordinator(nil, slog.New(slog.DiscardHandler))
+		c := NewCoordinator(nil, time.Now, slog.New(slog.DiscardHandler))
 		cluster := Cluster{Backup: failover.Backup{On: true, Archive: "id", URL: "file:///place"}, Leading: true}
 		c.tick(cluster)
 		c.progress.tenure.sound = new(archive.Manifest)

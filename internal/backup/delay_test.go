@@ -33,7 +33,7 @@ func (s busyStore) Tell(m msg.Message) { s.tell(m.(*msg.BackupReport)) }
 // `backup start` gives a place up for the status's failures.
 func TestBusyStoreDoesNotBlameTheArchive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b, c, delays := newBench(t), NewCoordinator(nil, slog.New(slog.DiscardHandler)), map[string]bool{}
+		b, c, delays := newBench(t), NewCoordinator(nil, time.Now, slog.New(slog.DiscardHandler)), map[string]bool{}
 		setting := failover.Backup{On: true, Archive: b.archive.ID, URL: b.archive.URL}
 		c.tick(Cluster{Backup: setting})
 		b.newHome()

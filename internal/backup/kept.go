@@ -114,7 +114,7 @@ func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, invent
 			c.noteLossLocked(p, v.Fault)
 		}
 	})
-	found.CheckedAt = time.Now().UTC()
+	found.CheckedAt = c.wall().UTC()
 	return found, err
 }
 

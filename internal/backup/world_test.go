@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,6 +30,8 @@ const worldMembers, worldStores, busyCells = 3, 3, 6
 
 // world runs real Coordinators and Uploaders on a folder, in a synctest bubble. The cells, the network and Raft are models.
 type world struct {
+	// slowness is how far the members' own wall clocks are behind the cluster's time.
+	slowness atomic.Int64
 	*testing.T
 	folder  string
 	archive *archive.Archive
@@ -118,7 +121,7 @@ func (w *world) start() {
 	defer w.mu.Unlock()
 	w.history++
 	for i := range w.members {
-		c := NewCoordinator(func(to msg.Addr, m msg.Message) { send(cell.Member(cell.Site(i)), to, m) }, log)
+		c := NewCoordinator(func(to msg.Addr, m msg.Message) { send(cell.Member(cell.Site(i)), to, m) }, w.clusterTime, log)
 		w.members[i] = c
 		wg.Go(func() {
 			c.Run(ctx, func() (Cluster, error) { return w.look(i), nil }, func(context.Context) (Cluster, error) { return w.confirm(i) })

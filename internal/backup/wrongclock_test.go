@@ -86,3 +86,15 @@ func TestDamageShowsUnderASettingThatAFastClockHasDated(t *testing.T) {
 		}
 	})
 }
+
+func (w *world) clusterTime() time.Time { return time.Now().Add(time.Duration(w.slowness.Load())) }
+
+func TestTheCheckOfTheKeptCutsIsDatedByTheClustersTime(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.slowness.Store(int64(4 * 24 * time.Hour))
+		w.run(2 * listEvery)
+		if age := w.clusterTime().Sub(w.status().Kept.CheckedAt); age < 0 || age > 2*listEvery {
+			w.Errorf("the check seems %v old", age)
+		}
+	})
+}

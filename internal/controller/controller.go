@@ -101,7 +101,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	if err := n.Recall(c.member.SavedRecords); err != nil {
 		return err
 	}
-	c.backup = backup.NewCoordinator(c.net.Send, n.Log)
+	c.backup = backup.NewCoordinator(c.net.Send, n.Clock.Now, n.Log)
 	c.metrics = newMetrics(c)
 	listener, err := n.ListenHTTP()
 	if err != nil {
