@@ -88,7 +88,7 @@ func (r *Restore) refuseUnfit(ctx context.Context) error {
 	if err == nil && status.Backup != nil && status.Backup.On {
 		err = errors.New("this cluster is being backed up; a restore needs a new one, whose backup is started afterwards; if this is the new one, run `backup stop --force` and restore again")
 	}
-	if err == nil && status.Cells[0].Epoch > 0 && status.Version < version.Newest {
+	if err == nil && status.HasRecords() && status.Version < version.Newest {
 		err = errors.New("this cluster's nodes can still go back to a program that might misread the archive's rows: run `cellgate upgrade finalize` first")
 	}
 	return err

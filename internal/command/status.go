@@ -91,7 +91,7 @@ func printStatus(w io.Writer, s *admin.Status) {
 }
 
 func describeCells(s *admin.Status) string {
-	if s.Cells[0].Epoch == 0 {
+	if !s.HasRecords() {
 		return "the controller has no records"
 	}
 	// A cell whose pair is down keeps its state while it cannot fail over, but does not serve.

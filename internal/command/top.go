@@ -44,12 +44,15 @@ The ids of a region that is confined to some sites are never listed; its cells a
 		if err != nil {
 			return err
 		}
-		top, err := c.Top(ctx, s.Member)
+		top, err := c.Top(ctx, s)
 		if err != nil {
 			return err
 		}
 		if len(top.Silent) > 0 {
 			fmt.Fprintf(c.progress, "This leaves out the gateways of site %s, which have not reported.\n", strings.Join(top.Silent, ", "))
+		}
+		if len(top.Uncounted) > 0 {
+			fmt.Fprintf(c.progress, "This leaves out requests at site %s, where a gateway, a router or the member runs an earlier program.\n", strings.Join(top.Uncounted, ", "))
 		}
 		b := busiestOf(s, top, limit)
 		// Not c.show, which would take an id that names a command for advice, and rewrite it.

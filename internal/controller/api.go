@@ -184,7 +184,7 @@ func (c *controller) table(ctx context.Context) (admin.Table, error) {
 	if err != nil {
 		return table, err
 	}
-	if s.Leader == "" || s.Cells[0].Epoch == 0 {
+	if s.Leader == "" || !s.HasRecords() {
 		return table, problem(http.StatusServiceUnavailable, admin.CodeNotLeader, "this member has no current table; ask another")
 	}
 	for _, record := range s.Cells {

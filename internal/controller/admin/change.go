@@ -66,26 +66,34 @@ type Table struct {
 // Events returns the kept events whose Seq is above after, from the leader or
 // else the freshest member.
 func (c *Client) Events(ctx context.Context, after uint64) ([]Event, error) {
-	return c.events(ctx, "/v1/events", after)
-}
-
-// Actions is like Events for operators' changes and imports, which are kept for longer.
-func (c *Client) Actions(ctx context.Context, after uint64) ([]Event, error) {
-	return c.events(ctx, "/v1/events/operators", after)
-}
-
-func (c *Client) events(ctx context.Context, path string, after uint64) ([]Event, error) {
 	s, err := c.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return c.events(ctx, s, "/v1/events", after)
+}
+
+// Actions is like Events for operators' changes and imports, which are kept for longer.
+func (c *Client) Actions(ctx context.Context, after uint64) ([]Event, error) {
+	s, err := c.Status(ctx)
+	if err == nil {
+		s, err = c.requireUpgraded(ctx, s)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c.events(ctx, s, "/v1/events/operators", after)
+}
+
+// events asks the member whose view s is.
+func (c *Client) events(ctx context.Context, s *Status, path string, after uint64) ([]Event, error) {
 	if s.FromLeader() && s.LastEvent < after {
 		after = 0 // The numbers start again when the controller's disks are lost.
 	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	var answer Events
-	err = c.call(ctx, s.Member, http.MethodGet, fmt.Sprint(path, "?after=", after), nil, &answer)
+	err := c.call(ctx, s.Member, http.MethodGet, fmt.Sprint(path, "?after=", after), nil, &answer)
 	return answer.Events, err
 }
 

@@ -154,6 +154,9 @@ func isExpiry(err error) bool {
 // FromLeader reports whether this is the leader's own view.
 func (s *Status) FromLeader() bool { return s.Leader != "" && s.Leader == s.Member }
 
+// HasRecords reports whether the member knows the cells' records, as it does not before a founding or on an empty disk.
+func (s *Status) HasRecords() bool { return s.Cells[0].Epoch > 0 }
+
 func (s *Status) fresherThan(o *Status) bool {
 	if order := s.Incarnation.Founded.Compare(o.Incarnation.Founded); order != 0 {
 		return order > 0 // Terms say nothing across incarnations.
@@ -171,7 +174,7 @@ func (s *Status) fresherThan(o *Status) bool {
 	}
 	// A member that is cut off takes all the rest for dead. Ties go by name, so that
 	// the view does not depend on who answered first.
-	worth := func(v *Status) int { return v.MembersHeard() * count(v.Cells[0].Epoch > 0) }
+	worth := func(v *Status) int { return v.MembersHeard() * count(v.HasRecords()) }
 	return cmp.Or(cmp.Compare(worth(s), worth(o)), cmp.Compare(s.Applied, o.Applied), cmp.Compare(o.Member, s.Member)) > 0
 }
 

@@ -2,10 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"strings"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -69,17 +69,31 @@ func (c *Client) Upgrade(ctx context.Context) (Upgrade, error) {
 	if err != nil {
 		return Upgrade{}, err
 	}
+	return c.upgradedView(ctx, s).Upgrade(), nil
+}
+
+// upgradedView returns s unless its member is on b12e7723, and then the view of one that is not, if any answers.
+func (c *Client) upgradedView(ctx context.Context, s *Status) *Status {
+	if s.Version != 0 {
+		return s
+	}
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	for _, n := range s.Nodes {
-		if s.Version != 0 {
-			break
-		}
 		if other := new(Status); n.TakesPart && c.call(ctx, n.Name, http.MethodGet, "/v1/status", nil, other) == nil && other.Version != 0 {
-			s = other
+			return other
 		}
 	}
-	return s.Upgrade(), nil
+	return s
+}
+
+// requireUpgraded is upgradedView for a call that b12e7723 lacks.
+func (c *Client) requireUpgraded(ctx context.Context, s *Status) (*Status, error) {
+	s = c.upgradedView(ctx, s)
+	if s.Version == 0 {
+		return nil, errors.New("this needs an upgraded controller member, and all that answer run an earlier program; see `cellgate upgrade status`")
+	}
+	return s, nil
 }
 
 // Check refuses to finalize an upgrade that would shut out a node.
@@ -124,11 +138,11 @@ func (s *Status) Behind(v version.Version) string {
 			names = append(names, n.Name)
 		}
 	}
-	return strings.Join(names, ", ")
+	return some(names)
 }
 
 func upgradeUnfinalized(s *Status) string {
-	if u := s.Upgrade(); u.Next != 0 && len(u.Waiting) == 0 && len(s.Nodes) > 0 && s.Cells[0].Epoch > 0 {
+	if u := s.Upgrade(); u.Next != 0 && len(u.Waiting) == 0 && len(s.Nodes) > 0 && s.HasRecords() {
 		return fmt.Sprintf("every node supports version %d, whose features wait for `cellgate upgrade finalize`", u.Next)
 	}
 	return ""
