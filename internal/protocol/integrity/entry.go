@@ -32,18 +32,23 @@ func (t *Tally) Reset() { *t = Tally{removals: t.removals[:0]} }
 // Change counts the change of a key from one value to another. Either may be empty.
 func (t *Tally) Change(key, old, value []byte) {
 	t.added += Hash(key, value)
-	if len(old) == 0 {
-		return
+	if len(old) > 0 {
+		t.remove(key[0], Hash(key, old))
 	}
-	hash := Hash(key, old)
+}
+
+// Inherit adds to a table's digest the sum of rows that are in no entry, as a restore's cold ones are.
+func (t *Tally) Inherit(table byte, sum uint64) { t.remove(table, -sum) }
+
+func (t *Tally) remove(table byte, hash uint64) {
 	t.removed += hash
 	for r := t.removals; len(r) > 0; r = r[removalBytes:] {
-		if r[0] == key[0] {
+		if r[0] == table {
 			byteOrder.PutUint64(r[1:], byteOrder.Uint64(r[1:])+hash)
 			return
 		}
 	}
-	t.removals = byteOrder.AppendUint64(append(t.removals, key[0]), hash)
+	t.removals = byteOrder.AppendUint64(append(t.removals, table), hash)
 }
 
 // Total returns the total after the entry, given the one before it.

@@ -18,7 +18,7 @@ type List struct {
 // ReadList returns a state's List.
 func ReadList(state kv.Reader) (l List, err error) {
 	var malformed error
-	err = state.Scan([]byte(Prefix), []byte(prefixEnd), func(key, value []byte) bool {
+	err = state.Scan([]byte(Prefix), []byte(PrefixEnd), func(key, value []byte) bool {
 		l, malformed = l.With(key, value)
 		return malformed == nil
 	})

@@ -22,8 +22,8 @@ import (
 // keys, so an application never sees these rows, and a restore does not load them with its own.
 const Prefix = "\x01\xfe"
 
-// prefixEnd is above every key of this package.
-const prefixEnd = "\x01\xff"
+// PrefixEnd is above every key of this package.
+const PrefixEnd = "\x01\xff"
 
 // ErrMalformed means that a row under Prefix cannot be decoded, or that the rows do not fit together.
 var ErrMalformed = errors.New("a row of the cell's periods is malformed")

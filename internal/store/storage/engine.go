@@ -95,6 +95,8 @@ type Options struct {
 	AccessHints kv.AccessHints
 	// Schema says which tables are not hot.
 	Schema kv.Schema
+	// History says where cold rows are.
+	History state.HistoryConfig
 	// FanIn is the fewest segments that are merged into one. Tests set it beneath the default of 16.
 	FanIn int
 	// Closing Interrupt makes Open give up a migration. The next one goes on with it. It also fails a write that waits for room.

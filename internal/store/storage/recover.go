@@ -125,6 +125,7 @@ func (e *Engine) openStates() error {
 		CachedFiles: e.opts.CachedFiles,
 		AccessHints: e.opts.AccessHints,
 		Schema:      e.opts.Schema,
+		History:     e.opts.History,
 		FanIn:       e.opts.FanIn,
 		Migrating:   e.log.Touch, // From then on an earlier program refuses the folder, and sets no state aside.
 		Interrupt:   e.opts.Interrupt,

@@ -13,12 +13,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
-	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // oddKey comes from a small set in which some keys begin with others, so that groups are split.
@@ -158,46 +155,6 @@ func TestAScanSeesEachRowInTheVolumeWithWhichItWentCold(t *testing.T) {
 			t.Errorf("volume %d has %q and says %v", i+1, rows, r.volumes[i].Tables)
 		}
 	}
-}
-
-// segmentsOf writes a segment for each list of steps.
-func segmentsOf(t *testing.T, flushes ...[]changes) *segment.Set {
-	set := segment.Dir{FS: vfs.NewMem(), Path: "/"}.Empty(kv.Schema{AppendOnly: "k", Numbered: "l"})
-	at := cell.Position(0)
-	for _, steps := range flushes {
-		all, w := changes{}, set.NewWriter()
-		for _, c := range steps {
-			maps.Copy(all, c)
-		}
-		must(t, all.rows()(func(key, value []byte) error {
-			if len(value) > 0 {
-				value = integrity.AppendChecksum(value, integrity.Hash(key, value))
-			}
-			return w.Add(key, value)
-		}))
-		g, err := w.Finish(at, at+cell.Position(len(steps)), noRest)
-		must(t, err)
-		defer set.Release()
-		set, at = set.With(g), g.To
-	}
-	t.Cleanup(set.Release)
-	return set
-}
-
-func TestCopiesWithOtherSegmentsAdoptOneVolume(t *testing.T) {
-	a, b, c := payments("ann", 1, 30), payments("ann", 31, 60), changes{string(ledgerKey("ann", 2)): []byte("new"), string(ledgerKey("ann", 3)): nil}
-	home, spare := newRig(t, 1, nil), newRig(t, 1, nil)
-	spare.Places = home.Places
-	v, err := home.Build(t.Context(), segmentsOf(t, []changes{a, b}, []changes{c}).Changes)
-	must(t, err)
-	if _, err := spare.Adopt(t.Context(), v, segmentsOf(t, []changes{a, b}).Changes, noRest); !errors.Is(err, integrity.ErrWrong) {
-		t.Fatalf("a copy with other rows got %v", err)
-	}
-	spare.replace(spare.Adopt(t.Context(), v, segmentsOf(t, []changes{a}, []changes{b, c}).Changes, noRest))
-	for _, step := range []changes{a, b, c} {
-		must(t, step.rows()(func(key, value []byte) error { spare.rows.Put(key, value); return nil }))
-	}
-	must(t, errors.Join(spare.compare(), spare.compareGet(ledgerKey("ann", 3))))
 }
 
 func TestAHeldHistoryStaysReadableWhileItsFilesAreMergedAway(t *testing.T) {

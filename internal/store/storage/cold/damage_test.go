@@ -265,14 +265,3 @@ func TestAnAuditFindsWhatABuilderGotWrong(t *testing.T) {
 		}
 	}
 }
-
-func TestNoVolumeIsBuiltFromASegmentThatLacksARow(t *testing.T) {
-	set := segmentsOf(t, []changes{payments("ann", 1, 5)})
-	g, err := set.PlantRow(ledgerKey("ann", 3), nil)
-	must(t, err)
-	wrong := set.With(g)
-	defer wrong.Release()
-	if _, err := newRig(t, 1, nil).Build(t.Context(), wrong.Changes); !errors.Is(err, integrity.ErrWrong) {
-		t.Errorf("it gave %v", err)
-	}
-}

@@ -26,7 +26,7 @@ func TestVolumesOfFormat1StillRead(t *testing.T) {
 	if *rewrite {
 		r := newRig(t, 1, nil)
 		for _, c := range steps {
-			saved.Volumes, r.Keys = append(saved.Volumes, encode(r.goCold(c, true))), keysOf(t, "a")
+			saved.Volumes, r.Keys = append(saved.Volumes, r.goCold(c, true).Encode()), keysOf(t, "a")
 		}
 		saved.Objects = r.places[0].objects
 		text, err := json.MarshalIndent(saved, "", "\t")
@@ -37,7 +37,7 @@ func TestVolumesOfFormat1StillRead(t *testing.T) {
 	r := newRig(t, 1, func(c *Config) { c.Keys = keysOf(t, "a", "b") })
 	r.places[0].objects = saved.Objects
 	for i, c := range steps {
-		v, err := decode(saved.Volumes[i])
+		v, err := DecodeVolume(saved.Volumes[i])
 		must(t, err)
 		r.replace(r.Adopt(t.Context(), v, c.rows(), noRest))
 		maps.Copy(r.rows, c)
@@ -48,9 +48,9 @@ func TestVolumesOfFormat1StillRead(t *testing.T) {
 
 func FuzzVolume(f *testing.F) {
 	r := newRig(f, 1, nil)
-	f.Add(encode(r.goCold(payments("ann", 1, 30), true)))
+	f.Add(r.goCold(payments("ann", 1, 30), true).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		v, err := decode(data)
+		v, err := DecodeVolume(data)
 		if err != nil {
 			return
 		}

@@ -22,7 +22,7 @@ type Config struct {
 	Keying
 	// Dir is a folder for the index and the directories.
 	Dir index.Dir
-	// Places may be nil for a caller that only asks MayHave. Keys is nil without encryption, and Cache may be.
+	// Keys is nil without encryption. Places and Cache may be.
 	Places *Places
 	Keys   *keyring.Ring
 	Cache  *Cache
@@ -74,8 +74,10 @@ func (c *Config) newHistory(volumes []*Volume, x *index.Set) *History {
 	return h
 }
 
-func (h *History) checksum() uint64 {
-	return xxhash.Sum64(h.Secret[:]) + 3*xxhash.Sum64String(h.Numbered) + 5*xxhash.Sum64(h.tables)
+func (h *History) checksum() uint64 { return h.Keying.checksum() + 5*xxhash.Sum64(h.tables) }
+
+func (k *Keying) checksum() uint64 {
+	return xxhash.Sum64(k.Secret[:]) + 3*xxhash.Sum64String(k.Numbered)
 }
 
 // Accepts makes sure that a volume can be the next after some others. A home asks this before its log names one.
@@ -106,6 +108,16 @@ func (h *History) Hold() *History {
 
 // Release undoes a Hold, or the making of the history.
 func (h *History) Release() { h.index.Release() }
+
+// With returns the same history with other places or keys, or with more numbered tables.
+func (h *History) With(c Config) *History {
+	next := &History{Config: c, volumes: h.volumes, index: h.index.Hold(), tables: h.tables}
+	next.guard = h.guard - h.Keying.checksum() + c.Keying.checksum()
+	if c.Secret != h.Secret { // One of them has changed in memory, so every lookup must fail.
+		next.guard++
+	}
+	return next
+}
 
 // Volumes returns them, oldest first. The caller does not change the list.
 func (h *History) Volumes() []*Volume { return h.volumes }
@@ -166,6 +178,24 @@ func (h *History) Compact(memoryBytes int64, rest func() error) (*History, error
 func (h *History) MayHave(key []byte) (bool, error) {
 	volumes, err := h.locate(key)
 	return len(volumes) > 0, err
+}
+
+// HasTables reports whether a volume has rows of any table from first through last.
+func (h *History) HasTables(first, last byte) bool {
+	return slices.ContainsFunc(h.tables, func(t byte) bool { return first <= t && t <= last })
+}
+
+// MayHaveRun is to ScanRun what MayHave is to Get.
+func (h *History) MayHaveRun(from, to []byte) (bool, error) {
+	if !h.grouped(from) {
+		return slices.Contains(h.tables, from[0]), nil
+	}
+	for _, s := range runSpans(from, to) {
+		if may, err := h.MayHave(s.from); may || err != nil {
+			return may, err
+		}
+	}
+	return false, nil
 }
 
 // locate returns the volumes that may have a key, newest first.

@@ -27,7 +27,8 @@ var (
 	// ErrDamaged means that every place answered, and that none has an object as it was written.
 	ErrDamaged = errors.New("cold history is damaged")
 
-	errAltered = errors.New("it is not as it was written")
+	errNoPlaces = fmt.Errorf("%w: the file of sites gives it no place", ErrUnavailable)
+	errAltered  = errors.New("it is not as it was written")
 )
 
 // Place is a bucket or a folder. Its calls return soon after their context ends, and make any retries themselves. Its errors name it.
@@ -38,7 +39,7 @@ type Place interface {
 	Get(ctx context.Context, name string, offset, length int) ([]byte, error)
 }
 
-// Places each hold all the objects. All of a store's cells that use the same ones should share it.
+// Places each hold all the objects. All of a store's cells that use the same ones should share it. With a nil one, every object is unavailable.
 type Places struct {
 	all     []*place
 	suspect func(object string)
@@ -104,6 +105,9 @@ func unavailableIfEnded(ctx context.Context) error {
 
 // put stores an object in every place.
 func (p *Places) put(ctx context.Context, name string, data []byte) error {
+	if p == nil {
+		return errNoPlaces
+	}
 	all, ctx := errgroup.WithContext(ctx)
 	for _, each := range p.all {
 		all.Go(func() error { return each.put(ctx, name, data) })
@@ -130,6 +134,9 @@ func (p *Places) get(ctx context.Context, name string, offset, length int, sound
 		turn int
 		data []byte
 		err  error
+	}
+	if p == nil {
+		return nil, errNoPlaces
 	}
 	order := p.inOrder()
 	answers, lost := make(chan answer, len(order)), make([]bool, len(order))
@@ -172,6 +179,9 @@ func (p *Places) get(ctx context.Context, name string, offset, length int, sound
 // mend reads an object from every place, and writes it to those that have lost it. It returns its bytes if any has them,
 // and an error unless all now do.
 func (p *Places) mend(ctx context.Context, name string, o object) (stored []byte, mended int, err error) {
+	if p == nil {
+		return nil, 0, errNoPlaces
+	}
 	read := func(from *place) ([]byte, error) {
 		return from.get(ctx, name, 0, o.size+1, func(data []byte) bool { return len(data) == o.size && hashOf(data) == o.hash })
 	}

@@ -29,7 +29,17 @@ func (h *History) ScanRun(ctx context.Context, from, to []byte, visit func(key, 
 	if !h.grouped(from) {
 		return h.Scan(ctx, 0, len(h.volumes), from, to, visit)
 	}
-	var spans []span
+	found, err := h.readGroups(ctx, runSpans(from, to), true)
+	for _, r := range slices.Concat(found...) {
+		if len(r.value) > 0 && !visit(r.key, r.value) {
+			break
+		}
+	}
+	return err
+}
+
+// runSpans divides a run of grouped keys into its groups.
+func runSpans(from, to []byte) (spans []span) {
 	stem := slices.Clip(from[:len(from)-1])
 	for last := int(from[len(stem)]); last <= math.MaxUint8; last = groupStart(groupOf(byte(last)) + 1) {
 		first := append(stem, byte(last))
@@ -38,13 +48,7 @@ func (h *History) ScanRun(ctx context.Context, from, to []byte, visit func(key, 
 		}
 		spans = append(spans, span{first, slices.MinFunc([][]byte{groupSpan(first).to, to}, bytes.Compare)})
 	}
-	found, err := h.readGroups(ctx, spans, true)
-	for _, r := range slices.Concat(found...) {
-		if len(r.value) > 0 && !visit(r.key, r.value) {
-			break
-		}
-	}
-	return err
+	return spans
 }
 
 // readGroups takes spans in order, each of one key or within one group. For each it returns the newest rows, deletes included,

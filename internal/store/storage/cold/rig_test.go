@@ -16,7 +16,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
 	"github.com/ferrowise/cellgate/kv"
@@ -155,24 +154,12 @@ func (c changes) rows() Rows {
 	}
 }
 
-func encode(v *Volume) []byte {
-	c := codec.Writer(nil)
-	v.Code(&c)
-	return c.Buffer()
-}
-
-func decode(data []byte) (*Volume, error) {
-	v, c := new(Volume), codec.Reader(data)
-	v.Code(&c)
-	return v, c.Done()
-}
-
 // goCold passes the volume through its stored form, as the log would.
 func (r *rig) goCold(c changes, carries bool) *Volume {
 	r.Helper()
 	v, err := r.build(r.Context(), c.rows(), r.sizes, carries)
 	must(r, err)
-	v, err = decode(encode(v))
+	v, err = DecodeVolume(v.Encode())
 	must(r, err)
 	r.replace(r.Adopt(r.Context(), v, c.rows(), noRest))
 	for key, value := range c {

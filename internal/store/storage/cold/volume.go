@@ -33,6 +33,8 @@ type Volume struct {
 	// follows stands for the volumes before it, if it may have carried rows from them. Otherwise it is zero, and can follow any.
 	follows uint64
 	sums
+	// replaced has, for each of Tables, the sum of the hashes of the older rows that the volume replaces or deletes.
+	replaced []uint64
 
 	// Bytes is the size of its objects in one place.
 	Bytes int64
@@ -79,6 +81,41 @@ func (v *Volume) Code(c *codec.Coder) {
 		codec.Uint(c, field)
 	}
 	codec.Int(c, &v.Bytes)
+	codec.Slice(c, &v.replaced, len(v.Tables), codec.Uint)
+}
+
+// Encode returns what a period's row holds.
+func (v *Volume) Encode() []byte {
+	c := codec.Writer(nil)
+	v.Code(&c)
+	return c.Buffer()
+}
+
+// DecodeVolume undoes Encode.
+func DecodeVolume(encoded []byte) (*Volume, error) {
+	v, c := new(Volume), codec.Reader(encoded)
+	v.Code(&c)
+	return v, c.Done()
+}
+
+// AddTo adds to a state's digests what the volume's stretch of the log did.
+func (v *Volume) AddTo(digests *integrity.Digests) {
+	for i, t := range v.Tables {
+		digests.Add(t.Table, t.Sum)
+		if i < len(v.replaced) {
+			digests.Add(t.Table, -v.replaced[i])
+		}
+	}
+}
+
+// SetDigests tells a volume that has just been built what AddTo must add. Without it, the rows are taken to have replaced none.
+func (v *Volume) SetDigests(added *integrity.Digests) {
+	v.replaced = nil
+	for i, t := range v.Tables {
+		if replaced := t.Sum - added.Table(t.Table); replaced != 0 {
+			v.replaced = append(append(v.replaced, make([]uint64, i-len(v.replaced))...), replaced)
+		}
+	}
 }
 
 func codeArray(c *codec.Coder, array []byte) {

@@ -225,7 +225,7 @@ func (r *rig) localBytes() (all, index int64) {
 		all += info.Size()
 	}
 	for _, v := range r.volumes {
-		all += int64(len(encode(v)))
+		all += int64(len(v.Encode()))
 	}
 	index, _ = r.Index().Usage()
 	return all, index

@@ -70,7 +70,7 @@ func (s *Set) useIndex(x *Index) {
 
 // WithIndex returns the set with another index, which it takes over, or with none. It drops the filters that this replaces.
 func (s *Set) WithIndex(x *Index) *Set {
-	next := s.dir.newSet(s.Layout, slices.Clone(s.segments), x)
+	next := s.dir.newSet(s.Layout, s.floor, slices.Clone(s.segments), x)
 	if x != nil {
 		x.Release()
 	}
@@ -81,6 +81,9 @@ func (s *Set) WithIndex(x *Index) *Set {
 	}
 	return next
 }
+
+// HasIndex reports whether an index covers any of the segments.
+func (s *Set) HasIndex() bool { return s.index != nil }
 
 // WorthIndexing reports whether enough lies outside the index to pay for writing that again.
 func (s *Set) WorthIndexing() bool {

@@ -26,7 +26,7 @@ const (
 type Layout [integrity.LastTable + 1]kind
 
 // newLayout follows the schema for the empty tables. One that has rows stays as it is, whatever a later schema says.
-func newLayout(schema kv.Schema, digests *integrity.Digests, segments []*Segment) (*Layout, error) {
+func newLayout(schema kv.Schema, digests *integrity.Digests, floor *Floor, segments []*Segment) (*Layout, error) {
 	l := new(Layout)
 	for _, g := range segments {
 		for _, t := range g.tables {
@@ -38,10 +38,10 @@ func newLayout(schema kv.Schema, digests *integrity.Digests, segments []*Segment
 	}
 	for table := kv.FirstKeyByte; table <= integrity.LastTable; table++ {
 		switch t := byte(table); {
-		case l[t] != hot || digests.Table(t) != 0:
+		case l[t] != hot || digests.Table(t) != 0 && !floor.Tables[t]:
 		case schema.IsNumbered(t):
 			l[t] = numbered
-		case schema.IsAppendOnly(t):
+		case schema.IsAppendOnly(t) || floor.Tables[t]:
 			l[t] = keyed
 		}
 	}
@@ -50,6 +50,9 @@ func newLayout(schema kv.Schema, digests *integrity.Digests, segments []*Segment
 
 // Seals reports whether a key belongs in segments.
 func (l *Layout) Seals(key []byte) bool { return len(key) > 0 && l[key[0]] != hot }
+
+// InRuns reports whether a table's rows are located in runs.
+func (l *Layout) InRuns(table byte) bool { return l[table] == numbered }
 
 // Schema returns one that gives an empty state this layout.
 func (l *Layout) Schema() kv.Schema {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"math/bits"
+	"sort"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
@@ -54,11 +55,23 @@ func (g Grid) Lasting(prefixes []Name, after cell.Position) (picked []Name) {
 }
 
 // NextMerge returns the segments of the shortest block that has at least fanIn and is due, or nil. The
-// state has been flushed through flushed.
-func (s *Set) NextMerge(g Grid, flushed cell.Position, fanIn int) []*Segment {
-	for rank := 1; len(s.segments) >= fanIn && rank <= bits.Len64(lagShare*uint64(flushed)); rank++ {
+// state has been flushed through flushed. ends has those of its periods, in order: no merge crosses one.
+func (s *Set) NextMerge(g Grid, flushed cell.Position, ends []cell.Position, fanIn int) []*Segment {
+	rest := s.segments
+	for _, end := range ends {
+		n := sort.Search(len(rest), func(i int) bool { return rest[i].To > end })
+		if run := nextMerge(rest[:n], g, flushed, fanIn); run != nil {
+			return run
+		}
+		rest = rest[n:]
+	}
+	return nextMerge(rest, g, flushed, fanIn)
+}
+
+func nextMerge(segments []*Segment, g Grid, flushed cell.Position, fanIn int) []*Segment {
+	for rank := 1; len(segments) >= fanIn && rank <= bits.Len64(lagShare*uint64(flushed)); rank++ {
 		blockOf := func(x *Segment) uint64 { return (g.at(x.To) - 1) >> rank }
-		for rest := s.segments; len(rest) > 0; {
+		for rest := segments; len(rest) > 0; {
 			n := 1
 			for n < len(rest) && blockOf(rest[n]) == blockOf(rest[0]) {
 				n++

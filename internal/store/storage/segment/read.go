@@ -8,7 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
-// These take keys that the Layout seals, and give rows in their stored form, unchecked.
+// These take keys that the Layout seals, and give rows in their stored form, unchecked. An empty one has been deleted, and hides any cold row.
 
 // Prefetch has the processor fetch what RulesOut will need.
 func (s *Set) Prefetch(key []byte) { s.prefetch(tagOf(key, s.Layout[key[0]])) }
@@ -40,14 +40,14 @@ func (s *Set) RulesOut(key []byte) bool {
 	return true
 }
 
-// Get appends a key's row to dst, if there is one. If wary is set, it relies on nothing in memory that is not checked
+// Get returns a key's row, in memory of its own. If wary is set, it relies on nothing in memory that is not checked
 // as it is used: neither the block cache, nor the segments' least and greatest keys.
-func (s *Set) Get(dst, key []byte, wary bool) ([]byte, error) {
-	err := s.scanLocated(tagOf(key, s.Layout[key[0]]), key, append(slices.Clip(key), 0), wary, func(_, stored []byte) bool {
-		dst = append(dst, stored...)
+func (s *Set) Get(key []byte, wary bool) (row []byte, found bool, err error) {
+	err = s.scanLocated(tagOf(key, s.Layout[key[0]]), key, append(slices.Clip(key), 0), wary, func(_, stored []byte) bool {
+		row, found = append(row, stored...), true
 		return false
 	})
-	return dst, err
+	return row, found, err
 }
 
 // ScanRun is like Scan. In a numbered table it visits only the keys that differ from from in no more
@@ -72,12 +72,12 @@ func (s *Set) ScanRun(from, to []byte, visit func(key, stored []byte) bool) erro
 
 // Scan visits the rows from from up to to, until visit returns false. It seeks in every segment.
 func (s *Set) Scan(from, to []byte, visit func(key, stored []byte) bool) error {
-	return scanRows(s.overlapping(from, to), from, to, false, visit)
+	return scanNewest(s.overlapping(from, to), from, to, false, visit)
 }
 
 // ScanBulk is like Scan, and leaves the cache alone. A nil to is past the last key.
 func (s *Set) ScanBulk(from, to []byte, visit func(key, stored []byte) bool) error {
-	return scanRows(s.overlapping(from, to), from, to, true, visit)
+	return scanNewest(s.overlapping(from, to), from, to, true, visit)
 }
 
 func (s *Set) overlapping(from, to []byte) (found []*Segment) {
@@ -122,7 +122,7 @@ func (s *Set) scanLocated(sought tag, from, to []byte, wary bool, visit func(key
 	if len(found) == 0 {
 		return nil
 	}
-	return scanRows(found, from, to, wary, visit)
+	return scanNewest(found, from, to, wary, visit)
 }
 
 func (g *Segment) mayHave(sought tag, from, to []byte, wary bool) (may bool, err error) {

@@ -77,9 +77,12 @@ func mergeRows(segments []*Segment, from, to []byte, bulk bool, visit func(key, 
 	return nil
 }
 
-// scanRows is mergeRows, of only the rows that exist.
+// scanNewest is mergeRows, without the rows that have been replaced.
+func scanNewest(segments []*Segment, from, to []byte, bulk bool, visit func(key, stored []byte) bool) error {
+	return mergeRows(segments, from, to, bulk, func(key, stored []byte, replaced bool) bool { return replaced || visit(key, stored) })
+}
+
+// scanRows leaves out the deletes too.
 func scanRows(segments []*Segment, from, to []byte, bulk bool, visit func(key, stored []byte) bool) error {
-	return mergeRows(segments, from, to, bulk, func(key, stored []byte, replaced bool) bool {
-		return replaced || len(stored) == 0 || visit(key, stored)
-	})
+	return scanNewest(segments, from, to, bulk, func(key, stored []byte) bool { return len(stored) == 0 || visit(key, stored) })
 }

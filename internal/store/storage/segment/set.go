@@ -18,7 +18,8 @@ import (
 // makes or holds one releases it.
 type Set struct {
 	*Layout
-	dir Dir
+	dir   Dir
+	floor *Floor
 	// segments has the oldest first, and loose those that the index does not cover.
 	segments, loose []*Segment
 	// index may be nil. slots has the segment that now holds the rows of each of its own, or nil.
@@ -29,14 +30,17 @@ type Set struct {
 
 // Empty returns the set of a state with no rows.
 func (d Dir) Empty(schema kv.Schema) *Set {
-	layout, _ := newLayout(schema, new(integrity.Digests), nil) // Only segments can disagree.
-	return d.newSet(layout, nil, nil)
+	layout, _ := newLayout(schema, new(integrity.Digests), noFloor, nil) // Only segments can disagree.
+	return d.newSet(layout, noFloor, nil, nil)
 }
 
 // newSet holds the files for itself.
-func (d Dir) newSet(layout *Layout, segments []*Segment, index *Index) *Set {
+func (d Dir) newSet(layout *Layout, floor *Floor, segments []*Segment, index *Index) *Set {
 	slices.SortFunc(segments, func(a, b *Segment) int { return a.compare(b.Name) })
-	s := &Set{Layout: layout, dir: d, segments: segments}
+	s := &Set{Layout: layout, dir: d, floor: floor, segments: segments}
+	if floor.History != nil {
+		floor.History.Hold()
+	}
 	s.useIndex(index)
 	s.eachFile((*immutable.File).Hold)
 	return s.Hold()
@@ -61,6 +65,9 @@ func (s *Set) Hold() *Set {
 func (s *Set) Release() {
 	if s.holders.Add(-1) == 0 {
 		s.eachFile((*immutable.File).Release)
+		if s.floor.History != nil {
+			s.floor.History.Release()
+		}
 	}
 }
 
@@ -68,8 +75,9 @@ func (s *Set) Release() {
 type Contents struct {
 	Applied cell.Position
 	Digests *integrity.Digests
-	// Total is the sum of their digests.
+	// Total is the sum of their digests and the Floor's.
 	Total uint64
+	Floor *Floor
 }
 
 // Open opens the segments in the folder, and writes nothing.
@@ -78,9 +86,9 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	names := Live(listed, c.Applied)
-	if Total(names) != c.Total {
-		return nil, fmt.Errorf("%w: %s has lost a segment, or has one of another history", files.ErrDamaged, d.Path)
+	names := Above(Live(listed, c.Applied), c.Floor.End)
+	if c.Floor.Digests.Total()+Total(names) != c.Total { // [start-adds-up]
+		return nil, fmt.Errorf("%w: %s has lost a segment or the index of its cold keys, or has one of another history", files.ErrDamaged, d.Path)
 	}
 	var segments []*Segment
 	defer func() {
@@ -95,7 +103,7 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 		}
 		segments = append(segments, g)
 	}
-	layout, err := newLayout(schema, c.Digests, segments)
+	layout, err := newLayout(schema, c.Digests, c.Floor, segments)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +111,7 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 	if index != nil {
 		defer index.Release()
 	}
-	s := d.newSet(layout, segments, index)
+	s := d.newSet(layout, c.Floor, segments, index)
 	if err := s.Check(c.Digests); err != nil {
 		s.Release()
 		return nil, err
@@ -111,9 +119,13 @@ func (d Dir) Open(c Contents, schema kv.Schema) (*Set, error) {
 	return s, nil
 }
 
-// Digests returns those of the tables that are in the segments.
-func (s *Set) Digests() *integrity.Digests {
-	digests := new(integrity.Digests)
+// Digests returns those of the tables that are in the segments, with their cold rows.
+func (s *Set) Digests() *integrity.Digests { return s.addTo(new(s.floor.Digests)) }
+
+// LocalDigests leaves those rows out.
+func (s *Set) LocalDigests() *integrity.Digests { return s.addTo(new(integrity.Digests)) }
+
+func (s *Set) addTo(digests *integrity.Digests) *integrity.Digests {
 	for _, g := range s.segments {
 		for _, t := range g.tables {
 			digests.Add(t.table, t.change)
@@ -133,12 +145,15 @@ func (s *Set) Check(digests *integrity.Digests) error {
 	return digests.Compare(found, integrity.FirstTable, integrity.LastTable)
 }
 
-// CheckPlaces makes sure that each segment's name still leads to the file that was opened.
+// CheckPlaces makes sure that the name of each segment, and of each file of the cold index, still leads to the file that was opened.
 func (s *Set) CheckPlaces() error {
 	for _, g := range s.segments {
 		if err := g.CheckPlace(); err != nil {
 			return err
 		}
+	}
+	if h := s.Cold(); h != nil {
+		return h.Index().CheckPlaces()
 	}
 	return nil
 }
@@ -171,7 +186,7 @@ func (s *Set) With(g *Segment) *Set {
 	others := slices.DeleteFunc(slices.Clone(s.segments), func(o *Segment) bool {
 		return o.Name == g.Name || g.From <= o.From && o.To <= g.To && !o.sameRange(g.Name)
 	})
-	return s.dir.newSet(s.Layout, append(others, g), s.index)
+	return s.dir.newSet(s.Layout, s.floor, append(others, g), s.index)
 }
 
 // Segments returns them all, oldest first. The caller does not change the list.
@@ -199,11 +214,14 @@ func (s *Set) Through(applied cell.Position) *Set { return s.Between(0, applied)
 
 // Between returns the set of the segments that lie between two boundaries.
 func (s *Set) Between(after, through cell.Position) *Set {
-	return s.dir.newSet(s.Layout, slices.DeleteFunc(slices.Clone(s.segments), func(g *Segment) bool { return g.To <= after || g.To > through }), s.index)
+	return s.dir.newSet(s.Layout, s.floor, slices.DeleteFunc(slices.Clone(s.segments), func(g *Segment) bool { return g.To <= after || g.To > through }), s.index)
 }
 
 // Size is that of all the set's files.
 func (s *Set) Size() (bytes int64) {
+	if h := s.Cold(); h != nil {
+		bytes, _ = h.Index().Usage()
+	}
 	s.eachFile(func(f *immutable.File) { bytes += f.Size() })
 	return bytes
 }

@@ -80,7 +80,7 @@ func (findings *Findings) gather(rows flushedRows) error {
 		return fmt.Errorf("%w: start the store once, to migrate it", errPlain)
 	}
 	findings.Applied = h.applied
-	var found integrity.Digests
+	found := rows.segments.Beneath().Digests
 	err := rows.scanStored(firstKey, nil, func(key, stored []byte) bool {
 		found.Add(key[0], integrity.Hash(key, uncheckedValue(stored)))
 		if _, err := openRow(key, stored); err != nil {
@@ -153,7 +153,7 @@ func countsBehind(state kv.Reader, schema kv.Schema) (behind map[string]uint64, 
 type uncheckedRows struct{ rows flushedRows }
 
 func (u uncheckedRows) Get(key []byte) ([]byte, error) {
-	stored, err := u.rows.getStored(key)
+	stored, _, err := u.rows.getStored(key)
 	return uncheckedValue(stored), err
 }
 

@@ -1,12 +1,14 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"sync"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 	"github.com/ferrowise/cellgate/kv"
@@ -56,9 +58,15 @@ func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) 
 	if s.mu.active == nil {
 		s.mu.active = s.newBufferLocked()
 	}
-	s.mu.active.addAround(b.rows, b.stamps, b.cut)
-	if b.cut != nil {
-		s.cutRank = b.cut.rank
+	s.mu.active.addAround(b.rows, b.stamps, b.cuts)
+	for _, c := range b.cuts {
+		s.cutRank = c.rank
+	}
+	if b.periods != nil {
+		if len(b.periods.volumes) > len(s.mu.periods.volumes) {
+			s.wantFlush() // A volume is adopted only once its name is flushed.
+		}
+		s.mu.periods = b.periods
 	}
 	s.mu.applied, s.mu.total = last, s.digests.Total()
 	size = s.mu.active.bytes
@@ -82,8 +90,11 @@ type batch struct {
 	// rows has the changes in their stored form, and stamps the Point.Stamp after each entry.
 	rows   kv.Changes
 	stamps []byte
-	// cut is set if the batch has a better one than the buffer. Until it is buffered, its place is in rows.
-	cut *cut
+	// cuts has the ends of periods, and before them any better cut than the buffer's. Until they are buffered, their places are in rows.
+	cuts []*cut
+	// periods is set once an entry has changed them, and malformed if they did not fit.
+	periods   *periods
+	malformed error
 
 	// The rest is for entries whose digests are worked out from the rows that they replace.
 	// latest has the last value of each key in rows[:mapped].
@@ -112,19 +123,30 @@ func (b *batch) gather(entries []cell.Entry, last cell.Mark) error {
 	position := last.Position - cell.Position(len(entries))
 	grid, best := segment.GridOf(b.state.name.cell), b.state.cutRank
 	for i := range entries {
-		if err := digests.Apply(entries[i], b); err != nil {
-			return err
+		if err := digests.Apply(entries[i], b); err != nil || b.malformed != nil {
+			return cmp.Or(err, b.malformed)
 		}
 		position++
 		b.stamps = byteOrder.AppendUint64(b.stamps, pointAt(cell.Mark{Epoch: entries[i].Epoch, Position: position}, digests.Total()).Stamp)
-		if rank := grid.Rank(position); rank > best {
-			b.cut, best = &cut{position, rank, len(b.rows), *digests}, rank
+		if p := b.periods; p != nil && p.start(len(p.all)) == position {
+			b.cuts, best = append(b.cuts, &cut{position, periodRank, len(b.rows), *digests}), periodRank
+		} else if rank := grid.Rank(position); rank > best {
+			b.cuts, best = []*cut{{position, rank, len(b.rows), *digests}}, rank
 		}
 	}
 	return nil
 }
 
-func (b *batch) Change(key, value []byte, hash uint64) { b.rows = addRow(b.rows, key, value, hash) }
+func (b *batch) Change(key, value []byte, hash uint64) {
+	b.rows = addRow(b.rows, key, value, hash)
+	if key[0] >= kv.FirstKeyByte || !period.IsKey(key) {
+		return
+	}
+	if b.periods == nil {
+		b.periods = b.state.appliedPeriods().clone()
+	}
+	b.malformed = cmp.Or(b.malformed, b.periods.put(key, value, b.state.folder.Schema))
+}
 
 // addRow is like rows.Add, and gives a value its checksum.
 func addRow(rows kv.Changes, key, value []byte, hash uint64) kv.Changes {
@@ -145,7 +167,9 @@ func (b *batch) Get(key []byte) ([]byte, error) {
 	if stored, changed := b.latest[string(key)]; changed {
 		return openRow(key, stored)
 	}
+	b.state.localOnly = true // A cold row is not replaced, and no entry may wait for a place.
 	value, err := b.state.Get(key)
+	b.state.localOnly = false
 	b.readFailed = err != nil
 	return value, err
 }

@@ -32,6 +32,8 @@ type audit struct {
 	// visit, if set, is given each row in its stored form, once its checksum has passed.
 	visit func(key, stored []byte)
 	found integrity.Digests
+	// unsummed says that the rows may have replaced cold ones, whose hashes are not at hand. Only their checksums are then checked.
+	unsummed bool
 	// next is the least key that has not been read.
 	next []byte
 }
@@ -97,8 +99,8 @@ func (a *audit) step() (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	if more {
-		return true, nil
+	if more || a.unsummed {
+		return more, nil
 	}
 	return false, a.rows.header.digests.Compare(&a.found, a.first, a.last)
 }

@@ -71,8 +71,14 @@ type buffer struct {
 	sum uint32
 	// trail tells of the entries in the buffer.
 	trail trail
-	cut   *cut
+	// cuts has the ends of periods among them, or else at most one other cut.
+	cuts []*cut
+	// fixed is the least address since the last of those ends. superseded has the slots of the changes before it that one after it has replaced.
+	fixed      int
+	superseded []uint64
 }
+
+func addressOf(slot uint64) int { return int(uint32(slot) - 1) }
 
 func (b *buffer) read(slot uint64) pair {
 	at := uint32(slot) - 1
@@ -226,7 +232,9 @@ func (b *buffer) put(p pair, hash uint32) {
 	} else {
 		old := b.read(b.table[i])
 		b.sum -= old.sum()
-		if len(old.value) == len(p.value) {
+		if addressOf(b.table[i]) < b.fixed {
+			b.superseded, b.bytes = append(b.superseded, b.table[i]), b.bytes+slotBytes
+		} else if len(old.value) == len(p.value) {
 			copy(old.value, p.value) // So a hot account's balance does not fill the buffer.
 			return
 		}
@@ -283,9 +291,9 @@ func (b *buffer) narrow(from, to []byte, keys int) []byte {
 	return sample[keys/sampleShare]
 }
 
-// eachSorted gives put all the changes in order of key, each with its address. It checks that they are those that
+// eachSorted gives put all the changes in order of key, each with its slot. It checks that they are those that
 // were buffered, if put checks each one's checksum. It does not change the buffer, so a flush can call it while that is being read.
-func (b *buffer) eachSorted(put func(p pair, at int) error) error {
+func (b *buffer) eachSorted(put func(p pair, slot uint64) error) error {
 	var sum uint32
 	var last []byte
 	keys := b.sort(b.table)
@@ -296,7 +304,7 @@ func (b *buffer) eachSorted(put func(p pair, at int) error) error {
 		}
 		last = p.key
 		sum += p.sum()
-		if err := put(p, int(uint32(k.slot)-1)); err != nil {
+		if err := put(p, k.slot); err != nil {
 			return err
 		}
 	}

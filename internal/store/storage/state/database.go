@@ -86,6 +86,9 @@ func (s *State) standAt(h *header) {
 	defer s.mu.Unlock()
 	s.digests, s.mu.total, s.mu.flushedTotal = h.digests, h.digests.Total(), h.digests.Total()
 	s.mu.applied, s.mu.flushed = h.applied, h.applied
+	if h.periods != nil {
+		s.mu.periods, s.mu.flushedPeriods = h.periods, h.periods
+	}
 }
 
 // SyncLoaded makes durable the databases that are still as a start found them. A
@@ -94,9 +97,7 @@ func (s *State) standAt(h *header) {
 func (f *Folder) SyncLoaded() error {
 	for id := range f.current {
 		if s := f.current[id].Load(); s.use() {
-			s.flushing.Lock()
-			err := s.syncManifestsLocked()
-			s.flushing.Unlock()
+			err := s.syncLoaded()
 			s.users.Done()
 			if isFault(err) {
 				s.report(err)

@@ -246,10 +246,23 @@ func (s *State) flushOneLocked() error {
 	if s.mu.image != nil { // It may have been dropped meanwhile, but none loaded.
 		s.mu.image, s.mu.imageBytes = image, image.bytes()
 	}
+	s.notePeriodsLocked(h)
 	s.mu.frozen, s.mu.flushed, s.mu.flushedTotal, s.mu.ingested = nil, h.applied, h.digests.Total(), true
 	s.folder.buffered.Add(-b.bytes)
 	s.folder.flushes.Add(1)
 	return nil
+}
+
+// notePeriodsLocked follows a flush. The caller holds s.flushing and s.mu.
+func (s *State) notePeriodsLocked(h *header) {
+	if old := s.mu.segments; h.periods.inherited > s.mu.flushedPeriods.inherited {
+		s.mu.segments = segmentsAt(old, h.applied.Position, h.periods)
+		old.Release()
+	}
+	if len(h.periods.volumes) > len(s.mu.flushedPeriods.volumes) {
+		s.wantAdoption()
+	}
+	s.mu.flushedPeriods = h.periods
 }
 
 // freeze returns the buffer to flush and the header that goes with it, or nil if there is nothing to do.
@@ -267,7 +280,7 @@ func (s *State) freeze() (*buffer, *header, error) {
 	if s.mu.active == nil && !s.mu.ingested {
 		s.mu.active = s.newBufferLocked()
 	}
-	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, &header{applied: s.mu.applied, digests: s.digests}, nil
+	s.mu.frozen, s.mu.frozenAt, s.mu.active = s.mu.active, &header{applied: s.mu.applied, digests: s.digests, periods: s.mu.periods}, nil
 	s.mu.frozenAt.countSealed(s.mu.segments.Layout)
 	s.cutRank = 0
 	s.buffered.Store(0)

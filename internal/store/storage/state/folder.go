@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
@@ -27,6 +28,9 @@ const (
 	// These shares of the memory are for write buffers, for images and their indexes, and for the cache.
 	// Open databases have the rest, and filters whatever those and the images leave.
 	bufferShare, imageShare, cacheShare = 4, 2, 8
+	// These are for cold history: its blocks, the rows that were fetched from them, and the filters of its indexes.
+	coldBlockShare, coldRowShare, coldFilterShare = 32, 64, 32
+	minColdRowBytes                               = 8 << 20
 	// databaseBytes is what an open database takes however small it is, mostly in Pebble's buffers for logs.
 	databaseBytes = 200 << 10
 
@@ -51,7 +55,8 @@ type Config struct {
 	// CachedFiles is how many tables and segments are kept open. Snapshots on their way keep half as many more. Zero is the default.
 	CachedFiles int
 	kv.AccessHints
-	Schema kv.Schema
+	Schema  kv.Schema
+	History HistoryConfig
 	// Slowdown, if set, multiplies the rests of audits, and of flushes that can wait, and the time that merges take.
 	Slowdown func() time.Duration
 	// LogOverrun, if set, reports whether the log has outgrown its limit. No flush can wait then.
@@ -101,6 +106,8 @@ type Folder struct {
 	cache        *pebble.Cache
 	segmentCache *segment.Cache
 	segmentFiles *files.Pool
+	coldBlocks   *cold.Cache
+	coldRows     *pieceCache
 	files        *pebble.FileCache
 	tables       *pebble.Options
 	compactions  chan struct{}
@@ -112,8 +119,8 @@ type Folder struct {
 	// extraFlushers bounds those that AddFlusher starts.
 	extraFlushers *semaphore.Weighted
 
-	// remerge and reindex wake the work on segments.
-	remerge, reindex             chan struct{}
+	// remerge, reindex and readopt wake the work on segments.
+	remerge, reindex, readopt    chan struct{}
 	merges, indexBuilds, watches atomic.Uint64
 
 	// hot is the result of hotTables.
@@ -147,6 +154,9 @@ func newFolder(cfg Config) *Folder {
 		wake:        make(chan struct{}, flushers),
 		remerge:     make(chan struct{}, 1),
 		reindex:     make(chan struct{}, 1),
+		readopt:     make(chan struct{}, adopters),
+		coldBlocks:  cold.NewCache(int(cfg.MemoryBytes / coldBlockShare)),
+		coldRows:    newPieceCache(max(cfg.MemoryBytes/coldRowShare, minColdRowBytes)),
 		replan:      make(chan struct{}, 1),
 	}
 	f.extraFlushers = semaphore.NewWeighted(openers - flushers)
@@ -172,6 +182,9 @@ func Open(cfg Config) (*Folder, error) {
 	}
 	for range mergers {
 		f.workers.Go(f.runMerger)
+	}
+	for range adopters {
+		f.workers.Go(f.runAdopter)
 	}
 	f.workers.Go(f.runIndexer)
 	f.workers.Go(f.runScrubber)
@@ -251,6 +264,7 @@ func (f *Folder) stateNamed(n name) *State {
 	s := &State{folder: f, name: n, reopened: make(chan struct{}, 1)}
 	s.fs = s.prober.Wrap(files.WatchReads(f.FS, s.noteUnreadable))
 	s.mu.segments = s.segmentDir().Empty(f.Schema)
+	s.mu.periods, s.mu.flushedPeriods = noPeriods, noPeriods
 	return s
 }
 

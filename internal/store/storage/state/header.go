@@ -20,8 +20,10 @@ type header struct {
 	// applied is the last entry whose changes are in the database, and digests are as of that.
 	applied cell.Mark
 	digests integrity.Digests
-	// sealed is the part of their total that is in segments.
+	// sealed is the part of their total that is in segments, or cold.
 	sealed uint64
+	// periods are those among the database's rows. They are not stored here, and are nil unless someone has read them.
+	periods *periods
 	// plain says that the database is of version 1, which has no checksums or digests; see migrate.go.
 	plain bool
 }

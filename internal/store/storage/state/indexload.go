@@ -92,7 +92,7 @@ func (s *State) indexDatabaseLocked(r allowance) (_ *checksumIndex, err error) {
 			return nil, err
 		}
 	}
-	rows := flushedRows{db, s.segments().Through(flushed.applied.Position), flushed}
+	rows := flushedRows{db: db, segments: s.segments().Through(flushed.applied.Position), header: flushed}
 	defer rows.segments.Release()
 	for _, table := range tables {
 		room := s.folder.tableRoom(table, r)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
-	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
 )
 
@@ -91,8 +90,8 @@ func openRow(key, stored []byte) (value []byte, err error) {
 // seek looks a row up in the state's files. The row gets memory of its own, since it may be the next call's argument.
 func (s *State) seek(key []byte, filtered bool) (stored []byte, err error) {
 	if s.layout().Seals(key) {
-		err = s.withSegments(func(segments *segment.Set) (err error) {
-			stored, err = segments.Get(nil, key, !filtered)
+		err = s.withSegments(func(rows coldReader) (err error) {
+			stored, err = rows.get(key, !filtered)
 			return err
 		})
 		return stored, err
@@ -131,7 +130,7 @@ func (s *State) recall(key []byte) (stored []byte, known bool) {
 	case resident:
 		return s.mu.image.get(key, hash), true
 	case sealed:
-		return nil, s.mu.segments.RulesOut(key)
+		return nil, !s.mu.periods.hasCold(table, table) && s.mu.segments.RulesOut(key)
 	}
 	return nil, s.mu.lastKeys.rulesOut(key)
 }
@@ -196,17 +195,17 @@ func (s *State) withSeeker(from, to []byte, read func(*pebble.Iterator) error) e
 	return err
 }
 
-// withSegments lends the segments for a read.
-func (s *State) withSegments(read func(*segment.Set) error) (err error) {
+// withSegments lends the segments for a read, with the cold rows beneath them.
+func (s *State) withSegments(read func(coldReader) error) (err error) {
 	if s.gaveUp() {
 		return files.ErrMiss
 	}
-	segments := s.holdSegments()
+	segments, p := s.holdApplied()
 	defer segments.Release()
-	if s.probe(func() { err = read(segments) }) {
+	if s.probe(func() { err = read(coldReader{s, segments, p}) }) {
 		return files.ErrMiss
 	}
-	if err != nil && !s.gaveUp() {
+	if _, isCold := errors.AsType[*ColdMiss](err); err != nil && !isCold && !s.gaveUp() {
 		return s.readFailed(err)
 	}
 	return err
@@ -303,11 +302,11 @@ func (s *State) scanBeneath(newer []pair, from, to []byte, oneRun bool, visit vi
 	for from, to := range s.layout().Split(from, to) {
 		var err error
 		if s.layout().Seals(from) {
-			err = s.withSegments(func(segments *segment.Set) error {
+			err = s.withSegments(func(rows coldReader) error {
 				if oneRun {
-					return segments.ScanRun(from, to, older)
+					return rows.scanRun(from, to, older)
 				}
-				return segments.Scan(from, to, older)
+				return rows.scan(from, to, older)
 			})
 		} else {
 			err = s.withSeeker(from, to, func(stored *pebble.Iterator) error { return scan(stored, older) })

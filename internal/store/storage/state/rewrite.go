@@ -70,7 +70,7 @@ func (s *State) buildFrom(from flushedRows, mended map[string][]byte, valueOf fu
 	}
 	if err == nil {
 		s.standAt(h)
-		err = newHotAudit(flushedRows{s.database(), s.segments(), h}, integrity.FirstTable, integrity.LastTable).run(s.folder.ctx.Err)
+		err = newHotAudit(flushedRows{db: s.database(), segments: s.segments(), header: h}, integrity.FirstTable, integrity.LastTable).run(s.folder.ctx.Err)
 	}
 	if isDamage(err) {
 		return fmt.Errorf("%s does not read back as it was written: %v", s.path(), err) //nolint:errorlint // It must not pass for damage to the old state.

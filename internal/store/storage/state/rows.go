@@ -17,6 +17,8 @@ type flushedRows struct {
 	// If segments is nil, all rows are taken to be in db.
 	segments *segment.Set
 	header   *header
+	// beneath, if set, gives the cold rows of a range of keys, and is then stopped.
+	beneath func(from, to []byte) (_ rowSource, stop func())
 }
 
 // readClosed lends the rows of a state that is not open, and changes none of its files. They must have reached least.
@@ -28,7 +30,10 @@ func (s *State) readClosed(least cell.Mark, read func(flushedRows) error) (err e
 	defer func() { err = errors.Join(err, db.Close()) }()
 	rows := flushedRows{db: db, header: h}
 	if !h.plain {
-		rows.segments, err = s.openSegments(h)
+		h.periods, err = s.folder.readPeriods(db)
+		if err == nil {
+			rows.segments, err = s.openSegments(h)
+		}
 		if err != nil {
 			return err
 		}
@@ -37,11 +42,13 @@ func (s *State) readClosed(least cell.Mark, read func(flushedRows) error) (err e
 	return read(rows)
 }
 
-func (r flushedRows) getStored(key []byte) ([]byte, error) {
+// getStored reports whether it has the last word. Otherwise the row may be cold.
+func (r flushedRows) getStored(key []byte) (stored []byte, known bool, err error) {
 	if r.segments.Seals(key) {
-		return r.segments.Get(nil, key, false)
+		return r.segments.Get(key, false)
 	}
-	return get(r.db, key)
+	stored, err = get(r.db, key)
+	return stored, true, err
 }
 
 // scanRows checks each row, and gives visit its value.
@@ -66,12 +73,12 @@ func (r flushedRows) scanStored(from, to []byte, visit visitor) (err error) {
 	}
 	more := true
 	each := func(key, stored []byte) bool {
-		more = visit(key, stored)
+		more = len(stored) == 0 || visit(key, stored)
 		return more
 	}
 	for from, to := range r.segments.Split(from, to) {
 		if r.segments.Seals(from) {
-			err = r.segments.ScanBulk(from, to, each)
+			err = r.scanSealed(from, to, each)
 		} else {
 			err = scanStored(r.db, from, to, each)
 		}
@@ -80,6 +87,16 @@ func (r flushedRows) scanStored(from, to []byte, visit visitor) (err error) {
 		}
 	}
 	return err
+}
+
+func (r flushedRows) scanSealed(from, to []byte, visit visitor) error {
+	local := func(v visitor) error { return r.segments.ScanBulk(from, to, v) }
+	if r.beneath == nil {
+		return local(visit)
+	}
+	rows, stop := r.beneath(from, to)
+	defer stop()
+	return scanOver(local, rows, visit)
 }
 
 // scanStored scans a database alone, with an iterator of its own.

@@ -230,7 +230,8 @@ func (s *Snapshot) inheritSegments(h *header) error {
 	if !s.Mends() { // From here on its fault cannot end, so its buffers stay as they are.
 		return ErrReplaced
 	}
-	flushed := &header{applied: old.Flushed(), digests: h.digests}
+	flushed := &header{applied: old.Flushed(), digests: h.digests, periods: old.mu.flushedPeriods}
+	h.periods = old.appliedPeriods()
 	names := old.segmentsThrough(flushed.applied.Position)
 	for _, n := range names {
 		if err := next.fs.Link(old.segmentDir().PathOf(n), next.segmentDir().PathOf(n)); err != nil {

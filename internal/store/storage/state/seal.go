@@ -1,6 +1,11 @@
 package state
 
 import (
+	"bytes"
+	"math"
+	"slices"
+	"sort"
+
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
@@ -48,13 +53,22 @@ func (s *State) addSegment(g *segment.Segment) {
 	}
 }
 
+// openSegments opens them, and the cold history beneath them. The header must have its periods.
 func (s *State) openSegments(h *header) (*segment.Set, error) {
-	return s.segmentDir().Open(segment.Contents{Applied: h.applied.Position, Digests: &h.digests, Total: h.sealed}, s.folder.Schema)
+	floor, release, err := s.openFloor(h.periods)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	return s.segmentDir().Open(segment.Contents{Applied: h.applied.Position, Digests: &h.digests, Total: h.sealed, Floor: floor}, s.folder.Schema)
 }
 
 // loadSegments opens those that go with a database which has just been loaded.
 func (s *State) loadSegments() error {
 	h, err := readHeader(s.database())
+	if err == nil {
+		h.periods, err = s.folder.readPeriods(s.database())
+	}
 	if err != nil {
 		return files.AsDamage(err)
 	}
@@ -62,16 +76,37 @@ func (s *State) loadSegments() error {
 	if err != nil {
 		return err
 	}
-	if err := segments.Tidy(); err != nil {
+	if err := s.tidyBeside(segments, h.periods); err != nil {
 		segments.Release()
 		return err
 	}
-	s.changeSegments(func(*segment.Set) *segment.Set { return segments })
+	s.mu.Lock()
+	old := s.mu.segments
+	s.mu.segments, s.mu.periods, s.mu.flushedPeriods = segments, h.periods, h.periods
+	s.mu.Unlock()
+	old.Release()
+	s.adoption.due.Store(len(h.periods.volumes) > 0)
 	s.measure()
 	return nil
 }
 
-// cut is the entry in a buffer that ends the longest block of the cell's segment.Grid.
+// tidyBeside removes what a crash, or another history, has left beside a set's files.
+func (s *State) tidyBeside(segments *segment.Set, p *periods) error {
+	if err := segments.Tidy(); err != nil || len(p.volumes) == 0 {
+		return err
+	}
+	h, err := coldHistory(segments, s.coldConfig(p))
+	if err != nil {
+		return err
+	}
+	defer h.Release()
+	return h.Tidy()
+}
+
+// periodRank is above that of any block.
+const periodRank = math.MaxInt
+
+// cut is an entry in a buffer that ends a period, or the longest block of the cell's segment.Grid.
 type cut struct {
 	position cell.Position
 	rank     int
@@ -80,32 +115,37 @@ type cut struct {
 	digests integrity.Digests
 }
 
-// addAround is like add. If there is a cut among the rows, it notes where that falls.
-func (b *buffer) addAround(rows kv.Changes, stamps []byte, c *cut) {
-	if c != nil {
-		b.add(rows[:c.at], nil)
-		rows, c.at, b.cut = rows[c.at:], 0, c
+// addAround is like add. It notes where the cuts among the rows fall.
+func (b *buffer) addAround(rows kv.Changes, stamps []byte, cuts []*cut) {
+	added := 0
+	for _, c := range cuts {
+		b.add(rows[added:c.at], nil)
+		added, c.at = c.at, 0
 		if last := len(b.pages) - 1; last >= 0 {
 			c.at = last<<pageBits + min(len(b.pages[last]), pageBytes)
 		}
+		b.cuts = append(slices.DeleteFunc(b.cuts, func(old *cut) bool { return old.rank != periodRank }), c)
+		if c.rank == periodRank {
+			b.fixed = c.at
+		}
 	}
-	b.add(rows, stamps)
+	b.add(rows[added:], stamps)
 }
 
-// divides reports whether the append-only rows before the buffer's cut are still as its entries made them.
-func (b *buffer) divides(l *segment.Layout, sealedBefore uint64) bool {
-	atCut := header{digests: b.cut.digests}
-	atCut.countSealed(l)
-	sum := uint32(atCut.sealed - sealedBefore)
+// divides reports whether the append-only rows before a cut are still as its entries made them.
+func (b *buffer) divides(c *cut, older *segment.Set) bool {
+	atCut := header{digests: c.digests}
+	atCut.countSealed(older.Layout)
+	sum := uint32(atCut.sealed - older.Floor().Digest - segment.Total(older.Names()))
 	for _, slot := range b.table {
-		if slot != 0 && int(uint32(slot)-1) < b.cut.at && l.Seals([]byte{byte(slot >> (32 + leadShift))}) {
+		if slot != 0 && addressOf(slot) < c.at && older.Seals([]byte{byte(slot >> (32 + leadShift))}) {
 			sum -= checksumOf(b.read(slot).value)
 		}
 	}
 	return sum == 0
 }
 
-// sealLocked durably writes a frozen buffer's append-only rows as one segment, or as two that meet at its cut. It gives
+// sealLocked durably writes a frozen buffer's append-only rows as segments that meet at its cuts. It gives
 // putHot the other rows. A start takes those segments only once the header has followed. The caller holds s.flushing.
 func (s *State) sealLocked(b *buffer, h *header, putHot func(key, stored []byte) error) error {
 	from := s.Flushed().Position
@@ -118,38 +158,63 @@ func (s *State) sealLocked(b *buffer, h *header, putHot func(key, stored []byte)
 			return err
 		}
 	}
-	older := s.segments().Through(from)
+	older := segmentsAt(s.segments(), from, h.periods)
 	defer older.Release()
-	ends := []*cut{{position: h.applied.Position, digests: h.digests}}
-	if c := b.cut; c != nil && segment.GridOf(s.name.cell).Cuts(from, c.position, h.applied.Position) && b.divides(older.Layout, segment.Total(older.Names())) {
-		ends = []*cut{c, ends[0]}
+	cuts := slices.DeleteFunc(slices.Clone(b.cuts), func(c *cut) bool {
+		return c.rank != periodRank && (!segment.GridOf(s.name.cell).Cuts(from, c.position, h.applied.Position) || !b.divides(c, older))
+	})
+	// The rows after the last cut are written as they come. The others wait, so that few files are open.
+	last, waiting := older.NewWriter(), make([][]uint64, len(cuts))
+	defer last.Discard()
+	cutOf := func(slot uint64) int {
+		return sort.Search(len(cuts), func(i int) bool { return addressOf(slot) < cuts[i].at })
 	}
-	writers := [2]*segment.Writer{older.NewWriter(), older.NewWriter()}
-	defer writers[0].Discard()
-	defer writers[1].Discard()
-	err := b.eachSorted(func(p pair, at int) error {
-		switch {
-		case !older.Seals(p.key):
+	err := b.eachSorted(func(p pair, slot uint64) error {
+		if !older.Seals(p.key) {
 			return putHot(p.key, p.value)
-		case len(ends) > 1 && at >= ends[0].at:
-			return writers[1].Add(p.key, p.value)
+		} else if i := cutOf(slot); i < len(cuts) {
+			waiting[i] = append(waiting[i], slot)
+			return nil
 		}
-		return writers[0].Add(p.key, p.value)
+		return last.Add(p.key, p.value)
 	})
 	if err != nil {
 		return err
 	}
-	before := older.Digests()
-	for i, end := range ends {
-		writers[i].Between(before, &end.digests)
-		g, err := writers[i].Finish(from, end.position, s.folder.yield)
-		if err != nil {
+	for _, slot := range b.superseded {
+		if key, i := b.read(slot).key, cutOf(slot); older.Seals(key) {
+			place, _ := slices.BinarySearchFunc(waiting[i], key, func(other uint64, key []byte) int { return bytes.Compare(b.read(other).key, key) })
+			waiting[i] = slices.Insert(waiting[i], place, slot)
+		}
+	}
+	start := &cut{position: from, digests: *older.Digests()}
+	for i, end := range cuts {
+		if err := s.sealSlots(older.NewWriter(), b, waiting[i], start, end); err != nil {
 			return err
 		}
-		s.addSegment(g)
-		from, before = end.position, &end.digests
+		start = end
 	}
-	return s.segments().Check(&h.digests)
+	if err := s.sealSlots(last, b, nil, start, &cut{position: h.applied.Position, digests: h.digests}); err != nil {
+		return err
+	}
+	all := segmentsAt(s.segments(), h.applied.Position, h.periods)
+	defer all.Release()
+	return all.Check(&h.digests)
+}
+
+// sealSlots adds some of a buffer's rows to a segment, and finishes that.
+func (s *State) sealSlots(w *segment.Writer, b *buffer, slots []uint64, start, end *cut) error {
+	defer w.Discard()
+	for _, slot := range slots {
+		p := b.read(slot)
+		if err := w.Add(p.key, p.value); err != nil {
+			return err
+		}
+	}
+	w.Between(&start.digests, &end.digests)
+	g, err := w.Finish(start.position, end.position, s.folder.yield)
+	s.addSegment(g)
+	return err
 }
 
 // yield shares the rests of those who write tables. It gives no error, since a flush is never given up.

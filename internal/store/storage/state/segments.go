@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -41,12 +40,14 @@ func (s *State) maybeMerge() (merged bool) {
 		return false
 	}
 	defer s.merging.Unlock()
-	flushed := s.Flushed().Position
+	s.mu.Lock()
+	flushed, p := s.mu.flushed.Position, s.mu.flushedPeriods
+	s.mu.Unlock()
 	if flushed == s.mergedThrough {
 		return false
 	}
 	s.workOnSegments(func(segments *segment.Set) error {
-		run := segments.NextMerge(segment.GridOf(s.name.cell), flushed, s.folder.FanIn)
+		run := segments.NextMerge(segment.GridOf(s.name.cell), flushed, p.ends(segments.Beneath().Volumes), s.folder.FanIn)
 		if run == nil {
 			s.mergedThrough = flushed
 			return nil
@@ -85,21 +86,20 @@ func (s *State) workOnSegments(work func(*segment.Set) error) bool {
 	defer s.users.Done()
 	segments := s.holdSegments()
 	defer segments.Release()
-	err := work(segments)
-	if err != nil && !awaitsRoom(err) && !errors.Is(err, s.checkCurrent()) {
-		s.reportBetweenFlushes(err)
-	}
-	return err == nil
+	return s.noteLocal(work(segments)) == nil
 }
 
 // pause comes between the steps of a merge or of indexing, and ends that once it is of no more use, or the disk is into its reserve.
 // It divides the work's pace by the folder's Slowdown. That is bounded, so the work goes on under any load.
-func (s *State) pause() error {
+func (s *State) pause() error { return cmp.Or(s.giveWay(), s.folder.checkFree(0, Room.Reserve)) }
+
+// giveWay is like pause, for work that makes room.
+func (s *State) giveWay() error {
 	if rest := s.folder.giveWay(mergeStep) - mergeStep; rest > 0 {
 		s.folder.rest(rest, nil)
 	}
 	files.Rest(s.folder.FS)
-	return cmp.Or(s.checkCurrent(), s.folder.checkFree(0, Room.Reserve))
+	return s.checkCurrent()
 }
 
 // runIndexer sees to it that a lookup in the segments of any state reads at most one page of an index. Spares
@@ -119,9 +119,12 @@ func (f *Folder) indexNext() (worked bool) {
 		needed, loaded int64
 	}
 	var claims []claim
-	room, needed := f.MemoryBytes-f.budget-f.MemoryBytes/cacheShare, int64(0)
+	room, needed := f.MemoryBytes-f.budget-f.MemoryBytes/cacheShare-f.coldCacheBytes(), int64(0)
 	for id := range f.current {
 		c := claim{State: f.current[id].Load()}
+		if c.indexUnused.Swap(false) {
+			c.workOnSegments(c.removeUnusedIndex)
+		}
 		c.needed, c.loaded = c.segments().FilterBytes()
 		room, needed = room-c.loadedBytes(), needed+c.needed
 		if c.database() != nil {
@@ -149,6 +152,16 @@ func (f *Folder) indexNext() (worked bool) {
 	})
 }
 
+// removeUnusedIndex is for the indexer, since no other makes one.
+func (s *State) removeUnusedIndex(segments *segment.Set) error {
+	if segments.HasIndex() {
+		return nil
+	}
+	s.flushing.Lock()
+	defer s.flushing.Unlock()
+	return s.dropSegmentIndex()
+}
+
 func (s *State) buildIndex(segments *segment.Set) error {
 	index, err := segments.BuildIndex(s.pause)
 	if err != nil {
@@ -161,7 +174,7 @@ func (s *State) buildIndex(segments *segment.Set) error {
 	return nil
 }
 
-// scrubSegments audits each segment as it is on the disk, and checks the index. Most of a ledger is never read, and damage
+// scrubSegments audits each segment as it is on the disk, and checks the indexes. Most of a ledger is never read, and damage
 // there would otherwise be found only when the other copies are needed. It begins at any, so that frequent restarts starve none.
 func (s *State) scrubSegments(rest func() error) error {
 	if !s.use() {
@@ -181,10 +194,13 @@ func (s *State) scrubSegments(rest func() error) error {
 			return err
 		}
 	}
-	return check((*segment.Set).CheckIndex)
+	if err := check((*segment.Set).CheckIndex); err != nil {
+		return err
+	}
+	return check((*segment.Set).AuditCold)
 }
 
-// checkSuspectSegmentsLocked reads again from the disk those that have failed. An index that has failed is dropped, and will be
+// checkSuspectSegmentsLocked reads again from the disk those that have failed. An index of them that has failed is dropped, and will be
 // made again. The caller holds s.flushing.
 func (s *State) checkSuspectSegmentsLocked() error {
 	dir := segment.Dir{FS: files.FromDisk(s.fs), Path: s.path()}
@@ -193,6 +209,11 @@ func (s *State) checkSuspectSegmentsLocked() error {
 			if err := dir.CheckBlocks(n); err != nil {
 				return err
 			}
+		}
+	}
+	if slices.ContainsFunc(s.segments().ColdFiles(), s.isSuspect) {
+		if err := s.segments().AuditCold(s.folder.ctx.Err); err != nil {
+			return err
 		}
 	}
 	if !s.isSuspect(segment.IndexFile) {

@@ -340,7 +340,7 @@ func (s *Snapshot) Open() error {
 }
 
 func (s *Snapshot) planAudits() {
-	rows := flushedRows{s.state.database(), s.state.segments(), &header{digests: s.state.Digests()}}
+	rows := flushedRows{db: s.state.database(), segments: s.state.segments(), header: &header{digests: s.state.Digests()}}
 	hot := newHotAudit(rows, integrity.FirstTable, integrity.LastTable)
 	s.audits = append(s.audits, func() (bool, error) {
 		more, err := hot.step()
@@ -398,5 +398,6 @@ func (f *Folder) Install(id cell.ID, s *Snapshot) error {
 	f.workers.Go(func() { f.dropPartial(id) })
 	signal(f.replan)
 	signal(f.reindex)
+	signal(f.readopt)
 	return nil
 }

@@ -16,6 +16,8 @@
 // flushed with the mark. The hot tables are checked against them at each read (index.go), and all
 // tables by audits (audit.go).
 //
+// Old append-only rows go cold, a period at a time (adopt.go). A read then finds them by a local index (coldread.go).
+//
 // The tables of the latest flushes are kept, so that a copy that was away can be sent
 // only the difference (history.go).
 //
@@ -24,7 +26,7 @@
 // The database is in Pebble's format 21 (FormatTableFormatV6). Every value but the trail ends in a
 // checksum of 4 bytes. Beside the application's keys it has these:
 //
-//	\x00header  the last entry's mark, each table's digest, and their total over the segments
+//	\x00header  the last entry's mark, each table's digest, and their total over the segments and the cold rows
 //	\x00trail   the last flush: the stamp before its entries, and after each
 //	\x01        the latest cut of the backup, and any restore
 //	\x01\x01    the least that a force in a restored cluster adds to the epochs in messages' ids
@@ -67,6 +69,8 @@ type State struct {
 	// trying says that reads are not to wait for the disk, and missed is the first thing that they lacked.
 	trying bool
 	missed *files.Miss
+	// localOnly says that they are not to look in cold history.
+	localOnly bool
 	// buffered is the size of active, for choosing what to flush.
 	buffered atomic.Int64
 
@@ -123,6 +127,11 @@ type State struct {
 	merging       sync.Mutex
 	mergedThrough cell.Position
 
+	// adoption's lock is taken before merging.
+	adoption adoption
+	// indexUnused says that the index of the segments covers only some that have gone cold.
+	indexUnused atomic.Bool
+
 	// Locks are taken in this order. Each of these is held for the whole of its work.
 	auditing, flushing, compacting, applying sync.Mutex
 	marker                                   struct {
@@ -137,6 +146,8 @@ type State struct {
 		active, frozen *buffer
 		// segments lies beside db, and is replaced only by one who holds flushing.
 		segments *segment.Set
+		// These are as of applied and of flushed.
+		periods, flushedPeriods *periods
 		// image, if it is loaded, stands in for db's resident keys. imageBytes is the room that it took when last seen, or tried.
 		image      *image
 		imageBytes int64

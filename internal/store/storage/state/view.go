@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
@@ -21,6 +22,8 @@ type View struct {
 	flushedRows
 	// rewritesEnded is the state's count from just before the snapshot.
 	rewritesEnded uint64
+	// history is the result of Cold, once that has been asked for.
+	history *cold.History
 }
 
 // View returns a cell's state at no earlier an entry than was applied before the
@@ -50,13 +53,18 @@ func (s *State) viewOf(db *pebble.DB) (_ *View, err error) {
 	ended := s.rewrites.ended.Load()
 	s.mu.Lock() // A flush adds its segments first, so these reach at least as far as the snapshot.
 	snapshot, segments := db.NewSnapshot(), s.mu.segments.Hold()
+	flushed, flushing := s.mu.flushedPeriods, s.mu.frozenAt
 	s.mu.Unlock()
-	v := &View{s, snapshot, flushedRows{db: snapshot, segments: segments}, ended}
+	v := &View{s, snapshot, flushedRows{db: snapshot, segments: segments}, ended, nil}
 	v.header, err = readHeader(snapshot)
 	if err != nil {
 		return nil, errors.Join(v.noteDamage(err), v.Close())
 	}
-	v.segments = segments.Through(v.header.applied.Position)
+	v.header.periods = flushed
+	if flushing != nil && flushing.applied == v.header.applied {
+		v.header.periods = flushing.periods
+	}
+	v.segments = segmentsAt(segments, v.header.applied.Position, v.header.periods)
 	segments.Release()
 	return v, nil
 }
@@ -70,23 +78,61 @@ func (v *View) Provisional() bool { return v.header.digests.Provisional }
 // Digest returns the total of the view's digests.
 func (v *View) Digest() uint64 { return v.header.digests.Total() }
 
-// Get implements kv.Reader.
-func (v *View) Get(key []byte) ([]byte, error) {
-	value, err := v.getStored(key)
-	if err == nil {
-		value, err = openRow(key, value)
+// Periods returns those that have ended. The caller does not change the list.
+func (v *View) Periods() []Period { return v.header.periods.all }
+
+// Cold returns the volumes that the copy has adopted, or nil. It lasts until Close.
+func (v *View) Cold() *cold.History {
+	if v.history == nil && v.segments.Cold() != nil {
+		v.history = v.state.readable(v.segments, v.header.periods)
+	}
+	return v.history
+}
+
+// Floor names the cold rows as if they were one segment, beneath Segments.
+func (v *View) Floor() segment.Name { return v.segments.Floor() }
+
+func (v *View) incomplete() bool { return v.segments.Adopted() < v.header.periods.inherited }
+
+// Get implements kv.Reader. It may wait for a place, and fail with cold.ErrUnavailable or cold.ErrDamaged. Those say nothing against the copy.
+func (v *View) Get(key []byte) (value []byte, err error) {
+	stored, known, err := v.getStored(key)
+	switch {
+	case err != nil:
+	case known || v.segments.Beneath().Volumes == 0:
+		value, err = openRow(key, stored)
+	case v.incomplete():
+		err = errIncomplete
+	default:
+		value, err = v.Cold().Get(v.state.folder.ctx, key)
 	}
 	return value, v.noteDamage(err)
 }
 
-// Scan implements kv.Reader.
+// Scan implements kv.Reader. It waits and fails as Get does.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	rows := v.flushedRows
+	if v.segments.Beneath().Volumes > 0 {
+		rows.beneath = v.coldRows
+	}
+	return v.noteDamage(rows.scanRows(from, to, visit))
+}
+
+func (v *View) coldRows(from, to []byte) (_ rowSource, stop func()) {
+	if v.incomplete() {
+		return func() (pair, error) { return pair{}, errIncomplete }, func() {}
+	}
+	return waitForRows(v.state.folder.ctx, v.Cold(), from, to)
+}
+
+// ScanLocal is like Scan, without the cold rows.
+func (v *View) ScanLocal(from, to []byte, visit func(key, value []byte) bool) error {
 	return v.noteDamage(v.scanRows(from, to, visit))
 }
 
-// ScanBetween is like Scan, and sees only the segments between two of their boundaries.
+// ScanBetween is like ScanLocal, and sees only the segments between two of their boundaries.
 func (v *View) ScanBetween(after, through cell.Position, from, to []byte, visit func(key, value []byte) bool) error {
-	rows := flushedRows{v.db, v.segments.Between(after, through), v.header}
+	rows := flushedRows{db: v.db, segments: v.segments.Between(after, through), header: v.header}
 	defer rows.segments.Release()
 	return v.noteDamage(rows.scanRows(from, to, visit))
 }
@@ -94,13 +140,19 @@ func (v *View) ScanBetween(after, through cell.Position, from, to []byte, visit 
 // Seals reports whether a key belongs in segments.
 func (v *View) Seals(key []byte) bool { return v.segments.Seals(key) }
 
-// Segments returns those that hold the view's append-only rows, oldest first. They last until Close.
+// Segments returns those that hold the view's local append-only rows, oldest first. They last until Close.
 func (v *View) Segments() []*segment.Segment { return v.segments.Segments() }
 
-// Audit gives every row to visit, in order of key, and then compares their sums with the digests. Only if it returns nil were
+// Audit gives every local row to visit, in order of key, and then compares their sums with the digests. Only if it returns nil were
 // they the right rows. visit may be nil. It calls rest about every millisecond, and gives up with that function's error.
 func (v *View) Audit(visit func(key, value []byte), rest func() error) error {
-	return v.run(newAudit(v.flushedRows, integrity.FirstTable, integrity.LastTable), visit, rest)
+	a := newAudit(v.flushedRows, integrity.FirstTable, integrity.LastTable)
+	a.found = v.segments.Beneath().Digests
+	a.unsummed = v.segments.Beneath().Volumes > 0 && slices.ContainsFunc(v.Segments(), (*segment.Segment).Replaces)
+	if err := v.run(a, visit, rest); err != nil || !a.unsummed {
+		return err
+	}
+	return v.auditTables(integrity.FirstTable, integrity.LastTable, rest)
 }
 
 // AuditHot is like Audit, for the rows that are in no segment.
@@ -121,6 +173,9 @@ func (v *View) auditTables(first, last byte, rest func() error) error {
 		if err == nil && g.Holds(first, last) {
 			err = v.AuditSegment(g, nil, rest)
 		}
+	}
+	if err == nil && v.header.periods.hasCold(first, last) {
+		err = v.state.reporting(v.segments.AuditCold, rest)
 	}
 	return err
 }
@@ -181,7 +236,7 @@ func (v *View) CheckHotFiles(rest func() error) error {
 // noteDamage reports a fault that a read has met. A view reads far sooner
 // than the scrubber, and until then the copy would pass for a good one.
 func (v *View) noteDamage(err error) error {
-	if err != nil && isFault(files.AsDamage(err)) {
+	if err != nil && !isCold(err) && isFault(files.AsDamage(err)) {
 		v.state.report(files.AsDamage(err))
 	}
 	return err
@@ -190,6 +245,9 @@ func (v *View) noteDamage(err error) error {
 // Close releases the view.
 func (v *View) Close() error {
 	defer v.state.users.Done()
+	if v.history != nil {
+		v.history.Release()
+	}
 	v.segments.Release()
 	return v.snapshot.Close()
 }

@@ -216,6 +216,22 @@ func (s *Set) Files() (names []string) {
 	return names
 }
 
+// IsFile reports whether a name could be among some set's Files.
+func IsFile(file string) bool {
+	_, ok := parseName(file)
+	return ok
+}
+
+// CheckPlaces makes sure that each file's name still leads to the file that was opened.
+func (s *Set) CheckPlaces() error {
+	for _, r := range s.runs {
+		if err := r.CheckPlace(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Usage returns the bytes of its files, and those of its filters.
 func (s *Set) Usage() (disk, memory int64) {
 	for _, r := range s.runs {
