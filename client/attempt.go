@@ -135,7 +135,7 @@ func refusal(resp *http.Response, body []byte, resent bool) *failure {
 		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail},
 		retry: serverFault || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout,
 	}
-	f.Unknown = resent || f.Code == "" || serverFault && f.Code != ErrOverloaded && f.Code != ErrCellUnavailable
+	f.Unknown = resent || f.Code == "" || serverFault && f.Code != ErrOverloaded && f.Code != ErrCellUnavailable && f.Code != ErrHistoryUnavailable
 	unready := resp.Header.Get("Cellgate-Ready") == "false"
 	f.ofGateway = unready || f.retry && f.Code == "" && status != http.StatusTooManyRequests
 	// An unready gateway's Retry-After is for those who have nowhere else to go.

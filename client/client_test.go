@@ -88,6 +88,7 @@ func TestOutcomeOfAWrite(t *testing.T) {
 		"404 account_not_found":                       {ErrNotApplied, ErrAccountNotFound},
 		"refused":                                     {ErrNotApplied},
 		"refused, 429 overloaded":                     {ErrNotApplied, ErrOverloaded},
+		"503 history_unavailable":                     {ErrNotApplied, ErrHistoryUnavailable},
 		"503 cell_unavailable":                        {ErrNotApplied, ErrCellUnavailable},
 		"504 outcome_unknown, 422 insufficient_funds": {ErrNotApplied, ErrInsufficientFunds},
 		"502, 412 precondition_failed":                {ErrNotApplied, ErrPreconditionFailed},

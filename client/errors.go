@@ -36,6 +36,7 @@ const (
 	ErrKeyReused          Code = "key_reused"
 	ErrOverloaded         Code = "overloaded"
 	ErrCellUnavailable    Code = "cell_unavailable"
+	ErrHistoryUnavailable Code = "history_unavailable"
 	ErrHoldNotFound       Code = "hold_not_found"
 	ErrEntryNotFound      Code = "entry_not_found"
 	ErrCurrencyMismatch   Code = "currency_mismatch"

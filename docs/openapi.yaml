@@ -763,7 +763,7 @@ components:
       headers: *recorded
       content: *problem
     TryLater:
-      description: overloaded, rate_limited, cell_unavailable or not_ready. Never applied.
+      description: overloaded, rate_limited, cell_unavailable, history_unavailable or not_ready. Never applied.
       headers:
         Retry-After: {required: true, description: Seconds., schema: {type: integer}}
         Cellgate-Ready: {$ref: "#/components/headers/Ready"}
@@ -911,5 +911,6 @@ components:
             - rate_limited
             - internal_error
             - cell_unavailable
+            - history_unavailable
             - not_ready
             - outcome_unknown

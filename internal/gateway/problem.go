@@ -47,6 +47,7 @@ var refusals = [...]*problem{
 	route.Unavailable:  {503, "cell_unavailable", "the cell is not serving, and the request was not applied"},
 	route.CutOff:       {503, "cell_unavailable", "this gateway's site is cut off from the others, and the request was not applied; try another site"},
 	route.DiskFull:     {503, "cell_unavailable", "a disk that holds the cell is full or too slow, and the request was not applied; reads still work"},
+	route.NoHistory:    {503, "history_unavailable", "the request needs old history, which its storage has not given in time, and was not applied"},
 	route.TooLarge:     errTooLarge.because("the request would read, change or return more than a cell allows, and was not applied"),
 }
 

@@ -153,18 +153,18 @@ func (d *diskReaders) stall(now time.Duration) time.Duration {
 }
 
 // doneReads has those that a worker has yet to hear of.
-type doneReads struct {
+type doneReads[R any] struct {
 	mu  sync.Mutex
-	all []diskRead
+	all []R
 }
 
-func (d *doneReads) add(r diskRead) {
+func (d *doneReads[R]) add(r R) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.all = append(d.all, r)
 }
 
-func (d *doneReads) take() (all []diskRead) {
+func (d *doneReads[R]) take() (all []R) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	all, d.all = d.all, nil
@@ -177,6 +177,7 @@ func (w *worker) readDone(r diskRead) {
 }
 
 func (w *worker) hearReads(now time.Duration) {
+	w.hearHistoryReads(now)
 	for _, r := range w.doneReads.take() {
 		if w.group.Holds(r.Cell) {
 			w.group.ReadDone(now, r.DiskRead, r.err)

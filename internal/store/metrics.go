@@ -11,7 +11,7 @@ import (
 var statusNames = [...]string{
 	msg.Done: "done", msg.Stale: "stale", msg.Behind: "behind",
 	msg.Unavailable: "unavailable", msg.Overloaded: "overloaded", msg.Unknown: "unknown", msg.Queued: "queued", msg.Awaiting: "awaiting",
-	msg.AskHome: "ask_home",
+	msg.AskHome: "ask_home", msg.NoHistory: "no_history",
 }
 
 type metrics struct {

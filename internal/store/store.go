@@ -25,6 +25,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/backfill"
+	"github.com/ferrowise/cellgate/internal/store/history"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -49,6 +50,7 @@ type store struct {
 	auditor  *audit.Auditor
 	uploader *backup.Uploader
 	losses   *audit.Losses
+	fetcher  *history.Fetcher
 	net      *wire.Net
 	pump     *wire.Pump
 	pacer    *pacer
@@ -165,6 +167,7 @@ func (s *store) serve(ctx context.Context) error {
 	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
 	s.uploader.Slowdown, s.uploader.IdleCores = s.slowdown, s.idleCores
+	s.fetcher = history.NewFetcher()
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
@@ -201,6 +204,7 @@ func (s *store) serve(ctx context.Context) error {
 	stop()
 	wg.Wait()
 	s.readers.running.Wait()
+	s.fetcher.Close()
 	s.engine.Flush()
 	return s.net.Close()
 }

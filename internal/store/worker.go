@@ -35,10 +35,11 @@ const batchTransfers = 8192
 // worker drives a share of the store's copies, and is their replica.Host. It has one turn at a time, on any loop.
 type worker struct {
 	*store
-	index     int
-	inbox     inbox
-	tasks     chan task
-	doneReads doneReads
+	index            int
+	inbox            inbox
+	tasks            chan task
+	doneReads        doneReads[diskRead]
+	doneHistoryReads doneReads[historyRead]
 	// due says that the worker needs a turn. waiting says that its last left writes to be synced, or requests queued.
 	// inUse says that it may have cells, and so needs ticks.
 	due, waiting, inUse flag

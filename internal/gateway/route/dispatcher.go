@@ -61,10 +61,12 @@ const (
 	TooLarge
 	// DiskFull means that the cell takes no writes, because one of its stores is out of disk.
 	DiskFull
+	// NoHistory means that the request needs a row of cold history, and that no place has given it.
+	NoHistory
 )
 
 func (o Outcome) String() string {
-	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full"}[o]
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable"}[o]
 }
 
 // Answer ends a request.

@@ -75,6 +75,8 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.conclude(j, d.refuse(j, TooLarge))
 	case wasCurrent && m.DiskFull:
 		d.conclude(j, d.refuse(j, DiskFull))
+	case wasCurrent && m.Status == msg.NoHistory:
+		d.conclude(j, d.refuse(j, NoHistory))
 	case wasCurrent && outdated:
 		d.retry(j)
 	case wasCurrent:
@@ -84,7 +86,7 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 
 // refusal lists the statuses that mean "not appended". Any other leaves doubt.
 func refusal(s msg.Status) bool {
-	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded || s == msg.AskHome
+	return s == msg.Stale || s == msg.Behind || s == msg.Unavailable || s == msg.Overloaded || s == msg.AskHome || s == msg.NoHistory
 }
 
 func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {

@@ -72,6 +72,8 @@ const (
 	Awaiting
 	// AskHome means that a standby leaves this read to the home, above all since a row that it needs is changing.
 	AskHome
+	// NoHistory means that the request needs a row of cold history, and that no place has given it in time. It needs version.V2.
+	NoHistory
 )
 
 // Reply answers a Request.

@@ -139,6 +139,26 @@ func Read(state Getter, number uint32) (*Period, error) {
 	return Decode(key(number), value)
 }
 
+// ReadLast returns a state's last period, or nil. It searches by halves, so it reads few however many there are.
+func ReadLast(state Getter) (last *Period, _ error) {
+	found := uint32(0)
+	for step, growing := uint32(1), true; step > 0; {
+		p, err := Read(state, found+step)
+		if err != nil {
+			return nil, err
+		} else if p != nil {
+			last, found = p, p.Number
+		}
+		growing = growing && p != nil
+		if growing {
+			step *= 2
+		} else {
+			step /= 2
+		}
+	}
+	return last, nil
+}
+
 // EndedBy returns the period that an entry ends, or nil. Such an entry has no other change.
 func EndedBy(changes kv.Changes) *Period {
 	key, value, _ := changes.Cut()

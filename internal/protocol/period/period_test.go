@@ -36,6 +36,16 @@ func TestAListSurvivesItsRows(t *testing.T) {
 	}
 }
 
+func TestTheLastIsFoundAmongAnyNumber(t *testing.T) {
+	state := kv.Memory{}
+	for n := range uint32(70) {
+		if p, err := ReadLast(state); err != nil || (p == nil) != (n == 0) || p != nil && p.Number != n {
+			t.Fatalf("among %d it found %+v, %v", n, p, err)
+		}
+		state.Put((&Period{Number: n + 1}).Row())
+	}
+}
+
 func TestRowsMustFitTogether(t *testing.T) {
 	for name, spoil := range map[string]func(*List){
 		"no keying":             func(l *List) { l.Keying = nil },

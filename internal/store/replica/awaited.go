@@ -25,13 +25,15 @@ type awaitedRead struct {
 	// keys are those that it read.
 	keys  []string
 	bytes int
+	// miss is what that run lacked of cold history, if anything.
+	miss HistoryMiss
 	// changed says that one of them has changed since.
 	changed bool
 }
 
 // envelope is for its last run, whose rows hasResult has just read.
-func (r *awaitedRead) envelope() envelope {
-	return envelope{from: r.from, m: r.request, tries: maxTries}
+func (r *awaitedRead) envelope(now time.Duration) envelope {
+	return envelope{from: r.from, m: r.request, until: now + patience(r.request), tries: maxTries}
 }
 
 // awaitedReads are those that a home keeps.
@@ -107,17 +109,21 @@ func (n keyNoter) Get(key []byte) ([]byte, error) {
 func (h *home) hasResult(read *awaitedRead) bool {
 	read.keys, read.bytes, read.changed = read.keys[:0], len(read.request.Body)+itemOverheadBytes, false
 	result, err := h.machine.Query(keyNoter{h.disk, read}, read.request.Body)
+	read.miss = historyMissIn(err)
 	return err != nil || len(result) > 0
 }
 
 // await answers a read that awaits a result, or keeps it until it has one. The answer comes from running
 // it as an ordinary read, so that it is checked like any other.
-func (h *home) await(from msg.Addr, r msg.Request) {
+func (h *home) await(l envelope, r msg.Request) {
+	from := l.from
 	r.Await = false
 	read := &awaitedRead{from: from, request: &r, until: h.now + msg.AwaitTime}
-	switch {
-	case h.hasResult(read):
-		h.query(read.envelope(), &r)
+	switch has := h.hasResult(read); {
+	case read.miss != nil:
+		h.awaitHistory(l, read.miss)
+	case has:
+		h.query(read.envelope(h.now), &r)
 	case h.awaited.bytes+read.bytes > maxAwaitedBytes:
 		h.fail(from, r.ID, msg.Overloaded)
 	default:
@@ -135,10 +141,13 @@ func (h *home) answerAwaited() {
 			h.fail(read.from, r.ID, msg.Unavailable)
 		case r.Epoch < h.record.Epoch:
 			h.fail(read.from, r.ID, msg.Stale)
-		case h.hasResult(read):
-			h.query(read.envelope(), r)
-		default:
+		case !h.hasResult(read):
 			h.awaited.add(read)
+		case read.miss != nil:
+			r.Await = true // It may have no result yet.
+			h.awaitHistory(read.envelope(h.now), read.miss)
+		default:
+			h.query(read.envelope(h.now), r)
 		}
 	}
 }

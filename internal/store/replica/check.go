@@ -55,6 +55,9 @@ func (k *checker) check(e cell.Entry) (differs []byte, err error) {
 		var key, theirs []byte
 		key, theirs, reads = reads.Cut()
 		ours, err := k.ahead.repeatRead(key)
+		if miss := historyMissIn(err); miss != nil && k.needsNoRow(key, theirs, miss) {
+			continue
+		}
 		if err != nil || !bytes.Equal(ours, theirs) {
 			return key, err
 		}
@@ -64,6 +67,15 @@ func (k *checker) check(e cell.Entry) (differs []byte, err error) {
 		return digestsKey, nil
 	}
 	return nil, err
+}
+
+// needsNoRow reports whether a read passes the check without the cold rows that it has missed. Every later entry would wait for those.
+//
+// A row that was found has passed its checksum, and cannot be stale. The absence of a numbered row follows from its count, and a scan
+// makes no change. That leaves a key which the home has not found, and which this index matches. Only a place can tell
+// whether that is chance, as it is about once a year, or whether the home is about to use a key twice [absent-fetches].
+func (k *checker) needsNoRow(key, theirs []byte, miss HistoryMiss) bool {
+	return isScanKey(key) || miss.Matched() && (len(theirs) > 0 || k.ahead.schema.IsNumbered(tableOf(key)) && k.ahead.schema.Counters != nil)
 }
 
 // mustCheck passes over an entry of an earlier pair, which may be committed and so cannot be refused.
@@ -106,7 +118,10 @@ func (f *follower) accept(above cell.Position, entries []cell.Entry, checked cel
 		} else {
 			err = f.advance(entries[i : i+1])
 		}
-		if err != nil {
+		if miss := historyMissIn(err); miss != nil {
+			f.fetchFor(&f.fetching, miss, 1) // Its home sends the rest again.
+			return entries[:i], nil
+		} else if err != nil {
 			return nil, err
 		} else if r.Key != nil {
 			return entries[:i], f.refuse(r)

@@ -91,6 +91,9 @@ type Copy struct {
 	parked   parking
 	arrivals arrivals
 	cold     coldMessages
+	history  historyWaiters
+	// fetching is the wait for cold rows of all work but timers.
+	fetching historyWork
 	// unapplied is the wait for entries that are to be applied, and are only on disk.
 	unapplied coldWork
 	reported  signal
@@ -274,6 +277,9 @@ func (c *Copy) flush() (more bool) {
 	if c.cold.ready {
 		c.retryCold()
 	}
+	if c.history.ready {
+		c.retryHistory()
+	}
 	if c.arrivals.due {
 		c.runArrivals()
 	}
@@ -360,6 +366,7 @@ func (c *Copy) apply() (more bool) {
 func (c *Copy) pulse() {
 	c.expireParked()
 	c.retryCold()
+	c.retryHistory()
 	c.runArrivals()
 	c.recheck()
 	if err := c.pollAudits(); err != nil {

@@ -65,6 +65,9 @@ func (c *Copy) joinDispute(key []byte) (err error) {
 	if row := RowOf(key); row != nil {
 		_, err = c.disk.Reread(row) // It shows a wrong filter, which no audit would.
 	}
+	if historyMissIn(err) != nil {
+		return nil
+	}
 	return err
 }
 

@@ -116,11 +116,15 @@ func (h *home) joinExchange(cut uint64) bool {
 // there is lost. Their senders would otherwise all try again at the same moment, and meet the same end.
 func (h *home) exchangeHolds(l envelope, answer []byte, err error) bool {
 	h.exchange.calls = append(h.exchange.calls, l)
-	if !h.callFailed(err) && !h.dropIfTooLarge(answer) {
+	miss := h.undoIfMissed(err)
+	if miss == nil && !h.callFailed(err) && !h.dropIfTooLarge(answer) {
 		return true
 	}
 	calls := h.exchange.calls
 	h.exchange = exchange{}
+	if miss != nil && len(calls) == 1 {
+		h.awaitHistory(l, miss)
+	}
 	for _, call := range calls {
 		if len(calls) > 1 && h.home == h {
 			h.runArrival(call)

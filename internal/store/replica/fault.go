@@ -23,7 +23,7 @@ func (c *Copy) discard(cause error) {
 	switch {
 	case errors.Is(cause, kv.ErrMissing):
 		c.takePrecaution()
-	case errors.Is(cause, ErrMachine):
+	case errors.Is(cause, ErrMachine), historyMissIn(cause) != nil:
 		// Only the term is spoilt.
 	case errors.Is(cause, ErrDiverged), errors.Is(cause, ErrOverruled):
 		c.self.Boot = c.host.NewBoot(c.id)

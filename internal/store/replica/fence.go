@@ -40,6 +40,9 @@ type envelope struct {
 	// preloading says that the rows of an Append or a batch have been listed, and missed has those not yet found in memory.
 	preloading bool
 	missed     [][]byte
+	// fetches counts the times that it has waited for cold history, which it may do until historyUntil.
+	fetches      int
+	historyUntil time.Duration
 }
 
 func patience(m msg.Message) time.Duration {
@@ -133,7 +136,7 @@ func (c *Copy) deliver(l envelope) {
 		if !m.Write || c.home.repeats(m) {
 			c.home.read(l, m)
 		} else if c.home.preloaded(l) {
-			c.home.write(l.from, m)
+			c.home.write(l, m)
 		}
 	case *msg.OutboxBatch, *msg.OutboxAck:
 		if c.home.preloaded(l) {

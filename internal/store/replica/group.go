@@ -173,6 +173,11 @@ func (g *Group) ReadDone(now time.Duration, r DiskRead, err error) {
 	g.touch(now, r.Cell).readDone(r.message, err)
 }
 
+// HistoryReadDone says that a read of cold history which a copy started has ended.
+func (g *Group) HistoryReadDone(now time.Duration, id cell.ID, r HistoryRead, err error) {
+	g.touch(now, id).historyReadDone(r, err)
+}
+
 // Install offers a copy the snapshot that it asked for.
 func (g *Group) Install(now time.Duration, id cell.ID, s Snapshot) {
 	if c := g.touch(now, id); c != nil {
@@ -250,7 +255,7 @@ func (c *Copy) pulseEvery() time.Duration {
 // onlyKeepsRecord reports whether the copy is empty, of a cell that serves elsewhere.
 func (c *Copy) onlyKeepsRecord() bool {
 	return c.record.State == cell.Serving && !c.record.Names(c.self.Store) && !c.hasData() &&
-		!c.waiting() && !c.unsound && len(c.parked.envelopes) == 0
+		!c.waiting() && !c.unsound && len(c.parked.envelopes)+len(c.history.all) == 0
 }
 
 // Flush writes, applies and sends what the calls since the last Flush made due.

@@ -79,6 +79,8 @@ func (g *guard) catch(err *error, writes bool) {
 // Only an error that the state gave it can count against the copy.
 func (g *guard) plain(err error) error {
 	switch {
+	case historyMissIn(g.state.failure) != nil: // Whatever it has made of that must not stand [miss-fails-call].
+		return g.state.failure
 	case err == nil:
 		return nil
 	case g.state.failure != nil:

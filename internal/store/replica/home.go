@@ -95,6 +95,7 @@ type home struct {
 	backlog  backlogPace
 	stalled  stalledCells
 	timers   timers
+	periods  periods
 	// outbox is large, and comes last so that all the rest can be prefetched.
 	outbox [cell.Count]outboxSender
 }

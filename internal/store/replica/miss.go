@@ -111,7 +111,10 @@ func (c *Copy) warm(l envelope, read func()) bool {
 // preloaded reports whether a write, an outbox batch or its acknowledgement can run now. Otherwise it waits.
 func (h *home) preloaded(l envelope) bool {
 	machine := h.preloader
-	ready := machine == nil || !h.disk.MayMiss() || h.preloadedGuesses(&l) && h.warm(l, func() {
+	if machine == nil || !h.disk.MayMiss() {
+		return true
+	}
+	ready := h.preloadedGuesses(&l) && h.warm(l, func() {
 		switch m := l.m.(type) {
 		case *msg.Request:
 			machine.Preload(h.dryTx(), h.nextStamp(), m.Body)
@@ -123,6 +126,10 @@ func (h *home) preloaded(l envelope) bool {
 	})
 	if h.dryRunPanicked() && h.home != h && ready {
 		h.turnAway(l, msg.Unavailable)
+		return false
+	}
+	if miss := h.dryRunMiss(); ready && miss != nil {
+		h.awaitHistory(l, miss)
 		return false
 	}
 	return ready
@@ -166,6 +173,7 @@ func (h *home) dryTx() *overlay {
 	changes, reads := o.changes[:0], o.reads[:0]
 	o.pending.dropThrough(1)
 	o.begin(1)
+	o.err, o.readErr = nil, nil
 	if cap(changes)+cap(reads) <= maxSharedBytes {
 		o.changes, o.reads = changes, reads
 	}

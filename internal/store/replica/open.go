@@ -12,7 +12,14 @@ func (h *home) maybeStart() bool {
 	case h.log.durable < h.led.Position: // The marker leaves first, and the machine is opened while that travels.
 		return false
 	case h.machine == nil && h.applied.Position >= max(h.commit, h.log.cached()):
-		if err := h.openMachine(); err != nil {
+		if h.fetching.reads > 0 {
+			return false
+		}
+		err := h.openMachine()
+		if miss := historyMissIn(err); miss != nil {
+			h.fetchFor(&h.fetching, miss, 1)
+			return false
+		} else if err != nil {
 			h.discard(err)
 			return true
 		}
@@ -51,7 +58,7 @@ func (h *home) startMachine() error {
 		return err
 	}
 	h.meta, h.machine, h.origin = meta, closedMachine{}, meta.Origin.Epoch
-	h.preloader, h.stream = nil, nil
+	h.preloader, h.stream, h.periods.loaded = nil, nil, false
 	if g != nil {
 		h.machine, h.queriesAtStandby = g, h.queriesAtStandby || g.atStandby != nil
 		if g.preloader != nil {

@@ -203,6 +203,11 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int) {
 	h.tx.state, h.witness.unproven = &h.witness, false
 	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.sendable(), maxRead)
 	h.tx.state = h.disk
+	if miss := historyMissIn(err); miss != nil {
+		h.tx.end()
+		h.fetchFor(&h.fetching, miss, 1)
+		return 0, 0
+	}
 	if h.callFailed(err) {
 		c.seq, c.epoch = 0, route.Epoch
 		c.pause(h.now)

@@ -44,6 +44,8 @@ type overlay struct {
 	unused numbers
 	// err is the first failure of a Put or a Delete. See callFailed.
 	err error
+	// readErr is the first error of a Get. Only a dry run, whose Machine need not return it, looks at this.
+	readErr error
 }
 
 // newOverlay returns an overlay with no changes on the copy's applied state, which state reads.
@@ -56,7 +58,7 @@ func (o *overlay) load(entries []cell.Entry, applied cell.Position) (err error) 
 	for i := 0; i < len(entries) && err == nil; i++ {
 		o.position = applied + cell.Position(i) + 1
 		o.pending.reserveFor(entries[i].Changes)
-		err = o.digests.Apply(entries[i], (*loader)(o))
+		err = o.digests.Apply(entries[i], withoutHistory{(*loader)(o)})
 	}
 	o.position, o.total = 0, o.digests.Total()
 	return err
@@ -103,6 +105,9 @@ func (o *overlay) Get(key []byte) ([]byte, error) {
 		return value, nil
 	}
 	value, err := o.state.Get(key)
+	if err != nil && o.readErr == nil {
+		o.readErr = err
+	}
 	if o.position != 0 {
 		o.noteRead(key, value)
 	}

@@ -46,7 +46,7 @@ type Snapshot interface {
 
 // Disk is one copy's share of its store's disk. The methods that return a
 // Ticket do not wait; the driver calls Group.Synced once the write is durable.
-// An error from a read or from Apply, but for ErrTrimmed, means that the copy is
+// An error from a read or from Apply, but for ErrTrimmed and a HistoryMiss, means that the copy is
 // damaged or cannot be read, and is not to be used until it is Sound.
 type Disk interface {
 	// Reader reads the applied state.
@@ -164,6 +164,8 @@ type Host interface {
 	Fetch(id cell.ID, from cell.NodeID, least cell.Position, urgent bool)
 	// StartRead has a Miss fetched, and Group.ReadDone called after that. It reports false if too many wait.
 	StartRead(DiskRead) bool
+	// StartHistoryRead has the rows fetched, and Group.HistoryReadDone called after that. It reports false if too many wait.
+	StartHistoryRead(id cell.ID, r HistoryRead) bool
 	// SendParcel sends a parcel's Appends in order, at a pace of its own, or loses any of them.
 	SendParcel(p Parcel)
 	// ClusterVersion returns the latest version that the store knows the cluster to have.

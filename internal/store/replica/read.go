@@ -43,7 +43,7 @@ func (h *home) query(l envelope, r *msg.Request) {
 	}
 	if r.Await {
 		if !h.disk.MayMiss() || h.warm(l, func() { _, _ = h.machine.Query(h.disk, r.Body) }) {
-			h.await(from, *r)
+			h.await(l, *r)
 		}
 		return
 	}
@@ -53,11 +53,15 @@ func (h *home) query(l envelope, r *msg.Request) {
 	if !h.warm(l, func() { result, err = h.machine.Query(&h.witness, r.Body) }) {
 		return
 	}
+	if miss := historyMissIn(err); miss != nil {
+		h.awaitHistory(l, miss)
+		return
+	}
 	if err != nil && !h.mayFire() {
 		err = withoutTimers(result, err)
 	}
 	if len(unfiredIn(err)) > 0 || h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
-		h.queryInLog(from, r)
+		h.queryInLog(l, r)
 	} else if h.succeeded(from, r, result, err) {
 		h.drafts.reply, h.drafts.answered = msg.Reply{ID: r.ID, Cell: h.id, Body: result}, r
 		h.release(from, &h.drafts.reply)
@@ -65,7 +69,8 @@ func (h *home) query(l envelope, r *msg.Request) {
 }
 
 // queryInLog runs a query again as if it were a write, so that its answer waits for the standby to check what it has read.
-func (h *home) queryInLog(from msg.Addr, r *msg.Request) {
+func (h *home) queryInLog(l envelope, r *msg.Request) {
+	from := l.from
 	if status := h.admit(); status != msg.Done {
 		h.fail(from, r.ID, status)
 		return
@@ -73,6 +78,11 @@ func (h *home) queryInLog(from msg.Addr, r *msg.Request) {
 	result, err := h.callAfterTimers(func(Stamp) ([]byte, error) { return h.machine.Query(&h.tx, r.Body) })
 	if h.home != h {
 		h.fail(from, r.ID, msg.Unavailable)
+		return
+	}
+	if miss := historyMissIn(err); miss != nil {
+		h.tx.end()
+		h.awaitHistory(l, miss)
 		return
 	}
 	err = withoutTimers(result, err)

@@ -105,6 +105,9 @@ func (h *home) restoreStep(r *msg.Restore) (next Restored, changes kv.Changes, e
 	if !next.Closed {
 		next.Empty = true
 		err = ScanApp(&h.tx, func(_, _ []byte) bool { next.Empty = false; return false })
+		if historyMissIn(err) != nil {
+			next.Empty, err = false, nil
+		}
 	}
 	ours := next.Closed && next.Source == r.Source
 	switch {

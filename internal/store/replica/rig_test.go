@@ -57,7 +57,8 @@ type store struct {
 	// detained has messages from this store that were taken out of the network.
 	detained []flight
 	// reads has those of the disk that are under way.
-	reads []replica.DiskRead
+	reads        []replica.DiskRead
+	historyReads []replica.HistoryRead
 }
 
 func newRig() *rig {
@@ -128,20 +129,23 @@ func (s *store) Send(to msg.Addr, m msg.Message) {
 		slices.SortStableFunc(s.flying, func(a, b flight) int { return cmp.Compare(a.at, b.at) })
 		return
 	}
-	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown", msg.AskHome: "ask the home"}[reply.Status]
+	status := [...]string{"done", "stale", "behind", "unavailable", "overloaded", "unknown", "queued", msg.AskHome: "ask the home", msg.NoHistory: "no history"}[reply.Status]
 	if reply.Status == msg.Done && reply.Route != nil {
 		status += fmt.Sprint(" in epoch ", reply.Route.Epoch)
 	}
 	fmt.Fprintf(&s.out, "%s: %s\n", s.requests[reply.ID], strings.TrimSpace(status+" "+string(reply.Body)))
 }
 
-func (s *store) ClusterVersion() version.Version       { return version.Newest }
-func (s *store) Learned(cell.Record)                   {}
-func (s *store) Report(r msg.Report)                   { s.report = r }
-func (s *store) Route(cell.ID) cell.Route              { return cell.Route{} }
-func (s *store) CarriesParcel(cell.ID, bool) bool      { return false }
-func (s *store) Relay(cell.NodeID) cell.NodeID         { return 0 }
-func (s *store) UnixMicro(time.Duration) (int64, bool) { return 0, false }
+func (s *store) ClusterVersion() version.Version  { return version.Newest }
+func (s *store) Learned(cell.Record)              {}
+func (s *store) Report(r msg.Report)              { s.report = r }
+func (s *store) Route(cell.ID) cell.Route         { return cell.Route{} }
+func (s *store) CarriesParcel(cell.ID, bool) bool { return false }
+func (s *store) Relay(cell.NodeID) cell.NodeID    { return 0 }
+
+func (s *store) UnixMicro(now time.Duration) (int64, bool) {
+	return now.Microseconds(), false
+}
 
 func (s *store) SendParcel(p replica.Parcel) {
 	for _, m := range p.Appends {

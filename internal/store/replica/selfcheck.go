@@ -45,8 +45,17 @@ func (c *Copy) checkedThrough() cell.Position {
 	return max(c.log.passed(), c.home.own.through)
 }
 
-// checkOwn checks the entries through a position, or as many as need wait for no audit.
+// checkOwn checks the entries through a position, or as many as need wait for no audit and no cold row.
 func (h *home) checkOwn(through cell.Position) error {
+	err := h.checkOwnEntries(through)
+	if miss := historyMissIn(err); miss != nil {
+		h.fetchFor(&h.fetching, miss, 1)
+		return nil
+	}
+	return err
+}
+
+func (h *home) checkOwnEntries(through cell.Position) error {
 	for p := h.checkedThrough() + 1; p <= through; p++ {
 		e := h.log.cache[p-h.log.cached()-1]
 		if integrity.Confirms(e) {

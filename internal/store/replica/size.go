@@ -41,6 +41,7 @@ func (g *Group) Leftovers() string {
 			}
 		}
 		note("bytes parked", c.parked.bytes)
+		note("bytes that wait for cold history", c.history.bytes)
 		note("bytes cached beyond its entries", c.log.cacheBytes-sizeOf(c.log.cache))
 		h := c.home
 		if h == nil {

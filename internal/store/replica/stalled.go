@@ -57,10 +57,7 @@ func (h *home) noteStalls(overdue cell.Set) {
 	}
 	w := codec.Writer(nil)
 	cell.CodeSet(&w, &s.Set)
-	h.begin()
-	h.tx.Put(stalledKey, w.Buffer())
-	h.appendEntry()
-	h.deferrable++
+	h.putOwnRow(stalledKey, w.Buffer())
 	s.saved = s.Set
 }
 

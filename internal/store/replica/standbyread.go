@@ -105,7 +105,7 @@ func (f *follower) read(l envelope, r *msg.Request) {
 		f.fail(l.from, r.ID, msg.Unavailable)
 	case miss != nil:
 		f.awaitReads(l, miss)
-	case err != nil && !errors.Is(err, ErrMachine):
+	case err != nil && !errors.Is(err, ErrMachine) && historyMissIn(err) == nil: // Only the home waits for a place.
 		f.fail(l.from, r.ID, msg.Unavailable)
 		f.discard(err)
 	case err != nil, state.touched, len(result) > cellgate.MaxEntryBytes:

@@ -38,6 +38,7 @@ type timers struct {
 	// failing says that a timer has been undone, and that no search since has fired all that were due.
 	failing bool
 	cold    coldWork
+	history historyWork
 }
 
 // search is a way through the timers that are due, in their order.
@@ -94,6 +95,9 @@ type dueTimer struct {
 // fireTimers fires some of the timers that are due, each in an entry of its own.
 func (h *home) fireTimers() {
 	all, ahead := &h.timers.all, &h.timers.ahead
+	if h.timers.history.fetched { // A timer may have been passed over for want of those rows.
+		h.timers.history.fetched, h.timers.retryAt, all.lookAt = false, 0, 0
+	}
 	for more := true; more; {
 		more = h.fireSome(all)
 		if h.home == h && ahead.undone != nil {
@@ -105,7 +109,7 @@ func (h *home) fireTimers() {
 
 // fireSome fires up to maxFires, and reports whether more could follow at once.
 func (h *home) fireSome(s *search) (more bool) {
-	if h.now < s.lookAt || !h.mayFire() {
+	if h.now < s.lookAt || !h.mayFire() || h.timers.history.reads > 0 && h.timers.patient(h.now) {
 		return false
 	}
 	most := h.preloadTimers(s)
@@ -119,7 +123,11 @@ func (h *home) fireSome(s *search) (more bool) {
 		s.lookAt = h.now + timerInterval
 	}
 	for end, inTime := h.turnTime()+maxStint, true; err == nil && len(due) > 0 && inTime && h.home == h && h.mayWrite(); due = due[1:] {
-		err = h.fireInTurn(s, due[0])
+		var waits bool
+		waits, err = h.fireInTurn(s, due[0])
+		if waits {
+			return false
+		}
 		inTime = h.turnTime() < end
 	}
 	if caughtUp && s == &h.timers.all {
@@ -129,6 +137,11 @@ func (h *home) fireSome(s *search) (more bool) {
 		h.discard(timerError(err))
 	}
 	return !caughtUp && len(due) == 0 && h.home == h
+}
+
+// patient reports whether all wait for one that lacks its cold rows.
+func (t *timers) patient(now time.Duration) bool {
+	return t.history.missing && now-t.history.since < timerPatience
 }
 
 // reachEnd follows a look by all that has found the last of the timers that are due. tried says that it left none of them.
@@ -163,6 +176,11 @@ func (h *home) preloadTimers(s *search) (most int) {
 		}
 		if !h.warmWork(w, dryRun) {
 			most = min(most, i)
+		} else if miss := h.dryRunMiss(); miss != nil {
+			h.fetchFor(&h.timers.history, miss, maxFires)
+			if h.timers.patient(h.now) {
+				most = min(most, i)
+			}
 		}
 		// A panic must not put the firing off. By the next pulse the machine may have been opened again, and preload again.
 		if h.dryRunPanicked() && h.home != h {
@@ -228,32 +246,37 @@ func (h *home) maybeRecordAge(clock timer.Clock) error {
 }
 
 // fireInTurn has a search pass a timer that fails. That is sound only because all before it have been tried.
-func (h *home) fireInTurn(s *search, t dueTimer) error {
-	undone, err := h.fire(t)
-	if !undone {
-		return err
+// It reports whether the search is to wait for this one's cold rows instead.
+func (h *home) fireInTurn(s *search, t dueTimer) (waits bool, _ error) {
+	undone, missed, err := h.fire(t)
+	if !undone || missed && h.timers.patient(h.now) {
+		return missed, err
 	}
 	if s.undone == nil {
 		h.timers.retryAt = h.now + timerRetry
 	}
 	s.undone, h.timers.failing = &t, true
-	return nil
+	return false, nil
 }
 
-func (h *home) fire(t dueTimer) (undone bool, _ error) {
+func (h *home) fire(t dueTimer) (undone, missed bool, _ error) {
 	at := h.begin()
 	set, err := timer.Cancel(&h.tx, at.Age, t.due, t.name)
 	if err != nil {
-		return false, err
+		return false, false, err
 	}
 	if set { // An earlier timer may have cancelled it.
 		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
 	}
+	if miss := h.undoIfMissed(err); miss != nil {
+		h.fetchFor(&h.timers.history, miss, maxFires)
+		return true, true, nil
+	}
 	if h.callFailed(err) || h.dropIfTooLarge(nil) {
-		return true, nil
+		return true, false, nil
 	}
 	h.appendEntry()
-	return false, nil
+	return false, false, nil
 }
 
 func (h *home) mayFire() bool {

@@ -119,6 +119,9 @@ func (alarmStore) Execute(tx kv.Tx, at replica.Stamp, command []byte) ([]byte, e
 // Fire runs what follows "then:" in a name as a write, with a space for each colon.
 func (s alarmStore) Fire(tx kv.Tx, at replica.Stamp, _ time.Duration, name []byte) error {
 	s.cell.fires++
+	if key, ok := strings.CutPrefix(string(name), "read:"); ok {
+		_, _ = tx.Get([]byte(key))
+	}
 	value, err := tx.Get(name)
 	tx.Put(name, []byte(string(value)+"!"))
 	if string(name) == "panic" {

@@ -19,7 +19,8 @@ type waiter struct {
 	write bool
 }
 
-func (h *home) write(from msg.Addr, r *msg.Request) {
+func (h *home) write(l envelope, r *msg.Request) {
+	from := l.from
 	if !h.takesWrite(from, r.ID) {
 		return
 	}
@@ -30,6 +31,10 @@ func (h *home) write(from msg.Addr, r *msg.Request) {
 		tx = inquiry
 	}
 	result, err := h.callAfterTimers(func(at Stamp) ([]byte, error) { return h.machine.Execute(tx, at, r.Body) })
+	if miss := h.undoIfMissed(err); miss != nil {
+		h.awaitHistory(l, miss)
+		return
+	}
 	if h.home != h || h.stillAsks(err) || h.callFailed(err) {
 		h.fail(from, r.ID, msg.Unavailable)
 		return

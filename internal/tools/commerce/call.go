@@ -165,7 +165,7 @@ func (a *Answer) Unknown() bool {
 
 // Failed reports whether the answer says nothing of the account, so that the request should be repeated.
 func (a *Answer) Failed() bool {
-	return a.Unknown() || a.Unsent || a.Code == client.ErrOverloaded || a.Code == client.ErrCellUnavailable
+	return a.Unknown() || a.Unsent || a.Code == client.ErrOverloaded || a.Code == client.ErrCellUnavailable || a.Code == client.ErrHistoryUnavailable
 }
 
 // Call is one attempt at a request. Whatever the wallet did for it lies between its two times,

@@ -79,6 +79,7 @@ const (
 	KeyCancelled
 	// Refused stands for any refusal in a market, whose own record has the code.
 	Refused
+	HistoryUnavailable
 	// Codes is the number of codes.
 	Codes
 )
@@ -86,7 +87,7 @@ const (
 var codeNames = []string{
 	"ok", "dropped", "unsent", "no_answer", "garbled", "account_not_found", "stale_epoch", "unknown_epoch",
 	"insufficient_funds", "balance_limit", "key_reused", "overloaded", "cell_unavailable", "outcome_unknown",
-	"key_not_found", "key_cancelled", "refused",
+	"key_not_found", "key_cancelled", "refused", "history_unavailable",
 }
 
 func (c Code) String() string { return codeNames[min(int(c), len(codeNames)-1)] }
@@ -94,8 +95,8 @@ func (c Code) String() string { return codeNames[min(int(c), len(codeNames)-1)] 
 // ParseCode reads the code of an error answer. One that the API does not give
 // with that status is Garbled.
 func ParseCode(status int, name []byte) Code {
-	for c := AccountNotFound; c < Refused; c++ {
-		if codeNames[c] == string(name) && c.comesWith(status) {
+	for c := AccountNotFound; c < Codes; c++ {
+		if c != Refused && codeNames[c] == string(name) && c.comesWith(status) {
 			return c
 		}
 	}
@@ -108,7 +109,7 @@ func (c Code) comesWith(status int) bool {
 		return status == http.StatusNotFound
 	case StaleEpoch, UnknownEpoch:
 		return status == http.StatusConflict
-	case Overloaded, CellUnavailable:
+	case Overloaded, CellUnavailable, HistoryUnavailable:
 		return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 	case OutcomeUnknown:
 		return status == http.StatusGatewayTimeout
@@ -133,7 +134,7 @@ func (c Code) Unknown() bool { return c == NoAnswer || c == Garbled || c == Outc
 // Failed reports whether the service let the caller down. Refusing a wrong
 // stamp is correct service, and a drop is the generator's failure.
 func (c Code) Failed() bool {
-	return c.Unknown() || c == Unsent || c == Overloaded || c == CellUnavailable
+	return c.Unknown() || c == Unsent || c == Overloaded || c == CellUnavailable || c == HistoryUnavailable
 }
 
 // Site is an index into a list of site names.

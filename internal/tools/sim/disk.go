@@ -116,6 +116,8 @@ type copyDisk struct {
 	// fetching is the store that a snapshot is coming from.
 	fetching   cell.NodeID
 	flowsUntil time.Duration
+	// building says that the store has a volume of the cell under way.
+	building bool
 }
 
 // acts checks that the copy may speak in an epoch.

@@ -29,7 +29,9 @@ type trade struct {
 	final    *commerce.Inspection
 }
 
-func hasMarket(seed uint64) bool { return seed/LargeSites == WithMarkets/LargeSites }
+func hasMarket(seed uint64) bool {
+	return seed/LargeSites == WithMarkets/LargeSites || isCold(seed) && seed%2 == 0
+}
 
 // maybeTrade keeps a market's run to the faults that may undo no answer.
 func (s *scenario) maybeTrade(seed uint64) {

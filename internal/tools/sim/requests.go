@@ -108,6 +108,9 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	if a == nil {
 		h.fail("false-answer", "a reply names no request")
 	}
+	if r.Status == msg.Queued {
+		return
+	}
 	if r.Status == msg.Awaiting {
 		h.w.count("reads that awaited a result")
 		return

@@ -134,6 +134,7 @@ func (w *world) drawScenario(seed uint64) scenario {
 	w.maybeLosePair(&s, seed)
 	w.maybeStrandPlans(&s, seed)
 	w.maybeMiss(&s, seed)
+	w.maybeGoCold(&s, seed)
 	s.maybeTrade(seed)
 	s.faultsAtBoot = s.faultsAtBoot && s.mode == modeSafe && s.firstFault.inject == nil
 	for a := range cell.Site(w.sites) {

@@ -25,6 +25,7 @@
 //   - TestRegions and TestChangingSites draw regions, and add and remove sites.
 //   - TestWrongRows spoils rows in memory and on disk.
 //   - TestMarkets adds the commerce workload.
+//   - TestColdHistory has history go cold, to places that fail.
 //   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
 //   - TestFaultsOfSingleMachines slows syncs, starves and stops loops, and cuts single links, all for good.
 //   - TestRealEngine adds power loss inside writes, failed calls and damaged files. It takes -engine-seeds.
@@ -140,6 +141,7 @@ type world struct {
 	books   books
 	clients clients
 	trade   trade
+	places  places
 	faults  faults
 }
 

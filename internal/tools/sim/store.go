@@ -89,6 +89,7 @@ func (s *storeHost) boot() {
 	s.reached = map[cell.NodeID]time.Duration{}
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
 	s.every(replica.TickInterval, s.beat)
+	s.startHistory()
 }
 
 func (s *storeHost) die() {

@@ -16,7 +16,7 @@ import (
 const WrongRows = 31 * LargeSites
 
 func (w *world) maybeSpoilRows(s *scenario, seed uint64) {
-	if seed/LargeSites != WrongRows/LargeSites {
+	if seed/LargeSites != WrongRows/LargeSites && (!isCold(seed) || seed%4 != 1) {
 		return
 	}
 	kind := faultKind{"wrong row", func(w *world, n *node) (string, func()) {

@@ -98,6 +98,8 @@ type Copy struct {
 	rewrites int
 	// Misses, if set, says whether a read that is tried misses in memory.
 	Misses func() bool
+	// Collides, if set, says whether the index of cold keys matches a new key by chance.
+	Collides func(key []byte) bool
 
 	try
 	volatile

@@ -22,6 +22,7 @@ type State struct {
 	Mark    cell.Mark
 	digests *integrity.Digests
 	altered map[string]bool
+	cold
 }
 
 // NewState returns a state whose digests are those of its rows.
@@ -36,7 +37,7 @@ func NewState(rows kv.Memory, mark cell.Mark, provisional bool) State {
 func (s State) Applied() cell.Mark { return s.Mark }
 
 func (s State) clone() State {
-	c := State{Memory: kv.Memory{}, Mark: s.Mark, digests: new(*s.digests), altered: maps.Clone(s.altered)}
+	c := State{Memory: kv.Memory{}, Mark: s.Mark, digests: new(*s.digests), altered: maps.Clone(s.altered), cold: s.cold}
 	maps.Copy(c.Memory, s.Memory)
 	return c
 }
@@ -66,6 +67,8 @@ type volatile struct {
 	hashes map[string]uint64
 	// misread has what a wrong cache or filter gives in place of some rows.
 	misread map[string][]byte
+	// fetched has the cold keys that can be read.
+	fetched map[string]bool
 }
 
 // Alter changes a row on disk, and leaves its checksum.
@@ -170,6 +173,9 @@ func (c *Copy) Prove(key []byte) (value []byte, proven bool, err error) {
 	value, misread := c.misread[string(key)]
 	if !misread {
 		value = c.state.Memory[string(key)]
+		if err := c.missKey(key); err != nil {
+			return nil, false, err
+		}
 	}
 	proven, err = c.check(key, value)
 	return value, proven, err
@@ -196,6 +202,7 @@ func (c *Copy) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	scanErr := c.state.Scan(from, to, func(key, value []byte) bool {
 		if err == nil {
 			_, err = c.check(key, value)
+			err = cmp.Or(err, c.missScan(key, to))
 		}
 		return err == nil && visit(key, value)
 	})
@@ -256,6 +263,7 @@ func (c *Copy) Apply(entries []cell.Entry, last cell.Mark) error {
 			c.wrong = true
 			return err
 		}
+		c.state.notePeriod(e.Changes, c.disk.Schema)
 	}
 	c.state.Mark = last
 	return nil
