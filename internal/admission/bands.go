@@ -31,6 +31,8 @@ type HeardBand struct {
 	msg.Band
 	store cell.NodeID
 	until time.Duration
+	// shares has a cell's hot accounts, or a store's tenants.
+	shares []msg.Share
 }
 
 // storeBand is a store's latest band, by which so many requests have been refused since it was heard or asked about.
@@ -57,8 +59,8 @@ func (b *Bands) Hear(now time.Duration, store cell.NodeID, m *msg.Reply) {
 	if !m.Banded {
 		return
 	}
-	heard := HeardBand{m.Band, store, now + bandLife}
-	b.cells[m.Cell] = heard
+	heard := HeardBand{m.Band, store, now + bandLife, m.Accounts}
+	b.cells[m.Cell], heard.shares = heard, m.Tenants
 	if m.Band.All == [msg.Classes]msg.Width{} {
 		delete(b.stores, store)
 		return
@@ -82,19 +84,24 @@ func (b *Bands) Sheds(now time.Duration, store cell.NodeID) bool {
 }
 
 // Judge returns the width of the band that a new request meets, and whether its hash lies in it.
-// hash is called only if there is a band, and is told whether the cell has a wider one than the others.
-func (b *Bands) Judge(now time.Duration, store cell.NodeID, id cell.ID, class msg.Class, hash func(hot bool) uint8) (_ msg.Width, refused bool) {
+// hash is called only if there is a band, and is told whether the account or its cell has a wider one than the others.
+func (b *Bands) Judge(now time.Duration, store cell.NodeID, r *msg.Request, hash func(hot bool) uint8) (_ msg.Width, refused bool) {
+	id, class := r.Cell, r.Class()
 	band, own := b.stores[store], &b.cells[id]
 	var width msg.Width
 	if band != nil && now < band.until {
-		width = band.All[class]
+		width = tenantsWidth(band.shares, r, band.All[class])
+	}
+	hotWidth := own.Hot[class]
+	if i := indexOf(own.shares, r.Party.Account); i >= 0 {
+		hotWidth = own.shares[i].Widths[class]
 	}
 	switch {
-	case own.Hot[class] <= width || own.store != store:
+	case hotWidth <= width || own.store != store:
 	case now < own.until:
-		return own.Hot[class], own.Covers(hash(true), own.Hot[class])
+		return hotWidth, own.Covers(hash(true), hotWidth)
 	case now < own.until+bandLife:
-		own.until = now + LongWait + step // This request asks whether the cell is still hot.
+		own.until = now + LongWait + step // This request asks whether it is still hot.
 	}
 	refused = width > 0 && band.Covers(hash(false), width)
 	if refused && (class >= msg.ClassWrite && b.owes(now, store, id) || band.asks(now)) {

@@ -50,7 +50,8 @@ func (p *Path) Offer(now time.Duration, r *msg.Request) bool {
 	}
 	kept := *r
 	kept.Body = bytes.Clone(r.Body)
-	p.lanes[r.Class()].Push(now, r.Cell, r.Cost, Arrival{Request: &kept, At: now})
+	l := &p.lanes[r.Class()]
+	l.push(l.line(lineKey{r.Cell, r.Party.Tenant}), Arrival{Request: &kept, At: now}.entry())
 	p.size++
 	return false
 }

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,21 +14,30 @@ const (
 	turnCost = 16
 	// maxCost bounds what one request is charged.
 	maxCost = 4096
+	// maxIdleLines is how many empty lines of parties are kept for their next items.
+	maxIdleLines = 4096
 )
 
 func charge(cost uint32) int { return int(min(max(cost, 1), maxCost)) }
 
-// Lines holds items in a line for each cell. The cells take turns, and share by cost. The zero value is empty.
+// lineKey names a line. party is the hash of an account or a tenant that has a line of its own in the cell, or zero.
+type lineKey struct {
+	cell  cell.ID
+	party uint32
+}
+
+// Lines holds items in a line for each cell. The lines take turns, and share by cost. The zero value is empty.
 type Lines[T any] struct {
-	lines [cell.Count]*line[T]
+	lines     [cell.Count]*line[T]
+	ofParties map[lineKey]*line[T]
 	// turns has the lines that are not empty, the next to be served first.
 	turns      []*line[T]
 	size, cost int
 }
 
-// line is one cell's items, oldest first.
+// line has its items oldest first.
 type line[T any] struct {
-	cell    cell.ID
+	lineKey
 	entries []entry[T]
 	// deficit is what is left of its turn. A costly item leaves it in debt.
 	deficit int
@@ -42,38 +52,56 @@ type entry[T any] struct {
 // Len is the number of items.
 func (q *Lines[T]) Len() int { return q.size }
 
-func (q *Lines[T]) lenOf(id cell.ID) int {
-	if l := q.lines[id]; l != nil {
-		return len(l.entries)
+// line finds or makes one.
+func (q *Lines[T]) line(key lineKey) *line[T] {
+	if key.party == 0 {
+		if q.lines[key.cell] == nil {
+			q.lines[key.cell] = &line[T]{lineKey: key}
+		}
+		return q.lines[key.cell]
 	}
-	return 0
+	l := q.ofParties[key]
+	if l == nil {
+		if len(q.ofParties) >= len(q.turns)+maxIdleLines {
+			maps.DeleteFunc(q.ofParties, func(_ lineKey, l *line[T]) bool { return len(l.entries) == 0 })
+		} else if q.ofParties == nil {
+			q.ofParties = map[lineKey]*line[T]{}
+		}
+		l = &line[T]{lineKey: key}
+		q.ofParties[key] = l
+	}
+	return l
 }
 
 // Push adds an item that came at a time.
 func (q *Lines[T]) Push(at time.Duration, id cell.ID, cost uint32, item T) {
-	if q.lines[id] == nil {
-		q.lines[id] = &line[T]{cell: id}
-	}
-	l := q.lines[id]
+	q.push(q.line(lineKey{cell: id}), entry[T]{item, charge(cost), at})
+}
+
+func (q *Lines[T]) push(l *line[T], e entry[T]) {
 	if len(l.entries) == 0 {
 		q.turns = append(q.turns, l)
 	}
-	l.entries = append(l.entries, entry[T]{item, charge(cost), at})
-	q.size, q.cost = q.size+1, q.cost+charge(cost)
+	l.entries = append(l.entries, e)
+	q.size, q.cost = q.size+1, q.cost+e.cost
 }
 
-// join moves every item to one cell's line, in the order in which they came.
+// join moves each party's items to its line in one cell, in the order in which they came.
 func (q *Lines[T]) join(id cell.ID) {
 	if !slices.ContainsFunc(q.turns, func(l *line[T]) bool { return l.cell != id }) {
 		return
 	}
-	var all []entry[T]
-	for _, l := range q.turns {
-		all = append(all, l.entries...)
+	old := q.turns
+	*q = Lines[T]{}
+	for _, l := range old {
+		joined := q.line(lineKey{id, l.party})
+		for _, e := range l.entries {
+			q.push(joined, e)
+		}
 	}
-	slices.SortStableFunc(all, func(a, b entry[T]) int { return cmp.Compare(a.at, b.at) })
-	*q = Lines[T]{turns: []*line[T]{{cell: id, entries: all}}, size: q.size, cost: q.cost}
-	q.lines[id] = q.turns[0]
+	for _, l := range q.turns {
+		slices.SortStableFunc(l.entries, func(a, b entry[T]) int { return cmp.Compare(a.at, b.at) })
+	}
 }
 
 // Order says which of a cell's items goes next.

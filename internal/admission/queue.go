@@ -21,8 +21,8 @@ const (
 	// A sweep refuses only so much of a lane's surplus, so that refusing never stops the serving.
 	leastRefusals, refusalsPerCost = 24, 2
 
-	// A Queue holds maxCellRequests of one class for a cell, and maxBytes in all.
-	maxCellRequests, maxBytes = 1 << 14, 64 << 20
+	// A Queue holds maxLineRequests in one line, and maxBytes in all.
+	maxLineRequests, maxBytes = 1 << 14, 64 << 20
 	// overheadBytes is what a queued request takes beyond its body.
 	overheadBytes = 192
 )
@@ -37,7 +37,7 @@ const longestNeglect = 5 * time.Second
 // weights has each class's share of a full store.
 var weights = byClass{msg.ClassPage: 0.05, msg.ClassRead: 0.2, msg.ClassWrite: 0.75, msg.ClassPatientWrite: 0.75}
 
-// lanes is how many a Queue has: one for each class, and as many again for the hot cells.
+// lanes is how many a Queue has: one for each class, and as many again for the hot accounts and cells.
 const lanes = 2 * int(msg.Classes)
 
 func laneOf(class msg.Class, hot bool) int {
@@ -63,6 +63,8 @@ type Arrival struct {
 }
 
 func (a Arrival) bytes() int { return len(a.Request.Body) + overheadBytes }
+
+func (a Arrival) entry() entry[Arrival] { return entry[Arrival]{a, charge(a.Request.Cost), a.At} }
 
 func (a Arrival) reply(status msg.Status) *msg.Reply {
 	return &msg.Reply{ID: a.Request.ID, Cell: a.Request.Cell, Status: status}
@@ -106,7 +108,7 @@ type Queue struct {
 	standing       *standing
 }
 
-// lane has the requests of one class, for the hot cells or for the others.
+// lane has the requests of one class, for the hot accounts and cells or for the others.
 type lane struct {
 	Lines[Arrival]
 	// clock is its virtual time: the cost that it has been served, over its share.
@@ -127,21 +129,21 @@ func (q *Queue) Len() (n int) {
 
 // Push adds a request, and reports whether there was room.
 func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
-	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r.Class(), r.Cell)]
-	if r.Write && q.sheds(r.Class(), r.Cell) && at-q.wroteAt[r.Cell] >= longestNeglect {
+	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r)]
+	if r.Write && q.sheds(r) && at-q.wroteAt[r.Cell] >= longestNeglect {
 		q.wroteAt[r.Cell], q.neglected = at, append(q.neglected, a)
 		q.pushed, l.served = append(q.pushed, a), l.served+charge(r.Cost)
 		return true
 	}
 	if r.MayShare && q.plan != nil && q.plan.standing && q.retries.cameBack(at, r) {
-		if q.sheds(r.Class(), r.Cell) {
+		if q.sheds(r) {
 			q.turnedAway = append(q.turnedAway, a)
 			return true
 		}
 		q.returned += charge(r.Cost)
 	}
 	q.pushed = append(q.pushed, a)
-	if l.lenOf(r.Cell) >= maxCellRequests || q.bytes > cmp.Or(q.MaxBytes, maxBytes) {
+	if len(l.line(q.ownLine(r)).entries) >= maxLineRequests || q.bytes > cmp.Or(q.MaxBytes, maxBytes) {
 		q.overflowed = true
 		return false
 	}
@@ -150,7 +152,7 @@ func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 	return true
 }
 
-// Cells that are being shed alike all use sharedLine, so that the newest of their requests can go first.
+// Cells that are being shed alike all use sharedLine, so that the newest of their requests can go first. Tenants stay apart.
 const sharedLine cell.ID = 0
 
 // follow takes up a plan.
@@ -168,21 +170,32 @@ func (q *Queue) follow(p *plan) {
 
 // file puts a request in its line.
 func (q *Queue) file(a Arrival) {
-	class, id := a.Request.Class(), a.Request.Cell
-	l := &q.lanes[q.laneFor(class, id)]
-	if q.sheds(class, id) && !q.plan.hot[id] {
-		id = sharedLine
+	r, key := a.Request, q.ownLine(a.Request)
+	lane := q.laneFor(r)
+	if lane == laneOf(r.Class(), false) && q.sheds(r) {
+		key.cell = sharedLine
 	}
-	l.Push(a.At, id, a.Request.Cost, a)
+	l := &q.lanes[lane]
+	l.push(l.line(key), a.entry())
 	l.clock = max(l.clock, q.clock)
 }
 
-func (q *Queue) laneFor(class msg.Class, id cell.ID) int {
-	return laneOf(class, q.plan != nil && q.plan.hot[id])
+func (q *Queue) ownLine(r *msg.Request) lineKey {
+	if q.plan.accountIsHot(r) {
+		return lineKey{r.Cell, r.Party.Account}
+	}
+	return lineKey{r.Cell, r.Party.Tenant}
 }
 
-func (q *Queue) sheds(class msg.Class, id cell.ID) bool {
-	return q.plan != nil && q.plan.full[q.laneFor(class, id)]
+func (q *Queue) laneFor(r *msg.Request) int { return laneOf(r.Class(), q.plan.isHot(r)) }
+
+// sheds reports whether requests like r are being shed. A tenant's are not while it is within its share.
+func (q *Queue) sheds(r *msg.Request) bool {
+	p, class, lane := q.plan, r.Class(), q.laneFor(r)
+	if p == nil || !p.full[lane] {
+		return false
+	}
+	return lane == laneOf(class, true) || p.all[class] == 0 || tenantsWidth(p.tenants, r, p.all[class]) > 0
 }
 
 // next returns the lane whose turn it is.
@@ -280,7 +293,7 @@ func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {
 	l.popped = 0
 	l.Sweep(func(a Arrival, at time.Duration) bool {
 		r := a.Request
-		surplus := allowed > 0 && q.now-at > shortWait && at < q.sweptAt && q.sheds(r.Class(), r.Cell)
+		surplus := allowed > 0 && q.now-at > shortWait && at < q.sweptAt && q.sheds(r)
 		if surplus || q.now >= Deadline(at, r.Timeout) {
 			allowed, q.bytes = allowed-1, q.bytes-a.bytes()
 			send(a.From, a.reply(msg.Overloaded))
@@ -289,11 +302,11 @@ func (q *Queue) sweep(lane int, send func(msg.Addr, msg.Message)) {
 		if q.sweptAt < at+LongWait && at+LongWait <= q.now {
 			send(a.From, a.reply(msg.Queued))
 		}
-		becameHot := q.laneFor(r.Class(), r.Cell) < lane
-		if becameHot {
+		if q.laneFor(r) != lane && (q.laneFor(r) < lane || q.plan.crowded[r.Cell]) { // It has become hot, or its neighbour has taken the blame.
 			q.file(a)
+			return true
 		}
-		return becameHot
+		return false
 	})
 }
 
@@ -304,7 +317,11 @@ func (q *Queue) Stamp(r *msg.Reply) {
 		return
 	}
 	r.Band.All, r.Band.Hot, r.Neglected = q.plan.all, q.plan.own[r.Cell], q.plan.neglected
-	if r.Band != (msg.Band{}) {
+	r.Tenants = q.plan.tenants
+	if q.plan.crowded[r.Cell] && q.plan.shedsHot {
+		r.Accounts = q.plan.accounts[r.Cell]
+	}
+	if r.Band != (msg.Band{}) || len(r.Accounts)+len(r.Tenants) > 0 {
 		r.Band.Start = uint8(q.now / (bandTurn / 256))
 	}
 }

@@ -22,8 +22,9 @@ type testWorker struct {
 	open     Unanswered
 	made     uint64
 	// served is the cost of each class, and refused has the ids that the queue turned down.
-	served  byClass
-	refused map[uint64]bool
+	served   byClass
+	refused  map[uint64]bool
+	onServed func(Arrival)
 }
 
 func newTestWorker(capacity int) *testWorker {
@@ -38,12 +39,15 @@ func (w *testWorker) request(write bool, cost uint32) *msg.Request {
 
 func (w *testWorker) offer(n int, write bool, cost uint32) {
 	for range n {
-		var shed bool
-		r := w.request(write, cost)
-		r.Shed, shed = w.bands.Judge(w.at, 1, r.Cell, r.Class(), func(bool) uint8 { return uint8(r.ID * 0x9e3779b97f4a7c15 >> 56) })
-		if !shed {
-			w.Push(w.at, msg.Addr{}, r)
-		}
+		w.send(w.request(write, cost))
+	}
+}
+
+func (w *testWorker) send(r *msg.Request) {
+	var shed bool
+	r.Shed, shed = w.bands.Judge(w.at, 1, r, func(bool) uint8 { return uint8(r.ID * 0x9e3779b97f4a7c15 >> 56) })
+	if !shed {
+		w.Push(w.at, msg.Addr{}, r)
 	}
 }
 
@@ -57,6 +61,9 @@ func (w *testWorker) turn() {
 	for left := w.capacity; left > 0 && w.Ready(); {
 		a, _ := w.Pop()
 		left -= int(a.Request.Cost)
+		if w.onServed != nil {
+			w.onServed(a)
+		}
 		w.served[a.Request.Class()] += float64(a.Request.Cost)
 	}
 	var r msg.Reply
@@ -127,7 +134,7 @@ func TestAWriteThatComesBackUnrunIsTurnedAwayOnlyForAWhile(t *testing.T) {
 // The callers of a surge's first requests have gone by the time that it is known for one.
 func TestASurgesBacklogIsNotServedAheadOfNewRequests(t *testing.T) {
 	w := newTestWorker(100)
-	for !w.sheds(msg.ClassWrite, 1) {
+	for !w.sheds(&msg.Request{Cell: 1, Write: true}) {
 		w.offer(30, true, 10)
 		w.turn()
 	}
@@ -180,7 +187,7 @@ func TestAQueueIsBoundedAndRecovers(t *testing.T) {
 	}
 	for range 2 {
 		small, large := fill(&msg.Request{Cell: 1, Cost: 1}), fill(&msg.Request{Cell: 2, Cost: 1, Body: make([]byte, 1<<20)})
-		if small != maxCellRequests || large == 0 || large > maxBytes>>20 {
+		if small != maxLineRequests || large == 0 || large > maxBytes>>20 {
 			t.Errorf("it took %d small requests for one cell, and %d of 1 MiB for another", small, large)
 		}
 		w.turn()
@@ -190,7 +197,7 @@ func TestAQueueIsBoundedAndRecovers(t *testing.T) {
 func TestAnotherCellsReplyLeavesAHotCellsBand(t *testing.T) {
 	var b Bands
 	refuses := func(id cell.ID) bool {
-		_, refused := b.Judge(time.Second, 1, id, msg.ClassRead, func(bool) uint8 { return 0 })
+		_, refused := b.Judge(time.Second, 1, &msg.Request{Cell: id}, func(bool) uint8 { return 0 })
 		return refused
 	}
 	b.Hear(0, 1, &msg.Reply{Cell: 7, Banded: true, Band: msg.Band{Hot: [msg.Classes]msg.Width{msg.ClassRead: 200}}})

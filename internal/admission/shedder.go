@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -15,8 +14,6 @@ const (
 	step = 100 * time.Millisecond
 	// calmTime is how long an overload is remembered once nothing is shed.
 	calmTime = time.Second
-	// leastHotShare is the floor of all hot cells together, against one for the others.
-	leastHotShare = 0.05
 )
 
 // Shedder decides, for all of a store's queues, whether there is an overload and what to shed. The zero value is ready for use.
@@ -40,22 +37,6 @@ type Shedder struct {
 	busyUntil time.Duration
 	// An overload is over at overloadedUntil if no more is shed.
 	overloadedUntil, steppedAt time.Duration
-}
-
-// plan is what to shed in one step. Queues share it, so it is never changed.
-type plan struct {
-	// all has each class's width, and own those of the hot cells.
-	all [msg.Classes]msg.Width
-	own [cell.Count][msg.Classes]msg.Width
-	hot [cell.Count]bool
-	// neglected has the cells whose next write is exempt from all.
-	neglected cell.Set
-	// hotShare is the weight of the hot cells' lanes.
-	hotShare float64
-	// full marks the lanes to which more comes than is served.
-	full [lanes]bool
-	// standing says that a queue stands, or that there is an overload.
-	standing bool
 }
 
 // standing is a Shedder's record of one Queue.
@@ -82,7 +63,7 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	}
 	known := q.standing
 	for _, a := range q.pushed {
-		s.demand.add(a.Request)
+		s.demand.add(a.Request, s.plan)
 		s.backlog.arrived(a.Request)
 		if a.Request.Write {
 			s.writeBacklog.arrived(a.Request)
@@ -146,18 +127,15 @@ func (s *Shedder) step(now time.Duration) {
 	if overload {
 		s.overloadedUntil = now + calmTime
 	}
-	hot, others := s.demand.hotCells()
-	s.plan = &plan{standing: stood || now < s.overloadedUntil, hotShare: max(float64(len(hot))/float64(max(others, 1)), leastHotShare)}
-	for _, id := range hot {
-		s.plan.hot[id] = true
-	}
+	s.plan = s.demand.divide()
+	s.plan.standing = stood || now < s.overloadedUntil
 	if now >= s.overloadedUntil {
 		for i := range s.valves {
 			s.valves[i].budget = 0
 		}
 		return
 	}
-	s.setBand(s.plan, hot)
+	s.setBand(s.plan)
 	if slices.Contains(s.plan.full[:], true) {
 		s.overloadedUntil = now + calmTime
 	}
@@ -187,13 +165,8 @@ func (s *Shedder) measure(length time.Duration) (overload, anyStood bool) {
 }
 
 // setBand cuts the demand of each lane to its budget.
-func (s *Shedder) setBand(p *plan, hot []cell.ID) {
-	var asked [lanes]float64
-	for id, rates := range &s.demand.rates {
-		for class, rate := range rates {
-			asked[laneOf(msg.Class(class), p.hot[id])] += rate
-		}
-	}
+func (s *Shedder) setBand(p *plan) {
+	asked := s.demand.asked
 	var passed [lanes]float64
 	for i := range s.valves {
 		passed[i], p.full[i] = s.valves[i].steer(asked[i])
@@ -207,9 +180,11 @@ func (s *Shedder) setBand(p *plan, hot []cell.ID) {
 	for class := range msg.Classes {
 		p.all[class] = widthFor(passed[laneOf(class, false)])
 		if i := laneOf(class, true); passed[i] < 1 {
-			s.shareAmong(hot, class, asked[i]*passed[i], p)
+			p.shedsHot = true
+			shareAmong(s.demand.hot, class, passed[i])
 		}
 	}
+	p.tenants = s.demand.shareAmongTenants(&passed)
 	if band := (msg.Band{All: p.all}); band.ShedsWrites() {
 		for id, at := range &s.wroteAt {
 			p.neglected.Put(cell.ID(id), s.steppedAt-at >= longestNeglect)
@@ -234,21 +209,6 @@ func yieldToWrites(asked, passed *[lanes]float64) {
 		}
 	}
 }
-
-// shareAmong gives each hot cell a max-min fair share of a class's budget.
-func (s *Shedder) shareAmong(hot []cell.ID, class msg.Class, budget float64, p *plan) {
-	asked := func(id cell.ID) float64 { return s.demand.rates[id][class] }
-	slices.SortFunc(hot, func(a, b cell.ID) int { return cmp.Compare(asked(a), asked(b)) })
-	for i, id := range hot {
-		share := min(budget/float64(len(hot)-i), asked(id))
-		budget -= share
-		if share < asked(id) {
-			p.own[id][class] = widthFor(share / asked(id))
-		}
-	}
-}
-
-func widthFor(passed float64) msg.Width { return msg.Width(min(math.Round((1-passed)*256), 255)) }
 
 // Answer returns the pong for a ping.
 func (s *Shedder) Answer(now time.Duration, m *msg.Ping) *msg.Pong {

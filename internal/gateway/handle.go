@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
@@ -127,7 +128,10 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 		x.namedBody = r.bodyFor(cellgate.Caller{Name: string(who.kind), Tenant: r.caller.Tenant}, x.endpoint, g.config().Topology().Regions)
 	}
 	x.request, x.items, p = r.parse(x.endpoint, g.config().Topology().Regions)
-	x.request.AtStandby = r.command.AtStandby && !x.request.Write && g.version() >= cellgate.V2
+	if g.version() >= cellgate.V2 {
+		x.request.AtStandby = r.command.AtStandby && !x.request.Write
+		x.request.Party = msg.Party{Account: x.request.Subject, Tenant: hashOf(r.caller.Tenant)}
+	}
 	x.awaits = r.command.Await
 	if p == nil && x.endpoint.needsCell() {
 		p = who.mayAsk(r, x.began)

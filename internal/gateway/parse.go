@@ -106,7 +106,7 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 		Write:    e.Kind != cellgate.Read,
 		Keyed:    e.Kind == cellgate.KeyedWrite,
 		Urgent:   cmd.Urgent,
-		Subject:  uint32(xxhash.Sum64String(cmd.ID)),
+		Subject:  hashOf(cmd.ID),
 		Stamped:  stamped,
 		Stamp:    cell.Epoch(stamp),
 		Timeout:  timeout,
@@ -114,6 +114,14 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 		Cost:     max(cmd.Cost, 1),
 		Body:     cmd.Body,
 	}, min(cmd.Items, pageWindowBytes), nil
+}
+
+// hashOf is zero for no name.
+func hashOf(name string) uint32 {
+	if name == "" {
+		return 0
+	}
+	return max(uint32(xxhash.Sum64String(name)), 1)
 }
 
 // refuseRest refuses the parts that nothing has taken.

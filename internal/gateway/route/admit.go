@@ -6,13 +6,35 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// admit decides whether a new request for the cell may wait.
-func (d *Dispatcher) admit(c *cellState) bool {
-	if c.waiting >= d.cfg.Limits.PerCell || d.stats.Waiting >= d.cfg.Limits.Total {
+// Past its limit a cell has a reserve of 1/reserveShare more, of which one account may have 1/reserveShare.
+// So an account that fills its cell leaves room for the others.
+const reserveShare = 8
+
+// admit decides whether a new request for the cell may wait, and whether that is in the reserve.
+func (d *Dispatcher) admit(c *cellState, account uint32) (ok, inReserve bool) {
+	reserve := d.cfg.Limits.PerCell / reserveShare
+	inReserve = c.waiting >= d.cfg.Limits.PerCell
+	if d.stats.Waiting >= d.cfg.Limits.Total ||
+		inReserve && (account == 0 || c.waiting >= d.cfg.Limits.PerCell+reserve || d.inReserve[account] >= reserve/reserveShare) {
 		d.stats.Full++
-		return false
+		return false, false
 	}
-	return true
+	if inReserve {
+		d.inReserve[account]++
+	}
+	return true, inReserve
+}
+
+// release undoes admit.
+func (d *Dispatcher) release(j *job) {
+	d.cells[j.Cell].waiting--
+	d.stats.Waiting--
+	if account := j.Party.Account; j.inReserve {
+		d.inReserve[account]--
+		if d.inReserve[account] == 0 {
+			delete(d.inReserve, account)
+		}
+	}
 }
 
 // sheds decides whether a job is shed in place of being sent. Its attempt is given the width of the band that it has passed.
@@ -21,7 +43,7 @@ func (d *Dispatcher) sheds(j *job, l *link, m *msg.Request) (shed bool) {
 	if j.sent || j.held || j.Urgent {
 		return false
 	}
-	m.Shed, shed = d.bands.Judge(d.now, l.store, j.Cell, m.Class(), func(hot bool) uint8 {
+	m.Shed, shed = d.bands.Judge(d.now, l.store, m, func(hot bool) uint8 {
 		if hot && !j.Keyed {
 			return uint8(d.rand.Uint32()) // All reads of one hot account have the same body.
 		}

@@ -148,7 +148,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 		l, store, home = standby, standby.store, store
 	}
 	m := d.newRequest()
-	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost}
+	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost, Party: j.Party}
 	m.AtStandby = home != 0
 	if j.Declared {
 		m.Patience = j.Timeout

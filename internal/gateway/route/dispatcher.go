@@ -23,6 +23,7 @@ type Request struct {
 	// AtStandby lets a read go to the cell's standby. Subject is then a hash of what it is about, as it is of what a write changes.
 	AtStandby bool
 	Subject   uint32
+	Party     msg.Party
 	// Stamp, if Stamped, is the only epoch in which the caller wants it served.
 	Stamped bool
 	Stamp   cell.Epoch
@@ -140,11 +141,13 @@ type Dispatcher struct {
 	// spare has jobs that have ended. The last is the likeliest to be in the cache.
 	spare    []*job
 	nearness nearness
+	// inReserve counts each account's jobs that are.
+	inReserve map[uint32]int
 }
 
 // NewDispatcher returns a Dispatcher that knows no routes. Its first Tick is due at once.
 func NewDispatcher(now time.Duration, cfg Config) *Dispatcher {
-	d := &Dispatcher{cfg: cfg}
+	d := &Dispatcher{cfg: cfg, inReserve: map[uint32]int{}}
 	d.start(now, cfg.Layout, cfg.Network, d)
 	return d
 }
@@ -153,12 +156,15 @@ func NewDispatcher(now time.Duration, cfg Config) *Dispatcher {
 func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	d.now = now
 	c := &d.cells[req.Cell]
-	switch epoch := d.routes[req.Cell].Epoch; {
-	case d.way.cutOff():
-		caller.Answer(Answer{Outcome: CutOff, Epoch: epoch})
-		return
-	case req.Waited > 0 && req.Waited >= req.Timeout, !d.admit(c):
-		caller.Answer(Answer{Outcome: Overloaded, Epoch: epoch})
+	var admitted, inReserve bool
+	refusal := Overloaded
+	if d.way.cutOff() {
+		refusal = CutOff
+	} else if req.Waited == 0 || req.Waited < req.Timeout {
+		admitted, inReserve = d.admit(c, req.Party.Account)
+	}
+	if !admitted {
+		caller.Answer(Answer{Outcome: refusal, Epoch: d.routes[req.Cell].Epoch})
 		return
 	}
 	if req.Write {
@@ -167,7 +173,9 @@ func (d *Dispatcher) Submit(now time.Duration, req Request, caller Caller) {
 	c.waiting++
 	d.stats.Waiting++
 	w := waiter{caller: caller, called: now - req.Waited, deadline: now - req.Waited + req.Timeout}
-	d.dispatch(d.newJob(req, w))
+	j := d.newJob(req, w)
+	j.inReserve = inReserve
+	d.dispatch(j)
 }
 
 // Receive takes a message from a router, a store or a controller member.

@@ -57,7 +57,9 @@ type job struct {
 	atStandby bool
 	// alone says that it was given a shared result which need not hold for it, and so must be run itself.
 	alone bool
-	sends sends
+	// inReserve says that it came when its cell was at its limit.
+	inReserve bool
+	sends     sends
 
 	// Most jobs have one attempt.
 	firstAttempt [1]attempt
@@ -258,8 +260,7 @@ func (d *Dispatcher) finish(j *job, a Answer) {
 	if j.result != nil && a.Outcome != Served && a.Outcome != Unknown {
 		a = *j.result // It has been run, so no refusal would be true.
 	}
-	d.cells[j.Cell].waiting--
-	d.stats.Waiting--
+	d.release(j)
 	a.Trace = d.trace(j)
 	j.caller.Answer(a)
 	d.cells[j.Cell].jobs.remove(j)

@@ -41,6 +41,8 @@ type Request struct {
 	Permit bool
 	// AtStandby says that Store is the cell's standby, which is asked to answer this read if it can.
 	AtStandby bool
+	// Party is zero before version.V2.
+	Party Party
 }
 
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
@@ -99,6 +101,9 @@ type Reply struct {
 	SiteNumber uint8
 	// Neglected goes with a Band for writes. It has the cells that have long taken none, whose next is to pass.
 	Neglected cell.Set
+	// Accounts has the hot accounts of the reply's cell, whose widths replace Band.Hot. Tenants, unless it is empty,
+	// replaces Band.All, and its last is for every tenant that it does not list. Neither is ever changed.
+	Accounts, Tenants []Share
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -200,6 +205,8 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bool(c, &m.Await)
 	codec.Bool(c, &m.Permit)
 	codec.Bool(c, &m.AtStandby)
+	codec.Uint(c, &m.Party.Account)
+	codec.Uint(c, &m.Party.Tenant)
 }
 
 func (m *Reply) code(c *codec.Coder) {
@@ -218,6 +225,8 @@ func (m *Reply) code(c *codec.Coder) {
 	if m.Band.ShedsWrites() {
 		cell.CodeSet(c, &m.Neglected)
 	}
+	codec.Slice(c, &m.Accounts, MaxShares, codeShare)
+	codec.Slice(c, &m.Tenants, MaxShares, codeShare)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -72,6 +72,26 @@ func codeBand(c *codec.Coder, b *Band) {
 	}
 }
 
+// Party is whom a request is for and from, as hashes. Stores share an overload among accounts, and among tenants.
+// An Account of zero is unknown, and a Tenant of zero is the main one.
+type Party struct{ Account, Tenant uint32 }
+
+// Share has the widths of a Band for one account or tenant.
+type Share struct {
+	Hash   uint32
+	Widths [Classes]Width
+}
+
+// MaxShares bounds a list of them.
+const MaxShares = 20
+
+func codeShare(c *codec.Coder, s *Share) {
+	codec.Uint(c, &s.Hash)
+	for class := range Classes {
+		codec.Uint(c, &s.Widths[class])
+	}
+}
+
 // Ping travels among a sender's requests, and the next hop answers it at once. So it measures the queue in the path.
 type Ping struct {
 	Echo Pong
