@@ -159,7 +159,7 @@ func TestOnlyAHomeWithAWholeHeadVouchesForACut(t *testing.T) {
 		"no mark in the log":  func(r *msg.BackupRelay) { r.Report.Heads[0].Cut = 0 },
 	} {
 		c := NewCoordinator(nil, time.Now, slog.New(slog.DiscardHandler))
-		c.progress, c.cluster.Homes[0] = newProgress("id", "url"), home
+		c.progress, c.cluster.Homes[0] = newProgress("id", "url", nil), home
 		r := &msg.BackupRelay{Store: home, Report: msg.BackupReport{
 			Archive: "id", URL: "url", Heads: []msg.Head{{Seq: 1, Last: cell.Mark{Epoch: 1, Position: 9}, Cut: 7}},
 			Probes: []msg.Probe{{Run: c.progress.run, At: time.Second}}, Whole: []cell.ID{0},

@@ -51,6 +51,9 @@ type Confirm func(context.Context) (Cluster, error)
 // Coordinator does a member's part. Each member hears all that the stores report, so any
 // can go on as leader. Only the setting is in Raft: the rest is in the archive and the cells.
 type Coordinator struct {
+	// Keys may be set before Run.
+	Keys archive.Keys
+
 	log  *slog.Logger
 	send func(msg.Addr, msg.Message)
 	// wall reads the cluster's time.
@@ -92,9 +95,9 @@ type progress struct {
 	access   access
 }
 
-func newProgress(id, url string) *progress {
+func newProgress(id, url string, keys archive.Keys) *progress {
 	now := time.Now()
-	return &progress{place: newPlace(id, url), run: rand.Uint64(), began: now, newsAt: now, failures: map[cell.NodeID]failure{}, access: access{workedAt: now}}
+	return &progress{place: newPlace(id, url, keys), run: rand.Uint64(), began: now, newsAt: now, failures: map[cell.NodeID]failure{}, access: access{workedAt: now}}
 }
 
 func (p *progress) hear(news msg.BackupNews) {
@@ -160,7 +163,7 @@ func (c *Coordinator) tick(cluster Cluster) {
 		return
 	}
 	if c.progress == nil {
-		c.progress = newProgress(cluster.Archive, cluster.URL)
+		c.progress = newProgress(cluster.Archive, cluster.URL, c.Keys)
 	}
 	p := c.progress
 	if p.seemsToWork(cluster.Leading) {

@@ -165,7 +165,7 @@ func TestFeedWithdrawsRowsThatWentWithFoldersWhoseLogIsTrimmed(t *testing.T) {
 }
 
 func TestAHeadThatHasLostItsGenerationStillCounts(t *testing.T) {
-	c, p := new(Coordinator), newProgress("id", "url")
+	c, p := new(Coordinator), newProgress("id", "url", nil)
 	c.takeLocked(p, []msg.Head{{Seq: 1, Generation: 3, Digest: 7}, {Seq: 2}, {Seq: 3, Digest: 8}})
 	if h := p.cells[0].head; h.Seq != 2 || h.Generation != 3 {
 		t.Errorf("the head is %+v", h)

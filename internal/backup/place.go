@@ -15,6 +15,7 @@ const labelEvery = 30 * time.Second
 // place is where an archive is, and the archive once it has been found there.
 type place struct {
 	id, url string
+	keys    archive.Keys
 	// leave ends all work in the place, so that one which hangs does not hold up the next.
 	leave context.CancelFunc
 	left  context.Context
@@ -26,8 +27,8 @@ type place struct {
 	opened atomic.Pointer[archive.Archive]
 }
 
-func newPlace(id, url string) *place {
-	p := &place{id: id, url: url}
+func newPlace(id, url string, keys archive.Keys) *place {
+	p := &place{id: id, url: url, keys: keys}
 	p.left, p.leave = context.WithCancel(context.Background())
 	return p
 }
@@ -60,6 +61,7 @@ func (p *place) open(ctx context.Context) (*archive.Archive, error) {
 		if err != nil {
 			return nil, err
 		}
+		a.Keys = p.keys
 		p.archive, p.openedAt = a, time.Now()
 		p.opened.Store(a)
 	} else if time.Since(p.openedAt) > labelEvery {

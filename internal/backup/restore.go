@@ -208,7 +208,7 @@ func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) 
 		}
 		return nil
 	}
-	err := reader.Changes(ctx, id, add)
+	err := reader.Changes(ctx, id, 0, add)
 	if err == nil {
 		_, err = reader.Log(ctx, id, reader.Snapshot(id).Applied, add)
 	}

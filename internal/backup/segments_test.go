@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -29,13 +30,19 @@ type sealingHome struct {
 	*bench
 	engine    *storage.Engine
 	flushEach int
+	// place is the folder of its cold history.
+	place string
 	// uploaded counts the rows of segments that it has given. At stopAt, the cell moves on.
 	uploaded, stopAt int
 }
 
 func (b *bench) newSealingHome(flushEach int) *sealingHome {
-	h := &sealingHome{bench: b, flushEach: flushEach}
-	h.engine = must(storage.Open("/data", storage.Options{FS: vfs.NewMem(), Schema: kv.Schema{AppendOnly: "l"}, FanIn: 4}))
+	h := &sealingHome{bench: b, flushEach: flushEach, place: filepath.Join(b.TempDir(), "history")}
+	place := must(archive.NewPlace("file://" + h.place))
+	must(0, place.Begin(b.Context()))
+	places := cold.NewPlaces(nil, place)
+	history := state.HistoryConfig{Places: func(cell.ID) *cold.Places { return places }}
+	h.engine = must(storage.Open("/data", storage.Options{FS: vfs.NewMem(), Schema: kv.Schema{AppendOnly: "l"}, FanIn: 4, History: history}))
 	b.Cleanup(func() { must(0, h.engine.Close()) })
 	b.uploader = NewUploader(h, slog.New(slog.DiscardHandler))
 	return h
@@ -95,7 +102,7 @@ func (b *bench) renew() *archive.Manifest {
 	reader := must(b.archive.Read(m))
 	defer reader.Close()
 	restored := kv.Memory{}
-	must(0, reader.Changes(b.Context(), 0, func(key, value []byte) error { return restored.Apply(kv.Changes{}.Add(key, value)) }))
+	must(0, reader.Changes(b.Context(), 0, 0, func(key, value []byte) error { return restored.Apply(kv.Changes{}.Add(key, value)) }))
 	delete(restored, "first")
 	if !maps.EqualFunc(restored, want, slices.Equal) {
 		b.Fatalf("a restore has %d rows, of %d", len(restored), len(want))

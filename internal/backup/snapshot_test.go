@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -21,6 +22,8 @@ type digests struct {
 }
 
 func (v memoryView) Provisional() bool { return v.provisional }
+
+func (memoryView) Cold() *cold.History { return nil }
 
 func (memoryView) Segments() []*segment.Segment { return nil }
 

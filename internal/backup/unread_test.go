@@ -123,7 +123,7 @@ func TestAnAuditPassesNoSegmentThatANewProcessCannotRead(t *testing.T) {
 				}
 				fault(path, slices.Clone(sound))
 				reader := must(must(archive.Open(t.Context(), b.archive.URL)).Read(m))
-				if err := reader.Changes(t.Context(), 0, func(_, _ []byte) error { return nil }); err != nil && passes() {
+				if err := reader.Changes(t.Context(), 0, 0, func(_, _ []byte) error { return nil }); err != nil && passes() {
 					t.Errorf("with %s, %s passes, and gives %v", name, path, err)
 				}
 				must(0, reader.Close())

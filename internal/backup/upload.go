@@ -26,6 +26,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/crew"
@@ -51,6 +52,7 @@ type View interface {
 	Provisional() bool
 	// These are as for a state.View.
 	Digest() uint64
+	Cold() *cold.History
 	Segments() []*segment.Segment
 	AuditSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error
 	AuditHot(visit func(key, value []byte), rest func() error) error
@@ -83,6 +85,8 @@ type Uploader struct {
 	Slowdown func() time.Duration
 	// IdleCores, if set before Run, returns how many cores callers leave to first snapshots.
 	IdleCores func() int
+	// Keys may be set before the first order.
+	Keys archive.Keys
 
 	store Store
 	log   *slog.Logger
@@ -158,7 +162,7 @@ func (u *Uploader) Hear(o *msg.BackupOrder) {
 		return
 	}
 	if u.job == nil {
-		u.job = &job{place: newPlace(o.Archive, o.URL)}
+		u.job = &job{place: newPlace(o.Archive, o.URL, u.Keys)}
 	}
 	j := u.job
 	j.probes = withProbes(j.probes, o.Probes)

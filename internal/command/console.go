@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -23,6 +24,7 @@ type console struct {
 	*admin.Client
 	cmd           *cobra.Command
 	regions       cell.Regions
+	config        *config.Cluster
 	out, progress io.Writer
 	json          bool
 }
@@ -42,6 +44,7 @@ func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []s
 			return err
 		}
 		defer c.Close()
+		c.config = cfg
 		c.regions, c.out, c.progress = cfg.Topology().Regions, cmd.OutOrStdout(), adviceWriter{cmd, cmd.ErrOrStderr()}
 		return run(cmd.Context(), c, args)
 	}

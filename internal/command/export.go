@@ -10,6 +10,8 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
 )
 
 // exportBallastBytes is like a store's ballast. An export's rows are all garbage, and its heap is small.
@@ -21,6 +23,7 @@ type exportRun struct {
 	names        []string
 	from         *source
 	format, into string
+	keyFile      string
 	table        cellgate.Table
 	// cursor is the value of --follow. If that was given none, it is the argument at cursorAt, which is otherwise -1.
 	cursor   string
@@ -51,7 +54,13 @@ that fails may end within a row. With both, a new folder starts where FILE stopp
 
 In CSV, text that starts with = + - @ ' or a space gets an apostrophe before it, so
 that no spreadsheet runs it. JSON Lines has text exactly.`,
-		RunE: func(cmd *cobra.Command, _ []string) error { return r.run(cmd) },
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := r.run(cmd)
+			if errors.Is(err, archive.ErrLocked) {
+				return fmt.Errorf("%w\nname that file with --archive-key", err)
+			}
+			return err
+		},
 	}
 	for _, name := range r.names {
 		cmd.Example += fmt.Sprintf("  cellgate export %s --from file:///srv/backup --format jsonl\n", name)
@@ -62,6 +71,7 @@ that no spreadsheet runs it. JSON Lines has text exactly.`,
 	flags := cmd.Flags()
 	flags.StringVar(&r.format, "format", string(backup.CSV), "csv or jsonl")
 	flags.StringVar(&r.into, "into", "", "have a feed write its rows as files in this `folder`")
+	flags.StringVar(&r.keyFile, "archive-key", "", "the `file` that the cluster has as archive_key, if it has one")
 	flags.Func("follow", "go on as a feed; without --into, name the ``file that keeps its place", func(value string) error {
 		r.cursor, r.cursorAt = value, -1
 		if value == noCursor {
@@ -93,7 +103,11 @@ func (r *exportRun) parse(cmd *cobra.Command, args []string) error {
 }
 
 func (r *exportRun) run(cmd *cobra.Command) error {
-	a, at, err := r.from.open(cmd, r.app)
+	var keys archive.Keys
+	if r.keyFile != "" {
+		keys = func() (*keyring.Ring, error) { return keyring.Load(r.keyFile) }
+	}
+	a, at, err := r.from.open(cmd, r.app, keys)
 	if cmd.Flags().Changed("follow") && cmd.Context().Err() != nil {
 		return nil //nolint:nilerr // A signal is how a feed ends.
 	}

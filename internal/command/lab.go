@@ -105,6 +105,7 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	flags.BoolVar(&options.HTTPS, "https", false, "have a new lab serve its APIs with TLS, as a real cluster does")
 	flags.DurationVar(&options.HistoryLocal, "history-local", 0, "with --history-at, keep history on the stores for this `long`, at least 1s (default 720h)")
 	flags.StringArrayVar(&options.HistoryAt, "history-at", nil, "move older history to this `URL`, file:///FOLDER or s3://BUCKET/PREFIX; repeat it for more places")
+	flags.StringVar(&options.ArchiveKey, "archive-key", "", "encrypt the backup and cold history with the keys in this `file`")
 	flags.Float64Var(&options.PushShare, "push-share", 0, "the `share` of gateways, 0 to 1, that \"lab push\" acts on")
 	return func() (lab.Options, error) {
 		switch {

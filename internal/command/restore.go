@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -32,9 +33,12 @@ func addSource(cmd *cobra.Command) *source {
 	return s
 }
 
-func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive, at time.Time, err error) {
+func (s *source) open(cmd *cobra.Command, app cellgate.App, keys archive.Keys) (a *archive.Archive, at time.Time, err error) {
 	url, err := archiveURL("--from", s.url)
 	if err != nil {
+		return nil, at, err
+	}
+	if _, err := keys.Ring(); err != nil {
 		return nil, at, err
 	}
 	if cmd.Flags().Changed("at") {
@@ -46,10 +50,13 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App) (a *archive.Archive,
 	a, err = archive.OpenPatiently(cmd.Context(), url, func(err error) {
 		fmt.Fprintln(cmd.ErrOrStderr(), "cannot read the archive, and will try again:", err)
 	})
-	if err == nil && a.Application != app.Name {
-		err = fmt.Errorf("the archive is of the application %q, and this program is %q", a.Application, app.Name)
+	if err != nil {
+		return nil, at, err
+	} else if a.Application != app.Name {
+		return nil, at, fmt.Errorf("the archive is of the application %q, and this program is %q", a.Application, app.Name)
 	}
-	return a, at, err
+	a.Keys = keys
+	return a, at, nil
 }
 
 // cutTaken describes the cut that was restored or exported.
@@ -92,7 +99,7 @@ archive is only read. It lists what was in flight at the cut. Afterwards, start 
 	}
 	from := addSource(cmd)
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
-		a, at, err := from.open(cmd, app)
+		a, at, err := from.open(cmd, app, c.config.ArchiveKeys)
 		if err != nil {
 			return err
 		}
@@ -111,7 +118,9 @@ archive is only read. It lists what was in flight at the cut. Afterwards, start 
 		inFlight := watchFlights(app, &restore)
 		m, err := restore.Run(ctx)
 		_ = bar.Clear()
-		if err != nil {
+		if errors.Is(err, archive.ErrLocked) {
+			return fmt.Errorf("%w\ngive this cluster that file as its archive_key", err)
+		} else if err != nil {
 			return err
 		}
 		restored := struct {

@@ -102,6 +102,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		return err
 	}
 	c.backup = backup.NewCoordinator(c.net.Send, n.Clock.Now, n.Log)
+	c.backup.Keys = n.ArchiveKeys
 	c.metrics = newMetrics(c)
 	listener, err := n.ListenHTTP()
 	if err != nil {

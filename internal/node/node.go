@@ -22,6 +22,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -184,6 +185,9 @@ func (n *Node) Close() error {
 
 // Config returns the present configuration. It is cheap enough for each request.
 func (n *Node) Config() *config.Cluster { return n.current.Load().config }
+
+// ArchiveKeys reads those of the present configuration.
+func (n *Node) ArchiveKeys() (*keyring.Ring, error) { return n.Config().ArchiveKeys() }
 
 // Credentials returns the present certificates.
 func (n *Node) Credentials() *pki.Credentials { return n.current.Load().credentials }

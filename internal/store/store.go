@@ -166,7 +166,7 @@ func (s *store) serve(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
-	s.uploader.Slowdown, s.uploader.IdleCores = s.slowdown, s.idleCores
+	s.uploader.Slowdown, s.uploader.IdleCores, s.uploader.Keys = s.slowdown, s.idleCores, n.ArchiveKeys
 	s.fetcher = history.NewFetcher()
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())

@@ -10,12 +10,12 @@
 // # Objects
 //
 // An object is the line "cellgate-archive 1", a body compressed with S2, and a SHA-256 of its name and of those.
-// A manifest has a 2 in that line from the cluster's version 2. The storage may list objects in any order.
+// From the cluster's version 2, that line has a 2 in a manifest, a 3 if the object is encrypted, and a 4 in a volume. The storage may list objects in any order.
 //
 //	label                 the archive's id, its application, and the id of the cluster's archive before it
 //	claim-ID              nothing; it reserves the place while the label is written
 //	ID/snapshots/CELL/…   a cell's hot keys in order, in parts of 4 MiB, and a list of its segments
-//	ID/segments/N/CELL/…  a segment's keys, in parts of 16 MiB, kept while any kept snapshot lists it
+//	ID/segments/N/CELL/…  a segment's keys or a volume, in parts of 16 MiB, kept while any kept snapshot lists it
 //	ID/log/…              a bundle
 //	ID/cuts/…             a manifest; newer ones sort first
 //	ID/packs/…            the old bundles or manifests of one subfolder, joined; see pack.go
@@ -50,7 +50,9 @@ const (
 // Archive is one cluster's backup. It is safe for concurrent use.
 type Archive struct {
 	label
-	URL    string
+	URL string
+	// Keys may be set before the archive is used.
+	Keys   Keys
 	bucket bucket
 	// patience is nil unless calls that fail are repeated.
 	patience *patience

@@ -158,8 +158,12 @@ func (a *Archive) newSegmentParts(ctx context.Context, s, sound *msg.Snapshot) (
 	if err != nil && !Unusable(err) {
 		return nil, err
 	}
+	inSound := map[Segment]bool{}
+	for _, g := range known.Segments {
+		inSound[g] = true
+	}
 	for _, g := range l.Segments {
-		if !slices.Contains(known.Segments, g) {
+		if !inSound[g] {
 			names = append(names, g.partNames()...)
 		}
 	}

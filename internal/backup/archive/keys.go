@@ -17,38 +17,48 @@ import (
 	"github.com/ferrowise/cellgate/kv"
 )
 
-// A run is the names of some parts whose keys are in order: a segment's, or a snapshot's own.
-type run []string
+// A run visits the keys with a prefix of a segment, or of a snapshot's own parts, in order or backwards.
+type run func(ctx context.Context, prefix string, backwards bool, visit func(key, value []byte) error) error
 
-func ownParts(s *msg.Snapshot) (parts run) {
+func ownParts(s *msg.Snapshot) (parts []string) {
 	for part := range s.Parts {
 		parts = append(parts, ownPartName(s, part))
 	}
 	return parts
 }
 
+// Segments returns the list of a cell's snapshot.
+func (r *Reader) Segments(ctx context.Context, id cell.ID) (l *SegmentList, err error) {
+	err = r.insist(ctx, func() (err error) { l, err = r.archive.getSegmentList(ctx, r.Snapshot(id)); return err })
+	return l, err
+}
+
 // runs returns those of a cell's snapshot that may have keys with a prefix, oldest first.
 func (r *Reader) runs(ctx context.Context, id cell.ID, prefix string) (runs []run, err error) {
-	s := r.Snapshot(id)
-	var l *SegmentList
-	if err := r.insist(ctx, func() (err error) { l, err = r.archive.getSegmentList(ctx, s); return err }); err != nil {
+	l, err := r.Segments(ctx, id)
+	if err != nil {
 		return nil, err
 	}
 	sealed := prefix != "" && slices.Contains(l.Tables, prefix[0])
 	for i := 0; i < len(l.Segments) && (prefix == "" || sealed); i++ {
-		runs = append(runs, l.Segments[i].partNames())
+		if g := &l.Segments[i]; g.Label() != "" {
+			runs = append(runs, r.volumeRun(g))
+		} else {
+			runs = append(runs, r.partsRun(g.partNames()))
+		}
 	}
 	if !sealed {
-		runs = append(runs, ownParts(s))
+		runs = append(runs, r.partsRun(ownParts(r.Snapshot(id))))
 	}
 	return runs, nil
 }
 
-// Changes visits puts and deletes that give an empty state the keys of a cell's snapshot. They always come in the same order.
-func (r *Reader) Changes(ctx context.Context, id cell.ID, visit func(key, value []byte) error) error {
+// Changes visits puts and deletes that give the keys of a cell's snapshot to a state that has only those of so many of its first segments.
+// They always come in the same order.
+func (r *Reader) Changes(ctx context.Context, id cell.ID, held int, visit func(key, value []byte) error) error {
 	runs, err := r.runs(ctx, id, "")
-	for i := 0; i < len(runs) && err == nil; i++ {
-		err = r.readRun(ctx, runs[i], "", false, visit)
+	for i := held; i < len(runs) && err == nil; i++ {
+		err = runs[i](ctx, "", false, visit)
 	}
 	return err
 }
@@ -66,7 +76,7 @@ func (r *Reader) Keys(ctx context.Context, id cell.ID, prefix string, backwards 
 		return visit(key, value)
 	}
 	if len(runs) == 1 {
-		return r.readRun(ctx, runs[0], prefix, backwards, existing)
+		return runs[0](ctx, prefix, backwards, existing)
 	}
 	// A part of each of hundreds of runs would not fit in memory.
 	file, err := newSpool()
@@ -76,9 +86,9 @@ func (r *Reader) Keys(ctx context.Context, id cell.ID, prefix string, backwards 
 	defer file.Close()
 	m, w := &merger{backwards: backwards}, bufio.NewWriter(file)
 	var end int64
-	for age, parts := range runs {
+	for age, read := range runs {
 		start, row := end, []byte(nil)
-		err := r.readRun(ctx, parts, prefix, backwards, func(key, value []byte) error {
+		err := read(ctx, prefix, backwards, func(key, value []byte) error {
 			row = kv.Changes(row[:0]).Add(key, value)
 			end += int64(len(row))
 			_, err := w.Write(row)
@@ -106,18 +116,29 @@ func newSpool() (*os.File, error) {
 
 var errPastPrefix = errors.New("past the wanted keys")
 
-func (r *Reader) readRun(ctx context.Context, parts run, prefix string, backwards bool, visit func(key, value []byte) error) error {
+func (r *Reader) get(ctx context.Context, name string) (body []byte, err error) {
+	err = r.insist(ctx, func() (err error) { body, err = r.archive.get(ctx, name); return err })
+	return body, err
+}
+
+func (r *Reader) partsRun(parts []string) run {
+	return func(ctx context.Context, prefix string, backwards bool, visit func(key, value []byte) error) error {
+		return r.readParts(ctx, parts, prefix, backwards, visit)
+	}
+}
+
+func (r *Reader) readParts(ctx context.Context, parts []string, prefix string, backwards bool, visit func(key, value []byte) error) error {
 	each := eachAppKey
 	if backwards {
 		each = eachAppKeyBackwards
 		slices.Reverse(parts)
 	}
 	for _, name := range parts {
-		var keys []byte
-		if err := r.insist(ctx, func() (err error) { keys, err = r.archive.get(ctx, name); return err }); err != nil {
+		keys, err := r.get(ctx, name)
+		if err != nil {
 			return err
 		}
-		err := each(keys, func(key, value []byte) error {
+		err = each(keys, func(key, value []byte) error {
 			switch {
 			case bytes.HasPrefix(key, []byte(prefix)):
 				return visit(key, value)

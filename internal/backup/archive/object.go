@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ const (
 	magic = "cellgate-archive 1\n"
 	// finalizedMagic starts a manifest of a cluster past version.V1. So b12e7723, which could not read its rows, refuses the cut.
 	finalizedMagic = "cellgate-archive 2\n"
+	// encryptedMagic and volumeMagic are explained in encrypt.go and volumes.go.
+	encryptedMagic, volumeMagic = "cellgate-archive 3\n", "cellgate-archive 4\n"
 	// maxObjectBytes is several times the largest object that is written.
 	maxObjectBytes = 256 << 20
 	// callTimeout bounds one call to the storage.
@@ -108,7 +111,7 @@ var errChecksum = fmt.Errorf("%w: its checksum is wrong", ErrDamaged)
 
 // useCompressed passes on an object's body, checked and still compressed.
 func (a *Archive) useCompressed(ctx context.Context, name string, use func(compressed []byte) error) error {
-	return a.useStored(ctx, name, func(sealed []byte) error { return useChecked(name, sealed, use) })
+	return a.useStored(ctx, name, func(sealed []byte) error { return a.useDecrypted(name, sealed, use) })
 }
 
 // useLoose passes on the bytes that are stored under a name. If they fail their checksum, the storage must vouch for them.
@@ -129,21 +132,38 @@ func (a *Archive) useLoose(ctx context.Context, name string, use func(data []byt
 }
 
 func hasMagic(data []byte) bool {
-	return bytes.HasPrefix(data, []byte(magic)) || bytes.HasPrefix(data, []byte(finalizedMagic))
+	return slices.Contains([]string{magic, finalizedMagic, encryptedMagic, volumeMagic}, string(data[:min(len(magic), len(data))]))
+}
+
+var errFormat = errors.New("it is in a format that this release does not read")
+
+// bodyOf returns what lies between an object's first line and its checksum.
+func bodyOf(name string, data []byte) ([]byte, error) {
+	end := len(data) - sha256.Size
+	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
+		return nil, errChecksum
+	} else if !hasMagic(data[:end]) {
+		return nil, errFormat
+	}
+	return data[len(magic):end], nil
 }
 
 func checkSeal(name string, data []byte) error {
-	return useChecked(name, data, func([]byte) error { return nil })
+	_, err := bodyOf(name, data)
+	return err
 }
 
 func useChecked(name string, data []byte, use func(compressed []byte) error) error {
-	end := len(data) - sha256.Size
-	if end < 0 || !bytes.Equal(data[end:], checksum(name, data[:end])) {
-		return errChecksum
+	compressed, err := bodyOf(name, data)
+	if err != nil {
+		return err
 	}
-	compressed := data[min(len(magic), end):end]
-	if size, err := s2.DecodedLen(compressed); !hasMagic(data[:end]) || err != nil || size > maxObjectBytes {
-		return errors.New("it is in a format that this release does not read")
+	return useBounded(compressed, use)
+}
+
+func useBounded(compressed []byte, use func(compressed []byte) error) error {
+	if size, err := s2.DecodedLen(compressed); err != nil || size > maxObjectBytes {
+		return errFormat
 	}
 	return use(compressed)
 }

@@ -114,7 +114,11 @@ func (a *Archive) readLoose(ctx context.Context, names []string) ([][]byte, erro
 	for i, name := range names {
 		all.Go(func() error {
 			return unlessUnusable(a.useLoose(ctx, name, func(sealed []byte) error {
-				return useChecked(name, sealed, func([]byte) error { read[i] = sealed; return nil })
+				err := checkSeal(name, sealed)
+				if err == nil {
+					read[i] = sealed
+				}
+				return err
 			}))
 		})
 	}

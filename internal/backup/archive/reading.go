@@ -28,7 +28,7 @@ type readings struct {
 }
 
 func (a *Archive) readPart(ctx context.Context, name string) error {
-	return a.useCompressed(ctx, name, func([]byte) error { return nil })
+	return a.useStored(ctx, name, func(sealed []byte) error { return checkSeal(name, sealed) })
 }
 
 // reading is an audit or a survey. It is safe for concurrent use.

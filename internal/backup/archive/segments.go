@@ -62,6 +62,8 @@ type SegmentList struct {
 	// Tables has the first bytes of their keys.
 	Tables   []byte
 	Segments []Segment
+	// Keying is the value of the cell's period.Keying. If it has one, all the segments are volumes, and those of its cold history come first.
+	Keying []byte
 }
 
 func (l *SegmentList) code(c *codec.Coder) {
@@ -72,6 +74,7 @@ func (l *SegmentList) code(c *codec.Coder) {
 		codec.Uint(c, &g.Parts)
 		codec.Uint(c, &g.Bytes)
 	})
+	codec.Bytes(c, &l.Keying)
 }
 
 func listOf(snapshot string) string { return snapshot + "/" + listName }
@@ -110,7 +113,11 @@ func (a *Archive) scanSegments(ctx context.Context, visit func(name string) bool
 
 // NewSegment begins one, for the snapshot with a Seq.
 func (a *Archive) NewSegment(id cell.ID, seq uint64, n segment.Name) *Segment {
-	return &Segment{Name: n, Folder: a.segments(id) + fmt.Sprintf(folderPattern, seq, n.From, n.To, n.Digest, randomName())}
+	return a.newSegment(id, seq, n, "")
+}
+
+func (a *Archive) newSegment(id cell.ID, seq uint64, n segment.Name, kind string) *Segment {
+	return &Segment{Name: n, Folder: a.segments(id) + fmt.Sprintf(folderPattern, seq, n.From, n.To, n.Digest, kind+randomName())}
 }
 
 // PutSegmentPart stores a segment's next keys, which come in order. Once it has its last part, any snapshot may use it.
@@ -120,19 +127,21 @@ func (a *Archive) PutSegmentPart(ctx context.Context, g *Segment, keys kv.Change
 	if last {
 		name = g.partName(g.Parts - 1)
 	}
-	return a.put(ctx, name, keys)
+	return a.putPrivate(ctx, name, keys)
 }
 
 // PutSegmentList gives a snapshot its segments.
 func (a *Archive) PutSegmentList(ctx context.Context, s *msg.Snapshot, l *SegmentList) error {
 	s.Segments = uint64(len(l.Segments))
 	for _, g := range l.Segments {
-		s.Bytes += g.Bytes
+		if g.Label() == "" { // A restore need not load a volume.
+			s.Bytes += g.Bytes
+		}
 	}
 	if s.Segments == 0 {
 		return nil
 	}
-	return a.putCoded(ctx, listOf(s.Name), l.code)
+	return a.putPrivate(ctx, listOf(s.Name), encode(l.code))
 }
 
 func (a *Archive) getSegmentList(ctx context.Context, s *msg.Snapshot) (*SegmentList, error) {
@@ -198,8 +207,12 @@ func (a *Archive) Reusable(ctx context.Context, h *msg.Head) (listed, since []Se
 	if err != nil && !Unusable(err) {
 		return nil, nil, err
 	}
+	inLast := map[Segment]bool{}
+	for _, g := range l.Segments {
+		inLast[g] = true
+	}
 	for _, g := range whole {
-		if slices.Contains(l.Segments, g) {
+		if inLast[g] {
 			listed = append(listed, g)
 		} else if g.Folder >= a.segmentsFrom(h.Cell, last.Seq) {
 			since = append(since, g)

@@ -48,7 +48,7 @@ func (a *Archive) seqInName(bundle string) uint64 {
 // PutBundle stores at most one piece for each cell, and returns the object's name.
 func (a *Archive) PutBundle(ctx context.Context, seq uint64, pieces []Piece) (string, error) {
 	name := a.bundlesFrom(seq) + "-" + randomName()
-	return name, a.putCoded(ctx, name, codeBundle(&pieces))
+	return name, a.putPrivate(ctx, name, encode(codeBundle(&pieces)))
 }
 
 func (a *Archive) allSnapshots() string { return a.ID + "/snapshots/" }
@@ -76,5 +76,5 @@ func ownPartName(s *msg.Snapshot, part uint64) string {
 
 // PutPart stores the next keys of a snapshot, which come in order, and after any list of segments. Parts count from zero.
 func (a *Archive) PutPart(ctx context.Context, s *msg.Snapshot, part uint64, keys kv.Changes) error {
-	return a.put(ctx, ownPartName(s, part), keys)
+	return a.putPrivate(ctx, ownPartName(s, part), keys)
 }

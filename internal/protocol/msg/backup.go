@@ -103,7 +103,7 @@ type Head struct {
 // Snapshot describes a cell's whole state in the archive.
 type Snapshot struct {
 	// Name is the folder of its Parts, which hold Keys keys, and of the list of its Segments, if it has
-	// any. All of those have Bytes bytes before compression.
+	// any. Those that are not volumes have Bytes bytes before compression.
 	Name                         string
 	Parts, Keys, Segments, Bytes uint64
 	// Applied is its last entry, and Cut the latest marked by then.

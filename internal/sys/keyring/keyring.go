@@ -82,14 +82,32 @@ func (r *Ring) Newest() ID {
 
 // Cipher returns AES-256-GCM under a key that HKDF-SHA-256 derives for one use. The caller's nonces need differ only within that use.
 func (r *Ring) Cipher(id ID, use string) (cipher.AEAD, error) {
-	if r == nil || r.keys[id] == nil {
-		return nil, fmt.Errorf("key %016x: %w", uint64(id), ErrNoKey)
-	}
-	block, err := aes.NewCipher(derive(r.keys[id], "cipher "+use))
+	block, err := r.block(id, "cipher "+use)
 	if err != nil {
 		return nil, err
 	}
 	return cipher.NewGCM(block)
+}
+
+// XOR encrypts or decrypts in place the part of a text that begins at an offset, with AES-256-CTR.
+// Each use is for one text, and the caller must have its own way to find a change to that.
+func (r *Ring) XOR(id ID, use string, offset int, part []byte) error {
+	block, err := r.block(id, "stream "+use)
+	if err != nil {
+		return err
+	}
+	stream := cipher.NewCTR(block, binary.BigEndian.AppendUint64(make([]byte, aes.BlockSize-8), uint64(offset/aes.BlockSize)))
+	skipped := make([]byte, offset%aes.BlockSize)
+	stream.XORKeyStream(skipped, skipped)
+	stream.XORKeyStream(part, part)
+	return nil
+}
+
+func (r *Ring) block(id ID, use string) (cipher.Block, error) {
+	if r == nil || r.keys[id] == nil {
+		return nil, fmt.Errorf("key %016x: %w", uint64(id), ErrNoKey)
+	}
+	return aes.NewCipher(derive(r.keys[id], use))
 }
 
 // Format keeps the keys out of logs.

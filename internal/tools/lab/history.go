@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
 )
 
 const defaultHistoryLocal = 30 * 24 * time.Hour
@@ -48,6 +49,18 @@ func (l *Lab) takeHistory(o Options) error {
 	l.History = next
 	// The manifest is written first, and must not keep a setting that is then refused.
 	_, err := config.NewPlan(l.spec(), l.dir, config.Changes{})
+	return err
+}
+
+func (l *Lab) takeArchiveKey(file string) (err error) {
+	if file == "" {
+		return nil
+	} else if !l.finalized() {
+		return fmt.Errorf("%w: a node on b12e7723 would refuse the key \"archive_key\": run `cellgate upgrade finalize` first", ErrInvalid)
+	} else if _, err := keyring.Load(file); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	l.ArchiveKey, err = filepath.Abs(file)
 	return err
 }
 

@@ -58,6 +58,8 @@ type Options struct {
 	// HistoryLocal and HistoryAt are as in config.History. One place is enough for a lab. The default is to keep all on the stores.
 	HistoryLocal time.Duration
 	HistoryAt    []string
+	// ArchiveKey is as in config.Spec, but starts at the working folder. The default is to keep the lab's, which is at first none.
+	ArchiveKey string
 	// Binary is the cellgate program that the nodes run. The default is this one.
 	Binary string
 	// Application names the one that Binary is built for. Empty means the wallet.
@@ -154,7 +156,8 @@ type manifest struct {
 	// Backup is as in config.Spec. It is empty in a lab that b12e7723 made, whose nodes may go back to that.
 	Backup string `json:"backup,omitempty"`
 	// History is nil if all of it stays on the stores.
-	History *config.History `json:"history,omitempty"`
+	History    *config.History `json:"history,omitempty"`
+	ArchiveKey string          `json:"archive_key,omitempty"`
 	// Ports has each port by its use, such as "store-a1/metrics".
 	Ports       map[string]uint16 `json:"ports"`
 	RegionSpecs []config.Region   `json:"regions,omitempty"`

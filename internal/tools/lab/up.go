@@ -112,6 +112,9 @@ func (l *Lab) prepare(options Options, ports claims) error {
 	if err := l.reshape(options, running); err != nil {
 		return err
 	}
+	if err := l.takeArchiveKey(options.ArchiveKey); err != nil {
+		return err
+	}
 	if err := l.takeHistory(options); err != nil {
 		return err
 	}

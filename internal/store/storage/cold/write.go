@@ -22,19 +22,23 @@ type writer struct {
 	sizes
 	sealer
 	volume *Volume
-	places *Places
-	tally  *tally
+	// put stores a part, or the manifest as one with number 0.
+	put   func(ctx context.Context, p *part, stored []byte) error
+	tally *tally
 	// These are under way: a block of rows, the stored part with its directory, and the manifest.
 	rows                      columns
 	part, directory, manifest []byte
 	parts                     int
 }
 
-func (h *History) newWriter(s sizes) (w *writer, err error) {
-	v := &Volume{cell: h.Cell, key: uint64(h.Keys.Newest())}
+func (c *Config) newWriter(s sizes) (w *writer, err error) {
+	v := &Volume{cell: c.Cell, key: uint64(c.Keys.Newest())}
 	_, _ = rand.Read(v.id[:]) // It cannot fail.
-	w = &writer{sizes: s, volume: v, places: h.Places, tally: newTally(&h.Keying)}
-	w.sealer, err = newSealer(h.Keys, v)
+	w = &writer{sizes: s, volume: v, tally: newTally(&c.Keying)}
+	w.put = func(ctx context.Context, p *part, stored []byte) error {
+		return c.Places.put(ctx, v.objectName(p.number, p.object), stored)
+	}
+	w.sealer, err = newSealer(c.Keys, v)
 	return w, err
 }
 
@@ -71,13 +75,13 @@ func (w *writer) endBlock(ctx context.Context, plain, end []byte, last bool) (er
 }
 
 func (w *writer) endPart(ctx context.Context, end []byte) (err error) {
-	p := part{end: end}
+	p := part{number: w.parts, end: end}
 	w.part, p.directory, err = w.seal(w.part, w.parts, w.directory)
 	if err == nil {
 		w.part, p.fingerprints, err = w.seal(w.part, w.parts, w.tally.entries)
 	}
 	if err == nil {
-		p.object, err = w.upload(ctx, w.parts, w.part)
+		err = w.upload(ctx, &p, w.part)
 	}
 	if err != nil {
 		return err
@@ -88,10 +92,10 @@ func (w *writer) endPart(ctx context.Context, end []byte) (err error) {
 	return nil
 }
 
-func (w *writer) upload(ctx context.Context, number int, stored []byte) (object, error) {
-	o := object{len(stored), hashOf(stored)}
-	w.volume.Bytes += int64(o.size)
-	return o, w.places.put(ctx, w.volume.objectName(number, o), stored)
+func (w *writer) upload(ctx context.Context, p *part, stored []byte) error {
+	p.object = object{len(stored), hashOf(stored)}
+	w.volume.Bytes += int64(p.size)
+	return w.put(ctx, p, stored)
 }
 
 func (w *writer) finish(ctx context.Context) (*Volume, error) {
@@ -105,7 +109,8 @@ func (w *writer) finish(ctx context.Context) (*Volume, error) {
 	if err != nil {
 		return nil, err
 	}
-	v.sums, v.manifestBlock = w.tally.sums, b.hash
-	v.manifest, err = w.upload(ctx, 0, stored)
+	var manifest part
+	err = w.upload(ctx, &manifest, stored)
+	v.sums, v.manifest, v.manifestBlock = w.tally.sums, manifest.object, b.hash
 	return v, err
 }

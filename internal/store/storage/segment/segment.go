@@ -158,3 +158,21 @@ type sequentialFS struct{ vfs.FS }
 func (s sequentialFS) Open(path string, _ ...vfs.OpenOption) (vfs.File, error) {
 	return s.FS.Open(path, vfs.SequentialReadsOption)
 }
+
+// Sums adds up the hashes of each table's rows.
+func (g *Segment) Sums() *integrity.Digests {
+	sums := new(integrity.Digests)
+	for _, t := range g.tables {
+		sums.Add(t.table, t.sum)
+	}
+	return sums
+}
+
+// Digests returns what the segment adds to a state's. They differ from its Sums by the rows that it replaces or deletes.
+func (g *Segment) Digests() *integrity.Digests {
+	digests := new(integrity.Digests)
+	for _, t := range g.tables {
+		digests.Add(t.table, t.change)
+	}
+	return digests
+}

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
+	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+)
+
+const (
+	// copiesAtOnce covers the round trips of small volumes. Each copy holds two of its objects.
+	copiesAtOnce = 4
+	// copyEachMiB is about the work of hashing and encrypting so much, for a snapshot's rests.
+	copyEachMiB = 2 * time.Millisecond
+)
+
+// labelOf stands for a keying, so that no snapshot lists a volume whose fingerprints its cell could not use.
+func labelOf(k *period.Keying) string {
+	_, value := k.Row()
+	return fmt.Sprintf("%.8x", sha256.Sum256(value))
+}
+
+// uploadVolume stores one of the view's segments as a volume. It is finished only once the segment has passed its audit.
+func (s *sealedRows) uploadVolume(ctx context.Context, g *segment.Segment) (*archive.Segment, error) {
+	keys, err := s.archive.Keys.Ring()
+	if err != nil {
+		return nil, err
+	}
+	uploaded, err := s.archive.NewVolume(s.head.Cell, s.head.Seq, g.Name, labelOf(s.keying))
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	put := func(number int, stored []byte) error {
+		defer func(waited time.Time) { began = began.Add(time.Since(waited)) }(time.Now())
+		return s.archive.PutVolumeObject(ctx, uploaded, number, stored)
+	}
+	v, err := cold.BuildFor(ctx, put, s.head.Cell, cold.Keying{Secret: s.keying.Secret, Numbered: s.keying.Numbered}, keys, func(visit func(key, value []byte) error) error {
+		var failure error
+		err := s.view.AuditSegment(g, func(key, value []byte) {
+			if failure == nil {
+				failure = visit(key, value)
+			}
+		}, func() error {
+			if failure == nil {
+				failure, began = s.rest(time.Since(began)), time.Now()
+			}
+			return failure
+		})
+		if err != nil {
+			return err
+		}
+		return failure
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := v.Matches(g.Sums()); err != nil {
+		return nil, err
+	}
+	v.SetDigests(g.Digests())
+	return uploaded, s.archive.FinishVolume(ctx, uploaded, v)
+}
+
+// copyVolumes returns the archive's own copy of each volume that the view has adopted, and makes those that are not among held.
+// So no cut needs a place of the cluster's history.
+func (s *sealedRows) copyVolumes(ctx context.Context, h *cold.History, held []archive.Segment) ([]archive.Segment, error) {
+	byLabel := map[string]archive.Segment{}
+	for _, g := range slices.Backward(held) {
+		byLabel[g.Label()] = g
+	}
+	copies := make([]archive.Segment, len(h.Volumes()))
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(copiesAtOnce)
+	for i, v := range h.Volumes() {
+		label, found := path.Base(v.Folder()), false
+		copies[i], found = byLabel[label]
+		if found {
+			continue
+		}
+		all.Go(func() error {
+			g, err := s.archive.NewVolume(s.head.Cell, s.head.Seq, segment.Name{}, label)
+			if err != nil {
+				return err
+			}
+			err = h.CopyVolume(ctx, v, func(number int, stored []byte) error {
+				if err := s.archive.PutVolumeObject(ctx, g, number, stored); err != nil {
+					return err
+				}
+				return s.rest(copyEachMiB * time.Duration(len(stored)) >> 20)
+			})
+			if err == nil {
+				err = s.archive.FinishVolume(ctx, g, v)
+			}
+			copies[i] = *g
+			return err
+		})
+	}
+	return copies, all.Wait()
+}
