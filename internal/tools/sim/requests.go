@@ -108,6 +108,9 @@ func (h *history) reply(to cell.NodeID, r *msg.Reply) {
 	if a == nil {
 		h.fail("false-answer", "a reply names no request")
 	}
+	if (r.Status == msg.Queued || r.Status == msg.NoHistory) && a.ranAt == h.w.now && h.entries[a.entry] == nil {
+		a.entry = cell.Mark{} // One of its changes has missed a cold row, which the machine is not told.
+	}
 	if r.Status == msg.Queued {
 		return
 	}
