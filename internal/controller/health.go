@@ -93,6 +93,23 @@ func (h *healthReports) traces(store cell.NodeID) *cell.Set {
 	return h.byID[store].Traces
 }
 
+// coldBytes adds up each cell's cold history, as the copy that has adopted most of it has lately said.
+func (h *healthReports) coldBytes(now time.Time) (sum uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var most [cell.Count]uint64
+	for _, r := range h.byID {
+		for i := 0; i < len(r.History.Copies) && now.Sub(r.at) <= node.ReportLife; i++ {
+			c := r.History.Copies[i]
+			most[c.Cell] = max(most[c.Cell], c.Bytes)
+		}
+	}
+	for _, bytes := range most {
+		sum += bytes
+	}
+	return sum
+}
+
 // sendHealth tells every member, this one too. Stores need only the clock.
 func (c *controller) sendHealth(m msg.Message) {
 	for id := range cell.AllMembers {
@@ -139,6 +156,8 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		for _, id := range r.FailingTimers {
 			n.FailingTimers = append(n.FailingTimers, int(id))
 		}
+		h := &r.History
+		n.History = admin.History{Down: admin.HistoryFault(h.Down), Behind: admin.HistoryFault(h.Behind), Damaged: admin.HistoryFault(h.Damaged), Unfilled: h.Unfilled}
 		for _, s := range r.Stalls {
 			n.Stalls = append(n.Stalls, admin.Stall{From: s.From, To: s.To, Seconds: int64(s.For / time.Second)})
 		}

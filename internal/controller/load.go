@@ -21,6 +21,7 @@ func (g gauges) load(s *admin.Status) {
 			g.set("store_state_bytes", "The size of the store's copies.", float64(store.StateBytes), labels)
 		}
 	}
+	g.set("cold_bytes", "The size of the history that has left the stores, in one of its places.", float64(s.ColdBytes), nil)
 	if !s.FromLeader() {
 		return
 	}

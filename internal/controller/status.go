@@ -34,6 +34,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
+			s.ColdBytes = c.health.coldBytes(v.local)
 			s.BackupOptional = c.node.Config().Backup == config.NoBackup
 			c.describeRemains(v, s.Regions)
 			own := c.node.Incarnation().ID

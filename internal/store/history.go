@@ -1,11 +1,14 @@
 package store
 
 import (
+	"context"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/history"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // historyRead is one that has ended.
@@ -33,4 +36,39 @@ func (w *worker) hearHistoryReads(now time.Duration) {
 			w.workerOf(r.cell).historyReadDone(r)
 		}
 	}
+}
+
+// startHistory follows the opening of the engine.
+func (s *store) startHistory() {
+	s.fetcher = history.NewFetcher()
+	s.history = history.NewService(history.Store{States: s.engine.States(), Places: s.places, Log: s.node.Log, Slowdown: s.slowdown, IsHome: func(id cell.ID) bool {
+		route := s.controlPlane.route(id)
+		return route.Home == s.self.Store && route.State.Active()
+	}})
+}
+
+// tendHistory has each worker take the steps that are due in its cells. One that a busy worker drops is only late.
+func (s *store) tendHistory(ctx context.Context) {
+	tend := task{run: func(now time.Duration, g *replica.Group) {
+		for id := range cell.Count {
+			if g.Holds(cell.ID(id)) {
+				s.history.Tend(now, g, cell.ID(id))
+			}
+		}
+	}}
+	for clock.Sleep(ctx, s.history.TendInterval()) {
+		for _, w := range s.workers {
+			if w.inUse.Load() && s.node.ClusterVersion() >= version.V2 {
+				w.do(tend)
+			}
+		}
+	}
+}
+
+func (s *store) registerHistoryMetrics() {
+	read := s.readings()
+	read.Counter("history_volumes_built", "Volumes of cold history that this store has put in every place.", s.history.Built.Load)
+	read.Counter("history_objects_mended", "Objects that a place lacked or had altered, and that this store has written again.", s.history.Mended.Load)
+	read.Counter("history_fetches", "Reads of cold rows that were not in memory.", s.fetcher.Fetches.Load)
+	read.Counter("history_fetches_failed", "Those that no place answered in time, or that found the queue full.", s.fetcher.Failed.Load)
 }

@@ -51,5 +51,6 @@ func (s *store) registerMetrics() {
 	read.Gauge("pressure", "0 when calm, 1 while messages wait, and 2 while requests are shed. Background work gives way from 1.", func() float64 { return float64(s.pressure()) })
 	read.Gauge("pending_transfers", "Transfers from this store's homes that are not yet credited or returned.", func() float64 { return float64(s.outboxTotals().Pending) })
 	read.Gauge("transfers_stalled_seconds", "The longest that a home has waited for a cell to take any of its transfers.", func() float64 { return s.outboxTotals().Stalled.Seconds() })
+	s.registerHistoryMetrics()
 	read.Flag("disk_full", "1 while the disk has too little room for more copies, or is too slow for its writes.", func() bool { return s.engine.Full() })
 }

@@ -59,6 +59,7 @@ func (s *store) tellHealth(m msg.Message) {
 	slices.Sort(failing)
 	m.(*msg.Health).FailingTimers = slices.Compact(failing)
 	m.(*msg.Health).Traces = s.engine.Traces()
+	m.(*msg.Health).History = s.history.Health()
 	s.controlPlane.tell(m)
 }
 

@@ -28,6 +28,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/history"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
@@ -51,6 +52,8 @@ type store struct {
 	uploader *backup.Uploader
 	losses   *audit.Losses
 	fetcher  *history.Fetcher
+	places   *history.Places
+	history  *history.Service
 	net      *wire.Net
 	pump     *wire.Pump
 	pacer    *pacer
@@ -133,8 +136,10 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	defer poller.Close()
 	s.reserves = make(chan *msg.Reserve, 1)
 	s.pump = s.net.Pump(poller, s.pacer.announced)
+	s.places = history.NewPlaces(n.Config)
 	s.engine, err = s.openEngine(ctx, storage.Options{
-		Log: n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
+		History: state.HistoryConfig{Places: s.places.Of, Keys: s.places.Keys},
+		Log:     n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
 		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(), Forgetful: s.becomeBlank,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes, CachedFiles: cachedFiles,
 	})
@@ -167,7 +172,7 @@ func (s *store) serve(ctx context.Context) error {
 	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
 	s.uploader.Slowdown, s.uploader.IdleCores, s.uploader.Keys = s.slowdown, s.idleCores, n.ArchiveKeys
-	s.fetcher = history.NewFetcher()
+	s.startHistory()
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())
 	s.openCopies()
@@ -198,6 +203,8 @@ func (s *store) serve(ctx context.Context) error {
 	wg.Go(func() { s.keepReservations(running) })
 	wg.Go(func() { s.keepLosses(running) })
 	wg.Go(func() { s.uploader.Run(running) })
+	wg.Go(func() { s.history.Run(running) })
+	wg.Go(func() { s.tendHistory(running) })
 	wg.Go(func() { n.ReportHealth(running, s.net.Connected, s.tellHealth) })
 	<-ctx.Done()
 	s.handOver()

@@ -59,7 +59,8 @@ type Node struct {
 	// Stalls has the longest among a store's homes.
 	Stalls []Stall `json:"stalls,omitempty"`
 	// FailingTimers has the cells, among those, with a timer that fails each time that it is fired.
-	FailingTimers []int `json:"failing_timers,omitempty"`
+	FailingTimers []int   `json:"failing_timers,omitempty"`
+	History       History `json:"history,omitzero"`
 }
 
 // nodes names the nodes whose reports show a fault.

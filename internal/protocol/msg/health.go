@@ -47,6 +47,8 @@ type Health struct {
 	// Outdated names up to MaxRolloutNames gateways that support less than the node to which they report.
 	Outdated []string
 	Clock    clustertime.Reading
+	// History is a store's.
+	History HistoryHealth
 }
 
 // MaxStalls bounds a Health's list of them.
@@ -125,4 +127,5 @@ func codeHealth(c *codec.Coder, h *Health) {
 	codec.Uint(c, &h.Version)
 	codec.Slice(c, &h.Outdated, MaxRolloutNames, codec.String)
 	codec.Struct(c, &h.Clock, clustertime.CodeReading)
+	codec.Struct(c, &h.History, codeHistoryHealth)
 }

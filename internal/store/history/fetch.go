@@ -24,6 +24,9 @@ type Miss interface {
 
 // Fetcher fetches the cold rows for which a store's loops wait. It shares nothing with the reads of the disk.
 type Fetcher struct {
+	// Fetches counts all that were asked for, and Failed those that gave no rows.
+	Fetches, Failed atomic.Uint64
+
 	ctx     context.Context
 	stop    context.CancelFunc
 	turns   chan struct{}
@@ -40,13 +43,18 @@ func NewFetcher() *Fetcher {
 
 // Start does not wait. It calls done from another goroutine, unless it reports false because too many wait.
 func (f *Fetcher) Start(miss Miss, done func(error)) bool {
+	f.Fetches.Add(1)
 	if f.open.Add(1) > maxFetches {
+		f.Failed.Add(1)
 		f.open.Add(-1)
 		return false
 	}
 	f.running.Go(func() {
 		err := f.fetch(miss)
 		f.open.Add(-1)
+		if err != nil {
+			f.Failed.Add(1)
+		}
 		done(err)
 	})
 	return true

@@ -1,0 +1,59 @@
+package msg
+
+import (
+	"strings"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+// maxCauseBytes bounds a HistoryFault's words.
+const maxCauseBytes = 400
+
+// HistoryHealth is what a store knows of cold history. It is zero in a cluster that has none.
+type HistoryHealth struct {
+	// Copies has those that have any.
+	Copies []ColdCopy
+	// Down counts the places that do not answer, and names no cell. Behind counts the copies that keep rows because a volume
+	// cannot be built or adopted, and Damaged the volumes with an object that no place has.
+	Down, Behind, Damaged HistoryFault
+	// Unfilled counts the homes with a place that has yet to be given all their volumes.
+	Unfilled int
+}
+
+// ColdCopy is the size, in one place, of the volumes that a copy has adopted.
+type ColdCopy struct {
+	Cell  cell.ID
+	Bytes uint64
+}
+
+// HistoryFault counts faults of one kind, and describes that of the lowest cell.
+type HistoryFault struct {
+	Count int
+	Cell  cell.ID
+	Cause string
+}
+
+// Note adds one.
+func (f *HistoryFault) Note(id cell.ID, cause error) {
+	if f.Count == 0 || id < f.Cell {
+		text := strings.Join(strings.Fields(cause.Error()), " ")
+		f.Cell, f.Cause = id, strings.ToValidUTF8(text[:min(len(text), maxCauseBytes)], "")
+	}
+	f.Count++
+}
+
+func codeHistoryHealth(c *codec.Coder, h *HistoryHealth) {
+	codec.Slice(c, &h.Copies, cell.Count, func(c *codec.Coder, v *ColdCopy) {
+		codec.Uint(c, &v.Cell)
+		codec.Uint(c, &v.Bytes)
+	})
+	for _, fault := range []*HistoryFault{&h.Down, &h.Behind, &h.Damaged} {
+		codec.Struct(c, fault, func(c *codec.Coder, f *HistoryFault) {
+			codec.Int(c, &f.Count)
+			codec.Uint(c, &f.Cell)
+			codec.String(c, &f.Cause)
+		})
+	}
+	codec.Int(c, &h.Unfilled)
+}

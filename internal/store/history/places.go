@@ -1,0 +1,220 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
+)
+
+const (
+	// A place is down once its reads have done nothing but fail for downAfter.
+	downAfter = 2 * time.Second
+	// probeTimeout is for a call about an empty object.
+	probeTimeout = 5 * time.Second
+	// probeName is such an object. Whether it is there means nothing.
+	probeName = ".cellgate-probe"
+	// maxSuspects bounds those that wait to be looked at. The routine audit finds any others.
+	maxSuspects = 1024
+	// keysLife spares most reads of cold rows a read of the file of keys.
+	keysLife = time.Second
+)
+
+// Places has a store's places, as its configuration has them at each moment. It is safe for concurrent use.
+type Places struct {
+	config func() *config.Cluster
+	// suspects has the names of objects that a read has found missing or altered.
+	suspects chan string
+
+	keys struct {
+		sync.Mutex
+		ring *keyring.Ring
+		err  error
+		of   *config.Cluster
+		at   time.Time
+	}
+
+	mu    sync.Mutex
+	byURL map[string]*place
+	sets  map[string]*placeSet
+}
+
+// placeSet is the places of the cells that share a setting.
+type placeSet struct {
+	*cold.Places
+	name string
+	all  []*place
+	// writable says that each has taken an object since the last build that failed. It is the builder's.
+	writable bool
+}
+
+// NewPlaces calls none of them.
+func NewPlaces(config func() *config.Cluster) *Places {
+	return &Places{config: config, suspects: make(chan string, maxSuspects), byURL: map[string]*place{}, sets: map[string]*placeSet{}}
+}
+
+// Of returns a cell's, or nil.
+func (p *Places) Of(id cell.ID) *cold.Places {
+	if set := p.setOf(id); set != nil {
+		return set.Places
+	}
+	return nil
+}
+
+// Keys returns the keys of `archive_key`, or nil without one. It reads their file again after keysLife, so that one can be added.
+func (p *Places) Keys() (*keyring.Ring, error) {
+	p.keys.Lock()
+	defer p.keys.Unlock()
+	if c := p.config(); c != p.keys.of || time.Since(p.keys.at) >= keysLife {
+		p.keys.ring, p.keys.err = c.ArchiveKeys()
+		p.keys.of, p.keys.at = c, time.Now()
+	}
+	return p.keys.ring, p.keys.err
+}
+
+func (p *Places) setOf(id cell.ID) *placeSet {
+	h := p.config().HistoryOf(id)
+	if h == nil {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	name := strings.Join(h.At, "\n")
+	if p.sets[name] != nil {
+		return p.sets[name]
+	}
+	set := &placeSet{name: name}
+	var all []cold.Place
+	for _, url := range h.At {
+		if p.byURL[url] == nil {
+			storage, err := archive.NewPlace(url)
+			invariant.Check(err == nil, "a configuration's places have been checked")
+			p.byURL[url] = &place{objectStore: storage, url: url}
+		}
+		set.all, all = append(set.all, p.byURL[url]), append(all, p.byURL[url])
+	}
+	set.Places, p.sets[name] = cold.NewPlaces(p.suspect, all[0], all[1:]...), set
+	return set
+}
+
+func (p *Places) suspect(object string) {
+	select {
+	case p.suspects <- object:
+	default:
+	}
+}
+
+func (s *placeSet) anyDown() bool {
+	return slices.ContainsFunc(s.all, func(p *place) bool { return p.whyDown() != nil })
+}
+
+// putEverywhere writes an empty object.
+func (s *placeSet) putEverywhere(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	for _, p := range s.all {
+		if err := p.Put(ctx, name, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// haveAll reports whether every place has an empty object.
+func (s *placeSet) haveAll(ctx context.Context, name string) (bool, error) {
+	for _, p := range s.all {
+		if found, err := p.has(ctx, name); !found {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// objectStore is an *archive.Place.
+type objectStore interface {
+	cold.Place
+	Begin(ctx context.Context) error
+}
+
+// place remembers whether its storage answers. While that is down it lets only one read through at a time, and fails the others at once.
+// Requests would otherwise each wait out their time, and fill the gateways' room for those that need no place.
+type place struct {
+	objectStore
+	url string
+
+	mu sync.Mutex
+	// failure is the last read's, if all have failed that began from failingSince on. trying says that the one read is under way.
+	failure      error
+	failingSince time.Time
+	answeredAt   time.Time
+	trying       bool
+}
+
+// whyDown returns nil unless it is.
+func (p *place) whyDown() error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.whyDownLocked()
+}
+
+func (p *place) whyDownLocked() error {
+	if p.failure != nil && time.Since(p.failingSince) >= downAfter {
+		return p.failure
+	}
+	return nil
+}
+
+// failing reports whether its last read has failed.
+func (p *place) failing() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.failure != nil
+}
+
+// Get implements cold.Place.
+func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	p.mu.Lock()
+	down, began := p.whyDownLocked(), time.Now()
+	if down != nil && p.trying {
+		p.mu.Unlock()
+		return nil, down
+	}
+	p.trying = p.trying || down != nil
+	p.mu.Unlock()
+
+	data, err := p.objectStore.Get(ctx, name, offset, length)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.trying = p.trying && down == nil
+	switch {
+	case err == nil || errors.Is(err, fs.ErrNotExist):
+		p.failure, p.answeredAt = nil, time.Now()
+	case errors.Is(ctx.Err(), context.Canceled), began.Before(p.answeredAt): // Another place was quicker, or it is only this object.
+	case p.failure == nil:
+		p.failure, p.failingSince = err, began
+	default:
+		p.failure = err
+	}
+	return data, err
+}
+
+func (p *place) has(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err := p.Get(ctx, name, 0, 1)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}

@@ -1,0 +1,166 @@
+package history
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
+)
+
+// A place that answers is probed every probeEvery, and one that has failed every second.
+const probeEvery = 10 * time.Second
+
+// States is a *state.Folder.
+type States interface {
+	History(id cell.ID) state.HistoryStatus
+	BuildVolume(ctx context.Context, id cell.ID, i int, end cell.Mark) (*cold.Volume, error)
+	AcceptsVolume(id cell.ID, i int, v *cold.Volume) error
+	AuditVolume(ctx context.Context, id cell.ID, i int, rest func() error) (mended int, err error)
+}
+
+// Store is what a Service needs of its store.
+type Store struct {
+	States States
+	Places *Places
+	Log    *slog.Logger
+	// IsHome reports whether the store is a cell's home, as far as it knows.
+	IsHome func(cell.ID) bool
+	// Slowdown multiplies the rests of work in the background.
+	Slowdown func() time.Duration
+}
+
+// Service builds and audits a store's volumes.
+type Service struct {
+	Store
+	// Built counts volumes, and Mended the objects that have been written again.
+	Built, Mended atomic.Uint64
+
+	mu     sync.Mutex
+	builds [cell.Count]build
+	// troubled has the volumes that are to be audited until they pass, by folder.
+	troubled map[string]*trouble
+	// unfilled has the homes with a place that is not known to have all their volumes.
+	unfilled cell.Set
+	// probed has the places that are in use.
+	probed []*place
+
+	// buildDue wakes the builder.
+	buildDue chan struct{}
+}
+
+// NewService returns one that does nothing until it is Run.
+func NewService(store Store) *Service {
+	return &Service{Store: store, troubled: map[string]*trouble{}, buildDue: make(chan struct{}, 1)}
+}
+
+// Run works until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	for _, work := range []func(context.Context){s.runBuilder, s.runAudits, s.runMender, s.runProbes} {
+		wg.Go(func() { work(ctx) })
+	}
+	wg.Wait()
+}
+
+// volumes returns those that a copy's state names.
+func (s *Service) volumes(id cell.ID) (volumes []*cold.Volume) {
+	for _, p := range s.States.History(id).Periods {
+		if p.Volume != nil {
+			volumes = append(volumes, p.Volume)
+		}
+	}
+	return volumes
+}
+
+// runProbes finds that a place is down, or has come back, though nothing else calls it. So a wrong one shows
+// as soon as a period has ended, and not only when that is to go cold.
+func (s *Service) runProbes(ctx context.Context) {
+	probedAt := map[*place]time.Time{}
+	for range clock.Every(ctx, time.Second) {
+		inUse, hasVolumes := s.placesInUse()
+		s.mu.Lock()
+		s.probed = inUse
+		s.mu.Unlock()
+		var wg sync.WaitGroup
+		for _, p := range inUse {
+			if p.failing() || time.Since(probedAt[p]) >= probeEvery {
+				probedAt[p] = time.Now()
+				wg.Go(func() { s.probe(ctx, p, !hasVolumes[p]) })
+			}
+		}
+		wg.Wait()
+	}
+}
+
+// placesInUse returns the places of the store's copies that have ended a period, and which of those should have volumes.
+func (s *Service) placesInUse() (inUse []*place, hasVolumes map[*place]bool) {
+	hasVolumes = map[*place]bool{}
+	for id := range cell.Count {
+		periods := s.States.History(cell.ID(id)).Periods
+		set := s.Places.setOf(cell.ID(id))
+		for i := 0; set != nil && len(periods) > 0 && i < len(set.all); i++ {
+			p := set.all[i]
+			if !slices.Contains(inUse, p) {
+				inUse = append(inUse, p)
+			}
+			hasVolumes[p] = hasVolumes[p] || periods[0].Volume != nil
+		}
+	}
+	return inUse, hasVolumes
+}
+
+// probe begins a folder only while it should be empty. Later, one without its marker is more likely unmounted than new.
+func (s *Service) probe(ctx context.Context, p *place, mayBegin bool) {
+	wasDown := p.whyDown() != nil
+	_, err := p.has(ctx, probeName)
+	if err != nil && mayBegin {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		if p.Begin(ctx) == nil {
+			_, err = p.has(ctx, probeName)
+		}
+	}
+	if err == nil && wasDown {
+		s.Log.Info("a place of cold history answers again", "place", p.url)
+	}
+}
+
+// Health describes the store's cold history.
+func (s *Service) Health() (h msg.HistoryHealth) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.probed {
+		if err := p.whyDown(); err != nil {
+			h.Down.Note(0, err)
+		}
+	}
+	for i := range cell.Count {
+		id := cell.ID(i)
+		status := s.States.History(id)
+		if status.Bytes > 0 {
+			h.Copies = append(h.Copies, msg.ColdCopy{Cell: id, Bytes: uint64(status.Bytes)})
+		}
+		if b := &s.builds[id]; b.due != nil && b.failure != nil {
+			h.Behind.Note(id, b.failure)
+		} else if status.Failure != nil {
+			h.Behind.Note(id, status.Failure)
+		}
+		if s.unfilled.Has(id) {
+			h.Unfilled++
+		}
+	}
+	for _, t := range s.troubled {
+		if t.damage != nil {
+			h.Damaged.Note(t.cell, t.damage)
+		}
+	}
+	return h
+}
