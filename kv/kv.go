@@ -42,6 +42,14 @@ type Layered interface {
 	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
+// Miss may be the error of a Get whose row is in cold history. The call runs again once that has been fetched, which takes
+// tens of milliseconds. A search can spare itself most of those waits: find the Miss with errors.As, and say what comes next.
+type Miss interface {
+	error
+	// Expect has another row fetched at the same time. It copies the key, and passes over all but the first 64.
+	Expect(key []byte)
+}
+
 // AccessHints tells a storage engine how a machine reads. Each byte is the first
 // of some keys. They affect only speed.
 type AccessHints struct {

@@ -2,11 +2,12 @@ package wallet
 
 import (
 	"encoding/binary"
+	"errors"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // An entry is dated no earlier than the one before it, so that a statement can search by halves, and a clock that is behind
@@ -44,24 +45,86 @@ func (a *account) mayFollow(l *line) bool {
 	return l.UnixMicro <= a.unixMicro || slices.Contains(a.falls.versions(), l.Version+1)
 }
 
-// boundary returns where a ledger stood after its last entry that is dated before a time. So entries
-// that are dated in the future count as made when the time fell, and no boundary before that moves.
-func (t *tables) boundary(id string, a *account, unixMicro int64) Boundary {
-	if a.unixMicro < unixMicro {
-		return Boundary{a.version, a.balance}
+// A search that meets a cold entry has those of its next searchAhead steps fetched at once, whichever way it will turn.
+const searchAhead = 3
+
+// statement seeks both ends in step, so that they wait for cold entries together.
+func (t *tables) statement(id string, a *account, from, until int64) Statement {
+	ends := [2]search{t.beginSearch(id, a, from), t.beginSearch(id, a, until)}
+	for t.Err() == nil && (ends[0].open() || ends[1].open()) {
+		t.step(id, &ends[0])
+		t.step(id, &ends[1])
 	}
-	reached := func(version uint64) bool { return t.line(id, version).UnixMicro >= unixMicro }
-	first, last := uint64(1), a.version
+	if miss, ok := errors.AsType[kv.Miss](t.Err()); ok {
+		t.expect(miss, id, ends[0], searchAhead)
+		t.expect(miss, id, ends[1], searchAhead)
+	}
+	return Statement{t.boundary(id, a, ends[0]), t.boundary(id, a, ends[1])}
+}
+
+// search looks by halves for the last entry that is dated before a time. That is one of low through high, and zero is none.
+type search struct {
+	unixMicro int64
+	low, high uint64
+}
+
+func (s search) open() bool     { return s.low < s.high }
+func (s search) middle() uint64 { return s.high - (s.high-s.low)/2 }
+
+// halves returns where it goes on if the middle entry is dated at its time or later, and where if before.
+func (s search) halves() (lower, upper search) {
+	return search{s.unixMicro, s.low, s.middle() - 1}, search{s.unixMicro, s.middle(), s.high}
+}
+
+// beginSearch picks the last run that begins before the time. So entries that are dated
+// in the future count as made when the time fell, and no boundary before that moves.
+func (t *tables) beginSearch(id string, a *account, unixMicro int64) search {
+	s := search{unixMicro, 0, a.version}
+	if a.unixMicro < unixMicro {
+		s.low = s.high
+		return s
+	}
 	for _, fall := range slices.Backward(a.falls.versions()) {
-		if !reached(fall) {
-			first = fall
+		if t.line(id, fall).UnixMicro < unixMicro {
+			s.low = fall
 			break
 		}
-		last = fall - 1
+		s.high = fall - 1
 	}
-	earlier := first - 1 + uint64(sort.Search(int(last+1-first), func(i int) bool { return reached(first + uint64(i)) }))
-	if earlier == 0 {
+	return s
+}
+
+// step leaves the search as it is after a failure.
+func (t *tables) step(id string, s *search) {
+	if !s.open() || t.Err() != nil {
+		return
+	}
+	dated := t.line(id, s.middle()).UnixMicro
+	switch lower, upper := s.halves(); {
+	case t.Err() != nil:
+	case dated >= s.unixMicro:
+		*s = lower
+	default:
+		*s = upper
+	}
+}
+
+func (t *tables) expect(miss kv.Miss, id string, s search, steps int) {
+	if steps > 0 && s.open() {
+		lower, upper := s.halves()
+		miss.Expect(ledgerKey(t.Key, id, s.middle()))
+		t.expect(miss, id, lower, steps-1)
+		t.expect(miss, id, upper, steps-1)
+	}
+}
+
+// boundary returns where the ledger stood after the entry that a search has found.
+func (t *tables) boundary(id string, a *account, s search) Boundary {
+	switch {
+	case a.unixMicro < s.unixMicro:
+		return Boundary{a.version, a.balance}
+	case s.low == 0 || t.Err() != nil:
 		return Boundary{}
 	}
-	return Boundary{earlier, t.line(id, earlier).Balance}
+	return Boundary{s.low, t.line(id, s.low).Balance}
 }

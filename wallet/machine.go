@@ -143,7 +143,7 @@ func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command, a 
 	case c.Op == OpEntries:
 		return m.entries(state, c, a)
 	case c.Op == OpStatement:
-		return Result{Statement: Statement{t.boundary(c.Account, a, c.From), t.boundary(c.Account, a, c.Until)}}
+		return Result{Statement: t.statement(c.Account, a, c.From, c.Until)}
 	case c.Op == OpHoldStatus:
 		return t.holdStatus(c, a, age)
 	case c.Op == OpHolds:

@@ -16,11 +16,26 @@ const readsAtOnce, readBytes = 32, 512 << 10
 
 // Get returns a key's value, or nil. Unless MayHave is true, it calls no place.
 func (h *History) Get(ctx context.Context, key []byte) ([]byte, error) {
-	rows, err := h.readGroups(ctx, []span{{key, above(key)}}, true)
-	if err != nil || len(rows[0]) == 0 || len(rows[0][0].value) == 0 {
+	values, err := h.GetAll(ctx, [][]byte{key})
+	if err != nil {
 		return nil, err
 	}
-	return rows[0][0].value, nil
+	return values[0], nil
+}
+
+// GetAll is like Get, for different keys in rising order. It reads them all at once.
+func (h *History) GetAll(ctx context.Context, keys [][]byte) ([][]byte, error) {
+	spans, values := make([]span, len(keys)), make([][]byte, len(keys))
+	for i, key := range keys {
+		spans[i] = span{key, above(key)}
+	}
+	found, err := h.readGroups(ctx, spans, true)
+	for i, rows := range found {
+		if len(rows) > 0 && len(rows[0].value) > 0 {
+			values[i] = rows[0].value
+		}
+	}
+	return values, err
 }
 
 // ScanRun is like Scan. In a numbered table it visits only the keys that differ from from in no more than

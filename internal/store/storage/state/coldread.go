@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // A copy's own reads never call a place. If the index says that one may have a row, and the row has not lately
@@ -22,6 +23,9 @@ import (
 
 // A scan's cold rows are fetched pieceBytes at a time.
 const pieceBytes = 128 << 10
+
+// maxExpected is the limit that kv.Miss states.
+const maxExpected = 64
 
 var errIncomplete = fmt.Errorf("%w: the copy has not yet indexed the history that it inherited", cold.ErrUnavailable)
 
@@ -45,6 +49,17 @@ type ColdMiss struct {
 	coldRead
 	// incomplete says that the index could not be asked.
 	incomplete bool
+	// expected has the keys that a Get's caller will read next.
+	expected [][]byte
+}
+
+var _ kv.Miss = (*ColdMiss)(nil)
+
+// Expect implements kv.Miss.
+func (m *ColdMiss) Expect(key []byte) {
+	if len(key) > 0 && len(m.expected) < maxExpected {
+		m.expected = append(m.expected, bytes.Clone(key))
+	}
 }
 
 func (*ColdMiss) Error() string { return "the row may be in cold history, and has not been fetched" }
@@ -68,17 +83,14 @@ func (m *ColdMiss) Fetch(ctx context.Context) error {
 	}
 	h := s.readable(segments, p)
 	defer h.Release()
-	piece, err := m.fetch(ctx, h)
-	switch {
-	case err == nil:
-		s.folder.coldRows.put(pieceKey{s.name, segments.Adopted(), m.coldRead}, piece)
-	case !isCold(err):
-		if _, local := errors.AsType[*immutable.Error](err); local && isFault(err) {
-			s.report(err)
-		}
-		return fmt.Errorf("%w: %q", cold.ErrUnavailable, err.Error())
+	err := m.fetch(ctx, h, func(r coldRead, p *piece) { s.folder.coldRows.put(pieceKey{s.name, segments.Adopted(), r}, p) })
+	if err == nil || isCold(err) {
+		return err
 	}
-	return err
+	if _, local := errors.AsType[*immutable.Error](err); local && isFault(err) {
+		s.report(err)
+	}
+	return fmt.Errorf("%w: %q", cold.ErrUnavailable, err.Error())
 }
 
 // isCold reports whether an error is the places', or a volume's.
@@ -86,27 +98,46 @@ func isCold(err error) bool {
 	return errors.Is(err, cold.ErrUnavailable) || errors.Is(err, cold.ErrDamaged)
 }
 
-func (r coldRead) fetch(ctx context.Context, h *cold.History) (*piece, error) {
-	p, from, to := new(piece), []byte(r.from), []byte(r.to)
-	add := func(key, value []byte) bool {
-		if r.kind == coldScan && len(p.rows) >= pieceBytes {
-			p.next = string(key)
-			return false
-		}
-		p.rows = addRow(p.rows, key, value, integrity.Hash(key, value))
-		return true
-	}
-	switch r.kind {
+func (m *ColdMiss) fetch(ctx context.Context, h *cold.History, keep func(coldRead, *piece)) (err error) {
+	p, from, to := new(piece), []byte(m.from), []byte(m.to)
+	switch m.kind {
 	case coldGet:
-		value, err := h.Get(ctx, from)
-		if value != nil {
-			add(from, value)
-		}
-		return p, err
+		return fetchKeys(ctx, h, slices.Concat(m.expected, [][]byte{from}), keep)
 	case coldRun:
-		return p, h.ScanRun(ctx, from, to, func(key, value []byte) bool { return len(key) != len(from) || add(key, value) })
+		err = h.ScanRun(ctx, from, to, func(key, value []byte) bool {
+			if len(key) == len(from) {
+				p.add(key, value)
+			}
+			return true
+		})
+	case coldScan:
+		err = h.Scan(ctx, 0, len(h.Volumes()), from, to, func(key, value []byte) bool {
+			if len(p.rows) < pieceBytes {
+				p.add(key, value)
+			} else {
+				p.next = string(key)
+			}
+			return p.next == ""
+		})
 	}
-	return p, h.Scan(ctx, 0, len(h.Volumes()), from, to, add)
+	if err == nil {
+		keep(m.coldRead, p)
+	}
+	return err
+}
+
+func fetchKeys(ctx context.Context, h *cold.History, keys [][]byte, keep func(coldRead, *piece)) error {
+	slices.SortFunc(keys, bytes.Compare)
+	keys = slices.CompactFunc(keys, bytes.Equal)
+	values, err := h.GetAll(ctx, keys)
+	for i := 0; i < len(keys) && err == nil; i++ {
+		p := new(piece)
+		if values[i] != nil {
+			p.add(keys[i], values[i])
+		}
+		keep(coldRead{kind: coldGet, from: string(keys[i])}, p)
+	}
+	return err
 }
 
 // holdApplied returns the segments, and the periods as applied. The caller releases the segments.
@@ -143,7 +174,7 @@ func (c coldReader) fetched(kind coldKind, from, to []byte) (*piece, error) {
 	if !c.scanning {
 		c.folder.missedAt.Store(new(time.Now()))
 	}
-	return nil, &ColdMiss{c.State, r, incomplete}
+	return nil, &ColdMiss{c.State, r, incomplete, nil}
 }
 
 func mayHave(h *cold.History, kind coldKind, from, to []byte) (bool, error) {

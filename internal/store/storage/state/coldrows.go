@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"sync"
 
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -18,6 +19,10 @@ type piece struct {
 }
 
 var emptyPiece = new(piece)
+
+func (p *piece) add(key, value []byte) {
+	p.rows = addRow(p.rows, key, value, integrity.Hash(key, value))
+}
 
 // pieceKey has how many volumes were read, since a later one may have more rows.
 type pieceKey struct {
