@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 )
 
 func cellAcceptCommand(app cellgate.App) *cobra.Command {
@@ -32,7 +33,7 @@ the cell opens on that copy, and the others are refilled from it. Run it with
 --dry-run on each of the cell's stores first, and accept only one copy.`,
 		Example: "  cellgate cell accept 17 --name a-store-1 --dry-run --config /etc/cellgate/cluster.yaml",
 	}, func(w io.Writer, dir string, id cell.ID, dryRun bool) error {
-		found, err := storage.Accept(dir, id, app.Schema, dryRun)
+		found, err := storage.Accept(dir, id, app.Schema, state.HistoryConfig{}, dryRun)
 		if err != nil {
 			return err
 		}

@@ -4,9 +4,11 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -38,10 +40,10 @@ func TestACopyWhoseCountIsBehindIsAcceptedWithTheCountRaised(t *testing.T) {
 	must(t, e.Close())
 
 	cannotMend := kv.Schema{Numbered: "n", Counters: struct{ kv.Counters }{oneCounter{}}}
-	if _, err := state.Accept(fs, path, 1, cannotMend, false); err == nil || !strings.Contains(err.Error(), "would overwrite history") {
+	if _, err := state.Accept(fs, path, 1, cannotMend, state.HistoryConfig{}, false); err == nil || !strings.Contains(err.Error(), "would overwrite history") {
 		t.Fatal("with a count that stays behind:", err)
 	}
-	_, err = state.Accept(fs, path, 1, schema, false)
+	_, err = state.Accept(fs, path, 1, schema, state.HistoryConfig{}, false)
 	must(t, err)
 	e = open(t, Options{FS: fs, Schema: schema})
 	defer e.Close()
@@ -49,4 +51,34 @@ func TestACopyWhoseCountIsBehindIsAcceptedWithTheCountRaised(t *testing.T) {
 	if string(count) != "2" {
 		t.Errorf("the count is %q: %v", count, err)
 	}
+}
+
+// The count's rows are all cold, and a period that has ended is not.
+func TestAnAcceptedCopyKeepsItsColdHistoryAndGoesOnWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, schema := newColdLog(), kv.Schema{AppendOnly: "k", Numbered: "n", Counters: oneCounter{}}
+		c := l.newCopy(t, Options{})
+		c.opts.Schema = schema
+		c.restart()
+		l.add(kv.Changes{}.Add([]byte("c"), []byte("2")).Add([]byte("n1"), []byte("x")).Add([]byte("n2"), []byte("y")))
+		c.goCold()
+		l.add(kv.Changes{}.Add([]byte("k1"), []byte("x")))
+		l.endPeriod()
+		l.add(kv.Changes{}.Add([]byte("k2"), []byte("y")))
+		c.follow(100)
+		must(t, c.States().Current(1).Plant(state.WrongRow{Key: []byte("c"), Value: []byte("1"), OnDisk: true}))
+		must(t, c.Close())
+
+		path := c.fs.PathJoin(dataDir, stateDir)
+		if _, err := state.Accept(c.fs, path, 1, schema, state.HistoryConfig{}, false); !errors.Is(err, cold.ErrUnavailable) {
+			t.Fatal("with no place:", err)
+		}
+		_, err := state.Accept(c.fs, path, 1, schema, c.opts.History, false)
+		must(t, err)
+		c.Engine = open(t, c.opts)
+		c.compare()
+		c.sendCold(1)
+		c.restart()
+		c.compare()
+	})
 }

@@ -456,6 +456,37 @@ func TestAnIndexThatIsLostOrDamagedNeverHidesAKey(t *testing.T) {
 	}
 }
 
+func TestARepairKeepsToTheEndsOfPeriods(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newColdLog()
+		c, lender := l.newCopy(t, Options{}), l.newCopy(t, Options{})
+		l.pay(20)
+		c.goCold()
+		l.pay(20)
+		l.endPeriod()
+		l.pay(20)
+		c.follow(100)
+		lender.follow(7)
+		must(t, c.Close())
+		for _, path := range find(t, c.fs, dataDir, "segment-") {
+			must(t, c.fs.Remove(path))
+		}
+		c.Engine = open(t, c.opts)
+		for range 2 {
+			r := c.States().Repair(1)
+			for _, n := range lender.States().Lend(1, r.Want) {
+				contents, err := lender.States().ReadLent(1, n.String(), make([]byte, 1<<20), 0)
+				must(t, errors.Join(err, r.Add(n, bytes.NewReader(contents))))
+			}
+			must(t, r.Finish())
+			r.Close()
+		}
+		time.Sleep(time.Minute)
+		c.sendCold(1)
+		c.compare()
+	})
+}
+
 func TestInheritedRowsAreUnavailableUntilTheyAreIndexed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old, l := newColdLog(), newColdLog()

@@ -40,8 +40,8 @@ func CopySeed(from, to string, id cell.ID) error {
 }
 
 // Accept is state.Accept.
-func Accept(dir string, id cell.ID, schema kv.Schema, dryRun bool) (state.Findings, error) {
-	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, schema, dryRun)
+func Accept(dir string, id cell.ID, schema kv.Schema, history state.HistoryConfig, dryRun bool) (state.Findings, error) {
+	return state.Accept(vfs.Default, vfs.Default.PathJoin(dir, stateDir), id, schema, history, dryRun)
 }
 
 // Revive is state.Revive, for a cell that the store knows to be closed. It refuses a state for which the copy would drop a later log.

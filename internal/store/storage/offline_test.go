@@ -32,7 +32,7 @@ func TestADryRunChangesNoByteAndADiscardOnlyItsCopy(t *testing.T) {
 		must(t, os.WriteFile(filepath.Join(dir, leftover), []byte("left"), 0o600))
 	}
 	before := contentsOf(t, dir)
-	_, refusal := Accept(dir, 1, keySchema, true)
+	_, refusal := Accept(dir, 1, keySchema, state.HistoryConfig{}, true)
 	last, err := Discard(dir, 1, true)
 	if err != nil || refusal == nil || int(last.Position) != len(rewrites) || !maps.Equal(before, contentsOf(t, dir)) {
 		t.Fatalf("the dry runs changed the folder, or gave %v, %v and %v", last, err, refusal)

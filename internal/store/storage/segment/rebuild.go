@@ -7,19 +7,19 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
 // ErrIncomplete means that other copies' segments do not add up to the one that is to be rebuilt.
 var ErrIncomplete = errors.New("the other copies do not have all its rows")
 
-// Lacking names one segment that would make a state whole. The state has the segments listed, oldest first, of which
-// those in bad are damaged. Any that it has lost altogether show only in its total, and lay in the gaps between the others.
-func Lacking(listed, bad []Name, applied cell.Position, total uint64) (_ Name, ok bool) {
+// Lacking names one segment that would make a stretch of a state whole. That has the segments listed, oldest first, of which
+// those in bad are damaged. Any that it has lost altogether show only in its digest, and lay in the gaps between the others.
+func Lacking(listed, bad []Name, whole Name) (_ Name, ok bool) {
 	holes := slices.Clone(bad)
-	if Total(listed) != total {
-		var end cell.Position
-		for _, n := range append(slices.Clone(listed), Name{From: applied}) {
+	if Total(listed) != whole.Digest {
+		end := whole.From
+		for _, n := range append(slices.Clone(listed), Name{From: whole.To}) {
 			if n.From > end {
 				holes = append(holes, Name{From: end, To: n.From})
 			}
@@ -32,7 +32,7 @@ func Lacking(listed, bad []Name, applied cell.Position, total uint64) (_ Name, o
 		return Name{}, false
 	}
 	slices.SortFunc(holes, Name.compare)
-	span := Name{From: holes[0].From, To: holes[len(holes)-1].To, Digest: total}
+	span := Name{From: holes[0].From, To: holes[len(holes)-1].To, Digest: whole.Digest}
 	for _, n := range listed {
 		if n.To <= span.From || span.To <= n.From {
 			span.Digest -= n.Digest
@@ -107,4 +107,33 @@ func (w *Writer) addDifference(segments, less []*Segment) error {
 		return errAdd == nil
 	})
 	return cmp.Or(err, errLess, errAdd)
+}
+
+// Rewrite durably writes another folder's segment in the set's, with each row's value as valueOf gives it, and new checksums and digests. The result is for With.
+func (s *Set) Rewrite(g *Segment, valueOf func(key, stored []byte) ([]byte, error), rest func() error) (*Segment, error) {
+	w := s.NewWriter()
+	defer w.Discard()
+	var failure error
+	var row []byte
+	err := scanNewest([]*Segment{g}, nil, nil, true, func(key, stored []byte) bool {
+		var value []byte
+		value, failure = valueOf(key, stored)
+		row = append(row[:0], value...)
+		if len(row) > 0 {
+			row = integrity.AppendChecksum(row, integrity.Hash(key, row))
+		}
+		failure = cmp.Or(failure, w.Add(key, row))
+		return failure == nil
+	})
+	if err := cmp.Or(err, failure); err != nil {
+		return nil, err
+	}
+	var replaced integrity.Digests
+	for _, t := range g.tables {
+		replaced.Add(t.table, t.sum-t.change)
+	}
+	for i, t := range w.tables {
+		w.tables[i].change = t.sum - replaced.Table(t.table)
+	}
+	return w.Finish(g.From, g.To, rest)
 }

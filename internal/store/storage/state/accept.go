@@ -33,9 +33,11 @@ type Findings struct {
 
 // Accept takes a wrong state's rows for the truth, in a folder that is not open: they get new checksums, and
 // provisional digests. It refuses a state with which nothing is wrong. A dry run only looks.
-func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, dryRun bool) (Findings, error) {
+// It reads the numbered tables' cold rows too, since a count may be behind only those.
+func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, history HistoryConfig, dryRun bool) (Findings, error) {
 	f := offlineFolder(fs, dir)
 	defer f.Close()
+	f.Config.History = history
 	n, found, err := f.findLive(id)
 	if err == nil && !found {
 		err = errors.New("the store has no state of that cell")
@@ -69,7 +71,9 @@ func (f *Folder) examine(n name, schema kv.Schema) (Findings, error) {
 		if err := findings.gather(rows); err != nil || schema.Counters == nil {
 			return err
 		}
-		return findings.recount(rows, schema)
+		v := &View{state: s, flushedRows: rows}
+		defer v.releaseHistory()
+		return findings.recount(uncheckedRows{v}, schema)
 	})
 	return findings, err
 }
@@ -100,8 +104,7 @@ func (findings *Findings) gather(rows flushedRows) error {
 }
 
 // recount has the application mend each breach of the rule of kv.Counters.
-func (findings *Findings) recount(rows flushedRows, schema kv.Schema) error {
-	state := uncheckedRows{rows}
+func (findings *Findings) recount(state kv.Reader, schema kv.Schema) error {
 	behind, err := countsBehind(state, schema)
 	if err != nil {
 		return err
@@ -128,10 +131,7 @@ func countsBehind(state kv.Reader, schema kv.Schema) (behind map[string]uint64, 
 	behind = map[string]uint64{}
 	var counter []byte
 	var count uint64
-	err := state.Scan(firstKey, nil, func(key, _ []byte) bool {
-		if !schema.IsNumbered(key[0]) {
-			return true
-		}
+	visit := func(key, _ []byte) bool {
 		its, n := schema.Counters.Number(nil, key)
 		if !bytes.Equal(its, counter) {
 			var value []byte
@@ -145,18 +145,26 @@ func countsBehind(state kv.Reader, schema kv.Schema) (behind map[string]uint64, 
 			behind[string(counter)] = max(behind[string(counter)], n)
 		}
 		return failure == nil
-	})
-	return behind, errors.Join(err, failure)
+	}
+	for _, table := range []byte(schema.Numbered) {
+		if err := errors.Join(state.Scan([]byte{table}, kv.TableEnd(table), visit), failure); err != nil {
+			return nil, err
+		}
+	}
+	return behind, nil
 }
 
 // uncheckedRows is a kv.Reader that gives even the rows which fail their checksums.
-type uncheckedRows struct{ rows flushedRows }
+type uncheckedRows struct{ *View }
 
 func (u uncheckedRows) Get(key []byte) ([]byte, error) {
-	stored, _, err := u.rows.getStored(key)
-	return uncheckedValue(stored), err
+	stored, known, err := u.getStored(key)
+	if known || err != nil {
+		return uncheckedValue(stored), err
+	}
+	return u.getCold(key)
 }
 
 func (u uncheckedRows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	return u.rows.scanStored(from, to, func(key, stored []byte) bool { return visit(key, uncheckedValue(stored)) })
+	return u.withCold().scanStored(from, to, func(key, stored []byte) bool { return visit(key, uncheckedValue(stored)) })
 }

@@ -71,6 +71,8 @@ type Repair struct {
 	state *State
 	// listed has the state's segments at the start, and sound those that were not found damaged.
 	listed, sound []segment.Name
+	// floor is where those begin.
+	floor cell.Position
 	// scratch has the fetched ones. It has no marker, so a start removes it.
 	scratch segment.Dir
 	fetched []segment.Name
@@ -99,14 +101,23 @@ func (r *Repair) survey(totalOf func([]segment.Name) uint64) (lacking bool) {
 	s := r.state
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
-	flushed := s.Flushed().Position
-	r.listed = s.segmentsThrough(flushed)
-	total := totalOf(r.listed)
+	flushed, p, floor := s.Flushed().Position, s.mu.flushedPeriods, s.segments().Beneath()
+	var h *header
 	if db := s.database(); db != nil {
-		if h, err := readHeader(db); err == nil {
-			flushed, total, r.listed = h.applied.Position, h.sealed, s.segmentsThrough(h.applied.Position)
-		}
+		h, _ = readHeader(db) // It may be what is damaged.
 	}
+	if h != nil {
+		flushed = h.applied.Position
+	}
+	if h != nil && s.IsUnopened() {
+		p, floor = s.findFloor()
+	}
+	r.floor, r.listed = floor.End, segment.Above(s.segmentsThrough(flushed), floor.End)
+	local := segment.Name{From: floor.End, To: flushed, Digest: totalOf(append(slices.Clip(r.listed), segment.Name{Digest: floor.Digests.Total()}))}
+	if h != nil {
+		local.Digest = h.sealed
+	}
+	local.Digest -= floor.Digests.Total()
 	var bad []segment.Name
 	disk := segment.Dir{FS: files.FromDisk(s.fs), Path: s.path()}
 	for _, n := range r.listed {
@@ -116,8 +127,42 @@ func (r *Repair) survey(totalOf func([]segment.Name) uint64) (lacking bool) {
 			r.sound = append(r.sound, n)
 		}
 	}
-	r.Want, lacking = segment.Lacking(r.listed, bad, flushed, total)
+	for _, stretch := range stretches(local, r.listed, p.all[floor.Volumes:], floor.Digests.Total()) {
+		r.Want, lacking = segment.Lacking(within(r.listed, stretch), within(bad, stretch), stretch)
+		if lacking {
+			break
+		}
+	}
 	return lacking
+}
+
+// findFloor reads an unopened state's periods and cold index, or else gives those of an empty one. The floor's History is not to be used.
+func (s *State) findFloor() (*periods, *segment.Floor) {
+	if p, err := s.folder.readPeriods(s.database()); err == nil {
+		if floor, release, err := s.openFloor(p); err == nil {
+			release()
+			return p, floor
+		}
+	}
+	return noPeriods, noPeriods.floor(nil)
+}
+
+// stretches divides a state's local rows at the ends of its periods, which no segment may cross. The cold ones add up to before.
+func stretches(local segment.Name, listed []segment.Name, periods []Period, before uint64) (all []segment.Name) {
+	noneLost := segment.Total(listed) == local.Digest
+	for _, p := range periods {
+		stretch := segment.Name{From: local.From, To: p.End.Position, Digest: p.sealed - before}
+		if noneLost {
+			stretch.Digest = segment.Total(within(listed, stretch))
+		}
+		all, before = append(all, stretch), p.sealed
+		local.From, local.Digest = stretch.To, local.Digest-stretch.Digest
+	}
+	return append(all, local)
+}
+
+func within(names []segment.Name, stretch segment.Name) []segment.Name {
+	return slices.DeleteFunc(slices.Clone(names), func(n segment.Name) bool { return n.To <= stretch.From || n.To > stretch.To })
 }
 
 // segmentsThrough leaves out those that a flush has added before it failed.
@@ -149,7 +194,7 @@ func (r *Repair) Finish() error {
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
 	// It may have been sound meanwhile, and have merged some.
-	if now := s.segmentNames(); s.Sound() || s.checkCurrent() != nil || !slices.Equal(now[:min(len(now), len(r.listed))], r.listed) {
+	if now := segment.Above(s.segmentNames(), r.floor); s.Sound() || s.checkCurrent() != nil || !slices.Equal(now[:min(len(now), len(r.listed))], r.listed) {
 		return ErrReplaced
 	}
 	var g *segment.Segment

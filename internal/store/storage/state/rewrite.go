@@ -41,6 +41,12 @@ func (s *State) buildFrom(from flushedRows, mended map[string][]byte, valueOf fu
 		s.changeSegments(func(*segment.Set) *segment.Set { return s.segmentDir().Empty(from.segments.Schema()) })
 	}
 	h := &header{applied: from.header.applied}
+	if p := from.header.periods; p != nil && len(p.all) > 0 {
+		if err := s.rewriteSealed(from.segments, p, valueOf); err != nil {
+			return err
+		}
+		h.digests, from.segments = *s.segments().Digests(), nil // Only the hot rows are left.
+	}
 	h.digests.Provisional = true
 	var failure, unread error
 	err := s.build(h, func(put func(key, value []byte) error) error {
@@ -76,4 +82,30 @@ func (s *State) buildFrom(from flushedRows, mended map[string][]byte, valueOf fu
 		return fmt.Errorf("%s does not read back as it was written: %v", s.path(), err) //nolint:errorlint // It must not pass for damage to the old state.
 	}
 	return err
+}
+
+// rewriteSealed gives an empty state the cold history of another, and its segments one by one, so that none crosses the end of a period.
+func (s *State) rewriteSealed(old *segment.Set, p *periods, valueOf func(key, stored []byte) ([]byte, error)) error {
+	if _, err := s.openToWrite(); err != nil {
+		return err
+	}
+	for _, file := range old.ColdFiles() {
+		if err := s.fs.Link(s.fs.PathJoin(old.Cold().Dir.Path, file), s.fs.PathJoin(s.path(), file)); err != nil {
+			return err
+		}
+	}
+	floor, release, err := s.openFloor(p)
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.changeSegments(func(empty *segment.Set) *segment.Set { return empty.On(floor) })
+	for _, g := range old.Segments() {
+		next, err := s.segments().Rewrite(g, valueOf, s.folder.ctx.Err)
+		if err != nil {
+			return err
+		}
+		s.addSegment(next)
+	}
+	return errors.Join(s.segments().AuditCold(s.folder.ctx.Err), files.SyncDir(s.fs, s.path()))
 }

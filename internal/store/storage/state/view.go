@@ -99,23 +99,34 @@ func (v *View) Get(key []byte) (value []byte, err error) {
 	stored, known, err := v.getStored(key)
 	switch {
 	case err != nil:
-	case known || v.segments.Beneath().Volumes == 0:
+	case known:
 		value, err = openRow(key, stored)
-	case v.incomplete():
-		err = errIncomplete
 	default:
-		value, err = v.Cold().Get(v.state.folder.ctx, key)
+		value, err = v.getCold(key)
 	}
 	return value, v.noteDamage(err)
 }
 
+func (v *View) getCold(key []byte) ([]byte, error) {
+	if v.incomplete() {
+		return nil, errIncomplete
+	} else if v.Cold() == nil {
+		return nil, nil
+	}
+	return v.Cold().Get(v.state.folder.ctx, key)
+}
+
 // Scan implements kv.Reader. It waits and fails as Get does.
 func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	return v.noteDamage(v.withCold().scanRows(from, to, visit))
+}
+
+func (v *View) withCold() flushedRows {
 	rows := v.flushedRows
 	if v.segments.Beneath().Volumes > 0 {
 		rows.beneath = v.coldRows
 	}
-	return v.noteDamage(rows.scanRows(from, to, visit))
+	return rows
 }
 
 func (v *View) coldRows(from, to []byte) (_ rowSource, stop func()) {
@@ -245,9 +256,13 @@ func (v *View) noteDamage(err error) error {
 // Close releases the view.
 func (v *View) Close() error {
 	defer v.state.users.Done()
+	v.releaseHistory()
+	v.segments.Release()
+	return v.snapshot.Close()
+}
+
+func (v *View) releaseHistory() {
 	if v.history != nil {
 		v.history.Release()
 	}
-	v.segments.Release()
-	return v.snapshot.Close()
 }
