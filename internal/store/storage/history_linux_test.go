@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -351,7 +352,15 @@ func (w *transfers) readPage(b testing.TB, c *Copy, i int, next uint64) {
 			b.Fatalf("%s lacks version %d", w.ids[i], next)
 		}
 		began = next
-		must(b, c.ScanOlder(w.lineKey(i, next), w.lineKey(i, end), func(_, _ []byte) bool { next--; return true }))
+		must(b, fetching(b.Context(), func() error {
+			return c.ScanOlder(w.lineKey(i, next), w.lineKey(i, end), func(key, _ []byte) bool {
+				if !bytes.Equal(key, w.lineKey(i, next)) {
+					b.Errorf("%s has %q for version %d", w.ids[i], key, next)
+				}
+				next--
+				return true
+			})
+		}))
 	}
 }
 

@@ -22,7 +22,7 @@ type meter struct {
 
 const logPages = "log's pages"
 
-var purposes = []string{"log", "hot", "compacted", "sealed", "merged", "indexed"}
+var purposes = []string{"log", "hot", "compacted", "sealed", "merged", "indexed", "cold"}
 
 func (m *meter) add(purpose string, bytes int) {
 	m.mu.Lock()
@@ -75,6 +75,8 @@ func (m *meter) Rename(from, to string) error {
 		m.bytes["merged"] += m.bytes[from]
 	case m.PathBase(to) == segment.IndexFile:
 		m.bytes["indexed"] += m.bytes[from]
+	case isColdFile(m.PathBase(to)):
+		m.bytes["cold"] += m.bytes[from]
 	}
 	return m.FS.Rename(from, to)
 }

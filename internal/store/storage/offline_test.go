@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 )
 
 func contentsOf(t *testing.T, dir string) map[string]string {

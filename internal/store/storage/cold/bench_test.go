@@ -53,7 +53,8 @@ func measureQuestions(b *testing.B, m *market, r *rig) {
 	afresh := func(q question) time.Duration {
 		h, own := *r.History, *r
 		h.Cache, own.History = NewCache(8<<20), &h
-		return m.answer(&own, q)
+		took, _ := m.answer(&own, q)
+		return took
 	}
 	all := m.questions(500)
 	for _, kind := range slices.Sorted(maps.Keys(all)) {

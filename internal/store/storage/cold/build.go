@@ -13,23 +13,17 @@ const batchGroups, batchBytes = 8192, 4 << 20
 // Build makes the volume that follows the history's, uploads it to every place, and reads it all back from each.
 // Only then may the log name it. After an error, whatever it has uploaded is of no use. It changes nothing on the local disk.
 func (h *History) Build(ctx context.Context, rows Rows) (*Volume, error) {
-	return h.build(ctx, rows, usualSizes, true)
+	return h.build(ctx, rows, usualSizes)
 }
 
-// BuildAlone is like Build, but carries no rows, so the volume can follow any others. A page then takes a read for
-// each volume that has some of its rows, until a later Build adds to its groups.
-func (h *History) BuildAlone(ctx context.Context, rows Rows) (*Volume, error) {
-	return h.build(ctx, rows, usualSizes, false)
-}
-
-func (h *History) build(ctx context.Context, rows Rows, s sizes, carries bool) (*Volume, error) {
+func (h *History) build(ctx context.Context, rows Rows, s sizes) (*Volume, error) {
 	w, err := h.newWriter(s)
 	if err != nil {
 		return nil, err
 	}
 	c := carrier{history: h, to: w}
 	add := w.add
-	if carries && len(h.volumes) > 0 {
+	if len(h.volumes) > 0 {
 		add, w.volume.follows = c.add, lineage(h.volumes)
 	}
 	if err := rows(func(key, value []byte) error { return add(ctx, row{key: key, value: value}) }); err != nil {

@@ -1,4 +1,4 @@
-// Package cold keeps a cell's old append-only rows in object storage, once for all its copies. No role uses it yet.
+// Package cold keeps a cell's old append-only rows in object storage, once for all its copies.
 //
 // A Volume has the rows of one stretch of the log, in order of key. Build uploads it to every place and reads it back, after
 // which the log may name it. Each copy then Adopts it: it checks the volume against its own rows, and adds its

@@ -154,10 +154,19 @@ func (c changes) rows() Rows {
 	}
 }
 
+// buildNext may make a volume that carries nothing, as a backup's do.
+func (r *rig) buildNext(rows Rows, carries bool) (*Volume, error) {
+	h := *r.History
+	if !carries {
+		h.volumes = nil
+	}
+	return h.build(r.Context(), rows, r.sizes)
+}
+
 // goCold passes the volume through its stored form, as the log would.
 func (r *rig) goCold(c changes, carries bool) *Volume {
 	r.Helper()
-	v, err := r.build(r.Context(), c.rows(), r.sizes, carries)
+	v, err := r.buildNext(c.rows(), carries)
 	must(r, err)
 	v, err = DecodeVolume(v.Encode())
 	must(r, err)

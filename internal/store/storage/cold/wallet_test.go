@@ -3,12 +3,14 @@ package cold
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strings"
 	"testing"
 	"time"
 
@@ -144,17 +146,46 @@ func (m *market) pass(days int) changes {
 	return rows
 }
 
-// coldState is a wallet's state whose append-only rows are all cold.
+// coldState is a wallet's state whose append-only rows are all cold. As in a store, a Get of one fails until it has been fetched.
 type coldState struct {
 	kv.Memory
 	*rig
+	fetched map[string][]byte
 }
 
+// miss implements kv.Miss.
+type miss struct{ keys [][]byte }
+
+func (*miss) Error() string       { return "the row is cold" }
+func (m *miss) Expect(key []byte) { m.keys = append(m.keys, bytes.Clone(key)) }
+
 func (s coldState) Get(key []byte) ([]byte, error) {
-	if wallet.Schema.IsAppendOnly(key[0]) {
-		return s.History.Get(s.Context(), key)
+	if !wallet.Schema.IsAppendOnly(key[0]) {
+		return s.Memory.Get(key)
+	} else if value, ok := s.fetched[string(key)]; ok {
+		return value, nil
 	}
-	return s.Memory.Get(key)
+	return nil, &miss{[][]byte{bytes.Clone(key)}}
+}
+
+// query returns how many times it waited for such rows.
+func (s coldState) query(w *wallet.Machine, query []byte) (answer []byte, waits int, _ error) {
+	for ; ; waits++ {
+		answer, err := w.Query(s, query)
+		m, missed := errors.AsType[*miss](err)
+		if !missed {
+			return answer, waits, err
+		}
+		slices.SortFunc(m.keys, bytes.Compare)
+		keys := slices.CompactFunc(m.keys, bytes.Equal)
+		values, err := s.GetAll(s.Context(), keys)
+		if err != nil {
+			return nil, waits, err
+		}
+		for i, key := range keys {
+			s.fetched[string(key)] = values[i]
+		}
+	}
 }
 
 func (s coldState) Scan(from, to []byte, visit func(key, value []byte) bool) error {
@@ -205,14 +236,14 @@ func (m *market) questions(count int) map[string][]question {
 }
 
 // answer has a wallet of its own answer from cold history.
-func (m *market) answer(r *rig, q question) time.Duration {
+func (m *market) answer(r *rig, q question) (took time.Duration, waits int) {
 	w, err := wallet.Open(m.ours.id, kv.Memory{})
 	began := time.Now()
-	got, failure := w.Query(coldState{m.ours.hot, r}, q.query)
+	got, waits, failure := coldState{m.ours.hot, r, map[string][]byte{}}.query(w, q.query)
 	if cmp.Or(err, failure) != nil || !bytes.Equal(got, q.answer) {
 		m.Errorf("%q gave %q, want %q: %v", q.query, got, q.answer, cmp.Or(err, failure))
 	}
-	return time.Since(began)
+	return time.Since(began), waits
 }
 
 // localBytes is all that a copy keeps for its cold history.
@@ -232,7 +263,7 @@ func (r *rig) localBytes() (all, index int64) {
 }
 
 func (r *rig) age(rows Rows, carries bool) {
-	v, err := r.build(r.Context(), rows, r.sizes, carries)
+	v, err := r.buildNext(rows, carries)
 	must(r, err)
 	r.replace(r.Adopt(r.Context(), v, rows, noRest))
 	r.replace(r.Compact(1<<20, noRest))
@@ -249,8 +280,9 @@ func TestTheWalletAnswersFromColdHistoryWith12BytesAPayment(t *testing.T) {
 	}
 	for kind, questions := range m.questions(15) {
 		for _, q := range questions {
-			if reads := r.readsOf(func() { m.answer(r, q) }); reads > 2 && kind != "statement" && kind != "busy-statement" {
-				t.Errorf("a %s took %d reads", kind, reads)
+			var waits int // The busiest account has under 2^12 entries, and each wait takes three halvings.
+			if reads := r.readsOf(func() { _, waits = m.answer(r, q) }); waits > 4 || reads > 2 && !strings.HasSuffix(kind, "statement") {
+				t.Errorf("a %s took %d reads, and waited %d times", kind, reads, waits)
 			}
 		}
 	}
