@@ -15,7 +15,9 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/history"
 	"github.com/ferrowise/cellgate/internal/store/storage"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 )
@@ -28,12 +30,14 @@ func cellAcceptCommand(app cellgate.App) *cobra.Command {
 
 It is for a cell whose copies have all failed their audits. The rows stay as they
 are, wrong ones too, and get new checksums and digests. Only a row that is behind
-the history it counts is worked out afresh. Once the store runs again
-the cell opens on that copy, and the others are refilled from it. Run it with
---dry-run on each of the cell's stores first, and accept only one copy.`,
+the history it counts is worked out afresh, for which it reads the cold ledgers too.
+Once the store runs again the cell opens on that copy, and the others are refilled
+from it. Run it with --dry-run on each of the cell's stores first, and accept only
+one copy.`,
 		Example: "  cellgate cell accept 17 --name a-store-1 --dry-run --config /etc/cellgate/cluster.yaml",
-	}, func(w io.Writer, dir string, id cell.ID, dryRun bool) error {
-		found, err := storage.Accept(dir, id, app.Schema, state.HistoryConfig{}, dryRun)
+	}, func(w io.Writer, cluster *config.Cluster, dir string, id cell.ID, dryRun bool) error {
+		places := history.NewPlaces(func() *config.Cluster { return cluster })
+		found, err := storage.Accept(dir, id, app.Schema, state.HistoryConfig{Places: places.Of, Keys: places.Keys}, dryRun)
 		if err != nil {
 			return err
 		}
@@ -67,7 +71,7 @@ It settles a dispute that no audit can: the other copy becomes the truth. The st
 is set aside in the data folder, and the copy's log is dropped. So do this only
 while another store has the cell's writes.`,
 		Example: "  cellgate cell discard 17 --name a-store-1 --confirm --config /etc/cellgate/cluster.yaml",
-	}, func(w io.Writer, dir string, id cell.ID, dryRun bool) error {
+	}, func(w io.Writer, _ *config.Cluster, dir string, id cell.ID, dryRun bool) error {
 		last, err := storage.Discard(dir, id, dryRun)
 		if err == nil {
 			fmt.Fprintf(w, "The copy of cell %d ends at entry %v.\n", id, last)
@@ -87,7 +91,7 @@ is audited first. Any that the store had in its place is set aside, and its log 
 A state that was set aside may be one that a dispute or an earlier force gave up:
 the store's log says why, under "copy set aside".`,
 		Example: "  cellgate cell revive 17 --name a-store-1 --confirm --config /etc/cellgate/cluster.yaml",
-	}, func(w io.Writer, dir string, id cell.ID, dryRun bool) error {
+	}, func(w io.Writer, _ *config.Cluster, dir string, id cell.ID, dryRun bool) error {
 		last, err := storage.Revive(dir, id, dryRun)
 		if err == nil {
 			fmt.Fprintf(w, "The former state of cell %d is at entry %v, and passes its audit.\n", id, last)
@@ -97,7 +101,7 @@ the store's log says why, under "copy set aside".`,
 }
 
 // copyCommand makes cmd change one copy in the data folder of a stopped store.
-func copyCommand(cmd *cobra.Command, change func(w io.Writer, dir string, id cell.ID, dryRun bool) error) *cobra.Command {
+func copyCommand(cmd *cobra.Command, change func(w io.Writer, cluster *config.Cluster, dir string, id cell.ID, dryRun bool) error) *cobra.Command {
 	var name, dir string
 	var confirm, dryRun bool
 	target, flags := AddTarget(cmd), cmd.Flags()
@@ -114,11 +118,15 @@ func copyCommand(cmd *cobra.Command, change func(w io.Writer, dir string, id cel
 		if name == "" || confirm == dryRun {
 			return Usage(errors.New("give --name STORE, and either --dry-run or --confirm"))
 		}
-		dir, claim, err := claimStoreFolder(target, name, dir)
+		cluster, err := target.Load()
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(change(cmd.OutOrStdout(), dir, *id, dryRun), claim.Close()); err != nil {
+		dir, claim, err := claimStoreFolder(cluster, name, dir)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(change(cmd.OutOrStdout(), cluster, dir, *id, dryRun), claim.Close()); err != nil {
 			return fmt.Errorf("cell %d on %s: %w", *id, name, err)
 		}
 		if dryRun {
@@ -132,11 +140,7 @@ func copyCommand(cmd *cobra.Command, change func(w io.Writer, dir string, id cel
 }
 
 // claimStoreFolder locks a store's data folder. Files that another user made there would be closed to the store.
-func claimStoreFolder(target *Target, name, dir string) (string, io.Closer, error) {
-	cluster, err := target.Load()
-	if err != nil {
-		return "", nil, err
-	}
+func claimStoreFolder(cluster *config.Cluster, name, dir string) (string, io.Closer, error) {
 	store, found := cluster.Named(name)
 	if !found || store.Role != cell.RoleStore {
 		return "", nil, Usage(fmt.Errorf("the cluster has no store named %q", name))
