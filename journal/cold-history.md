@@ -47,7 +47,7 @@ Of 20 bugs that were planted, five survived at first, and now have tests. One wa
 
 ## The protocol
 
-This is argued, and its order of steps is [modelled](../spec/README.md#not-built-going-cold). Names in brackets are the model's rules. All of it waits for version 2 of the cluster, and for digests that are not provisional.
+This is argued, and its order of steps is [modelled](../spec/README.md#going-cold). Names in brackets are the model's rules. All of it waits for version 2 of the cluster, and for digests that are not provisional.
 
 ### The cell's rows
 

@@ -48,6 +48,19 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "The cluster is not being backed up"}
+      - alert: CellgateHistoryUnavailable
+        expr: sum(rate(cellgate_store_replies_total{status="no_history"}[2m])) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Requests for old history are refused, since no place gives it"}
+      - alert: CellgateHistoryDamaged
+        expr: max(cellgate_controller_finding{code="history_damaged"} and on (instance) cellgate_controller_leading == 1) > 0
+        labels: {severity: page}
+        annotations: {summary: "No place has an object of cold history"}
+      - alert: CellgateHistoryMended
+        expr: sum(increase(cellgate_store_history_objects_mended_total[1h])) > 0 unless on () max(max_over_time(cellgate_controller_finding{code="history_filling"}[2h])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "A place of cold history has lost or altered objects, and has been given them again"}
       - alert: CellgateRecordsLost
         expr: max(cellgate_controller_records_lost) > 0
         for: 1m

@@ -145,6 +145,26 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "The backup's archive has lost an object, so some cuts cannot be restored"}
+  - name: cold history is refused for minutes, and an object is mended
+    interval: 1m
+    input_series:
+      - {series: 'cellgate_store_replies_total{instance="s",status="no_history"}', values: 0+3x10}
+      - {series: 'cellgate_store_history_objects_mended_total{instance="s"}', values: 0 0 0 0 1x6}
+      - {series: 'cellgate_controller_finding{instance="a",code="history_filling",level="notice"}', values: 0x8 1 1}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CellgateHistoryUnavailable}
+      - {eval_time: 3m, alertname: CellgateHistoryMended}
+      - eval_time: 8m
+        alertname: CellgateHistoryUnavailable
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Requests for old history are refused, since no place gives it"}
+      - eval_time: 8m
+        alertname: CellgateHistoryMended
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "A place of cold history has lost or altered objects, and has been given them again"}
+      - {eval_time: 10m, alertname: CellgateHistoryMended}
   - name: every gateway is dead, so no request is counted
     interval: 1m
     input_series:

@@ -29,6 +29,8 @@ type Drill struct {
 	// seeded gives the stores a history beneath their logs, so that a lost copy
 	// has to be refilled from a snapshot.
 	seeded bool
+	// historyLocal, if set, has history go cold after so long, to the folders in places.
+	historyLocal time.Duration
 	// traffic adjusts the load.
 	traffic func(*load.Options)
 	// prepare, if set, runs before the load starts.
@@ -59,7 +61,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, readDrills, commerceDrills, routerDrills, operationDrills, geographyDrills, randomDrills)
+	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, readDrills, commerceDrills, historyDrills, routerDrills, operationDrills, geographyDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.

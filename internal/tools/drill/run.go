@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -161,7 +162,10 @@ func (r *run) setUp() {
 		r.shape = throughRouters(r.shape, r.options.Routers)
 	}
 	r.shape.Stores, r.shape.Gateways = max(r.shape.Stores, 1), max(r.shape.Gateways, 1)
-	r.shape.Binary = r.options.Binary
+	r.shape.Binary, r.shape.HistoryLocal = r.options.Binary, r.historyLocal
+	for i := 0; r.historyLocal > 0 && i < len(places); i++ {
+		r.shape.HistoryAt = append(r.shape.HistoryAt, (&url.URL{Scheme: "file", Path: r.path(places[i])}).String())
+	}
 	setup := scenario.Setup{Dir: r.path("lab"), Shape: r.shape, Users: users}
 	if r.seeded {
 		setup.Entries = seededEntries
