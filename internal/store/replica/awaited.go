@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,6 +17,10 @@ import (
 // maxAwaitedBytes bounds the reads that one home keeps: some ten thousand. One more is refused.
 const maxAwaitedBytes = 4 << 20
 
+// promptRuns is how often a read is run before a change of its keys leaves it for the next pulse. So a thousand
+// waits on a busy key do not run a thousand times for each write.
+const promptRuns = 4
+
 // awaitedRead is a read that had no result when it was last run.
 type awaitedRead struct {
 	from    msg.Addr
@@ -29,6 +34,7 @@ type awaitedRead struct {
 	miss HistoryMiss
 	// changed says that one of them has changed since.
 	changed bool
+	runs    int
 }
 
 // envelope is for its last run, whose rows hasResult has just read.
@@ -41,6 +47,8 @@ type awaitedReads struct {
 	all   []*awaitedRead
 	byKey map[string]map[*awaitedRead]struct{}
 	bytes int
+	// due says that one has changed which is not to wait for the pulse.
+	due bool
 }
 
 func (a *awaitedReads) add(r *awaitedRead) {
@@ -56,10 +64,11 @@ func (a *awaitedReads) add(r *awaitedRead) {
 	a.all, a.bytes = append(a.all, r), a.bytes+r.bytes
 }
 
-// take removes and returns the reads whose keys have changed, and drops those whose time is up.
-func (a *awaitedReads) take(now time.Duration) (changed []*awaitedRead) {
+// take removes and returns the reads whose keys have changed, and that have had fewer than maxRuns. It drops those whose time is up.
+func (a *awaitedReads) take(now time.Duration, maxRuns int) (changed []*awaitedRead) {
+	a.due = false
 	a.all = slices.DeleteFunc(a.all, func(r *awaitedRead) bool {
-		if r.changed {
+		if r.changed && r.runs < maxRuns {
 			changed = append(changed, r)
 		} else if now < r.until {
 			return false
@@ -88,6 +97,7 @@ func (a *awaitedReads) noteApplied(entries []cell.Entry) {
 		_ = kv.Changes(e.Changes).Each(func(key, _ []byte) { // They have been applied, and so can be read.
 			for r := range a.byKey[string(key)] {
 				r.changed = true
+				a.due = a.due || r.runs < promptRuns
 			}
 			delete(a.byKey, string(key))
 		})
@@ -108,6 +118,7 @@ func (n keyNoter) Get(key []byte) ([]byte, error) {
 // hasResult runs a read, and notes its keys afresh. An error counts as a result.
 func (h *home) hasResult(read *awaitedRead) bool {
 	read.keys, read.bytes, read.changed = read.keys[:0], len(read.request.Body)+itemOverheadBytes, false
+	read.runs++
 	result, err := h.machine.Query(keyNoter{h.disk, read}, read.request.Body)
 	read.miss = historyMissIn(err)
 	return err != nil || len(result) > 0
@@ -128,14 +139,20 @@ func (h *home) await(l envelope, r msg.Request) {
 		h.fail(from, r.ID, msg.Overloaded)
 	default:
 		h.awaited.add(read)
+		h.deferrable, h.arrivals.due = 0, len(h.arrivals.envelopes) > 0 // It may wait for a settlement that has been put off.
 		h.host.Send(from, &msg.Reply{ID: r.ID, Cell: h.id, Status: msg.Awaiting})
 	}
 }
 
-// answerAwaited runs again the reads whose keys have changed. It is called at each pulse, so a read of a busy
-// key is run no more often than that.
-func (h *home) answerAwaited() {
-	for _, read := range h.awaited.take(h.now) {
+// isAwaited reports whether a caller may be waiting for a settlement, which is then not put off.
+func (h *home) isAwaited() bool { return len(h.awaited.all) > 0 }
+
+// answerAwaited is the pulse's part.
+func (h *home) answerAwaited() { h.rerunAwaited(math.MaxInt) }
+
+// rerunAwaited runs again the reads whose keys have changed, and that have had fewer than maxRuns.
+func (h *home) rerunAwaited(maxRuns int) {
+	for _, read := range h.awaited.take(h.now, maxRuns) {
 		switch r := read.request; {
 		case h.home != h:
 			h.fail(read.from, r.ID, msg.Unavailable)

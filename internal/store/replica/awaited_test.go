@@ -68,3 +68,18 @@ func TestAHomeKeepsOnlySoManyAwaitedReads(t *testing.T) {
 	}
 	a.expect("run 100ms", "awaiting awaiting overloaded")
 }
+
+func TestAnAwaitedReadIsAnsweredAsSoonAsItsKeyIsApplied(t *testing.T) {
+	for offset := range 5 { // A pulse comes at most one of these times.
+		a := newAlarms(t)
+		a.await("due x")
+		a.expect(fmt.Sprintf("run %dms", 100+10*offset), "awaiting")
+		a.write("x 1h")
+		for a.state()["due x"] == nil {
+			a.play("run 1ms")
+		}
+		if got := a.answers("run 1ms"); !strings.HasPrefix(got, "1h") {
+			t.Errorf("with the offset %d, the replies are %q", offset, got)
+		}
+	}
+}

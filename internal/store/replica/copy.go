@@ -299,6 +299,10 @@ func (c *Copy) flush() (more bool) {
 	if c.follower == nil || c.follower.applyDue {
 		more = c.apply()
 	}
+	if c.home != nil && c.home.awaited.due {
+		c.home.rerunAwaited(promptRuns)
+		more = true // A query may have made an entry.
+	}
 	if c.home != nil {
 		c.home.sendFresh()
 	}

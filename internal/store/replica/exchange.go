@@ -7,7 +7,7 @@ import (
 )
 
 // Batches and acknowledgements from other cells are run as writes. Nearly all hold one message, so they share
-// log entries: a batch waits for the flush that ends its turn, and an acknowledgement for that of a batch or a pulse.
+// log entries: a batch waits for the flush that ends its turn, and an acknowledgement for that of a batch or a pulse, unless a read may be waiting for it.
 // They wait ahead of the fence, so to the protocol they have only come late.
 
 // arrivals are the batches and acknowledgements that wait to share an entry.
@@ -36,7 +36,7 @@ func (c *Copy) gathers(l envelope) bool {
 	}
 	a := &c.arrivals
 	a.envelopes = append(a.envelopes, l)
-	a.due = a.due || batch || len(a.envelopes) >= maxWaitingAcks
+	a.due = a.due || batch || c.home.isAwaited() || len(a.envelopes) >= maxWaitingAcks
 	return true
 }
 
@@ -142,13 +142,13 @@ func (h *home) leaveExchange() {
 }
 
 // endExchange appends the open exchange, if there is one. A batch takes an entry even if it has changed
-// nothing, as a write does. A payee may be waiting for it, so only settlements are deferrable.
+// nothing, as a write does. A payee may be waiting for it, so only settlements that no read awaits are deferrable.
 func (h *home) endExchange() {
 	x := &h.exchange
 	switch {
 	case !x.open:
 		return
-	case len(x.acks) > 0:
+	case len(x.acks) > 0, len(h.tx.changes) > 0 && h.isAwaited():
 		h.appendEntry()
 		h.deferrable = 0
 	case len(h.tx.changes) > 0:
