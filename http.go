@@ -130,6 +130,9 @@ type Reply struct {
 	Shared bool
 	// Await is Command.Await. Awaited is its result, if that has been waited for and has come.
 	Await, Awaited []byte
+	// Asked says that a Response's Ask has been put. Told is its result, if that has come.
+	Asked bool
+	Told  []byte
 }
 
 // Response is the answer to a request.
@@ -145,9 +148,18 @@ type Response struct {
 	// Headers are sent too, even with a Problem.
 	Headers []Header
 	// Provisional has the gateway wait for the result of Command.Await, if there is one, and then call
-	// Render a second and last time. The wait ends without a result when a tenth of the request's time
+	// Render a last time. The wait ends without a result when a tenth of the request's time
 	// is left, or 250 ms if that is less. It ends sooner if the cell is stuck, cut off or overloaded.
 	Provisional bool
+	// Ask, if set, has the gateway put a question, and then call Render again. It ends as a wait does. It counts only
+	// in a request's first Response, and the next may still be Provisional.
+	Ask *Question
+}
+
+// Question is a query for the cell of an id. Like a Command.Await, it is kept for as long as its result is empty.
+type Question struct {
+	ID   string
+	Body []byte
 }
 
 // Header is a header of an answer. It must be valid in HTTP, and not one that the gateway sets.

@@ -198,7 +198,7 @@ paths:
       operationId: getTransfer
       x-scopes: [read, pay]
       summary: See how far a transfer has got
-      description: A 404 means only "not so far". getKey also shows a decline, and cancelKey gives the final answer.
+      description: A 404 means only "not so far". getKey also shows a decline, and cancelKey gives the final answer. One that was sent with Cellgate-Wait gets 503 while only its payee's cell can tell, and does not answer.
       parameters: &ofKey
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdAgain"

@@ -57,7 +57,7 @@ func weightOf(payload []byte) int { return 1 + len(payload)/weightBytes }
 
 // Outbox is one cell's messages, for one term of its home. It works on the record.State that it was opened
 // on, in the Machine's present call, and leaves failures there. What it has in memory follows the end
-// of the log, so a query may call only Has.
+// of the log, so a query may call only Has, Unsettled and Fate.
 //
 // Most messages are settled within a second. They are indexed in memory alone,
 // and Open finds them again above the low-water mark. One that is overtaken by

@@ -80,16 +80,15 @@ func (o *Outbox) firstVerdict(from cellgate.Cell, id ID) verdict {
 	if reason := o.state.Value(o.rejectionKey(from, id)); len(reason) > 0 {
 		return verdict{id, true, bytes.Clone(reason)}
 	}
-	return verdict{id: id, rejected: o.passedOver(from, id)}
+	return verdict{id: id, rejected: o.passedOver(from, id, o.cursors[from])}
 }
 
-// passedOver reports whether an id beneath the cursor was never handled, which
+// passedOver reports whether an id beneath the cursor, last, was never handled, which
 // takes a forced promotion. The answer never changes, so it needs no record.
 //
 // Every log holds a prefix of an epoch's entries, so the messages handled from
 // one epoch are a prefix too, and the last of them tells the rest apart.
-func (o *Outbox) passedOver(from cellgate.Cell, id ID) bool {
-	last := o.cursors[from]
+func (o *Outbox) passedOver(from cellgate.Cell, id, last ID) bool {
 	for id.Epoch < last.Epoch {
 		var earlier ID
 		// A state that is older than this table has no word on the epoch.

@@ -137,7 +137,7 @@ func (a *auditor) Unsettled(id outbox.ID, to cellgate.Cell, payload []byte) {
 	if m.isNotice() {
 		return
 	}
-	m.appeal = appeal{} // Its debit says nothing of that.
+	m.appeal, m.watched = appeal{}, false // Its debit says nothing of those.
 	a.outbox[id] = m
 	out := slot(a.Sent, to)
 	out.Unsettled = append(out.Unsettled, Unsettled{id, m.amount, m.currency})

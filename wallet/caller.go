@@ -28,7 +28,7 @@ func (c *Command) fitVersion(at cellgate.Stamp) bool {
 	if at.Version >= cellgate.V2 {
 		return true
 	}
-	c.Caller = ""
+	c.Caller, c.Wait = "", false
 	return c.Tenant == ""
 }
 

@@ -36,6 +36,8 @@ const (
 	// NotRefundable declines a refund of anything but a credit from its recipient.
 	NotRefundable
 	OverRefund
+	// Settling refuses to close an account whose pending transfers may all be known to have completed.
+	Settling
 )
 
 // String gives the code's name in the HTTP API.
@@ -43,7 +45,7 @@ func (c Code) String() string {
 	return name(c, "ok", "invalid_request", "account_not_found", "transfer_not_found",
 		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_not_found", "precondition_failed", "key_cancelled",
 		"hold_not_found", "entry_not_found", "currency_mismatch", "account_frozen", "account_closed", "account_not_empty",
-		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund")
+		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable")
 }
 
 // Declined reports whether a write was turned down, and that recorded under its key.
@@ -61,7 +63,7 @@ func (c Code) Declined() bool {
 // still in flight may yet take effect.
 func (c Code) Final() bool {
 	switch c {
-	case AccountNotFound, HoldNotFound, EntryNotFound, Overloaded, KeyUnused:
+	case AccountNotFound, HoldNotFound, EntryNotFound, Overloaded, KeyUnused, Settling:
 		return false
 	}
 	return true

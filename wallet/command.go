@@ -23,7 +23,7 @@ const (
 	OpOpen           Op = iota + 1 // Account, [Key, Currency]
 	OpDeposit                      // Account, Key, Amount, [IfVersion, Reference]
 	OpWithdraw                     // as OpDeposit, and [Hold, Override]
-	OpTransfer                     // as OpWithdraw, and To, [Fee, RefundOf]
+	OpTransfer                     // as OpWithdraw, and To, [Fee, RefundOf, Wait]
 	OpImport                       // Accounts, [Key]
 	OpAccount                      // Account
 	OpEntries                      // Account, Limit, [Before, After]
@@ -38,6 +38,7 @@ const (
 	OpStatement                    // Account, From, Until
 	OpNameCurrency                 // Currency
 	OpCurrency                     // [Wait]
+	OpArrival                      // Account (the payee), Watch, [Wait]
 )
 
 // Writes reports whether the operation goes through the log.
@@ -76,7 +77,9 @@ type Command struct {
 	Seconds int64
 	Status  AccountStatus
 	// Wait has a query give an empty result, which means "not yet", in place of one that says pending.
-	Wait bool
+	// In an OpTransfer it says that the caller will wait. It is no part of what the key stands for, and must be unset before cellgate.V2.
+	Wait  bool
+	Watch Watch
 	// Currency is empty in an OpOpen that fits any account, and opens one in the default currency.
 	Currency string
 	// Limit is the most entries to return, from 1 to MaxPage.
@@ -207,6 +210,9 @@ func (c *Command) code(k *codec.Coder) {
 		}
 	case OpTransferStatus, OpCurrency:
 		codec.Bool(k, &c.Wait)
+	case OpArrival:
+		codec.Bool(k, &c.Wait)
+		c.Watch.code(k)
 	case OpEntries:
 		codec.Int(k, &c.Limit)
 		codec.Uint(k, &c.Before)
@@ -217,8 +223,12 @@ func (c *Command) code(k *codec.Coder) {
 	}
 	if c.Op.Keyed() {
 		codec.Optional(k, &c.IfVersion, codec.Uint)
-		if k.More(c.Terms != Terms{}) {
+		waits := c.Op == OpTransfer && c.Wait
+		if k.More(c.Terms != Terms{} || waits) {
 			c.codeTerms(k)
+		}
+		if c.Op == OpTransfer && k.More(waits) {
+			codec.Bool(k, &c.Wait)
 		}
 	}
 }

@@ -15,18 +15,19 @@ type table = byte
 
 // The hot tables, which are bounded by the accounts and by what is open or pending, or was at a restore.
 const (
-	tableAccount     table = 'a' // id -> account
-	tableCurrency    table = 'd' //    -> naming
-	tableHolds       table = 'h' // id -> its open holds
-	tableDoubt       table = 'q' // id, 0, a transfer's key -> doubt
-	tableResent      table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
-	tableRuling      table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
-	tableLink        table = 'b' // This and the rest are the outbox's.
-	tableCursor      table = 'c'
-	tableOldLowWater table = 'f'
-	tableLowWater    table = 'g'
-	tableOutbox      table = 'o' // It takes 'p' too.
-	tableDebt        table = 'w'
+	tableAccount         table = 'a' // id -> account
+	tableCurrency        table = 'd' //    -> naming
+	tableHolds           table = 'h' // id -> its open holds
+	tableDoubt           table = 'q' // id, 0, a transfer's key -> doubt
+	tableResent          table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
+	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
+	tableRejectedThrough table = 'j' // a payer's cell -> an id above which none of its watched messages has been rejected
+	tableLink            table = 'b' // This and the rest are the outbox's.
+	tableCursor          table = 'c'
+	tableOldLowWater     table = 'f'
+	tableLowWater        table = 'g'
+	tableOutbox          table = 'o' // It takes 'p' too.
+	tableDebt            table = 'w'
 )
 
 // The append-only tables. An account id holds no control character, so a zero byte ends it. A caller's key is as cellgate.StoredKey gives it.
@@ -51,7 +52,7 @@ var Schema = kv.Schema{
 
 // AccessHints says that nearly every request reads an account, and a balance the default currency.
 // A standby reads a cursor for each batch of transfers.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency}), Keys: keyGuesser{}}
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency, tableRejectedThrough}), Keys: keyGuesser{}}
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{

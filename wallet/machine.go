@@ -79,6 +79,9 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 		r.Code = Overloaded
 	case c.Op.Keyed():
 		*r = m.once(c, at)
+		if c.Wait && r.Code == OK {
+			r.Watch = m.watchOf(new(t.line(c.Account, r.Entry.Version)))
+		}
 	case c.Op == OpOpen:
 		*r = m.open(c, at)
 	case c.Op == OpCancel:
@@ -112,6 +115,9 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	case c.Op == OpTransferStatus:
 		*r = m.transferStatus(c)
 		pending = r.Code == OK && r.Transfer.Status == Pending
+	case c.Op == OpArrival:
+		*r = m.arrival(c.Watch)
+		pending = r.Transfer.Status == Pending
 	case c.Op == OpCurrency:
 		*r = m.currencyStatus()
 		pending = r.PendingCells > 0

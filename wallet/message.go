@@ -20,6 +20,8 @@ type message struct {
 	feeOf  uint64
 	caller string
 	appeal
+	// watched says that a caller may learn of the credit from the payee's cell; see watch.go.
+	watched bool
 }
 
 func (m *message) code(k *codec.Coder) {
@@ -27,23 +29,27 @@ func (m *message) code(k *codec.Coder) {
 	codec.String(k, &m.to)
 	codec.String(k, &m.key)
 	codec.Int(k, &m.amount)
-	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0 || m.caller != "") {
+	named := m.caller != "" || m.watched
+	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0 || named) {
 		codec.String(k, &m.currency)
 		codec.String(k, &m.reference)
 		m.fee.code(k)
 		codec.Uint(k, &m.feeOf)
 	}
-	if k.More(m.round != 0 || m.caller != "") {
+	if k.More(m.round != 0 || named) {
 		m.appeal.code(k)
 	}
-	if k.More(m.caller != "") {
+	if k.More(named) {
 		codeCaller(k, &m.caller)
+	}
+	if k.More(m.watched) {
+		codec.Bool(k, &m.watched)
 	}
 }
 
 // messageOf returns the message that a debit sends.
 func messageOf(from, currency string, debit *Entry) message {
-	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, debit.Caller, appeal{}}
+	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, debit.Caller, appeal{}, false}
 }
 
 func (m *message) isNotice() bool { return m.from == "" }

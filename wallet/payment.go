@@ -38,7 +38,7 @@ func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Co
 	}
 	l := line{Entry: Entry{Kind: req.kind, Amount: req.amount, Key: c.Key, Counterparty: req.to, Caller: c.Caller, Terms: c.Terms}}
 	if c.Op == OpTransfer {
-		m.send(c.Account, a, &l, at)
+		m.send(c.Account, a, &l, watches(c, a), at)
 	} else {
 		t.post(c.Account, a, &l, at)
 	}

@@ -95,8 +95,11 @@ type Result struct {
 	// Entries answers OpEntries.
 	Entries []Entry
 	// page, if it is set, has them already encoded.
-	page     [][]byte
+	page [][]byte
+	// Transfer also answers OpArrival, with only a Status. Returned then means that the money is to go back.
 	Transfer Transfer
+	// Watch may come with OpTransfer and OpTransferStatus.
+	Watch Watch
 	// Hold answers OpHold, OpRelease and OpHoldStatus. Holds answers OpHolds, oldest first.
 	Hold      Hold
 	Holds     []Hold
@@ -184,12 +187,18 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 				codeEntry(k, item)
 			}
 		}
+	case OpTransfer:
+		codeEntryThen(k, &r.Entry, r.Watch != Watch{})
+		r.Watch.code(k)
+	case OpArrival:
+		codec.Uint(k, &r.Transfer.Status)
 	case OpTransferStatus:
 		codec.String(k, &r.Transfer.To)
 		codec.Int(k, &r.Transfer.Amount)
 		codec.Uint(k, &r.Transfer.Status)
 		codec.Uint(k, &r.Transfer.Reason)
 		codec.String(k, &r.Transfer.Reference)
+		r.Watch.code(k)
 	case OpHold, OpRelease, OpHoldStatus:
 		codeHold(k, &r.Hold)
 	case OpHolds:
@@ -227,10 +236,13 @@ func codeBoundary(k *codec.Coder, b *Boundary) {
 	codec.Int(k, &b.Balance)
 }
 
-func codeEntry(k *codec.Coder, e *Entry) {
+func codeEntry(k *codec.Coder, e *Entry) { codeEntryThen(k, e, false) }
+
+// codeEntryThen writes the optional part too if more follows.
+func codeEntryThen(k *codec.Coder, e *Entry, more bool) {
 	codec.Uint(k, &e.Version)
 	e.codeBody(k)
-	if k.More(e.Detailed()) {
+	if k.More(e.Detailed() || more) {
 		e.codeDetails(k)
 	}
 }

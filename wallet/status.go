@@ -18,8 +18,15 @@ func (s AccountStatus) allows(evenIfFrozen bool) Code {
 func (m *Machine) setStatus(c *Command, a *account, at cellgate.Stamp) Result {
 	t := &m.tables
 	// With no balance there is no open hold.
-	if c.Status == StatusClosed && (a.balance != 0 || a.inDoubt != 0 || m.outbox.Owed(c.Account) != 0) {
+	switch {
+	case c.Status != StatusClosed:
+	case a.balance != 0 || a.inDoubt != 0:
 		return Result{Code: AccountNotEmpty}
+	case m.outbox.Owed(c.Account) == 0:
+	case m.surelyOwes(c.Account, a, at):
+		return Result{Code: AccountNotEmpty}
+	default:
+		return Result{Code: Settling}
 	}
 	a.status = c.Status
 	a.statusChanges++

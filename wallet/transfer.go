@@ -13,8 +13,9 @@ var _ cellgate.StreamingOutbox = (*Machine)(nil)
 
 // send posts a debit, and starts its money on the way. Within the cell the transfer also ends here,
 // which may change the account again and so leave a out of date.
-func (m *Machine) send(id string, a *account, debit *line, at cellgate.Stamp) {
+func (m *Machine) send(id string, a *account, debit *line, watched bool, at cellgate.Stamp) {
 	t, msg := &m.tables, messageOf(id, a.currency, &debit.Entry)
+	msg.watched = watched
 	envelope := msg.envelope(m.regions)
 	if envelope.To != m.id {
 		debit.message = m.outbox.Send(at, envelope, t.Encode(msg.code))
@@ -47,7 +48,7 @@ func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
 	if msg.fee != (Fee{}) {
 		l = line{Entry: Entry{Kind: KindTransferOut, Amount: -msg.fee.Amount, Key: msg.key, Counterparty: msg.fee.To, Caller: msg.caller,
 			Terms: Terms{Reference: msg.reference}, FeeOf: l.Version}}
-		m.send(msg.to, &a, &l, at)
+		m.send(msg.to, &a, &l, false, at)
 	}
 	return OK
 }
@@ -93,7 +94,7 @@ func (m *Machine) transferStatus(c *Command) Result {
 	}
 	sent := Transfer{To: debit.Counterparty, Amount: -debit.Amount, Reference: debit.Reference, Status: Pending}
 	if debit.message != (outbox.ID{}) && m.outbox.Has(debit.message) {
-		return Result{Transfer: sent}
+		return Result{Transfer: sent, Watch: m.watchOf(&debit)}
 	}
 	codeReason := func(k *codec.Coder) { codec.Uint(k, &sent.Reason) }
 	switch a, exists := t.account(c.Account); {
@@ -165,6 +166,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 		return m.answerProbe(from, at), t.Err()
 	}
 	batch, sendersDefault := cutCurrency(batch)
+	rejectedWatched := false
 	ack := m.outbox.Receive(from, batch, func(payload []byte) (v outbox.Verdict) {
 		var msg message
 		switch {
@@ -179,12 +181,15 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 			}
 			r := m.judge(&msg, at)
 			if r.reason != OK {
-				r.currency = stored
+				r.currency, rejectedWatched = stored, rejectedWatched || msg.watched
 				v.Reason = bytes.Clone(t.Encode(r.code))
 			}
 		}
 		return v
 	})
+	if rejectedWatched {
+		m.noteRejection(from)
+	}
 	return ack, t.Err()
 }
 

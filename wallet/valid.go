@@ -116,7 +116,7 @@ func (c *Command) ValidateIn(regions cellgate.Regions) error {
 
 func (c *Command) validateArguments() error {
 	switch c.Op {
-	case OpAccount, OpHolds:
+	case OpAccount, OpHolds, OpArrival:
 		return nil
 	case OpOpen:
 		return cmp.Or(c.validateNonce(), field("currency", optional(c.Currency, CheckCurrency)))

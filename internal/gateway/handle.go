@@ -203,7 +203,8 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 // report makes a successful answer from the dispatcher's, or returns the problem to write instead.
 func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 	if x.wait != nil {
-		return g.render(x, &x.wait.served, a.Body)
+		x.wait.Hear(a.Body)
+		return g.render(x, &x.wait.served)
 	}
 	h := x.answer()
 	x.trace = a.Trace
@@ -223,7 +224,7 @@ func (g *gateway) report(x *exchange, a *route.Answer) *problem {
 		site = g.config().Topology().SiteNameOf(a.Standby)
 	}
 	h.header(headerServedBy, site)
-	return g.render(x, a, nil)
+	return g.render(x, a)
 }
 
 func (g *gateway) siteOf(a *route.Answer) string {
@@ -234,9 +235,13 @@ func (g *gateway) siteOf(a *route.Answer) string {
 }
 
 // render has the application make the answer to a request that was served.
-func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem {
+func (g *gateway) render(x *exchange, a *route.Answer) *problem {
 	h := x.answer()
-	r, err := x.endpoint.Render(h.body, cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Shared, Await: x.awaits, Awaited: awaited})
+	reply := cellgate.Reply{Command: x.request.Body, Result: a.Body, Shared: a.Shared, Await: x.awaits}
+	if x.wait != nil {
+		x.wait.Fill(&reply)
+	}
+	r, err := x.endpoint.Render(h.body, reply)
 	if err == nil {
 		err = cmp.Or(checkStatus(r), checkHeaders(r.Headers))
 	}
@@ -244,7 +249,7 @@ func (g *gateway) render(x *exchange, a *route.Answer, awaited []byte) *problem 
 		g.log.Error("a store's result cannot be read", "store", a.Store, "error", err)
 		return x.failure
 	}
-	if r.Provisional && x.awaits != nil && x.wait == nil {
+	if x.maybeWait(a, &r) {
 		return errProvisional
 	}
 	for _, header := range r.Headers {

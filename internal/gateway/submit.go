@@ -165,7 +165,7 @@ func (e *ending) deliver() {
 		p = x.safely(func() *problem { return x.gateway.report(x, &e.answer) })
 	}
 	if p == errProvisional {
-		x.await(e.answer)
+		x.await()
 	} else {
 		x.respond(p)
 	}

@@ -51,6 +51,7 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	case wallet.OpTransfer:
 		transferBody(r, keyed(r, cmd))
 		await = settlement(r, cmd)
+		cmd.Wait = await != nil && caller.Name != "" // A caller has a name from V2 on.
 	case wallet.OpHold:
 		holdBody(r, keyed(r, cmd))
 	case wallet.OpSetStatus:

@@ -28,6 +28,7 @@ var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.HoldLimit:          problem(422, wallet.HoldLimit, "the account has 100 open holds"),
 	wallet.NotRefundable:      problem(422, wallet.NotRefundable, "the entry in refund_of is not a transfer_in from this recipient"),
 	wallet.OverRefund:         problem(422, wallet.OverRefund, "the refunds of the entry would together pass its amount"),
+	wallet.Settling:           problem(503, wallet.Settling, "the account's cell has yet to hear how its last transfers ended, and the request was not applied"),
 	wallet.Overloaded:         cellgate.Overloaded,
 }
 
@@ -37,3 +38,5 @@ func problem(status int, code wallet.Code, detail string) *cellgate.Problem {
 
 var errUndecided = &cellgate.Problem{Status: 504, Code: "outcome_unknown",
 	Detail: "the name takes effect once every cell has said that it has no other; send it again"}
+
+var errPayeeSilent = problem(503, wallet.Settling, "only the payee's cell can tell whether the transfer has completed, and it did not answer")

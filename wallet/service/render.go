@@ -29,12 +29,14 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 			answer.Status = http.StatusCreated
 		}
 		if reply.Await != nil {
-			renderWait(&answer, r, reply.Awaited)
+			renderWait(&answer, r, reply)
+		} else if r.Op == wallet.OpTransferStatus && r.Watch != (wallet.Watch{}) {
+			renderWatched(&answer, r, reply)
 		}
 		if r.Op == wallet.OpNameCurrency {
 			answer.Problem = namingProblem(reply.Command, r.Currency)
 		}
-		if answer.Problem == nil {
+		if answer.Problem == nil && answer.Ask == nil {
 			answer.Body = renderResult(buf, reply.Command, r)
 		}
 	case r.Code == wallet.Invalid:
@@ -47,22 +49,6 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		return answer, fmt.Errorf("unknown code %d", r.Code)
 	}
 	return answer, nil
-}
-
-// renderWait has a write's answer wait, and adds what it waited for. If that did not come, as
-// when time ran out, the write itself is no less applied.
-func renderWait(answer *cellgate.Response, r *wallet.Result, awaited []byte) {
-	answer.Provisional = true
-	var later wallet.Result
-	came := later.Decode(awaited) == nil && later.Code == wallet.OK
-	switch {
-	case r.Op == wallet.OpTransfer && came:
-		answer.Headers = []cellgate.Header{{Name: headerTransfer, Value: later.Transfer.Status.String()}}
-	case r.Op == wallet.OpTransfer:
-		answer.Headers = []cellgate.Header{{Name: headerTransfer, Value: wallet.Pending.String()}}
-	case came:
-		r.Currency, r.PendingCells = later.Currency, later.PendingCells
-	}
 }
 
 // namingProblem is nil if the default currency has the name that a command gave it.

@@ -160,6 +160,8 @@ func (m *Market) windUp(*trader) Request {
 		m.due = append(m.due, m.write(payer, Transfer, Body{To: t.id, Amount: 1, Fee: client.Fee{To: pick(m, m.traders[1], m.traders[2]).id, Amount: 1}}))
 	case m.chance(0.3):
 		m.due = append(m.due, m.write(t, Withdraw, Body{Amount: t.Balance}))
+	case t.Balance > 1 && m.chance(0.4): // The payee's cell may tell of the transfer before the payer's knows.
+		m.due = append(m.due, m.write(t, Transfer, Body{To: m.payee(m.anyTrader(), t.id), Amount: t.Balance - 1}), m.write(t, Withdraw, Body{Amount: 1}))
 	default:
 		m.due = append(m.due, m.write(t, Transfer, Body{To: m.payee(m.anyTrader(), t.id), Amount: t.Balance}))
 	}

@@ -97,7 +97,9 @@ func (m *Market) Add(c Call) {
 			m.decided = append(m.decided, c.Request)
 		}
 		if c.Answer.Transfer == client.Completed {
-			m.due = append(m.due, Request{Op: ReadAccount, Account: c.To})
+			m.due = append(m.due, Request{Op: ReadAccount, Account: c.To}, Request{Op: ReadTransfer, Account: c.Account, Key: c.Key})
+		} else if c.Answer.Transfer == client.Returned {
+			m.due = append(m.due, Request{Op: ReadAccount, Account: c.Account})
 		}
 	case c.Op == PlaceHold && !c.Edited:
 		t.forget(c.Key)

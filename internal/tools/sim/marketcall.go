@@ -27,6 +27,7 @@ type marketCall struct {
 	timeout  time.Duration
 	// served is the command's answer, once the call waits for its transfer to settle.
 	served *route.Answer
+	sequel route.Sequel
 }
 
 func (t *trade) send(g *gatewayHost, r commerce.Request, done func(commerce.Call)) {
@@ -44,7 +45,7 @@ func (t *trade) send(g *gatewayHost, r commerce.Request, done func(commerce.Call
 	}
 	t.calls = append(t.calls, c)
 	kind := c.endpoint.Kind
-	c.submit(route.Request{Write: kind != cellgate.Read, Keyed: kind == cellgate.KeyedWrite, Body: c.command.Body})
+	c.submit(route.Request{Cell: c.command.Cell, Write: kind != cellgate.Read, Keyed: kind == cellgate.KeyedWrite, Body: c.command.Body})
 }
 
 // withSeededNonce replaces the nonce that the endpoint drew, whose length would change the run.
@@ -57,7 +58,7 @@ func (w *world) withSeededNonce(open []byte) []byte {
 
 func (c *marketCall) submit(r route.Request) {
 	g := c.gateway
-	r.Cell, r.Timeout = c.command.Cell, c.timeout
+	r.Timeout = c.timeout
 	g.later(0, func() { g.core.Submit(g.clock(), r, c) })
 }
 
@@ -66,9 +67,10 @@ func (*marketCall) Gone() bool { return false }
 func (c *marketCall) Answer(a route.Answer) {
 	switch {
 	case c.served != nil:
-		c.render(*c.served, a.Body)
+		c.sequel.Hear(a.Body)
+		c.render(*c.served)
 	case a.Outcome == route.Served:
-		c.render(a, nil)
+		c.render(a)
 	case a.Outcome == route.Unknown:
 		c.end(commerce.Answer{Status: http.StatusGatewayTimeout})
 	default:
@@ -76,14 +78,16 @@ func (c *marketCall) Answer(a route.Answer) {
 	}
 }
 
-func (c *marketCall) render(a route.Answer, awaited []byte) {
-	r, err := c.endpoint.Render(nil, cellgate.Reply{Command: c.command.Body, Result: a.Body, Shared: a.Shared, Await: c.command.Await, Awaited: awaited})
+func (c *marketCall) render(a route.Answer) {
+	reply := cellgate.Reply{Command: c.command.Body, Result: a.Body, Shared: a.Shared, Await: c.command.Await}
+	c.sequel.Fill(&reply)
+	r, err := c.endpoint.Render(nil, reply)
 	if err != nil {
 		c.gateway.w.fail(string(judge.WellFormed), "%s has no answer: %v", &c.call.Request, err)
 	}
-	if r.Provisional && c.command.Await != nil && c.served == nil {
+	if c.sequel.Follow(&r, c.command.Cell, c.command.Await, c.gateway.w.regions) {
 		c.served = &a
-		c.submit(route.Request{Await: true, Body: c.command.Await})
+		c.submit(c.sequel.Query)
 		return
 	}
 	answer := commerce.Answer{Status: cmp.Or(r.Status, http.StatusOK), Text: string(r.Body), Epoch: uint64(a.Epoch)}
