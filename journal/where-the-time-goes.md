@@ -6,3 +6,60 @@ One machine can hold neither the data nor the load of `scripts/plans/large.json`
 
 1. At a million requests a second, how far is each phase from the least time that these machines and links allow, and what are they doing meanwhile?
 2. At what rate do the same 420 cores fail, and what fails first?
+
+## Method
+
+08273480 ran three plans, once each and in this order, on the same data: 400 million users and 500 million entries, with no backup. There were 25 stores and 25 gateways of eight cores, five members of four, and 42 load hosts.
+They were virtual AMD EPYC machines, whose packets pass a tunnel on their own cores, and other tenants took up to 41% of a server. **Both roles cost twice what they did [on earlier machines](large-cluster.md#the-whole).** No older build ran beside this one, so machines and code are not told apart.
+
+`trial`'s report has the shares of time, from `/proc`, and the ranks. Eight seconds' profiles of every node, their metrics, and a trace of one store give the rest.
+
+## The table
+
+The main job is a million requests a second, while site c is frozen for 18 s in a storm, and returns. The check passed on 122 million attempts, and none failed at a surviving site.
+
+| Phase | The limit, and how it is counted | Half | 90% | Last, or p99 | Why the last were last |
+|---|---|---|---|---|---|
+| A read, ms | 30, and 80 at p99: the round trip to the nearer of the pair | 60 | | 144 | The farthest sites, and then the waits below |
+| A write, ms | 100, and 180: to the home, and on to its standby | 160 | | 268 | The same |
+| The loss: 94 cells are isolated, s | 0.20: 150 ms of silence, the verdict and half a consensus | 0.22 | 0.22 | 0.22 | One decision takes all |
+| They are open | 0.30: a consensus, a seal and a report | 0.35 | 0.39 | 0.42 | The last one's new pair was at the two farthest sites |
+| Every site has written to them | **0.43** for this protocol, and 0.27 for any that waits 150 ms | 0.52 | 0.55 | **0.61** | Four of the five slowest had store a3, which was the busiest, and lost 16% to other tenants |
+| The return: three copies, s | 0.6: each store lacks 125 MB of log, at 200 MB/s | | | 9.9 | Not traced |
+| 94 cells are back | None: they are paced, so that no request fails | 18 | 28 | 31 | That pace |
+
+| % of the hosts' cores: steady; in the loss; in the return | Stores | Gateways |
+|---|---|---|
+| Computing, in Cellgate's code | 17; 15; 16 | 8; 8; 8 |
+| Its system calls: packets, the log and new memory | 7; 5; 6 | 3; 3; 3 |
+| Sending: interrupts, and the tunnel, whose process is 7 to 9 of these | 18; 14; 19 | 21; 18; 22 |
+| Stolen by other tenants | 10; 6; 8 | 15; 10; 10 |
+| Waiting for the disk, which was 13 to 17% busy | 1; 1; 1 | 0 |
+| Idle: waiting for the next round's requests | 46; 59; 51 | 53; 62; 57 |
+
+The loss's column counts the frozen fifth as idle.
+
+**The outage is within 1.5 times its limit, and requests within twice theirs. CPU is not:** a request took the stores 49 µs and the gateways 23, where the roofline is about 13 for both.
+
+Requests mostly wait. At the gateway a read's mean was 48 ms, of which the network's is 25, and a write's 149, of which it is 99. A sync took about 1 ms. Stores gather work for 4 ms a round, and a write meets three rounds there.
+For each second that a store's threads ran, they waited 0.33 s for a core, though half of the cores were idle. The rest, in gateways' rounds, the tunnel and stolen time, was not divided.
+
+## Past the aim
+
+| | A million, as above | Two million | 600,000 transfers |
+|---|---|---|---|
+| Served a second: steady; in the loss | 998,000; 997,000 | 1,994,000; 2,005,000 | 555,000; **272,000** |
+| Failed at surviving sites' first attempts | none | 1.7% | 27% |
+| Steady medians, ms: reads, writes | 60, 160 | 76, 193 | 222 |
+| Steady p99 | 144, 268 | **4,240, 3,236** | **4,926** |
+| Moved cells' first write, s: half; 90%; last | 0.52; 0.55; 0.61 | 0.58; 0.74; 1.31 | 2.0; 9.3; **23.4** |
+| Stores' hosts, steady: median busy; idle | 57%; 46% | 72%; 27% | 79%; 22% |
+| Stores' CPU a request, µs | 49 | 41 | **199**, where the roofline is 15 |
+| Seconds that their threads waited for a core, for each that they ran | 0.33 | 1.14 | 0.66 |
+| The check | Passed | Passed, on 179 million attempts | Not run |
+
+In the last two the generator sent up to 4% of its attempts late. These are the hard cases:
+
+1. **At two million it is the tail.** One store of 25, whose host lost 27% to other tenants, refused up to two thirds of its work while the median store had a quarter of its cores idle. Its first cell was moved only after 25 s of that, and then 18 were moved in 6 s, which ended it.
+2. **With transfers the machines are busy.** Sealing buffers took 19% of the stores' CPU, Pebble's compactions 9%, and the dry run that precedes a write 16%. Reading the outbox's rows of debt took 8% by itself. A run of eight seconds on small data neither seals nor compacts.
+3. **Overload feeds on the failover.** With four fifths of the stores, half of the work was served. Standbys lagged by up to 23 s, and 38 cells were moved as `store_stalled` with no fault. Planned moves went on, 12 in the loss and 88 in the return, onto hosts that were 86% busy.
