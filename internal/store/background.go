@@ -40,12 +40,12 @@ func (s *store) idleCores() int {
 
 // holdBackground slows copying before any request is shed, and handshakes once some are.
 func (s *store) holdBackground() {
-	pressure := s.pressure()
-	// The pace of copying has a memory of its own, and would be halved again and again for one wait.
-	if wait, _ := s.meter.waits(); pressure == admission.Full || wait > admission.BusyWait {
-		s.backfill.NoteBusy()
+	// The pace of copying has a memory of its own, and would fall again and again for an earlier wait.
+	if wait, _ := s.meter.waits(); wait > admission.BusyWait {
+		s.backfill.NoteWait(wait)
 	}
-	if pressure == admission.Full {
+	if s.pressure() == admission.Full {
+		s.backfill.NoteBusy()
 		s.net.NoteBusy()
 	}
 }

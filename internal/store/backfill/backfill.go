@@ -163,9 +163,12 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) *msg.Append {
 // received for the cell, and those received for others while it waited its turn.
 func (s *Service) Fetched(id cell.ID) uint64 { return s.fetched[id].Load() }
 
-// NoteBusy slows copying, in both directions. Call it at each tick while the store's requests wait.
-func (s *Service) NoteBusy() {
-	s.pace.busy.Store(true)
+// NoteBusy slows copying as fast as it can. Call it at each tick while the store sheds requests.
+func (s *Service) NoteBusy() { s.NoteWait(halvingWait) }
+
+// NoteWait slows copying in both directions, by more for a longer wait. Call it at each tick while the store's requests wait.
+func (s *Service) NoteWait(wait time.Duration) {
+	s.pace.noteWait(wait)
 	s.busyUntil.Store(time.Now().Add(paceInterval).UnixNano())
 }
 

@@ -24,10 +24,12 @@ const (
 	idleAfter = 2 * time.Second
 	// Work that took longer than maxWorked was mostly a stall, which a rest would only lengthen.
 	maxWorked = 500 * time.Millisecond
-	// Each paceInterval the rate is halved if the store has been busy, and otherwise rises by
-	// one part in paceGrowth, or by paceStep if that is more.
+	// Each paceInterval the rate falls if work has waited, and otherwise rises by one part in paceGrowth, or by paceStep if that is more.
 	paceInterval         = 100 * time.Millisecond
 	paceGrowth, paceStep = 8, 512 << 10
+	// It falls in proportion to the longest wait, and by half from halvingWait on. A store with room to spare has
+	// short waits too, which its callers hardly notice, and most of which no copy has caused.
+	halvingWait = 100 * time.Millisecond
 	// busyPeerBytesPerSecond is for old log to a store that is busy. Many others may be sending it some, and entries cost more than tables do.
 	busyPeerBytesPerSecond = minBytesPerSecond / 4
 )
@@ -36,8 +38,8 @@ const (
 // use of the CPU, which is high at any load, so the pace feels for a queue.
 type pace struct {
 	pull, push lane
-	// busy says that work has waited since the last adjustment.
-	busy atomic.Bool
+	// waited is the longest wait that has been noted since the last adjustment.
+	waited atomic.Int64
 	// stall is how long the log's oldest sync has waited.
 	stall func() time.Duration
 
@@ -89,14 +91,14 @@ func (p *pace) adjust() rate.Limit {
 		return limit
 	}
 	p.adjustedAt = time.Now()
-	switch busy := p.busy.Swap(false); {
+	switch waited, stall := time.Duration(p.waited.Swap(0)), p.stall(); {
 	case passed >= idleAfter:
 		limit = minBytesPerSecond
-	case busy:
-		limit = max(limit/2, minBytesPerSecond)
-	case p.stall() > busyStall:
+	case waited > 0:
+		limit = max(yielded(limit, max(waited, stall)), minBytesPerSecond)
+	case stall > busyStall:
 		// Some disks are always this slow, so that alone does not mean a trickle.
-		limit = max(limit/2, min(limit+paceStep, easyBytesPerSecond))
+		limit = max(yielded(limit, stall), min(limit+paceStep, easyBytesPerSecond))
 	default:
 		limit = min(limit+max(limit/paceGrowth, paceStep), ceilingBytesPerSecond)
 	}
@@ -104,3 +106,11 @@ func (p *pace) adjust() rate.Limit {
 	p.push.shared.SetLimit(limit)
 	return limit
 }
+
+// yielded returns the rate after a wait.
+func yielded(limit rate.Limit, wait time.Duration) rate.Limit {
+	return limit * rate.Limit(1-min(wait.Seconds()/halvingWait.Seconds(), 1)/2)
+}
+
+// noteWait is for one goroutine. Should it race with adjust, a wait counts twice or not at all.
+func (p *pace) noteWait(wait time.Duration) { p.waited.Store(max(p.waited.Load(), int64(wait))) }

@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -156,21 +156,30 @@ func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
 }
 
 // A source with room to spare still has a wait now and then, which often spans two intervals. Four sources share a refill.
-func TestAWaitEachSecondLeavesARefillAt100MBPerSecond(t *testing.T) {
-	if knownbug.Shows(t, `the sources sent \d+ MB/s`) {
-		return
+func TestThePaceYieldsByHowLongAndOftenWorkWaits(t *testing.T) {
+	const sources, intervals, second = 4, 300, int(time.Second / paceInterval)
+	for name, c := range map[string]struct {
+		wait        time.Duration
+		waiting     int
+		least, most float64
+	}{
+		"a short wait each second":     {2 * admission.BusyWait, 2, 200e6, sources * ceilingBytesPerSecond},
+		"a long wait each second":      {halvingWait, 2, 0, 25e6},
+		"short waits most of the time": {admission.BusyWait, 7, 0, 25e6},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPace(func() time.Duration { return 0 })
+			var mean float64
+			for n := range intervals {
+				time.Sleep(paceInterval)
+				if n%second < c.waiting {
+					p.noteWait(c.wait)
+				}
+				mean += sources * float64(p.adjust()) / intervals
+			}
+			if mean < c.least || mean > c.most {
+				t.Errorf("with %s, the sources sent %.0f MB/s", name, mean/1e6)
+			}
+		})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		const sources, intervals, aim = 4, 300, 100e6
-		p := newPace(func() time.Duration { return 0 })
-		var mean float64
-		for n := range intervals {
-			time.Sleep(paceInterval)
-			p.busy.Store(n%int(time.Second/paceInterval) < 2)
-			mean += sources * float64(p.adjust()) / intervals
-		}
-		if mean < aim {
-			t.Errorf("the sources sent %.0f MB/s", mean/1e6)
-		}
-	})
 }
