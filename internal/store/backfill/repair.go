@@ -49,10 +49,19 @@ func (s *Service) runRepairs() {
 			c.waited += repairPoll
 			if c.waited >= max(c.wait, repairAfter) {
 				c.waited, c.wait = 0, min(2*c.waited, maxRepairWait)
+				s.rebuildColdIndex(id)
 				s.repairSegments(s.engine.States().Repair(id), id)
 				s.salvageHot(id)
 			}
 		}
+	}
+}
+
+func (s *Service) rebuildColdIndex(id cell.ID) {
+	if rebuilt, err := s.engine.States().RebuildColdIndex(id); rebuilt {
+		s.log.Info("rebuilt the index of cold keys from the places of history", "cell", id)
+	} else if err != nil && s.ctx.Err() == nil {
+		s.log.Warn("could not rebuild the index of cold keys from the places of history", "cell", id, "error", err)
 	}
 }
 

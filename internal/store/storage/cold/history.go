@@ -162,6 +162,28 @@ func (h *History) Adopt(ctx context.Context, v *Volume, own Rows, rest func() er
 	return h.newHistory(append(slices.Clip(h.volumes), v), x), nil
 }
 
+// AdoptAll has the folder index all of some volumes, in one run, with no rows to compare them with.
+func (c *Config) AdoptAll(ctx context.Context, named []*Volume, rest func() error) error {
+	h, err := Open(*c, named)
+	if err != nil {
+		return err
+	}
+	defer func() { h.Release() }()
+	advance := func(next *History, err error) error {
+		if err == nil {
+			h.Release()
+			h = next
+		}
+		return err
+	}
+	for _, v := range named[len(h.volumes):] {
+		if err := advance(h.Adopt(ctx, v, nil, rest)); err != nil {
+			return err
+		}
+	}
+	return advance(h.Compact(0, rest))
+}
+
 // Compact returns the same history, in which MayHave takes one read, and at most so much memory. Call it after Open and after Adopt.
 func (h *History) Compact(memoryBytes int64, rest func() error) (*History, error) {
 	x, err := h.index.Compact(memoryBytes, rest)

@@ -22,6 +22,9 @@ var errLocal = errors.New("the local copy of a directory has another hash")
 
 func (v *Volume) localName() string { return localPrefix + strings.ReplaceAll(v.Folder(), "/", "-") }
 
+// IsLocalFile reports whether a name could be that of a volume's local file.
+func IsLocalFile(file string) bool { return strings.HasPrefix(file, localPrefix) }
+
 func (r *reader) readLocal(fs vfs.FS, b block, offset int) ([]byte, error) {
 	file, err := fs.Open(fs.PathJoin(r.Dir.Path, r.volume.localName()), vfs.RandomReadsOption)
 	if err != nil {
@@ -92,7 +95,7 @@ func (h *History) Tidy() error {
 	}
 	listed, err := d.FS.List(d.Path)
 	for _, file := range listed {
-		if strings.HasPrefix(file, localPrefix) && !live[file] {
+		if IsLocalFile(file) && !live[file] {
 			err = errors.Join(err, d.FS.Remove(d.FS.PathJoin(d.Path, file)))
 		}
 	}

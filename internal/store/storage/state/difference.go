@@ -54,7 +54,7 @@ func (s *Snapshot) cloneBase() error {
 
 // applyDeltas brings the clone to the end of the difference.
 func (s *Snapshot) applyDeltas() error {
-	for tables := slices.DeleteFunc(slices.Clone(s.listing.files), listedFile.isSegment); len(tables) > 0; {
+	for tables := slices.DeleteFunc(slices.Clone(s.listing.files), listedFile.isSealed); len(tables) > 0; {
 		first, _ := parseDeltaTable(tables[0].name)
 		var paths []string
 		for ; len(tables) > 0; tables = tables[1:] {

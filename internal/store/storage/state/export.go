@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
@@ -30,9 +31,9 @@ type Export struct {
 	head   []byte
 	listing
 	// ends has the offset at which each file ends, counted from the end of head.
-	ends     []int64
-	size     int64
-	segments []segment.Name
+	ends   []int64
+	size   int64
+	sealed []string
 	// unchecked has the tables that have not been checked, and how much more of each may be read first.
 	unchecked map[string]int64
 }
@@ -67,19 +68,19 @@ func (f *Folder) ExportSince(id cell.ID, base Point) (*Export, error) {
 	return x, nil
 }
 
-// link fills the export's folder with the hot state, or a difference of it, and with all the segments.
+// link fills the export's folder with the hot state, or a difference of it, and with all the sealed files.
 func (x *Export) link(base Point) error {
 	s := x.source
-	s.flushing.Lock() // They must be of one time.
+	s.flushing.Lock() // They must be of one time [one-instant].
 	defer s.flushing.Unlock()
 	if base == (Point{}) || !x.linkDeltas(base) {
 		if err := s.checkpoint(x.path); err != nil {
 			return err
 		}
 	}
-	x.segments = s.segments().Names()
-	for _, n := range x.segments {
-		if err := s.fs.Link(s.segmentDir().PathOf(n), s.fs.PathJoin(x.path, n.String())); err != nil {
+	x.sealed = s.sealedFiles()
+	for _, file := range x.sealed {
+		if err := s.fs.Link(s.fs.PathJoin(s.path(), file), s.fs.PathJoin(x.path, file)); err != nil {
 			return s.exportFailed(err)
 		}
 	}
@@ -129,7 +130,7 @@ func (x *Export) list() error {
 	if err != nil {
 		return err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return listedFile{name: name}.isSegment() })
+	names = slices.DeleteFunc(names, func(name string) bool { return listedFile{name: name}.isSealed() })
 	// The oldest come first. Of a database's tables they are the likeliest to be in
 	// the next snapshot too, should this one be cut short.
 	slices.SortFunc(names, func(a, b string) int {
@@ -138,9 +139,9 @@ func (x *Export) list() error {
 		}
 		return strings.Compare(a, b)
 	})
-	// The newest segments come first, so that those which the asker has are one stretch at the end.
-	for _, n := range slices.Backward(x.segments) {
-		names = append(names, n.String())
+	// The newest sealed files come first, so that those which the asker has are one stretch at the end.
+	for _, file := range slices.Backward(x.sealed) {
+		names = append(names, file)
 	}
 	for _, name := range names {
 		// Pebble makes a log even though it never writes one.
@@ -151,7 +152,7 @@ func (x *Export) list() error {
 		if err != nil {
 			return err
 		}
-		if file.isSegment() {
+		if file.isSealed() {
 			x.unchecked[name] = file.size
 		} else if file.isTable() {
 			x.unchecked[name] = 0
@@ -170,17 +171,17 @@ func (x *Export) list() error {
 	return nil
 }
 
-// describe knows a table, which never changes, by its name, size, time and last bytes. A segment's name is enough.
+// describe knows a table, which never changes, by its name, size, time and last bytes. A sealed file's name is enough.
 func (x *Export) describe(name string) (listedFile, error) {
 	info, err := x.folder.FS.Stat(x.folder.FS.PathJoin(x.path, name))
 	if err != nil {
 		return listedFile{}, err
 	}
 	file := listedFile{name: name, size: info.Size()}
-	if file.isSegment() && file.size == 0 { // No read would come to check it.
+	if file.isSealed() && file.size == 0 { // No read would come to check it.
 		return file, x.check(name)
 	}
-	if file.isTable() && !file.isSegment() {
+	if file.isTable() && !file.isSealed() {
 		tail := make([]byte, min(file.size, identityBytes))
 		err = x.readFile(name, tail, file.size-int64(len(tail)))
 		if err != nil {
@@ -194,8 +195,8 @@ func (x *Export) describe(name string) (listedFile, error) {
 // Size is the length of the stream.
 func (x *Export) Size() int64 { return x.size }
 
-// ReadAt implements io.ReaderAt. It checks a hot table before it gives any of it, and a segment before it gives the
-// last. So the checking goes at the reader's pace, and leaves out the segments that the reader skips.
+// ReadAt implements io.ReaderAt. It checks a hot table before it gives any of it, a segment before it gives the last,
+// and a run page by page. So the checking goes at the reader's pace, and leaves out the files that the reader skips.
 func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < int64(len(x.head)) {
 		n = copy(p, x.head[offset:])
@@ -217,7 +218,11 @@ func (x *Export) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (x *Export) readFile(name string, p []byte, offset int64) error {
-	if left, unchecked := x.unchecked[name]; left > int64(len(p)) {
+	if index.IsFile(name) {
+		if err := x.checkRun(name, offset, len(p)); err != nil {
+			return err
+		}
+	} else if left, unchecked := x.unchecked[name]; left > int64(len(p)) {
 		x.unchecked[name] -= int64(len(p))
 	} else if unchecked {
 		if err := x.check(name); err != nil {
@@ -237,8 +242,14 @@ func (x *Export) readFile(name string, p []byte, offset int64) error {
 func (x *Export) check(table string) error {
 	if n, isSegment := segment.ParseName(table); isSegment {
 		return x.readFailed(table, segment.Dir{FS: x.source.fs, Path: x.path}.CheckBlocks(n))
+	} else if index.IsFile(table) { // It is empty.
+		return x.checkRun(table, 0, 0)
 	}
 	return x.readFailed(table, x.source.checkTable(x.folder.FS.PathJoin(x.path, table)))
+}
+
+func (x *Export) checkRun(file string, offset int64, length int) error {
+	return x.readFailed(file, index.Dir{FS: x.source.fs, Path: x.path}.CheckPages(file, offset, length))
 }
 
 // readFailed takes the result of every read of the snapshot's files, or each attempt would end at the same fault. A table

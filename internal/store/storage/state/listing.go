@@ -3,10 +3,12 @@ package state
 import (
 	"math"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
@@ -26,7 +28,7 @@ var fileName = regexp.MustCompile(`^([0-9]{1,20}\.sst|(MANIFEST|OPTIONS)-[0-9]{1
 type listing struct {
 	cell cell.ID
 	// end is set if the stream is a difference. Its files are then the deltas that
-	// lead there, oldest first, and not a database. In either case all the segments follow.
+	// lead there, oldest first, and not a database. In either case all the sealed files follow.
 	end   Point
 	files []listedFile
 }
@@ -43,12 +45,48 @@ type listedFile struct {
 func (l *listing) isDifference() bool { return l.end != Point{} }
 
 func (f listedFile) isTable() bool {
-	return strings.HasSuffix(f.name, tableSuffix) || strings.HasPrefix(f.name, "delta-")
+	return strings.HasSuffix(f.name, tableSuffix) || strings.HasPrefix(f.name, "delta-") || f.isSealed()
 }
 
-func (f listedFile) isSegment() bool {
-	_, ok := segment.ParseName(f.name)
+func (f listedFile) isSealed() bool {
+	_, ok := parseSealed(f.name)
 	return ok
+}
+
+// sealedFile is a segment, or a run of the index of cold keys. Either has a name that says what it holds, in any copy.
+type sealedFile struct {
+	// A run's range is of volumes, and not of positions.
+	segment.Name
+	isRun bool
+}
+
+func parseSealed(file string) (sealedFile, bool) {
+	if above, through, digest, ok := index.ParseFile(file); ok {
+		return sealedFile{segment.Name{From: cell.Position(above), To: cell.Position(through), Digest: digest}, true}, true
+	}
+	n, ok := segment.ParseName(file)
+	return sealedFile{Name: n}, ok
+}
+
+func (f sealedFile) overlaps(o sealedFile) bool { return f.isRun == o.isRun && f.Overlaps(o.Name) }
+
+// sealedFiles lists those of a state, oldest first. If it is unopened, they are as far as they can be listed.
+func (s *State) sealedFiles() []string {
+	segments := s.segments()
+	files, names := segments.ColdFiles(), segments.Names()
+	if s.IsUnopened() {
+		files, names = s.listFolder(index.IsFile), s.segmentNames()
+	}
+	for _, n := range names {
+		files = append(files, n.String())
+	}
+	return files
+}
+
+// listFolder returns the files of some kind that can be listed in the state's folder.
+func (s *State) listFolder(wanted func(file string) bool) []string {
+	listed, _ := s.fs.List(s.path())
+	return slices.DeleteFunc(listed, func(file string) bool { return !wanted(file) })
 }
 
 func (l *listing) code(c *codec.Coder) {
@@ -61,7 +99,7 @@ func (l *listing) code(c *codec.Coder) {
 		codec.String(c, &f.name)
 		codec.Int(c, &f.size)
 		codec.Uint(c, &f.identity)
-		if f.size < 0 || !l.allows(f.name) && !f.isSegment() {
+		if f.size < 0 || !l.allows(f.name) && !f.isSealed() {
 			c.Fail()
 		}
 	})

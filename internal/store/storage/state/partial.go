@@ -8,7 +8,7 @@ import (
 )
 
 // Each table of a snapshot is linked into its cell's partial folder once it is whole and
-// synced. The next attempt takes from there the segments that any source has, and the hot tables that
+// synced. The next attempt takes from there the sealed files that any source has, and the hot tables that
 // the same one still has. So a copy goes on after a move, or a restart of either store.
 // A failure in here only means that a table is fetched again, so none is reported.
 
@@ -23,7 +23,7 @@ func (f *Folder) partialPath(id cell.ID, file string) string {
 }
 
 func partialName(file listedFile) string {
-	if file.isSegment() {
+	if file.isSealed() {
 		return file.name
 	}
 	return fmt.Sprintf("%016x", file.identity)
@@ -64,7 +64,7 @@ func (s *Snapshot) reusePartial() {
 	}
 	listed := make(map[string]*listedFile)
 	for i := range s.files {
-		if s.files[i].isTable() && !s.files[i].isSegment() {
+		if s.files[i].isTable() && !s.files[i].isSealed() {
 			listed[partialName(s.files[i])] = &s.files[i]
 		}
 	}
@@ -72,7 +72,7 @@ func (s *Snapshot) reusePartial() {
 	for _, name := range names {
 		if file := listed[name]; file != nil {
 			file.held = f.FS.Link(f.partialPath(id, name), s.pathOf(*file)) == nil
-		} else if _, err := f.FS.Stat(s.pathOf(listedFile{name: name})); err != nil { // It is no segment that has been reused.
+		} else if _, err := f.FS.Stat(s.pathOf(listedFile{name: name})); err != nil { // It is no sealed file that has been reused.
 			_ = f.FS.Remove(f.partialPath(id, name))
 		}
 	}

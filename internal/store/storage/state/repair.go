@@ -80,16 +80,16 @@ type Repair struct {
 
 // Repair returns nil unless a cell's state has a fault that other copies' segments could end.
 // Without a header it can tell only the damaged ones. Salvage.Repair also tells the missing.
-func (f *Folder) Repair(id cell.ID) *Repair { return f.Current(id).repair(segment.Total) }
+func (f *Folder) Repair(id cell.ID) *Repair { return f.Current(id).repair((*State).knownPeriods, segment.Total) }
 
 // repair asks totalOf what the segments should add up to, if no header says so. It is given those that are listed.
-func (s *State) repair(totalOf func([]segment.Name) uint64) *Repair {
+func (s *State) repair(periodsOf func(*State) *periods, totalOf func([]segment.Name) uint64) *Repair {
 	f := s.folder
 	if !s.isMendable() || !s.use() {
 		return nil
 	}
 	r := &Repair{state: s, scratch: segment.Dir{FS: f.FS, Path: f.path(f.newName(s.name.cell), "")}}
-	if !r.survey(totalOf) {
+	if !r.survey(periodsOf(s), totalOf) {
 		r.Close()
 		return nil
 	}
@@ -97,20 +97,21 @@ func (s *State) repair(totalOf func([]segment.Name) uint64) *Repair {
 }
 
 // survey reports whether any segment is lacking.
-func (r *Repair) survey(totalOf func([]segment.Name) uint64) (lacking bool) {
+func (r *Repair) survey(p *periods, totalOf func([]segment.Name) uint64) (lacking bool) {
 	s := r.state
 	s.flushing.Lock()
 	defer s.flushing.Unlock()
-	flushed, p, floor := s.Flushed().Position, s.mu.flushedPeriods, s.segments().Beneath()
+	floor, err := s.findFloor(p)
+	if err != nil {
+		return false // The index comes first.
+	}
+	flushed := s.Flushed().Position
 	var h *header
 	if db := s.database(); db != nil {
 		h, _ = readHeader(db) // It may be what is damaged.
 	}
 	if h != nil {
 		flushed = h.applied.Position
-	}
-	if h != nil && s.IsUnopened() {
-		p, floor = s.findFloor()
 	}
 	r.floor, r.listed = floor.End, segment.Above(s.segmentsThrough(flushed), floor.End)
 	local := segment.Name{From: floor.End, To: flushed, Digest: totalOf(append(slices.Clip(r.listed), segment.Name{Digest: floor.Digests.Total()}))}
@@ -136,15 +137,13 @@ func (r *Repair) survey(totalOf func([]segment.Name) uint64) (lacking bool) {
 	return lacking
 }
 
-// findFloor reads an unopened state's periods and cold index, or else gives those of an empty one. The floor's History is not to be used.
-func (s *State) findFloor() (*periods, *segment.Floor) {
-	if p, err := s.folder.readPeriods(s.database()); err == nil {
-		if floor, release, err := s.openFloor(p); err == nil {
-			release()
-			return p, floor
-		}
+// findFloor returns what the state's folder has indexed. Its History is not to be used.
+func (s *State) findFloor(p *periods) (*segment.Floor, error) {
+	floor, release, err := s.openFloor(p)
+	if err == nil {
+		release()
 	}
-	return noPeriods, noPeriods.floor(nil)
+	return floor, err
 }
 
 // stretches divides a state's local rows at the ends of its periods, which no segment may cross. The cold ones add up to before.

@@ -1,18 +1,22 @@
 package state
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
-// A snapshot lists all of its source's segments. Those whose rows are already on this disk do not travel,
-// whichever copy they came from, and however they were merged.
+// A snapshot lists all of its source's sealed files. Those whose contents are already on this disk do not travel,
+// whichever copy they came from, and however they were merged. Cold rows never do.
 
-// reuse says where a snapshot has found a segment.
+// reuse says where a snapshot has found a sealed file.
 type reuse struct {
 	// from is nil for what an earlier attempt brought.
 	from *State
@@ -20,63 +24,79 @@ type reuse struct {
 	trusted bool
 }
 
-// reuseSegments links what it can into the snapshot's folder, and marks the files that it stands for as held.
-func (s *Snapshot) reuseSegments() {
+// reuseSealed links what it can into the snapshot's folder, and marks the files that it stands for as held.
+func (s *Snapshot) reuseSealed() {
 	f, id := s.state.folder, s.state.name.cell
-	s.reused = make(map[segment.Name]reuse)
+	s.reused = make(map[string]reuse)
 	for _, own := range []*State{f.Current(id), f.kept[id].Load()} {
 		if own == nil || own.segmentsDistrusted.Load() {
 			continue
 		}
-		var files []string
-		for _, n := range own.segmentNames() {
-			if !own.isSuspect(n.String()) {
-				files = append(files, n.String())
-			}
+		held, r := slices.DeleteFunc(own.sealedFiles(), own.isSuspect), reuse{own, own.Sound() && own.doubts.Load() == 0}
+		if s.reuseFrom(own.path(), held, false, r) && r.trusted {
+			s.linkAll(own.path(), segment.IndexFile) // It may have none.
 		}
-		r := reuse{own, own.Sound() && own.doubts.Load() == 0}
-		if s.reuseFrom(own.path(), files, r) && r.trusted {
-			_ = f.FS.Link(f.FS.PathJoin(own.path(), segment.IndexFile), s.pathOf(listedFile{name: segment.IndexFile})) // It may have none.
+		if s.reuseFrom(own.path(), held, true, r) {
+			for _, file := range own.listFolder(cold.IsLocalFile) { // Each is checked as it is read, and fetched again if it is missing.
+				s.linkAll(own.path(), file)
+			}
 		}
 	}
 	if f.partials[id].Load() != nil {
-		files, _ := f.FS.List(f.partialPath(id, "")) // What cannot be listed is fetched.
-		s.reuseFrom(f.partialPath(id, ""), files, reuse{})
+		held, _ := f.FS.List(f.partialPath(id, "")) // What cannot be listed is fetched.
+		s.reuseFrom(f.partialPath(id, ""), held, false, reuse{})
+		s.reuseFrom(f.partialPath(id, ""), held, true, reuse{})
 	}
 }
 
-// reuseFrom reports whether any of a folder's files was of use.
-func (s *Snapshot) reuseFrom(dir string, files []string, r reuse) (used bool) {
-	lacking := make(map[segment.Name]*listedFile)
-	var wanted []segment.Name
+// reuseFrom takes either the runs among a folder's files, or the segments. It reports whether any was of use.
+func (s *Snapshot) reuseFrom(dir string, files []string, runs bool, r reuse) (used bool) {
+	lacking, held := make(map[segment.Name]*listedFile), make(map[segment.Name]string)
 	var end cell.Position
 	for i := range s.files {
-		if n, ok := segment.ParseName(s.files[i].name); ok && !s.files[i].held {
-			lacking[n], wanted, end = &s.files[i], append(wanted, n), max(end, n.To)
+		if f, ok := parseSealed(s.files[i].name); ok && f.isRun == runs && !s.files[i].held {
+			lacking[f.Name], end = &s.files[i], max(end, f.To)
 		}
 	}
-	for _, same := range segment.Match(wanted, segment.Live(files, end)) {
-		if !s.linkAll(dir, same.Held) {
+	for _, file := range files {
+		if f, ok := parseSealed(file); ok && f.isRun == runs && f.To <= end {
+			held[f.Name] = file
+		}
+	}
+	for _, same := range segment.Match(slices.Collect(maps.Keys(lacking)), segment.Outermost(slices.Collect(maps.Keys(held)))) {
+		var linked []string
+		for _, n := range same.Held {
+			linked = append(linked, held[n])
+		}
+		// A volume with no rows adds nothing to a digest, and must still be in some run.
+		if runs && lengthOf(same.Held) != lengthOf(same.Wanted) || !s.linkAll(dir, linked...) {
 			continue
 		}
 		for _, n := range same.Wanted {
 			lacking[n].held = true
 		}
-		for _, n := range same.Held {
-			s.reused[n] = r
+		for _, file := range linked {
+			s.reused[file] = r
 		}
 		used = true
 	}
 	return used
 }
 
-// linkAll links all of some segments, or none. One may have been lost, or merged away just now.
-func (s *Snapshot) linkAll(dir string, names []segment.Name) bool {
-	fs, to := s.state.folder.FS, s.state.segmentDir()
-	for i, n := range names {
-		if fs.Link(fs.PathJoin(dir, n.String()), to.PathOf(n)) != nil {
-			for _, n := range names[:i] {
-				_ = fs.Remove(to.PathOf(n)) // If it stays and is in the way, the snapshot does not open.
+func lengthOf(ranges []segment.Name) (length cell.Position) {
+	for _, n := range ranges {
+		length += n.To - n.From
+	}
+	return length
+}
+
+// linkAll links all of a folder's files, or none. One may have been lost, or merged away just now.
+func (s *Snapshot) linkAll(dir string, files ...string) bool {
+	fs := s.state.folder.FS
+	for i, file := range files {
+		if fs.Link(fs.PathJoin(dir, file), s.pathOf(listedFile{name: file})) != nil {
+			for _, file := range files[:i] {
+				_ = fs.Remove(s.pathOf(listedFile{name: file})) // If it stays and is in the way, the snapshot does not open.
 			}
 			return false
 		}
@@ -84,13 +104,12 @@ func (s *Snapshot) linkAll(dir string, names []segment.Name) bool {
 	return true
 }
 
-// segmentFailed sees to it that the next attempt fetches a bad segment, and keeps the others.
-func (s *Snapshot) segmentFailed(bad *immutable.Error) error {
+// sealedFailed sees to it that the next attempt fetches a bad file, and keeps the others.
+func (s *Snapshot) sealedFailed(bad *immutable.Error) error {
 	f := s.state.folder
 	file := f.FS.PathBase(bad.Path)
 	_ = f.FS.Remove(f.partialPath(s.state.name.cell, file)) // It need not be there.
-	n, _ := segment.ParseName(file)
-	r, reused := s.reused[n]
+	r, reused := s.reused[file]
 	if r.from != nil {
 		r.from.reportLinked(file, bad.Err)
 	}
@@ -106,7 +125,7 @@ func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
 	current := s.state.folder.Current(s.state.name.cell)
 	fromKept := false
 	for _, g := range slices.Backward(segments.Segments()) {
-		r, reused := s.reused[g.Name]
+		r, reused := s.reused[g.Name.String()]
 		fromKept = fromKept || r.trusted && r.from != current
 		if reused && (!r.trusted || r.from != current) {
 			s.audits = append(s.audits, func() (bool, error) { return false, segments.ScrubBlocks(g.Name) })
@@ -118,6 +137,29 @@ func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
 	if fromKept {
 		s.audits = append(s.audits, func() (bool, error) { return false, s.state.dropIndexIfDamaged() })
 	}
+}
+
+// planRunChecks does the same for the index of cold keys.
+func (s *Snapshot) planRunChecks(segments *segment.Set) {
+	current := s.state.folder.Current(s.state.name.cell)
+	for _, file := range segments.ColdFiles() {
+		r, reused := s.reused[file]
+		if r.trusted && r.from == current {
+			continue
+		}
+		if reused {
+			s.audits = append(s.audits, func() (bool, error) { return false, s.dropCache(file) })
+		}
+		s.audits = append(s.audits, segments.Cold().Index().NewAudit(file))
+	}
+}
+
+func (s *Snapshot) dropCache(name string) error {
+	file, err := s.state.fs.Open(s.pathOf(listedFile{name: name}))
+	if err != nil {
+		return err
+	}
+	return errors.Join(files.DropCache(file), file.Close())
 }
 
 // dropIndexIfDamaged is for one who has the state to itself.

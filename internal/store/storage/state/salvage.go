@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/salvage"
@@ -54,6 +56,8 @@ type Salvage struct {
 	inTables [integrity.LastTable + 1]bool
 	// inOwnTables has those that are in this copy's.
 	inOwnTables [integrity.LastTable + 1]bool
+	// periodRows has the longest value that has been seen for each row of package period, which names its volume if any does.
+	periodRows map[string][]byte
 }
 
 // Salvage returns nil unless the fault of a cell's state is in its database. It has read what is left of that.
@@ -62,7 +66,7 @@ func (f *Folder) Salvage(id cell.ID) *Salvage {
 	if !s.isMendable() || !s.hasFlushed() || f.Unreadable() || !s.use() {
 		return nil
 	}
-	v := &Salvage{At: s.Applied(), state: s, scratch: f.path(f.newName(id), ""), digests: map[cell.Mark]*integrity.Digests{{}: {}}}
+	v := &Salvage{At: s.Applied(), state: s, scratch: f.path(f.newName(id), ""), digests: map[cell.Mark]*integrity.Digests{{}: {}}, periodRows: map[string][]byte{}}
 	if !s.hasLostHotFiles() {
 		v.Close()
 		return nil
@@ -106,6 +110,11 @@ func (v *Salvage) EndCopy() {
 
 func (v *Salvage) noteRow(key, stored []byte) cell.Position {
 	v.inTables[key[0]] = true
+	if period.IsKey(key) {
+		if value, _, err := integrity.CheckRow(key, stored); err == nil {
+			v.notePeriod(key, value)
+		}
+	}
 	if !bytes.Equal(key, headerKey) {
 		return 0
 	}
@@ -117,6 +126,27 @@ func (v *Salvage) noteRow(key, stored []byte) cell.Position {
 		v.digests[h.applied] = &h.digests
 	}
 	return h.applied.Position
+}
+
+func (v *Salvage) notePeriod(key, value []byte) {
+	if period.IsKey(key) && len(value) > len(v.periodRows[string(key)]) {
+		v.periodRows[string(key)] = bytes.Clone(value)
+	}
+}
+
+// flushedPeriods may give an unopened state a volume that was named later. Its index tells how many it had adopted, and the digests prove that.
+func (v *Salvage) flushedPeriods(s *State) *periods {
+	if !s.IsUnopened() {
+		return s.knownPeriods()
+	}
+	p := new(periods)
+	for _, key := range slices.Sorted(maps.Keys(v.periodRows)) {
+		row, _ := period.Decode([]byte(key), v.periodRows[key]) // The keying's is none.
+		if row != nil && row.End.Position > v.At.Position || p.put([]byte(key), v.periodRows[key], s.folder.Schema) != nil {
+			break
+		}
+	}
+	return p
 }
 
 // AddLog takes the entries that follow a mark and lead towards At. It comes after all tables, and each copy's log comes in order.
@@ -134,6 +164,7 @@ func (v *Salvage) AddLog(after cell.Mark, entries []cell.Entry) {
 		}
 		layout := v.state.layout()
 		_ = kv.Changes(e.Changes).Each(func(key, value []byte) { // The digests show if any is missing.
+			v.notePeriod(key, value)
 			if len(key) > 0 && (v.inTables[key[0]] || !layout.Seals(key)) {
 				_, stored, _ := addRow(nil, key, value, integrity.Hash(key, value)).Cut()
 				v.pool.Log(after.Position, key, stored)
@@ -164,7 +195,7 @@ func (v *Salvage) Repair() *Repair {
 			sealed += digests.Table(t)
 		}
 	}
-	return v.state.repair(func([]segment.Name) uint64 { return sealed })
+	return v.state.repair(v.flushedPeriods, func([]segment.Name) uint64 { return sealed })
 }
 
 // Finish returns a snapshot that has passed its audit, which the caller has installed and then discards.
@@ -177,10 +208,10 @@ func (v *Salvage) Finish() (*Snapshot, error) {
 	if digests == nil {
 		return nil, salvage.ErrIncomplete
 	}
-	s := &Snapshot{state: f.newState(old.name.cell), base: old, applied: v.At, reused: map[segment.Name]reuse{}}
+	s := &Snapshot{state: f.newState(old.name.cell), base: old, applied: v.At, reused: map[string]reuse{}}
 	err := v.build(s, &header{applied: v.At, digests: *digests})
 	if bad, ok := errors.AsType[*immutable.Error](err); ok && isFault(err) {
-		err = s.segmentFailed(bad) // A Repair then knows of it.
+		err = s.sealedFailed(bad) // A Repair then knows of it.
 	}
 	f.snapshotFailed(old.name.cell, err)
 	for err == nil && !s.audited {
@@ -198,7 +229,7 @@ func (v *Salvage) build(s *Snapshot, h *header) error {
 	next := s.state
 	db, err := next.openToWrite()
 	if err == nil {
-		err = s.inheritSegments(h)
+		err = s.inheritSegments(h, v.flushedPeriods(v.state))
 	}
 	if err != nil {
 		return err
@@ -216,30 +247,44 @@ func (v *Salvage) build(s *Snapshot, h *header) error {
 	if err := next.adopt(db, new(trail), w.paths); err != nil {
 		return err
 	}
+	h.periods, err = next.folder.readPeriods(db)
+	if err != nil {
+		return err
+	}
 	next.standAt(h)
+	next.adoption.due.Store(true)
 	next.measure()
 	s.planAudits()
 	return files.SyncDir(next.fs, next.path())
 }
 
-// inheritSegments gives a salvaged state the segments of the old one, and new ones for the rows that were only in its buffers.
-func (s *Snapshot) inheritSegments(h *header) error {
+// inheritSegments gives a salvaged state the sealed files of the old one, and new ones for the rows that were only in its buffers.
+func (s *Snapshot) inheritSegments(h *header, flushedPeriods *periods) error {
 	old, next := s.base, s.state
 	old.flushing.Lock()
 	defer old.flushing.Unlock()
 	if !s.Mends() { // From here on its fault cannot end, so its buffers stay as they are.
 		return ErrReplaced
 	}
-	flushed := &header{applied: old.Flushed(), digests: h.digests, periods: old.mu.flushedPeriods}
+	flushed := &header{applied: old.Flushed(), digests: h.digests, periods: flushedPeriods}
 	h.periods = old.appliedPeriods()
-	names := old.segmentsThrough(flushed.applied.Position)
-	for _, n := range names {
-		if err := next.fs.Link(old.segmentDir().PathOf(n), next.segmentDir().PathOf(n)); err != nil {
+	if old.IsUnopened() {
+		h.periods = flushedPeriods
+	}
+	for _, file := range old.sealedFiles() {
+		if f, _ := parseSealed(file); !f.isRun && f.To > flushed.applied.Position {
+			continue
+		}
+		if err := next.fs.Link(next.fs.PathJoin(old.path(), file), next.fs.PathJoin(next.path(), file)); err != nil {
 			return files.Unreadable(err)
 		}
-		s.reused[n] = reuse{from: old}
+		s.reused[file] = reuse{from: old}
 	}
-	flushed.sealed = segment.Total(names)
+	floor, err := next.findFloor(flushed.periods)
+	if err != nil {
+		return err
+	}
+	flushed.sealed = floor.Digests.Total() + segment.Total(segment.Above(old.segmentsThrough(flushed.applied.Position), floor.End))
 	if flushed.applied != h.applied {
 		old.rewindSealed(flushed)
 	}

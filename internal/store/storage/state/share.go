@@ -3,32 +3,30 @@ package state
 import (
 	"slices"
 	"sync"
-
-	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
 
-// A long history is fetched in two steps. First, snapshots from several copies share out the large segments, and
+// A long history is fetched in two steps. First, snapshots from several copies share out the large sealed files, and
 // leave them in the cell's partial folder. Those snapshots are then discarded. An ordinary one follows, which
-// finds most of its segments there. So its hot state is fresh when it is installed, however long the rest took.
+// finds most of them there. So its hot state is fresh when it is installed, however long the rest took.
 
-// claims has the segments that one of the sharing snapshots has begun.
+// claims has the sealed files that one of the sharing snapshots has begun.
 type claims struct {
 	sync.Mutex
-	names []segment.Name
+	files []sealedFile
 }
 
-// take claims a segment, unless any of its rows are claimed.
-func (c *claims) take(n segment.Name) bool {
+// take claims a file, unless any of its contents are claimed.
+func (c *claims) take(f sealedFile) bool {
 	c.Lock()
 	defer c.Unlock()
-	if slices.ContainsFunc(c.names, n.Overlaps) {
+	if slices.ContainsFunc(c.files, f.overlaps) {
 		return false
 	}
-	c.names = append(c.names, n)
+	c.files = append(c.files, f)
 	return true
 }
 
-// MayShare lets a new snapshot become the first step, if its listing shows that it lacks several large segments.
+// MayShare lets a new snapshot become the first step, if its listing shows that it lacks several large sealed files.
 func (s *Snapshot) MayShare() { s.mayShare = true }
 
 // IsSharing reports whether it has. It can then be written to its end, but not finished.
@@ -40,7 +38,7 @@ func (s *Snapshot) NewHelper() *Snapshot {
 }
 
 func (s *Snapshot) isWorthSharing(file listedFile) bool {
-	return !file.held && file.isSegment() && file.size > s.state.folder.MemoryBytes/smallShare
+	return !file.held && file.isSealed() && file.size > s.state.folder.MemoryBytes/smallShare
 }
 
 // hasRoomToShare reports whether the disk will not run short, which would empty the partial folder. What
@@ -61,7 +59,7 @@ func (s *Snapshot) maybeShare() {
 // claimNext has a sharing snapshot pass over files until it has claimed one. It comes between two files.
 func (s *Snapshot) claimNext() {
 	for i := 0; s.IsSharing() && i < len(s.files); i++ {
-		n, _ := segment.ParseName(s.files[i].name)
+		n, _ := parseSealed(s.files[i].name)
 		if s.isWorthSharing(s.files[i]) && s.claims.take(n) {
 			return
 		}

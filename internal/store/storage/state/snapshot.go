@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
-	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
@@ -42,8 +41,8 @@ type Snapshot struct {
 	synced   bool
 	syncErr  error
 	applied  cell.Mark
-	// reused has the segments that were taken from this disk.
-	reused map[segment.Name]reuse
+	// reused has the sealed files that were taken from this disk.
+	reused map[string]reuse
 	// These are for share.go.
 	claims             *claims
 	mayShare, isHelper bool
@@ -108,7 +107,7 @@ func (s *Snapshot) pathOf(file listedFile) string {
 // failed sees to it that the next attempt does not meet the same damage.
 func (s *Snapshot) failed(err error) error {
 	if bad, ok := errors.AsType[*immutable.Error](err); ok && isFault(err) {
-		return s.segmentFailed(bad)
+		return s.sealedFailed(bad)
 	}
 	if isDamage(err) {
 		s.reuseNothing()
@@ -209,7 +208,7 @@ func (s *Snapshot) begin() (err error) {
 	if err != nil {
 		return err
 	}
-	s.reuseSegments()
+	s.reuseSealed()
 	if !s.isHelper {
 		s.reusePartial()
 	}
@@ -217,7 +216,7 @@ func (s *Snapshot) begin() (err error) {
 		if !file.held {
 			s.bytes += file.size
 			s.expect(file.size)
-		} else if !file.isSegment() {
+		} else if !file.isSealed() {
 			s.unchecked = append(s.unchecked, file.name)
 		}
 	}
@@ -261,7 +260,7 @@ func (s *Snapshot) writeFile(data []byte) (err error) {
 	if err != nil || !file.isTable() {
 		return err
 	}
-	if !file.isSegment() { // The audit reads all of that.
+	if !file.isSealed() { // The audit reads all of that.
 		if err := s.state.checkTable(path); err != nil {
 			return err
 		}
@@ -347,6 +346,7 @@ func (s *Snapshot) planAudits() {
 		return more, files.AsDamage(err)
 	})
 	s.planSegmentChecks(rows.segments)
+	s.planRunChecks(rows.segments)
 }
 
 // Applied is the last entry whose changes are in a finished snapshot.
