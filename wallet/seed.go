@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"math/bits"
 	"strconv"
 
@@ -20,9 +21,10 @@ const (
 	SeedBalance = 1_000_000
 
 	seedPrefix = "user-"
-	// Each history is spread over the year 2025.
+	// A history without Days is spread over the year 2025.
 	seedStartMicro = 1_735_689_600_000_000
-	seedSpanMicro  = 365 * 24 * 3600 * 1_000_000
+	dayMicro       = 24 * 3600 * 1_000_000
+	seedMaxDays    = 50 * 365
 	// seedFirstBand is the number of users with the longest history.
 	seedFirstBand = 16
 	// seedMaxEntries keeps a version within the 8 hex digits that begin its key.
@@ -41,6 +43,17 @@ type SeedSpec struct {
 	Seed    uint64
 	// Each user in the first AgedCells cells has AgedEntries more, which Entries, Version and Balance leave out.
 	AgedCells, AgedEntries int
+	// Days, if set, spreads each user's entries evenly over so many, up to UntilMicro, which is a Unix time.
+	Days       int
+	UntilMicro int64
+}
+
+// Dates returns the bounds that Days gives, in Unix microseconds, or zeros.
+func (s SeedSpec) Dates() (from, until int64) {
+	if s.Days == 0 {
+		return 0, 0
+	}
+	return s.UntilMicro - int64(s.Days)*dayMicro, s.UntilMicro
 }
 
 // Version returns the number of entries of user i, which follows Zipf's law in
@@ -87,6 +100,9 @@ func newSeeder(regions cellgate.Regions, spec SeedSpec, cells []cellgate.Cell) (
 	if most := max(0, seedMaxEntries-1-spec.Entries); min(spec.AgedCells, spec.AgedEntries) < 0 || spec.AgedCells > cellgate.Cells || spec.AgedEntries > most {
 		return nil, fmt.Errorf("cannot age %d cells by %d entries a user: they must be from 0 to %d and %d", spec.AgedCells, spec.AgedEntries, cellgate.Cells, most)
 	}
+	if from, _ := spec.Dates(); spec.Days < 0 || spec.Days > seedMaxDays || from < 0 {
+		return nil, fmt.Errorf("cannot spread a history over %d days: it must be from 0 to %d, and begin after 1970", spec.Days, seedMaxDays)
+	}
 	s := &Seeder{spec: spec, regions: regions}
 	for _, id := range cells {
 		s.users[id] = []uint32{}
@@ -97,13 +113,13 @@ func newSeeder(regions cellgate.Regions, spec SeedSpec, cells []cellgate.Cell) (
 	return s, nil
 }
 
-// Records returns the Seed method of a Seeder that knows only the given cells' users.
-func (s SeedSpec) Records(regions cellgate.Regions, cells []cellgate.Cell) (func(cellgate.Cell, func(key, value []byte) error) error, error) {
+// Records returns the Between method of a Seeder that knows only the given cells' users.
+func (s SeedSpec) Records(regions cellgate.Regions, cells []cellgate.Cell) (func(cellgate.Cell, int64, int64, int, func([]byte, []byte, int64) error) error, error) {
 	if s.Users < 1 || s.Entries < 0 {
 		return nil, errors.New("a history needs at least one user, and its entries cannot be negative")
 	}
 	seeder, err := newSeeder(regions, s, cells)
-	return seeder.Seed, err
+	return seeder.Between, err
 }
 
 // Schema returns the wallet's.
@@ -126,11 +142,21 @@ func (s *Seeder) list(name []byte, first int) {
 // Seed gives put the records of one cell, in key order. The arguments of put are
 // valid only during the call.
 func (s *Seeder) Seed(id cellgate.Cell, put func(key, value []byte) error) error {
+	return s.Between(id, math.MinInt64, math.MaxInt64, 0, func(key, value []byte, _ int64) error { return put(key, value) })
+}
+
+// Between is like Seed, for the records that are dated after one time and through another. Accounts are dated math.MaxInt64.
+// Each ledger that has any goes on with so many earlier entries.
+func (s *Seeder) Between(id cellgate.Cell, after, through int64, earlier int, put func(key, value []byte, unixMicro int64) error) error {
 	if s.users[id] == nil {
 		return fmt.Errorf("cell %d is not one that the seeder was made for", id)
 	}
-	w := seedWriter{sink: put}
-	for _, write := range []func(seedUser){w.account, w.outcomes, w.ledger} {
+	w := seedWriter{sink: put, after: after, through: through, earlier: uint64(earlier)}
+	tables := []func(seedUser){w.account, w.outcomes, w.ledger}
+	if through != math.MaxInt64 {
+		tables = tables[1:]
+	}
+	for _, write := range tables {
 		for _, i := range s.users[id] {
 			u := s.spec.user(int(i))
 			if int(id) < s.spec.AgedCells {
@@ -148,13 +174,19 @@ func (s *Seeder) Seed(id cellgate.Cell, put func(key, value []byte) error) error
 // seedUser works out any entry from its version alone, so that a history can be
 // written in either order without being held.
 type seedUser struct {
-	id      string
-	salt    uint64
-	version uint64
+	number        int
+	salt, version uint64
+	// Its entries are spread over span from start, in microseconds.
+	start int64
+	span  uint64
 }
 
 func (s SeedSpec) user(i int) seedUser {
-	return seedUser{SeedAccount(i), hashPair(s.Seed, uint64(i)), s.Version(i)}
+	u := seedUser{i, hashPair(s.Seed, uint64(i)), s.Version(i), seedStartMicro, 365 * dayMicro}
+	if from, until := s.Dates(); s.Days > 0 {
+		u.start, u.span = from, uint64(until-from)
+	}
+	return u
 }
 
 func hashPair(a, b uint64) uint64 {
@@ -173,8 +205,17 @@ func (u seedUser) balance(version uint64) int64 {
 }
 
 func (u seedUser) unixMicro(version uint64) int64 {
-	step := seedSpanMicro / u.version
-	return seedStartMicro + int64((version-1)*step+u.salt%step)
+	step := u.span / u.version
+	return u.start + int64((version-1)*step+u.salt%step)
+}
+
+// versionAt counts the entries that are dated no later than a time.
+func (u seedUser) versionAt(unixMicro int64) uint64 {
+	first := u.unixMicro(1)
+	if unixMicro < first {
+		return 0
+	}
+	return min(u.version, uint64(unixMicro-first)/(u.span/u.version)+1)
 }
 
 // key sorts by version, and has 96 random bits so that it compresses about as
@@ -191,37 +232,52 @@ func (u seedUser) key(version uint64) string {
 
 // seedWriter writes records to sink, and keeps the first failure in err.
 type seedWriter struct {
-	sink  func(key, value []byte) error
+	sink func(key, value []byte, unixMicro int64) error
+	// These are as for Between.
+	after, through int64
+	earlier        uint64
+
 	err   error
 	key   []byte
 	coder codec.Coder
 }
 
-func (s *seedWriter) put(key []byte, code func(*codec.Coder)) {
+func (s *seedWriter) put(key []byte, unixMicro int64, code func(*codec.Coder)) {
 	s.key, s.coder = key, codec.Writer(s.coder.Buffer()[:0])
 	code(&s.coder)
-	s.err = s.sink(key, s.coder.Buffer())
+	s.err = s.sink(key, s.coder.Buffer(), unixMicro)
+}
+
+// versions returns the user's id, and the versions to write: those above one, through another. The id is empty if there are none.
+func (s *seedWriter) versions(u seedUser) (id string, above, through uint64) {
+	above, through = u.versionAt(s.after), u.versionAt(s.through)
+	if above == through {
+		return "", 0, 0
+	}
+	return SeedAccount(u.number), above, through
 }
 
 func (s *seedWriter) account(u seedUser) {
 	a := account{balance: u.balance(u.version), version: u.version, unixMicro: u.unixMicro(u.version)}
-	s.put(accountKey(s.key, u.id), a.code)
+	s.put(accountKey(s.key, SeedAccount(u.number)), math.MaxInt64, a.code)
 }
 
 func (s *seedWriter) outcomes(u seedUser) {
-	for v := uint64(1); v <= u.version && s.err == nil; v++ {
+	id, above, through := s.versions(u)
+	for v := above + 1; v <= through && s.err == nil; v++ {
 		o := outcome{version: v}
-		s.put(outcomeKey(s.key, u.id, u.key(v)), o.code)
+		s.put(outcomeKey(s.key, id, u.key(v)), u.unixMicro(v), o.code)
 	}
 }
 
 func (s *seedWriter) ledger(u seedUser) {
-	for v := u.version; v > 0 && s.err == nil; v-- {
+	id, above, through := s.versions(u)
+	for v := through; v > above-min(above, s.earlier) && s.err == nil; v-- {
 		l := line{Entry: Entry{Kind: KindDeposit, Balance: u.balance(v), Key: u.key(v), UnixMicro: u.unixMicro(v)}}
 		l.Amount = l.Balance - u.balance(v-1)
 		if l.Amount < 0 {
 			l.Kind = KindWithdrawal
 		}
-		s.put(ledgerKey(s.key, u.id, v), l.code)
+		s.put(ledgerKey(s.key, id, v), l.UnixMicro, l.code)
 	}
 }

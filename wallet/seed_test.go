@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -98,8 +99,8 @@ func TestASeederOfSomeCellsWritesThemWholeAndRefusesOthers(t *testing.T) {
 	some, err := spec.Records(nil, []cellgate.Cell{7})
 	must(t, err)
 	var got, want []byte
-	must(t, some(7, func(key, value []byte) error { got = append(append(got, key...), value...); return nil }))
+	must(t, some(7, math.MinInt64, math.MaxInt64, 0, func(key, value []byte, _ int64) error { got = append(append(got, key...), value...); return nil }))
 	must(t, seed(7, spec, func(key, value []byte) error { want = append(append(want, key...), value...); return nil }))
 	equal(t, len(got) > 0 && bytes.Equal(got, want), true)
-	equal(t, some(8, func(_, _ []byte) error { return nil }) != nil, true)
+	equal(t, some(8, math.MinInt64, math.MaxInt64, 0, func(_, _ []byte, _ int64) error { return nil }) != nil, true)
 }

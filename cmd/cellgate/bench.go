@@ -30,6 +30,7 @@ func benchCommand() *cobra.Command {
 	addTraffic(cmd, &options.Load)
 	flags.StringVar(&options.Dir, "dir", "", "keep the lab and the record in this `folder`, or use the lab there")
 	flags.IntVar(&options.Entries, "entries", 0, "seed a new lab with this many ledger entries, instead of importing the users")
+	flags.IntVar(&options.Days, "days", 0, "spread those entries over this many days, as lab seed does")
 	flags.IntVar(&options.Processes, "processes", 0, "the number of load processes; 0 suits it to the rate")
 	flags.DurationVar(&options.Warmup, "warmup", 5*time.Second, "how long the load runs before the steady phase")
 	flags.DurationVar(&options.Duration, "duration", 20*time.Second, "the length of the steady phase")
@@ -62,7 +63,7 @@ func benchCommand() *cobra.Command {
 }
 
 func followPlan(cmd *cobra.Command, path string, o bench.Options, output *reportOutput) error {
-	planned := []string{"users", "entries", "rate", "workload", "callers", "storm", "hang-up", "probe-every", "warmup", "duration", "cut", "cuts", "cut-for", "failback"}
+	planned := []string{"users", "entries", "days", "rate", "workload", "callers", "storm", "hang-up", "probe-every", "warmup", "duration", "cut", "cuts", "cut-for", "failback"}
 	for _, name := range planned {
 		if cmd.Flags().Changed(name) {
 			return command.Usage(fmt.Errorf("--%s does not go with --plan, which gives the load and the faults", name))

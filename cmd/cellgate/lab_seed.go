@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ func seedCommand() *cobra.Command {
 	flags.IntVar(&history.AgedCells, "aged-cells", 0, "give this many cells, from cell 0, a longer history")
 	flags.IntVar(&history.AgedEntries, "aged-entries", 0, "the further entries of each account in those cells")
 	cmd.MarkFlagsRequiredTogether("aged-cells", "aged-entries")
+	flags.IntVar(&history.Days, "days", 0, "spread the entries over this many days, and put those that are old enough straight in the places of history")
+	until := flags.Time("until", time.Time{}, []string{time.RFC3339, time.DateOnly}, "the `time` at which those days end; now by default, and required with --config")
 	flags.Uint64Var(&history.Seed, "seed", 0, "picks the amounts and keys")
 	flags.StringVar(&store.config, "config", "", "a real cluster's configuration `file`")
 	flags.StringVar(&store.name, "name", "", "the `name` of the store to seed, with --config")
@@ -55,7 +58,12 @@ func seedCommand() *cobra.Command {
 			bar.ChangeMax64(total)
 			_ = bar.Set64(done)
 		}
+		history.UntilMicro = cmp.Or(*until, start).UnixMicro()
 		switch {
+		case !until.IsZero() && (history.Days == 0 || until.After(start)):
+			return command.Usage(errors.New("--until needs --days, and cannot be in the future"))
+		case until.IsZero() && history.Days != 0 && store.config != "":
+			return command.Usage(errors.New("with --config, --days needs --until, so that every store gets the same history"))
 		case dir != "" && store == storeToSeed{}:
 			err = lab.Seed(cmd.Context(), dir, options, history, progress)
 		case dir == "" && store.config != "" && store.name != "":

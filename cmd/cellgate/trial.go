@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/command"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/tools/scenario"
 )
 
@@ -42,11 +44,17 @@ func configureCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	out := cmd.Flags().String("out", "", "the `folder` to write, or to update")
+	local := cmd.Flags().Duration("history-local", 720*time.Hour, "with --history-at, keep history on the stores for this `long`")
+	places := cmd.Flags().StringArray("history-at", nil, "keep older history at this `URL`; repeat it for more places")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := needFlags(cmd, "out"); err != nil {
 			return err
 		}
-		return scenario.Configure(args[0], args[1], *out, cmd.OutOrStdout())
+		var history *config.History
+		if len(*places) > 0 || cmd.Flags().Changed("history-local") {
+			history = &config.History{Local: *local, At: *places, MultiSite: len(*places) == 1}
+		}
+		return scenario.Configure(args[0], args[1], *out, history, cmd.OutOrStdout())
 	}
 	return cmd
 }

@@ -1,6 +1,7 @@
 package verify_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,7 +40,7 @@ func plant(t *testing.T, dir string, id cell.ID) {
 			t.Fatal(err)
 		}
 	}
-	err := storage.Seed(dir, id, wallet.Schema, func(put func(key, value []byte) error) error {
+	err := storage.Seed(context.Background(), dir, id, wallet.Schema, nil, func(put func(key, value []byte) error) error {
 		first := true
 		return must(wallet.NewSeeder(history)).Seed(id, func(key, value []byte) error {
 			if first {

@@ -32,7 +32,7 @@ func TestACopyWhoseCountIsBehindIsAcceptedWithTheCountRaised(t *testing.T) {
 	fs, schema := vfs.NewMem(), kv.Schema{Numbered: "n", Counters: oneCounter{}}
 	path, err := makeDir(fs, dataDir, stateDir)
 	must(t, err)
-	must(t, state.Seed(fs, path, 1, schema, func(put func(key, value []byte) error) error {
+	must(t, state.Seed(t.Context(), fs, path, 1, schema, nil, func(put func(key, value []byte) error) error {
 		return errors.Join(put([]byte("c"), []byte("2")), put([]byte("n1"), []byte("x")), put([]byte("n2"), []byte("y")))
 	}))
 	e := open(t, Options{FS: fs, Schema: schema})

@@ -45,7 +45,7 @@ func (m meteredFile) ReadAt(p []byte, offset int64) (int, error) {
 func seedState(t testing.TB, fs vfs.FS, dir string, id cell.ID, fill func(put func(key, value []byte) error) error) {
 	path, err := makeDir(fs, dir, stateDir)
 	must(t, err)
-	must(t, state.Seed(fs, path, id, keySchema, fill))
+	must(t, state.Seed(t.Context(), fs, path, id, keySchema, nil, fill))
 }
 
 // oldKey has all lengths and bytes at its end, which the filters' hash treats apart.

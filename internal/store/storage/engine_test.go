@@ -253,11 +253,11 @@ func TestSeed(t *testing.T) {
 			return err
 		}
 	}
-	if err := Seed(dir, 3, keySchema, keys("b", "a")); err == nil {
+	if err := Seed(t.Context(), dir, 3, keySchema, nil, keys("b", "a")); err == nil {
 		t.Error("keys out of order were taken")
 	}
-	must(t, Seed(dir, 3, keySchema, keys("a", "c")))
-	if err := Seed(dir, 3, keySchema, keys("d")); err == nil {
+	must(t, Seed(t.Context(), dir, 3, keySchema, nil, keys("a", "c")))
+	if err := Seed(t.Context(), dir, 3, keySchema, nil, keys("d")); err == nil {
 		t.Error("a cell was seeded twice")
 	}
 	e, err := Open(dir, Options{})

@@ -23,7 +23,7 @@ func TestATriedReadMissesWhatIsNotInMemoryAndSpoilsNothing(t *testing.T) {
 		return key, sum[:]
 	}
 	dir := t.TempDir()
-	must(t, Seed(dir, 1, keySchema, func(put func(key, value []byte) error) (err error) {
+	must(t, Seed(t.Context(), dir, 1, keySchema, nil, func(put func(key, value []byte) error) (err error) {
 		for i := 0; i < rows && err == nil; i++ {
 			err = put(row(i))
 		}

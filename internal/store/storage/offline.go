@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -15,11 +16,11 @@ import (
 // These work on the data folder of a store that is not running. The caller has locked it.
 
 // Seed writes a copy's state at cell.Seeded, for a store that has never run. fill must put keys in
-// rising order. Different cells may be seeded at once.
-func Seed(dir string, id cell.ID, schema kv.Schema, fill func(put func(key, value []byte) error) error) error {
+// rising order, and past may be nil. Different cells may be seeded at once.
+func Seed(ctx context.Context, dir string, id cell.ID, schema kv.Schema, past *state.Past, fill func(put func(key, value []byte) error) error) error {
 	path, err := makeDir(vfs.Default, dir, stateDir)
 	if err == nil {
-		err = state.Seed(vfs.Default, path, id, schema, fill)
+		err = state.Seed(ctx, vfs.Default, path, id, schema, past, fill)
 	}
 	if err != nil {
 		return fmt.Errorf("seed cell %d in %s: %w", id, dir, err)

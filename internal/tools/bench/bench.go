@@ -36,6 +36,8 @@ type Options struct {
 	Load load.Options
 	// Entries, if set, seeds a new lab with this much history instead of importing.
 	Entries int
+	// Days is as for `lab seed`.
+	Days int
 	// Processes is the number of load processes. Zero suits it to the rate.
 	Processes int
 	// The steady phase lasts Duration and follows Warmup. The cuts come after it.
@@ -55,6 +57,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("cannot cut %q: name a site from a to %s, or %s, %s, %s or %s", o.Cut, sites[len(sites)-1], CutEach, CutLeader, CutHot, CutNone)
 	case o.Duration <= 0 || o.CutFor <= 0 || o.Warmup < 0 || o.Failback < 0:
 		return errors.New("the steady phase and each cut must last some time, and no duration can be negative")
+	case o.Days != 0 && o.Entries == 0:
+		return errors.New("--days needs --entries")
 	case o.Cuts < 0 || o.Entries < 0 || o.Processes < 0:
 		return errors.New("a count cannot be negative")
 	case o.Cut != CutNone && o.Load.ProbeEvery <= 0:
@@ -95,7 +99,7 @@ func Run(ctx context.Context, opts Options) (result *Result, err error) {
 		traffic.ProbeEvery = 0
 	}
 	result = &Result{Seed: traffic.Seed}
-	setup := scenario.Setup{Dir: opts.Dir, Shape: opts.Lab, Users: traffic.Users, Entries: opts.Entries}
+	setup := scenario.Setup{Dir: opts.Dir, Shape: opts.Lab, Users: traffic.Users, Entries: opts.Entries, Days: opts.Days}
 	result.Report, err = scenario.Measure(ctx, setup, func(r *scenario.Run) error {
 		return r.UnderLoad(ctx, traffic, opts.Processes, run{r, opts, result}.phases)
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -19,22 +20,28 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/kv"
 )
 
 // History is a made-up past for an application.
 type History interface {
-	// Records returns a function that gives put the records of one of the cells, in key order. That
-	// is called concurrently.
-	Records(cell.Regions, []cell.ID) (func(id cell.ID, put func(key, value []byte) error) error, error)
+	// Records returns a function that gives put the records of one of the cells in key order: those dated after one time and through
+	// another, in Unix microseconds. Hot ones are dated math.MaxInt64. Where a run of a numbered table has any, it goes on
+	// with so many earlier ones. That function is called concurrently.
+	Records(cell.Regions, []cell.ID) (recordsFunc, error)
+	// Dates bounds the records' times. It gives zeros if none is to go cold.
+	Dates() (from, until int64)
 	// Schema is the application's.
 	Schema() kv.Schema
 }
 
+type recordsFunc = func(id cell.ID, after, through int64, earlier int, put func(key, value []byte, unixMicro int64) error) error
+
 // records is a History that is ready to be written.
 type records struct {
-	of     func(id cell.ID, put func(key, value []byte) error) error
+	of     recordsFunc
 	schema kv.Schema
 }
 
@@ -105,6 +112,9 @@ func SeedStores(ctx context.Context, cluster *config.Cluster, stores []config.No
 	if err != nil {
 		return err
 	}
+	if err := planColdPasts(ctx, cluster, history, copies); err != nil {
+		return err
+	}
 	return seedCopies(ctx, copies, seeder, progress)
 }
 
@@ -155,6 +165,8 @@ func (b seedbed) finish(keep bool) (err error) {
 type seedCopy struct {
 	cell cell.ID
 	dirs []string
+	// past is nil if all of the history stays on the stores.
+	past *coldPast
 }
 
 func placedCopies(topology *cell.Topology, folders map[cell.NodeID]string) (copies []seedCopy) {
@@ -201,8 +213,14 @@ func (c seedCopy) write(ctx context.Context, seeder records) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	err := storage.Seed(c.dirs[0], c.cell, seeder.schema, func(put func(key, value []byte) error) error {
-		return seeder.of(c.cell, func(key, value []byte) error {
+	var past *state.Past
+	after := int64(math.MinInt64)
+	if c.past != nil {
+		past = c.past.of(c.cell, seeder)
+		after = slices.Max(past.Ends)
+	}
+	err := storage.Seed(ctx, c.dirs[0], c.cell, seeder.schema, past, func(put func(key, value []byte) error) error {
+		return seeder.of(c.cell, after, math.MaxInt64, 0, func(key, value []byte, _ int64) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -25,6 +26,8 @@ type trial struct {
 	Plan    Plan     `json:"plan"`
 	Nodes   []Node   `json:"nodes"`
 	Loaders []string `json:"loaders"`
+	// Configured is when the plan's days end.
+	Configured time.Time `json:"configured"`
 }
 
 func (t trial) validate() error {
@@ -42,14 +45,14 @@ func (t trial) validate() error {
 }
 
 // Configure writes a cluster's configuration, keys and plan to a folder, from a
-// file with HOST SITE ROLE on each line. Called again, it keeps the keys.
-func Configure(hostsFile, planFile, dir string, out io.Writer) (err error) {
-	var t trial
+// file with HOST SITE ROLE on each line. Called again, it keeps the keys. cold may be nil.
+func Configure(hostsFile, planFile, dir string, cold *config.History, out io.Writer) (err error) {
+	t := trial{Configured: time.Now()}
 	t.Plan, err = ReadPlan(planFile)
 	if err != nil {
 		return err
 	}
-	spec := &config.Spec{PlainHTTP: t.Plan.PlainHTTP}
+	spec := &config.Spec{PlainHTTP: t.Plan.PlainHTTP, History: cold}
 	t.Loaders, err = readHosts(hostsFile, spec)
 	if err != nil {
 		return err

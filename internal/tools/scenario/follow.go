@@ -19,7 +19,7 @@ import (
 // Follow runs a plan on a lab, and returns the report on its steps and the checker's.
 // The plan gives the accounts, and the number of gateways unless s.Shape does.
 func Follow(ctx context.Context, s Setup, plan Plan, processes int, seed uint64) (steps string, _ *check.Report, _ error) {
-	s.Users, s.Entries = plan.Users, plan.Entries
+	s.Users, s.Entries, s.Days = plan.Users, plan.Entries, plan.Days
 	sites := len(s.Shape.SiteNames())
 	s.Shape.Gateways = cmp.Or(s.Shape.Gateways, (plan.Gateways+sites-1)/sites)
 	traffic := plan.traffic()

@@ -160,7 +160,7 @@ func (h *Host) Seed(ctx context.Context) error {
 	for i, n := range stores {
 		stores[i].DataDir = filepath.Join(h.Data, n.Name)
 	}
-	return lab.SeedStores(ctx, cluster, stores, wallet.SeedSpec{Users: h.Plan.Users, Entries: h.Plan.Entries}, nil)
+	return lab.SeedStores(ctx, cluster, stores, wallet.SeedSpec{Users: h.Plan.Users, Entries: h.Plan.Entries, Days: h.Plan.Days, UntilMicro: h.Configured.UnixMicro()}, nil)
 }
 
 // StartNodes starts whichever of this host's nodes are down, and its watcher.

@@ -25,6 +25,7 @@ import (
 type Plan struct {
 	Users        int           `json:"users"`
 	Entries      int           `json:"entries"`
+	Days         int           `json:"days,omitempty"`
 	Gateways     int           `json:"gateways,omitempty"`
 	Rate         float64       `json:"rate"`
 	Workload     load.Workload `json:"workload,omitempty"`
@@ -95,7 +96,7 @@ func (p Plan) validate() error {
 		return fmt.Errorf("a plan needs %q above zero", []string{"users", "entries", "rate", "seconds"}[lacking])
 	case p.Steps == nil:
 		return errors.New(`a plan needs "steps", which may be []`)
-	case min(p.Gateways, p.ProbeHosts, p.SkewMillis, p.CheckSeconds) < 0:
+	case min(p.Days, p.Gateways, p.ProbeHosts, p.SkewMillis, p.CheckSeconds) < 0:
 		return errors.New("a count or a time cannot be negative")
 	case min(p.Aims.OutageMillis, p.Aims.ReadP99Millis, p.Aims.WriteP99Millis, p.Aims.ServerCores, p.Aims.AnsweredPercent) < 0 || p.Aims.AnsweredPercent > 100:
 		return errors.New(`"aims" cannot be negative, nor "answered_percent" over 100`)

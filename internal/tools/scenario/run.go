@@ -27,6 +27,8 @@ type Setup struct {
 	Users      int
 	// Entries, if set, seeds a new lab with this much history instead of importing the users.
 	Entries int
+	// Days is as for `lab seed`.
+	Days int
 }
 
 // Say tells of progress.
@@ -83,7 +85,7 @@ func Up(ctx context.Context, s Setup) (_ *Run, err error) {
 	r := &Run{Setup: s, borrowed: before != nil && before.Running()}
 	if before == nil && s.Entries > 0 {
 		s.Say("seeding %d users with %d entries", s.Users, s.Entries)
-		if err := lab.Seed(ctx, s.Dir, s.Shape, wallet.SeedSpec{Users: s.Users, Entries: s.Entries}, nil); err != nil {
+		if err := lab.Seed(ctx, s.Dir, s.Shape, wallet.SeedSpec{Users: s.Users, Entries: s.Entries, Days: s.Days, UntilMicro: time.Now().UnixMicro()}, nil); err != nil {
 			return nil, err
 		}
 	}

@@ -144,7 +144,7 @@ func TestAWrongTrialIsRefusedAndWritesNothing(t *testing.T) {
 		dir := t.TempDir()
 		hosts := write(t, filepath.Join(dir, "hosts"), strings.Replace(list, c.old, c.new, 1))
 		plan := write(t, filepath.Join(dir, "plan"), strings.Replace(loopbackPlan, c.old, c.new, 1))
-		err := Configure(hosts, plan, filepath.Join(dir, "out"), t.Output())
+		err := Configure(hosts, plan, filepath.Join(dir, "out"), nil, t.Output())
 		if _, statErr := os.Stat(filepath.Join(dir, "out")); err == nil || !strings.Contains(err.Error(), c.want) || statErr == nil {
 			t.Errorf("%s gave %v, and the folder %v", c.new, err, statErr)
 		}
@@ -160,7 +160,7 @@ func TestTheShippedPlansAreValid(t *testing.T) {
 		t.Fatal("there are no plans")
 	}
 	for _, plan := range plans {
-		if err := Configure(write(t, filepath.Join(t.TempDir(), "hosts"), list), plan, t.TempDir(), t.Output()); err != nil {
+		if err := Configure(write(t, filepath.Join(t.TempDir(), "hosts"), list), plan, t.TempDir(), nil, t.Output()); err != nil {
 			t.Error(err)
 		}
 	}

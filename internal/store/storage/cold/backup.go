@@ -20,7 +20,7 @@ type PutObject func(number int, stored []byte) error
 // BuildFor makes a volume that carries no rows, and so can follow any others. It audits each object in memory, and does not read it back.
 func BuildFor(ctx context.Context, put PutObject, id cell.ID, k Keying, keys *keyring.Ring, rows Rows) (*Volume, error) {
 	c := &Config{Cell: id, Keying: k, Keys: keys}
-	w, err := c.newWriter(usualSizes)
+	w, err := c.newWriter(c.newVolume(), usualSizes)
 	if err != nil {
 		return nil, err
 	}

@@ -28,16 +28,18 @@ var (
 	errMalformed = fmt.Errorf("%w: it is malformed", ErrDamaged)
 
 	// Neither can fail, since the options are fixed.
-	compressor = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(2), zstd.WithWindowSize(1<<20),
-			zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
-		return e
-	})
+	compressor   = sync.OnceValue(func() *zstd.Encoder { return newCompressor(2) })
 	decompressor = sync.OnceValue(func() *zstd.Decoder {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxBlockBytes), zstd.WithDecoderLowmem(true))
 		return d
 	})
 )
+
+func newCompressor(blocksAtOnce int) *zstd.Encoder {
+	e, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(blocksAtOnce), zstd.WithWindowSize(1<<20),
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true), zstd.WithZeroFrames(true))
+	return e
+}
 
 type hash [16]byte
 
@@ -55,12 +57,13 @@ type block struct {
 // sealer turns a volume's blocks into their stored form, and back.
 type sealer struct {
 	// aead is nil if the volume has no key.
-	aead cipher.AEAD
-	key  uint64
+	aead       cipher.AEAD
+	key        uint64
+	compressor *zstd.Encoder
 }
 
 func newSealer(keys *keyring.Ring, v *Volume) (s sealer, err error) {
-	s.key = v.key
+	s.key, s.compressor = v.key, compressor()
 	if v.key != 0 {
 		s.aead, err = keys.Cipher(keyring.ID(v.key), "cold "+v.Folder())
 	}
@@ -84,7 +87,7 @@ func (s sealer) seal(object []byte, number int, plain []byte) ([]byte, block, er
 		return nil, block{}, errors.New("a row or a list of keys is too long for a cold volume")
 	}
 	offset := len(object)
-	object = compressor().EncodeAll(plain, object)
+	object = s.compressor.EncodeAll(plain, object)
 	if s.aead != nil {
 		object = s.aead.Seal(object[:offset], nonce(number, offset), object[offset:], nil)
 	}

@@ -17,7 +17,7 @@ func (h *History) Build(ctx context.Context, rows Rows) (*Volume, error) {
 }
 
 func (h *History) build(ctx context.Context, rows Rows, s sizes) (*Volume, error) {
-	w, err := h.newWriter(s)
+	w, err := h.newWriter(h.newVolume(), s)
 	if err != nil {
 		return nil, err
 	}

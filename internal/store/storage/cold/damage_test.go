@@ -254,7 +254,7 @@ func TestAnAuditFindsWhatABuilderGotWrong(t *testing.T) {
 		"a block's end": func(w *writer) { must(t, w.endBlock(t.Context(), w.rows.take(), []byte("k"), false)) },
 	} {
 		r := newRig(t, 1, nil)
-		w, err := r.newWriter(usualSizes)
+		w, err := r.newWriter(r.newVolume(), usualSizes)
 		must(t, errors.Join(err, w.add(t.Context(), row{key: []byte("ka"), value: []byte{1}})))
 		slip(w)
 		must(t, w.add(t.Context(), row{key: []byte("kb"), value: []byte{1}}))

@@ -78,7 +78,7 @@ func FuzzBlocks(f *testing.F) {
 	f.Add(blockOf(a, b), []byte("l"), []byte{}, []byte{}, []byte{1}, []byte{2}, []byte{3})
 	f.Fuzz(func(t *testing.T, first, firstEnd, second, secondEnd, directory, entries, manifest []byte) {
 		r := newRig(t, 1, nil)
-		w, err := r.newWriter(usualSizes)
+		w, err := r.newWriter(r.newVolume(), usualSizes)
 		must(t, err)
 		add := func(plain, end []byte) {
 			_ = eachRow(plain, func(r row) { _ = w.tally.add(r) })

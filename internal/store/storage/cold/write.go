@@ -31,9 +31,14 @@ type writer struct {
 	parts                     int
 }
 
-func (c *Config) newWriter(s sizes) (w *writer, err error) {
+// newVolume returns one with a folder of its own.
+func (c *Config) newVolume() *Volume {
 	v := &Volume{cell: c.Cell, key: uint64(c.Keys.Newest())}
 	_, _ = rand.Read(v.id[:]) // It cannot fail.
+	return v
+}
+
+func (c *Config) newWriter(v *Volume, s sizes) (w *writer, err error) {
 	w = &writer{sizes: s, volume: v, tally: newTally(&c.Keying)}
 	w.put = func(ctx context.Context, p *part, stored []byte) error {
 		return c.Places.put(ctx, v.objectName(p.number, p.object), stored)

@@ -21,7 +21,7 @@ func TestOnlyAStateWithSomethingToLoadIsCold(t *testing.T) {
 	fs := vfs.NewMem()
 	must(fs.MkdirAll("states", 0o700))
 	for _, id := range []cell.ID{waiting, tooLarge, loaded} {
-		must(Seed(fs, "states", id, kv.Schema{}, func(put func(key, value []byte) error) error {
+		must(Seed(t.Context(), fs, "states", id, kv.Schema{}, nil, func(put func(key, value []byte) error) error {
 			if id == tooLarge {
 				return put([]byte("key"), make([]byte, offlineMemoryBytes))
 			}

@@ -80,7 +80,9 @@ type Repair struct {
 
 // Repair returns nil unless a cell's state has a fault that other copies' segments could end.
 // Without a header it can tell only the damaged ones. Salvage.Repair also tells the missing.
-func (f *Folder) Repair(id cell.ID) *Repair { return f.Current(id).repair((*State).knownPeriods, segment.Total) }
+func (f *Folder) Repair(id cell.ID) *Repair {
+	return f.Current(id).repair((*State).knownPeriods, segment.Total)
+}
 
 // repair asks totalOf what the segments should add up to, if no header says so. It is given those that are listed.
 func (s *State) repair(periodsOf func(*State) *periods, totalOf func([]segment.Name) uint64) *Repair {

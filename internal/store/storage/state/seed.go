@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,7 +11,10 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -24,8 +28,34 @@ func offlineFolder(fs vfs.FS, dir string) *Folder {
 	})
 }
 
-// Seed writes a cell's first state, at cell.Seeded, into a folder that is not open.
-func Seed(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, fill func(put func(key, value []byte) error) error) error {
+// Past is the cold part of a made-up history.
+type Past struct {
+	cold.Past
+	// Ends has the time at which each volume's period ends, in Unix microseconds.
+	Ends   []int64
+	Keying period.Keying
+	Places *cold.Places
+	Keys   *keyring.Ring
+}
+
+// seedPast writes the volumes, and the state's index of them. It adds them to some digests, and returns the rows that name them.
+func (s *State) seedPast(ctx context.Context, past *Past, digests *integrity.Digests) (kv.Changes, error) {
+	c := s.coldConfig(&periods{keying: cold.Keying{Secret: past.Keying.Secret, Numbered: past.Keying.Numbered}})
+	c.Places, c.Keys = past.Places, past.Keys
+	if _, err := s.openToWrite(); err != nil { // That makes the folder anew.
+		return nil, err
+	}
+	volumes, err := cold.Seed(ctx, c, past.Past)
+	list := period.List{Keying: &past.Keying}
+	for i, v := range volumes {
+		v.AddTo(digests)
+		list.Periods = append(list.Periods, &period.Period{Number: uint32(i + 1), UnixMicro: past.Ends[i], Digests: *digests, Volume: v.Encode()})
+	}
+	return list.Changes(), err
+}
+
+// Seed writes a cell's first state, at cell.Seeded, into a folder that is not open. past may be nil.
+func Seed(ctx context.Context, fs vfs.FS, dir string, id cell.ID, schema kv.Schema, past *Past, fill func(put func(key, value []byte) error) error) error {
 	names, err := fs.List(dir)
 	if err != nil {
 		return err
@@ -43,8 +73,23 @@ func Seed(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, fill func(put fun
 		return err
 	}
 	f.current[id].Store(s)
-	err = s.build(&header{applied: cell.Seeded}, func(put func(key, value []byte) error) error {
+	h := &header{applied: cell.Seeded}
+	var named kv.Changes
+	if past != nil {
+		named, err = s.seedPast(ctx, past, &h.digests)
+		if err != nil {
+			return err
+		}
+	}
+	err = s.build(h, func(put func(key, value []byte) error) error {
 		var last []byte
+		for len(named) > 0 {
+			var value []byte
+			last, value, named = named.Cut()
+			if err := put(last, value); err != nil {
+				return err
+			}
+		}
 		return fill(func(key, value []byte) error {
 			if bytes.Compare(key, firstKey) < 0 || bytes.Compare(key, last) <= 0 || len(value) == 0 {
 				return fmt.Errorf("key %q is reserved, out of order or has no value", key)
