@@ -156,3 +156,19 @@ type StreamingOutbox interface {
 	// unsettled. Those may have been lost, so Receive must ignore it unless it has handled them.
 	NextBatch(to Cell, after, applied Position) []byte
 }
+
+// Lane numbers the queues from one cell to another. Lane 0 is the usual one.
+type Lane uint8
+
+// Lanes bounds a Lane.
+const Lanes = 16
+
+// LanedOutbox is a StreamingOutbox that moves a crowded recipient's messages to a lane of their own, so that the
+// cell's other recipients do not wait behind them. The receiver runs those when it has time to spare.
+// The other interfaces' methods then send only from lane 0. Pending, Receive and Settle are for all lanes.
+type LanedOutbox interface {
+	// OtherLanes, LaneBatch and NextLaneBatch are like Destinations, OutboxBatch and NextBatch, for the lanes above 0.
+	OtherLanes(applied Position, visit func(to Cell, lane Lane))
+	LaneBatch(state kv.Reader, to Cell, lane Lane, applied Position, maxRead int) (batch []byte, read int, err error)
+	NextLaneBatch(to Cell, lane Lane, after, applied Position) []byte
+}

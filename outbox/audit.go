@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 type Auditor interface {
 	// Unsettled is called for each message that the cell has sent and not settled, in order.
 	Unsettled(id ID, to cellgate.Cell, payload []byte)
-	// Handled gives the last message that the cell has handled from another.
+	// Handled gives the last message that the cell has handled from another, for each lane.
 	Handled(from cellgate.Cell, last ID)
 	// Rejected is called for each message that the cell has ever rejected.
 	Rejected(from cellgate.Cell, reason []byte)
@@ -22,16 +23,16 @@ type Auditor interface {
 }
 
 // Audit reads all of an outbox's rows, and checks that a home would find every message: each
-// backlog lists the oldest for its cell, and the rest are above the low-water mark.
+// backlog lists the oldest in its queue, and the rest are above the low-water mark.
 func Audit(config *Config, state *record.State, a Auditor) {
 	r := rows{config, state}
-	var queues [cellgate.Cells][]message
+	queues := map[way][]message{}
 	state.ScanTable(r.Tables.Messages, func(key, value []byte) {
 		m := r.storedMessage(key, value)
 		a.Unsettled(m.id, m.To, m.payload)
-		queues[m.To] = append(queues[m.To], message{id: m.id, Envelope: m.Envelope})
+		queues[m.way()] = append(queues[m.way()], message{id: m.id, Envelope: m.Envelope})
 	})
-	r.auditBacklogs(&queues, a)
+	r.auditBacklogs(queues, a)
 	source := func(key []byte) cellgate.Cell {
 		if len(key) < 2 {
 			state.Fail(key, record.ErrMalformed)
@@ -47,15 +48,19 @@ func Audit(config *Config, state *record.State, a Auditor) {
 	state.ScanTable(r.Tables.Rejections, func(key, value []byte) { a.Rejected(source(key), value) })
 }
 
-func (r rows) auditBacklogs(queues *[cellgate.Cells][]message, a Auditor) {
-	var all [cellgate.Cells]backlog
+func (r rows) auditBacklogs(queues map[way][]message, a Auditor) {
+	all := map[way]backlogRow{}
 	r.state.ScanTable(r.Tables.backlogs(), func(key, value []byte) {
-		to, b := r.storedBacklog(key, value)
-		all[to] = b.backlog
+		w, b := r.storedBacklog(key, value)
+		all[w], queues[w] = b, queues[w]
 	})
 	lowWater, debts := r.lowWater(), map[string]int64{}
-	for to, b := range all {
-		listed := queues[to][:min(b.count, len(queues[to]))]
+	for _, w := range slices.SortedFunc(maps.Keys(queues), way.compare) {
+		b, queue := all[w].backlog, queues[w]
+		listed := queue[:min(b.count, len(queue))]
+		if w.lane != 0 && slices.ContainsFunc(queue, func(m message) bool { return m.Recipient != cmp.Or(all[w].owner, queue[0].Recipient) }) {
+			a.Problem("lane %d to cell %d has messages for several recipients", w.lane, w.to)
+		}
 		var want backlog
 		linked := true
 		for _, m := range listed {
@@ -64,9 +69,9 @@ func (r rows) auditBacklogs(queues *[cellgate.Cells][]message, a Auditor) {
 			debts[m.Sender] += m.Amount
 		}
 		if b != want || !linked {
-			a.Problem("the backlog for cell %d does not list its oldest messages", to)
+			a.Problem("the backlog for cell %d does not list its oldest messages", w.to)
 		}
-		if rest := queues[to][len(listed):]; len(rest) > 0 && rest[0].id.Less(lowWater) {
+		if rest := queue[len(listed):]; len(rest) > 0 && rest[0].id.Less(lowWater) {
 			a.Problem("message %v is beneath the outbox's low-water mark, %v, and in no backlog", rest[0].id, lowWater)
 		}
 	}

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/ferrowise/cellgate"
@@ -8,7 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/kv/record"
 )
 
-// backlog is the ends of a linked list of the older messages for one cell. The
+// backlog is the ends of a linked list of the older messages in one queue. The
 // messages stay in Tables.Messages, and the links are in Tables.Links. A list is read by
 // key, where a range of keys would need a scan, which a write cannot afford.
 type backlog struct {
@@ -21,6 +22,8 @@ type backlogRow struct {
 	backlog
 	// maker is soundMaker, unless the row is of a release that could leave flaws: see repair.go.
 	maker uint64
+	// owner is the queue's.
+	owner string
 }
 
 // soundMaker is too large for any number that an earlier release has stored in its place.
@@ -37,6 +40,9 @@ func (b *backlogRow) code(k *codec.Coder) {
 		codec.Uint(k, &b.first.Index)
 		codec.Uint(k, &b.last.Index)
 		codec.Int(k, &b.exempt)
+	}
+	if k.More(b.owner != "") {
+		codec.String(k, &b.owner)
 	}
 }
 
@@ -100,21 +106,21 @@ func (b *backlog) pop(r rows) message {
 	return m
 }
 
-// save must follow push and pop in the same entry.
-func (b *backlog) save(r rows, to cellgate.Cell) {
-	if key := r.cellKey(r.Tables.backlogs(), to); b.count == 0 {
+// saveBacklog must follow push and pop in the same entry.
+func (r rows) saveBacklog(w way, q *queue) {
+	if key := r.backlogKey(w); q.backlog.count == 0 {
 		r.state.Delete(key)
 	} else {
-		r.state.Put(key, (&backlogRow{*b, soundMaker}).code)
+		r.state.Put(key, (&backlogRow{q.backlog, soundMaker, q.owner}).code)
 	}
 }
 
-func (r rows) storedBacklog(key, value []byte) (to cellgate.Cell, b backlogRow) {
-	if len(key) != 2 || !r.state.Decode(key, value, b.code) || b.count <= 0 {
+func (r rows) storedBacklog(key, value []byte) (w way, b backlogRow) {
+	if len(key) < 2 || !r.state.Decode(key, value, b.code) || b.count <= 0 || !bytes.Equal(key[2:], appendLane(nil, b.last.Lane())) {
 		r.state.Fail(key, record.ErrMalformed)
-		return 0, backlogRow{}
+		return way{}, backlogRow{}
 	}
-	return cellgate.Cell(key[1]), b
+	return way{cellgate.Cell(key[1]), b.last.Lane()}, b
 }
 
 // debt returns the sum of a sender's messages in backlogs.

@@ -1,5 +1,6 @@
 // Package outbox gives a cellgate.Machine messages between cells. Each message is accepted or
 // rejected once, in the order in which it was sent, and its sender is told of a rejection once.
+// Only a message that names its [Envelope.Recipient] can be overtaken, and only by those that are not for that recipient.
 //
 // A write stores a message in the same log entry as its other changes. The message's [ID]
 // is made of that entry's mark, so ids rise without a counter and are not reused even
@@ -22,4 +23,6 @@
 // wrong: a home may settle a rejected message, send the next one, and lose the
 // settling entry when it seals. Its successor must not take the second acknowledgement
 // as proof that the first message was accepted.
+//
+// All that holds for each lane between two cells by itself. A message's lane is part of its id, so it never changes.
 package outbox

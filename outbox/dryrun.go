@@ -1,10 +1,6 @@
 package outbox
 
-import (
-	"slices"
-
-	"github.com/ferrowise/cellgate"
-)
+import "slices"
 
 // undoLog has what a DryRun has changed in memory, beyond the summary and a cursor.
 type undoLog struct {
@@ -13,7 +9,7 @@ type undoLog struct {
 }
 
 type savedQueue struct {
-	to  cellgate.Cell
+	at  *queue
 	was queue
 }
 
@@ -29,16 +25,17 @@ func (o *Outbox) endDryRun(was summary) {
 	u := &o.undo
 	u.on, o.summary = false, was
 	for _, q := range slices.Backward(u.queues) {
-		o.queues[q.to] = q.was
+		*q.at = q.was
 	}
 	clear(u.queues)
 	u.queues = u.queues[:0]
 }
 
 // changeQueue returns a queue that is about to change.
-func (o *Outbox) changeQueue(to cellgate.Cell) *queue {
+func (o *Outbox) changeQueue(w way) *queue {
+	q := o.queue(w)
 	if o.undo.on {
-		o.undo.queues = append(o.undo.queues, savedQueue{to, o.queues[to]})
+		o.undo.queues = append(o.undo.queues, savedQueue{q, *q})
 	}
-	return &o.queues[to]
+	return q
 }

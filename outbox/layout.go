@@ -14,7 +14,7 @@ import (
 // Tables gives the first byte of the keys of each table that an Outbox keeps in its cell's state.
 // They must differ from each other, or Open fails.
 type Tables struct {
-	// Messages maps an id to its payload. The byte after it is taken too, and maps a destination to its backlog.
+	// Messages maps an id to its payload. The byte after it is taken too, and maps a destination and a lane to its backlog.
 	Messages byte
 	// Links maps an id to the next one in its backlog.
 	Links byte
@@ -25,9 +25,9 @@ type Tables struct {
 	// Debts maps a sender to the sum of its messages in backlogs.
 	Debts byte
 
-	// Cursors maps a source cell to the last id handled.
+	// Cursors maps a source cell and a lane to the last id handled.
 	Cursors byte
-	// Earlier maps a source cell and an epoch to the last id handled before the first of that epoch. It is append-only.
+	// Earlier maps a source cell, an epoch and a lane to the last id handled before the first of that epoch. It is append-only.
 	Earlier byte
 	// Rejections maps a source cell and an id to the Verdict's Reason. It is append-only.
 	Rejections byte
@@ -49,7 +49,8 @@ func (t Tables) check() error {
 	return nil
 }
 
-// ID names a message among those of its cell: the log entry that sent it, and how many that entry sent before.
+// ID names a message among those of its cell: the log entry that sent it, and an Index.
+// That has its lane in the top byte, and beneath it how many messages the entry sent before.
 type ID struct {
 	Epoch    cellgate.Epoch    `json:"epoch"`
 	Position cellgate.Position `json:"position"`
@@ -59,7 +60,12 @@ type ID struct {
 // Mark returns that of the entry which sent the message.
 func (id ID) Mark() cellgate.Mark { return cellgate.Mark{Epoch: id.Epoch, Position: id.Position} }
 
-// Compare orders ids as their messages were sent.
+const laneShift = 24
+
+// Lane returns that of the message.
+func (id ID) Lane() cellgate.Lane { return cellgate.Lane(id.Index>>laneShift) % cellgate.Lanes }
+
+// Compare orders the ids of one lane as their messages were sent.
 func (id ID) Compare(o ID) int {
 	if order := id.Mark().Compare(o.Mark()); order != 0 {
 		return order
@@ -71,10 +77,14 @@ func (id ID) Compare(o ID) int {
 func (id ID) Less(o ID) bool { return id.Compare(o) < 0 }
 
 func (id ID) String() string {
-	if id.Index == 0 {
-		return id.Mark().String()
+	s := id.Mark().String()
+	if n := id.Index % (1 << laneShift); n != 0 {
+		s += fmt.Sprintf("+%d", n)
 	}
-	return fmt.Sprintf("%v+%d", id.Mark(), id.Index)
+	if id.Lane() != 0 {
+		s += fmt.Sprintf(" in lane %d", id.Lane())
+	}
+	return s
 }
 
 // Code gives the layout of an ID.
@@ -122,6 +132,22 @@ type rows struct {
 func (r rows) key(table byte) []byte                       { return append(r.state.Key[:0], table) }
 func (r rows) idKey(table byte, id ID) []byte              { return appendID(r.key(table), id) }
 func (r rows) cellKey(table byte, id cellgate.Cell) []byte { return append(r.key(table), byte(id)) }
+
+// appendLane ends a key with a lane. Lane 0 takes no byte.
+func appendLane(key []byte, lane cellgate.Lane) []byte {
+	if lane == 0 {
+		return key
+	}
+	return append(key, byte(lane))
+}
+
+func (r rows) backlogKey(w way) []byte {
+	return appendLane(r.cellKey(r.Tables.backlogs(), w.to), w.lane)
+}
+
+func (r rows) cursorKey(from cellgate.Cell, lane cellgate.Lane) []byte {
+	return appendLane(r.cellKey(r.Tables.Cursors, from), lane)
+}
 
 // id reads a record that is just an ID, or gives zero.
 func (r rows) id(key []byte) (id ID) {

@@ -2,7 +2,9 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"math/bits"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
@@ -10,12 +12,15 @@ import (
 )
 
 const (
-	// MaxQueueMessages is the number of unsettled messages for one cell at which Full is true.
-	// No limit is shared between destinations, so stuck cells cannot block the others.
+	// MaxQueueMessages is the number of unsettled messages in one lane to one cell at which Full is true.
+	// No limit is shared between those, so stuck cells and crowded recipients cannot block the others.
 	MaxQueueMessages = 25_000
 	// RecentMessages is how many later messages a message may see in memory. It
 	// bounds a home's memory, and what a failover reads.
 	RecentMessages = 1024
+	// One that is younger than youngTime may see youngBytes of them, each counted with overheadBytes. A
+	// busy cell sends many more than RecentMessages in the time that one takes to be settled.
+	youngTime, youngBytes, overheadBytes = time.Second, 4 << 20, 64
 	// For RecentMessages and LowWaterEvery, a message counts once more for each weightBytes of its payload.
 	weightBytes = 1 << 10
 	// maxSpills keeps an entry short. More than one for each weight is due only in a state from
@@ -36,6 +41,9 @@ type Config struct {
 // Envelope is what an Outbox knows of a message.
 type Envelope struct {
 	To cellgate.Cell
+	// Recipient, if set, lets the message have a lane, in which later ones for other recipients can overtake it.
+	// The Machine must then be a cellgate.LanedOutbox.
+	Recipient string
 	// Exempt keeps the message out of the count for Full. It is for those that could not have been refused.
 	Exempt bool
 	// Amount, which is not negative, is what a rejection would give back to Sender. See Outbox.Owed.
@@ -53,7 +61,9 @@ type message struct {
 	payload []byte
 }
 
-func weightOf(payload []byte) int { return 1 + len(payload)/weightBytes }
+func (m *message) way() way { return way{m.To, m.id.Lane()} }
+
+func weightOf(payloadBytes int) int { return 1 + payloadBytes/weightBytes }
 
 // Outbox is one cell's messages, for one term of its home. It works on the record.State that it was opened
 // on, in the Machine's present call, and leaves failures there. What it has in memory follows the end
@@ -61,31 +71,35 @@ func weightOf(payload []byte) int { return 1 + len(payload)/weightBytes }
 //
 // Most messages are settled within a second. They are indexed in memory alone,
 // and Open finds them again above the low-water mark. One that is overtaken by
-// RecentMessages others is spilled to its destination's backlog, an index on
+// RecentMessages others is spilled to its queue's backlog, an index on
 // disk, and the low-water mark passes over it. So a stuck cell does not slow a failover.
 type Outbox struct {
 	rows
 	cell cellgate.Cell
 	summary
 	// batch is reused from call to call.
-	batch  []message
-	undo   undoLog
+	batch []message
+	undo  undoLog
+	// queues has each destination's lane 0, and crowds the others, once it has needed any.
 	queues [cellgate.Cells]queue
-	// cursors caches Tables.Cursors. Zero means not read yet, or nothing there.
+	crowds [cellgate.Cells]*crowd
+	// cursors caches Tables.Cursors for lane 0. Zero means not read yet, or nothing there.
 	cursors [cellgate.Cells]ID
 }
 
 // summary is what an Outbox knows of all its queues together.
 type summary struct {
-	// busy has a bit for each queue that is not empty.
-	busy [cellgate.Cells / 64]uint64
+	// busy has the destinations whose lane 0 is not empty, and crowded those with another that is not.
+	busy, crowded cellSet
 	// size counts the unsettled messages, and backlogged those in backlogs.
 	size, backlogged int
 	// sent has the latest messages in order, settled or not, and last is the latest.
 	sent []sent
 	last ID
-	// sentWeight adds up sent.
-	sentWeight int
+	// sentWeight and sentBytes add up sent.
+	sentWeight, sentBytes int
+	// firstSentAt is the UnixMicro of this term's first message. Those that Open has found count as sent then.
+	firstSentAt int64
 	// sinceLowWater counts the messages that left memory since the low-water mark was written.
 	sinceLowWater int
 	// owedLots adds up the Amounts of the messages in memory, each rounded up to a lot, so that the sum cannot overflow.
@@ -94,19 +108,47 @@ type summary struct {
 	repaired []cellgate.Cell
 }
 
-// queue is the unsettled messages for one cell, in order of id: those in the
+type cellSet [cellgate.Cells / 64]uint64
+
+func (s *cellSet) has(c cellgate.Cell) bool { return s[c/64]&(1<<(c%64)) != 0 }
+
+func (s *cellSet) put(c cellgate.Cell, member bool) {
+	s[c/64] &^= 1 << (c % 64)
+	if member {
+		s[c/64] |= 1 << (c % 64)
+	}
+}
+
+func (s *cellSet) all(yield func(cellgate.Cell) bool) {
+	for i, word := range s {
+		for ; word != 0; word &= word - 1 {
+			if !yield(cellgate.Cell(i*64 + bits.TrailingZeros64(word))) {
+				return
+			}
+		}
+	}
+}
+
+// queue is the unsettled messages in one lane to one cell, in order of id: those in the
 // backlog, and then the recent ones.
 type queue struct {
 	backlog backlog
 	recent  []message
 	// exempt counts the recent ones that are.
 	exempt int
+	// In a lane above 0 all are for the owner, and none is sent while lane 0 has a message from the entry after, or before it.
+	owner string
+	after cellgate.Mark
+	// votes are those of lane 0.
+	votes votes
 }
 
 type sent struct {
-	to     cellgate.Cell
-	id     ID
-	weight int
+	way
+	id    ID
+	bytes int
+	// unixMicro is zero if Open has found it.
+	unixMicro int64
 }
 
 func (q *queue) len() int { return q.backlog.count + len(q.recent) }
@@ -134,18 +176,18 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 			above = append(above, o.storedMessage(key, value))
 			return
 		}
-		to, b := o.storedBacklog(key, value)
+		w, b := o.storedBacklog(key, value)
 		if b.maker != soundMaker {
-			doubtful = append(doubtful, to)
+			doubtful = append(doubtful, w.to)
 		}
-		o.queues[to].backlog = b.backlog
+		*o.queue(w) = queue{backlog: b.backlog, owner: b.owner, after: b.first.Mark()}
 		o.backlogged += b.count
-		o.resize(to, b.count)
+		o.resize(w, b.count)
 	})
 	o.repairBacklogs(doubtful)
 	for _, m := range above {
-		if o.queues[m.To].backlog.last.Less(m.id) {
-			o.remember(m)
+		if o.queue(m.way()).backlog.last.Less(m.id) {
+			o.remember(m, 0)
 		}
 	}
 	return o
@@ -155,14 +197,28 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 func (o *Outbox) Pending() int { return o.size }
 
 // Len counts the unsettled messages for one cell.
-func (o *Outbox) Len(to cellgate.Cell) int { return o.queues[to].len() }
+func (o *Outbox) Len(to cellgate.Cell) int {
+	n := o.queues[to].len()
+	for _, q := range o.lanesTo(to) {
+		n += q.len()
+	}
+	return n
+}
+
+// Ahead counts those that a message for a recipient would wait behind, in its lane.
+func (o *Outbox) Ahead(to cellgate.Cell, recipient string) int {
+	return o.queue(way{to, o.LaneOf(to, recipient)}).len()
+}
 
 // Has reports whether a message is unsettled, by the state alone.
 func (o *Outbox) Has(id ID) bool { return o.state.Has(o.idKey(o.Tables.Messages, id)) }
 
 // Full reports whether a write that would send to a cell should be refused.
-func (o *Outbox) Full(to cellgate.Cell) bool {
-	q := &o.queues[to]
+func (o *Outbox) Full(to cellgate.Cell) bool { return o.FullFor(to, "") }
+
+// FullFor is Full for a message with a Recipient.
+func (o *Outbox) FullFor(to cellgate.Cell, recipient string) bool {
+	q := o.queue(way{to, o.LaneOf(to, recipient)})
 	return q.len()-q.exempt-q.backlog.exempt >= MaxQueueMessages
 }
 
@@ -196,47 +252,61 @@ func (o *Outbox) owedInBacklogs(sender string) int64 {
 }
 
 // Send stores a copy of a message, which may be empty, as part of the write with the stamp at.
-// It also spills the one that is no longer recent.
+// It also spills those that are no longer recent.
 func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
-	id := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position}
+	id := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position, Index: uint32(o.chooseLane(at, e)) << laneShift}
 	if o.last.Mark() == at.Mark {
-		id.Index = o.last.Index + 1
+		id.Index += o.last.Index%(1<<laneShift) + 1
 	}
-	o.last = id
+	o.last, o.firstSentAt = id, cmp.Or(o.firstSentAt, at.UnixMicro)
 	payload = bytes.Clone(payload)
 	o.saveRepairs()
-	o.remember(message{id, e, payload})
+	o.remember(message{id, e, payload}, at.UnixMicro)
 	o.state.PutValue(o.idKey(o.Tables.Messages, id), storedPayload(payload))
-	for spills := maxSpills * weightOf(payload); spills > 0 && o.sentWeight > RecentMessages; spills-- {
-		old := o.sent[0]
-		o.sent, o.sentWeight = o.sent[1:], o.sentWeight-old.weight
-		if recent := o.queues[old.to].recent; len(recent) > 0 && recent[0].id == old.id {
-			o.spill(old.to)
-		}
-	}
+	o.spillOld(at, maxSpills*weightOf(len(payload)))
 	o.maybeRaiseLowWater(at)
 	return id
 }
 
-// resize notes that a queue's length has changed by n.
-func (o *Outbox) resize(to cellgate.Cell, n int) {
-	o.size += n
-	o.busy[to/64] &^= 1 << (to % 64)
-	if o.queues[to].len() > 0 {
-		o.busy[to/64] |= 1 << (to % 64)
+// spillOld goes through so many of the messages that RecentMessages have overtaken, as far as the first that is young and unsettled.
+func (o *Outbox) spillOld(at cellgate.Stamp, most int) {
+	for ; most > 0 && o.sentWeight > RecentMessages; most-- {
+		old := o.sent[0]
+		if recent := o.queue(old.way).recent; len(recent) > 0 && recent[0].id == old.id {
+			age := time.Duration(at.UnixMicro-cmp.Or(old.unixMicro, o.firstSentAt)) * time.Microsecond
+			if age > 0 && age < youngTime && o.sentBytes <= youngBytes { // A clock that stands or falls tells nothing.
+				return
+			}
+			o.spill(old.way)
+		}
+		o.sent, o.sentWeight, o.sentBytes = o.sent[1:], o.sentWeight-weightOf(old.bytes), o.sentBytes-old.bytes-overheadBytes
 	}
 }
 
-func (o *Outbox) remember(m message) {
-	q := o.changeQueue(m.To)
+// resize notes that a queue's length has changed by n.
+func (o *Outbox) resize(w way, n int) {
+	o.size += n
+	if w.lane == 0 {
+		o.busy.put(w.to, o.queues[w.to].len() > 0)
+	} else {
+		o.crowded.put(w.to, o.crowds[w.to].inUse())
+	}
+}
+
+func (o *Outbox) remember(m message, unixMicro int64) {
+	w := m.way()
+	q := o.changeQueue(w)
+	if w.lane != 0 && q.len() == 0 {
+		q.owner, q.after = m.Recipient, m.id.Mark()
+	}
 	q.recent = append(q.recent, m)
-	o.sent = append(o.sent, sent{m.To, m.id, weightOf(m.payload)})
-	o.sentWeight += weightOf(m.payload)
+	o.sent = append(o.sent, sent{w, m.id, len(m.payload), unixMicro})
+	o.sentWeight, o.sentBytes = o.sentWeight+weightOf(len(m.payload)), o.sentBytes+len(m.payload)+overheadBytes
 	if m.Exempt {
 		q.exempt++
 	}
 	o.owedLots += m.lots()
-	o.resize(m.To, 1)
+	o.resize(w, 1)
 }
 
 // forget takes a queue's first recent message out of memory.
@@ -253,14 +323,14 @@ func (o *Outbox) forget(q *queue) message {
 		q.exempt--
 	}
 	o.owedLots -= m.lots()
-	o.sinceLowWater += weightOf(m.payload)
+	o.sinceLowWater += weightOf(len(m.payload))
 	return m
 }
 
-func (o *Outbox) spill(to cellgate.Cell) {
-	q := o.changeQueue(to)
+func (o *Outbox) spill(w way) {
+	q := o.changeQueue(w)
 	q.backlog.push(o.rows, o.forget(q))
-	q.backlog.save(o.rows, to)
+	o.saveBacklog(w, q)
 	o.backlogged++
 }
 
@@ -280,12 +350,16 @@ func (o *Outbox) maybeRaiseLowWater(at cellgate.Stamp) {
 	o.sinceLowWater = 0
 }
 
-// busyQueues yields the queues that are not empty, in order of destination.
+// busyQueues yields the queues that are not empty.
 func (o *Outbox) busyQueues(yield func(cellgate.Cell, *queue) bool) {
-	for i, word := range o.busy {
-		for ; word != 0; word &= word - 1 {
-			to := cellgate.Cell(i*64 + bits.TrailingZeros64(word))
-			if !yield(to, &o.queues[to]) {
+	for to := range o.busy.all {
+		if !yield(to, &o.queues[to]) {
+			return
+		}
+	}
+	for to := range o.crowded.all {
+		for _, q := range o.lanesTo(to) {
+			if !yield(to, q) {
 				return
 			}
 		}

@@ -23,16 +23,18 @@ type Verdict struct {
 // Once it has used 1 MiB of a [kv.Metered] Tx, it leaves the rest for later.
 func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
 	b := batch{route: route{from, o.cell}}
-	if o.undo.on {
-		defer func(was ID) { o.cursors[from] = was }(o.cursors[from])
-	}
-	if o.cursors[from] == (ID{}) {
-		o.cursors[from] = o.id(o.cellKey(o.Tables.Cursors, from))
-	}
-	handled := o.cursors[from]
-	if !o.state.Parse(body, b.code) || handled.Less(b.follows) {
+	if !o.state.Parse(body, b.code) {
 		b.messages = nil
 	}
+	var lane cellgate.Lane
+	if len(b.messages) > 0 {
+		lane = b.messages[0].id.Lane()
+	}
+	handled := o.cursor(from, lane)
+	if handled.Less(b.follows) {
+		b.messages = nil
+	}
+	last := handled
 	a := ack{b.route, make([]verdict, 0, len(b.messages))}
 	full := o.usedBytes() + maxCallBytes
 	for _, m := range b.messages {
@@ -40,7 +42,7 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 			break
 		}
 		if !handled.Less(m.id) {
-			a.verdicts = append(a.verdicts, o.firstVerdict(from, m.id))
+			a.verdicts = append(a.verdicts, o.firstVerdict(from, handled, m.id))
 			continue
 		}
 		v := deliver(m.payload)
@@ -48,14 +50,20 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 			break
 		}
 		v.Reason = bytes.Clone(v.Reason) // It may be in one of the state's buffers.
-		o.advance(from, m.id)
+		if last.Epoch != m.id.Epoch {
+			o.state.Put(o.earlierKey(from, m.id.Epoch, lane), last.codeRecord)
+		}
+		last = m.id
 		if len(v.Reason) > 0 {
 			o.state.PutValue(o.rejectionKey(from, m.id), v.Reason)
 		}
 		a.verdicts = append(a.verdicts, verdict{m.id, len(v.Reason) > 0, v.Reason})
 	}
-	if o.cursors[from] != handled {
-		o.state.Put(o.cellKey(o.Tables.Cursors, from), o.cursors[from].codeRecord)
+	if last != handled {
+		o.state.Put(o.cursorKey(from, lane), last.codeRecord)
+	}
+	if lane == 0 && !o.undo.on {
+		o.cursors[from] = last
 	}
 	return bytes.Clone(o.state.Encode(a.code))
 }
@@ -64,26 +72,26 @@ func (r rows) rejectionKey(from cellgate.Cell, id ID) []byte {
 	return appendID(r.cellKey(r.Tables.Rejections, from), id)
 }
 
-func (r rows) earlierKey(from cellgate.Cell, epoch cellgate.Epoch) []byte {
-	return record.Ascending.Append(r.cellKey(r.Tables.Earlier, from), uint64(epoch))
+func (r rows) earlierKey(from cellgate.Cell, epoch cellgate.Epoch, lane cellgate.Lane) []byte {
+	return appendLane(record.Ascending.Append(r.cellKey(r.Tables.Earlier, from), uint64(epoch)), lane)
 }
 
-// advance moves a cursor in memory, and records where it left an epoch.
-func (o *Outbox) advance(from cellgate.Cell, id ID) {
-	if last := o.cursors[from]; last.Epoch != id.Epoch {
-		o.state.Put(o.earlierKey(from, id.Epoch), last.codeRecord)
+// cursor returns the last id handled in a lane from a cell.
+func (o *Outbox) cursor(from cellgate.Cell, lane cellgate.Lane) ID {
+	if lane == 0 && o.cursors[from] != (ID{}) {
+		return o.cursors[from]
 	}
-	o.cursors[from] = id
+	return o.id(o.cursorKey(from, lane))
 }
 
-func (o *Outbox) firstVerdict(from cellgate.Cell, id ID) verdict {
+func (o *Outbox) firstVerdict(from cellgate.Cell, cursor, id ID) verdict {
 	if reason := o.state.Value(o.rejectionKey(from, id)); len(reason) > 0 {
 		return verdict{id, true, bytes.Clone(reason)}
 	}
-	return verdict{id: id, rejected: o.passedOver(from, id, o.cursors[from])}
+	return verdict{id: id, rejected: o.passedOver(from, id, cursor)}
 }
 
-// passedOver reports whether an id beneath the cursor, last, was never handled, which
+// passedOver reports whether an id beneath its lane's cursor, last, was never handled, which
 // takes a forced promotion. The answer never changes, so it needs no record.
 //
 // Every log holds a prefix of an epoch's entries, so the messages handled from
@@ -92,7 +100,7 @@ func (o *Outbox) passedOver(from cellgate.Cell, id, last ID) bool {
 	for id.Epoch < last.Epoch {
 		var earlier ID
 		// A state that is older than this table has no word on the epoch.
-		if !o.state.Get(o.earlierKey(from, last.Epoch), earlier.codeRecord) {
+		if !o.state.Get(o.earlierKey(from, last.Epoch, id.Lane()), earlier.codeRecord) {
 			return false
 		}
 		if earlier.Epoch >= last.Epoch {
@@ -106,17 +114,30 @@ func (o *Outbox) passedOver(from cellgate.Cell, id, last ID) bool {
 
 // GuessKeys does the work of a [kv.KeyGuesser]'s OfBatch. ofMessage appends the keys that one message will read.
 func (t Tables) GuessKeys(keys kv.Changes, body []byte, ofMessage func(keys kv.Changes, payload []byte) kv.Changes) kv.Changes {
-	var r route
-	var count uint32
 	k := codec.Reader(body)
-	r.codeAny(&k)
-	new(ID).Code(&k)
-	codec.Uint(&k, &count)
-	keys = keys.Add([]byte{t.Cursors, byte(r.from)}, nil)
+	r, count := readHead(&k)
+	keys = keys.Add(appendLane([]byte{t.Cursors, byte(r.from)}, BatchLane(body)), nil)
 	for ; count > 0 && len(k.Buffer()) > 0; count-- {
 		var m message
 		m.code(&k)
 		keys = ofMessage(keys, m.payload)
 	}
 	return keys
+}
+
+// readHead reads a batch as far as its first message.
+func readHead(k *codec.Coder) (r route, count uint32) {
+	r.codeAny(k)
+	new(ID).Code(k)
+	codec.Uint(k, &count)
+	return r, count
+}
+
+// BatchLane returns the lane of a batch's messages.
+func BatchLane(body []byte) cellgate.Lane {
+	var first ID
+	k := codec.Reader(body)
+	readHead(&k)
+	first.Code(&k)
+	return first.Lane()
 }

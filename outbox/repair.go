@@ -19,7 +19,7 @@ func (o *Outbox) repairBacklogs(doubtful []cellgate.Cell) {
 		}
 		q.backlog = o.unsettledPart(q.backlog)
 		o.backlogged += q.backlog.count - before
-		o.resize(to, q.backlog.count-before)
+		o.resize(way{to: to}, q.backlog.count-before)
 		o.repaired = append(o.repaired, to)
 	}
 }
@@ -60,7 +60,7 @@ func (r rows) scanFinds(id ID) (found bool) {
 
 func (o *Outbox) saveRepairs() {
 	for _, to := range o.repaired {
-		o.queues[to].backlog.save(o.rows, to)
+		o.saveBacklog(way{to: to}, &o.queues[to])
 	}
 	o.repaired = nil
 }

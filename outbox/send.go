@@ -51,7 +51,7 @@ func (m *message) code(k *codec.Coder) {
 	codec.Bytes(k, &m.payload)
 }
 
-// batch is messages for one cell, in order of id. They travel without their envelopes.
+// batch is messages in one lane to one cell, in order of id. They travel without their envelopes.
 type batch struct {
 	route route
 	// follows is the last unsettled message that the batch leaves out, or zero if it starts at the oldest.
@@ -65,7 +65,7 @@ func (b *batch) code(k *codec.Coder) {
 	last := b.follows
 	codec.Slice(k, &b.messages, MaxBatchMessages, func(k *codec.Coder, m *message) {
 		m.code(k)
-		if !last.Less(m.id) {
+		if !last.Less(m.id) || last != (ID{}) && last.Lane() != m.id.Lane() {
 			k.Fail()
 		}
 		last = m.id
@@ -97,8 +97,8 @@ func (a *ack) code(k *codec.Coder) {
 
 // Destinations does the work of that method of a cellgate.Machine.
 func (o *Outbox) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
-	for to, q := range o.busyQueues {
-		if q.oldest().Position <= applied {
+	for to := range o.busy.all {
+		if o.queues[to].oldest().Position <= applied {
 			visit(to)
 		}
 	}
@@ -114,7 +114,9 @@ func (o *Outbox) NewDestinations(after, applied cellgate.Position, visit func(to
 		if s.id.Position > applied {
 			return
 		}
-		visit(s.to)
+		if s.lane == 0 {
+			visit(s.to)
+		}
 	}
 }
 
@@ -125,7 +127,10 @@ func (o *Outbox) Batch(to cellgate.Cell, applied cellgate.Position, maxRead int)
 
 // NextBatch does the work of that method of a cellgate.StreamingOutbox. It has nothing for a cell with a backlog, or with a full batch unsettled.
 func (o *Outbox) NextBatch(to cellgate.Cell, after, applied cellgate.Position) []byte {
-	q := o.queues[to]
+	return o.nextBatch(to, o.queues[to], after, applied)
+}
+
+func (o *Outbox) nextBatch(to cellgate.Cell, q queue, after, applied cellgate.Position) []byte {
 	first := sort.Search(len(q.recent), func(i int) bool { return q.recent[i].id.Position > after })
 	if q.backlog.count > 0 || first >= MaxBatchMessages {
 		return nil
@@ -163,7 +168,7 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 // Settle removes the messages that an acknowledgement covers, and hands each that was rejected to giveBack.
 // The reason is its Verdict's, or empty if the receiver passed the message over. giveBack may call Send.
 //
-// It goes strictly from the oldest: a message that is covered out of turn is sent again, and
+// It goes strictly from the oldest of a lane: a message that is covered out of turn is sent again, and
 // gets the same verdict. So are those that are left once it has used 1 MiB of a [kv.Metered] Tx.
 // It ignores an acknowledgement that it cannot read.
 func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, giveBack func(payload, reason []byte)) {
@@ -171,7 +176,11 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 	if !o.state.Parse(body, a.code) {
 		return
 	}
-	q := o.changeQueue(from)
+	w := way{to: from}
+	if len(a.verdicts) > 0 {
+		w.lane = a.verdicts[0].id.Lane()
+	}
+	q := o.changeQueue(w)
 	o.saveRepairs()
 	popped := false // The count cannot tell, since a Send in giveBack may push.
 	full := o.usedBytes() + maxCallBytes
@@ -189,14 +198,14 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 		} else {
 			m = o.forget(q)
 		}
-		o.resize(from, -1)
+		o.resize(w, -1)
 		o.state.Delete(o.idKey(o.Tables.Messages, v.id))
 		if v.rejected && o.state.Err() == nil {
 			giveBack(m.payload, v.reason)
 		}
 	}
 	if popped {
-		q.backlog.save(o.rows, from)
+		o.saveBacklog(w, q)
 	}
 	o.maybeRaiseLowWater(at)
 }

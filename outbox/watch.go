@@ -19,10 +19,10 @@ const (
 	Rejected
 )
 
-// Fate goes by the state alone. The caller vouches that the message was not rejected if it is above rejectedThrough.
+// Fate goes by the state alone. The caller vouches that the message was not rejected if it is above rejectedThrough, of its lane.
 // That spares the search for an absent row, which the standby would have to confirm.
 func (o *Outbox) Fate(from cellgate.Cell, id, rejectedThrough ID) Fate {
-	switch last := o.id(o.cellKey(o.Tables.Cursors, from)); {
+	switch last := o.id(o.cursorKey(from, id.Lane())); {
 	case last.Less(id):
 		return Unhandled
 	case !rejectedThrough.Less(id) && o.state.Has(o.rejectionKey(from, id)), o.passedOver(from, id, last):
@@ -31,8 +31,8 @@ func (o *Outbox) Fate(from cellgate.Cell, id, rejectedThrough ID) Fate {
 	return Accepted
 }
 
-// Handled returns the last id that Receive has taken from a cell, once it has been called for that cell.
-func (o *Outbox) Handled(from cellgate.Cell) ID { return o.cursors[from] }
+// Handled returns the last id that Receive has taken in a lane from a cell. It is for a write.
+func (o *Outbox) Handled(from cellgate.Cell, lane cellgate.Lane) ID { return o.cursor(from, lane) }
 
 // Unsettled returns a message's payload, by the state alone, or nil if it has been settled.
 func (o *Outbox) Unsettled(id ID) []byte {

@@ -139,15 +139,17 @@ func (a *auditor) Unsettled(id outbox.ID, to cellgate.Cell, payload []byte) {
 	}
 	m.appeal, m.watched = appeal{}, false // Its debit says nothing of those.
 	a.outbox[id] = m
-	out := slot(a.Sent, to)
-	out.Unsettled = append(out.Unsettled, Unsettled{id, m.amount, m.currency})
+	q := slot(a.Sent, to).queue(id.Lane())
+	q.Unsettled = append(q.Unsettled, Unsettled{id, m.amount, m.currency})
 	if a.accounts[m.from].status == StatusClosed {
 		a.Problem("account %q is closed with message %v pending", m.from, id)
 	}
 }
 
 // Handled implements outbox.Auditor.
-func (a *auditor) Handled(from cellgate.Cell, last outbox.ID) { slot(a.Received, from).Last = last }
+func (a *auditor) Handled(from cellgate.Cell, last outbox.ID) {
+	slot(a.Received, from).noteHandled(last)
+}
 
 // Rejected implements outbox.Auditor.
 func (a *auditor) Rejected(from cellgate.Cell, reason []byte) {

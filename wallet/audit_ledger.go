@@ -203,12 +203,13 @@ func (g *ledgerAudit) count(l *line) {
 
 func (a *auditor) debit(id string, l *line, out *Outflow) {
 	out.Debited.note(-l.Amount)
-	if out.Last.Less(l.message) {
-		out.Last = l.message
+	q := out.queue(l.message.Lane())
+	if q.Last.Less(l.message) {
+		q.Last = l.message
 	}
 	if a.outbox[l.message] == messageOf(id, l.currency, &l.Entry) {
 		delete(a.outbox, l.message)
-	} else if out.LastSettled.Less(l.message) {
-		out.LastSettled = l.message
+	} else if q.LastSettled.Less(l.message) {
+		q.LastSettled = l.message
 	}
 }

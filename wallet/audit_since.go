@@ -47,7 +47,9 @@ func NextCheckpoint(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpo
 		sums.Sums = Sums{Entries: sums.Entries, In: sums.In, Out: sums.Out}
 	}
 	for _, out := range a.Sent {
-		out.Unsettled = nil
+		for _, q := range out.queues {
+			q.Unsettled = nil
+		}
 	}
 	for _, in := range a.Received {
 		*in = Inflow{Credited: in.Credited, Rejected: in.Rejected}

@@ -15,6 +15,7 @@ import (
 func (h *home) flood(from string, n int, to ...string) {
 	h.Helper()
 	for i := range n {
+		h.at.UnixMicro += 1000 // So those that RecentMessages overtake are no longer young.
 		key := strconv.Itoa(int(h.at.Mark.Epoch)) + "/" + strconv.Itoa(int(h.at.Mark.Position))
 		equal(h, h.start(transfer(from, key, to[i%len(to)], 1)).Code, OK)
 	}
@@ -104,6 +105,7 @@ func TestBackloggedDebitKeepsRoomForItsReturn(t *testing.T) {
 func TestBatchThatRunsOutOfReadsLeavesNoGap(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, 10_000), b.fund(0, 0)
+	a.at.Version = cellgate.V1 // which has one lane
 	a.flood(ann, outbox.RecentMessages+5, bob)
 	for maxRead, want := range []int64{0, 1, 2, 3, 4, outbox.MaxBatchMessages} {
 		body, read, err := a.OutboxBatch(a.end, b.id, a.committed, maxRead)
@@ -129,6 +131,7 @@ func TestLargeOutboxIsAuditedInShort(t *testing.T) {
 	a, b, c, d := newHome(t, 1), newHome(t, 2), newHome(t, 3), newHome(t, 4)
 	const each = maxListed/3 + 500
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
+	a.at.Version = cellgate.V1 // which has one lane
 	a.flood(ann, 3*each, bob, c.name(0), d.name(0))
 	sender := a.audit()
 	equal(t, sender.Sent[b.id].Unlisted, Tally{500, MoneyOf(500)})

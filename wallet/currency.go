@@ -111,9 +111,11 @@ func (m *Machine) hearAnswers(unheard bool, at cellgate.Stamp) {
 	}
 }
 
-// appendCurrency ends a batch with the name and its length. The naming cell keeps back a name that it may yet lose.
+// appendCurrency ends a batch, if there is one, with the name and its length. The naming cell keeps back a name that it may yet lose.
 func (m *Machine) appendCurrency(batch []byte, applied cellgate.Position) []byte {
-	if applied < m.namedAt {
+	if batch == nil {
+		return nil
+	} else if applied < m.namedAt {
 		return append(batch, 0)
 	}
 	return append(append(batch, m.currency...), byte(len(m.currency)))
@@ -158,8 +160,10 @@ func (m *Machine) setCurrency(currency string) {
 
 // nameMessage gives a message its sender's name for the default currency. A cell that waits for the naming cell's
 // cannot, and reports false if that name will decide whether the payee has the message's currency.
-func (m *Machine) nameMessage(msg *message, from cellgate.Cell, sendersDefault string) bool {
-	if from == namingCell && m.currency == "" && sendersDefault != "" { // Its notice says no more, and may be queued behind this message.
+//
+// amongNotices says that it came in the naming cell's lane 0. In any other, a lost home's message could come after a question.
+func (m *Machine) nameMessage(msg *message, amongNotices bool, sendersDefault string) bool {
+	if amongNotices && m.currency == "" && sendersDefault != "" { // Its notice says no more, and may be queued behind this message.
 		m.setCurrency(sendersDefault)
 	}
 	m.learnCurrency(sendersDefault)

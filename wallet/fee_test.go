@@ -3,6 +3,7 @@ package wallet
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/outbox"
@@ -67,7 +68,8 @@ func TestAPlatformsStuckCellStopsNoPayment(t *testing.T) {
 	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
 	ann, shop, platform := a.fund(0, 2*payments), b.fund(0, 0), stuck.fund(0, 0)
 	carry := func(from, to *home) {
-		from.committed = from.at.Mark.Position // A whole commit copies the state.
+		from.committed = from.at.Mark.Position        // A whole commit copies the state.
+		to.at.UnixMicro += time.Second.Microseconds() // So the fees so far are no longer young.
 		for from.batch(to) != nil {
 			ack, err := to.Receive(to.tx(), to.stamp(), from.id, from.batch(to))
 			must(t, err)

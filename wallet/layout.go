@@ -21,7 +21,7 @@ const (
 	tableDoubt           table = 'q' // id, 0, a transfer's key -> doubt
 	tableResent          table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
 	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
-	tableRejectedThrough table = 'j' // a payer's cell -> an id above which none of its watched messages has been rejected
+	tableRejectedThrough table = 'j' // a payer's cell, a lane -> an id above which none of its watched messages has been rejected
 	tableLink            table = 'b' // This and the rest are the outbox's.
 	tableCursor          table = 'c'
 	tableOldLowWater     table = 'f'

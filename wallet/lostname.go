@@ -33,7 +33,7 @@ func (m *Machine) Forced() {
 func (m *Machine) probes(to cellgate.Cell) bool { return slices.Contains(m.unprobed, to) }
 
 func (m *Machine) answerProbe(from cellgate.Cell, at cellgate.Stamp) []byte {
-	if m.id == namingCell && from != namingCell && m.currency != "" && m.outbox.Len(from) == 0 { // Any message brings the name.
+	if m.id == namingCell && from != namingCell && m.currency != "" && m.outbox.Ahead(from, "") == 0 { // Any message in its lane brings the name.
 		m.sendNotice(from, m.currency, at)
 	}
 	return []byte(probe + m.currency)

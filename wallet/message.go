@@ -59,7 +59,7 @@ func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
 	if m.isNotice() {
 		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
 	}
-	return outbox.Envelope{To: regions.CellOf(m.to), Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
+	return outbox.Envelope{To: regions.CellOf(m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
 }
 
 func describeMessage(regions cellgate.Regions, payload []byte) (outbox.Envelope, bool) {

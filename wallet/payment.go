@@ -25,7 +25,7 @@ func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Co
 	if code := cmp.Or(holdCode, refundCode, m.afford(c.Account, &freed, req.amount)); code != OK {
 		return Entry{}, code
 	}
-	if c.Op == OpTransfer && m.outbox.Full(m.regions.CellOf(c.To)) {
+	if c.Op == OpTransfer && m.outbox.FullFor(m.regions.CellOf(c.To), c.To) {
 		return Entry{}, Overloaded
 	}
 

@@ -61,8 +61,11 @@ func Reconcile(cells []Totals) Books {
 			out := t.Sent[cellgate.Cell(i)]
 			switch {
 			case other != nil:
-				b.compare(t.Cell, t.At, other.Cell, orZero(out), orZero(other.Received[t.Cell]))
-				b.checkSettled(t.Cell, orZero(out).LastSettled, other)
+				sent := orZero(out)
+				b.compare(t.Cell, t.At, other.Cell, sent, orZero(other.Received[t.Cell]))
+				for _, q := range sent.queues {
+					b.checkSettled(t.Cell, q.LastSettled, other)
+				}
 			case out != nil || t.Received[cellgate.Cell(i)] != nil:
 				b.Skewed++
 			}
@@ -121,7 +124,7 @@ func orZero[T any](p *T) (v T) {
 // checkSettled checks that a receiver has the newest message that a sender has settled. It had committed
 // that before the sender heard of it, so a later state lacks it only if it was lost.
 func (b *Books) checkSettled(from cellgate.Cell, settled outbox.ID, to *Totals) {
-	lacks := func(t *Totals) bool { return orZero(t.Received[from]).Last.Less(settled) }
+	lacks := func(t *Totals) bool { return orZero(t.Received[from]).last(settled.Lane()).Less(settled) }
 	switch {
 	case !lacks(to):
 	case to.Later == nil && !slices.Contains(b.Behind, to.Cell):
@@ -131,46 +134,56 @@ func (b *Books) checkSettled(from cellgate.Cell, settled outbox.ID, to *Totals) 
 	}
 }
 
-// compare checks one direction between two cells. The receiver handles messages
-// in order, so its last id splits the sender's messages into due and not due.
+// compare checks one direction between two cells. The receiver handles each lane's messages
+// in order, so its last id there splits them into due and not due.
 //
 // A sender whose state is at or past that id, and which lacks its debit, has lost
 // it to a forced promotion. That is no skew, and gets the exact check.
 func (b *Books) compare(from cellgate.Cell, at cellgate.Mark, to cellgate.Cell, out Outflow, in Inflow) {
-	due, unconfirmed := out.Debited, Tally{}
-	for _, m := range out.Unsettled {
-		if in.Last.Less(m.ID) {
-			due = due.sub(Tally{1, MoneyOf(m.Amount)})
-			b.addInFlight(m.Currency, MoneyOf(m.Amount))
-		} else {
-			unconfirmed.note(m.Amount)
+	// partly is the unlisted messages of the lanes in which the receiver has handled only some of those.
+	due, unconfirmed, partly := out.Debited, Tally{}, Tally{}
+	var receiverIsLater, senderIsLater bool
+	for lane := range cellgate.Lane(cellgate.Lanes) {
+		q, last := out.Queue, in.last(lane)
+		if lane > 0 && out.Lanes == nil && in.Lanes == nil {
+			break
+		} else if lane > 0 {
+			q = orZero(out.Lanes[lane])
 		}
-	}
-	// The receiver has handled none of the unlisted messages, all, or some.
-	among := false
-	switch n := len(out.Unsettled); {
-	case out.Unlisted.Count == 0:
-	case n > 0 && !out.Unsettled[n-1].ID.Less(in.Last):
-		due = due.sub(out.Unlisted)
-		for currency, sum := range out.UnlistedSums {
-			b.addInFlight(currency, sum)
+		for _, m := range q.Unsettled {
+			if last.Less(m.ID) {
+				due = due.sub(Tally{1, MoneyOf(m.Amount)})
+				b.addInFlight(m.Currency, MoneyOf(m.Amount))
+			} else {
+				unconfirmed.note(m.Amount)
+			}
 		}
-	case !in.Last.Less(out.Last):
-		unconfirmed = unconfirmed.add(out.Unlisted)
-	default:
-		among = true
+		switch n := len(q.Unsettled); {
+		case q.Unlisted.Count == 0:
+		case n > 0 && !q.Unsettled[n-1].ID.Less(last):
+			due = due.sub(q.Unlisted)
+			for currency, sum := range q.UnlistedSums {
+				b.addInFlight(currency, sum)
+			}
+		case !last.Less(q.Last):
+			unconfirmed = unconfirmed.add(q.Unlisted)
+		default:
+			partly = partly.add(q.Unlisted)
+		}
+		receiverIsLater = receiverIsLater || q.Last.Less(last) && at.Less(last.Mark())
+		senderIsLater = senderIsLater || last.Less(q.LastSettled)
 	}
 	handled := in.Credited.add(in.Rejected)
 	var ok bool
 	switch {
-	case among:
+	case partly.Count > 0: // Another lane may be skewed too, and then sets no bound on that side.
 		b.Skewed++
-		ok = due.sub(out.Unlisted).within(handled) && handled.within(due) && out.Returned.within(in.Rejected)
-	case out.Last.Less(in.Last) && at.Less(in.Last.Mark()): // The receiver's state is the later one.
+		ok = (senderIsLater || due.sub(partly).within(handled) && out.Returned.within(in.Rejected)) && (receiverIsLater || handled.within(due))
+	case receiverIsLater:
 		b.Skewed++
 		// All that it has handled since may be a notice.
 		ok = (due != handled || from == namingCell) && due.within(handled) && out.Returned.within(in.Rejected)
-	case in.Last.Less(out.LastSettled): // The sender's is.
+	case senderIsLater:
 		b.Skewed++
 		ok = due != handled && handled.within(due)
 	default:

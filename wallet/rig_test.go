@@ -142,8 +142,19 @@ func (h *home) status(id, key string) Status {
 	return r.Transfer.Status
 }
 
-func (h *home) batch(to *home) []byte {
+// batch is from the first lane that has one.
+func (h *home) batch(to *home) (body []byte) {
+	for lane := cellgate.Lane(0); body == nil && lane < cellgate.Lanes; lane++ {
+		body = h.batchIn(lane, to)
+	}
+	return body
+}
+
+func (h *home) batchIn(lane cellgate.Lane, to *home) []byte {
 	body, _, err := h.OutboxBatch(h.end, to.id, h.committed, outbox.MaxBatchMessages)
+	if lane > 0 {
+		body, _, err = h.LaneBatch(h.end, to.id, lane, h.committed, outbox.MaxBatchMessages)
+	}
 	must(h, err)
 	return body
 }

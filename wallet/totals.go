@@ -61,6 +61,31 @@ type CurrencyTotals struct {
 type Outflow struct {
 	Debited  Tally `json:"debited"`
 	Returned Tally `json:"returned"`
+	// Queue is lane 0, and Lanes has any others.
+	Queue
+	Lanes map[cellgate.Lane]*Queue `json:"lanes,omitzero"`
+}
+
+// queue finds or adds a lane's.
+func (o *Outflow) queue(lane cellgate.Lane) *Queue {
+	if lane == 0 {
+		return &o.Queue
+	} else if o.Lanes == nil {
+		o.Lanes = map[cellgate.Lane]*Queue{}
+	}
+	return slot(o.Lanes, lane)
+}
+
+// queues yields each lane's.
+func (o *Outflow) queues(yield func(cellgate.Lane, *Queue) bool) {
+	more := yield(0, &o.Queue)
+	for lane := cellgate.Lane(1); more && o.Lanes != nil && lane < cellgate.Lanes; lane++ {
+		more = o.Lanes[lane] == nil || yield(lane, o.Lanes[lane])
+	}
+}
+
+// Queue is the messages in one lane, which the receiver handles in order.
+type Queue struct {
 	// Last is the newest message, and LastSettled the newest that is settled.
 	Last        outbox.ID   `json:"last"`
 	LastSettled outbox.ID   `json:"last_settled"`
@@ -81,8 +106,27 @@ type Unsettled struct {
 type Inflow struct {
 	Credited Tally `json:"credited"`
 	Rejected Tally `json:"rejected"`
-	// Last is the newest message handled.
-	Last outbox.ID `json:"last"`
+	// Last is the newest message handled in lane 0, and Lanes has those of any others.
+	Last  outbox.ID                   `json:"last"`
+	Lanes map[cellgate.Lane]outbox.ID `json:"lanes,omitzero"`
+}
+
+func (in Inflow) last(lane cellgate.Lane) outbox.ID {
+	if lane == 0 {
+		return in.Last
+	}
+	return in.Lanes[lane]
+}
+
+func (in *Inflow) noteHandled(last outbox.ID) {
+	switch {
+	case last.Lane() == 0:
+		in.Last = last
+	case in.Lanes == nil:
+		in.Lanes = map[cellgate.Lane]outbox.ID{last.Lane(): last}
+	default:
+		in.Lanes[last.Lane()] = last
+	}
 }
 
 // These bound the unsettled messages and the currencies that Totals lists, so that it fits in a message between nodes.
@@ -91,21 +135,24 @@ const (
 	maxListedCurrencies = 4 << 10
 )
 
-// shortenLists leaves each destination an equal part of maxListed, if all the
+// shortenLists leaves each queue an equal part of maxListed, if all the
 // lists together are longer.
 func (t *Totals) shortenLists() {
 	if len(t.Currencies) > maxListedCurrencies {
 		t.Currencies, t.TooManyCurrencies = nil, true
 	}
+	var queues []*Queue
 	listed := 0
 	for _, out := range t.Sent {
-		listed += len(out.Unsettled)
+		for _, q := range out.queues {
+			queues, listed = append(queues, q), listed+len(q.Unsettled)
+		}
 	}
 	if listed <= maxListed {
 		return
 	}
-	for _, out := range t.Sent {
-		keep := min(len(out.Unsettled), maxListed/len(t.Sent))
+	for _, out := range queues {
+		keep := min(len(out.Unsettled), maxListed/len(queues))
 		out.UnlistedSums = map[string]Money{}
 		for _, m := range out.Unsettled[keep:] {
 			out.Unlisted.note(m.Amount)

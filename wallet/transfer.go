@@ -134,10 +134,7 @@ func (m *Machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgat
 	}
 	m.tables.Reading(state)
 	body, read = m.outbox.Batch(to, applied, maxRead)
-	if body != nil {
-		body = m.appendCurrency(body, applied)
-	}
-	return body, read, m.tables.Err()
+	return m.appendCurrency(body, applied), read, m.tables.Err()
 }
 
 // NewDestinations implements cellgate.StreamingOutbox.
@@ -151,10 +148,7 @@ func (m *Machine) NextBatch(to cellgate.Cell, after, applied cellgate.Position) 
 		return nil
 	}
 	m.tables.Reading(nil)
-	if body := m.outbox.NextBatch(to, after, applied); body != nil {
-		return m.appendCurrency(body, applied)
-	}
-	return nil
+	return m.appendCurrency(m.outbox.NextBatch(to, after, applied), applied)
 }
 
 // Receive implements cellgate.Machine. A message that no correct home could have
@@ -176,7 +170,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 			v = m.hearNotice(msg.currency)
 		default:
 			stored := msg.currency
-			if !m.nameMessage(&msg, from, sendersDefault) {
+			if !m.nameMessage(&msg, from == namingCell && outbox.BatchLane(batch) == 0, sendersDefault) {
 				return outbox.Verdict{Later: true}
 			}
 			r := m.judge(&msg, at)
@@ -188,7 +182,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 		return v
 	})
 	if rejectedWatched {
-		m.noteRejection(from)
+		m.noteRejection(from, outbox.BatchLane(batch))
 	}
 	return ack, t.Err()
 }

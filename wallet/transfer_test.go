@@ -209,6 +209,7 @@ func TestFullQueueRefusesOnlyItsOwnCellWithoutUsingTheKey(t *testing.T) {
 	long.Test(t)
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, MaxAmount), b.fund(0, 0)
+	a.at.Version = cellgate.V1 // which has one lane
 	fill := func(to string) {
 		for i := range outbox.MaxQueueMessages {
 			if r := a.start(transfer(ann, to+"/"+strconv.Itoa(i), to, 1)); r.Code != OK {

@@ -61,19 +61,20 @@ func (m *Machine) surelyOwes(id string, a *account, at cellgate.Stamp) bool {
 	return false
 }
 
-func rejectedThroughKey(buf []byte, from cellgate.Cell) []byte {
-	return append(buf[:0], tableRejectedThrough, byte(from))
+func rejectedThroughKey(buf []byte, from cellgate.Cell, lane cellgate.Lane) []byte {
+	return append(buf[:0], tableRejectedThrough, byte(from), byte(lane))
 }
 
 // noteRejection is called after a batch in which a watched message was rejected [rejection-noted].
-func (m *Machine) noteRejection(from cellgate.Cell) {
-	m.tables.Put(rejectedThroughKey(m.tables.Key, from), new(m.outbox.Handled(from)).Code)
+func (m *Machine) noteRejection(from cellgate.Cell, lane cellgate.Lane) {
+	last := m.outbox.Handled(from, lane)
+	m.tables.Put(rejectedThroughKey(m.tables.Key, from, lane), last.Code)
 }
 
 // arrival answers OpArrival.
 func (m *Machine) arrival(w Watch) Result {
 	var rejectedThrough outbox.ID
-	m.tables.Get(rejectedThroughKey(m.tables.Key, w.From), rejectedThrough.Code)
+	m.tables.Get(rejectedThroughKey(m.tables.Key, w.From, w.Message.Lane()), rejectedThrough.Code)
 	statuses := [...]Status{outbox.Unhandled: Pending, outbox.Accepted: Completed, outbox.Rejected: Returned}
 	return Result{Transfer: Transfer{Status: statuses[m.outbox.Fate(w.From, w.Message, rejectedThrough)]}}
 }

@@ -35,7 +35,7 @@ func (l *laggingCluster) AskStore(ctx context.Context, member, store string, ord
 	for i := range found {
 		totals := wallet.Totals{Cell: cell.ID(o.Cells[o.Have+i])}
 		if totals.Cell == 1 {
-			totals.Sent = map[cell.ID]*wallet.Outflow{2: {Debited: sum, Last: message, LastSettled: message}}
+			totals.Sent = map[cell.ID]*wallet.Outflow{2: {Debited: sum, Queue: wallet.Queue{Last: message, LastSettled: message}}}
 		} else if len(o.Cells) == 1 && l.credited {
 			totals.Received = map[cell.ID]*wallet.Inflow{1: {Credited: sum, Last: message}}
 		}

@@ -132,6 +132,8 @@ type OutboxBatch struct {
 	Body []byte
 	// Cut is the latest that the home of cell From has marked or heard of.
 	Cut uint64
+	// Lane is above 0 for a crowded recipient's messages, which the receiver runs when it has time to spare. It needs version.V2.
+	Lane uint8
 }
 
 // OutboxAck tells the home of Cell what cell From did with an OutboxBatch. It reports
@@ -144,6 +146,8 @@ type OutboxAck struct {
 	Cut uint64
 	// Idle says that the batch changed nothing there.
 	Idle bool
+	// Lane is the batch's.
+	Lane uint8
 }
 
 func (*Notice) kind() kind      { return kindNotice }
@@ -221,6 +225,7 @@ func (m *OutboxBatch) code(c *codec.Coder) {
 	codec.Uint(c, &m.Seq)
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Cut)
+	codec.Uint(c, &m.Lane)
 }
 
 func (m *OutboxAck) code(c *codec.Coder) {
@@ -230,4 +235,5 @@ func (m *OutboxAck) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Cut)
 	codec.Bool(c, &m.Idle)
+	codec.Uint(c, &m.Lane)
 }

@@ -90,6 +90,7 @@ type Copy struct {
 
 	parked   parking
 	arrivals arrivals
+	crowded  crowdedBatches
 	cold     coldMessages
 	history  historyWaiters
 	// fetching is the wait for cold rows of all work but timers.
@@ -283,6 +284,9 @@ func (c *Copy) flush() (more bool) {
 	if c.arrivals.due {
 		c.runArrivals()
 	}
+	if c.crowdedAreDue() {
+		c.runCrowded()
+	}
 	if c.awaitsRecord() {
 		return false
 	}
@@ -306,7 +310,7 @@ func (c *Copy) flush() (more bool) {
 	if c.home != nil {
 		c.home.sendFresh()
 	}
-	more = c.seekOrigin() || more || c.arrivals.due
+	more = c.seekOrigin() || more || c.arrivals.due || c.crowdedAreDue()
 	c.log.release(c.done())
 	if c.saving == 0 && c.signal() != c.reported {
 		c.report()

@@ -29,10 +29,14 @@ type exchange struct {
 
 // gathers reports whether a message is one that waits among the arrivals, and if so puts it there.
 func (c *Copy) gathers(l envelope) bool {
-	_, batch := l.m.(*msg.OutboxBatch)
+	m, batch := l.m.(*msg.OutboxBatch)
 	_, ack := l.m.(*msg.OutboxAck)
 	if !batch && !ack || c.home == nil || c.home.stream == nil {
 		return false
+	}
+	if batch && m.Lane != 0 {
+		c.crowded.add(l)
+		return true
 	}
 	a := &c.arrivals
 	a.envelopes = append(a.envelopes, l)
@@ -77,7 +81,7 @@ func (h *home) receive(l envelope, p *msg.OutboxBatch) {
 	if !h.exchangeHolds(l, body, err) {
 		return
 	}
-	ack := &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: body, Cut: h.cutToSend(), Idle: len(h.tx.changes) == before}
+	ack := &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: body, Cut: h.cutToSend(), Idle: len(h.tx.changes) == before, Lane: p.Lane}
 	h.exchange.acks = append(h.exchange.acks, waiter{to: l.from, answer: ack})
 	h.leaveExchange()
 }

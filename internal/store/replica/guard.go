@@ -27,6 +27,7 @@ type guard struct {
 	timed     cellgate.TimedMachine
 	preloader cellgate.Preloader
 	stream    cellgate.StreamingOutbox
+	lanes     cellgate.LanedOutbox
 	repeats   cellgate.RepeatAware
 	atStandby cellgate.StandbyReader
 	state     appState
@@ -46,6 +47,7 @@ func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
 	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
+	g.lanes, _ = unwrap(g.machine).(cellgate.LanedOutbox)
 	g.repeats, _ = unwrap(g.machine).(cellgate.RepeatAware)
 	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && c.home != nil && c.record.Forced != 0 {
 		aware.Forced()

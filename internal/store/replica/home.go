@@ -89,6 +89,7 @@ type home struct {
 	highestRestored *[256][]byte
 
 	ackTime  ackTime
+	lanes    lanes
 	fresh    freshMessages
 	ripening ripening
 	exchange exchange

@@ -295,13 +295,13 @@ func (c *Copy) readLog(w *coldWork, from, to cell.Position, maxBytes int) (entri
 }
 
 // preloadBacklog returns how many of the next messages for a cell, up to maxRead, can be read without waiting for the disk.
-func (h *home) preloadBacklog(to cell.ID, maxRead int) int {
+func (h *home) preloadBacklog(to way, maxRead int) int {
 	w, read := &h.backlog.cold, 0
 	switch {
 	case maxRead == 0 || h.preloader == nil || !h.disk.MayMiss():
 	case w.waits():
 		return 0
-	case !h.warmWork(w, func() { _, read, _ = h.machine.OutboxBatch((*loader)(&h.tx), to, h.sendable(), maxRead) }):
+	case !h.warmWork(w, func() { _, read, _ = h.firstBody((*loader)(&h.tx), to, maxRead) }):
 		maxRead = max(read-1, 0)
 	}
 	if maxRead > 0 && read > 0 {

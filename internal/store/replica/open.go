@@ -59,6 +59,7 @@ func (h *home) startMachine() error {
 	}
 	h.meta, h.machine, h.origin = meta, closedMachine{}, meta.Origin.Epoch
 	h.preloader, h.stream, h.periods.loaded = nil, nil, false
+	h.lanes.outbox = nil
 	if g != nil {
 		h.machine, h.queriesAtStandby = g, h.queriesAtStandby || g.atStandby != nil
 		if g.preloader != nil {
@@ -66,6 +67,9 @@ func (h *home) startMachine() error {
 		}
 		if g.stream != nil {
 			h.stream = g
+		}
+		if g.stream != nil && g.lanes != nil {
+			h.lanes.outbox = g
 		}
 	}
 	h.fresh.through, h.fresh.note = h.machineMark(h.applied).Position, h.noteFresh

@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// outboxSender carries one cell's outbox to one other cell. It sends a run of batches: the first
+// outboxSender carries one lane of a cell's outbox to one other cell. It sends a run of batches: the first
 // starts at the oldest unsettled message, and each of the others goes on from the one before.
 type outboxSender struct {
 	// first and seq name the ends of the run under way, and seq is zero if there is none. It was sent
@@ -131,8 +132,8 @@ func (g *Group) Outboxes(now time.Duration) (o Outboxes) {
 			continue
 		}
 		o.Pending += h.machine.Pending()
-		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
-			if c := &h.outbox[to]; c.waiting {
+		h.eachWay(h.machineMark(h.applied).Position, func(w way) {
+			if c := h.sender(w); c.waiting {
 				o.Stalled = max(o.Stalled, now-c.waitingSince)
 			}
 		})
@@ -153,18 +154,23 @@ func (h *home) sendOutbox() {
 		left, h.backlog.until = 0, h.now+batchTimeout
 	}
 	var overdue cell.Set
-	h.machine.Destinations(h.sendable(), func(to cell.ID) {
-		maxRead := left
+	h.eachWay(h.sendable(), func(w way) {
+		maxRead, to, c := left, w.to, h.sender(w)
 		if int(to) < first {
 			maxRead = 0
 		}
-		bytes, read := h.offer(to, maxRead)
-		overdue.Put(to, h.outbox[to].overdue(h.now) && h.outbox[to].epoch == h.host.Route(to).Epoch)
+		bytes, read := h.offer(w, maxRead)
+		if bytes == 0 && w.lane != 0 && c.seq != 0 && h.home == h {
+			h.extendRun(w)
+		}
+		if c.overdue(h.now) && c.epoch == h.host.Route(to).Epoch {
+			overdue.Put(to, true)
+		}
 		if read == 0 {
 			return
 		}
 		b := &h.backlog
-		b.out = append(b.out, drain{seq: h.outbox[to].seq, bytes: bytes, overdue: h.now + batchTimeout})
+		b.out = append(b.out, drain{seq: c.seq, bytes: bytes, overdue: h.now + batchTimeout})
 		left, b.outBytes, b.until = left-read, b.outBytes+bytes, h.now+batchTimeout
 		if left <= 0 || b.outBytes >= maxDrainBytes {
 			left, b.next = 0, int(to)+1
@@ -176,32 +182,32 @@ func (h *home) sendOutbox() {
 }
 
 // offer begins a run to a cell, if one is due. It returns the batch's size, and how many messages it has read from disk.
-func (h *home) offer(to cell.ID, maxRead int) (bytes, read int) {
+func (h *home) offer(w way, maxRead int) (bytes, read int) {
 	if h.home != h {
 		return 0, 0
 	}
-	c, route := &h.outbox[to], h.host.Route(to)
+	c, route := h.sender(w), h.host.Route(w.to)
 	if !c.waiting {
 		c.waiting, c.waitingSince = true, h.now
 	}
-	h.maybeAskRoute(c, to)
+	h.maybeAskRoute(c, w.to)
 	reachable := route.State.Active()
 	if route.State == cell.CatchingUp && h.now-c.waitingSince >= jointAfter {
 		route.Home, reachable = route.NextHome, true // It may be serving jointly.
 	}
 	retry := c.seq != 0 && route.Epoch == c.epoch
 	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
-	overdueAt := c.progressAt + max(c.patience(), h.ackTime.overdueAfter())
+	overdueAt := c.progressAt + max(c.patience(), h.ackTimeOf(w).overdueAfter())
 	if !reachable || retry && h.now < max(overdueAt, h.ripening.resendFrom) || stuck && h.now < c.stuckUntil {
 		return 0, 0
 	}
 	if retry || stuck {
 		maxRead = min(maxRead, 1) // A cell that takes nothing must not use up the others' share.
 	}
-	maxRead = h.preloadBacklog(to, maxRead)
+	maxRead = h.preloadBacklog(w, maxRead)
 	h.tx.begin(h.log.last() + 1)
 	h.tx.state, h.witness.unproven = &h.witness, false
-	body, read, err := h.machine.OutboxBatch(&h.tx, to, h.sendable(), maxRead)
+	body, read, err := h.firstBody(&h.tx, w, maxRead)
 	h.tx.state = h.disk
 	if miss := historyMissIn(err); miss != nil {
 		h.tx.end()
@@ -215,7 +221,7 @@ func (h *home) offer(to cell.ID, maxRead int) (bytes, read int) {
 	}
 	if body != nil {
 		h.beginRun(c, route, retry)
-		h.sendBatch(h.nextBatch(to, route.Home, body))
+		h.sendBatch(h.nextBatch(w, route.Home, body))
 	}
 	h.tx.end()
 	return len(body), read
@@ -260,11 +266,11 @@ func (c *outboxSender) patience() time.Duration {
 }
 
 // nextBatch makes a body the last batch of the run to a cell.
-func (h *home) nextBatch(to cell.ID, store cell.NodeID, body []byte) (msg.Addr, *msg.OutboxBatch) {
-	c := &h.outbox[to]
+func (h *home) nextBatch(w way, store cell.NodeID, body []byte) (msg.Addr, *msg.OutboxBatch) {
+	c := h.sender(w)
 	h.seq++
 	c.seq, c.sentAt, c.through = h.seq, h.now, h.sendable()
-	return msg.Addr{Node: store, Via: c.via}, &msg.OutboxBatch{Cell: to, Epoch: c.epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend()}
+	return msg.Addr{Node: store, Via: c.via}, &msg.OutboxBatch{Cell: w.to, Epoch: c.epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend(), Lane: uint8(w.lane)}
 }
 
 // maybeAskRoute asks the standby for the record of a cell for which messages are held up.
@@ -297,7 +303,8 @@ func (h *home) detour(c *outboxSender, route cell.Route) cell.NodeID {
 
 // noteAck takes an acknowledgement that the machine has run. If it has settled anything, that is in the entry being made.
 func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
-	c, last := &h.outbox[r.From], h.log.last()
+	w := way{r.From, cellgate.Lane(r.Lane)}
+	c, last := h.sender(w), h.log.last()
 	if settled {
 		c.waiting, c.stuckUntil, last = false, 0, last+1
 	}
@@ -309,7 +316,7 @@ func (h *home) noteAck(r *msg.OutboxAck, settled bool) {
 		if c.tries > 0 {
 			c.viaUntil = h.now + detourTime
 		}
-		h.ackTime.note(h.now - c.sentAt)
+		h.ackTimeOf(w).note(h.now - c.sentAt)
 		c.seq, c.askAt, c.stuckUntil = 0, 0, 0
 		// Any but a run's first may be idle only because another was lost.
 		if r.Idle && c.waiting && r.Seq == c.first {

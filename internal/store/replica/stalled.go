@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
@@ -27,12 +28,20 @@ func (s *outboxSender) overdue(now time.Duration) bool {
 	return s.waiting && (s.stuckUntil != 0 && now-s.waitingSince >= stalledAfter || s.seq != 0 && s.tries >= stalledTries)
 }
 
-// maybeEndStall takes an acknowledgement that the machine has run. One that changed neither cell says nothing of the messages that are left.
+// maybeEndStall takes an acknowledgement that the machine has run. One that changed neither cell says nothing of the messages
+// that are left, and none says anything of another lane.
 func (h *home) maybeEndStall(r *msg.OutboxAck, changed bool) {
-	stalled := false
-	if !changed && r.Idle && h.stalled.Has(r.From) {
-		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) { stalled = stalled || to == r.From })
+	if !h.stalled.Has(r.From) {
+		return
 	}
+	stalled := false
+	h.eachWay(h.machineMark(h.applied).Position, func(w way) {
+		if uint8(w.lane) == r.Lane {
+			stalled = stalled || w.to == r.From && !changed && r.Idle
+		} else {
+			stalled = stalled || w.to == r.From && h.sender(w).overdue(h.now)
+		}
+	})
 	h.stalled.Put(r.From, stalled)
 }
 
@@ -46,7 +55,7 @@ func (h *home) noteStalls(overdue cell.Set) {
 			return
 		}
 		cell.CodeSet(new(codec.Reader(value)), &s.saved) // No row gives no cell.
-		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) { s.Put(to, s.saved.Has(to)) })
+		h.eachWay(h.machineMark(h.applied).Position, func(w way) { s.Put(w.to, s.saved.Has(w.to)) })
 		s.loaded = true
 	}
 	for i := range s.Set {
@@ -68,11 +77,17 @@ func (g *Group) Stalls(now time.Duration) (stalls []msg.Stall) {
 		if h == nil || !h.open {
 			continue
 		}
-		h.machine.Destinations(h.machineMark(h.applied).Position, func(to cell.ID) {
-			s, route := &h.outbox[to], h.host.Route(to)
-			if s.waiting && h.stalled.Has(to) && (s.epoch == route.Epoch || route.State.Active()) {
-				stalls = append(stalls, msg.Stall{From: h.id, To: to, For: now - s.waitingSince})
+		first := len(stalls)
+		h.eachWay(h.machineMark(h.applied).Position, func(w way) {
+			s, route := h.sender(w), h.host.Route(w.to)
+			if !s.waiting || !h.stalled.Has(w.to) || s.epoch != route.Epoch && !route.State.Active() {
+				return
 			}
+			i := slices.IndexFunc(stalls[first:], func(other msg.Stall) bool { return other.To == w.to })
+			if i < 0 {
+				i, stalls = len(stalls)-first, append(stalls, msg.Stall{From: h.id, To: w.to})
+			}
+			stalls[first+i].For = max(stalls[first+i].For, now-s.waitingSince)
 		})
 	}
 	return stalls

@@ -40,9 +40,9 @@ func (h *home) sendFresh() {
 		case h.home != h, c.seq != 0 && h.now < c.sentAt+minBatchGap:
 			return false
 		case c.seq == 0:
-			h.offer(to, 0)
+			h.offer(way{to: to}, 0)
 		default:
-			h.extendRun(to)
+			h.extendRun(way{to: to})
 		}
 		c.fresh = false
 		return true
@@ -50,13 +50,13 @@ func (h *home) sendFresh() {
 }
 
 // extendRun sends a cell the messages since its last batch, unless the run is in any trouble.
-func (h *home) extendRun(to cell.ID) {
-	c, route := &h.outbox[to], h.host.Route(to)
+func (h *home) extendRun(w way) {
+	c, route := h.sender(w), h.host.Route(w.to)
 	if c.broken || c.tries > 0 || c.stuckUntil != 0 || route.Epoch != c.epoch || !route.State.Active() {
 		return
 	}
-	if body := h.stream.NextBatch(to, c.through, h.sendable()); body != nil {
+	if body := h.nextBody(w, c.through); body != nil {
 		h.witness.unproven = false
-		h.sendBatch(h.nextBatch(to, route.Home, body))
+		h.sendBatch(h.nextBatch(w, route.Home, body))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -391,6 +392,12 @@ func (m watchedMachine) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Po
 func (m watchedMachine) NextBatch(to cell.ID, after, applied cell.Position) []byte {
 	batch, _ := m.lend(m.Machine.NextBatch(to, after, applied), nil)
 	return batch
+}
+
+func (m watchedMachine) LaneBatch(state kv.Reader, to cell.ID, lane cellgate.Lane, applied cell.Position, maxRead int) ([]byte, int, error) {
+	batch, read, err := m.Machine.LaneBatch(state, to, lane, applied, maxRead)
+	batch, err = m.lend(batch, err)
+	return batch, read, err
 }
 
 func (m watchedMachine) Settle(tx kv.Tx, at replica.Stamp, from cell.ID, ack []byte) error {

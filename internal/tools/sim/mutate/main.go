@@ -27,7 +27,7 @@ import (
 
 // directed lists the packages whose traces and directed tests are tried.
 var directed = []string{
-	"./internal/store/replica", "./internal/controller/failover/...", "./internal/gateway/route", "./wallet",
+	"./internal/store/replica", "./internal/controller/failover/...", "./internal/gateway/route", "./wallet", "./outbox",
 	"./internal/controller/consensus", "./internal/controller/member",
 }
 

@@ -1,0 +1,67 @@
+package wallet
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/outbox"
+)
+
+func (h *home) deliverBatchIn(lane cellgate.Lane, to *home) {
+	h.commit()
+	h.settle(to, to.receive(h, h.batchIn(lane, to)))
+	h.commit()
+}
+
+func TestAMerchantsBacklogNeitherDelaysNorShutsOutItsCellMates(t *testing.T) {
+	long.Test(t)
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, shop, friend := a.fund(0, MaxAmount), b.fund(0, 0), b.fund(1, 0)
+	a.flood(ann, 100, shop)
+	sent := outbox.MaxQueueMessages + a.outbox.Ahead(b.id, friend)
+	a.flood(ann, sent-100, shop)
+	a.failOver()
+	a.do(transfer(ann, "one too many", shop, 1), Overloaded)
+	a.do(transfer(ann, "lunch", friend, 7), OK)
+	a.deliverBatchIn(0, b)
+	equal(t, b.balance(friend), 7)
+	equal(t, a.status(ann, "lunch"), Completed)
+	equal(t, balanced(a, b).InFlight, MoneyOf(outbox.MaxQueueMessages))
+	a.deliver(b)
+	equal(t, b.balance(shop), int64(sent))
+	equal(t, balanced(a, b).InFlight, Money{})
+}
+
+// Lane 0 runs ahead of the merchant's, so no one id divides the messages that are due from the others.
+func TestStatesOfAnyTwoMomentsReconcileAcrossLanes(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, shop, friend, nobody := a.fund(0, MaxAmount), b.fund(0, 0), b.fund(1, 0), b.name(2)
+	var senders, receivers []Totals
+	for _, step := range []func(){
+		func() { a.flood(ann, 300, shop, nobody); a.flood(ann, 3, friend) },
+		func() { a.deliverBatchIn(0, b) },
+		func() { a.flood(ann, 3, friend); a.deliverBatchIn(0, b) },
+		func() { a.deliverBatchIn(1, b) },
+		func() { a.deliverBatchIn(2, b) },
+	} {
+		step()
+		senders, receivers = append(senders, a.audit()), append(receivers, b.audit())
+	}
+	equal(t, [...]int{a.Pending(), len(receivers[4].Received[a.id].Lanes)}, [...]int{0, 2})
+	for i, sender := range senders {
+		for j, receiver := range receivers {
+			books := Reconcile([]Totals{sender, receiver})
+			if len(books.Problems) > 0 || i == j && books.Skewed > 0 || j < i && books.Skewed == 0 {
+				t.Errorf("the sender at step %d and the receiver at step %d: %d skewed, %q", i, j, books.Skewed, books.Problems)
+			}
+		}
+	}
+
+	// A receiver that has lost only the merchant's credits is found out.
+	receivers[2].Later = &receivers[2]
+	if problems := Reconcile([]Totals{senders[3], receivers[2]}).Problems; !strings.Contains(strings.Join(problems, ""), "has lost transfers") {
+		t.Errorf("the problems are %q", problems)
+	}
+}
