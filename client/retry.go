@@ -12,11 +12,14 @@ import (
 const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = 2 * time.Second
-	// hedgeAfter is the silence after which a call is sent to another site as well. It is
-	// above the slowest calm write, and about as long as the cluster takes to give up a site.
-	// Each further hedge waits twice as long, and maxInFlight attempts are open at most.
+	// hedgeAfter is the silence after which a call is sent to another site as well. It is about as long as the
+	// cluster takes to give up a site. Each further hedge waits twice as long, and maxInFlight attempts are open at most.
 	hedgeAfter  = 600 * time.Millisecond
 	maxInFlight = 3
+	// The first hedge goes from hedgeSoonest on, which is above the slowest calm write, if the gateway has answered no
+	// call at all for quietTime. So it is there when the cell reopens, while a gateway that is only busy causes no more.
+	hedgeSoonest = 2 * quietTime
+	quietTime    = hedgeAfter / 4
 	// promptAttempts is how many of a call's attempts may go elsewhere without a backoff.
 	promptAttempts = 5
 )
@@ -125,12 +128,14 @@ func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
 // await returns the first answer that settles the call, or else a failure once no
 // attempt is in flight. Meanwhile it hedges.
 func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
-	silence := time.NewTimer(hedgeAfter)
+	silence, first := time.NewTimer(quietTime), patience{gateway: a.inFlight[0], waits: a.wait}
 	defer silence.Stop()
 	for len(a.inFlight) > 0 {
 		select {
 		case <-silence.C:
-			if last == nil || last.retry {
+			if first.lasts() {
+				silence.Reset(quietTime)
+			} else if last == nil || last.retry {
 				a.hedge(ctx)
 				silence.Reset(hedgeAfter << (len(a.inFlight) - 1))
 			}
@@ -156,6 +161,26 @@ func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
 		}
 	}
 	return none, last
+}
+
+// patience times a call's first hedge.
+type patience struct {
+	gateway *gateway
+	// waits says that the call waits for a settlement, and so can be slower than hedgeSoonest in a calm.
+	waits bool
+	spent time.Duration
+	// heard is the gateway's count of answers, a quietTime ago.
+	heard uint64
+}
+
+// lasts is called after each quietTime. Once it has reported false, it always does.
+func (p *patience) lasts() bool {
+	before := p.heard
+	p.spent, p.heard = p.spent+quietTime, p.gateway.answers.Load()
+	if p.spent >= hedgeSoonest && p.heard == before && !p.waits {
+		p.spent = hedgeAfter
+	}
+	return p.spent < hedgeAfter
 }
 
 // hedge adds an attempt at another site. Those in flight go on, since a sound gateway

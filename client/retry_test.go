@@ -74,10 +74,11 @@ func TestAWriteMovesToAnotherSite(t *testing.T) {
 		want []error
 	}{
 		"cut off":                      {answer{0, 503, "cell_unavailable unready"}, answer{0, 200, ""}, 0, nil},
-		"let go in doubt":              {answer{500 * ms, 504, "outcome_unknown unready"}, answer{0, 200, ""}, 500 * ms, nil},
-		"frozen":                       {answer{}, answer{0, 200, ""}, hedgeAfter, nil},
+		"let go in doubt":              {answer{250 * ms, 504, "outcome_unknown unready"}, answer{0, 200, ""}, 250 * ms, nil},
+		"let go after the hedge":       {answer{500 * ms, 504, "outcome_unknown unready"}, answer{250 * ms, 200, ""}, hedgeSoonest + 250*ms, nil},
+		"frozen":                       {answer{}, answer{0, 200, ""}, hedgeSoonest, nil},
 		"held, and the other frozen":   {answer{800 * ms, 200, ""}, answer{}, 800 * ms, nil},
-		"frozen, and declined":         {answer{}, answer{0, 422, "insufficient_funds"}, hedgeAfter, []error{ErrNotApplied, ErrInsufficientFunds}},
+		"frozen, and declined":         {answer{}, answer{0, 422, "insufficient_funds"}, hedgeSoonest, []error{ErrNotApplied, ErrInsufficientFunds}},
 		"a refusal is not the last":    {answer{time.Second, 200, ""}, answer{0, 404, "account_not_found"}, time.Second, nil},
 		"a refusal leaves the doubt":   {answer{}, answer{0, 404, "account_not_found"}, defaultAttemptTimeout, []error{ErrOutcomeUnknown}},
 		"two refusals leave no doubts": {answer{time.Second, 429, "overloaded"}, answer{0, 404, "account_not_found"}, time.Second, []error{ErrNotApplied, ErrAccountNotFound}},
@@ -98,6 +99,32 @@ func TestAWriteMovesToAnotherSite(t *testing.T) {
 					t.Errorf("took %v, through %v, with the keys %v", took, s.hosts, s.keys)
 				}
 			})
+		})
+	}
+}
+
+func TestOnlyAGatewayThatAnswersNobodyIsHedgedEarly(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		// answersUntil is for how long the gateway answers other calls.
+		answersUntil time.Duration
+		waits        bool
+		took         time.Duration
+	}{
+		"busy": {time.Second, false, hedgeAfter}, "lost meanwhile": {200 * ms, false, 450 * ms}, "lost": {0, false, hedgeSoonest}, "a wait": {0, true, hedgeAfter},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, s := knownSites(t)
+			s.set(func(gateway string) (int, string) { return map[byte]int{'b': 200}[gateway[0]], "" })
+			began := time.Now()
+			for at := 10 * ms; at < test.answersUntil; at += 20 * ms {
+				defer time.AfterFunc(at, func() { c.gateways[1].answers.Add(1) }).Stop()
+			}
+			w := transferCall("ann", "bob", 5, nil)
+			w.wait = test.waits
+			if _, err := do[Entry](t.Context(), c, w); err != nil || time.Since(began) != test.took {
+				t.Errorf("%s: %v after %v", name, err, time.Since(began))
+			}
 		})
 	}
 }
