@@ -77,6 +77,8 @@ func TestNothingThatAnApplicationReturnsStopsTheGateway(t *testing.T) {
 	r.do(t, deposit, five, key).is(413, "too_large")
 	r.spoil(func(m *msg.Reply) bool { m.Status, m.DiskFull = msg.Overloaded, true; return true })
 	r.do(t, deposit, five, key).is(503, "cell_unavailable")
+	r.spoil(func(m *msg.Reply) bool { m.Status = msg.NoHistory; return true })
+	r.do(t, deposit, five, key).is(503, "history_unavailable").has("Retry-After", "1")
 }
 
 func TestEveryApplicationIsGuardedAgainstARewrittenPath(t *testing.T) {

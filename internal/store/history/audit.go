@@ -66,9 +66,9 @@ func (s *Service) runAudits(ctx context.Context) {
 			case !s.IsHome(id) || places == nil || ctx.Err() != nil:
 				*r = routine{}
 			case places.anyDown():
-			case r.filled != places:
+			case s.unfilled.Has(id): // Only this goroutine writes that.
 				s.fill(ctx, id, r, places)
-			default:
+			case r.filled == places:
 				s.auditDue(ctx, id, r)
 			}
 			if s.placesChanged(&routines) {
@@ -107,7 +107,7 @@ func (s *Service) findUnfilled(ctx context.Context, routines *[cell.Count]routin
 				r.filled = places
 			}
 		}
-		unfilled.Put(id, r.filled == nil && !places.anyDown())
+		unfilled.Put(id, r.filled == nil && (!places.anyDown() || s.unfilled.Has(id))) // Nothing can be learnt while one is down.
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/period"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
@@ -172,6 +173,24 @@ func TestAMachineCannotIgnoreAMiss(t *testing.T) {
 	a.endHistoryReads(nil)
 	if got += s.play(t, "run 50ms"); got != "N1: queued\nN1: done p.\n" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// unfinalized is a store of a cluster that can still go back to the first version.
+type unfinalized struct{ *store }
+
+func (unfinalized) ClusterVersion() version.Version { return version.V1 }
+
+func TestNothingAboutHistoryIsWrittenBeforeTheSecondVersion(t *testing.T) {
+	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
+	a := s.named("a")
+	a.disk.Schema.AppendOnly = "N"
+	a.group = replica.NewGroup(s.now, a.self, unfinalized{a}, []replica.Stored{a.disk.Stored(theCell)})
+	s.play(t, "run 1200ms\nisolate\nplan a a b\ntell a b\nrun 50ms\nopen\nserve\ntell a b\nrun 100ms\nwrite a N1:p\nrun 200ms")
+	a.tend()
+	s.run(200 * time.Millisecond)
+	if rows := a.disk.Copy(theCell).State().Memory; len(rows) != 1 {
+		t.Errorf("the state has %q", rows)
 	}
 }
 

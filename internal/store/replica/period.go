@@ -12,7 +12,7 @@ import (
 )
 
 // These are the entries by which history goes cold. The home ends a period, its store builds a volume of the period's rows, and
-// the home names that. Each copy then adopts the volume by itself. Names in brackets are those of spec/cold.
+// the home names that. Each copy then adopts the volume by itself. spec/cold has a model.
 //
 // No period ends while another lacks its volume. So when the places are slow or down, periods grow longer, and no work piles up.
 
