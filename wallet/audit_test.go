@@ -26,6 +26,7 @@ func TestAuditCatchesPlantedFaults(t *testing.T) {
 		},
 		"credited 6 in 2": func(_, b *home, ann string) { // twice
 			b.credit(&message{from: ann, to: b.name(0), key: "first", amount: 3}, b.at)
+			b.credits.save(&b.tables)
 		},
 		"took back 3 in 1": func(a, b *home, ann string) { // credited and returned
 			a.giveBack(ann, 2, AccountNotFound, a.at)

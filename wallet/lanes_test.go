@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/outbox"
 )
 
@@ -64,4 +65,28 @@ func TestStatesOfAnyTwoMomentsReconcileAcrossLanes(t *testing.T) {
 	if problems := Reconcile([]Totals{senders[3], receivers[2]}).Problems; !strings.Contains(strings.Join(problems, ""), "has lost transfers") {
 		t.Errorf("the problems are %q", problems)
 	}
+}
+
+// countedPuts counts the changes to each table.
+type countedPuts struct {
+	kv.Tx
+	puts [256]int
+}
+
+func (c *countedPuts) Put(key, value []byte) { c.puts[key[0]]++; c.Tx.Put(key, value) }
+
+func TestCreditsInARowChangeTheirAccountOnce(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, shop, platform := a.fund(0, 1000), b.fund(0, 0), b.fund(1, 0)
+	a.flood(ann, 10, shop)
+	a.do(with(transfer(ann, "order", shop, 5), Terms{Fee: Fee{platform, 2}}), OK)
+	a.flood(ann, 10, shop)
+	tx := &countedPuts{Tx: b.tx()}
+	_, err := b.Receive(tx, b.stamp(), a.id, a.batch(b))
+	must(t, err)
+	b.commit()
+	// The fee leaves the shop and reaches the platform between the two runs.
+	equal(t, [...]int{tx.puts[tableAccount], tx.puts[tableLedger]}, [...]int{4, 23})
+	equal(t, [...]int64{b.balance(shop), b.balance(platform)}, [...]int64{23, 2})
+	equal(t, balanced(a, b).InFlight, Money{})
 }

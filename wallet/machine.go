@@ -32,8 +32,9 @@ type Machine struct {
 	// doubted says that the last Settle put a transfer in doubt.
 	doubted bool
 	// These are reused from call to call.
-	endKey []byte
-	page   page
+	endKey  []byte
+	page    page
+	credits credits
 }
 
 // tables reads and writes the wallet's records for one call of a Machine.

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -34,7 +35,7 @@ func (m *Machine) PreloadTimer(tx kv.Tx, at cellgate.Stamp, due time.Duration, n
 func (m *Machine) dryRun(write func()) {
 	was := *m
 	m.outbox.DryRun(write)
-	was.tables = m.tables // Its buffers may have grown.
+	was.tables, was.credits.lines = m.tables, m.credits.lines[:0] // The buffers may have grown.
 	*m = was
 }
 
@@ -55,9 +56,14 @@ func (keyGuesser) OfCommand(keys kv.Changes, command []byte) kv.Changes {
 }
 
 func (keyGuesser) OfBatch(keys kv.Changes, batch []byte) kv.Changes {
+	var last []byte
 	return outbox.Tables{Cursors: tableCursor}.GuessKeys(keys, batch, func(keys kv.Changes, payload []byte) kv.Changes {
 		var buf [MaxNameBytes + 1]byte
 		_, payee, _ := kv.Changes(payload).Cut() // A message begins with two names, as a change does with two fields.
+		if bytes.Equal(payee, last) {
+			return keys
+		}
+		last = payee
 		return keys.Add(accountKey(buf[:], payee), nil)
 	})
 }

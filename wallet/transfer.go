@@ -22,16 +22,18 @@ func (m *Machine) send(id string, a *account, debit *line, watched bool, at cell
 	}
 	t.post(id, a, debit, at)
 	if envelope.To == m.id {
-		if reason := m.credit(&msg, at); reason != OK {
+		reason := m.credit(&msg, at)
+		m.credits.save(t)
+		if reason != OK {
 			m.giveBack(id, debit.Version, reason, at)
 		}
 	}
 }
 
 // credit pays a message to its recipient, or returns the reason why it cannot.
-// Any fee leaves in the same step, so the recipient can never spend it.
+// Any fee leaves in the same step, so the recipient can never spend it. The caller must save m.credits.
 func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
-	a, exists := m.tables.account(msg.to)
+	a, exists := m.credits.payee(&m.tables, msg.to)
 	switch {
 	case !exists:
 		return AccountNotFound
@@ -39,16 +41,18 @@ func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
 		return a.status.allows(false)
 	case m.resolve(a.currency) != m.resolve(msg.currency):
 		return CurrencyMismatch
-	case m.afford(msg.to, &a, msg.amount) != OK:
+	case m.afford(msg.to, a, msg.amount) != OK:
 		return BalanceLimit
 	}
 	l := line{Entry: Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from, Caller: msg.caller,
 		Terms: Terms{Reference: msg.reference, Fee: msg.fee}, FeeOf: msg.feeOf}}
-	m.tables.post(msg.to, &a, &l, at)
+	m.credits.add(&l, at)
 	if msg.fee != (Fee{}) {
+		payee := *a
+		m.credits.save(&m.tables)
 		l = line{Entry: Entry{Kind: KindTransferOut, Amount: -msg.fee.Amount, Key: msg.key, Counterparty: msg.fee.To, Caller: msg.caller,
 			Terms: Terms{Reference: msg.reference}, FeeOf: l.Version}}
-		m.send(msg.to, &a, &l, false, at)
+		m.send(msg.to, &payee, &l, false, at)
 	}
 	return OK
 }
@@ -181,6 +185,7 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 		}
 		return v
 	})
+	m.credits.save(t)
 	if rejectedWatched {
 		m.noteRejection(from, outbox.BatchLane(batch))
 	}
