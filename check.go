@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/ferrowise/cellgate/kv"
 )
 
 var (
@@ -48,6 +50,12 @@ func (a App) Check() error {
 	for _, t := range a.Tables {
 		require(t.Name != "" && len(t.Columns) > 0 && t.Row != nil, "table %q needs a Name, Columns and Row", t.Name)
 		require(!t.InFlight || t.Prefix != "", "table %q is InFlight, and so needs a Prefix", t.Name)
+	}
+	if e := a.Schema.Events; e != nil {
+		used := e.Tables + a.Schema.AppendOnly + a.Schema.Numbered
+		require(len(a.Tables) > 0 && e.Tables != "" && a.Tables[0].NewestFirst == e.NewestFirst, "Events needs Tables, and the NewestFirst of the application's first table")
+		require(e.Index != e.Progress && min(e.Index, e.Progress) >= kv.FirstKeyByte && strings.IndexByte(used, e.Index) < 0 && strings.IndexByte(used, e.Progress) < 0,
+			"the Index and Progress of Events must be two tables that nothing else uses")
 	}
 	return errors.Join(errs...)
 }

@@ -45,8 +45,17 @@ type Endpoint struct {
 	Render func(buf []byte, r Reply) (Response, error)
 }
 
-// Scopes lists, in order, the scopes that the application's endpoints name.
-func (a App) Scopes() []string { return a.scopesFrom(Read) }
+// Scopes lists, in order, the scopes that the application's endpoints name, and ScopeEvents if it has events.
+func (a App) Scopes() []string {
+	scopes := a.scopesFrom(Read)
+	if at, listed := slices.BinarySearch(scopes, ScopeEvents); !listed && a.Schema.Events != nil {
+		return slices.Insert(scopes, at, ScopeEvents)
+	}
+	return scopes
+}
+
+// ScopeEvents lets a named token read GET /v1/events.
+const ScopeEvents = "events"
 
 // WritingScopes lists those of them that allow any write.
 func (a App) WritingScopes() []string { return a.scopesFrom(Write) }

@@ -10,7 +10,7 @@ import (
 const (
 	// An entry takes no new group past fullBytes, and leaves even a group unfinished past overfullBytes.
 	fullBytes, overfullBytes = 768 << 10, 1 << 20
-	// spareBytes is for the outbox's own rows, and for framing.
+	// spareBytes is for the outbox's own rows, for framing, and for the events, which repeat the records that have changed.
 	spareBytes = 1 << 20
 
 	_ uint = cellgate.MaxEntryBytes - overfullBytes - MaxReadBytes - 4*MaxChangeBytes - spareBytes

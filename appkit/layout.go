@@ -20,12 +20,17 @@ const (
 	tableOldQueue    = 'q' // destination cell       -> oldQueue
 	tableRecord      = 'r' // id, 0, name            -> the application's JSON
 	tableTimer       = 't' // id, 0, name            -> timer
+	// These two are Cellgate's, for events.
+	tableEvents, tableEventProgress = 'z', '{'
 )
 
 // outboxTables takes 'n' too.
 var outboxTables = outbox.Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd', Cursors: 'h', Earlier: 'e', Rejections: 'j'}
 
-var schema = kv.Schema{AppendOnly: string([]byte{tableKey, tableFingerprint, outboxTables.Earlier})}
+var schema = kv.Schema{
+	AppendOnly: string([]byte{tableKey, tableFingerprint, outboxTables.Earlier}),
+	Events:     &kv.Events{Index: tableEvents, Progress: tableEventProgress, Tables: string(tableRecord)},
+}
 
 func keyOf(table byte, id, name string) []byte {
 	return append(append(append([]byte{table}, id...), 0), name...)

@@ -19,8 +19,8 @@ import (
 const (
 	// gatewayHold is the gateway's default for Cellgate-Timeout-Ms.
 	gatewayHold = 5 * time.Second
-	// maxAnswerBytes is above a full page with every character escaped.
-	maxAnswerBytes = 4 << 20
+	// maxAnswerBytes is above a full page of events, or of entries with every character escaped.
+	maxAnswerBytes = 8 << 20
 )
 
 // failure is what one attempt came to. Its Unknown speaks only for that attempt.
@@ -125,6 +125,7 @@ func refusal(resp *http.Response, body []byte, resent bool) *failure {
 	var problem struct {
 		Code   Code
 		Detail string
+		Result json.RawMessage
 	}
 	if json.Unmarshal(body, &problem) != nil {
 		problem.Code = ""
@@ -132,7 +133,7 @@ func refusal(resp *http.Response, body []byte, resent bool) *failure {
 	status := resp.StatusCode
 	serverFault := status >= http.StatusInternalServerError
 	f := &failure{
-		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail},
+		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail, result: string(problem.Result)},
 		retry: serverFault || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout,
 	}
 	f.Unknown = resent || f.Code == "" || serverFault && f.Code != ErrOverloaded && f.Code != ErrCellUnavailable && f.Code != ErrHistoryUnavailable

@@ -54,6 +54,8 @@ type Client struct {
 	gateways  []gateway
 	turn      atomic.Uint64
 	geography geography
+	// stayedAt is the gateway that last gave events, or nil.
+	stayedAt atomic.Pointer[gateway]
 }
 
 // New checks the configuration. It makes no connection.

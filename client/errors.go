@@ -50,6 +50,7 @@ const (
 	ErrOverRefund         Code = "over_refund"
 	ErrRateLimited        Code = "rate_limited"
 	ErrNotFinalized       Code = "not_finalized"
+	ErrCursorWithdrawn    Code = "cursor_withdrawn"
 )
 
 // recorded reports whether the code comes from what is stored under the key, and
@@ -77,6 +78,10 @@ type Error struct {
 	Detail string
 	// Err is the failure of the connection or the context, if there was one.
 	Err error
+	// result is the JSON that came with the code, if any.
+	result string
+	// passing says that a later call may fare better.
+	passing bool
 }
 
 func (e *Error) outcome() error {

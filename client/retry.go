@@ -38,6 +38,10 @@ type call struct {
 	began time.Time
 	// bulk says that it is slow by nature, and so is never hedged.
 	bulk bool
+	// waits is how long the gateway has been asked to hold it.
+	waits time.Duration
+	// stays says that it goes first where the last such call was answered, since a gateway reads events ahead.
+	stays bool
 	// invalid, if set, says why the call must not be sent.
 	invalid string
 }
@@ -91,6 +95,7 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 			return answer, nil
 		}
 		f.Unknown, f.Key, f.Attempts = a.unknown, w.key, len(a.tried)
+		f.passing = f.retry
 		var wait time.Duration
 		g, wait = a.plan(f)
 		if !f.retry || ctx.Err() != nil || time.Until(a.giveUp) < wait {
@@ -118,6 +123,9 @@ func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
 		case r.failure == nil || !r.failure.ofGateway:
 			g.answers.Add(1)
 			g.failed.Store(nil)
+			if a.stays && r.failure == nil {
+				a.client.stayedAt.Store(g)
+			}
 		case r.failure.retry && ctx.Err() == nil:
 			g.avoid()
 		}
@@ -128,7 +136,7 @@ func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
 // await returns the first answer that settles the call, or else a failure once no
 // attempt is in flight. Meanwhile it hedges.
 func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
-	silence, first := time.NewTimer(quietTime), patience{gateway: a.inFlight[0], waits: a.wait}
+	silence, first := time.NewTimer(a.waits+quietTime), patience{gateway: a.inFlight[0], waits: a.wait}
 	defer silence.Stop()
 	for len(a.inFlight) > 0 {
 		select {

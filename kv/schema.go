@@ -24,6 +24,8 @@ type Schema struct {
 	Numbered string
 	// Counters, if set, spares a new row of a Numbered table its lookup.
 	Counters Counters
+	// Events, if set, gives the application a feed of its writes.
+	Events *Events
 }
 
 // Counters ties the rows of Numbered tables to the hot rows that count them. A call fails, as with ErrMachine, if it
@@ -47,5 +49,10 @@ func (s Schema) IsAppendOnly(table byte) bool {
 	return strings.IndexByte(s.AppendOnly, table) >= 0 || s.IsNumbered(table)
 }
 
-// IsNumbered reports whether a table is listed in Numbered.
-func (s Schema) IsNumbered(table byte) bool { return strings.IndexByte(s.Numbered, table) >= 0 }
+// IsNumbered reports whether a table is listed in Numbered, or is the index of events.
+func (s Schema) IsNumbered(table byte) bool {
+	return strings.IndexByte(s.Numbered, table) >= 0 || s.IsEventIndex(table)
+}
+
+// IsEventIndex reports whether a table is Events.Index, of which Counters know nothing.
+func (s Schema) IsEventIndex(table byte) bool { return s.Events != nil && s.Events.Index == table }

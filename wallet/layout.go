@@ -22,6 +22,7 @@ const (
 	tableResent          table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
 	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
 	tableRejectedThrough table = 'j' // a payer's cell, a lane -> an id above which none of its watched messages has been rejected
+	tableProgress        table = '{' // Cellgate's, for events
 	tableLink            table = 'b' // This and the rest are the outbox's.
 	tableCursor          table = 'c'
 	tableOldLowWater     table = 'f'
@@ -39,6 +40,7 @@ const (
 	tableReturn   table = 't' // id, 0, a debit's version             -> the Code for why it came back
 	tableRefunded table = 'u' // id, 0, a credit's version, 1, 2, ... -> how much of it is now refunded
 	tableHoldEnd  table = 'x' // id, 0, a hold's key                  -> holdEnd
+	tableEvents   table = 'z' // Cellgate's index of events
 	tableEarlier  table = 'e' // This and the next are the outbox's.
 	tableRejected table = 'r' // Its values are rejections.
 )
@@ -48,11 +50,15 @@ var Schema = kv.Schema{
 	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
 	Numbered:   string(tableLedger),
 	Counters:   versions{},
+	Events: &kv.Events{
+		Index: tableEvents, Progress: tableProgress,
+		Tables: string([]table{tableLedger, tableKey, tableResent, tableHoldEnd}), Has: isActivity, NewestFirst: true,
+	},
 }
 
 // AccessHints says that nearly every request reads an account, and a balance the default currency.
 // A standby reads a cursor for each batch of transfers.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency, tableRejectedThrough}), Keys: keyGuesser{}}
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency, tableRejectedThrough, tableProgress}), Keys: keyGuesser{}}
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{

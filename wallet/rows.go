@@ -99,6 +99,19 @@ func activityRow(key, value []byte) (row []any, err error) {
 	return row, t.Err()
 }
 
+// isActivity reports whether a key of the tables that activityRow knows gives a row. A payment's key has none of its own.
+func isActivity(key, value []byte) bool {
+	if key[0] != tableKey || len(value) == 0 {
+		return len(value) > 0
+	}
+	if value[0] != 0 { // It begins with the version of its entry.
+		return false
+	}
+	var t tables
+	var o outcome
+	return t.Decode(key, value, o.code) && (o.applied(kindHold) || o.applied(kindStatus))
+}
+
 // activityOmits reports an account that was opened with nothing, a decline or a cancel. The same log entry may open
 // another account with money, or end a hold.
 func activityOmits(key, value []byte) bool {

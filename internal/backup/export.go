@@ -114,7 +114,7 @@ func (w *rowWriter) addRow(row []any, err error) error {
 	if err != nil || row == nil {
 		return err
 	}
-	w.chunk, err = w.Format.appendRow(w.chunk, w.Table.Columns, row)
+	w.chunk, err = w.Format.AppendRow(w.chunk, w.Table.Columns, row)
 	if err != nil || len(w.chunk) < chunkBytes {
 		return err
 	}

@@ -27,7 +27,8 @@ func (f Format) header(columns []string) []byte {
 	return []byte(strings.Join(columns, ",") + "\n")
 }
 
-func (f Format) appendRow(buf []byte, columns []string, row []any) (_ []byte, err error) {
+// AppendRow appends a row of a table, and a newline.
+func (f Format) AppendRow(buf []byte, columns []string, row []any) (_ []byte, err error) {
 	if len(row) != len(columns) {
 		return nil, fmt.Errorf("the application gave %d values for %d columns", len(row), len(columns))
 	}

@@ -22,7 +22,7 @@ func TestTextStaysText(t *testing.T) {
 		"=1+1": "'=1+1", "+49": "'+49", "-5": "'-5", "@SUM(A1)": "'@SUM(A1)", " =1": "' =1", "\t=1": "'\t=1", "＝1": "'＝1", "'=1": "''=1",
 	} {
 		columns, row := []string{"id", "amount"}, []any{text, int64(-5)}
-		line, err := CSV.appendRow(nil, columns, row)
+		line, err := CSV.AppendRow(nil, columns, row)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -33,7 +33,7 @@ func TestTextStaysText(t *testing.T) {
 			ID     string
 			Amount int64
 		}
-		line, _ = JSONLines.appendRow(nil, columns, row)
+		line, _ = JSONLines.AppendRow(nil, columns, row)
 		if err := json.Unmarshal(line, &object); err != nil || object.ID != text || object.Amount != -5 {
 			t.Errorf("%q is written %q: %v", text, line, err)
 		}

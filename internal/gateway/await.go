@@ -48,6 +48,8 @@ func (x *exchange) await() {
 func (x *exchange) took(now time.Time) time.Duration {
 	if x.wait != nil && x.awaits != nil {
 		now = x.wait.began
+	} else if x.reader != nil {
+		now = x.arrived
 	}
 	return now.Sub(x.began)
 }

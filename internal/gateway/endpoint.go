@@ -18,6 +18,8 @@ type endpoint struct {
 	need
 	// index is its place in api.endpoints.
 	index int
+	// readsEvents marks GET /v1/events, which asks many cells.
+	readsEvents bool
 }
 
 func (e *endpoint) needsCell() bool { return e.Kind != 0 }
@@ -35,7 +37,7 @@ type api struct {
 func newAPI(app cellgate.App) *api {
 	a := &api{headers: slices.Concat(ownHeaders[:], app.Headers)}
 	add := func(e cellgate.Endpoint, token config.TokenKind) {
-		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes), len(a.endpoints)})
+		a.endpoints = append(a.endpoints, endpoint{e, strings.Split(e.Path, "/"), newNeed(token, e.Scopes), len(a.endpoints), false})
 	}
 	for _, e := range app.Endpoints {
 		if e.Admin {
@@ -43,6 +45,10 @@ func newAPI(app cellgate.App) *api {
 		} else {
 			add(e, config.WalletToken)
 		}
+	}
+	if app.Schema.Events != nil {
+		add(cellgate.Endpoint{Name: "events", Method: "GET", Path: "/v1/events", Scopes: []string{cellgate.ScopeEvents}}, config.WalletToken)
+		a.endpoints[len(a.endpoints)-1].readsEvents = true
 	}
 	add(cellgate.Endpoint{Name: "cells", Method: "GET", Path: "/v1/cells"}, anyToken)
 	add(cellgate.Endpoint{Name: "healthz", Method: "GET", Path: "/healthz"}, "")

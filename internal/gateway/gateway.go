@@ -81,6 +81,7 @@ type gateway struct {
 	requests    *requestLog
 	adminWrites adminWrites
 	sampler     sampler
+	events      eventPages
 	// limiters has a *limiter for the name of each token that has a rate.
 	limiters sync.Map
 	// cells is the last table that was asked for, or nil.
@@ -107,5 +108,6 @@ func newGateway(env environment, app cellgate.App, o Options) *gateway {
 	g := &gateway{strays: newStrayHangUps(), environment: env, app: app, api: newAPI(app), options: o}
 	g.shards, g.meters = shard.NewSet[*dispatcher](env.links), newMeters(env.metrics)
 	g.requests, g.adminWrites.started = newRequestLog(g.meters), time.Now()
+	g.events.complaints.Interval = time.Minute
 	return g
 }

@@ -64,6 +64,8 @@ type progress struct {
 	// awaits is its Command.Await, and wait is set once it waits for that.
 	awaits []byte
 	wait   *wait
+	// reader is set if it is for events.
+	reader *eventReader
 	// rate is its token's, or zero.
 	rate int
 	// pageBytes is its part in the pageWindow.
@@ -118,6 +120,9 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	x.caller, x.rate = who.kind, who.rate()
 	p = who.meets(x.endpoint.need, x.began)
 	unheard := g.unheard.Load()
+	if p == nil && x.endpoint.readsEvents {
+		return x.acceptEvents(r, who, unheard)
+	}
 	if p == nil && x.endpoint.needsCell() {
 		r.caller, p = g.callerOf(who, unheard)
 	}
@@ -148,6 +153,10 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 
 // proceed answers a request that has been read, or has a home run it.
 func (x *exchange) proceed(p *problem, inTurn bool) {
+	if p == nil && x.reader != nil {
+		x.maybeSubmit(inTurn)
+		return
+	}
 	if p == nil && !x.endpoint.needsCell() {
 		p = x.safely(func() *problem { return x.gateway.answerAlone(x.endpoint, x.answer()) })
 	}

@@ -37,6 +37,8 @@ type request struct {
 	problem *problem
 	// command is what the endpoint made of it.
 	command cellgate.Command
+	// events is what it asks of GET /v1/events.
+	events *eventQuery
 	// args holds the bytes of query.
 	args fasthttp.Args
 }
@@ -54,7 +56,7 @@ func newRequest(a *api, target, body []byte) *request {
 
 func (r *request) release() {
 	r.path, r.headers, r.text, r.query, r.problem = path{}, headers{}, nil, r.query[:0], nil
-	r.command, r.caller, r.callerTaken = cellgate.Command{}, cellgate.Caller{}, false
+	r.command, r.events, r.caller, r.callerTaken = cellgate.Command{}, nil, cellgate.Caller{}, false
 	requests.Put(r)
 }
 
@@ -94,6 +96,9 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 		stamp, stamped = r.numberHeader(slotEpoch)
 	}
 	timeout, declared := r.timeout()
+	if e.readsEvents {
+		r.events = parseEventQuery(r, timeout, declared)
+	}
 	r.refuseRest()
 	if r.problem != nil || !e.needsCell() {
 		return route.Request{}, 0, r.problem

@@ -72,6 +72,8 @@ func (d *driver) submit(batch ...*exchange) {
 			switch {
 			case d.waited(now, x) >= max(x.request.Timeout, staleAfter): // This gateway is at fault, and not the cell.
 				d.queue(ending{exchange: x, failure: errFull})
+			case x.reader != nil:
+				x.socket.Go(x.serveEvents)
 			case x.wantsLongPage():
 				d.pages.sort(d.Dispatcher, now, x.request.Cell)
 				d.pages.push(now, x)

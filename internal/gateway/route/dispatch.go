@@ -146,10 +146,12 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	l, home := d.link(store), cell.NodeID(0)
 	if standby := d.nearerStandby(j, l); standby != nil {
 		l, store, home = standby, standby.store, store
+	} else if follower := d.followerForEvents(j); follower != nil {
+		l, store, home = follower, follower.store, store
 	}
 	m := d.newRequest()
 	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost, Party: j.Party}
-	m.AtStandby = home != 0
+	m.AtStandby, m.Events = home != 0, j.Events
 	if j.Declared {
 		m.Patience = j.Timeout
 	}
@@ -179,7 +181,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	if j.sent && !j.atStandby {
 		d.stats.Resent++
 	}
-	if m.AtStandby {
+	if m.AtStandby && !j.Events {
 		d.stats.AtStandby++
 	}
 	j.sent, j.atStandby = true, m.AtStandby
@@ -195,7 +197,11 @@ func (d *Dispatcher) early(j *job) bool { return j.current.epoch > d.routes[j.Ce
 // chase handles an attempt that is overdue: it asks for a newer route, and in time sends another attempt.
 func (d *Dispatcher) chase(j *job) {
 	l := d.link(j.current.store)
-	if j.current.home != 0 {
+	if j.current.home != 0 && j.Events {
+		d.way.overdue(l, j.since)
+		d.onFollowerSetback(j, l.store, msg.Unavailable)
+		return
+	} else if j.current.home != 0 {
 		d.giveUpOnStandby(j, l)
 		return
 	}

@@ -20,6 +20,8 @@ type Request struct {
 	Await bool
 	// Permit says that it is an ask for a token's permits, and not for the cell's machine.
 	Permit bool
+	// Events says that Body is an event.Query. It goes first to the cell's standby or spare, unless it is AtHome.
+	Events, AtHome bool
 	// AtStandby lets a read go to the cell's standby. Subject is then a hash of what it is about, as it is of what a write changes.
 	AtStandby bool
 	Subject   uint32
@@ -127,6 +129,8 @@ type cellState struct {
 	pairAskAt, homeSaid, standbySaid time.Duration
 	// standbyFrom is when its standby may next be given reads.
 	standbyFrom time.Duration
+	// eventsFrom is when its standby, and its spare, may next be asked for events.
+	eventsFrom [2]time.Duration
 }
 
 // Dispatcher routes one gateway's requests. It is not safe for concurrent use.

@@ -214,7 +214,7 @@ func (d *Dispatcher) maybeDrop(j *job) bool {
 		d.reviewBy(j, j.deadline)
 		return false
 	}
-	if j.current.home != 0 {
+	if j.current.home != 0 && !j.Events {
 		d.noteDropAtStandby(j)
 	}
 	outcome := j.refusal

@@ -69,6 +69,8 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.finish(j, d.refuse(j, StaleEpoch))
 	case j.verdict != nil:
 		d.conclude(j, *j.verdict)
+	case wasCurrent && a.home != 0 && j.Events:
+		d.onFollowerSetback(j, a.store, m.Status)
 	case wasCurrent && a.home != 0:
 		d.onStandbySetback(j, d.link(a.store), m.Status)
 	case wasCurrent && m.TooLarge:

@@ -43,6 +43,8 @@ type Request struct {
 	AtStandby bool
 	// Party is zero before version.V2.
 	Party Party
+	// Events says that Body is an event.Query, which any copy may answer. It needs version.V2.
+	Events bool
 }
 
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
@@ -207,6 +209,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Bool(c, &m.AtStandby)
 	codec.Uint(c, &m.Party.Account)
 	codec.Uint(c, &m.Party.Tenant)
+	codec.Bool(c, &m.Events)
 }
 
 func (m *Reply) code(c *codec.Coder) {

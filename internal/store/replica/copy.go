@@ -384,7 +384,7 @@ func (c *Copy) pulse() {
 		return
 	}
 	// After any of these the copy may have stood down.
-	for _, work := range [...]func(*home){(*home).answerAwaited, (*home).fireTimers, (*home).markAnnounced, (*home).pulse} {
+	for _, work := range [...]func(*home){(*home).answerAwaited, (*home).fireTimers, (*home).markAnnounced, (*home).indexEarlierRows, (*home).pulse} {
 		if c.home != nil {
 			work(c.home)
 		}

@@ -98,6 +98,8 @@ func (c *Copy) fence(l envelope) {
 		c.deliver(l)
 	case epoch > c.record.Epoch, c.awaitsRecord(), forHome && c.saving != 0:
 		c.park(l)
+	case c.follower != nil && asksForEvents(l.m):
+		c.follower.readEvents(l)
 	case c.readsAsStandby(l.m):
 		c.follower.read(l, l.m.(*msg.Request))
 	case forHome && (c.home == nil || !c.record.State.Active()):

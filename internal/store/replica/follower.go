@@ -45,6 +45,8 @@ type follower struct {
 	// readsUntil is the end of a standby's lease, which goes with the follower [ends-at-seal]. untouched is reused by its reads.
 	readsUntil time.Duration
 	untouched  untouched
+	// currentAt is when it last had all that its sender had committed.
+	currentAt time.Duration
 	// garbled and badSnapshot are for the next Ack.
 	garbled     cell.Position
 	badSnapshot bool
@@ -95,6 +97,9 @@ func (f *follower) take(m *msg.Append) {
 	}
 	f.matched, f.stranded = max(f.matched, end), false
 	f.commit = max(f.commit, min(m.Commit, f.matched))
+	if m.Commit <= f.matched {
+		f.currentAt = f.now
+	}
 	f.applyDue = f.applyDue || f.commit > f.applied.Position+nearEntries/4 || m.Settle
 	ack.Settled = m.Settle && f.complete() && f.applied.Position >= f.matched && f.disk.Settle()
 	if ack.Seq > f.latest.Seq {

@@ -43,6 +43,7 @@ type Group struct {
 	postponement Postponement
 	diskFull     bool
 	visits       visits
+	sweep        sweepPace
 }
 
 // NewGroup opens copies for a store whose process has just started.
@@ -219,6 +220,7 @@ func (g *Group) Tick(now time.Duration) {
 	}
 	g.Prefetch()
 	g.shareBacklogReads(now)
+	g.shareSweep(now)
 	for _, c := range g.awake {
 		if g.pulseDue(c.id, ticks) {
 			g.touch(now, c.id).pulse()

@@ -97,6 +97,7 @@ type home struct {
 	stalled  stalledCells
 	timers   timers
 	periods  periods
+	indexing indexing
 	// outbox is large, and comes last so that all the rest can be prefetched.
 	outbox [cell.Count]outboxSender
 }

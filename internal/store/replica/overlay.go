@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/event"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -42,6 +43,8 @@ type overlay struct {
 	readPending bool
 	// unused has the numbers that its last change to a count has opened.
 	unused numbers
+	// events is nil unless the entry's are to be indexed.
+	events *event.Batch
 	// err is the first failure of a Put or a Delete. See callFailed.
 	err error
 	// readErr is the first error of a Get. Only a dry run, whose Machine need not return it, looks at this.
@@ -84,6 +87,9 @@ func (o *overlay) begin(p cell.Position) {
 	o.position, o.changes, o.reads, o.listed, o.readPending = p, nil, nil, nil, false
 	o.unused.last = 0
 	o.tally.Reset()
+	if o.events != nil {
+		o.events.Reset()
+	}
 }
 
 // end closes the entry being made, and returns it.
@@ -190,12 +196,15 @@ func (o *overlay) Put(key, value []byte) {
 		o.refuse("it changed the row %q, whose table is append-only", key)
 	}
 	o.change(key, old, value)
+	if o.events != nil && len(old)+len(value) > 0 {
+		o.err = cmp.Or(o.err, o.events.Note(key, value))
+	}
 }
 
 func (o *overlay) Delete(key []byte) { o.Put(key, nil) }
 
 // UsedBytes implements kv.Metered.
-func (o *overlay) UsedBytes() int { return len(o.changes) + len(o.reads) }
+func (o *overlay) UsedBytes() int { return len(o.changes) + len(o.reads) + o.events.Bytes() }
 
 // refuse fails the entry being made, for a change to a key that the schema forbids.
 func (o *overlay) refuse(format string, key []byte) {

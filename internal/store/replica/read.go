@@ -41,6 +41,10 @@ func (h *home) query(l envelope, r *msg.Request) {
 		h.share(from, r)
 		return
 	}
+	if r.Events {
+		h.readEvents(l)
+		return
+	}
 	if r.Await {
 		if !h.disk.MayMiss() || h.warm(l, func() { _, _ = h.machine.Query(h.disk, r.Body) }) {
 			h.await(l, *r)

@@ -91,6 +91,7 @@ func (h *home) nextStamp() Stamp {
 
 // appendEntry ends the entry being made, and adds it to the log. If one of its changes has failed, the term ends instead.
 func (h *home) appendEntry() {
+	h.indexEvents()
 	if h.tx.err == nil {
 		h.append(h.tx.end())
 	} else if h.home == h {

@@ -1,0 +1,123 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/event"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
+)
+
+// A home adds each entry's events to the index, in that entry, and once goes through the rows from before. See package event.
+
+// A group's homes sweep up to sweepRows at a pulse, and then rest for rowTime a row. That is about a twentieth of a core.
+// A step counts for at least leastSweepRows.
+const sweepRows, leastSweepRows, rowTime = 2048, 16, 20 * time.Microsecond
+
+// indexing is a home's part in the sweep.
+type indexing struct {
+	// finished says that it has nothing more to sweep, and wasEmpty that it had nothing at all.
+	finished, wasEmpty bool
+	// pace is its group's, while that may read.
+	pace *sweepPace
+	cold coldWork
+}
+
+// sweepPace has the rows that a group's homes have read at the last tick, and when they may go on.
+type sweepPace struct {
+	read   int
+	restTo time.Duration
+}
+
+// indexTx is an overlay as the index writes to it, past the rules for an application's rows.
+type indexTx overlay
+
+func (t *indexTx) Get(key []byte) ([]byte, error) { return (*overlay)(t).Get(key) }
+func (t *indexTx) Add(key, value []byte)          { (*overlay)(t).change(key, nil, value) }
+
+func (t *indexTx) Set(key, value []byte) {
+	o := (*overlay)(t)
+	o.change(key, o.replaced(key), value)
+}
+
+// eventTerm takes the cell's origin.
+func (c *Copy) eventTerm(origin cell.Mark) event.Term {
+	term := event.Term{MayBegin: c.host.ClusterVersion() >= version.V2, WasEmpty: c.home != nil && c.home.indexing.wasEmpty}
+	forced := c.record.LastForce().Epoch
+	if c.record.ForcedPlan() { // Its early writes commit only if it is promoted.
+		forced = c.record.Forced
+	}
+	if forced != 0 || origin != (cell.Mark{}) {
+		w := codec.Writer(make([]byte, 0, 32))
+		codec.Uint(&w, &forced)
+		cell.CodeMark(&w, &origin)
+		term.Branch = max(uint32(xxhash.Sum64(w.Buffer())), 1)
+	}
+	return term
+}
+
+// restartIndexing goes with each opening of the machine. A restore may have brought earlier rows.
+func (h *home) restartIndexing() {
+	h.indexing.finished, h.indexing.wasEmpty = false, false
+	if h.schema.Events != nil {
+		h.tx.events = &event.Batch{Schema: h.schema}
+	}
+}
+
+// indexEvents completes the entry being made.
+func (h *home) indexEvents() {
+	if h.tx.err == nil && h.tx.events.Bytes() > 0 {
+		unixMicro, _ := h.host.UnixMicro(h.now)
+		err := h.tx.events.Write((*indexTx)(&h.tx), h.eventTerm(h.meta.Origin), unixMicro)
+		h.tx.err = cmp.Or(h.tx.err, err)
+	}
+}
+
+// shareSweep comes before the pulses of a tick.
+func (g *Group) shareSweep(now time.Duration) {
+	p := &g.sweep
+	p.restTo, p.read = max(p.restTo, now-pulseInterval)+time.Duration(p.read)*rowTime, 0
+	for _, c := range g.awake {
+		if c.home != nil && now >= p.restTo {
+			c.home.indexing.pace = p
+		} else if c.home != nil {
+			c.home.indexing.pace = nil
+		}
+	}
+}
+
+// indexEarlierRows takes a step of the sweep. The standby does not repeat its scan, which may be of cold rows:
+// every write behind it would wait for those.
+func (h *home) indexEarlierRows() {
+	x := &h.indexing
+	if x.finished || h.schema.Events == nil || x.pace == nil || x.pace.read >= sweepRows || x.cold.waits() ||
+		h.postponement.All || h.host.ClusterVersion() < version.V2 || !h.takesOwnEntry() || h.lacksDisk() {
+		return
+	}
+	var step *event.Step
+	var err error
+	warm := h.warmWork(&x.cold, func() { step, err = event.Sweep((*loader)(&h.tx), h.schema, sweepRows-x.pace.read) })
+	if warm && err != nil && !errors.Is(err, ErrMachine) {
+		h.discard(err)
+		return
+	}
+	x.pace.read += max(step.Read, leastSweepRows)
+	x.finished, x.wasEmpty, h.tx.events.Swept = step.Finished, step.FoundEmpty(), step.Finished
+	if warm && err != nil {
+		h.host.Failed(h.id, err)
+		x.finished = true // The next machine tries again.
+	}
+	if step.Changes() {
+		x.cold.tries = 0
+		h.begin()
+		err := step.Write((*indexTx)(&h.tx))
+		h.tx.err = cmp.Or(h.tx.err, err)
+		h.appendEntry()
+		h.deferrable++
+	}
+}
