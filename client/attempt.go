@@ -125,7 +125,6 @@ func refusal(resp *http.Response, body []byte, resent bool) *failure {
 	var problem struct {
 		Code   Code
 		Detail string
-		Result json.RawMessage
 	}
 	if json.Unmarshal(body, &problem) != nil {
 		problem.Code = ""
@@ -133,10 +132,14 @@ func refusal(resp *http.Response, body []byte, resent bool) *failure {
 	status := resp.StatusCode
 	serverFault := status >= http.StatusInternalServerError
 	f := &failure{
-		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail, result: string(problem.Result)},
+		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail},
 		retry: serverFault || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout,
 	}
 	f.Unknown = resent || f.Code == "" || serverFault && f.Code != ErrOverloaded && f.Code != ErrCellUnavailable && f.Code != ErrHistoryUnavailable
+	if f.Code == ErrCursorWithdrawn {
+		f.withdrawal = new(Withdrawal)
+		_ = json.Unmarshal(body, f.withdrawal) // The code was read from it.
+	}
 	unready := resp.Header.Get("Cellgate-Ready") == "false"
 	f.ofGateway = unready || f.retry && f.Code == "" && status != http.StatusTooManyRequests
 	// An unready gateway's Retry-After is for those who have nowhere else to go.

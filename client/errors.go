@@ -78,8 +78,8 @@ type Error struct {
 	Detail string
 	// Err is the failure of the connection or the context, if there was one.
 	Err error
-	// result is the JSON that came with the code, if any.
-	result string
+	// withdrawal comes with ErrCursorWithdrawn.
+	withdrawal *Withdrawal
 	// passing says that a later call may fare better.
 	passing bool
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"net/url"
@@ -73,9 +72,11 @@ type Withdrawal struct {
 }
 
 // WithdrawalOf returns what an ErrCursorWithdrawn says, and false for any other error.
-func WithdrawalOf(err error) (w Withdrawal, ok bool) {
-	e, ok := errors.AsType[*Error](err)
-	return w, ok && e.Code == ErrCursorWithdrawn && json.Unmarshal([]byte(e.result), &w) == nil
+func WithdrawalOf(err error) (Withdrawal, bool) {
+	if e, ok := errors.AsType[*Error](err); ok && e.withdrawal != nil {
+		return *e.withdrawal, true
+	}
+	return Withdrawal{}, false
 }
 
 // Events reads one page of the wallet's events. It needs the scope events.

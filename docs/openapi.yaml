@@ -527,6 +527,51 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      x-scopes: [events]
+      summary: Read the committed writes that follow a cursor, each once and an account's in order
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - {name: after, in: query, required: true, description: "start, now, or the cursor of an earlier answer.", schema: {type: string}}
+        - {name: cells, in: query, description: "Numbers and ranges, such as 0-31,40. The default is all. The cursor must have each.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: wait, in: query, description: Seconds to wait for an event., schema: {type: integer, minimum: 0, maximum: 300, default: 0}}
+      responses:
+        "200":
+          description: A page. With no wait, one with neither events nor cells behind means that nothing else had been committed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, behind]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  cursor: {type: string}
+                  behind: {type: array, description: The cells that could not be read., items: {type: integer, minimum: 0, maximum: 255}}
+        "410":
+          description: cursor_withdrawn. A force or a restore has lost events that the cursor covers.
+          content:
+            application/problem+json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Problem"
+                  - type: object
+                    required: [cells, cursor]
+                    properties:
+                      cells: {type: array, items: {type: integer, minimum: 0, maximum: 255}}
+                      cursor: {type: string, description: It goes back in those cells to before the first event that was lost.}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
   /v1/cells:
     get:
       operationId: listCells
@@ -855,6 +900,33 @@ components:
         reason: {$ref: "#/components/schemas/Reason"}
         tenant: {$ref: "#/components/schemas/Tenant"}
         caller: {type: string, description: "The name of the token whose request caused the entry. Entries from before the cluster had tenants lack it."}
+    Event:
+      type: object
+      description: A row of the export's table activity. A column that does not apply is empty or 0.
+      required: [account, version, kind, amount, balance, key, counterparty, time, currency, reference, reason, hold, override, fee_to, fee_amount, fee_of, refund_of, hold_amount, hold_seconds, status_change, tenant, caller]
+      properties:
+        account: {$ref: "#/components/schemas/Name"}
+        version: {type: integer, format: int64, description: "The entry's, or 0."}
+        kind: {type: string, description: "An Entry's, or hold_ or account_ and a status, or transfer_resent."}
+        amount: {type: integer, format: int64}
+        balance: {type: integer, format: int64}
+        key: {type: string}
+        counterparty: {type: string}
+        time: {type: string, format: date-time}
+        currency: {type: string}
+        reference: {type: string}
+        reason: {type: string}
+        hold: {type: string}
+        override: {type: integer, enum: [0, 1]}
+        fee_to: {type: string}
+        fee_amount: {type: integer, format: int64}
+        fee_of: {type: integer, format: int64}
+        refund_of: {type: integer, format: int64}
+        hold_amount: {type: integer, format: int64}
+        hold_seconds: {type: integer, format: int64}
+        status_change: {type: integer, format: int64}
+        tenant: {type: string}
+        caller: {type: string}
     KeyResult:
       type: object
       required: [key, status]
@@ -890,6 +962,7 @@ components:
             - stale_epoch
             - unknown_epoch
             - not_finalized
+            - cursor_withdrawn
             - too_large
             - insufficient_funds
             - balance_limit

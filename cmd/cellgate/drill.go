@@ -32,6 +32,7 @@ func drillCommand() *cobra.Command {
 	flags.IntVar(&options.Faults, "faults", drill.DefaultFaults, "how many faults a random drill makes")
 	flags.IntVar(&options.Routers, "routers", 0, "send requests through a host's router, and `N` routers in each site")
 	flags.BoolVar(&options.HTTP2, "http2", false, "send the load over HTTP/2")
+	flags.BoolVar(&options.Events, "events", false, "follow all events in every drill, and compare them with the ledgers")
 	flags.IntVar(&options.Parallel, "parallel", 1, "how many drills run at once; each needs about four cores")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		if len(names) == 0 {

@@ -14,6 +14,7 @@ func rootCommand() *cobra.Command {
 	root.Use, root.Short, root.Example = "cellgate", "A wallet service that survives the loss of a site", "  cellgate demo"
 	command.Add(root, command.GroupTry, demoCommand(), drillCommand(), benchCommand(), trialCommand(), loadCommand(), checkCommand())
 	command.Add(root, command.GroupChange, importCommand(), resendCommand())
+	command.Add(root, command.GroupData, relayCommand())
 	lab, _, _ := root.Find([]string{"lab"})
 	lab.AddCommand(seedCommand())
 	return root

@@ -15,8 +15,8 @@ type answer struct {
 	status  int
 	headers []field
 	body    []byte
-	// result is JSON to go with a problem, if any.
-	result []byte
+	// members is JSON to go with a problem, if any. Each begins with a comma.
+	members []byte
 	// wire is for its carrier to encode it in.
 	wire []byte
 }
@@ -41,7 +41,7 @@ var answers = sync.Pool{New: func() any { return new(answer) }}
 
 func newAnswer() *answer {
 	a := answers.Get().(*answer)
-	a.status, a.headers, a.body, a.result = http.StatusOK, a.headers[:0], a.body[:0], nil
+	a.status, a.headers, a.body, a.members = http.StatusOK, a.headers[:0], a.body[:0], nil
 	return a
 }
 

@@ -20,7 +20,7 @@ const (
 	// A cell that has no more events is asked again in the next round. All are asked together, and so share packets.
 	eventRound = 100 * time.Millisecond
 	// A cell is behind if it takes lateEvents to answer, and the ask is given up after askEventsTime.
-	lateEvents, askEventsTime = 800*time.Millisecond, 2 * time.Second
+	lateEvents, askEventsTime = 800 * time.Millisecond, 2 * time.Second
 	// The home is asked about a position once followers have been short of it so many times.
 	aheadRounds = 3
 	// Pages last for one to two times keepPages, and less if they pass keptPageBytes.

@@ -27,7 +27,7 @@ const clockMargin = 10 * time.Second
 var (
 	errNoEvents       = (*problem)(cellgate.NotFinalized("reading events"))
 	errTooManyReaders = errOverloaded.because("this gateway has " + strconv.Itoa(maxEventReaders) + " requests for events in progress")
-	errWithdrawn      = &problem{410, "cursor_withdrawn", "a force or a restore has lost events that the cursor covers; result has the cells, and a cursor from which to read them again"}
+	errWithdrawn      = &problem{410, "cursor_withdrawn", "a force or a restore has lost events that the cursor covers; read those cells again from the cursor given here"}
 )
 
 // eventQuery is a request for events.
@@ -135,7 +135,7 @@ func (r *eventReader) write(a *answer) *problem {
 				r.cursor.Cells[id] = r.asked.Cells[id]
 			}
 		}
-		a.result = append(appendText(appendCells(nil, `{"cells":`, withdrawn), `,"cursor":`, r.cursor.String()), '}')
+		a.members = appendText(appendCells(nil, `,"cells":`, withdrawn), `,"cursor":`, r.cursor.String())
 		return errWithdrawn
 	}
 	b := append(slices.Grow(a.body, r.bytes+len(r.events)+smallBodyBytes), `{"events":[`...)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
@@ -276,7 +275,9 @@ func (g *gateway) render(x *exchange, a *route.Answer) *problem {
 			h.body = h.body[:0]
 		}
 	}
-	h.result = bytes.Clone(r.Result)
+	if len(r.Result) > 0 {
+		h.members = append([]byte(`,"result":`), r.Result...)
+	}
 	return (*problem)(r.Problem)
 }
 

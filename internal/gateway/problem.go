@@ -63,10 +63,7 @@ func (p *problem) write(a *answer) {
 	b := appendText(a.body, `{"title":`, http.StatusText(p.Status))
 	b = strconv.AppendInt(append(b, `,"status":`...), int64(p.Status), 10)
 	b = appendText(appendText(b, `,"code":`, p.Code), `,"detail":`, p.Detail)
-	if len(a.result) > 0 {
-		b = append(append(b, `,"result":`...), a.result...)
-	}
-	a.body = append(b, '}')
+	a.body = append(append(b, a.members...), '}')
 }
 
 // appendText appends before as it is, and text as a JSON string.

@@ -25,6 +25,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/event"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -66,6 +67,7 @@ type fakeCluster struct {
 	// buckets gives permits, unless mute is set.
 	buckets quota.Buckets
 	mute    atomic.Bool
+	events  fakeEvents
 }
 
 func newFakeCluster(t *cell.Topology) *fakeCluster {
@@ -98,6 +100,8 @@ func (f *fakeCluster) answer(m msg.Message) msg.Message {
 		return nil
 	} else if req.Permit {
 		reply.Status, reply.Body = msg.Done, f.buckets.Grant(clock.Now(), msg.DecodePermits(req.Body)).Encode()
+	} else if req.Events && req.Epoch == f.route.Epoch && f.route.State.Active() {
+		reply.Status, reply.Body = msg.Done, f.events.read(f.states[req.Cell], req)
 	} else if req.Epoch == f.route.Epoch && f.route.State.Active() {
 		reply.Status, reply.Body = msg.Done, f.run(req)
 	}
@@ -117,7 +121,9 @@ func (f *fakeCluster) run(req *msg.Request) []byte {
 	}
 	f.position++
 	at := replica.Stamp{Mark: cell.Mark{Epoch: req.Epoch, Position: f.position}, UnixMicro: 1_800_000_000_500_000, Version: cellgate.V2}
-	return must(f.machines[req.Cell].Execute(f.states[req.Cell], at, req.Body))
+	tx := &indexedTx{Memory: f.states[req.Cell], batch: event.Batch{Schema: wallet.Schema}}
+	defer tx.end(f.events.term(), at)
+	return must(f.machines[req.Cell].Execute(tx, at, req.Body))
 }
 
 // rig is a gateway on a loopback port in front of a fakeCluster.

@@ -38,6 +38,8 @@ func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
 		body = `{"status":"open"}`
 	case "name_currency":
 		body = `{"currency":"KES"}`
+	case "events":
+		line += "?after=now"
 	case "statement":
 		line += period
 	}

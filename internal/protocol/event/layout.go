@@ -59,6 +59,9 @@ func (h *head) code(c *codec.Coder) {
 	codec.Bool(c, &h.swept)
 }
 
+// IsHead reports whether a key of the table Progress is the head's.
+func IsHead(key []byte) bool { return len(key) == 1 }
+
 // branch is the part of the index that was written after a force or a restore.
 type branch struct {
 	name uint32

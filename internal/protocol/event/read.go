@@ -163,6 +163,8 @@ func (r *reader) readNewer() error {
 		at = r.positionAt(at.Row+1, row.sum)
 		if err == nil {
 			err = r.give(row.events, at, false, false)
+		} else if errors.Is(err, ErrLater) {
+			r.waiting, err = r.waiting+1, nil
 		}
 	}
 	if next := r.page.Next; next.Stage == Newer && next.Row == r.head.rows && next.Left == 0 && r.page.Verdict == More {

@@ -95,6 +95,8 @@ type Copy struct {
 	history  historyWaiters
 	// fetching is the wait for cold rows of all work but timers.
 	fetching historyWork
+	// eventRows is the fetching of cold rows that pages of events will need.
+	eventRows historyWork
 	// unapplied is the wait for entries that are to be applied, and are only on disk.
 	unapplied coldWork
 	reported  signal

@@ -72,7 +72,7 @@ func decodeMeta(value []byte) (m Meta, err error) {
 }
 
 // ReadMeta returns a state's Meta.
-func ReadMeta(state kv.Reader) (m Meta, err error) {
+func ReadMeta(state timer.Getter) (m Meta, err error) {
 	value, err := state.Get(metaKey)
 	if err != nil {
 		return m, err

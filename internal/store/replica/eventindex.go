@@ -24,8 +24,9 @@ type indexing struct {
 	// finished says that it has nothing more to sweep, and wasEmpty that it had nothing at all.
 	finished, wasEmpty bool
 	// pace is its group's, while that may read.
-	pace *sweepPace
-	cold coldWork
+	pace    *sweepPace
+	cold    coldWork
+	history historyWork
 }
 
 // sweepPace has the rows that a group's homes have read at the last tick, and when they may go on.
@@ -95,13 +96,17 @@ func (g *Group) shareSweep(now time.Duration) {
 // every write behind it would wait for those.
 func (h *home) indexEarlierRows() {
 	x := &h.indexing
-	if x.finished || h.schema.Events == nil || x.pace == nil || x.pace.read >= sweepRows || x.cold.waits() ||
+	if x.finished || h.schema.Events == nil || x.pace == nil || x.pace.read >= sweepRows || x.cold.waits() || x.history.reads > 0 ||
 		h.postponement.All || h.host.ClusterVersion() < version.V2 || !h.takesOwnEntry() || h.lacksDisk() {
 		return
 	}
 	var step *event.Step
 	var err error
 	warm := h.warmWork(&x.cold, func() { step, err = event.Sweep((*loader)(&h.tx), h.schema, sweepRows-x.pace.read) })
+	if miss := historyMissIn(err); miss != nil {
+		h.fetchFor(&x.history, miss, 1)
+		warm = false
+	}
 	if warm && err != nil && !errors.Is(err, ErrMachine) {
 		h.discard(err)
 		return

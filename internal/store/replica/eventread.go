@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/event"
@@ -15,8 +16,9 @@ import (
 // maxEventLag is how long a follower gives events after it last had all that was committed.
 const maxEventLag = 500 * time.Millisecond
 
-// eventTries is how often a page waits for the disk though it has some events to give.
-const eventTries = 3
+// A page that has some events to give waits no more than eventTries times for the disk, and eventFetches for a place.
+// A copy fetches eventsTogether cold rows at once, for all its readers, beside the one that each waits for.
+const eventTries, eventFetches, eventsTogether = 3, 8, 15
 
 func asksForEvents(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
@@ -30,10 +32,13 @@ func (f *follower) readEvents(l envelope) {
 		f.fail(l.from, r.ID, msg.Unavailable)
 		return
 	}
-	page, ok := f.eventPage(l, f.disk)
+	rows := &fetching{copy: f.Copy, tries: l.tries}
+	page, ok := f.eventPage(l, rows)
+	// A stale head only makes the page short.
+	doubtful := slices.ContainsFunc(rows.unproven, func(key []byte) bool { return !event.IsHead(key) })
 	switch {
 	case !ok:
-	case page.Verdict == event.Withdrawn, page.Verdict == event.Sweeping:
+	case doubtful, page.Verdict == event.Withdrawn, page.Verdict == event.Sweeping:
 		f.host.Send(l.from, &msg.Reply{ID: r.ID, Cell: f.id, Status: msg.AskHome})
 	default:
 		f.drafts.reply, f.drafts.answered = msg.Reply{ID: r.ID, Cell: f.id, Body: page.Encode()}, r
@@ -43,31 +48,53 @@ func (f *follower) readEvents(l envelope) {
 
 // readEvents is called under the lease.
 func (h *home) readEvents(l envelope) {
-	r := l.m.(*msg.Request)
-	page, ok := h.eventPage(l, h.disk)
+	r, rows := l.m.(*msg.Request), &fetching{copy: h.Copy, tries: l.tries}
+	page, ok := h.eventPage(l, rows)
 	if ok && page.Verdict == event.Ahead {
 		// A follower may have applied an entry a moment before this copy.
 		var later event.Page
-		later, ok = h.eventPage(l, (*loader)(&h.tx))
+		later, ok = h.eventPage(l, &fetching{copy: h.Copy, tries: l.tries, newer: &h.tx.pending})
 		if later.Verdict == event.Ahead || later.Verdict == event.Withdrawn {
 			page.Verdict = event.Withdrawn
 		}
 	}
-	if ok {
+	switch {
+	case !ok:
+	case rows.unproven != nil:
+		h.answerOnceChecked(l, rows.unproven, page.Encode())
+	default:
 		h.drafts.reply, h.drafts.answered = msg.Reply{ID: r.ID, Cell: h.id, Body: page.Encode()}, r
 		h.release(l.from, &h.drafts.reply)
 	}
 }
 
+// answerOnceChecked holds a page until the standby has agreed on some hot rows. An entry that has changed one since has read it too.
+func (h *home) answerOnceChecked(l envelope, keys [][]byte, page []byte) {
+	r := l.m.(*msg.Request)
+	if status := h.admit(); status != msg.Done {
+		h.fail(l.from, r.ID, status)
+		return
+	}
+	h.begin()
+	for _, key := range keys {
+		if _, err := h.tx.Get(key); err != nil {
+			h.fail(l.from, r.ID, msg.Unavailable)
+			h.discard(err)
+			return
+		}
+	}
+	h.appendReads(h.tx.end().Reads)
+	h.waiters = append(h.waiters, waiter{position: h.log.last(), to: l.from, answer: &msg.Reply{ID: r.ID, Cell: h.id, Body: page}, read: true})
+}
+
 // eventPage reads the page that a request asks for. If it reports false, the request has been refused, or waits for the disk.
-func (c *Copy) eventPage(l envelope, state kv.Reader) (page event.Page, ok bool) {
+func (c *Copy) eventPage(l envelope, rows *fetching) (page event.Page, ok bool) {
 	r := l.m.(*msg.Request)
 	query, err := event.DecodeQuery(r.Body)
 	if err != nil || c.schema.Events == nil {
 		c.fail(l.from, r.ID, msg.Unavailable)
 		return page, false
 	}
-	rows := &fetching{Reader: state, copy: c, tries: l.tries}
 	meta, err := ReadMeta(rows)
 	term := c.eventTerm(meta.Origin)
 	if err == nil && (meta.Closed || !term.MayBegin) {
@@ -77,10 +104,16 @@ func (c *Copy) eventPage(l envelope, state kv.Reader) (page event.Page, ok bool)
 		page, err = event.Read(rows, c.schema, term, query)
 	}
 	switch {
-	case err == nil, errors.Is(err, event.ErrLater) && len(page.Events) > 0 && l.tries >= eventTries:
+	case err == nil, errors.Is(err, event.ErrLater) && len(page.Events) > 0 && (l.tries >= eventTries || l.fetches >= eventFetches):
 		return page, true
-	case errors.Is(err, event.ErrLater):
+	case errors.Is(err, event.ErrLater) && len(rows.misses) > 0:
 		c.awaitReads(l, rows.misses...)
+		return page, false
+	case errors.Is(err, event.ErrLater):
+		for _, miss := range rows.cold[1:] {
+			c.fetchFor(&c.eventRows, miss, eventsTogether)
+		}
+		c.awaitHistory(l, rows.cold[0])
 		return page, false
 	}
 	c.fail(l.from, r.ID, msg.Unavailable)
@@ -92,18 +125,33 @@ func (c *Copy) eventPage(l envelope, state kv.Reader) (page event.Page, ok bool)
 	return page, false
 }
 
-// fetching is a state whose Get goes on after a miss, so that a page's rows are fetched together.
+// fetching is the applied state, under newer if that is set. Its Get goes on after a miss, so that a page's rows are fetched together.
 type fetching struct {
-	kv.Reader
 	copy   *Copy
 	tries  int
+	newer  *pending
 	misses []Miss
+	cold   []HistoryMiss
+	// unproven has the keys of the index's hot rows that could be stale unseen; see witness.
+	unproven [][]byte
 }
 
 func (f *fetching) Get(key []byte) (value []byte, err error) {
-	if miss := f.copy.try(f.tries, func() { value, err = f.Reader.Get(key) }); miss != nil {
+	if f.newer != nil {
+		if value, changed := f.newer.get(key); changed {
+			return value, nil
+		}
+	}
+	var proven bool
+	if miss := f.copy.try(f.tries, func() { value, proven, err = f.copy.disk.Prove(key) }); miss != nil {
 		f.misses = append(f.misses, miss)
 		return nil, event.ErrLater
+	} else if miss := historyMissIn(err); miss != nil {
+		f.cold = append(f.cold, miss)
+		return nil, event.ErrLater
+	}
+	if !proven && key[0] == f.copy.schema.Events.Progress {
+		f.unproven = append(f.unproven, slices.Clone(key))
 	}
 	return value, err
 }

@@ -35,6 +35,8 @@ type Drill struct {
 	traffic func(*load.Options)
 	// prepare, if set, runs before the load starts.
 	prepare func(*run)
+	// consumes has a consumer follow all events, and compares those with the ledgers.
+	consumes bool
 	// flawless demands that no request fails, at any site or time.
 	flawless bool
 	// slowest, if set, bounds the time of every answer to the load.
@@ -99,6 +101,8 @@ type Options struct {
 	Routers int
 	// HTTP2 sends the load over that protocol.
 	HTTP2 bool
+	// Events adds a consumer of events to the drills that have none.
+	Events bool
 	// Parallel is how many drills run at once.
 	Parallel int
 	// Progress, if set, gets each line of each account as it happens, in one write.

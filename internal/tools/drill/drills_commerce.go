@@ -14,7 +14,8 @@ func useCommerce(o *load.Options) { o.Workload = load.Commerce }
 var commerceDrills = []Drill{
 	{
 		Name: "commerce", Set: CI, Summary: "holds, fees, refunds and freezes go on while a site is cut off and returns, and another is killed and returns",
-		traffic: useCommerce, afterCheck: (*run).auditCommerce,
+		consumes: true,
+		traffic:  useCommerce, afterCheck: (*run).auditCommerce,
 		script: func(r *run) {
 			// Each phase outlasts the short holds, so some expire in it and others across its ends.
 			const phase = 3500 * time.Millisecond

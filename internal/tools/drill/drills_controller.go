@@ -162,7 +162,8 @@ var overrideDrills = []Drill{
 	},
 	{
 		Name: "force-with-loss", Set: CI, Summary: "all stuck cells are forced at once onto spares that are seconds behind: writes are lost, but no cell has two homes and transfers go on",
-		only: []check.Promise{check.OneWriter, check.Fenced, check.WellFormed},
+		consumes: true,
+		only:     []check.Promise{check.OneWriter, check.Fenced, check.WellFormed},
 		script: func(r *run) {
 			r.freeze(store("c"))
 			r.whole()

@@ -30,7 +30,8 @@ const (
 var diskDrills = []Drill{
 	{
 		Name: "empty-disk", Set: CI, Summary: "two stores die together, and the first to return has an empty disk: their cells wait for the other",
-		script: spoiltDisk((*run).wipe),
+		consumes: true,
+		script:   spoiltDisk((*run).wipe),
 	},
 	{
 		Name: "old-disk", Set: CI, Summary: "the same with an old disk, and with history beneath the logs",

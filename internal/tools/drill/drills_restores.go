@@ -24,7 +24,8 @@ var restoreDrills = []Drill{
 	},
 	{
 		Name: "recover-from-backup", Set: CI, Summary: "the whole controller is restored from an old backup, and reuses no epoch",
-		script: controllerLoses((*run).rollBack),
+		consumes: true,
+		script:   controllerLoses((*run).rollBack),
 	},
 	{
 		Name: "old-controller", Set: CI, Summary: "all five members return on backups before the stores that saw the last failover, and move nothing",

@@ -21,7 +21,8 @@ func throughRouters(shape lab.Options, routers int) lab.Options {
 var routerDrills = []Drill{
 	{
 		Name: "site-router", Set: CI, Summary: "a site's router is killed, frozen and restarted: no request fails or takes over a second",
-		shape: throughRouters(lab.Options{}, 2), flawless: true, slowest: time.Second,
+		consumes: true,
+		shape:    throughRouters(lab.Options{}, 2), flawless: true, slowest: time.Second,
 		script: func(r *run) { r.loseRouters("router_down", "router-a1", "router-e2") },
 	},
 	{

@@ -13,6 +13,7 @@ import (
 var siteDrills = []Drill{
 	{
 		Name: "site-cut", Set: Quick, Summary: "a site is cut off while its callers go on, and is healed",
+		consumes: true,
 		script: func(r *run) {
 			r.cut("c")
 			r.resumes()
@@ -34,7 +35,8 @@ var siteDrills = []Drill{
 	},
 	{
 		Name: "site-kill", Set: CI, Summary: "each site in turn is killed and restarted",
-		script: eachSite(func(r *run, site string) { r.kill(site) }),
+		consumes: true,
+		script:   eachSite(func(r *run, site string) { r.kill(site) }),
 	},
 	{
 		Name: "site-freeze", Set: CI, Summary: "each site in turn is frozen and woken",
@@ -154,6 +156,7 @@ var siteDrills = []Drill{
 	},
 	{
 		Name: "pair-lost", Set: Quick, Summary: "cells that lose both of their pair wait and say why, and no spare or restarted member is guessed to be current",
+		consumes: true,
 		script: func(r *run) {
 			r.kill(store("a"), store("b"))
 			r.waits(failover.WaitPairDown, "a", "b")
@@ -173,6 +176,7 @@ var siteDrills = []Drill{
 	},
 	{
 		Name: "kill-everything", Set: Quick, Summary: "every node gets SIGKILL at once",
+		consumes: true,
 		script: func(r *run) {
 			r.kill(r.sites...)
 			r.start(r.sites...)

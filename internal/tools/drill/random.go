@@ -12,7 +12,8 @@ import (
 var randomDrills = []Drill{
 	{
 		Name: "random", Set: CI, Summary: "overlapping cuts, crashes, freezes and bad disks, drawn from the seed",
-		shape: lab.Options{PushShare: 0.4}, seeded: true, script: (*run).chaos,
+		consumes: true,
+		shape:    lab.Options{PushShare: 0.4}, seeded: true, script: (*run).chaos,
 	},
 	{
 		Name: "random-double-delay", Set: All, Summary: "the same at twice the delay",

@@ -56,6 +56,8 @@ type run struct {
 	// can write to them to ask whether a cell takes writes now.
 	canaries [cell.Count]string
 
+	consumer eventConsumer
+
 	world
 	// calms are the times in which no request may fail at a surviving site.
 	calms    []period
@@ -180,6 +182,7 @@ func (r *run) setUp() {
 		r.prepare(r)
 	}
 	r.startLoad()
+	r.maybeConsume()
 	r.sleep(warmUp)
 }
 
@@ -194,6 +197,7 @@ func (r *run) follow(err error) {
 	r.must(err)
 	r.lab, r.info, r.admin = r.cluster.Lab, r.cluster.Info, r.cluster.Admin
 	r.learn(r.info.Nodes)
+	r.consumer.target.Store(new(r.info.Target()))
 }
 
 func (r *run) startLoad() {
@@ -231,6 +235,7 @@ func (r *run) finish() {
 	r.result.Check = report
 	r.say("check: %s", report.Verdict())
 	r.judge(report)
+	r.checkConsumer()
 	if r.afterCheck != nil {
 		r.afterCheck(r, report)
 	}

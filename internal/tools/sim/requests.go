@@ -55,7 +55,9 @@ type attempt struct {
 func (h *history) arrive(store, from cell.NodeID, r *msg.Request) *msg.Request {
 	a := &attempt{Request: r, shown: h.shown, pairMarker: h.pairMarker.Mark}
 	tagged := *r
-	tagged.Body = binary.AppendUvarint(nil, uint64(h.tag(store, a)))
+	if !r.Events {
+		tagged.Body = binary.AppendUvarint(nil, uint64(h.tag(store, a)))
+	}
 	h.byName[attemptName{from, r.ID}] = a
 	return &tagged
 }

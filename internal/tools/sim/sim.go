@@ -26,6 +26,7 @@
 //   - TestWrongRows spoils rows in memory and on disk.
 //   - TestMarkets adds the commerce workload.
 //   - TestColdHistory has history go cold, to places that fail.
+//   - TestConsumers adds readers of events to several of these kinds.
 //   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
 //   - TestFaultsOfSingleMachines slows syncs, starves and stops loops, and cuts single links, all for good.
 //   - TestRealEngine adds power loss inside writes, failed calls and damaged files. It takes -engine-seeds.
@@ -48,6 +49,7 @@
 //	force               a force keeps less than it said, or than the reachable stores hold
 //	diverged            a sound copy is discarded
 //	money, torn-cut     a ledger, or a backup's cut, does not add up
+//	events              a consumer misses an event, or gets one twice, out of order or uncommitted
 //	stuck, unsettled    a wait runs out, or a cell never comes to rest
 //	panic               an invariant breaks
 //	leak                at rest, a count of bytes or of callers is not zero
@@ -136,13 +138,14 @@ type world struct {
 	histories []*history
 	moves     moves
 	// images has backups of the members' machines.
-	images  []backup
-	archive archive
-	books   books
-	clients clients
-	trade   trade
-	places  places
-	faults  faults
+	images    []backup
+	archive   archive
+	books     books
+	clients   clients
+	trade     trade
+	consumers consumers
+	places    places
+	faults    faults
 }
 
 // Run runs the cluster that a seed describes.
@@ -154,7 +157,8 @@ func Run(seed uint64, trace Trace) Result {
 		return run(seed, trace, func(w *world) { w.playIncarnations(w.drawSites(seed)) })
 	}
 	return run(seed, trace, func(w *world) {
-		seed := w.drawSites(seed)
+		w.consumers.on = seed >= WithConsumers
+		seed := w.drawSites(seed % WithConsumers)
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)
 		w.concentrated = w.withRouters && seed >= WithConcentrators
@@ -238,6 +242,7 @@ func (w *world) build() {
 // play is the run's script: faults under load, and then proof of recovery.
 func (w *world) play() {
 	w.startClients()
+	w.startConsumers()
 	if !w.faultsAtBoot {
 		w.await("the first boot", w.allServing)
 		w.awaitAggregation()
@@ -258,6 +263,7 @@ func (w *world) play() {
 	w.judgeMarket()
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
+	w.checkConsumers()
 	w.checkRest()
 }
 

@@ -330,7 +330,12 @@ func (s *storeHost) Relay(to cell.NodeID) cell.NodeID {
 func (s *storeHost) CarriesParcel(cell.ID, bool) bool { return false }
 
 // ClusterVersion implements replica.Host.
-func (s *storeHost) ClusterVersion() version.Version { return s.folder.ClusterVersion() }
+func (s *storeHost) ClusterVersion() version.Version {
+	if s.w.now < s.w.consumers.finalizedAt {
+		return version.V1
+	}
+	return s.folder.ClusterVersion()
+}
 
 func (c *copyDisk) fetched() uint64 {
 	return uint64(min(c.store.w.now, c.flowsUntil) / time.Millisecond)

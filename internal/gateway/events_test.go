@@ -1,0 +1,257 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/event"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/wallet"
+)
+
+// fakeEvents is the fakeCluster's part in events.
+type fakeEvents struct {
+	branch uint32
+	// stale has the states that standbys give in place of the present ones.
+	stale                map[cell.ID]kv.Memory
+	atHomes, atFollowers int
+}
+
+func (f *fakeEvents) term() event.Term {
+	return event.Term{Branch: f.branch, MayBegin: true, WasEmpty: true}
+}
+
+func (f *fakeEvents) read(state kv.Memory, req *msg.Request) []byte {
+	if !req.AtStandby {
+		f.atHomes++
+	} else if f.atFollowers++; f.stale[req.Cell] != nil {
+		state = f.stale[req.Cell]
+	}
+	page := must(event.Read(state, wallet.Schema, f.term(), must(event.DecodeQuery(req.Body))))
+	if page.Verdict == event.Ahead && !req.AtStandby {
+		page.Verdict = event.Withdrawn
+	}
+	return page.Encode()
+}
+
+// indexedTx adds a write's events to the index, as a home does.
+type indexedTx struct {
+	kv.Memory
+	batch event.Batch
+}
+
+func (t *indexedTx) Set(key, value []byte) { t.Memory.Put(key, value) }
+func (t *indexedTx) Add(key, value []byte) { t.Memory.Put(key, value) }
+
+func (t *indexedTx) Put(key, value []byte) {
+	t.Memory.Put(key, value)
+	must(0, t.batch.Note(key, value))
+}
+
+func (t *indexedTx) end(term event.Term, at cellgate.Stamp) {
+	if t.batch.Bytes() > 0 {
+		must(0, t.batch.Write(t, term, at.UnixMicro))
+	}
+}
+
+type eventsAnswer struct {
+	Events []struct {
+		Account string
+		Version int
+	}
+	Cursor        string
+	Behind, Cells []int
+}
+
+func (r *rig) readEvents(t *testing.T, status int, query string, headers ...string) (a eventsAnswer, names []string) {
+	t.Helper()
+	got := r.do(t, "GET /v1/events?"+query, "", headers...)
+	got.is(status)
+	must(0, json.Unmarshal([]byte(got.body), &a))
+	for _, e := range a.Events {
+		names = append(names, fmt.Sprint(e.Account, e.Version))
+	}
+	return a, names
+}
+
+// drain follows a cursor with no wait until a page is empty, and returns the events sorted by account alone.
+func (r *rig) drain(t *testing.T, cursor, query string, headers ...string) (last eventsAnswer, all []string) {
+	t.Helper()
+	for {
+		a, names := r.readEvents(t, 200, "after="+cursor+query, headers...)
+		if len(names) == 0 {
+			slices.SortStableFunc(all, func(a, b string) int { return int(a[0]) - int(b[0]) })
+			return a, all
+		}
+		cursor, all = a.Cursor, append(all, names...)
+	}
+}
+
+func (r *rig) fund(t *testing.T, ids ...string) {
+	t.Helper()
+	for _, id := range ids {
+		r.do(t, "PUT /v1/accounts/"+id, "")
+		r.do(t, "POST /v1/accounts/"+id+"/deposits", five, fmt.Sprint("Idempotency-Key: k", r.attempts())).is(200)
+	}
+}
+
+func (r *rig) locked(f func(*fakeCluster)) {
+	r.cluster.mu.Lock()
+	defer r.cluster.mu.Unlock()
+	f(r.cluster)
+}
+
+func sameEvents(t *testing.T, got []string, want ...string) {
+	t.Helper()
+	if !slices.Equal(got, want) {
+		t.Fatalf("got the events %q, want %q", got, want)
+	}
+}
+
+func TestEventsFollowACursor(t *testing.T) {
+	r := newRig(t, Options{})
+	r.fund(t, "ada", "bob", "ada")
+	now, names := r.readEvents(t, 200, "after=now")
+	sameEvents(t, names)
+	r.fund(t, "ada", "cy", "bob")
+	for _, limit := range []string{"&limit=1", "&limit=2", ""} {
+		_, names = r.drain(t, "start", limit)
+		sameEvents(t, names, "ada1", "ada2", "ada3", "bob1", "bob2", "cy1")
+	}
+	// A subset moves only its own cells.
+	part, names := r.drain(t, now.Cursor, fmt.Sprint("&cells=", cell.Of("ada")))
+	sameEvents(t, names, "ada3")
+	end, names := r.drain(t, part.Cursor, "")
+	sameEvents(t, names, "bob2", "cy1")
+
+	var homes, followers int
+	r.locked(func(f *fakeCluster) { homes, followers = f.events.atHomes, f.events.atFollowers })
+	waited := make(chan []string)
+	go func() {
+		defer close(waited)
+		_, names := r.readEvents(t, 200, "wait=60&after="+end.Cursor)
+		waited <- names
+	}()
+	eventually(t, "it asks again", func() (asked bool) {
+		r.locked(func(f *fakeCluster) { asked = f.events.atFollowers > followers+cell.Count })
+		return asked
+	})
+	r.fund(t, "cy")
+	sameEvents(t, <-waited, "cy2")
+	r.locked(func(f *fakeCluster) { homes = f.events.atHomes - homes })
+	if homes >= cell.Count {
+		t.Errorf("a reader that waits has asked homes %d times", homes)
+	}
+}
+
+func TestAnEmptyPageWithNoWaitIsTheEnd(t *testing.T) {
+	r := newRig(t, Options{})
+	r.fund(t, "ada")
+	r.locked(func(f *fakeCluster) {
+		f.events.stale = map[cell.ID]kv.Memory{cell.Of("ada"): maps.Clone(f.states[cell.Of("ada")])}
+	})
+	r.fund(t, "ada")
+	end, names := r.drain(t, "start", "")
+	sameEvents(t, names, "ada1", "ada2")
+	// The cursor is now ahead of the standby, and not withdrawn.
+	r.fund(t, "ada")
+	_, names = r.readEvents(t, 200, "wait=60&after="+end.Cursor)
+	sameEvents(t, names, "ada3")
+}
+
+func TestACellThatIsBehindDelaysNoOtherAndLosesNothing(t *testing.T) {
+	r := newRig(t, Options{})
+	r.fund(t, "ada", "bob")
+	r.spoil(func(m *msg.Reply) bool { return m.Cell != cell.Of("ada") })
+	rest, names := r.drain(t, "start", "")
+	sameEvents(t, names, "bob1")
+	now, _ := r.readEvents(t, 200, "after=now")
+	for _, a := range []eventsAnswer{rest, now} {
+		if !slices.Contains(a.Behind, int(cell.Of("ada"))) {
+			t.Fatalf("the cells behind are %v", a.Behind)
+		}
+	}
+	r.spoil(nil)
+	r.fund(t, "ada")
+	for _, a := range []eventsAnswer{rest, now} {
+		_, names = r.readEvents(t, 200, "wait=60&after="+a.Cursor)
+		sameEvents(t, names, "ada1", "ada2") // Now stood for a little earlier.
+	}
+}
+
+func TestAWithdrawnCursorLosesNoOtherCellsEvents(t *testing.T) {
+	for _, wait := range []string{"0", "60"} {
+		r, id := newRig(t, Options{}), cell.Of("ada")
+		r.fund(t, "ada")
+		var kept kv.Memory
+		r.locked(func(f *fakeCluster) { kept = maps.Clone(f.states[id]) })
+		r.fund(t, "ada", "ada")
+		end, _ := r.drain(t, "start", "")
+		r.locked(func(f *fakeCluster) {
+			f.states[id], f.machines[id], f.events.branch = kept, must(wallet.Open(id, kept)), 1
+		})
+		r.move(9, cell.Serving, false)
+		r.fund(t, "ada")
+		gone, _ := r.readEvents(t, 410, "wait="+wait+"&after="+end.Cursor)
+		if !slices.Equal(gone.Cells, []int{int(id)}) {
+			t.Fatalf("the cells withdrawn are %v", gone.Cells)
+		}
+		r.fund(t, "ada", "ada", "bob")
+		again, _ := r.readEvents(t, 410, "after="+end.Cursor)
+		for _, a := range []eventsAnswer{gone, again} {
+			_, names := r.drain(t, a.Cursor, "")
+			sameEvents(t, names, "ada2", "ada3", "ada4", "bob1")
+		}
+	}
+}
+
+func TestBadRequestsForEvents(t *testing.T) {
+	r := newRig(t, Options{})
+	part, _ := r.readEvents(t, 200, "after=now&cells=0-3")
+	for query, words := range map[string]string{
+		"":                                  "now, start, or a cursor",
+		"after=yesterday":                   "now, start, or a cursor",
+		"after=" + part.Cursor[:20]:         "whole and unchanged",
+		"after=" + part.Cursor:              "no place in cell 4",
+		"after=now&cells=":                  "0 to 255",
+		"after=now&cells=9-3":               "rising ranges",
+		"after=now&cells=256":               "0 to 255",
+		"after=now&limit=0":                 "1 to 10000",
+		"after=now&limit=10001":             "1 to 10000",
+		"after=now&wait=30s":                "wait must be an integer",
+		"after=now&wait=301":                "at most 300",
+		"after=now&wait=999999999999999999": "at most 300",
+		"after=now&after=start":             "after",
+	} {
+		r.do(t, "GET /v1/events?"+query, "").is(400, "invalid_request", words)
+	}
+	r.finalized.Store(uint32(cellgate.V1))
+	r.do(t, "GET /v1/events?after=now", "").is(409, "not_finalized")
+}
+
+func TestAStoppingGatewayEndsAWaitForEvents(t *testing.T) {
+	r := newRig(t, Options{})
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		r.do(t, "GET /v1/events?after=now&wait=300", "").is(503, "not_ready")
+	}()
+	eventually(t, "it waits", func() bool { return r.gateway.events.readers.Load() == 1 })
+	r.stop()
+	<-ended
+}
+
+func TestATokenGetsOnlyItsAccountsEvents(t *testing.T) {
+	r := newRig(t, Options{})
+	r.fund(t, "ada", "bob", "bob", "ada")
+	_, names := r.drain(t, "start", "&limit=1", r.grant(config.NamedToken{Name: "partner", Accounts: []string{"a"}, Scopes: []string{"events"}}))
+	sameEvents(t, names, "ada1", "ada2")
+	r.do(t, "GET /v1/events?after=start", "", r.grant(config.NamedToken{Name: "reader", Scopes: []string{"read"}})).is(403, "the scope events")
+}
