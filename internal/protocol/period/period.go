@@ -45,12 +45,16 @@ type Keying struct {
 	Numbered string
 }
 
-// NewKeying groups a schema's numbered tables only if their new rows need no lookup, since a new row often joins a cold group.
+// NewKeying groups numbered tables only if their new rows need no lookup, since a new row often joins a cold group.
 func NewKeying(secret [16]byte, schema kv.Schema) Keying {
-	if schema.Counters == nil {
-		return Keying{Secret: secret}
+	k := Keying{Secret: secret}
+	if schema.Counters != nil {
+		k.Numbered = schema.Numbered
 	}
-	return Keying{secret, schema.Numbered}
+	if schema.Events != nil {
+		k.Numbered += string([]byte{schema.Events.Index})
+	}
+	return k
 }
 
 // Row returns its key and value.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"time"
@@ -92,8 +93,7 @@ func (g *Group) shareSweep(now time.Duration) {
 	}
 }
 
-// indexEarlierRows takes a step of the sweep. The standby does not repeat its scan, which may be of cold rows:
-// every write behind it would wait for those.
+// indexEarlierRows takes a step of the sweep. The standby checks what that has read, since a row that it missed would be missed for good.
 func (h *home) indexEarlierRows() {
 	x := &h.indexing
 	if x.finished || h.schema.Events == nil || x.pace == nil || x.pace.read >= sweepRows || x.cold.waits() || x.history.reads > 0 ||
@@ -102,7 +102,8 @@ func (h *home) indexEarlierRows() {
 	}
 	var step *event.Step
 	var err error
-	warm := h.warmWork(&x.cold, func() { step, err = event.Sweep((*loader)(&h.tx), h.schema, sweepRows-x.pace.read) })
+	h.begin()
+	warm := h.warmWork(&x.cold, func() { step, err = event.Sweep(sweptRows{&h.tx}, h.schema, sweepRows-x.pace.read) })
 	if miss := historyMissIn(err); miss != nil {
 		h.fetchFor(&x.history, miss, 1)
 		warm = false
@@ -117,12 +118,33 @@ func (h *home) indexEarlierRows() {
 		h.host.Failed(h.id, err)
 		x.finished = true // The next machine tries again.
 	}
-	if step.Changes() {
-		x.cold.tries = 0
-		h.begin()
-		err := step.Write((*indexTx)(&h.tx))
-		h.tx.err = cmp.Or(h.tx.err, err)
-		h.appendEntry()
-		h.deferrable++
+	if !step.Changes() {
+		if reads := h.tx.end().Reads; x.wasEmpty {
+			h.loaded = append(h.loaded, reads...) // The first event will rest on them.
+		}
+		return
 	}
+	x.cold.tries = 0
+	err = step.Write((*indexTx)(&h.tx))
+	h.tx.err = cmp.Or(h.tx.err, err)
+	h.appendEntry()
+	h.deferrable++
+}
+
+// sweptRows is an overlay in which a scan that fails counts as one of the rows before that.
+type sweptRows struct{ *overlay }
+
+func (o sweptRows) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+	var last []byte
+	s, err := o.summedScan(bytes.Clone(from), bytes.Clone(to), func(key, value []byte) bool {
+		last = append(last[:0], key...)
+		return visit(key, value)
+	})
+	if err != nil {
+		s.to = append(last, 0)
+	}
+	if err == nil || last != nil {
+		o.noteRead(s.key(), nil)
+	}
+	return err
 }

@@ -9,7 +9,7 @@ import (
 
 func TestConsumers(t *testing.T) {
 	long.Test(t)
-	for _, kind := range []uint64{0, sim.Forces, sim.OldPairs, sim.WithRouters, sim.WithMarkets, sim.WrongRows} {
-		runSeeds(t, sim.WithConsumers+kind+*first, *seeds/12)
+	for _, kind := range []uint64{0, sim.Forces, sim.OldPairs, sim.WithRouters, sim.WithMarkets, sim.WrongRows, sim.ColdHistory} {
+		runSeeds(t, sim.WithConsumers+kind+*first, *seeds/16)
 	}
 }
