@@ -97,7 +97,7 @@ func ReadEvents[E any](ctx context.Context, c *Client, q EventQuery) (EventPage[
 	if wait != 0 {
 		query.Set("wait", strconv.Itoa(int(wait/time.Second)))
 	}
-	return do[EventPage[E]](ctx, c, call{method: http.MethodGet, path: "/v1/events?" + query.Encode(), waits: wait, stays: true})
+	return do[EventPage[E]](ctx, c, call{method: http.MethodGet, path: "/v1/events?" + query.Encode(), heldFor: wait, stays: true})
 }
 
 // followWait is short, since a gateway that falls silent is given up only after it.

@@ -38,8 +38,8 @@ type call struct {
 	began time.Time
 	// bulk says that it is slow by nature, and so is never hedged.
 	bulk bool
-	// waits is how long the gateway has been asked to hold it.
-	waits time.Duration
+	// heldFor is how long the gateway has been asked to hold it.
+	heldFor time.Duration
 	// stays says that it goes first where the last such call was answered, since a gateway reads events ahead.
 	stays bool
 	// invalid, if set, says why the call must not be sent.
@@ -136,7 +136,7 @@ func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
 // await returns the first answer that settles the call, or else a failure once no
 // attempt is in flight. Meanwhile it hedges.
 func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
-	silence, first := time.NewTimer(a.waits+quietTime), patience{gateway: a.inFlight[0], waits: a.wait}
+	silence, first := time.NewTimer(a.heldFor+quietTime), patience{gateway: a.inFlight[0], waits: a.wait || a.stays}
 	defer silence.Stop()
 	for len(a.inFlight) > 0 {
 		select {
@@ -174,7 +174,7 @@ func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
 // patience times a call's first hedge.
 type patience struct {
 	gateway *gateway
-	// waits says that the call waits for a settlement, and so can be slower than hedgeSoonest in a calm.
+	// waits says that the call waits for a settlement or for events, and so can be slower than hedgeSoonest in a calm.
 	waits bool
 	spent time.Duration
 	// heard is the gateway's count of answers, a quietTime ago.
