@@ -3,7 +3,9 @@ package lab
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -70,6 +72,7 @@ func (l *Lab) finalized() bool {
 		var stamp struct {
 			Incarnation incarnation.Stamp `json:"incarnation"`
 		}
-		return readFile(filepath.Join(n.DataDir, node.StampFile), &stamp) == nil && stamp.Incarnation.Version >= version.V2
+		text, err := os.ReadFile(filepath.Join(n.DataDir, node.StampFile))
+		return err == nil && json.Unmarshal(text, &stamp) == nil && stamp.Incarnation.Version >= version.V2
 	})
 }
