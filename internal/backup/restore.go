@@ -30,17 +30,24 @@ const (
 	callsPerMember = 56
 	// A step has at most batchBytes of changes, or one larger change alone. With its headers it fits a connection's buffer of 512 KiB.
 	batchBytes = 508 << 10
+	// A volume's rows have about volumeGain times its bytes.
+	volumeGain = 2
 	// A step is tried for stepPatience, which outlasts a failover that is followed by another.
 	stepPatience, stepPause = time.Minute, 200 * time.Millisecond
 )
 
-// Restore fills a cluster from an archive. It closes every cell, loads them all, and
+// Restore fills a cluster from an archive. It closes every cell, loads them all, has them inherit their history, and
 // only then opens any. The cells keep count, so running it again takes up where it ended.
 type Restore struct {
 	Cluster *admin.Client
 	Archive *archive.Archive
 	// At, unless zero, is the time after which no write is restored.
 	At time.Time
+	// Whole has the cells load all their history, and inherit none. The cluster then needs the archive no more once
+	// it serves, but that takes as much longer as the history is larger. See journal/restore-first.md.
+	Whole bool
+	// Note is told, in words, of what the operator should know.
+	Note func(string)
 	// MemoryBytes is what the process may use, or zero if that is unknown.
 	MemoryBytes int64
 	// Progress is told of the bytes done and expected, one call at a time.
@@ -62,6 +69,7 @@ type Restore struct {
 	done, total int64
 	source      string
 	cells       [cell.Count]replica.Restored
+	inherits    [cell.Count]inheritance
 }
 
 // Run returns the cut, once every cell serves it.
@@ -76,8 +84,14 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 		return nil, err
 	}
 	defer reader.Close()
+	if err := r.planInheritance(ctx, reader); err != nil {
+		return nil, err
+	}
+	if err := r.refuseOtherSource(); err != nil {
+		return nil, err
+	}
 	for id, h := range m.Heads {
-		r.total += int64(m.Snapshot(cell.ID(id)).Bytes + h.LogBytes)
+		r.total += int64(m.Snapshot(cell.ID(id)).Bytes+h.LogBytes) + volumeGain*r.inherits[id].otherBytes
 	}
 	// The logs are read first: a fault there then leaves the cluster as it was.
 	reader.Prefetch(ctx, m.OldestSeq(), func() { r.advance(0) })
@@ -103,15 +117,28 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err := r.refuseUnfit(ctx); err != nil {
 		return nil, err
 	}
-	err = eachCell(ctx, r.loadsAtOnce(), func(ctx context.Context, id cell.ID) error { return r.load(ctx, reader, id) })
+	var loaded [cell.Count]uint64
+	err = eachCell(ctx, r.loadsAtOnce(), func(ctx context.Context, id cell.ID) (err error) {
+		loaded[id], err = r.load(ctx, reader, id)
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w\n%s, or with an earlier --at", err, unfinished)
+	}
+	err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.inherit(ctx, id, loaded[id]) })
+	if err == nil {
+		err = r.awaitIndexed(ctx)
+	}
 	if err == nil {
 		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%w\nthe restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on, or with an earlier --at", err)
+		return nil, fmt.Errorf("%w\n%s", err, unfinished)
 	}
 	return m, r.awaitStatus(ctx)
 }
+
+const unfinished = "the restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on"
 
 // loadsAtOnce needs a step to have been taken.
 func (r *Restore) loadsAtOnce() int {
@@ -159,6 +186,8 @@ func (r *Restore) close(ctx context.Context, id cell.ID) error {
 			return err
 		}
 		switch {
+		case c.Bound && c.Source != r.source:
+			return fmt.Errorf("another restore is writing to cell %d", id)
 		case c.Closed || r.finished(id):
 		case opened(c):
 			return fmt.Errorf("another restore has opened cell %d; if that one is unfinished, run it again without --at", id)
@@ -169,54 +198,67 @@ func (r *Restore) close(ctx context.Context, id cell.ID) error {
 	return nil
 }
 
-// load sends a cell its snapshot and then its log, less what it already has.
-func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) error {
+// load sends a cell its snapshot and then its log, less what it already has or is to inherit. It returns how many changes that makes.
+func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) (uint64, error) {
 	wanted := wantedRows{r, map[string][]byte{}}
 	if r.finished(id) {
-		return wanted.reread(ctx, reader, id)
+		return 0, wanted.reread(ctx, reader, id)
 	}
-	var batch kv.Changes
-	var seen uint64
-	c := &r.cells[id]
-	send := func() error {
-		if excess := int64(min(len(batch), msg.MaxBytes) - batchBytes); excess > 0 {
-			if err := r.excess.Acquire(ctx, excess); err != nil {
-				return err
-			}
-			defer r.excess.Release(excess)
-		}
-		err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreLoad, Loaded: c.Loaded, Changes: batch})
-		if err == nil && (c.Source != r.source || c.Loaded != seen) {
-			err = fmt.Errorf("another restore is writing to cell %d", id)
-		}
-		r.advance(len(batch))
-		batch = batch[:0]
-		return err
-	}
+	l := &loader{Restore: r, cell: id}
 	add := func(key, value []byte) error {
-		if len(batch) > 0 && len(batch)+len(key)+len(value) > batchBytes {
-			if err := send(); err != nil {
-				return err
-			}
-		}
 		wanted.note(key, value)
-		seen++
-		if seen <= c.Loaded {
-			r.advance(len(key) + len(value))
-		} else {
-			batch = batch.Add(key, value)
-		}
-		return nil
+		return l.add(ctx, key, value)
 	}
-	err := reader.Changes(ctx, id, 0, add)
+	err := reader.Changes(ctx, id, len(r.inherits[id].Periods), add)
 	if err == nil {
 		_, err = reader.Log(ctx, id, reader.Snapshot(id).Applied, add)
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
 	wanted.show()
-	return send() // Even with nothing to send, to learn that no other restore has taken the cell.
+	return l.seen, l.send(ctx) // Even with nothing to send, to learn that no other restore has taken the cell.
+}
+
+// loader sends one cell's changes in batches. seen counts them, with those that the cell had already.
+type loader struct {
+	*Restore
+	cell  cell.ID
+	batch kv.Changes
+	seen  uint64
+}
+
+func (l *loader) add(ctx context.Context, key, value []byte) error {
+	if len(l.batch) > 0 && len(l.batch)+len(key)+len(value) > batchBytes {
+		if err := l.send(ctx); err != nil {
+			return err
+		}
+	}
+	l.seen++
+	if l.seen <= l.cells[l.cell].Loaded {
+		l.advance(len(key) + len(value))
+	} else {
+		l.batch = l.batch.Add(key, value)
+	}
+	return nil
+}
+
+func (l *loader) send(ctx context.Context) error {
+	if excess := int64(min(len(l.batch), msg.MaxBytes) - batchBytes); excess > 0 {
+		if err := l.excess.Acquire(ctx, excess); err != nil {
+			return err
+		}
+		defer l.excess.Release(excess)
+	}
+	c := &l.cells[l.cell]
+	err := l.step(ctx, &msg.Restore{Cell: l.cell, Step: msg.RestoreLoad, Loaded: c.Loaded, Changes: l.batch})
+	// An earlier run may have gone on to the periods.
+	if err == nil && (c.Source != l.source || c.Loaded < l.seen || c.Loaded > l.seen && !c.Bound) {
+		err = fmt.Errorf("another restore is writing to cell %d", l.cell)
+	}
+	l.advance(len(l.batch))
+	l.batch = l.batch[:0]
+	return err
 }
 
 func (r *Restore) open(ctx context.Context, id cell.ID, origin cell.Mark) error {

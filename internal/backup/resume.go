@@ -50,16 +50,24 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 	if begun != r.source { // An earlier release named no snapshots.
 		r.source += "/" + snapshotsOf(m)
 	}
-	for _, c := range &r.cells {
-		switch cut := cutIn(c.Source); {
-		case !servesData(c):
-		case !unfinished:
-			return nil, refuseData("from a restore of cut "+cut, "nothing was changed")
-		case c.Source != r.source:
-			return nil, fmt.Errorf("a restore of cut %s has opened some cells, so no other can be made; to finish it, run it again from its archive, without --at", cut)
-		}
+	if i := slices.IndexFunc(r.cells[:], servesData); i >= 0 && !unfinished {
+		return nil, refuseData("from a restore of cut "+cutIn(r.cells[i].Source), "nothing was changed")
 	}
 	return m, nil
+}
+
+// refuseOtherSource fails if another restore has gone too far to be undone.
+func (r *Restore) refuseOtherSource() error {
+	for _, c := range &r.cells {
+		switch cut := cutIn(c.Source); {
+		case c.Source == r.source:
+		case servesData(c):
+			return fmt.Errorf("a restore of cut %s has opened some cells, so no other can be made; to finish it, run it again from its archive, without --at or --whole", cut)
+		case c.Bound:
+			return fmt.Errorf("some cells have taken up the history of cut %s, so any other restore needs a new cluster; to finish that one, run it again from its archive, without --at or --whole", cut)
+		}
+	}
+	return nil
 }
 
 // snapshotsOf hashes the names of a cut's snapshots. A restore goes on by a count of changes, which holds only for
@@ -127,8 +135,8 @@ func (r *Restore) begun() (source string, unfinished bool) {
 	if first < 0 {
 		return "", false
 	}
-	if serving := slices.IndexFunc(r.cells[:], servesData); serving >= 0 {
-		first = serving
+	if settled := slices.IndexFunc(r.cells[:], isBound); settled >= 0 {
+		first = settled
 	}
 	return r.cells[first].Source, true
 }
@@ -140,6 +148,9 @@ func refuseData(where, outcome string) error {
 func isClosed(c replica.Restored) bool   { return c.Closed }
 func wasLoaded(c replica.Restored) bool  { return c.Loaded > 0 || len(c.Wiped) > 0 }
 func servesData(c replica.Restored) bool { return !c.Closed && !c.Empty }
+
+// isBound reports whether a cell can take no other restore.
+func isBound(c replica.Restored) bool { return c.Bound || servesData(c) }
 
 // opened reports whether a restore has opened a cell, which it did only after loading all.
 func opened(c *replica.Restored) bool { return !c.Closed && c.Origin != cell.Mark{} }

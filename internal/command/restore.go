@@ -92,12 +92,15 @@ func restoreCommand(app cellgate.App) *cobra.Command {
 		Long: `Fill a new cluster from a backup.
 
 The cluster must be running and hold no data, and may have any number of stores. It
-serves nothing until all is loaded. If the command is interrupted, run it again. The
-archive is only read. It lists what was in flight at the cut. Afterwards, start a backup to a new place.`,
+serves once it has the hot state and can tell old keys from new. Its stores then fetch the
+history: keep the archive until status no longer finds history_borrowed. If the command is
+interrupted, run it again. The archive is only read. It lists what was in flight at the cut.
+Afterwards, start a backup to a new place.`,
 		Example: `  cellgate restore --from file:///srv/backup --dir lab
   cellgate restore --from s3://ledger/eu --at 2027-01-31T09:30:00Z --config cluster.yaml`,
 	}
 	from := addSource(cmd)
+	whole := cmd.Flags().Bool("whole", false, "load and check all history before serving, which is far slower")
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		a, at, err := from.open(cmd, app, c.config.ArchiveKeys)
 		if err != nil {
@@ -109,12 +112,13 @@ archive is only read. It lists what was in flight at the cut. Afterwards, start 
 		bar := progressbar.NewOptions64(1, progressbar.OptionSetDescription("restoring"), progressbar.OptionShowBytes(true),
 			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
-		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
+		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Whole: *whole, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
 			if bar.GetMax64() != total+1 {
 				bar.ChangeMax64(total + 1) // It is not full until the cells are open.
 			}
 			_ = bar.Set64(done)
 		}}
+		restore.Note = func(text string) { fmt.Fprintln(c.progress, text) }
 		inFlight := watchFlights(app, &restore)
 		m, err := restore.Run(ctx)
 		_ = bar.Clear()
@@ -125,12 +129,16 @@ archive is only read. It lists what was in flight at the cut. Afterwards, start 
 		}
 		restored := struct {
 			cutTaken
-			InFlight *flights `json:"in_flight,omitempty"`
-		}{describeCut(m), inFlight}
+			InFlight      *flights `json:"in_flight,omitempty"`
+			BorrowedBytes int64    `json:"borrowed_bytes,omitempty"`
+		}{describeCut(m), inFlight, restore.InheritedBytes()}
 		return c.show(restored, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %v\n", restored.cutTaken)
 			if restored.InFlight != nil {
 				restored.InFlight.print(w, restored.cutTaken)
+			}
+			if restored.BorrowedBytes > 0 {
+				fmt.Fprintln(w, "the stores are now fetching the history: keep this archive until `status` no longer finds history_borrowed")
 			}
 			fmt.Fprintln(w, "this cluster has no backup yet: run `backup start` with a new place")
 			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)

@@ -158,6 +158,7 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		}
 		h := &r.History
 		n.History = admin.History{Down: admin.HistoryFault(h.Down), Behind: admin.HistoryFault(h.Behind), Damaged: admin.HistoryFault(h.Damaged), Unfilled: h.Unfilled}
+		n.History.BorrowedBytes, n.History.Unfetched = h.Borrowed, admin.HistoryFault(h.Unfetched)
 		for _, s := range r.Stalls {
 			n.Stalls = append(n.Stalls, admin.Stall{From: s.From, To: s.To, Seconds: int64(s.For / time.Second)})
 		}

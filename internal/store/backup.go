@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -63,4 +64,26 @@ func (a archived) Entries(ctx context.Context, id cell.ID, after, last cell.Mark
 		return entries, nil
 	}
 	return a.copies.Entries(ctx, id, after, last)
+}
+
+// probeTimeout is within a member's wait for the answer to a restore's step.
+const probeTimeout = 8 * time.Second
+
+// describeInherited answers a msg.RestoreAsk.
+func (s *store) describeInherited(r *msg.Restore) *msg.Inherited {
+	states, answer := s.engine.States(), new(msg.Inherited)
+	var failure error
+	for id := range answer.Indexed {
+		h := states.History(cell.ID(id))
+		answer.Indexed[id], failure = h.Adopted, cmp.Or(failure, h.Failure)
+	}
+	if len(r.Changes) > 0 {
+		ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+		defer cancel()
+		failure = states.Probe(ctx, r.Cell, r.Changes)
+	}
+	if failure != nil {
+		answer.Failure = failure.Error()
+	}
+	return answer
 }

@@ -29,6 +29,10 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Overloaded})
 			continue
 		}
+		if r, ok := m.(*msg.Restore); ok && r.Step == msg.RestoreAsk {
+			go func() { s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Body: s.describeInherited(r).Encode()}) }()
+			continue
+		}
 		if r, ok := m.(*msg.Request); ok && r.Permit {
 			s.net.Send(from, s.permits.answer(now, r))
 			continue

@@ -21,6 +21,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -138,7 +139,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.pump = s.net.Pump(poller, s.pacer.announced)
 	s.places = history.NewPlaces(n.Config)
 	s.engine, err = s.openEngine(ctx, storage.Options{
-		History: state.HistoryConfig{Places: s.places.Of, Keys: s.places.Keys},
+		History: state.HistoryConfig{Places: s.places.Of, Keys: s.places.Keys, Origins: (&archive.Origins{Keys: s.places.Keys}).Get},
 		Log:     n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
 		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(), Forgetful: s.becomeBlank,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes, CachedFiles: cachedFiles,

@@ -15,6 +15,9 @@ type History struct {
 	Damaged HistoryFault `json:"damaged,omitzero"`
 	// Unfilled counts its homes with a place that has yet to be given all their volumes.
 	Unfilled int `json:"unfilled,omitzero"`
+	// BorrowedBytes is what its copies have yet to fetch from the archive that was restored, and Unfetched is about those that fail to.
+	BorrowedBytes uint64       `json:"borrowed_bytes,omitzero"`
+	Unfetched     HistoryFault `json:"unfetched,omitzero"`
 }
 
 // HistoryFault counts faults of one kind, and describes one.
@@ -70,4 +73,21 @@ func historyFilling(s *Status) string {
 		return ""
 	}
 	return fmt.Sprintf("a place is still being given the cold history of %d cells: take no other out of `history` until this ends", cells)
+}
+
+func historyBorrowed(s *Status) string {
+	var stores []string
+	for _, n := range s.Nodes {
+		if n.History.BorrowedBytes > 0 {
+			stores = append(stores, n.Name)
+		}
+	}
+	if stores == nil {
+		return ""
+	}
+	text := fmt.Sprintf("keep the archive that was restored, since some of its history has yet to be fetched by %s", some(stores))
+	if failing, first := s.historyFaults(func(h History) HistoryFault { return h.Unfetched }); failing != nil {
+		text += fmt.Sprintf("; of cell %d on %s: %s", first.Cell, failing[0], first.Cause)
+	}
+	return text
 }

@@ -57,6 +57,7 @@ var Rules = []Rule{
 	{"history_damaged", Notice, historyDamaged},
 	{"history_behind", Notice, historyBehind},
 	{"history_filling", Notice, historyFilling},
+	{"history_borrowed", Notice, historyBorrowed},
 	{"force_unsigned", Notice, forcesUnsigned},
 	{"upgrade_unfinalized", Notice, upgradeUnfinalized},
 	{"clock_wrong", Notice, clocksWrong},

@@ -123,11 +123,42 @@ const (
 	RestoreLook RestoreStep = iota
 	// RestoreClose closes an empty cell to callers, or wipes some of another restore's work.
 	RestoreClose
-	// RestoreLoad applies Changes, if Loaded changes have been applied so far.
+	// RestoreLoad applies Changes, if Loaded changes have been applied so far. They are the application's rows, or else inherited periods.
 	RestoreLoad
 	// RestoreOpen opens a cell that has had Loaded changes, to go on above Origin.
 	RestoreOpen
+	// RestoreAsk is for any store, which answers with an Inherited. Changes may be an encoded cold.Volume, which it then tries to read.
+	RestoreAsk
 )
+
+// Inherited is the Body of the Reply to a RestoreAsk.
+type Inherited struct {
+	// Indexed counts, for each cell, the volumes that the store's copy has adopted.
+	Indexed [cell.Count]int
+	// Failure is why it could not read the volume, or without one, why a copy cannot adopt its next.
+	Failure string
+}
+
+func (m *Inherited) code(c *codec.Coder) {
+	for i := range m.Indexed {
+		codec.Int(c, &m.Indexed[i])
+	}
+	codec.String(c, &m.Failure)
+}
+
+// Encode returns a Reply's Body.
+func (m *Inherited) Encode() []byte {
+	c := codec.WireWriter(nil)
+	m.code(&c)
+	return c.Buffer()
+}
+
+// Decode undoes Encode.
+func (m *Inherited) Decode(body []byte) error {
+	c := codec.WireReader(body)
+	m.code(&c)
+	return c.Done()
+}
 
 // Restore is one step of filling a cell from an archive, from a member to the home.
 // A Reply answers it, with the cell's replica.Meta.

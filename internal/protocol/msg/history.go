@@ -19,6 +19,9 @@ type HistoryHealth struct {
 	Down, Behind, Damaged HistoryFault
 	// Unfilled counts the homes with a place that has yet to be given all their volumes.
 	Unfilled int
+	// Borrowed is the size of the volumes that its copies have yet to fetch from a restored archive. Unfetched counts the copies that fail to.
+	Borrowed  uint64
+	Unfetched HistoryFault
 }
 
 // ColdCopy is the size, in one place, of the volumes that a copy has adopted.
@@ -48,7 +51,7 @@ func codeHistoryHealth(c *codec.Coder, h *HistoryHealth) {
 		codec.Uint(c, &v.Cell)
 		codec.Uint(c, &v.Bytes)
 	})
-	for _, fault := range []*HistoryFault{&h.Down, &h.Behind, &h.Damaged} {
+	for _, fault := range []*HistoryFault{&h.Down, &h.Behind, &h.Damaged, &h.Unfetched} {
 		codec.Struct(c, fault, func(c *codec.Coder, f *HistoryFault) {
 			codec.Int(c, &f.Count)
 			codec.Uint(c, &f.Cell)
@@ -56,4 +59,5 @@ func codeHistoryHealth(c *codec.Coder, h *HistoryHealth) {
 		})
 	}
 	codec.Int(c, &h.Unfilled)
+	codec.Uint(c, &h.Borrowed)
 }

@@ -63,7 +63,7 @@ func (s *Service) runAudits(ctx context.Context) {
 			id, r := cell.ID(i), &routines[i]
 			places := s.Places.setOf(id)
 			switch {
-			case !s.IsHome(id) || places == nil || ctx.Err() != nil:
+			case !s.IsHome(id) || places == nil || s.borrows(id) || ctx.Err() != nil:
 				*r = routine{}
 			case places.anyDown():
 			case s.unfilled.Has(id): // Only this goroutine writes that.
@@ -99,7 +99,7 @@ func (s *Service) findUnfilled(ctx context.Context, routines *[cell.Count]routin
 		}
 		r.filled = nil
 		volumes := s.volumes(id)
-		if places == nil || !s.IsHome(id) || len(volumes) == 0 {
+		if places == nil || !s.IsHome(id) || len(volumes) == 0 || s.borrows(id) {
 			continue
 		}
 		if !places.anyDown() {

@@ -21,6 +21,7 @@ const probeEvery = 10 * time.Second
 // States is a *state.Folder.
 type States interface {
 	History(id cell.ID) state.HistoryStatus
+	Borrowed(id cell.ID) (bytes int64, failure error)
 	BuildVolume(ctx context.Context, id cell.ID, i int, end cell.Mark) (*cold.Volume, error)
 	AcceptsVolume(id cell.ID, i int, v *cold.Volume) error
 	AuditVolume(ctx context.Context, id cell.ID, i int, rest func() error) (mended int, err error)
@@ -80,6 +81,12 @@ func (s *Service) volumes(id cell.ID) (volumes []*cold.Volume) {
 	return volumes
 }
 
+// borrows reports whether a restored copy has yet to put its volumes in the places. It does that by itself.
+func (s *Service) borrows(id cell.ID) bool {
+	bytes, _ := s.States.Borrowed(id)
+	return bytes > 0
+}
+
 // runProbes finds that a place is down, or has come back, though nothing else calls it. So a wrong one shows
 // as soon as a period has ended, and not only when that is to go cold.
 func (s *Service) runProbes(ctx context.Context) {
@@ -111,7 +118,7 @@ func (s *Service) placesInUse() (inUse []*place, hasVolumes map[*place]bool) {
 			if !slices.Contains(inUse, p) {
 				inUse = append(inUse, p)
 			}
-			hasVolumes[p] = hasVolumes[p] || periods[0].Volume != nil
+			hasVolumes[p] = hasVolumes[p] || periods[0].Volume != nil && !s.borrows(cell.ID(id))
 		}
 	}
 	return inUse, hasVolumes
@@ -152,6 +159,11 @@ func (s *Service) Health() (h msg.HistoryHealth) {
 			h.Behind.Note(id, b.failure)
 		} else if status.Failure != nil {
 			h.Behind.Note(id, status.Failure)
+		}
+		borrowed, failure := s.States.Borrowed(id)
+		h.Borrowed += uint64(borrowed)
+		if failure != nil {
+			h.Unfetched.Note(id, failure)
 		}
 		if s.unfilled.Has(id) {
 			h.Unfilled++

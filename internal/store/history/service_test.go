@@ -152,6 +152,8 @@ func (r *rig) BuildVolume(context.Context, cell.ID, int, cell.Mark) (*cold.Volum
 
 func (*rig) AcceptsVolume(cell.ID, int, *cold.Volume) error { return nil }
 
+func (*rig) Borrowed(cell.ID) (int64, error) { return 0, nil }
+
 func (r *rig) AuditVolume(context.Context, cell.ID, int, func() error) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

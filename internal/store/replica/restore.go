@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -21,11 +24,14 @@ type Restored struct {
 	Meta
 	// Empty says that the cell is open, and that its application has stored nothing.
 	Empty bool
+	// Bound says that it is closed, and has inherited periods. Those cannot be wiped.
+	Bound bool
 }
 
 func (r *Restored) code(c *codec.Coder) {
 	codec.Struct(c, &r.Meta, func(c *codec.Coder, m *Meta) { m.code(c) })
 	codec.Bool(c, &r.Empty)
+	codec.Bool(c, &r.Bound)
 }
 
 // Decode reads a Reply's Body.
@@ -60,7 +66,11 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 	h.begin()
 	if value := next.encode(); !bytes.Equal(value, h.meta.encode()) {
 		h.tx.Put(metaKey, value)
-		h.restoreRows(changes, r.Step == msg.RestoreLoad && r.Loaded == 0)
+		if key, _, _ := changes.Cut(); period.IsKey(key) {
+			h.inherit(changes)
+		} else {
+			h.restoreRows(changes, r.Step == msg.RestoreLoad && r.Loaded == 0)
+		}
 	}
 	h.appendEntry()
 	if h.home != h {
@@ -109,15 +119,23 @@ func (h *home) restoreStep(r *msg.Restore) (next Restored, changes kv.Changes, e
 			next.Empty, err = false, nil
 		}
 	}
+	var last *period.Period
+	if next.Closed {
+		last, err = period.ReadLast(&h.tx)
+		next.Bound = last != nil
+	}
 	ours := next.Closed && next.Source == r.Source
 	switch {
 	case err != nil || r.Source == "":
 	case r.Step == msg.RestoreClose && next.Empty:
 		next.Closed, next.Source, next.Loaded, next.Empty = true, r.Source, 0, false
-	case r.Step == msg.RestoreClose && next.Closed && !ours:
+	case r.Step == msg.RestoreClose && next.Closed && !ours && !next.Bound:
 		changes, err = h.wipe(&next.Meta, r.Source)
 	case !ours || r.Loaded != next.Loaded:
-	case r.Step == msg.RestoreLoad:
+	case r.Step == msg.RestoreLoad && countInherited(r.Changes, last) > 0:
+		changes = r.Changes
+		next.Loaded += countInherited(changes, last)
+	case r.Step == msg.RestoreLoad && !next.Bound:
 		changes = r.Changes
 		next.Loaded += countAppChanges(changes)
 	case r.Step == msg.RestoreOpen:
@@ -155,4 +173,44 @@ func countAppChanges(changes kv.Changes) (n uint64) {
 		}
 	}
 	return n
+}
+
+// countInherited returns zero unless the changes are inherited periods that follow the last one. The keying comes with the first.
+func countInherited(changes kv.Changes, last *period.Period) (n uint64) {
+	number := uint32(1)
+	if last != nil {
+		number = last.Number + 1
+	} else {
+		key, value, rest := changes.Cut()
+		if _, err := (period.List{}).With(key, value); err != nil || len(rest) == 0 {
+			return 0
+		}
+		changes, n = rest, 1
+	}
+	for ; len(changes) > 0; n, number = n+1, number+1 {
+		var key, value []byte
+		key, value, changes = changes.Cut()
+		if p, err := period.Decode(key, value); err != nil || p.Number != number || !p.Named() || p.End != (cell.Mark{}) {
+			return 0
+		}
+	}
+	return n
+}
+
+// inherit puts rows that countInherited has passed. The entry adds the rows of their volumes to the digests.
+func (h *home) inherit(rows kv.Changes) {
+	before, err := period.ReadLast(&h.tx)
+	h.tx.err = cmp.Or(h.tx.err, err)
+	var after *period.Period
+	_ = rows.Each(func(key, value []byte) {
+		h.tx.change(key, h.tx.replaced(key), value)
+		after, _ = period.Decode(key, value) // Only the keying is none, and that is not the last.
+	})
+	before = cmp.Or(before, new(period.Period))
+	for table := kv.FirstKeyByte; table <= integrity.LastTable; table++ {
+		if sum := after.Digests.Table(byte(table)) - before.Digests.Table(byte(table)); sum != 0 {
+			h.tx.tally.Inherit(byte(table), sum)
+		}
+	}
+	h.periods = periods{}
 }

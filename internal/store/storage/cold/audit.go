@@ -16,11 +16,11 @@ func (c *Config) AuditVolume(ctx context.Context, v *Volume, rest func() error) 
 	if err != nil {
 		return 0, err
 	}
-	_, mended, err = c.Places.mend(ctx, v.objectName(0, v.manifest), v.manifest)
+	_, mended, err = a.mend(ctx, part{object: v.manifest})
 	whole, size := true, int64(v.manifest.size)
 	for i := range a.parts {
 		p := &a.parts[i]
-		stored, written, failure := c.Places.mend(ctx, v.objectName(p.number, p.object), p.object)
+		stored, written, failure := a.mend(ctx, *p)
 		whole, size, mended = whole && stored != nil, size+int64(p.size), mended+written
 		if whole {
 			wrong := a.named(a.checkPart(p, stored))

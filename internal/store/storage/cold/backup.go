@@ -62,7 +62,7 @@ func (c *Config) CopyVolume(ctx context.Context, v *Volume, put PutObject) error
 		return err
 	}
 	for _, p := range r.objects() {
-		stored, err := r.fetchStored(ctx, p.number, p.object, block{0, p.size, p.hash})
+		stored, err := r.fetchObject(ctx, p)
 		if err == nil {
 			err = put(p.number, stored)
 		}
@@ -87,9 +87,8 @@ type Objects struct {
 }
 
 // Rows visits the volume's own rows that have a prefix, deletes included, in order of key or backwards.
-func (o Objects) Rows(prefix []byte, backwards bool, visit func(key, value []byte) error) (err error) {
-	r := &reader{volume: o.Volume}
-	r.sealer, err = newSealer(o.Keys, o.Volume)
+func (o Objects) Rows(prefix []byte, backwards bool, visit func(key, value []byte) error) error {
+	r, err := (&Config{Keys: o.Keys}).newReader(o.Volume)
 	if err != nil {
 		return err
 	}

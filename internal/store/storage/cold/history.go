@@ -26,6 +26,11 @@ type Config struct {
 	Places *Places
 	Keys   *keyring.Ring
 	Cache  *Cache
+	// These are for inherited volumes, and may be zero. Origins reads them in the backup. KeptIn is
+	// the folder of Dir.FS that has the kept files, and Spoilt is told of one that is lost.
+	Origins Origins
+	KeptIn  string
+	Spoilt  func(error)
 }
 
 // History is the volumes that a copy has adopted, which are the first of those that its log names. It never changes, and is
@@ -83,6 +88,18 @@ func (k *Keying) checksum() uint64 {
 // Accepts makes sure that a volume can be the next after some others. A home asks this before its log names one.
 func (c *Config) Accepts(v *Volume, earlier []*Volume) error { return c.accepts(v, lineage(earlier)) }
 
+// AcceptsAll makes sure that some volumes can be a cell's first.
+func (c *Config) AcceptsAll(volumes []*Volume) error {
+	var earlier uint64
+	for _, v := range volumes {
+		if err := c.accepts(v, earlier); err != nil {
+			return err
+		}
+		earlier = v.extend(earlier)
+	}
+	return nil
+}
+
 func (c *Config) accepts(v *Volume, earlier uint64) error {
 	var why string
 	switch {
@@ -135,8 +152,12 @@ func (h *History) Adopt(ctx context.Context, v *Volume, own Rows, rest func() er
 	if err != nil {
 		return nil, err
 	}
-	r, err := h.openVolume(ctx, v)
+	r, err := h.newReader(v)
 	if err == nil {
+		r.indexing = true
+		err = r.readManifest(ctx)
+	}
+	if err == nil && v.Origin == "" { // Callers wait for an inherited one, so that is left to Restock.
 		err = r.stock(ctx)
 	}
 	if err != nil {

@@ -17,20 +17,33 @@ type reader struct {
 	sealer
 	volume *Volume
 	parts  []part
+	// indexing says that an inherited volume is likelier to be at its origin than in the places.
+	indexing bool
 }
 
-func (c *Config) openVolume(ctx context.Context, v *Volume) (r *reader, err error) {
+func (c *Config) openVolume(ctx context.Context, v *Volume) (*reader, error) {
+	r, err := c.newReader(v)
+	if err != nil {
+		return nil, err
+	}
+	return r, r.readManifest(ctx)
+}
+
+// newReader returns one that knows no parts yet.
+func (c *Config) newReader(v *Volume) (r *reader, err error) {
 	r = &reader{Config: c, volume: v}
 	r.sealer, err = newSealer(c.Keys, v)
-	if err != nil {
-		return nil, err
-	}
+	return r, err
+}
+
+func (r *reader) readManifest(ctx context.Context) error {
+	v := r.volume
 	plain, err := r.guide(ctx, 0, v.manifest, v.listing(), headerBytes)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	r.parts, err = parseManifest(v, plain)
-	return r, r.named(err)
+	return r.named(err)
 }
 
 // listing returns the manifest's block.
@@ -69,7 +82,7 @@ func (r *reader) guide(ctx context.Context, number int, o object, b block, local
 func (r *reader) fetchStored(ctx context.Context, number int, o object, blocks ...block) ([]byte, error) {
 	start, last := blocks[0].offset, blocks[len(blocks)-1]
 	length := last.offset + last.length - start
-	return r.Places.get(ctx, r.volume.objectName(number, o), start, length, func(stored []byte) bool {
+	return r.get(ctx, number, o, start, length, func(stored []byte) bool {
 		return len(stored) == length && !slices.ContainsFunc(blocks, func(b block) bool { return hashOf(stored[b.offset-start:][:b.length]) != b.hash })
 	})
 }

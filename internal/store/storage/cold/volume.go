@@ -38,6 +38,8 @@ type Volume struct {
 
 	// Bytes is the size of its objects in one place.
 	Bytes int64
+	// Origin is where it lies in a backup, if a restored cell has inherited it from there.
+	Origin string
 }
 
 // sums is what a volume's rows add up to.
@@ -82,6 +84,7 @@ func (v *Volume) Code(c *codec.Coder) {
 	}
 	codec.Int(c, &v.Bytes)
 	codec.Slice(c, &v.replaced, len(v.Tables), codec.Uint)
+	codec.String(c, &v.Origin)
 }
 
 // Encode returns what a period's row holds.
@@ -107,6 +110,9 @@ func (v *Volume) AddTo(digests *integrity.Digests) {
 		}
 	}
 }
+
+// Replaces reports whether any of its rows replaces or deletes an older one.
+func (v *Volume) Replaces() bool { return len(v.replaced) > 0 }
 
 // SetDigests tells a volume that has just been built what AddTo must add. Without it, the rows are taken to have replaced none.
 func (v *Volume) SetDigests(added *integrity.Digests) {

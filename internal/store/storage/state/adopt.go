@@ -42,6 +42,8 @@ type HistoryConfig struct {
 	Places func(cell.ID) *cold.Places
 	// Keys is nil, or returns nil, without encryption. Both are asked at each use.
 	Keys func() (*keyring.Ring, error)
+	// Origins may be nil if no state is ever restored.
+	Origins cold.Origins
 }
 
 // adoption is a state's progress with its volumes.
@@ -109,6 +111,7 @@ func coldHistory(segments *segment.Set, c cold.Config) (*cold.History, error) {
 // reachingPlaces is like coldConfig, for work that calls them. If it fails, the result still reads what is not encrypted.
 func (s *State) reachingPlaces(p *periods) (c cold.Config, err error) {
 	c, history := s.coldConfig(p), s.folder.Config.History
+	c.Origins, c.Spoilt = history.Origins, s.report
 	if history.Places != nil {
 		c.Places = history.Places(s.name.cell)
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
@@ -63,6 +64,9 @@ func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) 
 		s.cutRank = c.rank
 	}
 	if b.periods != nil {
+		if b.periods.inherited > s.mu.periods.inherited {
+			s.wantedAt.Store(new(time.Time)) // As for FlushNow, since the cell waits.
+		}
 		if len(b.periods.volumes) > len(s.mu.periods.volumes) {
 			s.wantFlush() // A volume is adopted only once its name is flushed.
 		}

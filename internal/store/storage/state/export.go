@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
@@ -79,6 +80,7 @@ func (x *Export) link(base Point) error {
 		}
 	}
 	x.sealed = s.sealedFiles()
+	s.fetching.recheck() // If a kept file has gone, the receiver will stand down, and must not ask here again.
 	for _, file := range x.sealed {
 		if err := s.fs.Link(s.fs.PathJoin(s.path(), file), s.fs.PathJoin(x.path, file)); err != nil {
 			return s.exportFailed(err)
@@ -244,6 +246,8 @@ func (x *Export) check(table string) error {
 		return x.readFailed(table, segment.Dir{FS: x.source.fs, Path: x.path}.CheckBlocks(n))
 	} else if index.IsFile(table) { // It is empty.
 		return x.checkRun(table, 0, 0)
+	} else if cold.IsKept(table) {
+		return x.readFailed(table, cold.CheckKept(x.source.fs, x.folder.FS.PathJoin(x.path, table)))
 	}
 	return x.readFailed(table, x.source.checkTable(x.folder.FS.PathJoin(x.path, table)))
 }

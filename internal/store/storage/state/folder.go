@@ -186,6 +186,9 @@ func Open(cfg Config) (*Folder, error) {
 	for range adopters {
 		f.workers.Go(f.runAdopter)
 	}
+	for range fetchers {
+		f.workers.Go(f.runFetcher)
+	}
 	f.workers.Go(f.runIndexer)
 	f.workers.Go(f.runScrubber)
 	f.workers.Go(f.runLoader)
@@ -422,7 +425,7 @@ func (s *State) hotBytes() (total uint64) {
 func (s *State) measure() {
 	hot := s.hotBytes()
 	s.hotSize.Store(hot)
-	s.size.Store(hot + uint64(s.segments().Size()))
+	s.size.Store(hot + uint64(s.segments().Size()+s.keptBytes.Load()))
 }
 
 func (s *State) listTables() []pebble.SSTableInfo { return slices.Concat(s.listLevels()...) }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
@@ -53,22 +54,33 @@ func (f listedFile) isSealed() bool {
 	return ok
 }
 
-// sealedFile is a segment, or a run of the index of cold keys. Either has a name that says what it holds, in any copy.
+// sealedFile has a name that says what it holds, in any copy.
 type sealedFile struct {
-	// A run's range is of volumes, and not of positions.
+	// A run's range is of volumes, and not of positions. A kept file's is a part of its hash.
 	segment.Name
-	isRun bool
+	kind sealedKind
 }
+
+// sealedKind tells a segment from a run of the index of cold keys, and from a kept file of an inherited volume.
+type sealedKind uint8
+
+const (
+	aSegment sealedKind = iota
+	aRun
+	aKeptFile
+)
 
 func parseSealed(file string) (sealedFile, bool) {
 	if above, through, digest, ok := index.ParseFile(file); ok {
-		return sealedFile{segment.Name{From: cell.Position(above), To: cell.Position(through), Digest: digest}, true}, true
+		return sealedFile{segment.Name{From: cell.Position(above), To: cell.Position(through), Digest: digest}, aRun}, true
+	} else if high, low, ok := cold.ParseKept(file); ok {
+		return sealedFile{segment.Name{From: cell.Position(high >> 1), To: cell.Position(high>>1 + 1), Digest: low}, aKeptFile}, true
 	}
 	n, ok := segment.ParseName(file)
 	return sealedFile{Name: n}, ok
 }
 
-func (f sealedFile) overlaps(o sealedFile) bool { return f.isRun == o.isRun && f.Overlaps(o.Name) }
+func (f sealedFile) overlaps(o sealedFile) bool { return f.kind == o.kind && f.Overlaps(o.Name) }
 
 // sealedFiles lists those of a state, oldest first. If it is unopened, they are as far as they can be listed.
 func (s *State) sealedFiles() []string {
@@ -80,7 +92,7 @@ func (s *State) sealedFiles() []string {
 	for _, n := range names {
 		files = append(files, n.String())
 	}
-	return files
+	return append(s.keptFiles(), files...)
 }
 
 // listFolder returns the files of some kind that can be listed in the state's folder.

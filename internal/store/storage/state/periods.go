@@ -150,7 +150,7 @@ func (f *Folder) readPeriods(db pebble.Reader) (*periods, error) {
 // coldConfig has no places and no keys.
 func (s *State) coldConfig(p *periods) cold.Config {
 	f := s.folder
-	return cold.Config{Cell: s.name.cell, Keying: p.keying, Dir: index.Dir{FS: s.fs, Path: s.path(), Pool: f.segmentFiles}, Cache: f.coldBlocks}
+	return cold.Config{Cell: s.name.cell, Keying: p.keying, Dir: index.Dir{FS: s.fs, Path: s.path(), Pool: f.segmentFiles}, Cache: f.coldBlocks, KeptIn: s.path()}
 }
 
 // openFloor finds how many volumes the state's folder has adopted. The caller releases the result.

@@ -33,10 +33,11 @@ func (s *Snapshot) reuseSealed() {
 			continue
 		}
 		held, r := slices.DeleteFunc(own.sealedFiles(), own.isSuspect), reuse{own, own.Sound() && own.doubts.Load() == 0}
-		if s.reuseFrom(own.path(), held, false, r) && r.trusted {
+		if s.reuseFrom(own.path(), held, aSegment, r) && r.trusted {
 			s.linkAll(own.path(), segment.IndexFile) // It may have none.
 		}
-		if s.reuseFrom(own.path(), held, true, r) {
+		s.reuseFrom(own.path(), held, aKeptFile, r)
+		if s.reuseFrom(own.path(), held, aRun, r) {
 			for _, file := range own.listFolder(cold.IsLocalFile) { // Each is checked as it is read, and fetched again if it is missing.
 				s.linkAll(own.path(), file)
 			}
@@ -44,22 +45,23 @@ func (s *Snapshot) reuseSealed() {
 	}
 	if f.partials[id].Load() != nil {
 		held, _ := f.FS.List(f.partialPath(id, "")) // What cannot be listed is fetched.
-		s.reuseFrom(f.partialPath(id, ""), held, false, reuse{})
-		s.reuseFrom(f.partialPath(id, ""), held, true, reuse{})
+		for _, kind := range []sealedKind{aSegment, aRun, aKeptFile} {
+			s.reuseFrom(f.partialPath(id, ""), held, kind, reuse{})
+		}
 	}
 }
 
-// reuseFrom takes either the runs among a folder's files, or the segments. It reports whether any was of use.
-func (s *Snapshot) reuseFrom(dir string, files []string, runs bool, r reuse) (used bool) {
+// reuseFrom takes those of one kind among a folder's files. It reports whether any was of use.
+func (s *Snapshot) reuseFrom(dir string, files []string, kind sealedKind, r reuse) (used bool) {
 	lacking, held := make(map[segment.Name]*listedFile), make(map[segment.Name]string)
 	var end cell.Position
 	for i := range s.files {
-		if f, ok := parseSealed(s.files[i].name); ok && f.isRun == runs && !s.files[i].held {
+		if f, ok := parseSealed(s.files[i].name); ok && f.kind == kind && !s.files[i].held {
 			lacking[f.Name], end = &s.files[i], max(end, f.To)
 		}
 	}
 	for _, file := range files {
-		if f, ok := parseSealed(file); ok && f.isRun == runs && f.To <= end {
+		if f, ok := parseSealed(file); ok && f.kind == kind && f.To <= end {
 			held[f.Name] = file
 		}
 	}
@@ -69,7 +71,7 @@ func (s *Snapshot) reuseFrom(dir string, files []string, runs bool, r reuse) (us
 			linked = append(linked, held[n])
 		}
 		// A volume with no rows adds nothing to a digest, and must still be in some run.
-		if runs && lengthOf(same.Held) != lengthOf(same.Wanted) || !s.linkAll(dir, linked...) {
+		if kind == aRun && lengthOf(same.Held) != lengthOf(same.Wanted) || !s.linkAll(dir, linked...) {
 			continue
 		}
 		for _, n := range same.Wanted {
@@ -151,6 +153,18 @@ func (s *Snapshot) planRunChecks(segments *segment.Set) {
 			s.audits = append(s.audits, func() (bool, error) { return false, s.dropCache(file) })
 		}
 		s.audits = append(s.audits, segments.Cold().Index().NewAudit(file))
+	}
+}
+
+// planKeptChecks does the same for the kept files.
+func (s *Snapshot) planKeptChecks() {
+	current := s.state.folder.Current(s.state.name.cell)
+	for _, file := range s.state.listFolder(cold.IsKept) {
+		if r := s.reused[file]; !r.trusted || r.from != current {
+			s.audits = append(s.audits, func() (bool, error) {
+				return false, cold.CheckKept(files.FromDisk(s.state.fs), s.pathOf(listedFile{name: file}))
+			})
+		}
 	}
 }
 

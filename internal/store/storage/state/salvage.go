@@ -272,7 +272,7 @@ func (s *Snapshot) inheritSegments(h *header, flushedPeriods *periods) error {
 		h.periods = flushedPeriods
 	}
 	for _, file := range old.sealedFiles() {
-		if f, _ := parseSealed(file); !f.isRun && f.To > flushed.applied.Position {
+		if f, _ := parseSealed(file); f.kind == aSegment && f.To > flushed.applied.Position {
 			continue
 		}
 		if err := next.fs.Link(next.fs.PathJoin(old.path(), file), next.fs.PathJoin(next.path(), file)); err != nil {

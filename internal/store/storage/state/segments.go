@@ -197,7 +197,10 @@ func (s *State) scrubSegments(rest func() error) error {
 	if err := check((*segment.Set).CheckIndex); err != nil {
 		return err
 	}
-	return check((*segment.Set).AuditCold)
+	if err := check((*segment.Set).AuditCold); err != nil {
+		return err
+	}
+	return s.reporting(s.scrubKept, rest)
 }
 
 // checkSuspectSegmentsLocked reads again from the disk those that have failed. An index of them that has failed is dropped, and will be
@@ -216,8 +219,8 @@ func (s *State) checkSuspectSegmentsLocked() error {
 			return err
 		}
 	}
-	if !s.isSuspect(segment.IndexFile) {
-		return nil
+	if err := s.checkSuspectKept(); err != nil || !s.isSuspect(segment.IndexFile) {
+		return err
 	}
 	return s.dropSegmentIndex()
 }

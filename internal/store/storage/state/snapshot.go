@@ -347,6 +347,7 @@ func (s *Snapshot) planAudits() {
 	})
 	s.planSegmentChecks(rows.segments)
 	s.planRunChecks(rows.segments)
+	s.planKeptChecks()
 }
 
 // Applied is the last entry whose changes are in a finished snapshot.

@@ -129,6 +129,9 @@ type State struct {
 
 	// adoption's lock is taken before merging.
 	adoption adoption
+	fetching fetching
+	// keptBytes is the size of the inherited objects in its folder.
+	keptBytes atomic.Int64
 	// indexUnused says that the index of the segments covers only some that have gone cold.
 	indexUnused atomic.Bool
 

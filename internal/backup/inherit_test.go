@@ -1,0 +1,170 @@
+package backup_test
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
+	"github.com/ferrowise/cellgate/internal/tools/long"
+)
+
+// busyAccounts have so much history that their cells inherit it.
+const busyAccounts = 3
+
+// payBusily makes transfers among them, with references that do not compress.
+func (c *cluster) payBusily(count int) (done []transfer) {
+	var all errgroup.Group
+	var mu sync.Mutex
+	all.SetLimit(128)
+	for i := range count {
+		all.Go(func() error {
+			from, to := account(i%busyAccounts), account((i+1)%busyAccounts)
+			debit, err := c.wallet.Transfer(c.t.Context(), from, to, 1, client.WithReference(rand.Text()+rand.Text()+rand.Text()+rand.Text()))
+			mu.Lock()
+			defer mu.Unlock()
+			done = append(done, transfer{from, to, debit, time.Now()})
+			return err
+		})
+	}
+	must(0, all.Wait())
+	return done
+}
+
+// checkHistory demands that the busy accounts' pages are as exported, and that some old keys give their first results.
+func (c *cluster) checkHistory(want map[string][]client.Entry, done []transfer) {
+	c.t.Helper()
+	ctx := c.t.Context()
+	for i := range busyAccounts {
+		var keys, wanted []string
+		for e, err := range c.wallet.History(ctx, account(i)) {
+			keys = append(keys, must(e, err).Key)
+		}
+		for _, e := range slices.Backward(want[account(i)]) {
+			wanted = append(wanted, e.Key)
+		}
+		if len(keys) < len(wanted) || !slices.Equal(keys[len(keys)-len(wanted):], wanted) {
+			c.t.Fatalf("account %d has %d entries, the export %d, or they differ", i, len(keys), len(wanted))
+		}
+	}
+	for i := 0; i < len(done); i += len(done) / 20 {
+		tr := done[i]
+		again, err := c.wallet.Transfer(ctx, tr.from, tr.to, 1, client.WithKey(tr.debit.Key), client.WithReference(tr.debit.Reference))
+		if err != nil || again.Version != tr.debit.Version {
+			c.t.Fatalf("%+v is replayed as %+v, %v", tr, again, err)
+		}
+	}
+}
+
+func (c *cluster) finds(code string) bool {
+	return slices.ContainsFunc(must(c.Status(c.t.Context())).Findings, func(f admin.Finding) bool { return f.Code == code })
+}
+
+// restoreFirst restores an archive, which is away for a time once the cells serve, and is removed once status allows.
+func (c *cluster) restoreFirst(folder string, want map[string][]client.Entry, done []transfer) {
+	c.t.Helper()
+	if out := c.run("restore", "--from", "file://"+folder); !strings.Contains(out, "history_borrowed") {
+		c.t.Fatal("it has loaded everything:", out)
+	}
+	must(0, os.Rename(folder, folder+".away"))
+	c.payBusily(30)
+	must(0, os.Rename(folder+".away", folder))
+	c.checkHistory(want, done)
+	await(c.t, "the history to be fetched", func() bool { return !c.finds("history_borrowed") })
+	must(0, os.RemoveAll(folder))
+}
+
+// TestColdHistoryOutlivesItsPlacesAndItsArchives restores into a cluster without places, and from that into one with new ones.
+func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	dir := t.TempDir()
+	path := func(name string) string { return filepath.Join(dir, name) }
+	must(0, os.WriteFile(path("keys"), []byte(strings.Repeat("a", 64)), 0o600))
+	start := func(places ...string) *cluster {
+		options := lab.Options{DelayScale: lab.NoDelay, ArchiveKey: path("keys")}
+		for _, place := range places {
+			options.HistoryAt, options.HistoryLocal = append(options.HistoryAt, "file://"+path(place)), time.Second
+		}
+		return newCluster(t, options)
+	}
+	export := func(name string) map[string][]client.Entry {
+		return ledgers(t, exportEntries(t, "file://"+path(name), "--archive-key", path("keys")))
+	}
+
+	c := start("near", "far")
+	c.openAccounts()
+	done := c.payBusily(6000)
+	c.checkBooks()
+	await(t, "history to go cold", func() bool { return must(c.Status(t.Context())).ColdBytes > 1<<20 })
+	c.run("backup", "start", "--to", "file://"+path("first"))
+	done = append(done, c.payBusily(300)...)
+	c.checkBooks()
+	c.run("backup", "stop")
+	c.destroy()
+	must(0, os.RemoveAll(path("near")))
+	must(0, os.RemoveAll(path("far")))
+	if _, err := try(t, "export", "entries", "--from", "file://"+path("first")); err == nil || !strings.Contains(err.Error(), "--archive-key") {
+		t.Error("an export without the key gives", err)
+	}
+	want := export("first")
+	if i := slices.IndexFunc(done, func(tr transfer) bool { return !tr.in(want) }); i >= 0 {
+		t.Fatalf("the archive lacks %+v", done[i])
+	}
+
+	c = start()
+	c.restoreFirst(path("first"), want, done)
+	c.refillEveryCopyOf(account(0))
+	c.checkHistory(want, done)
+	c.checkBooks()
+	c.run("backup", "start", "--to", "file://"+path("second"))
+	c.destroy()
+	again := export("second")
+	for id, ledger := range want {
+		if len(again[id]) < len(ledger) || !reflect.DeepEqual(again[id][:len(ledger)], ledger) {
+			t.Fatalf("the second archive has another ledger of %s", id)
+		}
+	}
+
+	c = start("new near", "new far")
+	c.restoreFirst(path("second"), again, done)
+	must(0, os.RemoveAll(path("new near")))
+	must(0, c.Kill("a"))
+	must(0, c.Start("a"))
+	c.checkHistory(again, done)
+	c.checkBooks()
+}
+
+// refillEveryCopyOf takes an inherited object from each copy of an account's cell in turn, so that each comes to have it from another.
+func (c *cluster) refillEveryCopyOf(id string) {
+	c.t.Helper()
+	var at struct{ Cell int }
+	must(0, json.Unmarshal([]byte(c.run("locate", "--json", id)), &at))
+	for _, n := range must(c.Info()).Nodes {
+		kept := func() []string {
+			return must(filepath.Glob(fmt.Sprintf("%s/state/%03d-*/inherited-*", n.DataDir, at.Cell)))
+		}
+		if len(kept()) == 0 {
+			continue
+		}
+		lost := slices.MaxFunc(kept(), func(a, b string) int { return int(must(os.Stat(a)).Size() - must(os.Stat(b)).Size()) })
+		must(0, c.Stop(n.Name))
+		must(0, os.Remove(lost))
+		must(0, c.Start(n.Name))
+		await(c.t, n.Name+" to have its object again", func() bool {
+			return slices.ContainsFunc(kept(), func(path string) bool { return filepath.Base(path) == filepath.Base(lost) }) && !c.finds("cells_unprotected")
+		})
+	}
+}

@@ -1,0 +1,257 @@
+package cold
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/files"
+	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
+)
+
+// A restored cell has volumes that lie at first only at their Origin, in the backup. Each copy fetches them: into the places,
+// or if there are none into its own folder. There an object is a kept file, which is named by its hash.
+//
+// A receipt ends that work, and is a kept file too. With that for its own folder, a copy that lacks an object is damaged.
+
+const keptPrefix = "inherited-"
+
+// Origins is like Place.Get, for one of the objects of the volume at an origin.
+type Origins func(ctx context.Context, origin string, number, offset, length int) ([]byte, error)
+
+// originPlace has one object, under any name.
+type originPlace struct {
+	get    Origins
+	origin string
+	number int
+}
+
+func (p originPlace) Get(ctx context.Context, _ string, offset, length int) ([]byte, error) {
+	return p.get(ctx, p.origin, p.number, offset, length)
+}
+
+func (originPlace) Put(context.Context, string, []byte) error { return errors.ErrUnsupported }
+
+// get returns a sound range of an object, from wherever that is.
+func (r *reader) get(ctx context.Context, number int, o object, offset, length int, sound func([]byte) bool) ([]byte, error) {
+	v, places := r.volume, r.Places
+	if v.Origin != "" {
+		if data := r.readKept(o, offset, length, sound); data != nil {
+			return data, nil
+		}
+		places = r.withOrigin(number)
+	}
+	return places.get(ctx, v.objectName(number, o), offset, length, sound)
+}
+
+// withOrigin suspects no object, since a place need not have it yet.
+func (r *reader) withOrigin(number int) *Places {
+	if r.Origins == nil {
+		return r.Places
+	}
+	p := &Places{all: []*place{{Place: originPlace{r.Origins, r.volume.Origin, number}}}}
+	switch {
+	case r.Places == nil:
+	case r.indexing:
+		p.all = append(p.all, r.Places.all...)
+	default:
+		p.all = slices.Concat(r.Places.all, p.all)
+	}
+	return p
+}
+
+// readKept returns nil unless the folder has the bytes.
+func (r *reader) readKept(o object, offset, length int, sound func([]byte) bool) []byte {
+	if r.KeptIn == "" {
+		return nil
+	}
+	path := r.keptPath(o.hash)
+	file, err := r.Dir.FS.Open(path, vfs.RandomReadsOption)
+	if errors.Is(err, fs.ErrNotExist) && (!r.HasReceipt(r.volume, true) || r.hasKept(o.hash)) {
+		return nil
+	}
+	data := make([]byte, length)
+	if err == nil {
+		err = errors.Join(immutable.ReadFull(file, data, int64(offset)), file.Close())
+	}
+	if err == nil && sound(data) {
+		return data
+	} else if r.Spoilt != nil {
+		r.Spoilt(keptFailed(path, cmp.Or(err, errAltered)))
+	}
+	return nil
+}
+
+func keptFailed(path string, err error) error {
+	if errors.Is(err, errAltered) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = fmt.Errorf("%w: %w", files.ErrDamaged, err)
+	}
+	return &immutable.Error{Path: path, Err: files.AsDamage(err)}
+}
+
+// mend is Places.mend. An inherited object that no place has is first put there, and without places it is only read.
+func (r *reader) mend(ctx context.Context, p part) (stored []byte, mended int, err error) {
+	name := r.volume.objectName(p.number, p.object)
+	stored, mended, err = r.Places.mend(ctx, name, p.object)
+	if stored != nil || r.volume.Origin == "" {
+		return stored, mended, err
+	}
+	stored, err = r.fetchObject(ctx, p)
+	if err != nil || r.Places == nil {
+		return stored, 0, err
+	}
+	if err := r.Places.put(ctx, name, stored); err != nil {
+		return stored, 0, err
+	}
+	return r.Places.mend(ctx, name, p.object)
+}
+
+func (r *reader) fetchObject(ctx context.Context, p part) ([]byte, error) {
+	return r.fetchStored(ctx, p.number, p.object, block{0, p.size, p.hash})
+}
+
+// Probe makes sure that a volume's manifest can be read at its origin, and decrypted.
+func (c Config) Probe(ctx context.Context, v *Volume) error {
+	c.Places, c.KeptIn = nil, ""
+	r, err := c.newReader(v)
+	if err == nil {
+		_, err = r.fetch(ctx, 0, v.manifest, v.listing())
+	}
+	return err
+}
+
+func keptName(h hash) string { return keptPrefix + hex.EncodeToString(h[:]) }
+
+func (c *Config) keptPath(h hash) string { return c.Dir.FS.PathJoin(c.KeptIn, keptName(h)) }
+
+// ParseKept takes the name of any file, and returns the two halves of a kept one's hash.
+func ParseKept(file string) (high, low uint64, ok bool) {
+	digits, ok := strings.CutPrefix(file, keptPrefix)
+	h, err := hex.DecodeString(digits)
+	if !ok || err != nil || len(h) != len(hash{}) || keptName(hash(h)) != file {
+		return 0, 0, false
+	}
+	return byteOrder.Uint64(h), byteOrder.Uint64(h[8:]), true
+}
+
+// IsKept reports whether a name is that of a kept file.
+func IsKept(file string) bool {
+	_, _, ok := ParseKept(file)
+	return ok
+}
+
+// CheckKept reads a kept file, and compares it with its name.
+func CheckKept(fs vfs.FS, path string) error {
+	file, err := fs.Open(path)
+	if err != nil {
+		return keptFailed(path, err)
+	}
+	defer file.Close()
+	data, err := io.ReadAll(io.LimitReader(file, maxObjectBytes))
+	if err == nil && keptName(hashOf(data)) != fs.PathBase(path) {
+		err = errAltered
+	}
+	if err != nil {
+		return keptFailed(path, err)
+	}
+	return nil
+}
+
+// receipt returns the contents of one. It says that the copy's own folder has all of a volume, or else that the places do.
+func (v *Volume) receipt(own bool) []byte {
+	return fmt.Appendf(nil, "fetched %x, into the folder: %t\n", hashOf([]byte(v.Origin)), own)
+}
+
+// HasReceipt reports whether the copy has fetched a volume into its own folder, or into the places.
+func (c *Config) HasReceipt(v *Volume, own bool) bool { return c.hasKept(hashOf(v.receipt(own))) }
+
+func (c *Config) hasKept(h hash) bool {
+	_, err := c.Dir.FS.Stat(c.keptPath(h))
+	return err == nil
+}
+
+// Keeper is how a copy lets Fetch change its folder.
+type Keeper interface {
+	// Keep durably adds a kept file, and Drop removes some in order. Neither happens while a snapshot lists them.
+	Keep(file string, data []byte) error
+	Drop(files []string) error
+	// Rest comes after each object, and ends the work with its error.
+	Rest(bytes int) error
+}
+
+// Fetch makes the copy independent of an inherited volume's origin. If it is so already, it only makes sure that no kept file has gone.
+func (c *Config) Fetch(ctx context.Context, v *Volume, k Keeper) error {
+	own := c.HasReceipt(v, true)
+	if !own && c.HasReceipt(v, false) {
+		return nil
+	}
+	r, err := c.openVolume(ctx, v)
+	if err != nil {
+		return err
+	}
+	if c.Places == nil {
+		return r.fetchIntoFolder(ctx, k, own)
+	}
+	if err := r.fetchIntoPlaces(ctx, k); err != nil {
+		return err
+	}
+	unneeded := []string{keptName(hashOf(v.receipt(true)))}
+	for _, p := range r.objects() {
+		unneeded = append(unneeded, keptName(p.hash))
+	}
+	if err := k.Drop(unneeded); err != nil {
+		return err
+	}
+	return k.Keep(keptName(hashOf(v.receipt(false))), v.receipt(false))
+}
+
+func (r *reader) fetchIntoFolder(ctx context.Context, k Keeper, whole bool) error {
+	for _, p := range r.objects() {
+		if r.hasKept(p.hash) {
+			continue
+		} else if whole {
+			return keptFailed(r.keptPath(p.hash), fs.ErrNotExist)
+		}
+		stored, err := r.fetchObject(ctx, p)
+		if err == nil {
+			err = k.Keep(keptName(p.hash), stored)
+		}
+		if err := cmp.Or(err, k.Rest(p.size)); err != nil {
+			return err
+		}
+	}
+	if whole {
+		return nil
+	}
+	return k.Keep(keptName(hashOf(r.volume.receipt(true))), r.volume.receipt(true))
+}
+
+// fetchIntoPlaces leaves the receipt in the places too, so that the cell's other copies need not read it all again.
+func (r *reader) fetchIntoPlaces(ctx context.Context, k Keeper) error {
+	receipt := r.volume.receipt(false)
+	name := fmt.Sprintf("%s/receipt-%x", r.volume.Folder(), hashOf(receipt))
+	lacks := func(p *place) bool {
+		_, err := p.get(ctx, name, 0, len(receipt), func(data []byte) bool { return slices.Equal(data, receipt) })
+		return err != nil
+	}
+	if !slices.ContainsFunc(r.Places.all, lacks) {
+		return nil
+	}
+	objects := r.objects()
+	for _, i := range rand.Perm(len(objects)) {
+		_, _, err := r.mend(ctx, objects[i])
+		if err := cmp.Or(err, k.Rest(objects[i].size)); err != nil {
+			return err
+		}
+	}
+	return r.Places.put(ctx, name, receipt)
+}

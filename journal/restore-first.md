@@ -1,0 +1,3 @@
+# A restore that serves first
+
+## Measured
