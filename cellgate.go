@@ -32,6 +32,9 @@ type App struct {
 	// The Machine reads that record from its Tx, which shows in which epoch the write was made.
 	Inquiry func(body []byte) []byte
 
+	// Describe names a command or a query that is quarantined: its endpoint, and whose it is. An operation
+	// is closed once several of its calls have been quarantined, so without this each new one restarts a store.
+	Describe func(body []byte) (operation, subject string)
 	// CheckID lets `locate` refuse an id. Its error reads on from "the id".
 	CheckID func(id string) error
 	// Tables describes the state for people and other systems. `cell lost` lists the

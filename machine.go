@@ -71,7 +71,7 @@ const MaxEntryBytes = 7 << 20
 // Bad input is answered in the result. An error that comes from reading the state means that
 // the copy is not sound, and any other counts as ErrMachine. That or a panic is logged, and
 // costs only its call: a write is undone and the Machine opened again, a request gets 503, and
-// anything else is tried again.
+// anything else is tried again. A call that takes a second, or keeps taking memory, restarts its store and is quarantined.
 //
 // The bytes that a call returns need last only until the next call, so they may be a row, or a buffer that is reused.
 type Machine interface {

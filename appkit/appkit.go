@@ -145,10 +145,11 @@ func New(name string, ops ...Op) cellgate.App {
 		Open: func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
 			return open(id, byName, state)
 		},
-		Schema:  schema,
-		Final:   func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
-		Inquiry: func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
-		Tables:  []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
+		Schema:   schema,
+		Final:    func(result []byte) bool { return len(result) > 0 && result[0] != unrecorded },
+		Describe: describeCommand,
+		Inquiry:  func(body []byte) []byte { return append([]byte{inquire}, body[1:]...) },
+		Tables:   []cellgate.Table{{Name: "records", Columns: []string{"id", "name", "value"}, Row: recordRow, Deleted: func(key []byte) ([]any, error) { return recordRow(key, nil) }}},
 	}
 	for _, op := range ops {
 		if _, taken := byName[op.name]; taken {

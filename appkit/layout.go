@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net/http"
+	"strconv"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
@@ -156,4 +157,17 @@ func decode(buf []byte, code func(*codec.Coder)) error {
 	k := codec.Reader(buf)
 	code(&k)
 	return k.Done()
+}
+
+// describeCommand implements cellgate.App.Describe.
+func describeCommand(body []byte) (operation, subject string) {
+	var c command
+	if decode(body, c.code) != nil {
+		return "", ""
+	}
+	subject = "of " + strconv.Quote(c.id)
+	if c.key != "" {
+		subject += " with key " + strconv.Quote(c.key)
+	}
+	return c.op, subject
 }

@@ -25,6 +25,7 @@ var (
 		"cell move 17 --home e": 0, "site evacuate c": 0, "site restore c": 0, "rebalance": 0, "hold --reason x": 0, "release": 0, "stop": 0,
 		"store add store-a1": 0, "store drain store-a1": 0, "store retire store-a1": 3, "site add a": 0, "site drain a": 0, "site retire a": 3,
 		"cell force 17": 3, "cell force --all": 3, "cell sign-off --all --reason x": 3, "cell sign-off 17 --reason x": 3, "recover": 3, "found": 3, "backup stop": 0,
+		"quarantine retry 1": 3, "quarantine drop 1": 3,
 	}
 	localDryRuns = map[string]int{
 		"cell accept 17 --name HOME --dir LAB": 1, "cell discard 17 --name HOME --dir LAB": 0, "import LAB/accounts.csv": 0,

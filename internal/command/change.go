@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/user"
+	"slices"
 	"strconv"
 	"time"
 
@@ -45,7 +46,7 @@ func changeCommandBy(cmd *cobra.Command, req *admin.Change, prepare func(args []
 	)
 	flags := cmd.Flags()
 	addChangeFlags(cmd, req)
-	moves := req.Op != failover.OpHold && req.Op != failover.OpRelease && req.Op != failover.OpStop && req.Op != failover.OpSignOff
+	moves := !slices.Contains([]failover.Op{failover.OpHold, failover.OpRelease, failover.OpStop, failover.OpSignOff, failover.OpRetry, failover.OpDrop}, req.Op)
 	if moves {
 		flags.BoolVar(&noWait, "no-wait", false, "return once the change is recorded")
 		flags.DurationVar(&timeout, "timeout", 0, "stop waiting after this long; the work goes on")

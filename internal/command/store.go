@@ -2,20 +2,28 @@ package command
 
 import (
 	"context"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/store"
+	"github.com/ferrowise/cellgate/internal/sys/watchdog"
 )
 
 func storeCommand(app cellgate.App) *cobra.Command {
 	var memoryMiB uint32
 	var logMiB uint16
+	var crash *quarantine.Verdict
 	run := func(ctx context.Context, n *node.Node) error {
+		if crash != nil {
+			return store.Testify(n, *crash)
+		}
 		// Go would otherwise spend its time collecting what cannot be freed.
 		debug.SetMemoryLimit(max(debug.SetMemoryLimit(-1), 2*int64(memoryMiB)<<20))
 		return store.Run(ctx, n, app.In(n.Config().Topology().Regions), store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
@@ -27,6 +35,16 @@ func storeCommand(app cellgate.App) *cobra.Command {
 			"On SIGTERM it has its cells moved to other stores before it stops.",
 		Example: "  cellgate store --config /etc/cellgate/cluster.yaml --name a-store-1",
 	}, cell.RoleStore, run)
+	if asNode := cmd.RunE; watchdog.IsMonitor() {
+		cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+			signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM) // A supervisor signals both processes, and this one must outlast its store.
+			crash, err = watchdog.AwaitCrash(store.Describer(app))
+			if crash == nil {
+				return err
+			}
+			return asNode(cmd, args)
+		}
+	}
 	cmd.Flags().Uint32Var(&memoryMiB, "memory-mib", 0, "keep `N` MiB of cache, buffers and accounts (default 3/8 of the memory)")
 	cmd.Flags().Uint16Var(&logMiB, "log-mib", 0, "trim the log when it is above `N` MiB (default 1024)")
 	cmd.AddCommand(storePlacementCommands()...)

@@ -35,6 +35,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
 			s.ColdBytes = c.health.coldBytes(v.local)
+			s.Quarantine = c.describeQuarantine(v)
 			s.BackupOptional = c.node.Config().Backup == config.NoBackup
 			c.describeRemains(v, s.Regions)
 			own := c.node.Incarnation().ID

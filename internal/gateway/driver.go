@@ -21,6 +21,8 @@ type driver struct {
 	lastWait atomic.Int64
 	// readNow and readBefore count the requests of the present turn and of the last.
 	readNow, readBefore atomic.Int32
+	// firstNote is the one that its requests try first.
+	firstNote int
 	// core is only for use within a step, but for its counts.
 	core *dispatcher
 }
@@ -43,7 +45,7 @@ func (g *gateway) startDriver(loop *eventloop.Loop) eventloop.Worker {
 	d := &dispatcher{gateway: g}
 	d.pages.entryBytes, d.pages.behind = usualEntryBytes, loop.Behind
 	d.counts.successes = make([]uint64, len(g.api.endpoints))
-	return &driver{Shard: g.shards.Add(loop, d), core: d}
+	return &driver{Shard: g.shards.Add(loop, d), core: d, firstNote: g.watch.firstNote()}
 }
 
 // driverOf is for the connection's holder.

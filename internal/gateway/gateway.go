@@ -68,6 +68,7 @@ type environment struct {
 	log     *slog.Logger
 	metrics prometheus.Registerer
 	links   shard.Config
+	watch   *parseWatch
 }
 
 type gateway struct {

@@ -128,6 +128,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	if p != nil {
 		return p
 	}
+	r.watch, r.firstNote = g.watch, x.driver.firstNote
 	if unheard && x.endpoint.needsCell() && x.endpoint.Kind != cellgate.Read {
 		x.namedBody = r.bodyFor(cellgate.Caller{Name: string(who.kind), Tenant: r.caller.Tenant}, x.endpoint, g.config().Topology().Regions)
 	}
@@ -200,6 +201,8 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 	switch {
 	case e.Name == "cells":
 		a.setJSON(append(a.body, g.cellsJSON()...))
+	case e.Name == "healthz" && g.watch.halted():
+		return errHalted
 	case e.Name == "readyz" && !g.ready():
 		return errNotReady
 	default:

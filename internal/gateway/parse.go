@@ -25,7 +25,11 @@ const maxQuotedBytes = 64
 // refused: a caller who sent it expects it to have an effect.
 type request struct {
 	endpoint *endpoint
+	target   []byte
 	path     path
+	// These say where its Parse is to be noted.
+	watch     *parseWatch
+	firstNote int
 	// These lose each part as it is taken.
 	headers headers
 	text    []byte
@@ -50,12 +54,13 @@ var requests = sync.Pool{New: func() any { return new(request) }}
 
 func newRequest(a *api, target, body []byte) *request {
 	r := requests.Get().(*request)
-	r.path, r.headers.names, r.text = splitPath(target), a.headers, body
+	r.target, r.path, r.headers.names, r.text = target, splitPath(target), a.headers, body
 	return r
 }
 
 func (r *request) release() {
 	r.path, r.headers, r.text, r.query, r.problem = path{}, headers{}, nil, r.query[:0], nil
+	r.target, r.watch = nil, nil
 	r.command, r.events, r.caller, r.callerTaken = cellgate.Command{}, nil, cellgate.Caller{}, false
 	requests.Put(r)
 }
@@ -87,7 +92,7 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 	var stamp uint64
 	var stamped bool
 	if e.needsCell() {
-		*cmd = e.Parse(r)
+		*cmd = r.watch.parse(r, r.firstNote)
 		if cmd.Check != nil {
 			if err := cmd.Check(regions); err != nil {
 				r.Fail("%v", err)

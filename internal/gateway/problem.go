@@ -34,6 +34,7 @@ var (
 	errUnread       = errOverloaded.because("too many of this connection's answers are unread")
 	errLongHeader   = &problem{431, "too_large", "the request line and headers must be at most 16 KiB"}
 	errInternal     = &problem{500, "internal_error", "the gateway failed, and the request was not applied"}
+	errHalted       = &problem{503, "not_ready", "one of this gateway's loops is halted"}
 	errNotReady     = &problem{503, "not_ready", "this gateway is stopping, or can reach too few homes"}
 	errUnknown      = &problem{504, "outcome_unknown", "the write may have been applied, or may yet be; send it again with the same key"}
 )
@@ -48,6 +49,7 @@ var refusals = [...]*problem{
 	route.CutOff:       {503, "cell_unavailable", "this gateway's site is cut off from the others, and the request was not applied; try another site"},
 	route.DiskFull:     {503, "cell_unavailable", "a disk that holds the cell is full or too slow, and the request was not applied; reads still work"},
 	route.NoHistory:    {503, "history_unavailable", "the request needs old history, which its storage has not given in time, and was not applied"},
+	route.Quarantined:  errQuarantined,
 	route.TooLarge:     errTooLarge.because("the request would read, change or return more than a cell allows, and was not applied"),
 }
 

@@ -30,6 +30,10 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	}
 	defer poller.Close()
 
+	watch, err := newParseWatch(n)
+	if err != nil {
+		return err
+	}
 	peers := wire.New(n)
 	g := newGateway(environment{
 		config:  n.Config,
@@ -37,6 +41,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		self:    n.Self,
 		log:     n.Log,
 		metrics: n.Metrics,
+		watch:   watch,
 		links:   shard.OnWire(n, peers, poller, round),
 	}, app, o)
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {
@@ -49,12 +54,14 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	n.ReportReadiness(g.surelyReady)
+	n.ReportLiveness(func() bool { return !watch.halted() })
 	n.ReportRoom(g.hasRoom)
 	n.KeepStores(g.shards.Route)
 
 	var wg sync.WaitGroup
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
 	wg.Go(func() { g.shards.FollowLayout(serving) })
+	wg.Go(func() { watch.run(serving, n) })
 	wg.Go(func() { g.reportTraffic(serving, n) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)

@@ -17,6 +17,7 @@ func (g *gateway) reportTraffic(ctx context.Context, n *node.Node) {
 	for range clock.Every(ctx, reportEvery) {
 		report := &msg.Traffic{Span: time.Since(since), Health: n.Health(g.links.Connected), Site: n.Self.Site}
 		report.Tallies, report.Top = g.adminWrites.recent(time.Now()), g.sampler.take(g.config().Topology())
+		report.Health.Barred = g.watch.reported(g.config().Topology(), g.version())
 		if g.ready() {
 			report.Health.Ready = 1
 		}

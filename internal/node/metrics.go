@@ -88,7 +88,11 @@ func (n *Node) metricsHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes}))
 	// It depends on no other node, and passes while data is opened: a restart would only make those slower.
-	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		if live := n.live.Load(); live != nil && !(*live)() {
+			http.Error(w, "a worker is halted", http.StatusServiceUnavailable)
+		}
+	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if ready := n.ready.Load(); ready == nil || !(*ready)() {
 			http.Error(w, "not ready", http.StatusServiceUnavailable)
@@ -119,3 +123,6 @@ func (n *Node) metricsHandler() http.Handler {
 	})
 	return mux
 }
+
+// ReportLiveness has /healthz ask live, which must not wait.
+func (n *Node) ReportLiveness(live func() bool) { n.live.Store(&live) }

@@ -54,21 +54,21 @@ type Node struct {
 	// configured is Self without the overrides.
 	configured config.Node
 	// plainHTTP is as it was at the start, since callers cannot follow a change at one instant.
-	plainHTTP      bool
-	up             func()
-	logQueue       *LogQueue
-	current        atomic.Pointer[settings]
-	sources        sources
-	reloads        reloads
-	routes         atomic.Pointer[func(cell.ID) cell.Route]
-	refusals       refusals
-	membership     membership
-	reloadFailed   prometheus.GaugeFunc
-	ready, hasRoom atomic.Pointer[func() bool]
-	started        time.Time
-	mirror         files.Mirror
-	mended         atomic.Pointer[func(error)]
-	claim          io.Closer // Nil for a gateway.
+	plainHTTP            bool
+	up                   func()
+	logQueue             *LogQueue
+	current              atomic.Pointer[settings]
+	sources              sources
+	reloads              reloads
+	routes               atomic.Pointer[func(cell.ID) cell.Route]
+	refusals             refusals
+	membership           membership
+	reloadFailed         prometheus.GaugeFunc
+	live, ready, hasRoom atomic.Pointer[func() bool]
+	started              time.Time
+	mirror               files.Mirror
+	mended               atomic.Pointer[func(error)]
+	claim                io.Closer // Nil for a gateway.
 
 	stop context.CancelFunc
 	wg   sync.WaitGroup

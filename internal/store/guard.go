@@ -42,6 +42,7 @@ func guardApp(app cellgate.App) cellgate.App {
 	if app.AccessHints.Keys != nil {
 		app.AccessHints.Keys = guardedGuesser{app.AccessHints.Keys}
 	}
+	app.Describe = Describer(app)
 	app.Tables = slices.Clone(app.Tables)
 	for i, t := range app.Tables {
 		app.Tables[i].Row = func(key, value []byte) (_ []any, err error) {

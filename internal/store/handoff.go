@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
+	"github.com/ferrowise/cellgate/internal/sys/watchdog"
 )
 
 // A worker hands a cell to another between two of its turns. The messages in its inbox go along, so that they stay in
@@ -217,7 +218,7 @@ func onWorkers(ctx context.Context, workers []*worker, t task, f func(*replica.G
 
 // standAside is the life of the worker that borrows cells.
 func (w *worker) standAside(ctx context.Context) {
-	w.out = w.net.NewSendBuffer()
+	w.out, w.note.Goroutine = w.net.NewSendBuffer(), watchdog.Goroutine()
 	var again <-chan time.Time
 	for {
 		select {

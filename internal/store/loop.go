@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/sys/watchdog"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
@@ -69,6 +70,8 @@ type loop struct {
 	*agenda
 	out  *wire.SendBuffer
 	wake chan struct{}
+	// goroutine is its number, which tells the watchdog where a worker's call is running.
+	goroutine uint64
 	// claimed has the workers of its present job.
 	claimed []*worker
 }
@@ -82,7 +85,7 @@ func newPoller() (poll.Poller, error) {
 
 // runLoop is one of the store's loops.
 func (s *store) runLoop(ctx context.Context) {
-	l := &loop{store: s, agenda: &s.agenda, out: s.net.NewSendBuffer(), wake: make(chan struct{}, 1)}
+	l := &loop{store: s, agenda: &s.agenda, out: s.net.NewSendBuffer(), wake: make(chan struct{}, 1), goroutine: watchdog.Goroutine()}
 	l.mu.Lock()
 	for ctx.Err() == nil || len(l.writes) > 0 { // Net.Close waits for each write.
 		switch {
@@ -229,6 +232,7 @@ func (l *loop) giveTurns() {
 	l.claimTurns()
 	l.unlocked(func() {
 		for _, w := range l.claimed {
+			w.note.Goroutine = l.goroutine
 			w.more = w.turn(l.out)
 		}
 		l.out.Commit() // Before another loop can send what comes after.
@@ -283,6 +287,7 @@ func (w *worker) choresOverdue(now time.Duration) bool {
 func (l *loop) doChores(w *worker) {
 	w.listed = true
 	l.unlocked(func() {
+		w.note.Goroutine = l.goroutine
 		w.more = w.choresAlone(l.out)
 		l.out.Commit()
 	})

@@ -2,6 +2,7 @@ package store
 
 import (
 	"sync"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
@@ -55,6 +56,8 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			case s.reserves <- m:
 			default:
 			}
+		case *msg.Runaways, *msg.Quarantine:
+			s.withWarden(func(w *replica.Warden, now time.Duration) { w.Step(now, from.Node, m) })
 		case *msg.Subscribe:
 			s.controlPlane.hearSubscribe(now, from, m)
 		case *msg.Bundle:

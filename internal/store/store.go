@@ -75,6 +75,7 @@ type store struct {
 	shedder      shedder
 	postponer    postponer
 	controlPlane controlPlane
+	containment  containment
 	metrics      metrics
 	faults       diskFaults
 	// reserves has the reservation that waits to be saved, if any.
@@ -105,12 +106,18 @@ type Limits struct {
 
 // Run runs a store until ctx ends, when it first hands its cells over.
 func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) error {
-	return newStore(n, app).run(ctx, limits)
+	s := newStore(n, app)
+	if err := s.startWatch(); err != nil {
+		return err
+	}
+	err := s.run(ctx, limits)
+	s.containment.monitor.Stop()
+	return err
 }
 
 func newStore(n *node.Node, app cellgate.App) *store {
 	s := &store{node: n, app: guardApp(app), self: cell.Proc{Store: n.Self.ID, Boot: newBootID()}, site: n.Self.Site, net: wire.New(n), pacer: newPacer()}
-	s.memoryBytes = node.MemoryBytes()
+	s.memoryBytes, s.containment.warden = node.MemoryBytes(), s.newWarden()
 	for range workerCount() {
 		s.workers = append(s.workers, newWorker(s))
 	}
@@ -189,6 +196,7 @@ func (s *store) serve(ctx context.Context) error {
 		return err
 	}
 	n.ReportReadiness(s.ready)
+	n.ReportLiveness(s.healthy)
 	n.Log.Info("store started", "boot", s.self.Boot, "workers", len(s.workers))
 
 	var wg sync.WaitGroup
@@ -197,6 +205,7 @@ func (s *store) serve(ctx context.Context) error {
 	}
 	wg.Go(func() { s.aside.standAside(running) })
 	wg.Go(func() { s.tick(running) })
+	wg.Go(func() { s.watch(running) })
 	wg.Go(func() { s.pacer.follow(running) })
 	wg.Go(func() { s.followCrowding(running) })
 	wg.Go(func() { s.tendHeap(running) })
@@ -231,6 +240,7 @@ func (s *store) openCopies() {
 	for _, w := range s.everyWorker {
 		w.group = replica.NewGroup(clock.Now(), s.self, w, shares[w])
 		w.inUse.Store(true)
+		w.group.ScreenWith(w.screen())
 		w.group.HashKeysWith(func(key []byte) uint64 { return maphash.Bytes(seed, key) })
 	}
 }

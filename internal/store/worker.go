@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -72,6 +73,7 @@ type worker struct {
 	// choresSince is when it first put off the chores that it still has, or zero.
 	choresSince time.Duration
 	group       *replica.Group
+	note        *quarantine.Note
 	out         *wire.SendBuffer
 	tally       tally
 	batch       []arrival
@@ -99,7 +101,7 @@ func workerCount() int {
 }
 
 func newWorker(s *store) *worker {
-	w := &worker{store: s, index: len(s.workers), tasks: make(chan task, 2*cell.Count)}
+	w := &worker{store: s, index: len(s.workers), note: new(quarantine.Note), tasks: make(chan task, 2*cell.Count)}
 	w.join(&s.sets, 1<<w.index)
 	return w
 }

@@ -3,6 +3,8 @@
 package service
 
 import (
+	"strconv"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet"
@@ -44,15 +46,32 @@ var App = cellgate.Regional(cellgate.App{
 		endpoint("name_currency", "PUT", "/v1/admin/currency", wallet.OpNameCurrency),
 		endpoint("currency", "GET", "/v1/admin/currency", wallet.OpCurrency),
 	},
-	Headers: []string{headerIfMatch, headerWait},
-	Final:   wallet.Lasting,
-	Inquiry: wallet.Inquiry,
-	CheckID: wallet.CheckName,
-	Tables:  wallet.Tables,
-	Audit:   &cellgate.Audit{Summarize: summarize, Checkpoint: checkpoint, SummarizeSince: summarizeSince, Reconcile: reconcile},
+	Headers:  []string{headerIfMatch, headerWait},
+	Final:    wallet.Lasting,
+	Inquiry:  wallet.Inquiry,
+	Describe: describeCommand,
+	CheckID:  wallet.CheckName,
+	Tables:   wallet.Tables,
+	Audit:    &cellgate.Audit{Summarize: summarize, Checkpoint: checkpoint, SummarizeSince: summarizeSince, Reconcile: reconcile},
 })
 
+// endpointNames has each operation's, once App is made.
+var endpointNames = map[wallet.Op]string{}
+
+func describeCommand(body []byte) (operation, subject string) {
+	var c wallet.Command
+	if c.Decode(body) != nil {
+		return "", ""
+	}
+	subject = "of " + strconv.Quote(c.Account)
+	if c.Key != "" {
+		subject += " with key " + strconv.Quote(c.Key)
+	}
+	return endpointNames[c.Op], subject
+}
+
 func endpoint(name, method, path string, op wallet.Op, scopes ...string) cellgate.Endpoint {
+	endpointNames[op] = name
 	kind := cellgate.Read
 	if op.Keyed() {
 		kind = cellgate.KeyedWrite

@@ -10,11 +10,11 @@ func TestACellThatHasLeftNeedNotWaitForAnotherStore(t *testing.T) {
 	s := soundStatus()
 	c := &s.Cells[0]
 	c.Home, c.Standby, c.Settled, c.Wait = "a", "b", false, failover.WaitStore
-	for req, want := range map[failover.Request]int{
+	for req, want := range map[*failover.Request]int{
 		{Op: failover.OpDrain, Store: "gone"}: 1, {Op: failover.OpDrain, Store: "s"}: 0,
 		{Op: failover.OpEvacuate, Site: "c"}: 1, {Op: failover.OpEvacuate, Site: "b"}: 0, {Op: failover.OpRebalance}: 0,
 	} {
-		if p, err := progress(req, []int{0}, s, s); err != nil || p.Done != want {
+		if p, err := progress(*req, []int{0}, s, s); err != nil || p.Done != want {
 			t.Errorf("%+v: %+v, %v", req, p, err)
 		}
 	}

@@ -63,7 +63,7 @@ func (s *Status) Check() error { return refuse(s.Diagnose(), Outage) }
 func (s *Status) SafeToRestart() error {
 	// A new program may be the cure of these, so they must not hold up its restarts.
 	ofProgram := func(f Finding) bool {
-		return f.Code == codeMessagesStalled || f.Code == codeTimersFailing ||
+		return f.Code == codePoison || f.Code == codeMessagesStalled || f.Code == codeTimersFailing ||
 			f.Code == codeOutsideRegion && !slices.ContainsFunc(s.Regions, Region.isLeaving)
 	}
 	return refuse(slices.DeleteFunc(s.Diagnose(), ofProgram), Outage, Risk)

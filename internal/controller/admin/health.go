@@ -21,6 +21,7 @@ var Rules = []Rule{
 	{"restore_unfinished", Outage, when((*Status).Restoring, "a restore keeps cells closed to callers; if `cellgate restore` has ended, run it again")},
 	{"no_gateway", Outage, noGateway},
 	{"requests_failing", Outage, requestsFailing},
+	{codePoison, Outage, poison},
 	{codeMessagesStalled, Outage, messagesStalled},
 	{codeTimersFailing, Outage, timersFailing},
 	{"certificate_expired", Outage, nodes("no new connection can be made, as a certificate has run out", func(n Node) bool { return n.CertificateSeconds <= 0 })},

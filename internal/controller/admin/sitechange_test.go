@@ -74,8 +74,8 @@ func TestANewSiteGetsNoCellsWhileAGatewayCannotReachIt(t *testing.T) {
 		Stores:  []Store{{Name: "a1", Site: "a"}, {Name: "a2", Site: "a", Unused: true}, {Name: "d1", Site: "d", Unused: true}},
 		Rollout: Rollout{Revision: 2, Revisions: map[string]uint64{"a1": 2, "gateway": 1}},
 	}
-	for req, refused := range map[failover.Request]bool{{Site: "d"}: true, {Store: "d1"}: true, {Store: "a2"}: false} {
-		if err := s.CheckNewSite(req); (err != nil) != refused {
+	for req, refused := range map[*failover.Request]bool{{Site: "d"}: true, {Store: "d1"}: true, {Store: "a2"}: false} {
+		if err := s.CheckNewSite(*req); (err != nil) != refused {
 			t.Errorf("%+v: %v", req, err)
 		}
 	}

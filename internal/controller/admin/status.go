@@ -52,7 +52,8 @@ type Status struct {
 	// BackupOptional says that the member's configuration has `backup: none`.
 	BackupOptional bool `json:"backup_optional,omitempty"`
 	// ColdBytes is the size of the history that has left the stores, in one of its places.
-	ColdBytes uint64 `json:"cold_bytes"`
+	ColdBytes  uint64     `json:"cold_bytes"`
+	Quarantine Quarantine `json:"quarantine"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
 	// Waits is what GroupWaits makes of the cells.

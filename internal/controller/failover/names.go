@@ -76,6 +76,8 @@ const (
 	OpFinalize  = operator.OpFinalize
 	OpNote      = operator.OpNote
 	OpBackup    = operator.OpBackup
+	OpRetry     = operator.OpRetry
+	OpDrop      = operator.OpDrop
 
 	CodeInvalid = operator.CodeInvalid
 	CodeUnsafe  = operator.CodeUnsafe

@@ -86,6 +86,7 @@ type Member struct {
 	doubt       doubt
 	vouchers    vouchers
 	pending     []pendingChange
+	listed      listing
 
 	stores, gateways audience
 	census           census
@@ -171,8 +172,13 @@ func (m *Member) Step(now time.Duration, from msg.Addr, message msg.Message) {
 	case *msg.Records:
 		m.coordinator.HearRecords(now, from.Node, v)
 		m.heardRecords = true
+	case *msg.Runaways:
+		m.recordVerdicts(v.Verdicts)
 	case *msg.Subscribe:
 		if from.Node.Role() == cell.RoleStore {
+			if v.Sum != m.stores.Sum() { // It may have just started, and needs the list before it is given a cell.
+				m.sendList(from)
+			}
 			m.stores.Subscribe(now, from, v)
 		} else {
 			m.gateways.Subscribe(now, from, v)
@@ -197,6 +203,7 @@ func (m *Member) Tick(now time.Duration) {
 	m.countSubscribers(now)
 	m.reserve(now)
 	m.maybeVouch(now)
+	m.maybeSendList(now)
 	// A booting member has no table. Its silence sends gateways to another.
 	if !m.raft.Status().Booting {
 		if m.heardRecords || m.publishedPastSeed != m.raft.PastSeed() {

@@ -66,10 +66,12 @@ const (
 	DiskFull
 	// NoHistory means that the request needs a row of cold history, and that no place has given it.
 	NoHistory
+	// Quarantined means that the request, or others like it, hung or killed a store.
+	Quarantined
 )
 
 func (o Outcome) String() string {
-	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable"}[o]
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable", "quarantined"}[o]
 }
 
 // Answer ends a request.

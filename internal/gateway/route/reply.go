@@ -75,6 +75,8 @@ func (d *Dispatcher) onReply(from cell.NodeID, m *msg.Reply) {
 		d.onStandbySetback(j, d.link(a.store), m.Status)
 	case wasCurrent && m.TooLarge:
 		d.conclude(j, d.refuse(j, TooLarge))
+	case wasCurrent && m.Quarantined:
+		d.conclude(j, d.refuse(j, Quarantined))
 	case wasCurrent && m.DiskFull:
 		d.conclude(j, d.refuse(j, DiskFull))
 	case wasCurrent && m.Status == msg.NoHistory:
@@ -102,7 +104,10 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 		d.link(a.store).rest.strikes = 0
 	}
 	answer.Shared = m.Shared
-	lasting := !j.Write || d.cfg.Lasting(m.Body)
+	if m.Quarantined {
+		answer = d.refuse(j, Quarantined)
+	}
+	lasting := !m.Quarantined && (!j.Write || d.cfg.Lasting(m.Body))
 	if j.inquires(a) {
 		switch original, ok := j.doubted(); {
 		case !ok || !lasting:

@@ -106,6 +106,8 @@ type Reply struct {
 	// Accounts has the hot accounts of the reply's cell, whose widths replace Band.Hot. Tenants, unless it is empty,
 	// replaces Band.All, and its last is for every tenant that it does not list. Neither is ever changed.
 	Accounts, Tenants []Share
+	// Quarantined says that the call is barred. It goes with Unavailable, or with Done if the home has committed that the write's key has no result.
+	Quarantined bool
 }
 
 // Subscribe asks a member or a store for changes from now on, and is repeated
@@ -230,6 +232,7 @@ func (m *Reply) code(c *codec.Coder) {
 	}
 	codec.Slice(c, &m.Accounts, MaxShares, codeShare)
 	codec.Slice(c, &m.Tenants, MaxShares, codeShare)
+	codec.Bool(c, &m.Quarantined)
 }
 
 func (m *Subscribe) code(c *codec.Coder) {

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/clustertime"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
@@ -49,10 +50,12 @@ type Health struct {
 	Clock    clustertime.Reading
 	// History is a store's.
 	History HistoryHealth
+	// Barred has up to MaxBarred of the requests that gateways refuse, since their Parse has run away.
+	Barred []quarantine.Verdict
 }
 
-// MaxStalls bounds a Health's list of them.
-const MaxStalls = 8
+// MaxStalls and MaxBarred bound a Health's lists of those.
+const MaxStalls, MaxBarred = 8, 4
 
 // Stall is a cell that serves, and has taken none of another's messages for a time.
 type Stall struct {
@@ -88,7 +91,9 @@ func (h Health) Plus(o Health) Health {
 	}
 	outdated := slices.Concat(h.Outdated, o.Outdated)
 	slices.Sort(outdated)
+	barred := slices.Concat(h.Barred, o.Barred)
 	return Health{
+		Barred:    barred[:min(len(barred), MaxBarred)],
 		Processes: h.Processes + o.Processes, Ready: h.Ready + o.Ready, ReloadFailed: h.ReloadFailed + o.ReloadFailed,
 		Rollout:  h.Rollout.Plus(o.Rollout),
 		Builds:   addBuilds(h.Builds, o.Builds),
@@ -128,4 +133,5 @@ func codeHealth(c *codec.Coder, h *Health) {
 	codec.Slice(c, &h.Outdated, MaxRolloutNames, codec.String)
 	codec.Struct(c, &h.Clock, clustertime.CodeReading)
 	codec.Struct(c, &h.History, codeHistoryHealth)
+	codec.Slice(c, &h.Barred, MaxBarred, quarantine.CodeVerdict)
 }

@@ -98,6 +98,8 @@ const (
 	kindEpochQuery
 	kindSegmentQuery
 	kindSegmentPart
+	kindRunaways
+	kindQuarantine
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -162,6 +164,8 @@ var kinds = [...]struct {
 	kindBackupReport:  {func() Message { return new(BackupReport) }, byStore, LaneMain},
 	kindBackupRelay:   {func() Message { return new(BackupRelay) }, byController, LaneMain},
 	kindRestore:       {func() Message { return new(Restore) }, byController, LaneBulk},
+	kindRunaways:      {func() Message { return new(Runaways) }, byStore, LaneMain},
+	kindQuarantine:    {func() Message { return new(Quarantine) }, byController, LaneMain},
 	kindReserve:       {func() Message { return new(Reserve) }, byController, LaneMain},
 }
 

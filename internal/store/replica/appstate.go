@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -19,8 +20,8 @@ type appState struct {
 	reader kv.Reader
 	layers kv.Layered
 	tx     kv.Tx
-	// inStore says that the store's code is running, and not the application's.
-	inStore bool
+	// note has the call, and says whether the store's code is running or the application's.
+	note *quarantine.Note
 	// failure is the first error that the call was given.
 	failure error
 	// values has the call's first copies, up to used.
@@ -64,16 +65,17 @@ func (s *appState) Get(key []byte) ([]byte, error) {
 	if isHidden(key) {
 		return nil, nil
 	}
-	s.inStore = true
+	s.note.Cross()
 	value, err := s.getter.Get(key)
-	s.inStore, s.failure = false, cmp.Or(s.failure, err)
+	s.note.Cross()
+	s.failure = cmp.Or(s.failure, err)
 	return s.lend(value), err
 }
 
 func (s appTx) Put(key, value []byte) {
-	s.inStore = true
+	s.note.Cross()
 	s.tx.Put(key, value)
-	s.inStore = false
+	s.note.Cross()
 }
 
 func (s appTx) Delete(key []byte) { s.Put(key, nil) }
@@ -89,9 +91,9 @@ func (s appLayered) ScanOlder(from, to []byte, visit func(key, value []byte) boo
 }
 
 func (s appLayered) GetNewer(key []byte) []byte {
-	s.inStore = true
+	s.note.Cross()
 	value := s.layers.GetNewer(key)
-	s.inStore = false
+	s.note.Cross()
 	return s.lend(value)
 }
 
@@ -102,17 +104,19 @@ func (s *appState) scan(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, 
 		return nil
 	}
 	var cause any
-	s.inStore = true
+	s.note.Cross()
 	err := scan(from, to, func(key, value []byte) bool {
-		s.inStore = false
+		s.note.Cross()
 		defer func() {
-			if !s.inStore {
-				cause, s.inStore = recover(), true
+			if !s.note.InStore() {
+				cause = recover()
+				s.note.Cross()
 			}
 		}()
 		return visit(slices.Clip(key), slices.Clip(value))
 	})
-	s.inStore, s.failure = false, cmp.Or(s.failure, err)
+	s.note.Cross()
+	s.failure = cmp.Or(s.failure, err)
 	if cause != nil {
 		panic(cause)
 	}

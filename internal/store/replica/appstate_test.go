@@ -21,7 +21,7 @@ func (s *oneBuffer) Get(key []byte) ([]byte, error) {
 func TestAValueMayBeTheNextCallsArgument(t *testing.T) {
 	o := overlay{state: &oneBuffer{Memory: kv.Memory{"index": []byte("draft"), "draft": []byte("250"), "price": []byte("100")}}}
 	o.begin(1)
-	tx := new(appState).writing(&o)
+	tx := (&appState{note: noScreen().Note}).writing(&o)
 	key, _ := tx.Get([]byte("index"))
 	value, _ := tx.Get(key)
 	tx.Put([]byte("price"), value)

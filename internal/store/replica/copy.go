@@ -17,6 +17,7 @@ type Copy struct {
 	self   cell.Proc
 	host   Host
 	drafts *drafts
+	screen *Screen
 	disk   Disk
 	schema kv.Schema
 	// guesser may be nil.
@@ -106,7 +107,7 @@ type Copy struct {
 
 func (g *Group) open(now time.Duration, self cell.Proc, s Stored) *Copy {
 	c := &Copy{
-		id: s.Cell, self: self, host: g.host, drafts: g.drafts, disk: s.Disk, schema: s.Schema, guesser: s.Guesser, now: now,
+		id: s.Cell, self: self, host: g.host, drafts: g.drafts, screen: g.screen, disk: s.Disk, schema: s.Schema, guesser: s.Guesser, now: now,
 		record: s.Saved.Record, applied: s.Saved.Applied, doubts: s.Saved.Doubts, unsound: s.Saved.Unsound,
 		log: log{disk: s.Disk, span: s.Saved.Log.Clone(), durable: s.Saved.Log.Last().Position},
 		// The last process may have made a promise just before it died.

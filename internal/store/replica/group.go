@@ -23,6 +23,7 @@ type Stored struct {
 type Group struct {
 	host   Host
 	drafts *drafts
+	screen *Screen
 	copies [cell.Count]*Copy
 	all    []*Copy
 	// dirty has the copies that need a flush, and waiting those with disk
@@ -48,7 +49,7 @@ type Group struct {
 
 // NewGroup opens copies for a store whose process has just started.
 func NewGroup(now time.Duration, self cell.Proc, host Host, stored []Stored) *Group {
-	g := &Group{host: host, drafts: newDrafts(host), ticks: int64(now / TickInterval)}
+	g := &Group{host: host, drafts: newDrafts(host), screen: noScreen(), ticks: int64(now / TickInterval)}
 	for _, s := range stored {
 		c := g.open(now, self, s)
 		g.copies[s.Cell], g.all = c, append(g.all, c)
@@ -75,7 +76,7 @@ func (g *Group) Remove(id cell.ID) *Copy {
 
 // Add takes a copy from another group. A Flush must follow.
 func (g *Group) Add(c *Copy) {
-	c.host, c.drafts = g.host, g.drafts
+	c.host, c.drafts, c.screen = g.host, g.drafts, g.screen
 	g.copies[c.id], g.all, g.awake = c, append(g.all, c), append(g.awake, c)
 	g.touch(c.now, c.id)
 }

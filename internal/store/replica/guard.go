@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -42,6 +43,13 @@ type guard struct {
 func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
 	g = &guard{owner: c, home: c.home}
 	g.noteCell = func(to cell.ID) { g.cells = append(g.cells, to) }
+	kind := quarantine.Open
+	if c.home == nil {
+		kind = quarantine.OpenForReads
+	}
+	if err := g.mayBegin(kind, 0, nil); err != nil {
+		return g, err
+	}
 	defer g.catch(&err, false)
 	g.machine, err = c.host.OpenMachine(c.id, g.state.reading(state))
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
@@ -60,9 +68,10 @@ func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
 
 // catch is deferred by each call. A panic of the store's own, beneath the application, still stops the store.
 func (g *guard) catch(err *error, writes bool) {
-	if g.state.inStore {
+	if g.state.note.InStore() {
 		return
 	}
+	g.state.note.End()
 	cause := recover()
 	if cause == nil {
 		return
@@ -110,18 +119,21 @@ func (e *plainError) Error() string   { return e.text }
 func (e *plainError) Unwrap() []error { return e.causes }
 
 func (g *guard) Execute(tx kv.Tx, at Stamp, command []byte) (_ []byte, err error) {
+	g.begin(quarantine.Write, 0, command)
 	defer g.catch(&err, true)
 	result, err := g.machine.Execute(g.state.writing(tx), at, command)
 	return bytes.Clone(result), g.plain(err)
 }
 
 func (g *guard) Receive(tx kv.Tx, at Stamp, from cell.ID, batch []byte) (_ []byte, err error) {
+	g.begin(quarantine.Receive, uint64(from), nil)
 	defer g.catch(&err, true)
 	ack, err := g.machine.Receive(g.state.writing(tx), at, from, batch)
 	return bytes.Clone(ack), g.plain(err)
 }
 
 func (g *guard) Settle(tx kv.Tx, at Stamp, from cell.ID, ack []byte) (err error) {
+	g.begin(quarantine.Settle, uint64(from), nil)
 	defer g.catch(&err, true)
 	err = g.machine.Settle(g.state.writing(tx), at, from, ack)
 	if err == nil && g.repeats != nil && g.repeats.RepeatsMustRun() {
@@ -131,60 +143,85 @@ func (g *guard) Settle(tx kv.Tx, at Stamp, from cell.ID, ack []byte) (err error)
 }
 
 func (g *guard) Fire(tx kv.Tx, at Stamp, due time.Duration, name []byte) (err error) {
+	g.begin(quarantine.Timer, uint64(due), name)
 	defer g.catch(&err, true)
 	return g.plain(g.timed.Fire(g.state.writing(tx), at, due, bytes.Clone(name)))
 }
 
 func (g *guard) Query(state kv.Reader, query []byte) (_ []byte, err error) {
+	if err := g.mayBegin(quarantine.Read, 0, query); err != nil {
+		return nil, err
+	}
 	defer g.catch(&err, false)
 	result, err := g.machine.Query(g.state.reading(state), query)
 	return result, g.plain(err)
 }
 
 func (g *guard) QueryAt(state kv.Reader, age time.Duration, query []byte) (_ []byte, err error) {
+	if err := g.mayBegin(quarantine.Read, 0, query); err != nil {
+		return nil, err
+	}
 	defer g.catch(&err, false)
 	result, err := g.timed.QueryAt(g.state.reading(state), age, query)
 	return result, g.plain(err)
 }
 
 func (g *guard) QueryAtStandby(state kv.Reader, query []byte) (_ []byte, err error) {
+	if err := g.mayBegin(quarantine.Read, 0, query); err != nil {
+		return nil, err
+	}
 	defer g.catch(&err, false)
 	result, err := g.atStandby.QueryAtStandby(g.state.reading(state), query)
 	return result, g.plain(err)
 }
 
 func (g *guard) Preload(tx kv.Tx, at Stamp, command []byte) {
+	g.begin(quarantine.Write, 0, command)
 	defer g.catch(nil, true)
 	g.preloader.Preload(g.state.writing(tx), at, command)
 }
 
 func (g *guard) PreloadBatch(tx kv.Tx, at Stamp, from cell.ID, batch []byte) {
+	g.begin(quarantine.Receive, uint64(from), nil)
 	defer g.catch(nil, true)
 	g.preloader.PreloadBatch(g.state.writing(tx), at, from, batch)
 }
 
 func (g *guard) PreloadAck(tx kv.Tx, at Stamp, from cell.ID, ack []byte) {
+	g.begin(quarantine.Settle, uint64(from), nil)
 	defer g.catch(nil, true)
 	g.preloader.PreloadAck(g.state.writing(tx), at, from, ack)
 }
 
 func (g *guard) PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte) {
+	if g.mayBegin(quarantine.Timer, uint64(due), name) != nil {
+		return
+	}
 	defer g.catch(nil, true)
 	g.preloader.PreloadTimer(g.state.writing(tx), at, due, name)
 }
 
 func (g *guard) OutboxBatch(state kv.Reader, to cell.ID, applied cell.Position, maxRead int) (_ []byte, _ int, err error) {
+	if g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return nil, 0, nil
+	}
 	defer g.catch(&err, false)
 	batch, read, err := g.machine.OutboxBatch(g.state.reading(state), to, applied, maxRead)
 	return bytes.Clone(batch), read, g.plain(err)
 }
 
 func (g *guard) NextBatch(to cell.ID, after, applied cell.Position) []byte {
+	if g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return nil
+	}
 	defer g.catch(nil, false)
 	return bytes.Clone(g.stream.NextBatch(to, after, applied))
 }
 
 func (g *guard) Pending() int {
+	if g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return 0
+	}
 	defer g.catch(nil, false)
 	return g.machine.Pending()
 }
@@ -203,6 +240,9 @@ func (g *guard) NewDestinations(after, applied cell.Position, visit func(cell.ID
 
 // listCells returns the cells that list gives to noteCell. They are valid until its next call.
 func (g *guard) listCells(list func()) []cell.ID {
+	if g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return nil
+	}
 	defer g.catch(nil, false)
 	g.cells = g.cells[:0]
 	list()

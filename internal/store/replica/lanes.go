@@ -6,6 +6,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -96,12 +97,18 @@ func (g *guard) OtherLanes(applied cell.Position, visit func(cell.ID, cellgate.L
 }
 
 func (g *guard) LaneBatch(state kv.Reader, to cell.ID, lane cellgate.Lane, applied cell.Position, maxRead int) (_ []byte, _ int, err error) {
+	if g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return nil, 0, nil
+	}
 	defer g.catch(&err, false)
 	batch, read, err := g.lanes.LaneBatch(g.state.reading(state), to, lane, applied, maxRead)
 	return bytes.Clone(batch), read, g.plain(err)
 }
 
 func (g *guard) NextLaneBatch(to cell.ID, lane cellgate.Lane, after, applied cell.Position) []byte {
+	if g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return nil
+	}
 	defer g.catch(nil, false)
 	return bytes.Clone(g.lanes.NextLaneBatch(to, lane, after, applied))
 }

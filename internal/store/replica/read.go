@@ -106,6 +106,9 @@ func (h *home) succeeded(from msg.Addr, r *msg.Request, result []byte, err error
 	case err == nil:
 		h.refuseTooLarge(from, r.ID)
 		return false
+	case errors.Is(err, errQuarantined):
+		h.refuseBarred(from, r.ID, err)
+		return false
 	}
 	h.fail(from, r.ID, msg.Unavailable)
 	if errors.Is(err, kv.ErrMissing) {

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/invariant"
 	"github.com/ferrowise/cellgate/kv"
@@ -122,7 +123,9 @@ func (f *follower) read(l envelope, r *msg.Request) {
 // queryMachine returns the application for a standby's queries, or nil. It is opened on an empty state, so that
 // it can remember nothing which later entries would outdate.
 func (c *Copy) queryMachine() *guard {
-	if c.querier == nil {
+	if c.querier == nil && c.barred(quarantine.OpenForReads, 0, nil) != nil {
+		return nil
+	} else if c.querier == nil {
 		c.querier, _ = c.openGuarded(emptyState{}) // One that fails to open has no atStandby.
 	}
 	if c.querier.atStandby == nil {

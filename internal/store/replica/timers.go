@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -260,6 +261,9 @@ func (h *home) fireInTurn(s *search, t dueTimer) (waits bool, _ error) {
 }
 
 func (h *home) fire(t dueTimer) (undone, missed bool, _ error) {
+	if h.barred(quarantine.Timer, uint64(t.due), t.name) != nil {
+		return true, false, nil
+	}
 	at := h.begin()
 	set, err := timer.Cancel(&h.tx, at.Age, t.due, t.name)
 	if err != nil {

@@ -19,10 +19,11 @@ type waiter struct {
 	write bool
 }
 
-func (h *home) write(l envelope, r *msg.Request) {
+// write returns the answer that it holds, or nil if it has refused the write or put it off.
+func (h *home) write(l envelope, r *msg.Request) *msg.Reply {
 	from := l.from
 	if !h.takesWrite(from, r.ID) {
-		return
+		return nil
 	}
 	var tx kv.Tx = &h.tx
 	var inquiry *inquiryTx
@@ -33,15 +34,15 @@ func (h *home) write(l envelope, r *msg.Request) {
 	result, err := h.callAfterTimers(func(at Stamp) ([]byte, error) { return h.machine.Execute(tx, at, r.Body) })
 	if miss := h.undoIfMissed(err); miss != nil {
 		h.awaitHistory(l, miss)
-		return
+		return nil
 	}
 	if h.home != h || h.stillAsks(err) || h.callFailed(err) {
 		h.fail(from, r.ID, msg.Unavailable)
-		return
+		return nil
 	}
 	if h.dropIfTooLarge(result) {
 		h.refuseTooLarge(from, r.ID)
-		return
+		return nil
 	}
 	// Even a write that changed nothing takes an entry: its result may rest on
 	// entries that are not committed, or on a home that has been replaced.
@@ -50,9 +51,11 @@ func (h *home) write(l envelope, r *msg.Request) {
 	if r.MayShare {
 		h.recent.add(r.Body, firstResult{h.log.last(), result})
 	}
-	h.hold(from, &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)})
+	reply := &msg.Reply{ID: r.ID, Cell: h.id, Body: result, Predates: inquiry != nil && h.log.unchangedSince(r.AsOf, inquiry.keys)}
+	h.hold(from, reply)
 	h.waiters[len(h.waiters)-1].write = true
 	h.writes.took(h.now)
+	return reply
 }
 
 // admit says whether an entry may be appended, or why not.

@@ -27,6 +27,7 @@
 //   - TestMarkets adds the commerce workload.
 //   - TestColdHistory has history go cold, to places that fail.
 //   - TestConsumers adds readers of events to several of these kinds.
+//   - TestRunaways has one call hang whichever store runs it.
 //   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
 //   - TestFaultsOfSingleMachines slows syncs, starves and stops loops, and cuts single links, all for good.
 //   - TestRealEngine adds power loss inside writes, failed calls and damaged files. It takes -engine-seeds.
@@ -50,6 +51,7 @@
 //	diverged            a sound copy is discarded
 //	money, torn-cut     a ledger, or a backup's cut, does not add up
 //	events              a consumer misses an event, or gets one twice, out of order or uncommitted
+//	quarantine          a call that hangs hits a second store, or a sound one is barred
 //	stuck, unsettled    a wait runs out, or a cell never comes to rest
 //	panic               an invariant breaks
 //	leak                at rest, a count of bytes or of callers is not zero
@@ -146,12 +148,16 @@ type world struct {
 	consumers consumers
 	places    places
 	faults    faults
+	runaways  runaways
 }
 
 // Run runs the cluster that a seed describes.
 func Run(seed uint64, trace Trace) Result {
 	if seed/LargeSites == Upgrades/LargeSites {
 		return run(seed, trace, func(w *world) { w.playUpgrade(w.drawSites(seed)) })
+	}
+	if seed/LargeSites == Runaways/LargeSites {
+		return run(seed, trace, func(w *world) { w.playRunaways(seed % LargeSites) })
 	}
 	if seed/LargeSites == Incarnations/LargeSites {
 		return run(seed, trace, func(w *world) { w.playIncarnations(w.drawSites(seed)) })

@@ -61,6 +61,8 @@ func TestDamagedFills(t *testing.T) {
 
 func TestWrongRows(t *testing.T) { runSeeds(t, sim.WrongRows+*first, *seeds/3) }
 
+func TestRunaways(t *testing.T) { runSeeds(t, sim.Runaways+*first, *seeds/5) }
+
 func runSeeds(t *testing.T, first, seeds uint64) {
 	t.Helper()
 	runSeedsOf(t, sim.Run, first, seeds)

@@ -21,6 +21,7 @@ import (
 type storeHost struct {
 	*node
 	drive
+	containment
 	group       *replica.Group
 	heartbeater *replica.Heartbeater
 	publisher   *replica.RoutePublisher
@@ -89,19 +90,22 @@ func (s *storeHost) boot() {
 	s.publisher = replica.NewRoutePublisher(s.w.topology, s.Route, s.send)
 	s.reached = map[cell.NodeID]time.Duration{}
 	s.group = replica.NewGroup(s.clock(), self, s, stored)
+	s.startContainment()
 	s.every(replica.TickInterval, s.beat)
 	s.startHistory()
 }
 
 func (s *storeHost) die() {
 	s.loseUnsynced()
+	s.endHang()
 	s.group, s.heartbeater, s.publisher, s.copies, s.leaving = nil, nil, nil, nil, false
 }
 
 func (s *storeHost) beat() {
+	s.warden.Tick(s.clock(), s.hung)
 	s.heartbeater.SetTopology(s.file)
 	s.heartbeater.Tick(s.clock(), replica.Vitals{
-		Stall: s.stall(), Full: s.full, Leaving: s.leaving, Load: s.load(),
+		Stall: max(s.stall(), s.w.now-cmp.Or(s.hungAt, s.w.now)), Full: s.full, Leaving: s.leaving, Load: s.load(),
 		ReadStall: s.w.now - cmp.Or(s.readHungAt, s.w.now),
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
 		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },
@@ -138,8 +142,10 @@ func (s *storeHost) postponement() replica.Postponement {
 
 func (s *storeHost) receive(from msg.Addr, m msg.Message) {
 	switch v := m.(type) {
+	case *msg.Runaways, *msg.Quarantine:
+		s.warden.Step(s.clock(), from.Node, m)
 	case *msg.Request:
-		if int(v.Cell) < s.w.cells {
+		if int(v.Cell) < s.w.cells && !s.w.runaways.passesUntagged(from.Node, v) {
 			m = s.w.histories[v.Cell].arrive(s.ID, from.Node, v)
 		}
 	case *msg.EpochQuery:
@@ -188,7 +194,7 @@ func (s *storeHost) flush() {
 	now := s.clock()
 	s.group.Postpone(s.postponement())
 	s.group.Tick(now)
-	for s.group.Flush(now) {
+	for s.hung == nil && s.group.Flush(now) {
 		continue
 	}
 	if s.heartbeater.HasNews() {
@@ -198,9 +204,14 @@ func (s *storeHost) flush() {
 }
 
 func (s *storeHost) Send(to msg.Addr, m msg.Message) {
+	if s.hung != nil {
+		return
+	}
 	switch v := m.(type) {
 	case *msg.Reply:
-		s.w.histories[v.Cell].reply(to.Node, v)
+		if !s.w.runaways.untagged[attemptName{to.Node, v.ID}] {
+			s.w.histories[v.Cell].reply(to.Node, v)
+		}
 		if to.Node == spy {
 			return
 		}
@@ -248,7 +259,7 @@ func (s *storeHost) Panicked(_ cell.ID, cause any) { panic(cause) }
 
 // Failed ends the run, unless a wrong row can explain the failure.
 func (s *storeHost) Failed(id cell.ID, cause error) {
-	if !s.falsified {
+	if !s.falsified && s.hung == nil {
 		s.w.fail("diverged", "%s cannot use cell %d, which is not damaged: %v", s.Name, id, cause)
 	}
 }
@@ -357,6 +368,12 @@ func (m watchedMachine) lend(result []byte, err error) ([]byte, error) {
 }
 
 func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]byte, error) {
+	if m.at.store.hangs() {
+		return nil, replica.ErrMachine
+	} else if m.at.store.w.runaways.isUntagged(tagged) {
+		m.at.history.write(m.at, at.Mark, 0)
+		return m.lend(m.Machine.Execute(tx, at, tagged))
+	}
 	a, body := m.at.history.untag(tagged)
 	m.at.history.write(m.at, at.Mark, a.Epoch)
 	result, err := m.Machine.Execute(tx, at, body)
@@ -367,6 +384,11 @@ func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]by
 }
 
 func (m watchedMachine) QueryAt(state kv.Reader, age time.Duration, tagged []byte) ([]byte, error) {
+	if m.at.store.hangs() {
+		return nil, replica.ErrMachine
+	} else if m.at.store.w.runaways.isUntagged(tagged) {
+		return m.lend(m.Machine.QueryAt(state, age, tagged))
+	}
 	a, body := m.at.history.untag(tagged)
 	result, err := m.Machine.QueryAt(state, age, body)
 	if err == nil {
@@ -376,6 +398,11 @@ func (m watchedMachine) QueryAt(state kv.Reader, age time.Duration, tagged []byt
 }
 
 func (m watchedMachine) QueryAtStandby(state kv.Reader, tagged []byte) ([]byte, error) {
+	if m.at.store.hangs() {
+		return nil, replica.ErrMachine
+	} else if m.at.store.w.runaways.isUntagged(tagged) {
+		return m.lend(m.Machine.QueryAtStandby(state, tagged))
+	}
 	a, body := m.at.history.untag(tagged)
 	a.atStandby = &standbyRead{by: m.at, query: body}
 	result, err := m.Machine.QueryAtStandby(state, body)
@@ -384,6 +411,9 @@ func (m watchedMachine) QueryAtStandby(state kv.Reader, tagged []byte) ([]byte, 
 }
 
 func (m watchedMachine) Receive(tx kv.Tx, at replica.Stamp, from cell.ID, batch []byte) ([]byte, error) {
+	if m.at.store.hangs() {
+		return nil, replica.ErrMachine
+	}
 	m.at.history.write(m.at, at.Mark, 0)
 	return m.lend(m.Machine.Receive(tx, at, from, batch))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 )
 
 // formatVersion is the first byte of every command and snapshot. The whole and each of its parts have a
@@ -75,6 +76,7 @@ func codeState(c *codec.Coder, s *State) {
 	if c.More(versioned) {
 		codec.Uint(c, &s.version)
 		codec.Slice(c, &s.actions, MaxActions, codeAction)
+		codec.Struct(c, &s.quarantine, quarantine.CodeList)
 	}
 }
 
@@ -101,6 +103,8 @@ func codeCommand(c *codec.Coder, cmd *Command) {
 	codec.Optional(c, &cmd.Force, codeForce)
 	codec.Uint(c, &cmd.Version)
 	codec.Slice(c, &cmd.Tallies, msg.MaxTallies, msg.CodeTally)
+	codec.Slice(c, &cmd.Verdicts, quarantine.MaxCalls, quarantine.CodeVerdict)
+	codec.Optional(c, &cmd.Ruling, codeRuling)
 }
 
 func codeRequest(c *codec.Coder, cmd *Command) {

@@ -6,6 +6,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
@@ -37,6 +38,9 @@ type Command struct {
 	Version version.Version
 	// Tallies are added to the record of operators' actions.
 	Tallies []msg.Tally
+	// Verdicts are added to the quarantine, and Ruling changes it.
+	Verdicts []quarantine.Verdict
+	Ruling   *Ruling
 }
 
 // Replan is the planner's own change of the wanted placement. It is dropped if an operator

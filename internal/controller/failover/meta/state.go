@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
@@ -47,6 +48,7 @@ type State struct {
 	// unbackedFrom is as UnbackedFrom returns it.
 	unbackedFrom [cell.Count]cell.Epoch
 	version      version.Version
+	quarantine   quarantine.List
 }
 
 // NewState returns the state before any command: no cell has a record.
@@ -86,6 +88,9 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 	for _, t := range cmd.Tallies {
 		s.applyTally(cmd.Time, t)
 	}
+	for _, v := range cmd.Verdicts {
+		s.applyVerdict(cmd.Time, v)
+	}
 	if cmd.Replan != nil && cmd.Replan.Revision == s.settings.Revision {
 		for _, m := range cmd.Replan.Moves {
 			s.ask(m.Cell, cmp.Or(s.asked[m.Cell], ByPlanner))
@@ -118,6 +123,9 @@ func (s *State) applySettings(cmd *Command) {
 	}
 	if cmd.Backup != nil {
 		s.backup = *cmd.Backup
+	}
+	if cmd.Ruling != nil {
+		s.quarantine.Set(cmd.Ruling.Entries, cmd.Ruling.State)
 	}
 	if cmd.Force != nil {
 		s.addForce(*cmd.Force)

@@ -58,6 +58,7 @@ type draft struct {
 	kept     string
 	signed   *meta.SignOff
 	backup   *meta.Backup
+	ruling   *meta.Ruling
 	version  version.Version
 	summary  string
 	warnings []string
@@ -68,7 +69,7 @@ var operations = map[Op]func(*draft) error{
 	OpAdd: (*draft).add, OpDrain: (*draft).drain, OpRetire: (*draft).retire, OpRebalance: (*draft).rebalance,
 	OpHold: (*draft).placeHold, OpRelease: (*draft).release, OpStop: (*draft).stop,
 	OpForce: (*draft).force, OpSignOff: (*draft).signOff, OpRecover: (*draft).recoverRecords, OpBackup: (*draft).setBackup,
-	OpFound: (*draft).found, OpFinalize: (*draft).finalize, OpNote: (*draft).note,
+	OpFound: (*draft).found, OpFinalize: (*draft).finalize, OpNote: (*draft).note, OpRetry: (*draft).retry, OpDrop: (*draft).drop,
 }
 
 // Check checks an operator's request against the state and the health of the
@@ -85,7 +86,7 @@ func Check(c Cluster, req Request) (Change, error) {
 		return Change{}, err
 	}
 	cmd := meta.Command{Time: d.Wall, Steps: d.steps, Settings: d.next, By: cmp.Or(req.By, "operator"), Note: d.summary, Asks: d.redirected(), SignOff: d.signed, Backup: d.backup, Force: d.forced}
-	cmd.Version = d.version
+	cmd.Version, cmd.Ruling = d.version, d.ruling
 	if req.IfEpoch != 0 {
 		cmd.IfCell, cmd.IfEpoch = *req.Cell, req.IfEpoch
 	}
@@ -137,7 +138,7 @@ func plainText(s string) bool {
 
 // redirected lists the cells that the new settings send somewhere they are not.
 func (d *draft) redirected() []cell.ID {
-	if d.steps != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup || d.Op == OpFinalize || d.Op == OpNote {
+	if d.steps != nil || d.ruling != nil || !d.State.Started() || d.Op == OpHold || d.Op == OpRelease || d.Op == OpSignOff || d.Op == OpBackup || d.Op == OpFinalize || d.Op == OpNote {
 		return nil
 	}
 	// A retirement is a step towards `recover`, before which no cell moves.

@@ -15,23 +15,25 @@ type Op string
 
 // The operations, and the fields of a Request that each one reads.
 const (
-	OpMove      Op = "move"      // Cell, and Home or Standby or both.
-	OpEvacuate  Op = "evacuate"  // Site.
-	OpRestore   Op = "restore"   // Site.
-	OpAdd       Op = "add"       // Store or Site.
-	OpDrain     Op = "drain"     // Store or Site.
-	OpRetire    Op = "retire"    // Store or Site.
-	OpRebalance Op = "rebalance" // Nothing.
-	OpHold      Op = "hold"      // Cell or Site or neither; Reason, For, Failover.
-	OpRelease   Op = "release"   // Cell or Site, or neither for every hold.
-	OpStop      Op = "stop"      // Cell, or nothing for every cell.
-	OpForce     Op = "force"     // Cell and, but in a dry run, Keeps; optionally Store and ConfirmStopped.
-	OpSignOff   Op = "sign_off"  // Cell and Reason.
-	OpRecover   Op = "recover"   // Nothing.
-	OpFound     Op = "found"     // Nothing.
-	OpFinalize  Op = "finalize"  // Optionally IgnoreSilent.
-	OpNote      Op = "note"      // Reason.
-	OpBackup    Op = "backup"    // Backup.
+	OpMove      Op = "move"             // Cell, and Home or Standby or both.
+	OpEvacuate  Op = "evacuate"         // Site.
+	OpRestore   Op = "restore"          // Site.
+	OpAdd       Op = "add"              // Store or Site.
+	OpDrain     Op = "drain"            // Store or Site.
+	OpRetire    Op = "retire"           // Store or Site.
+	OpRebalance Op = "rebalance"        // Nothing.
+	OpHold      Op = "hold"             // Cell or Site or neither; Reason, For, Failover.
+	OpRelease   Op = "release"          // Cell or Site, or neither for every hold.
+	OpStop      Op = "stop"             // Cell, or nothing for every cell.
+	OpForce     Op = "force"            // Cell and, but in a dry run, Keeps; optionally Store and ConfirmStopped.
+	OpSignOff   Op = "sign_off"         // Cell and Reason.
+	OpRecover   Op = "recover"          // Nothing.
+	OpFound     Op = "found"            // Nothing.
+	OpFinalize  Op = "finalize"         // Optionally IgnoreSilent.
+	OpNote      Op = "note"             // Reason.
+	OpBackup    Op = "backup"           // Backup.
+	OpRetry     Op = "quarantine_retry" // Calls.
+	OpDrop      Op = "quarantine_drop"  // Calls.
 )
 
 // Request is a change that an operator asks for. Sites and stores go by name.
@@ -59,6 +61,8 @@ type Request struct {
 	// of the pair are stopped, and not just out of reach.
 	ConfirmStopped bool         `json:"confirm_stopped,omitempty"`
 	Backup         *meta.Backup `json:"backup,omitempty"`
+	// Calls has the ids of quarantined calls.
+	Calls []uint64 `json:"calls,omitempty"`
 }
 
 // unread names a field that is set, and that the operation would ignore. A hold that
@@ -78,6 +82,7 @@ func (r Request) unread() string {
 		{"keeps", r.Keeps != "", []Op{OpForce}},
 		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
 		{"ignore_silent", r.IgnoreSilent, []Op{OpFinalize}},
+		{"calls", r.Calls != nil, []Op{OpRetry, OpDrop}},
 		{"backup", r.Backup != nil, []Op{OpBackup}},
 	} {
 		if field.set && !slices.Contains(field.readers, r.Op) {
