@@ -88,6 +88,7 @@ type Audit struct {
 	Summarize func(id Cell, state kv.Reader) ([]byte, error)
 	// Checkpoint and SummarizeSince, if both are set, spare a routine `verify` the rows that it has read before. In their
 	// state, Get sees every row, but Scan sees the append-only ones only from an earlier checkpoint on. That is nil at first.
+	// The state is a kv.Tiered.
 	//
 	// Checkpoint's scans also stop short of the newest. It returns what later calls need to know of all append-only
 	// rows up to there, or nil if it cannot. SummarizeSince returns what Summarize would, or nil to have that called.

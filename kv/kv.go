@@ -50,6 +50,12 @@ type Miss interface {
 	Expect(key []byte)
 }
 
+// Tiered is a Reader whose old append-only rows may be cold, and so take a call to object storage each.
+type Tiered interface {
+	// GetRecent is like Get, but may miss a cold row of a Numbered table.
+	GetRecent(key []byte) ([]byte, error)
+}
+
 // AccessHints tells a storage engine how a machine reads. Each byte is the first
 // of some keys. They affect only speed.
 type AccessHints struct {

@@ -75,7 +75,7 @@ func (a *auditor) readHistory() {
 
 func (a *auditor) err() error {
 	if a.older != nil {
-		return cmp.Or(a.tables.Err(), a.older.Err())
+		return cmp.Or(a.tables.Err(), a.older.Err(), a.recent.Err())
 	}
 	return a.tables.Err()
 }
@@ -86,6 +86,8 @@ type auditor struct {
 	tables  tables
 	// older is set if scans see only some append-only rows, and looks the others up; see audit_since.go.
 	older *tables
+	// recent is like older, and does not wait for cold history.
+	recent tables
 	// accounts and outbox hold the records that no entry has explained yet.
 	accounts map[string]account
 	outbox   map[outbox.ID]message

@@ -107,6 +107,9 @@ func printVerified(w io.Writer, r *verify.Result) {
 	}
 	fmt.Fprintf(w, "As of\t%s\n", r.At.Local().Format(time.DateTime))
 	fmt.Fprintf(w, "Copies\tequal in %d of %d cells; read %d copies, %d keys, %.1f MB\n", r.Agreed, cells, r.Copies, r.Keys, float64(r.Bytes)/1e6)
+	if r.ColdBytes > 0 {
+		fmt.Fprintf(w, "Cold history\tread %.1f MB\n", float64(r.ColdBytes)/1e6)
+	}
 	if r.Unread > 0 {
 		fmt.Fprintf(w, "Not read\t%.1f MB of history, which counts as earlier runs found it; --all reads it again\n", float64(r.Unread)/1e6)
 	}
@@ -127,6 +130,9 @@ func printVerified(w io.Writer, r *verify.Result) {
 	}
 	for _, problem := range b.Problems {
 		fmt.Fprintf(w, "PROBLEM\t%s\n", problem)
+	}
+	for _, held := range r.ColdDamage {
+		fmt.Fprintf(w, "DAMAGED\tcell %d: %s\n", held.Cell, held.ColdDamaged)
 	}
 	skipped := map[string][]int{}
 	for _, held := range r.Skipped {

@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/verify/audit"
 )
 
@@ -19,9 +21,19 @@ func (c copies) View(id cell.ID) (audit.View, error) {
 	return view, nil
 }
 
-func (c copies) ScanAside(id cell.ID, from, to []byte, visit func(key, value []byte) bool) (cell.Mark, error) {
-	return c.engine.States().ScanAside(id, from, to, visit)
+func (c copies) Survey(id cell.ID, aside bool, read func(audit.Surveyable) error) error {
+	if aside {
+		return c.engine.States().ReadAside(id, func(a *state.Aside) error { return read(a) })
+	}
+	view, err := c.engine.States().View(id)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(view), view.Close())
 }
+
+// A view that lacked one of these methods would be read whole, with no error.
+var _ audit.SegmentedView = (*state.View)(nil)
 
 func (c copies) Marks(ctx context.Context) ([cell.Count]cell.Mark, error) {
 	var marks [cell.Count]cell.Mark

@@ -27,9 +27,12 @@ const (
 	Forced Verdict = "forced"
 	// Stalled means that the data has no fault, but that a cell takes none of another's messages.
 	Stalled Verdict = "stalled"
-	// Faulty means that copies differ or cannot be read, a member's file is damaged, or the application's audit finds a problem.
+	// Faulty means that copies differ or cannot be read, a member's file or cold history is damaged, or the application's audit finds a problem.
 	Faulty Verdict = "faulty"
 )
+
+// coldSkipped is the same for every cell, so that they are listed together.
+const coldSkipped = "a place of history did not answer, so cold rows went unchecked"
 
 // Result is what a run found.
 type Result struct {
@@ -42,13 +45,17 @@ type Result struct {
 	Copies int   `json:"copies"`
 	Keys   int64 `json:"keys"`
 	Bytes  int64 `json:"bytes"`
+	// ColdBytes is what was read of cold history, which counts once for a cell.
+	ColdBytes int64 `json:"cold_bytes"`
 	// Unread is the size on disk of the history that only earlier runs have read. Damage since then would not show.
 	Unread int64 `json:"unread_bytes"`
 	// Agreed counts the cells of which two or more copies were read, all equal.
 	Agreed int `json:"agreed"`
 	// Differing has the cells whose copies are not equal, or not all readable.
 	Differing []Cell `json:"differing"`
-	// Skipped has the copies that could not be compared.
+	// ColdDamage has the copies that found their cell's cold history missing or altered in every place.
+	ColdDamage []Copy `json:"cold_damage,omitempty"`
+	// Skipped has the copies that could not be compared, or could not reach their cold history.
 	Skipped []Copy `json:"skipped"`
 	// Moving has the copies that a move was filling or dropping, and that were not
 	// compared either, because that move did not end in time.
@@ -113,6 +120,11 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 				summaries = append(summaries, cellgate.Summary{Cell: c.Cell, At: targets[id].Plus(c.Origin), JSON: c.Summary})
 				c.Summary, c.Counted = nil, true
 			}
+			if c.ColdDamaged != "" {
+				result.ColdDamage = append(result.ColdDamage, c)
+			} else if c.ColdUnavailable != "" {
+				result.Skipped = append(result.Skipped, Copy{Cell: c.Cell, Store: c.Store, Finding: audit.Finding{Skipped: coldSkipped, ColdUnavailable: c.ColdUnavailable}})
+			}
 			switch {
 			case c.Skipped == "":
 				copies[id] = append(copies[id], c)
@@ -142,7 +154,7 @@ func (r *run) judge(at time.Time, targets [cell.Count]cell.Mark) *Result {
 
 func (r *Result) verdict() Verdict {
 	switch {
-	case len(r.Differing) > 0 || len(r.Books.Problems) > 0 || slices.ContainsFunc(r.Members, Member.damaged):
+	case len(r.Differing)+len(r.ColdDamage) > 0 || len(r.Books.Problems) > 0 || slices.ContainsFunc(r.Members, Member.damaged):
 		return Faulty
 	case len(r.Forces) > 0:
 		return Forced
@@ -196,7 +208,7 @@ func (r *Result) spoiltByMove() bool {
 func (r *Result) compare(c Cell) {
 	for _, held := range c.Copies {
 		r.Copies, r.Keys, r.Bytes = r.Copies+1, r.Keys+held.Keys, r.Bytes+held.Bytes
-		r.Unread += held.Unread
+		r.Unread, r.ColdBytes = r.Unread+held.Unread, r.ColdBytes+held.ColdBytes
 	}
 	differs := func(held Copy) bool {
 		return held.Unreadable != "" || slices.ContainsFunc(c.Copies, func(other Copy) bool { return !held.Agrees(other.Finding) })

@@ -15,7 +15,7 @@ import (
 
 // SearchStates adds the writes of entries that the stores have trimmed. They are the rows which a state that
 // was set aside has, and the cell lacks. That holds only of a table whose rows never change, so for any other
-// it does nothing. It reads the whole table twice for each force that needs it.
+// it does nothing. For each force that needs it, it reads the table twice, but for the periods that both states have.
 func (l *Losses) SearchStates(ctx context.Context, cluster Cluster, tables []cellgate.Table) error {
 	if len(tables) == 0 || !tables[0].AppendOnly {
 		return nil
@@ -76,9 +76,26 @@ type search struct {
 	// aside is the last entry of that state, and rows has what only it holds.
 	aside cell.Mark
 	rows  []audit.LostWrite
+	// shared counts the periods that both have.
+	shared int
+}
+
+func (s *search) countShared(ctx context.Context) error {
+	old, err := s.ask(ctx, audit.Survey{Aside: true, Periods: true})
+	if err != nil || len(old.Periods) == 0 {
+		return err
+	}
+	kept, err := s.ask(ctx, audit.Survey{Periods: true})
+	for err == nil && s.shared < min(len(old.Periods), len(kept.Periods)) && old.Periods[s.shared] == kept.Periods[s.shared] {
+		s.shared++
+	}
+	return err
 }
 
 func (s *search) run(ctx context.Context) error {
+	if err := s.countShared(ctx); err != nil {
+		return err
+	}
 	for from, more := []byte(nil), true; more; more = from != nil {
 		old, err := s.ask(ctx, audit.Survey{Aside: true, From: from})
 		if err != nil {
@@ -122,7 +139,7 @@ func (s *search) askAll(ctx context.Context, q audit.Survey, visit func(*audit.S
 // ask returns the first part of a stretch, once it is sure that the state is on the side of the force that was meant.
 func (s *search) ask(ctx context.Context, q audit.Survey) (*audit.Surveyed, error) {
 	name := s.store
-	q.Cell = s.force.Cell
+	q.Cell, q.Above = s.force.Cell, s.shared
 	if !q.Aside {
 		name = s.status.Cells[q.Cell].HomeStore
 	}

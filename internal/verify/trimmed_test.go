@@ -23,21 +23,22 @@ type forkedStore struct {
 }
 
 type fork struct {
-	audit.View
 	rows    kv.Memory
 	applied cell.Mark
 }
 
-func (f fork) Scan(from, to []byte, visit func(key, value []byte) bool) error {
+func (f fork) Applied() cell.Mark { return f.applied }
+func (fork) PeriodIDs() []string  { return nil }
+
+func (f fork) ScanAbove(_ int, from, to []byte, visit func(key, value []byte) bool) error {
 	return f.rows.Scan(from, to, visit)
 }
-func (f fork) Applied() cell.Mark { return f.applied }
-func (f fork) Close() error       { return nil }
 
-func (s *forkedStore) View(cell.ID) (audit.View, error) { return s.live, nil }
-
-func (s *forkedStore) ScanAside(_ cell.ID, from, to []byte, visit func(key, value []byte) bool) (cell.Mark, error) {
-	return s.aside.applied, s.aside.Scan(from, to, visit)
+func (s *forkedStore) Survey(_ cell.ID, aside bool, read func(audit.Surveyable) error) error {
+	if aside {
+		return read(s.aside)
+	}
+	return read(s.live)
 }
 
 func (*forkedStore) Status(context.Context) (*admin.Status, error) {

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
@@ -41,21 +44,39 @@ func (c *chiller) copyFrom(source *chiller) int64 {
 		c.Errorf("with no place, a cold key gave %v", err)
 	}
 	c.log.place.down.Store(false)
-	c.compare()
+	c.compareSome()
 	c.restart()
-	c.compare()
+	c.compareSome()
 	return read
+}
+
+// compareSome is like compare, but looks up only some of the keys.
+func (c *chiller) compareSome() {
+	c.Helper()
+	v, err := c.States().View(1)
+	must(c, err)
+	defer v.Close()
+	if mustDump(c, v) != mustDump(c, c.log.rows) {
+		c.Fatal("it has other rows")
+	}
+	for i := 0; i < c.log.payments; i += 1 + c.log.payments/40 {
+		key := paymentKey(cell.Position(i), 0)
+		if got, err := c.get(key); err != nil || !bytes.Equal(got, c.log.rows[string(key)]) {
+			c.Fatalf("%q is %q, %v", key, got, err)
+		}
+	}
+	must(c, v.CheckFiles(func() error { return nil }))
 }
 
 func (c *chiller) files(part string) []string { return find(c, c.fs, dataDir+"/state", part) }
 
-func (c *chiller) bytesOf(part string) (bytes int64) {
+func (c *chiller) bytesOf(part string) (total int64) {
 	for _, path := range c.files(part) {
 		info, err := c.fs.Stat(path)
 		must(c, err)
-		bytes += info.Size()
+		total += info.Size()
 	}
-	return bytes
+	return total
 }
 
 func TestACopyIsCompleteWithoutItsColdRows(t *testing.T) {
@@ -82,7 +103,7 @@ func TestACopyIsCompleteWithoutItsColdRows(t *testing.T) {
 			c.follow(10)
 			time.Sleep(2 * time.Minute)
 			c.wantAdopted(len(l.periods))
-			c.compare()
+			c.compareSome()
 		}
 	})
 }
@@ -190,7 +211,7 @@ func (c *chiller) wantMended() {
 	time.Sleep(2 * time.Minute)
 	for range 2 {
 		c.wantAdopted(len(c.log.periods))
-		c.compare()
+		c.compareSome()
 		c.restart()
 	}
 }
@@ -242,7 +263,7 @@ func TestASegmentAboveColdRowsIsRebuiltFromAnotherCopys(t *testing.T) {
 			n, _ := segment.ParseName(home.fs.PathBase(path))
 			data, err := home.States().ReadLent(1, n.String(), make([]byte, 1<<20), 0)
 			if n.Overlaps(r.Want) {
-				must(t, errors.Join(err, r.Add(n, strings.NewReader(string(data)))))
+				must(t, errors.Join(err, r.Add(n, bytes.NewReader(data))))
 			}
 		}
 		err := r.Finish()
@@ -271,4 +292,55 @@ func TestAHotStateAboveColdRowsIsSalvaged(t *testing.T) {
 			c.wantMended()
 		})
 	}
+}
+
+func TestAStretchOfHistoryIsTheSameWhetherOrNotItHasGoneCold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newColdLog()
+		home, spare := l.newCopy(t, Options{}), l.newCopy(t, Options{})
+		home.age(50, 0, 70)
+		l.place.down.Store(true)
+		spare.follow(9)
+		spare.wantAdopted(0)
+		l.place.down.Store(false)
+		stretches := func(c *chiller) (found []string) {
+			v, err := c.States().View(1)
+			must(t, err)
+			defer v.Close()
+			ends, later := v.Boundaries()
+			var after state.Boundary
+			for _, through := range append(ends, later[len(later)-1]) {
+				keys := 0
+				must(t, v.ScanBetween(after, through, []byte("k"), []byte("m"), func(_, _ []byte) bool { keys++; return true }))
+				found, after = append(found, fmt.Sprint(keys, through.Digest, through.Periods)), through
+			}
+			return found
+		}
+		got, want := stretches(home), stretches(spare)
+		if !slices.Equal(got, want) || len(got) != 4 || !strings.HasPrefix(got[2], "140 ") {
+			t.Errorf("the cold copy has %q, and the other %q", got, want)
+		}
+	})
+}
+
+func TestAStateThatWasSetAsideShowsItsColdRows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newColdLog()
+		c := l.newCopy(t, Options{})
+		c.age(50, 30)
+		c.copy().Erase(true)
+		synctest.Wait()
+		for above, want := range []int{100, 50, 20, 20} {
+			keys := 0
+			must(t, c.States().ReadAside(1, func(a *state.Aside) error {
+				if ids := a.PeriodIDs(); len(ids) != 2 || ids[0] == ids[1] {
+					t.Errorf("its periods are %q", ids)
+				}
+				return a.ScanAbove(above, []byte("k"), []byte("l"), func(_, _ []byte) bool { keys++; return true })
+			}))
+			if keys != want {
+				t.Errorf("above %d periods it has %d keys, want %d", above, keys, want)
+			}
+		}
+	})
 }

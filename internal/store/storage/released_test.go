@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -100,7 +101,10 @@ func checkKilledFolder(t *testing.T, e *Engine) {
 		t.Errorf("the tail is %+v", saved)
 	}
 	rows := 0
-	if _, err := e.States().ScanAside(4, nil, []byte("z"), func(_, value []byte) bool { rows += len(value); return true }); rows != len("onetwopaid") {
+	err := e.States().ReadAside(4, func(a *state.Aside) error {
+		return a.ScanAbove(0, nil, []byte("z"), func(_, value []byte) bool { rows += len(value); return true })
+	})
+	if rows != len("onetwopaid") {
 		t.Errorf("the values that were set aside have %d bytes: %v", rows, err)
 	}
 }

@@ -41,7 +41,7 @@ const (
 
 var (
 	errGivenUp = errors.New("the store has given the run up")
-	errStalled = fmt.Errorf("the store's disk or work has stalled for %v", stallAfter)
+	errStalled = fmt.Errorf("the store's disk, its work or the places of history have stalled for %v", stallAfter)
 )
 
 // View is a copy's state as it was at one entry.
@@ -63,8 +63,8 @@ type Copies interface {
 	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
 	// Entries is like replica.Group.AppliedEntries.
 	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
-	// ScanAside scans the state of a cell that was last set aside, and returns its last entry.
-	ScanAside(id cell.ID, from, to []byte, visit func(key, value []byte) bool) (cell.Mark, error)
+	// Survey lends a cell's state, or the one that was last set aside.
+	Survey(id cell.ID, aside bool, read func(Surveyable) error) error
 }
 
 // Auditor does a store's part, for one run at a time. It is safe for concurrent use.
@@ -437,10 +437,13 @@ func (a *audit) read(s *subject, pace *pacer, summarize bool) Finding {
 	}
 	state := paced{&s.rolled, pace}
 	var r reading = whole{s, pace}
+	var since *routine
 	if view, ok := s.view.(SegmentedView); ok && !a.first.All && a.MemoDir != "" {
-		routine := &routine{subject: s, view: view, pace: pace, memo: loadMemo(memoPath(a.MemoDir, s.id))}
-		defer routine.save(memoPath(a.MemoDir, s.id))
-		r = routine
+		since = &routine{subject: s, view: view, pace: pace, memo: loadMemo(memoPath(a.MemoDir, s.id))}
+		defer since.save(memoPath(a.MemoDir, s.id))
+		r = since
+	} else if ok && view.ColdPeriods() > 0 {
+		r = wholeAboveCold{&routine{subject: s, view: view, pace: pace}, summarize}
 	}
 	f, err := r.digest()
 	var meta replica.Meta
@@ -452,13 +455,14 @@ func (a *audit) read(s *subject, pace *pacer, summarize bool) Finding {
 	}
 	if err == nil && summarize && a.rules != nil {
 		f.Origin = meta.Origin
-		f.Summary, err = r.summarize(a.rules)
-		if err == nil && f.Summary == nil {
-			f.Summary, err = a.rules.Summarize(s.id, state)
+		f.Summary, err = a.summarize(s.id, r, state)
+		if err == nil && since != nil {
+			f.ColdBytes = since.coldBytes(since.summarized)
 		}
-		if err == nil && !json.Valid(f.Summary) {
-			err = errors.New("the application's summary is not JSON")
-		}
+		err = f.noteCold(err)
+	}
+	if summarize && since != nil {
+		f.Unread += since.coldBytes(0) - f.ColdBytes
 	}
 	if err == nil {
 		err = r.checkFiles(&f)
@@ -470,4 +474,17 @@ func (a *audit) read(s *subject, pace *pacer, summarize bool) Finding {
 		return Finding{Unreadable: err.Error()}
 	}
 	return f
+}
+
+func (a *audit) summarize(id cell.ID, r reading, state kv.Reader) ([]byte, error) {
+	summary, err := r.summarize(a.rules)
+	if err == nil && summary == nil {
+		summary, err = a.rules.Summarize(id, state)
+	}
+	if err != nil {
+		return nil, err
+	} else if !json.Valid(summary) {
+		return nil, errors.New("the application's summary is not JSON")
+	}
+	return summary, nil
 }

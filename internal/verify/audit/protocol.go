@@ -78,8 +78,12 @@ type Finding struct {
 	// Sealed has the tables, in hex, whose rows Digest takes by their sum. Sum adds up the hashes of all rows, and is zero if unknown.
 	Sealed string `json:"sealed,omitempty"`
 	Sum    uint64 `json:"sum,omitempty,string"`
-	// Unread is the size of the segments that were left out, because an earlier run has read their rows.
+	// Unread is the size of the history that was left out, because an earlier run has read their rows.
 	Unread int64 `json:"unread_bytes,omitempty"`
+	// ColdBytes is the size of the cold history that was read. The next two say why that failed, if it did.
+	ColdBytes       int64  `json:"cold_bytes,omitempty"`
+	ColdUnavailable string `json:"cold_unavailable,omitempty"`
+	ColdDamaged     string `json:"cold_damaged,omitempty"`
 	// Summary is from the application's Audit.
 	Summary json.RawMessage `json:"totals,omitempty"`
 	// Origin comes with it, and is what the application's marks are above the log's, after a restore.

@@ -16,12 +16,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
+	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/kv"
 )
 
 // A routine run reads a copy's hot state, and the segments that no run has read here before.
 
-// SegmentedView is a View whose append-only rows are in segments. Its methods are those of a state.View.
+// SegmentedView is a View whose append-only rows are in segments, or cold. Its methods are those of a state.View.
 type SegmentedView interface {
 	View
 	Seals(key []byte) bool
@@ -29,7 +30,14 @@ type SegmentedView interface {
 	AuditHot(visit func(key, value []byte), rest func() error) error
 	CheckHotFiles(rest func() error) error
 	CheckSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error
-	ScanBetween(after, through cell.Position, from, to []byte, visit func(key, value []byte) bool) error
+	CheckIndexes(rest func() error) error
+	AuditVolumes(rest func() error) error
+	Periods() []state.Period
+	ColdPeriods() int
+	Floor() segment.Name
+	Boundaries() (ends, later []state.Boundary)
+	ScanBetween(after, through state.Boundary, from, to []byte, visit func(key, value []byte) bool) error
+	kv.Tiered
 }
 
 // memo is what earlier runs have read of a cell on this store. It names rows by their digests, so it
@@ -39,9 +47,9 @@ type memo struct {
 	Checkpoints []checkpoint
 }
 
-// checkpoint is the application's, of all the segments through a position.
+// checkpoint is the application's, of all the append-only rows up to a boundary.
 type checkpoint struct {
-	segment.Name
+	state.Boundary
 	Data []byte
 }
 
@@ -70,6 +78,8 @@ type routine struct {
 	memo
 	// replaces says that the subject's changes replace a row of a segment. digest sets it.
 	replaces bool
+	// summarized counts the periods that a checkpoint has stood in for. summarize sets it.
+	summarized int
 }
 
 func (r *routine) names() (names []segment.Name) {
@@ -86,12 +96,12 @@ func (r *routine) hotChanges() map[string]string {
 	return hot
 }
 
-// digest hashes the hot rows. The others count by the sum of their hashes, which the segments' names give.
+// digest hashes the hot rows. The others count by the sum of their hashes, which the names of the segments and the volumes give.
 func (r *routine) digest() (Finding, error) {
-	sealed := segment.Total(r.names())
+	sealed := r.view.Floor().Digest + segment.Total(r.names())
 	for key, value := range r.changes {
 		if r.view.Seals([]byte(key)) {
-			old, err := r.view.Get([]byte(key))
+			old, err := r.view.GetRecent([]byte(key))
 			if err := cmp.Or(err, r.pace.pause()); err != nil {
 				return Finding{}, err
 			}
@@ -135,53 +145,79 @@ func (r *routine) summarize(rules *cellgate.Audit) ([]byte, error) {
 	if rules.Checkpoint == nil || rules.SummarizeSince == nil || r.replaces {
 		return nil, nil
 	}
-	prefixes := r.finalPrefixes()
-	r.Checkpoints = slices.DeleteFunc(r.Checkpoints, func(c checkpoint) bool { return !slices.Contains(prefixes, c.Name) })
+	ends, later := r.view.Boundaries()
+	r.Checkpoints = slices.DeleteFunc(r.Checkpoints, func(c checkpoint) bool {
+		return !slices.Contains(ends, c.Boundary) && !slices.Contains(later, c.Boundary)
+	})
 	var last checkpoint
 	if len(r.Checkpoints) > 0 {
 		last = r.Checkpoints[len(r.Checkpoints)-1]
 	}
-	grid := segment.GridOf(r.id)
-	for _, stop := range grid.Lasting(prefixes, last.To) {
-		data, err := rules.Checkpoint(r.id, last.Data, r.between(last.To, stop.To, r.hotChanges()))
+	first, grid := last, segment.GridOf(r.id)
+	for _, stop := range r.stops(ends, later, last.Boundary) {
+		data, err := rules.Checkpoint(r.id, last.Data, r.between(last.Boundary, stop, r.hotChanges()))
 		if err != nil {
 			return nil, err
+		} else if data == nil && last.Periods < r.view.ColdPeriods() {
+			break // Each later one would read the same cold rows again.
 		} else if data != nil {
 			last = checkpoint{stop, data}
 			// An earlier one is of use only if it may outlast this.
 			r.Checkpoints = append(slices.DeleteFunc(r.Checkpoints, func(c checkpoint) bool {
-				return c.Name != prefixes[0] && grid.Rank(c.To) < grid.Rank(stop.To)
+				return slices.Contains(ends, stop) || slices.Contains(later[1:], c.Boundary) && grid.Rank(c.To) < grid.Rank(stop.To)
 			}), last)
 		}
 	}
-	summary, err := rules.SummarizeSince(r.id, last.Data, r.between(last.To, r.view.Applied().Position, r.changes))
+	all := state.Boundary{Name: segment.Name{To: r.view.Applied().Position}, Periods: len(r.view.Periods())}
+	summary, err := rules.SummarizeSince(r.id, last.Data, r.between(last.Boundary, all, r.changes))
 	if summary == nil && err == nil {
 		r.Checkpoints = nil
+	} else {
+		r.summarized = first.Periods
 	}
 	return summary, err
 }
 
-// finalPrefixes returns those of whose rows no later segment replaces any. A checkpoint of another would count rows that have gone.
-func (r *routine) finalPrefixes() []segment.Name {
-	prefixes := segment.Prefixes(r.names())
-	for _, g := range r.view.Segments() {
-		if g.Replaces() {
-			prefixes = slices.DeleteFunc(prefixes, func(n segment.Name) bool { return n.To < g.To })
+// stops picks the boundaries after one at which checkpoints will last. With one at the end of each period, made
+// before that goes cold, no routine run reads a place. Otherwise all the cold rows that are new make one stretch.
+func (r *routine) stops(ends, later []state.Boundary, after state.Boundary) (stops []state.Boundary) {
+	for _, end := range ends {
+		if end.Periods > after.Periods && (end.Periods == r.view.ColdPeriods() || end.Periods == len(r.view.Periods())) {
+			stops = append(stops, end)
 		}
 	}
-	return prefixes
+	var prefixes []segment.Name
+	for _, b := range later {
+		prefixes = append(prefixes, b.Name)
+	}
+	for _, n := range segment.GridOf(r.id).Lasting(prefixes, after.To) {
+		stops = append(stops, later[slices.Index(prefixes, n)])
+	}
+	return stops
 }
 
-// between returns the state, with only some of its segments to be seen by scans.
-func (r *routine) between(after, through cell.Position, changes map[string]string) kv.Reader {
-	return paced{&rolled{narrowed{r.view, after, through}, changes}, r.pace}
+// between returns the state, with only some of its append-only rows to be seen by scans.
+func (r *routine) between(after, through state.Boundary, changes map[string]string) kv.Reader {
+	return tiered{paced{&rolled{narrowed{r.view, after, through}, changes}, r.pace}, &rolled{recent{r.view}, changes}}
 }
 
 type narrowed struct {
 	SegmentedView
-	after, through cell.Position
+	after, through state.Boundary
 }
 
 func (v narrowed) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	return v.ScanBetween(v.after, v.through, from, to, visit)
 }
+
+// tiered is a kv.Tiered.
+type tiered struct {
+	kv.Reader
+	recent kv.Reader
+}
+
+func (t tiered) GetRecent(key []byte) ([]byte, error) { return t.recent.Get(key) }
+
+type recent struct{ SegmentedView }
+
+func (v recent) Get(key []byte) ([]byte, error) { return v.GetRecent(key) }

@@ -27,6 +27,9 @@ type Survey struct {
 	// From is the first key, and To is past the last. Without them the table's ends are meant.
 	From []byte `json:"from,omitempty"`
 	To   []byte `json:"to,omitempty"`
+	// Periods asks for no rows, but for the ids of the state's periods. Above leaves out the rows of so many, which both states have.
+	Periods bool `json:"periods,omitempty"`
+	Above   int  `json:"above,omitempty"`
 	// Picks, if set, asks for the rows with these hashes, and not for every row's hash.
 	Picks []uint64 `json:"picks,omitempty"`
 }
@@ -35,10 +38,18 @@ type Survey struct {
 type Surveyed struct {
 	// Applied is the state's last entry.
 	Applied cell.Mark   `json:"applied"`
+	Periods []string    `json:"periods,omitempty"`
 	Hashes  []uint64    `json:"hashes,omitempty"`
 	Rows    []LostWrite `json:"rows,omitempty"`
 	// Next is where the rest begins, if there is any.
 	Next []byte `json:"next,omitempty"`
+}
+
+// Surveyable is what a state.View and a state.Aside have in common.
+type Surveyable interface {
+	Applied() cell.Mark
+	PeriodIDs() []string
+	ScanAbove(periods int, from, to []byte, visit func(key, value []byte) bool) error
 }
 
 // survey answers one Survey at a time, so that a stalled disk holds up no more.
@@ -70,7 +81,7 @@ func (a *Auditor) read(s Survey) (*Surveyed, error) {
 		s.To = pastLastKey
 	}
 	var pair kv.Changes
-	var failure, err error
+	var failure error
 	keys, size := 0, 0
 	visit := func(key, value []byte) bool {
 		if !bytes.HasPrefix(key, []byte(table.Prefix)) {
@@ -93,14 +104,13 @@ func (a *Auditor) read(s Survey) (*Surveyed, error) {
 		}
 		return failure == nil
 	}
-	if s.Aside {
-		found.Applied, err = a.copies.ScanAside(s.Cell, []byte(from), s.To, visit)
-		return found, errors.Join(err, failure)
-	}
-	view, err := a.copies.View(s.Cell)
-	if err != nil {
-		return nil, err
-	}
-	found.Applied, err = view.Applied(), view.Scan([]byte(from), s.To, visit)
-	return found, errors.Join(err, failure, view.Close())
+	err := a.copies.Survey(s.Cell, s.Aside, func(state Surveyable) error {
+		found.Applied = state.Applied()
+		if s.Periods {
+			found.Periods = state.PeriodIDs()
+			return nil
+		}
+		return state.ScanAbove(max(s.Above, 0), []byte(from), s.To, visit)
+	})
+	return found, errors.Join(err, failure)
 }

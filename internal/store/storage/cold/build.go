@@ -71,12 +71,12 @@ func (c *carrier) add(ctx context.Context, r row) error {
 	}
 	if !keying.sameGroup(r.key, c.last) {
 		c.endGroup(r.key)
-		if !keying.grouped(r.key) || len(c.batch) >= batchGroups || c.bytes >= batchBytes {
+		if !keying.Grouped(r.key) || len(c.batch) >= batchGroups || c.bytes >= batchBytes {
 			if err := c.flush(ctx); err != nil {
 				return err
 			}
 		}
-		if keying.grouped(r.key) {
+		if keying.Grouped(r.key) {
 			s := groupSpan(r.key)
 			c.batch = append(c.batch, group{span: s, alone: bytes.Compare(c.floor, s.from) <= 0})
 		}

@@ -55,7 +55,7 @@ func TestAnyRowsReadBackAsTheyWereWritten(t *testing.T) {
 				want, _ := collect(func(visit func(key, value []byte) bool) error {
 					return r.rows.Scan(from, to, func(key, value []byte) bool {
 						inRun := len(key) == len(from) && bytes.HasPrefix(key, from[:len(from)-1])
-						return r.grouped(from) && !inRun || visit(key, value)
+						return r.Grouped(from) && !inRun || visit(key, value)
 					})
 				})
 				got, err := collect(func(visit func(key, value []byte) bool) error { return r.ScanRun(t.Context(), from, to, visit) })

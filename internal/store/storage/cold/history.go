@@ -230,7 +230,7 @@ func (h *History) HasTables(first, last byte) bool {
 
 // MayHaveRun is to ScanRun what MayHave is to Get.
 func (h *History) MayHaveRun(from, to []byte) (bool, error) {
-	if !h.grouped(from) {
+	if !h.Grouped(from) {
 		return slices.Contains(h.tables, from[0]), nil
 	}
 	for _, s := range runSpans(from, to) {

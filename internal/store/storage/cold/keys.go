@@ -24,7 +24,9 @@ type Keying struct {
 }
 
 func (k *Keying) isNumbered(table byte) bool { return strings.IndexByte(k.Numbered, table) >= 0 }
-func (k *Keying) grouped(key []byte) bool    { return len(key) > 1 && k.isNumbered(key[0]) }
+
+// Grouped reports whether a key has one fingerprint with its neighbours.
+func (k *Keying) Grouped(key []byte) bool { return len(key) > 1 && k.isNumbered(key[0]) }
 
 func groupOf(last byte) int { return int(last) * groups >> 8 }
 
@@ -34,7 +36,7 @@ func groupStart(group int) int { return (group<<8 + groups - 1) / groups }
 // fingerprint hashes the secret and the key, or the least key of its group.
 func (k *Keying) fingerprint(key []byte) index.Fingerprint {
 	text := append(append(make([]byte, 0, 128), k.Secret[:]...), key...)
-	if k.grouped(key) {
+	if k.Grouped(key) {
 		text[len(text)-1] = byte(groupStart(groupOf(key[len(key)-1])))
 	}
 	sum := sha256.Sum256(text)
@@ -46,7 +48,7 @@ func (k *Keying) check() uint64 { return uint64(k.fingerprint(nil)) }
 
 func (k *Keying) sameGroup(a, b []byte) bool {
 	last := len(a) - 1
-	return len(a) == len(b) && k.grouped(a) && groupOf(a[last]) == groupOf(b[last]) && bytes.Equal(a[:last], b[:last])
+	return len(a) == len(b) && k.Grouped(a) && groupOf(a[last]) == groupOf(b[last]) && bytes.Equal(a[:last], b[:last])
 }
 
 // span is the keys from from up to, but not including, to.

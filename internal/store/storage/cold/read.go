@@ -41,7 +41,7 @@ func (h *History) GetAll(ctx context.Context, keys [][]byte) ([][]byte, error) {
 // ScanRun is like Scan. In a numbered table it visits only the keys that differ from from in no more than
 // their last byte, and reads only the volumes that have those, all at once.
 func (h *History) ScanRun(ctx context.Context, from, to []byte, visit func(key, value []byte) bool) error {
-	if !h.grouped(from) {
+	if !h.Grouped(from) {
 		return h.Scan(ctx, 0, len(h.volumes), from, to, visit)
 	}
 	found, err := h.readGroups(ctx, runSpans(from, to), true)

@@ -128,15 +128,3 @@ func Match(wanted, held []Name) (found []Equivalent) {
 	finish()
 	return found
 }
-
-// Prefixes takes a state's segments, oldest first. For each of their boundaries, it names all the rows up to there.
-func Prefixes(names []Name) (prefixes []Name) {
-	var digest uint64
-	for i, n := range names {
-		digest += n.Digest
-		if i+1 == len(names) || names[i+1].From >= n.To {
-			prefixes = append(prefixes, Name{To: n.To, Digest: digest})
-		}
-	}
-	return prefixes
-}

@@ -287,10 +287,10 @@ func scanOver(local func(visitor) error, beneath rowSource, visit visitor) error
 }
 
 // waitForRows is a rowSource that calls the places. The caller stops it.
-func waitForRows(ctx context.Context, h *cold.History, from, to []byte) (_ rowSource, stop func()) {
+func waitForRows(ctx context.Context, h *cold.History, after, through int, from, to []byte) (_ rowSource, stop func()) {
 	var err error
 	var stored []byte
-	next, stop := iter.Pull2(func(yield func(key, value []byte) bool) { err = h.Scan(ctx, 0, len(h.Volumes()), from, to, yield) })
+	next, stop := iter.Pull2(func(yield func(key, value []byte) bool) { err = h.Scan(ctx, after, through, from, to, yield) })
 	return func() (pair, error) {
 		key, value, ok := next()
 		if !ok {

@@ -124,28 +124,19 @@ func (v *View) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 func (v *View) withCold() flushedRows {
 	rows := v.flushedRows
 	if v.segments.Beneath().Volumes > 0 {
-		rows.beneath = v.coldRows
+		rows.beneath = v.coldRows(0, v.ColdPeriods())
 	}
 	return rows
 }
 
-func (v *View) coldRows(from, to []byte) (_ rowSource, stop func()) {
-	if v.incomplete() {
-		return func() (pair, error) { return pair{}, errIncomplete }, func() {}
+// coldRows gives those of the volumes above after and through through.
+func (v *View) coldRows(after, through int) func(from, to []byte) (_ rowSource, stop func()) {
+	return func(from, to []byte) (rowSource, func()) {
+		if v.incomplete() {
+			return func() (pair, error) { return pair{}, errIncomplete }, func() {}
+		}
+		return waitForRows(v.state.folder.ctx, v.Cold(), after, through, from, to)
 	}
-	return waitForRows(v.state.folder.ctx, v.Cold(), from, to)
-}
-
-// ScanLocal is like Scan, without the cold rows.
-func (v *View) ScanLocal(from, to []byte, visit func(key, value []byte) bool) error {
-	return v.noteDamage(v.scanRows(from, to, visit))
-}
-
-// ScanBetween is like ScanLocal, and sees only the segments between two of their boundaries.
-func (v *View) ScanBetween(after, through cell.Position, from, to []byte, visit func(key, value []byte) bool) error {
-	rows := flushedRows{db: v.db, segments: v.segments.Between(after, through), header: v.header}
-	defer rows.segments.Release()
-	return v.noteDamage(rows.scanRows(from, to, visit))
 }
 
 // Seals reports whether a key belongs in segments.
