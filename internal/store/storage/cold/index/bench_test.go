@@ -59,6 +59,11 @@ func BenchmarkDepth(b *testing.B) {
 				}
 				return time.Since(began).Seconds() * 1e6 / float64(count)
 			}
+			began := time.Now()
+			for step, more := s.NewAudit(n.String()), true; more; must(b, err) {
+				more, err = step()
+			}
+			b.ReportMetric(float64(r.Size())/1e6/time.Since(began).Seconds(), "audited-MB/s")
 			disk.reads.Store(0)
 			b.ReportMetric(microsEach(keys), "cached-µs")
 			b.ReportMetric(float64(disk.reads.Load())/keys, "reads")
