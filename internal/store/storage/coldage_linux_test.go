@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"runtime"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	coldindex "github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -108,12 +110,6 @@ func (a *ager) sendCold(i int) {
 	await(a, func() bool { return a.States().History(1).Adopted > i })
 }
 
-func (a *ager) lookUpNewKey() {
-	if value, err := a.copies[1].Get(append(a.rowsKey('k', a.pick()), a.newKey()...)); value != nil || err != nil {
-		a.Fatalf("a new key has %q, %v", value, err)
-	}
-}
-
 // coldBytes is all that the copy keeps for its cold rows.
 func (a *ager) coldBytes() int64 {
 	bytes := int64(a.rowBytes)
@@ -125,15 +121,94 @@ func (a *ager) coldBytes() int64 {
 	return bytes
 }
 
-// restart returns how long it took until a new key had been looked up.
-func (a *ager) restart() time.Duration {
+// aged is an ager's state, opened by itself. A start also reads the log, which is as long at any age.
+type aged struct {
+	*ager
+	folder *state.Folder
+}
+
+// stopped lends the state while the engine is closed.
+func (a *ager) stopped(work func(*aged)) {
 	must(a, a.Close())
-	began := time.Now()
+	s := &aged{ager: a}
+	s.restart()
+	work(s)
+	s.folder.Close()
 	var err error
 	a.Engine, err = Open(a.dir, a.opts)
 	must(a, err)
-	a.lookUpNewKey()
-	return time.Since(began)
+}
+
+// restart returns how long it took until a new key had been looked up.
+func (s *aged) restart() time.Duration {
+	if s.folder != nil {
+		s.folder.Close()
+	}
+	return timed(func() {
+		var err error
+		s.folder, err = state.Open(state.Config{
+			FS: vfs.Default, Dir: s.dir + "/" + stateDir, Log: slog.New(slog.DiscardHandler), MemoryBytes: s.opts.MemoryBytes, AccessHints: s.opts.AccessHints,
+			Schema: s.opts.Schema, History: s.opts.History, Failed: func(err error) { s.Error(err) }, Damaged: func(_ cell.ID, err error) { s.Error(err) },
+		})
+		must(s, err)
+		s.lookUpNewKey()
+	})()
+}
+
+func (s *aged) lookUpNewKey() {
+	if value, err := s.folder.Current(1).Get(append(s.rowsKey('k', s.pick()), s.newKey()...)); value != nil || err != nil {
+		s.Fatalf("a new key has %q, %v", value, err)
+	}
+}
+
+// readsOfNewKeys counts the reads of files.
+func (s *aged) readsOfNewKeys(count int) uint64 {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	return readCalls(s, func() {
+		for range count {
+			s.lookUpNewKey()
+		}
+	})
+}
+
+func (s *aged) openFiles() (count int) {
+	open, err := os.ReadDir("/proc/self/fd")
+	must(s, err)
+	for _, fd := range open {
+		if path, _ := os.Readlink("/proc/self/fd/" + fd.Name()); strings.HasPrefix(path, s.dir) {
+			count++
+		}
+	}
+	return count
+}
+
+// anyPage returns the reads of a place that it took.
+func (s *aged) anyPage() int64 {
+	i, before := s.pick(), s.place.reads.Load()
+	s.readPage(s, s.folder.Current(1), i, s.rng.Uint64N(s.versions[i]+1))
+	return s.place.reads.Load() - before
+}
+
+// The local rows are as many at either age. The longer history, as segments, would be over ten times the memory.
+func TestAHundredTimesTheColdHistoryCostsNoMoreReads(t *testing.T) {
+	long.Test(t)
+	const keys = 2000
+	a := newAger(t, 100, 1500, Options{MemoryBytes: 2 << 20})
+	for _, volumes := range []int{1, 100} {
+		a.age(volumes)
+		a.stopped(func(s *aged) {
+			await(t, func() bool { return s.readsOfNewKeys(keys) < keys*21/20 }) // Until then it is loading filters.
+			for range 200 {
+				if reads := s.anyPage(); reads > 2 {
+					t.Errorf("with %d volumes, a page took %d reads of a place", volumes, reads)
+				}
+			}
+		})
+	}
+	if bytes := a.coldBytes(); bytes > 12*100*1500 {
+		t.Errorf("the cold payments take %d local bytes", bytes)
+	}
 }
 
 // timesOf returns them sorted.
@@ -155,7 +230,7 @@ func timed(work func()) func() time.Duration {
 }
 
 // BenchmarkColdHistory ages a copy by periods of 50,000 transfers, at one transfer in four days for each account if a period is a month.
-// It prints its figures with none, 1, 10 and 100 periods cold, and one local. Use -benchtime=1x -v.
+// It prints its figures with none, 1, 10 and 100 periods cold, and one local. Use -benchtime=1x.
 func BenchmarkColdHistory(b *testing.B) {
 	disk := &meter{FS: vfs.Default}
 	a := newAger(b, 6700, 50_000, Options{FS: disk, MemoryBytes: 32 << 20, AccessHints: kv.AccessHints{Resident: "ac"}})
@@ -164,56 +239,57 @@ func BenchmarkColdHistory(b *testing.B) {
 		a.age(volumes)
 		time.Sleep(3 * time.Second) // For the index to be compacted.
 		logged += a.Stats().LogWrittenBytes
-		written := fmt.Sprintf("written for a transfer: log %d", int(logged)/a.written)
-		for _, purpose := range purposes[1:] {
-			written += fmt.Sprintf(", %s %d", purpose, disk.bytes[purpose]/a.written)
-		}
-		restarts := timesOf(15, a.restart)
-		a.States().Expect(1, state.ReadNow)
-		time.Sleep(3 * time.Second)
-		fmt.Printf("%d cold payments at %.2f local bytes each; %s\n  a restart %v; %s\n  %s\n  %s\n", volumes*a.each, float64(a.coldBytes())/float64(max(1, volumes*a.each)),
-			written, restarts[len(restarts)/2], a.measureProcess(), a.measureNewKeys(b), a.measureOldPages())
+		a.stopped(func(s *aged) {
+			fmt.Printf("%d cold payments, at %.2f local bytes each\n  written for a transfer: log %d", volumes*a.each, float64(a.coldBytes())/float64(max(1, volumes*a.each)), int(logged)/a.written)
+			for _, purpose := range purposes[1:] {
+				fmt.Printf(", %s %d", purpose, disk.bytes[purpose]/a.written)
+			}
+			fmt.Printf("\n  a start takes %v\n", timesOf(101, s.restart)[50])
+			s.printProcess()
+			s.printNewKeys(b)
+			s.printPages()
+		})
 	}
 }
 
-func (a *ager) measureProcess() string {
-	for range 5000 {
-		a.lookUpNewKey()
+func (s *aged) printProcess() {
+	heap := func() int64 {
+		var memory runtime.MemStats
+		runtime.GC()
+		runtime.GC()
+		runtime.ReadMemStats(&memory)
+		return int64(memory.HeapAlloc)
 	}
-	runtime.GC()
-	runtime.GC()
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	open, err := os.ReadDir("/proc/self/fd")
-	must(a, err)
-	return fmt.Sprintf("heap %d KiB; %d open files", memory.HeapAlloc>>10, len(open))
+	s.folder.Close()
+	s.folder = nil
+	before := heap()
+	s.restart()
+	s.folder.Expect(1, state.ReadNow)
+	time.Sleep(3 * time.Second)
+	s.readsOfNewKeys(5000)
+	fmt.Printf("  it holds %d KiB and %d open files\n", (heap()-before)>>10, s.openFiles())
 }
 
-func (a *ager) measureNewKeys(b *testing.B) string {
+func (s *aged) printNewKeys(b *testing.B) {
 	const count, uncachedCount = 100_000, 300
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	var cached []time.Duration
-	reads := readCalls(a, func() { cached = timesOf(count, timed(a.lookUpNewKey)) })
+	reads, cached := s.readsOfNewKeys(count), timesOf(count, timed(s.lookUpNewKey))
 	uncached := timesOf(uncachedCount, func() time.Duration {
-		dropCaches(b, a.dir)
-		return timed(a.lookUpNewKey)()
+		dropCaches(b, s.dir+"/"+stateDir)
+		return timed(s.lookUpNewKey)()
 	})
-	return fmt.Sprintf("a new key: %.3f reads, median %v, p99 %v; from the disk %v, p99 %v", float64(reads)/count, cached[count/2], cached[count*99/100], uncached[uncachedCount/2], uncached[uncachedCount*99/100])
+	fmt.Printf("  a new key takes %.3f reads and %v, p99 %v; from the disk %v, p99 %v\n",
+		float64(reads)/count, cached[count/2], cached[count*99/100], uncached[uncachedCount/2], uncached[uncachedCount*99/100])
 }
 
-// measureOldPages restarts before each, so that nothing is cached.
-func (a *ager) measureOldPages() string {
+// printPages restarts before each, so that no block is cached.
+func (s *aged) printPages() {
 	const count = 400
-	var mostReads int64
-	a.place.delay.Store(int64(30 * time.Millisecond))
-	defer a.place.delay.Store(0)
+	var most int64
+	s.place.delay.Store(int64(30 * time.Millisecond))
+	defer s.place.delay.Store(0)
 	times := timesOf(count, func() time.Duration {
-		a.restart()
-		i, before := a.pick(), a.place.reads.Load()
-		took := timed(func() { a.readPage(a, &a.copies[1], i, a.rng.Uint64N(a.versions[i]+1)) })()
-		mostReads = max(mostReads, a.place.reads.Load()-before)
-		return took
+		s.restart()
+		return timed(func() { most = max(most, s.anyPage()) })()
 	})
-	return fmt.Sprintf("any page: at most %d reads of a place, median %v, p99 %v", mostReads, times[count/2], times[count*99/100])
+	fmt.Printf("  any page takes at most %d reads of a place, and %v, p99 %v\n", most, times[count/2], times[count*99/100])
 }

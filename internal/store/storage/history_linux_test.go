@@ -346,7 +346,7 @@ func (w *transfers) measureReads(b *testing.B, c *Copy, dropCaches func()) {
 	}
 }
 
-func (w *transfers) readPage(b testing.TB, c *Copy, i int, next uint64) {
+func (w *transfers) readPage(b testing.TB, c kv.Layered, i int, next uint64) {
 	for end, began := next-min(next, 20), uint64(0); next > end; {
 		if next == began {
 			b.Fatalf("%s lacks version %d", w.ids[i], next)
