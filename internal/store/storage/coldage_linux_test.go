@@ -25,7 +25,7 @@ import (
 )
 
 func isColdFile(name string) bool {
-	return coldindex.IsFile(name) || strings.HasPrefix(name, "directories-")
+	return coldindex.IsFile(name) || cold.IsLocalFile(name)
 }
 
 // slowPlace counts its reads, and adds a delay to each.
@@ -262,12 +262,13 @@ func (s *aged) printProcess() {
 	}
 	s.folder.Close()
 	s.folder = nil
+	time.Sleep(time.Second) // Timers hold a closed one for a moment.
 	before := heap()
 	s.restart()
 	s.folder.Expect(1, state.ReadNow)
 	time.Sleep(3 * time.Second)
 	s.readsOfNewKeys(5000)
-	fmt.Printf("  it holds %d KiB and %d open files\n", (heap()-before)>>10, s.openFiles())
+	fmt.Printf("  it holds %d KiB and %d open files, %d of them segments\n", (heap()-before)>>10, s.openFiles(), s.folder.Stats().Segments)
 }
 
 func (s *aged) printNewKeys(b *testing.B) {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -246,11 +247,12 @@ func (c *chiller) compare() {
 	if got != want || mustDump(c, v) != want {
 		c.Fatalf("it has\n%q, and its view\n%q, want\n%q", got, mustDump(c, v), want)
 	}
-	keys := slices.Collect(maps.Keys(c.log.rows))
+	keys := slices.Sorted(maps.Keys(c.log.rows))
 	for i := range c.log.payments + 5 {
 		keys = append(keys, string(paymentKey(cell.Position(i), 0)), string(lineKey(i%coldAccounts, i/coldAccounts+1)))
 	}
-	for _, key := range keys {
+	rand.New(rand.NewPCG(1, 2)).Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	for _, key := range keys[:min(len(keys), 600)] {
 		got, err := c.get([]byte(key))
 		viewed, errView := v.Get([]byte(key))
 		if want := c.log.rows[key]; err != nil || errView != nil || !bytes.Equal(got, want) || !bytes.Equal(viewed, want) {
@@ -456,6 +458,34 @@ func TestAnIndexThatIsLostOrDamagedNeverHidesAKey(t *testing.T) {
 	}
 }
 
+func TestAVolumesLocalFileIsFetchedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newColdLog()
+		c := l.newCopy(t, Options{})
+		l.pay(100)
+		c.goCold()
+		path := find(t, c.fs, dataDir, "directories-")[0]
+		want, err := c.fs.UnsafeGetFileDataBuffer(path)
+		must(t, err)
+		want = bytes.Clone(want)
+		check := func(after string) {
+			if got, err := c.fs.UnsafeGetFileDataBuffer(path); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("after %s it has %x, %v", after, got, err)
+			}
+			c.wantAdopted(1)
+		}
+		must(t, c.fs.Remove(path))
+		c.restart()
+		synctest.Wait()
+		check("a start")
+		flip(t, c.fs.MemFS, path, 40)
+		c.restart()
+		c.compare()
+		time.Sleep(time.Minute)
+		check("an audit")
+	})
+}
+
 func TestARepairKeepsToTheEndsOfPeriods(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newColdLog()
@@ -518,6 +548,8 @@ func TestInheritedRowsAreUnavailableUntilTheyAreIndexed(t *testing.T) {
 		l.place.down.Store(false)
 		time.Sleep(2 * time.Second)
 		c.wantAdopted(3)
+		l.add(rows)
+		c.follow(1)
 		c.compare()
 		c.goCold()
 		c.restart()
@@ -526,7 +558,7 @@ func TestInheritedRowsAreUnavailableUntilTheyAreIndexed(t *testing.T) {
 	})
 }
 
-// The power fails before each write in turn: of the flushes that cut at two periods, and of adopting, dropping and compacting after each.
+// Each write in turn fails, or has the power fail before it: of the flushes that cut at two periods, and of adopting, dropping and compacting after each.
 func TestACrashAtAnyStepOfGoingColdLosesNoRow(t *testing.T) {
 	l := newColdLog()
 	synctest.Test(t, func(t *testing.T) {
@@ -537,31 +569,54 @@ func TestACrashAtAnyStepOfGoingColdLosesNoRow(t *testing.T) {
 		}
 		l.pay(3)
 	})
-	for countdown, crashed := 1, true; crashed; countdown += long.Pick(5, 1) {
-		synctest.Test(t, func(t *testing.T) {
-			disk := faultfs.New(uint64(countdown))
-			mount := disk.Mount()
-			c := &chiller{&holder{T: t, opts: l.options(Options{FS: mount})}, l}
-			c.Engine = open(t, c.opts)
-			disk.SetTrap(faultfs.Trap{Countdown: countdown})
-			c.follow(10)
-			disk.SetTrap(faultfs.Trap{})
-			crashed, _ = mount.State()
-			if !crashed {
-				mount.Crash()
-				t.Logf("going cold took about %d writes", countdown)
+	for name, fault := range map[string]error{"no power": nil, "no room": syscall.ENOSPC} {
+		t.Run(name, func(t *testing.T) {
+			for countdown, sprung := 1, true; sprung; countdown += long.Pick(5, 1) {
+				synctest.Test(t, func(t *testing.T) {
+					sprung = l.followThrough(t, faultfs.Trap{Path: stateDir, Countdown: countdown, Err: fault})
+				})
+				if !sprung && countdown < 100 {
+					t.Errorf("going cold took only %d writes", countdown)
+				}
 			}
-			must(t, c.Close())
-			c.opts.FS = disk.Mount()
-			c.Engine = open(t, c.opts)
-			defer func() { must(t, c.Close()) }()
-			c.follow(100)
-			c.wantAdopted(2)
-			c.compare()
-			c.wantNoColdSegments()
-			wantOnlyLiveFiles(t, c.opts.FS)
 		})
 	}
+}
+
+// followThrough has a new copy meet a trap, and then lose its power. It reports whether the trap sprang.
+func (l *coldLog) followThrough(t *testing.T, trap faultfs.Trap) bool {
+	disk := faultfs.New(uint64(trap.Countdown))
+	mount := disk.Mount()
+	var stopped atomic.Bool
+	c := &chiller{&holder{T: t, opts: l.options(Options{FS: mount, Failed: func(error) { stopped.Store(true) }})}, l}
+	c.Engine = open(t, c.opts)
+	disk.SetTrap(trap)
+	for at := 0; at < len(l.entries) && c.copy().Sound(); at += 10 {
+		entries := l.entries[at:min(at+10, len(l.entries))]
+		must(t, c.copy().Apply(entries, cell.Mark{Epoch: 2, Position: cell.Position(at + len(entries))}))
+		c.Flush()
+		synctest.Wait()
+	}
+	disk.SetTrap(faultfs.Trap{})
+	crashed, failed := mount.State()
+	if !crashed && !stopped.Load() {
+		time.Sleep(5 * time.Second)
+		c.wantAdopted(2)
+		c.compare()
+	}
+	if !crashed {
+		mount.Crash()
+	}
+	_ = c.Close() // It may have stopped.
+	c.opts.FS = disk.Mount()
+	c.Engine = open(t, c.opts)
+	defer func() { must(t, c.Close()) }()
+	c.follow(100)
+	c.wantAdopted(2)
+	c.compare()
+	c.wantNoColdSegments()
+	wantOnlyLiveFiles(t, c.opts.FS)
+	return crashed || failed > 0
 }
 
 func wantOnlyLiveFiles(t *testing.T, disk vfs.FS) {

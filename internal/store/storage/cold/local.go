@@ -72,6 +72,16 @@ func (r *reader) stock(ctx context.Context) error {
 	return draft.Publish(file, v.localName())
 }
 
+// LacksFiles reports whether some volume's local file is missing. It reads none.
+func (h *History) LacksFiles() bool {
+	listed, _ := h.Dir.FS.List(h.Dir.Path) // Restock tells of a failure.
+	slices.Sort(listed)
+	return slices.ContainsFunc(h.volumes, func(v *Volume) bool {
+		_, found := slices.BinarySearch(listed, v.localName())
+		return !found
+	})
+}
+
 // Restock fetches the local files that are missing or damaged, as after a refill. Until then, a read of such a volume takes two more.
 func (h *History) Restock(ctx context.Context, rest func() error) (err error) {
 	for _, v := range h.volumes {

@@ -50,12 +50,11 @@ type HistoryConfig struct {
 type adoption struct {
 	// The lock is held to make a further cold.History, and guards the plain fields.
 	sync.Mutex
-	// due says that there may be work. stocked says that the adopted volumes are known to have their local files.
-	due     atomic.Bool
-	stocked bool
-	failure atomic.Pointer[error]
-	retryAt time.Time
-	retry   time.Duration
+	// due says that there may be work. doubted says that the volumes' local files are to be read, and not only listed.
+	due, doubted atomic.Bool
+	failure      atomic.Pointer[error]
+	retryAt      time.Time
+	retry        time.Duration
 }
 
 // HistoryStatus is how far a copy's history has gone cold.
@@ -317,8 +316,8 @@ func (s *State) adoptNext() (more bool, err error) {
 		return false, s.noteLocal(err)
 	}
 	err = s.adoptVolume(segments, p, h)
-	if err != nil && segments.Adopted() >= max(1, p.inherited) { // Lookups must not stay slow for as long as the places are down.
-		err = errors.Join(err, s.compactHistory(h))
+	if err != nil && segments.Adopted() >= max(1, p.inherited) && s.Sound() { // Lookups must not stay slow for as long as the places are down.
+		err = errors.Join(err, s.compactHistory(h, s.pause))
 	}
 	return true, err
 }
@@ -357,25 +356,41 @@ func (s *State) adoptVolume(segments *segment.Set, p *periods, h *cold.History) 
 	} else if err != nil {
 		return s.noteRefusal(err)
 	}
+	if i+1 == p.inherited { // The cell is about to open, and each new key would take a read for each volume.
+		defer next.Release()
+		err = s.compactHistory(next, s.checkCurrent)
+		if err == nil {
+			return nil
+		}
+		next.Hold()
+	}
 	s.useHistory(next) // [index-first]
-	return nil
+	return err
 }
 
 // settleHistory has a lookup take one read of the disk, and a row one read of a place.
 func (s *State) settleHistory(h *cold.History) error {
-	if err := s.compactHistory(h); err != nil || s.adoption.stocked {
+	if err := s.compactHistory(h, s.pause); err != nil || !s.adoption.doubted.Load() && !h.LacksFiles() {
 		return err
 	}
 	err := h.Restock(s.folder.ctx, s.giveWay)
-	s.adoption.stocked = err == nil
+	s.adoption.doubted.Store(err != nil)
 	return s.noteRefusal(err)
 }
 
-func (s *State) compactHistory(h *cold.History) error {
+// checkStock has the volumes' local files read, and fetched again if they are damaged.
+func (s *State) checkStock() {
+	if s.segments().Cold() != nil {
+		s.adoption.doubted.Store(true)
+		s.wantAdoption()
+	}
+}
+
+func (s *State) compactHistory(h *cold.History, rest func() error) error {
 	f := s.folder
 	bytes, _ := h.Index().Usage()
 	return s.noteLocal(f.withSpareRoom(bytes, func() error {
-		next, err := h.Compact(f.MemoryBytes/coldFilterShare/f.countCopies(), s.pause)
+		next, err := h.Compact(f.MemoryBytes/coldFilterShare/f.countCopies(), rest)
 		if err == nil {
 			s.useHistory(next)
 		}
@@ -438,7 +453,7 @@ func (s *State) useHistory(h *cold.History) {
 func (f *Folder) coldCacheBytes() int64 {
 	for id := range f.current {
 		if f.current[id].Load().segments().Cold() != nil {
-			return f.MemoryBytes/coldBlockShare + f.MemoryBytes/coldRowShare + f.MemoryBytes/coldFilterShare
+			return f.MemoryBytes/coldBlockShare + f.coldRows.maxBytes + f.MemoryBytes/coldFilterShare
 		}
 	}
 	return 0

@@ -186,6 +186,7 @@ func (s *State) auditFlushed(pause time.Duration) error {
 	if err != nil {
 		return err
 	}
+	defer s.checkStock()
 	return s.scrubSegments(rest)
 }
 

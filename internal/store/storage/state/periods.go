@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -59,7 +60,9 @@ func (p *periods) put(key, value []byte, schema kv.Schema) error {
 		}
 	}
 	inherited := row.End.Position == 0
-	if i < len(p.volumes) || i > len(p.all) || row.Named() && i != len(p.volumes) || inherited && (!row.Named() || i != p.inherited) {
+	if i < len(p.volumes) && p.all[i].End == row.End && bytes.Equal(p.volumes[i].Encode(), row.Volume) {
+		return nil // It has been put again as it was.
+	} else if i < len(p.volumes) || i > len(p.all) || row.Named() && i != len(p.volumes) || inherited && (!row.Named() || i != p.inherited) {
 		return period.ErrMalformed
 	}
 	if row.Named() {

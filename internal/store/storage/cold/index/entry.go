@@ -14,6 +14,7 @@ package index
 import (
 	"cmp"
 	"fmt"
+	"strings"
 )
 
 // MaxVolumes bounds a volume's number. The first is 1.
@@ -78,11 +79,17 @@ type name struct {
 	digest   uint64
 }
 
-const namePattern = "fingerprints-%d-%d-%016x"
+const (
+	namePrefix  = "fingerprints-"
+	namePattern = namePrefix + "%d-%d-%016x"
+)
 
 func (n name) String() string { return fmt.Sprintf(namePattern, n.from, n.to, n.digest) }
 
 func parseName(file string) (n name, ok bool) {
+	if !strings.HasPrefix(file, namePrefix) {
+		return n, false
+	}
 	_, err := fmt.Sscanf(file, namePattern, &n.from, &n.to, &n.digest)
 	return n, err == nil && n.from < n.to && n.String() == file
 }

@@ -247,14 +247,18 @@ func (s *Set) Usage() (disk, memory int64) {
 func (s *Set) Tidy() error {
 	d, live := s.dir, s.Files()
 	listed, err := d.FS.List(d.Path)
+	listed = slices.DeleteFunc(listed, func(file string) bool {
+		return !strings.HasPrefix(file, immutable.DraftPrefix) && (!IsFile(file) || slices.Contains(live, file))
+	})
+	if err != nil || len(listed) == 0 {
+		return err
+	}
 	// A killed process may have left a merged run whose name is not yet durable.
-	if err := cmp.Or(err, files.SyncDir(d.FS, d.Path)); err != nil {
+	if err := files.SyncDir(d.FS, d.Path); err != nil {
 		return err
 	}
 	for _, file := range listed {
-		if _, isRun := parseName(file); isRun && !slices.Contains(live, file) || strings.HasPrefix(file, immutable.DraftPrefix) {
-			err = errors.Join(err, d.FS.Remove(d.FS.PathJoin(d.Path, file)))
-		}
+		err = errors.Join(err, d.FS.Remove(d.FS.PathJoin(d.Path, file)))
 	}
 	return err
 }
