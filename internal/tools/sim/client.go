@@ -26,8 +26,8 @@ type order struct {
 	// waiting counts the tries under way, and inDoubt says that one ended unknown.
 	waiting        int
 	inDoubt, acked bool
-	// quarantined says that a try has been refused for that.
-	quarantined bool
+	// served and quarantined say that a try has had that outcome.
+	served, quarantined bool
 	// line is the order's line in the ledger, made in lineEpoch. payouts counts its credits and returns.
 	line      *wallet.Entry
 	lineEpoch cell.Epoch
@@ -200,7 +200,7 @@ func (c *call) Answer(a route.Answer) {
 	}
 	c.answered, c.waiting = true, c.waiting-1
 	c.inDoubt = c.inDoubt || a.Outcome == route.Unknown
-	c.quarantined = c.quarantined || a.Outcome == route.Quarantined
+	c.served, c.quarantined = c.served || a.Outcome == route.Served, c.quarantined || a.Outcome == route.Quarantined
 	w.count("answer: " + a.Outcome.String())
 	var r wallet.Result
 	if a.Outcome == route.Served {

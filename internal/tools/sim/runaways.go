@@ -135,11 +135,28 @@ func (w *world) playRunaways(seed uint64) {
 		})
 		return !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return !s.up || s.hung != nil || s.warden.Bars() != nil })
 	})
-	w.insist(o, pick(w, w.gateways...))
-	w.await("the request that was refused", func() bool { return o.acked })
+	o.served = false
+	w.awaitResult("the request that was refused", o)
 	w.clients.stopped = true
 	w.await("the settling of transfers", w.settled)
 	w.closeBooks()
+}
+
+// maybeTry sends an order, unless it is under way.
+func (w *world) maybeTry(o *order) {
+	if o.waiting == 0 {
+		w.submit(o, pick(w, w.gateways...))
+	}
+}
+
+// awaitResult tries an order until it has any, since another client may cancel it.
+func (w *world) awaitResult(what string, o *order) {
+	w.await(what, func() bool {
+		if !o.served {
+			w.maybeTry(o)
+		}
+		return o.served
+	})
 }
 
 func (w *world) newUntaggedDeposit() *order {
@@ -155,8 +172,7 @@ func (w *world) loseStoreWithASuspect() {
 	home := w.store(w.histories[id].latest.Home.Store)
 	home.warden.Tick(home.clock(), []quarantine.Identity{quarantine.Identify(id, quarantine.Write, 0, o.Encode(nil))})
 	home.stop()
-	w.insist(o, pick(w, w.gateways...))
-	w.await("a write that was a suspect", func() bool { return o.acked })
+	w.awaitResult("a write that was a suspect", o)
 	if o.quarantined {
 		w.fail("quarantine", "%v is sound, and was quarantined", o)
 	}
@@ -169,43 +185,36 @@ func (w *world) loseStoreWithASuspect() {
 func (w *world) containRunaway() *order {
 	o, r := w.newUntaggedDeposit(), &w.runaways
 	id := o.CellIn(w.regions)
-	bug, done := quarantine.Identify(id, quarantine.Write, 0, o.Encode(nil)), func() bool { return o.quarantined }
+	bug := quarantine.Identify(id, quarantine.Write, 0, o.Encode(nil))
 	switch what := pick(w, "write", "write", "repeat", "read", "message"); {
 	case what == "repeat": // Its key has a result, which a new home does not remember.
-		w.insist(o, pick(w, w.gateways...))
-		w.await("the first attempt", func() bool { return o.acked })
+		w.awaitResult("the first attempt", o)
 		home := w.store(w.histories[id].latest.Home.Store)
 		home.stop()
 		w.runFor(time.Second)
 		home.start()
 		w.await("a complete pair for every cell", w.allServing)
-		o.acked, o.inDoubt, done = false, true, func() bool { return o.acked && r.hits > 0 }
+		o.served = false
 	case what == "read" && w.geography == "1x": // Elsewhere a gateway may be far nearer to the home than the standby is.
 		o = w.newOrder(wallet.Command{Op: wallet.OpAccount, Account: o.Account})
 		o.Wait = true // No other client's read has this body.
 		r.bodies[string(o.Encode(nil))] = true
 		bug = quarantine.Identify(id, quarantine.Read, 0, o.Encode(nil))
 	case what == "message":
-		w.insist(o, pick(w, w.gateways...))
-		w.await("the payer's money", func() bool { return o.acked })
+		w.awaitResult("the payer's money", o)
 		to := (int(id) + 1) % w.cells
 		o = w.newOrder(wallet.Command{Op: wallet.OpTransfer, Account: o.Account, To: w.accountNames[to][0], Amount: 1})
-		bug, done = quarantine.Identify(cell.ID(to), quarantine.Receive, uint64(id), nil), func() bool { return o.acked }
+		bug = quarantine.Identify(cell.ID(to), quarantine.Receive, uint64(id), nil)
 	}
 	w.count("runaway: " + bug.Kind.String())
 	r.bug, r.staysDown = &bug, w.chance(0.5)
 	if w.chance(0.5) {
 		r.onHit = w.loseControllerForAWhile
 	}
-	try := func() {
-		if o.waiting == 0 {
-			w.submit(o, pick(w, w.gateways...))
-		}
-	}
 	w.await("the verdict in the controller's list", func() bool {
-		try()
+		w.maybeTry(o)
 		leader := w.leader()
-		return r.hits > 1 || done() && leader != nil && len(leader.core.State().Quarantine().In(quarantine.Barred)) == 1
+		return r.hits > 1 || (o.quarantined || o.served) && leader != nil && len(leader.core.State().Quarantine().In(quarantine.Barred)) == 1
 	})
 	// Each store forgets what it has been told, and the call goes to another home.
 	for _, s := range w.stores {
@@ -218,7 +227,7 @@ func (w *world) containRunaway() *order {
 			s.stop()
 			s.start()
 			w.runFor(2 * time.Second)
-			try()
+			w.maybeTry(o)
 		}
 	}
 	if r.hits != 1 || o.quarantined && o.line != nil {

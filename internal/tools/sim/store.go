@@ -371,7 +371,6 @@ func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]by
 	if m.at.store.hangs() {
 		return nil, replica.ErrMachine
 	} else if m.at.store.w.runaways.isUntagged(tagged) {
-		m.at.history.write(m.at, at.Mark, 0)
 		return m.lend(m.Machine.Execute(tx, at, tagged))
 	}
 	a, body := m.at.history.untag(tagged)
