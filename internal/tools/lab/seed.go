@@ -215,7 +215,10 @@ func (c seedCopy) write(ctx context.Context, seeder records) error {
 	}
 	var past *state.Past
 	after := int64(math.MinInt64)
-	if c.past != nil {
+	if c.past == nil {
+		seeder = seeder.withEvents(c.cell, nil)
+	} else {
+		seeder = seeder.withEvents(c.cell, c.past.ends)
 		past = c.past.of(c.cell, seeder)
 		after = slices.Max(past.Ends)
 	}
