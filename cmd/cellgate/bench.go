@@ -37,6 +37,7 @@ func benchCommand() *cobra.Command {
 	flags.StringVar(&options.Cut, "cut", bench.CutLeader, "the `site` to cut after the steady phase: its name, each, leader, hot (the home of user-0) or none")
 	flags.IntVar(&options.Cuts, "cuts", 0, "the number of cuts; 0 means one, or one a site with --cut each")
 	flags.DurationVar(&options.CutFor, "cut-for", 6*time.Second, "the least time that a cut lasts")
+	flags.IntVar(&options.Consumers, "consumers", 0, "have this many consumers follow all events, and compare those with the ledgers")
 	flags.DurationVar(&options.Failback, "failback", 2*time.Minute, "the most time to wait, after each cut, for the cells to return")
 	plan := flags.String("plan", "", "follow the load and timed faults in this JSON `file`, and report on each step")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -63,7 +64,7 @@ func benchCommand() *cobra.Command {
 }
 
 func followPlan(cmd *cobra.Command, path string, o bench.Options, output *reportOutput) error {
-	planned := []string{"users", "entries", "days", "rate", "workload", "callers", "storm", "hang-up", "probe-every", "warmup", "duration", "cut", "cuts", "cut-for", "failback"}
+	planned := []string{"users", "entries", "days", "rate", "workload", "callers", "storm", "hang-up", "probe-every", "warmup", "duration", "cut", "cuts", "cut-for", "failback", "consumers"}
 	for _, name := range planned {
 		if cmd.Flags().Changed(name) {
 			return command.Usage(fmt.Errorf("--%s does not go with --plan, which gives the load and the faults", name))

@@ -40,6 +40,8 @@ type Options struct {
 	Days int
 	// Processes is the number of load processes. Zero suits it to the rate.
 	Processes int
+	// Consumers is how many follow all events.
+	Consumers int
 	// The steady phase lasts Duration and follows Warmup. The cuts come after it.
 	Warmup, Duration time.Duration
 	Cut              string
@@ -59,7 +61,7 @@ func (o Options) Validate() error {
 		return errors.New("the steady phase and each cut must last some time, and no duration can be negative")
 	case o.Days != 0 && o.Entries == 0:
 		return errors.New("--days needs --entries")
-	case o.Cuts < 0 || o.Entries < 0 || o.Processes < 0:
+	case o.Cuts < 0 || o.Entries < 0 || o.Processes < 0 || o.Consumers < 0:
 		return errors.New("a count cannot be negative")
 	case o.Cut != CutNone && o.Load.ProbeEvery <= 0:
 		return errors.New("a cut is measured by probes, so their interval must be above zero")
@@ -84,6 +86,8 @@ type Result struct {
 	// Cuts matches Report.Outages.
 	Cuts []Cut `json:"cuts"`
 	Cost Cost  `json:"cost"`
+	// Events is nil if there were no consumers.
+	Events *Events `json:"events,omitempty"`
 }
 
 // Run runs a benchmark. A broken promise is in the result; an error means that
@@ -101,7 +105,8 @@ func Run(ctx context.Context, opts Options) (result *Result, err error) {
 	result = &Result{Seed: traffic.Seed}
 	setup := scenario.Setup{Dir: opts.Dir, Shape: opts.Lab, Users: traffic.Users, Entries: opts.Entries, Days: opts.Days}
 	result.Report, err = scenario.Measure(ctx, setup, func(r *scenario.Run) error {
-		return r.UnderLoad(ctx, traffic, opts.Processes, run{r, opts, result}.phases)
+		bench := run{r, opts, result}
+		return bench.withConsumers(ctx, func() error { return r.UnderLoad(ctx, traffic, opts.Processes, bench.phases) })
 	})
 	if err != nil {
 		return nil, err

@@ -125,5 +125,9 @@ func (r *Result) Print(w io.Writer) {
 			memory += fmt.Sprintf(", router %d MiB", size>>20)
 		}
 	}
-	r.Report.Print(w, "Go client's longest write: "+r.longestWrite(), "server CPU per request: "+cpu, "tools' CPU for each: "+tools, "peak RSS: "+memory)
+	lines := []string{"Go client's longest write: " + r.longestWrite(), "server CPU per request: " + cpu, "tools' CPU for each: " + tools, "peak RSS: " + memory}
+	if r.Events != nil {
+		lines = append(lines, r.Events.String())
+	}
+	r.Report.Print(w, lines...)
 }

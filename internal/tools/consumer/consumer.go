@@ -4,6 +4,7 @@ package consumer
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,8 +19,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// readers is how many ledgers are read at once.
-const readers = 128
+// readers is how many ledgers are read at once, and pageEvents the most that a page may have.
+const readers, pageEvents = 512, 10_000
 
 // Consumer follows all cells from the start. It is for one goroutine at a time.
 type Consumer struct {
@@ -32,6 +33,8 @@ type Consumer struct {
 	rereading cell.Set
 	faults    []error
 
+	// Observe, if set, is shown each event as it comes.
+	Observe func(*client.Event)
 	// Events counts those given, and Withdrawals the times that its cursor was withdrawn.
 	Events, Withdrawals int
 }
@@ -42,7 +45,11 @@ func New(regions cell.Regions) *Consumer {
 }
 
 func hashOf(kind client.Kind, amount, balance int64, key, counterparty string, at time.Time) uint64 {
-	return xxhash.Sum64(fmt.Appendf(nil, "%s %d %d %q %q %d", kind, amount, balance, key, counterparty, at.UnixMicro()))
+	text := make([]byte, 0, 128)
+	for _, n := range [...]int64{amount, balance, at.UnixMicro(), int64(len(key))} {
+		text = binary.AppendVarint(text, n)
+	}
+	return xxhash.Sum64(append(append(append(text, kind...), key...), counterparty...))
 }
 
 func (c *Consumer) fault(format string, args ...any) {
@@ -53,7 +60,10 @@ func (c *Consumer) fault(format string, args ...any) {
 }
 
 func (c *Consumer) take(page client.EventPage[client.Event]) error {
-	for _, e := range page.Events {
+	for i, e := range page.Events {
+		if c.Observe != nil {
+			c.Observe(&page.Events[i])
+		}
 		ledger, again := c.ledgers[e.Account], c.rereading.Has(c.regions.CellOf(e.Account))
 		switch next := uint64(len(ledger)) + 1; {
 		case e.Version == 0 && c.others[e] && !again:
@@ -85,7 +95,7 @@ func (c *Consumer) goesBack(err error) bool {
 // Follow reads until ctx ends, or until a refusal that will not pass, which it returns.
 func (c *Consumer) Follow(ctx context.Context, via *client.Client) error {
 	for {
-		err := via.Consume(ctx, client.EventQuery{After: c.cursor}, c.take)
+		err := via.Consume(ctx, client.EventQuery{After: c.cursor, Limit: pageEvents}, c.take)
 		if !c.goesBack(err) {
 			return err
 		}
@@ -95,7 +105,7 @@ func (c *Consumer) Follow(ctx context.Context, via *client.Client) error {
 // CatchUp reads all that has been committed.
 func (c *Consumer) CatchUp(ctx context.Context, via *client.Client) error {
 	for {
-		page, err := via.Events(ctx, client.EventQuery{After: c.cursor, Limit: 10_000})
+		page, err := via.Events(ctx, client.EventQuery{After: c.cursor, Limit: pageEvents})
 		if c.goesBack(err) {
 			continue
 		} else if err != nil {
