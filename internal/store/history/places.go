@@ -153,11 +153,11 @@ type place struct {
 	url string
 
 	mu sync.Mutex
-	// failure is the last read's, if all have failed that began from failingSince on. trying says that the one read is under way.
+	// failure is the last read's, if all have failed that began from failingSince on. Until tryingUntil it waits for the one read.
 	failure      error
 	failingSince time.Time
 	answeredAt   time.Time
-	trying       bool
+	tryingUntil  time.Time
 }
 
 // whyDown returns nil unless it is.
@@ -185,18 +185,21 @@ func (p *place) failing() bool {
 func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
 	p.mu.Lock()
 	down, began := p.whyDownLocked(), time.Now()
-	if down != nil && p.trying {
+	if down != nil && began.Before(p.tryingUntil) {
 		p.mu.Unlock()
 		return nil, down
+	} else if down != nil {
+		p.tryingUntil = began.Add(downAfter) // It may hang for long after the storage is back.
 	}
-	p.trying = p.trying || down != nil
 	p.mu.Unlock()
 
 	data, err := p.objectStore.Get(ctx, name, offset, length)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.trying = p.trying && down == nil
+	if down != nil {
+		p.tryingUntil = time.Time{}
+	}
 	switch {
 	case err == nil || errors.Is(err, fs.ErrNotExist):
 		p.failure, p.answeredAt = nil, time.Now()

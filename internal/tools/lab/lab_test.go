@@ -34,6 +34,18 @@ func prepared(t *testing.T, options Options) *Lab {
 	return l
 }
 
+func TestALabOfTheFirstVersionTakesHistoryOnceItIsFinalized(t *testing.T) {
+	l, options := prepared(t, Options{}), Options{HistoryAt: []string{"file://" + t.TempDir()}}
+	l.Backup = ""
+	if err := l.takeHistory(options); !errors.Is(err, ErrInvalid) {
+		t.Fatalf("got %v", err)
+	}
+	folder := l.nodes()[0].DataDir
+	must(t, os.MkdirAll(folder, 0o700))
+	must(t, os.WriteFile(filepath.Join(folder, "node.json"), []byte(`{"format":5,"incarnation":{"id":7,"version":2}}`), 0o600))
+	must(t, l.takeHistory(options))
+}
+
 func TestOnlyTheLockHolderCountsAsRunning(t *testing.T) {
 	l := &Lab{dir: t.TempDir()}
 	p := l.process("sleeper")
