@@ -113,8 +113,8 @@ func (h *home) hasRowsSince(p *period.Period) bool {
 		p = new(period.Period)
 	}
 	applied := h.disk.Digests()
-	for _, table := range []byte(h.schema.AppendOnly + h.schema.Numbered) {
-		if applied.Table(table) != p.Digests.Table(table) {
+	for i := range integrity.LastTable + 1 {
+		if table := byte(i); applied.Table(table) != p.Digests.Table(table) && h.schema.IsAppendOnly(table) {
 			return true
 		}
 	}

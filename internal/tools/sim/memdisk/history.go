@@ -32,7 +32,7 @@ func (s *State) notePeriod(changes kv.Changes, schema kv.Schema) {
 	earlier := s.periodOf
 	s.periodOf = map[string]uint32{}
 	for key := range s.Memory {
-		if schema.IsAppendOnly(key[0]) {
+		if schema.IsAppendOnly(key[0]) && !s.altered[key] { // One that is surplus may yet be put, in a later period.
 			s.periodOf[key] = p.Number
 		}
 	}
