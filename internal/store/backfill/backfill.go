@@ -26,6 +26,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/sys/threads"
 )
 
 const (
@@ -43,6 +44,8 @@ const (
 	// store's beats and replication queue behind them, and it is taken for dead.
 	// Their syncs only wait, and so overlap.
 	maxUnpacking = 1
+	// A store audits one large snapshot at a time for each threadsPerAudit. A core audits 400 MB of segments a second, or 200 of a cold index.
+	threadsPerAudit = 4
 )
 
 // tick is the unit of every wait. Waits are counted in ticks and not read from a
@@ -65,8 +68,9 @@ type Service struct {
 	refusedAt [cell.Count]atomic.Pointer[time.Time]
 	// exporting counts the bytes of the states whose snapshots are being taken.
 	exporting *semaphore.Weighted
-	// unpacking holds a token for each small snapshot that is being put on disk.
-	unpacking chan struct{}
+	// unpacking holds a token for each small snapshot that is being put on disk, and auditing for each step of a large one's
+	// audit. With few threads they are the same.
+	unpacking, auditing chan struct{}
 	// lending holds a token for each SegmentQuery that is being answered, and lent has the answers to this store's own.
 	lending chan struct{}
 	lent    chan *msg.SegmentPart
@@ -97,6 +101,10 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 		unpacking: make(chan struct{}, maxUnpacking),
 		lending:   make(chan struct{}, maxLending),
 		lent:      make(chan *msg.SegmentPart, borrowTries),
+	}
+	s.auditing = s.unpacking
+	if threads.Most >= threadsPerAudit {
+		s.auditing = make(chan struct{}, threads.Most/threadsPerAudit)
 	}
 	s.mu.fetches = make(map[cell.ID]*fetch)
 	s.mu.offers = make(map[offerKey]*offer)

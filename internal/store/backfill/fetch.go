@@ -331,14 +331,18 @@ func (f *fetch) take(p *msg.SnapshotPart, to *state.Snapshot) error {
 // and take no turns: a small one would wait too long for them.
 func (f *fetch) unpack(work func() error) error {
 	if f.chunks <= minWindow {
-		return f.inTurn(work)
+		return f.inTurn(f.service.unpacking, work)
 	}
 	return work()
 }
 
 // paced does a short piece of work in its turn, and keeps the turn through the rest that a busy store needs.
 func (f *fetch) paced(work func() error) error {
-	return f.inTurn(func() error {
+	turns := f.service.auditing
+	if f.chunks <= minWindow {
+		turns = f.service.unpacking
+	}
+	return f.inTurn(turns, func() error {
 		began := time.Now()
 		err := work()
 		f.service.pace.rest(f.service.ctx, time.Since(began))
@@ -346,11 +350,11 @@ func (f *fetch) paced(work func() error) error {
 	})
 }
 
-func (f *fetch) inTurn(work func() error) error {
+func (f *fetch) inTurn(turns chan struct{}, work func() error) error {
 	s := f.service
 	select {
-	case s.unpacking <- struct{}{}:
-		defer func() { <-s.unpacking }()
+	case turns <- struct{}{}:
+		defer func() { <-turns }()
 		return work()
 	case <-s.ctx.Done():
 		return s.ctx.Err()

@@ -13,7 +13,7 @@ const (
 	// A store fetches at between these rates, and sends at the same. The minimum lets a
 	// copy end under any load, and takes a few hundredths of a slow core.
 	minBytesPerSecond     = 1 << 20
-	ceilingBytesPerSecond = 256 << 20
+	ceilingBytesPerSecond = 512 << 20
 	// reservedBytesPerSecond is kept for urgent copies, however busy the store: until one
 	// ends, the loss of a single disk would close its cell.
 	reservedBytesPerSecond = 4 << 20
