@@ -3,6 +3,7 @@ package wallet
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"math"
 	"testing"
 
@@ -103,4 +104,25 @@ func TestASeederOfSomeCellsWritesThemWholeAndRefusesOthers(t *testing.T) {
 	must(t, seed(7, spec, func(key, value []byte) error { want = append(append(want, key...), value...); return nil }))
 	equal(t, len(got) > 0 && bytes.Equal(got, want), true)
 	equal(t, some(8, math.MinInt64, math.MaxInt64, 0, func(_, _ []byte, _ int64) error { return nil }) != nil, true)
+}
+
+func TestStretchesOfASeedHaveEachRecordOnce(t *testing.T) {
+	spec := SeedSpec{Users: 3000, Entries: 100_000, Days: 100, UntilMicro: seedStartMicro}
+	id := cellgate.CellOf(SeedAccount(0))
+	want, got := map[string]string{}, map[string]string{}
+	must(t, seed(id, spec, func(key, value []byte) error { want[string(key)] = string(value); return nil }))
+	between, err := spec.Records(nil, []cellgate.Cell{id})
+	must(t, err)
+	from, until := spec.Dates()
+	ends := []int64{math.MinInt64, from + 1, from + 30*dayMicro, until - dayMicro, math.MaxInt64}
+	for i, through := range ends[1:] {
+		must(t, between(id, ends[i], through, 3, func(key, value []byte, unixMicro int64) error {
+			_, seen := got[string(key)]
+			equal(t, seen, unixMicro <= ends[i])
+			equal(t, from <= unixMicro && unixMicro <= min(through, until) || key[0] == tableAccount, true)
+			got[string(key)] = string(value)
+			return nil
+		}))
+	}
+	equal(t, len(want) > 1000 && maps.Equal(got, want), true)
 }

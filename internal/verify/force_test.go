@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/verify"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -82,7 +84,28 @@ func payments(lost *verify.Losses) (rows []string) {
 
 // A standby that began with a tail has no entry for an earlier write, like one that has trimmed it.
 func TestALostWriteIsListedAfterItsEntryIsTrimmed(t *testing.T) {
-	l := labtest.Up(t, lab.Options{Stores: 1, Gateways: 1})
+	loseTrimmedWrites(t, lab.Options{Stores: 1, Gateways: 1}, func(cell.ID, int) {})
+}
+
+// The force goes back to before two periods, which the old pair had sent cold. The cell then uses their numbers again.
+func TestALostWriteIsListedAfterItHasGoneCold(t *testing.T) {
+	long.Test(t)
+	place := t.TempDir()
+	options := lab.Options{Stores: 1, Gateways: 1, HistoryLocal: time.Second, HistoryAt: []string{"file://" + place}}
+	l := loseTrimmedWrites(t, options, func(id cell.ID, volumes int) {
+		await(t, "the writes have a volume", func() bool {
+			return len(must(filepath.Glob(filepath.Join(place, fmt.Sprintf("%03d", id), "*", "000000-*")))) >= volumes
+		})
+		time.Sleep(2 * time.Second) // The copies drop their rows meanwhile. The test holds either way.
+	})
+	if r := run(t, l); len(r.Differing)+len(r.ColdDamage)+len(r.Books.Problems) > 0 || r.Counted != cell.Count {
+		t.Errorf("after the force: %+v", r)
+	}
+}
+
+// loseTrimmedWrites calls age after each batch of writes, which it counts.
+func loseTrimmedWrites(t *testing.T, options lab.Options, age func(id cell.ID, batch int)) *lab.Lab {
+	l := labtest.Up(t, options)
 	client := must(l.Admin())
 	defer client.Close()
 	do := func(err error) {
@@ -92,14 +115,17 @@ func TestALostWriteIsListedAfterItsEntryIsTrimmed(t *testing.T) {
 	}
 	account, id := fund(t, l, client)
 	now := func() admin.Cell { return must(client.Status(t.Context())).Cells[id] }
+	age(id, 1)
 	do(l.Kill("store-c1"))
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-1", `{"amount":100}`)
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-2", `{"amount":200}`)
+	age(id, 2)
 	await(t, "the base has left the spare behind", func() bool { lag := now().SpareLag; return lag.Entries >= 2 && lag.Millis > 1500 })
 	do(l.Kill("store-a1"))
 	await(t, "a new standby is complete", func() bool { c := now(); return c.State == cell.Serving && c.Home == "b" })
 	late := now().StandbyStore
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-3", `{"amount":300}`)
+	age(id, 3)
 	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpHold, Cell: &id, Failover: true, For: time.Hour, Reason: "both go at once"}}))
 	do(errors.Join(l.Kill("store-b1"), l.Kill(late)))
 	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpRelease}}))
@@ -110,6 +136,7 @@ func TestALostWriteIsListedAfterItsEntryIsTrimmed(t *testing.T) {
 	})
 	force(t, client, id)
 	write(t, l, http.MethodPost, account+"/withdrawals", "again", `{"amount":1000}`)
+	age(id, 4)
 	if f := must(verify.ListLost(t.Context(), client)).Forces[0]; f.Unlisted < 2 || !f.PairUnheard {
 		t.Errorf("while the old pair is away: %+v", f)
 	}
@@ -126,6 +153,7 @@ func TestALostWriteIsListedAfterItsEntryIsTrimmed(t *testing.T) {
 	if want := []string{account + " atm-1 -100", account + " atm-2 -200", account + " atm-3 -300"}; !slices.Equal(payments(lost), want) {
 		t.Errorf("got %q, want %q", payments(lost), want)
 	}
+	return l
 }
 
 func TestWritesThatAForceLostAreListedAndReportedUntilSignedOff(t *testing.T) {
