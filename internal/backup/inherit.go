@@ -44,7 +44,7 @@ type inheritance struct {
 // planInheritance settles which volumes each cell inherits, and with that the restore's source.
 func (r *Restore) planInheritance(ctx context.Context, reader *archive.Reader) error {
 	err := eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) (err error) {
-		r.inherits[id], err = readInheritance(ctx, reader, id)
+		r.inherits[id], err = r.readInheritance(ctx, reader, id)
 		return err
 	})
 	if err != nil {
@@ -81,7 +81,7 @@ func (r *Restore) InheritedBytes() (bytes int64) {
 	return bytes
 }
 
-func readInheritance(ctx context.Context, reader *archive.Reader, id cell.ID) (h inheritance, err error) {
+func (r *Restore) readInheritance(ctx context.Context, reader *archive.Reader, id cell.ID) (h inheritance, err error) {
 	l, err := reader.Segments(ctx, id)
 	if err != nil || len(l.Keying) == 0 {
 		return h, err
@@ -102,7 +102,7 @@ func readInheritance(ctx context.Context, reader *archive.Reader, id cell.ID) (h
 	h.otherBytes, h.bytes = h.bytes, 0
 	for i, v := range volumes {
 		v.AddTo(&digests)
-		v.Origin = reader.Origin(&l.Segments[i])
+		v.Origin = r.Archive.Origin(&l.Segments[i])
 		h.Periods = append(h.Periods, &period.Period{Number: uint32(i + 1), UnixMicro: reader.Snapshot(id).UnixMicro, Digests: digests, Volume: v.Encode()})
 		h.bytes, h.otherBytes = h.bytes+v.Bytes, h.otherBytes-v.Bytes
 	}

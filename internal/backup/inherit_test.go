@@ -68,6 +68,25 @@ func (c *cluster) checkHistory(want map[string][]client.Entry, done []transfer) 
 	}
 }
 
+// loseAndRegain removes from every place the largest volume that the backup has, and waits until the stores have put it back.
+func (c *cluster) loseAndRegain(archive string, places ...string) {
+	c.t.Helper()
+	largest := slices.MaxFunc(must(filepath.Glob(archive+"/*/segments/*/*/*-0-0-*/000001")), bySize)
+	id := strings.Split(filepath.Base(filepath.Dir(largest)), "_")[1]
+	var lost []string
+	for _, place := range places {
+		lost = append(lost, must(filepath.Glob(place+"/*/"+id+"/*"))...)
+	}
+	for _, object := range lost {
+		must(0, os.Remove(object))
+	}
+	await(c.t, "the places to be mended", func() bool {
+		return len(lost) > 0 && !slices.ContainsFunc(lost, func(object string) bool { _, err := os.Stat(object); return err != nil })
+	})
+}
+
+func bySize(a, b string) int { return int(must(os.Stat(a)).Size() - must(os.Stat(b)).Size()) }
+
 func (c *cluster) finds(code string) bool {
 	return slices.ContainsFunc(must(c.Status(c.t.Context())).Findings, func(f admin.Finding) bool { return f.Code == code })
 }
@@ -110,6 +129,7 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 	c.checkBooks()
 	await(t, "history to go cold", func() bool { return must(c.Status(t.Context())).ColdBytes > 1<<20 })
 	c.run("backup", "start", "--to", "file://"+path("first"))
+	c.loseAndRegain(path("first"), path("near"), path("far"))
 	done = append(done, c.payBusily(300)...)
 	c.checkBooks()
 	c.run("backup", "stop")
@@ -159,7 +179,7 @@ func (c *cluster) refillEveryCopyOf(id string) {
 		if len(kept()) == 0 {
 			continue
 		}
-		lost := slices.MaxFunc(kept(), func(a, b string) int { return int(must(os.Stat(a)).Size() - must(os.Stat(b)).Size()) })
+		lost := slices.MaxFunc(kept(), bySize)
 		must(0, c.Stop(n.Name))
 		must(0, os.Remove(lost))
 		must(0, c.Start(n.Name))

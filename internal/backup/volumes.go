@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
@@ -27,6 +28,22 @@ const (
 func labelOf(k *period.Keying) string {
 	_, value := k.Row()
 	return fmt.Sprintf("%.8x", sha256.Sum256(value))
+}
+
+func labelOfCopy(v *cold.Volume) string { return path.Base(v.Folder()) }
+
+// FindVolume returns the origin of the running backup's copy of a cold volume. That is empty if there is none, or the archive does not answer.
+func (u *Uploader) FindVolume(ctx context.Context, id cell.ID, v *cold.Volume) string {
+	j := u.current()
+	if j == nil {
+		return ""
+	}
+	a, err := j.open(ctx)
+	if err != nil {
+		return ""
+	}
+	origin, _ := a.FindVolume(ctx, id, labelOfCopy(v)) // The caller comes again.
+	return origin
 }
 
 // uploadVolume stores one of the view's segments as a volume. It is finished only once the segment has passed its audit.
@@ -82,7 +99,7 @@ func (s *sealedRows) copyVolumes(ctx context.Context, h *cold.History, held []ar
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(copiesAtOnce)
 	for i, v := range h.Volumes() {
-		label, found := path.Base(v.Folder()), false
+		label, found := labelOfCopy(v), false
 		copies[i], found = byLabel[label]
 		if found {
 			continue

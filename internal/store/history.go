@@ -41,7 +41,7 @@ func (w *worker) hearHistoryReads(now time.Duration) {
 // startHistory follows the opening of the engine.
 func (s *store) startHistory() {
 	s.fetcher = history.NewFetcher()
-	s.history = history.NewService(history.Store{States: s.engine.States(), Places: s.places, Log: s.node.Log, Slowdown: s.slowdown, IsHome: func(id cell.ID) bool {
+	s.history = history.NewService(history.Store{States: s.engine.States(), Places: s.places, Log: s.node.Log, InBackup: s.uploader.FindVolume, Slowdown: s.slowdown, IsHome: func(id cell.ID) bool {
 		route := s.controlPlane.route(id)
 		return route.Home == s.self.Store && route.State.Active()
 	}})

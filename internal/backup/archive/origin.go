@@ -15,8 +15,17 @@ import (
 
 // Origin says where a segment that is a volume lies, for Origins. No archive's URL has a fragment.
 // It ends in a random word, so that no receipt of an earlier restore counts for this one.
-func (r *Reader) Origin(g *Segment) string {
-	return r.archive.URL + "#" + g.Folder + "#" + randomName()
+func (a *Archive) Origin(g *Segment) string { return a.URL + "#" + g.Folder + "#" + randomName() }
+
+// FindVolume returns the origin of a cell's newest whole segment with a label, or nothing.
+func (a *Archive) FindVolume(ctx context.Context, id cell.ID, label string) (origin string, err error) {
+	whole, err := a.wholeSegments(ctx, id)
+	for _, g := range whole {
+		if g.Label() == label {
+			origin = a.Origin(&g)
+		}
+	}
+	return origin, err
 }
 
 // FindParts fails if one of a cell's segments lacks a part, or has one that an audit has found damaged. It reads only those that are in doubt.

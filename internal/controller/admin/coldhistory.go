@@ -61,7 +61,7 @@ func historyDamaged(s *Status) string {
 	if stores == nil {
 		return ""
 	}
-	return fmt.Sprintf("%s found that no place has some of the cold history, so put it back from the backup; of cell %d: %s", some(stores), first.Cell, first.Cause)
+	return fmt.Sprintf("%s found that no place has some of the cold history, and could not put it back from the backup; of cell %d: %s", some(stores), first.Cell, first.Cause)
 }
 
 func historyFilling(s *Status) string {

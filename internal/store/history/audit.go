@@ -164,6 +164,15 @@ func (s *Service) audit(ctx context.Context, id cell.ID, i int, v *cold.Volume, 
 		return ctx.Err()
 	}
 	mended, err := s.States.AuditVolume(ctx, id, i, rest)
+	if errors.Is(err, cold.ErrDamaged) {
+		if origin := s.InBackup(ctx, id, v); origin != "" {
+			more, failure := s.States.MendVolume(ctx, id, i, origin, rest)
+			mended += more
+			if failure == nil {
+				err = nil
+			}
+		}
+	}
 	took, log := time.Since(began), s.Log.With("cell", id, "volume", v.Folder())
 	if mended > 0 {
 		s.Mended.Add(uint64(mended))

@@ -25,6 +25,7 @@ type States interface {
 	BuildVolume(ctx context.Context, id cell.ID, i int, end cell.Mark) (*cold.Volume, error)
 	AcceptsVolume(id cell.ID, i int, v *cold.Volume) error
 	AuditVolume(ctx context.Context, id cell.ID, i int, rest func() error) (mended int, err error)
+	MendVolume(ctx context.Context, id cell.ID, i int, origin string, rest func() error) (mended int, err error)
 }
 
 // Store is what a Service needs of its store.
@@ -34,6 +35,8 @@ type Store struct {
 	Log    *slog.Logger
 	// IsHome reports whether the store is a cell's home, as far as it knows.
 	IsHome func(cell.ID) bool
+	// InBackup returns the origin of the running backup's copy of a volume, or nothing.
+	InBackup func(context.Context, cell.ID, *cold.Volume) string
 	// Slowdown multiplies the rests of work in the background.
 	Slowdown func() time.Duration
 }

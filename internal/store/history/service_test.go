@@ -73,6 +73,7 @@ type rig struct {
 	mu      sync.Mutex
 	cluster *config.Cluster
 	volume  *cold.Volume
+	origin  string
 	// The next build and each audit end with these.
 	buildErr, auditErr error
 	builds, audits     int
@@ -99,7 +100,8 @@ func newRig(t *testing.T) *rig {
 	}
 	r.Service = NewService(Store{
 		States: r, Places: places, Log: slog.New(slog.DiscardHandler),
-		IsHome: func(id cell.ID) bool { return id == 0 }, Slowdown: func() time.Duration { return 1 },
+		InBackup: func(context.Context, cell.ID, *cold.Volume) string { return get(r, &r.origin) },
+		IsHome:   func(id cell.ID) bool { return id == 0 }, Slowdown: func() time.Duration { return 1 },
 	})
 	go r.Run(t.Context())
 	return r
@@ -154,6 +156,11 @@ func (*rig) AcceptsVolume(cell.ID, int, *cold.Volume) error { return nil }
 
 func (*rig) Borrowed(cell.ID) (int64, error) { return 0, nil }
 
+func (r *rig) MendVolume(context.Context, cell.ID, int, string, func() error) (int, error) {
+	set(r, &r.auditErr, nil)
+	return 1, nil
+}
+
 func (r *rig) AuditVolume(context.Context, cell.ID, int, func() error) (int, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -205,6 +212,19 @@ func TestEachVolumeIsAuditedOnceInAnIntervalAndUntilItPasses(t *testing.T) {
 			if h := r.pass(5 * time.Second); h.Damaged.Count != 0 {
 				t.Errorf("%v: once mended it has %+v", err, h)
 			}
+		}
+	})
+}
+
+func TestWhatNoPlaceHasIsMendedFromTheBackup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.pass(5 * time.Second)
+		set(r, &r.origin, "file:///backup#folder")
+		set(r, &r.auditErr, cold.ErrDamaged)
+		r.Places.suspect(r.volume.Folder() + "/000001-00")
+		if h := r.pass(2 * time.Second); h.Damaged.Count != 0 || r.Mended.Load() != 1 {
+			t.Errorf("it has mended %d, and has %+v", r.Mended.Load(), h)
 		}
 	})
 }
