@@ -160,7 +160,7 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 
 	c = start("new near", "new far")
 	c.restoreFirst(path("second"), again, done)
-	must(0, os.RemoveAll(path("new near")))
+	must(0, os.Rename(path("new near"), path("lost")))
 	must(0, c.Kill("a"))
 	must(0, c.Start("a"))
 	c.checkHistory(again, done)

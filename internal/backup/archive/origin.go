@@ -3,7 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -59,20 +59,22 @@ type Origins struct {
 
 // Get is a cold.Origins.
 func (o *Origins) Get(ctx context.Context, origin string, number, offset, length int) ([]byte, error) {
-	url, folder, _ := strings.Cut(origin, "#")
+	place, folder, _ := strings.Cut(origin, "#")
 	folder, _, _ = strings.Cut(folder, "#")
-	found, ok := o.opened.Load(url)
+	found, ok := o.opened.Load(place)
 	if !ok {
-		b, err := openBucket(url)
+		b, err := openBucket(place)
 		if err != nil {
-			return nil, errors.New(faultAt(url, folder, err).Error()) // It says nothing of the object.
+			return nil, errors.New(faultAt(place, folder, err).Error()) // It says nothing of the object.
 		}
-		found, _ = o.opened.LoadOrStore(url, &Archive{URL: url, Keys: o.Keys, bucket: b})
+		found, _ = o.opened.LoadOrStore(place, &Archive{URL: place, Keys: o.Keys, bucket: b})
 	}
 	a, name := found.(*Archive), partName(folder, uint64(number))
 	data, err := a.getRange(ctx, name, len(volumeMagic)+offset, length)
-	if err != nil {
-		return nil, fmt.Errorf("the archive that was restored: %w", err)
+	if call, ok := errors.AsType[*url.Error](err); ok { // It would repeat the long name, and status has room for little.
+		return nil, a.fault(name, call.Err)
+	} else if err != nil {
+		return nil, err
 	}
 	return data, a.crypt(name, offset, data)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
@@ -268,5 +269,37 @@ func TestReadThatWaitsForALeaseIsRefusedWhenARestoreClosesTheCell(t *testing.T) 
 	b.run(500 * time.Millisecond)
 	if got := b.out.String(); got != "read a: unavailable\n" {
 		t.Errorf("the read is answered:\n%s", got)
+	}
+}
+
+func TestInheritedPeriodsComeLastAndAddTheirRowsToTheDigests(t *testing.T) {
+	b := newBackedUp(t)
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "s"})
+	load := func(loaded uint64, changes kv.Changes) replica.Restored {
+		return b.step(msg.Restore{Step: msg.RestoreLoad, Source: "s", Loaded: loaded, Changes: changes})
+	}
+	inherited := func(number uint32, sum uint64) kv.Changes {
+		p := &period.Period{Number: number, Volume: []byte("v")}
+		p.Digests.Add('k', sum)
+		return kv.Changes{}.Add(p.Row())
+	}
+	keying, row := kv.Changes{}.Add(period.Keying{}.Row()), kv.Changes{}.Add([]byte("k1"), []byte("1"))
+	load(0, row)
+	unnamed := kv.Changes{}.Add((&period.Period{Number: 1}).Row())
+	for i, unfit := range []kv.Changes{keying, inherited(1, 5), slices.Concat(keying, inherited(2, 5)), slices.Concat(keying, unnamed), slices.Concat(keying, inherited(1, 5), row)} {
+		if now := load(1, unfit); now.Loaded != 1 {
+			t.Errorf("changes %d were taken", i)
+		}
+	}
+	load(1, slices.Concat(keying, inherited(1, 5)))
+	load(3, slices.Concat(inherited(2, 7), inherited(3, 12)))
+	if now := load(5, row); now.Loaded != 5 || !now.Bound {
+		t.Errorf("after a further row it is %+v", now)
+	}
+	if now := b.step(msg.Restore{Step: msg.RestoreClose, Source: "another"}); now.Source != "s" || len(b.keys()) != 1 {
+		t.Errorf("another restore leaves %+v and %q", now, b.keys())
+	}
+	if digests := b.home().disk.Copy(theCell).Digests(); digests.Table('k') != integrity.Hash([]byte("k1"), []byte("1"))+12 {
+		t.Errorf("the table's digest is %x", digests.Table('k'))
 	}
 }

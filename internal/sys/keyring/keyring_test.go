@@ -80,3 +80,20 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAnyPartOfATextDecryptsAlone(t *testing.T) {
+	r, _ := Parse(strings.Repeat("a", 64))
+	plain := strings.Repeat("0123456789", 9)
+	text := []byte(plain)
+	if err := r.XOR(r.Newest(), "use", 0, text); err != nil || strings.Contains(string(text), "0123") {
+		t.Fatalf("%q, %v", text, err)
+	}
+	for offset := range text {
+		for use, same := range map[string]bool{"use": true, "another": false} {
+			part := append([]byte{}, text[offset:]...)
+			if err := r.XOR(r.Newest(), use, offset, part); err != nil || (string(part) == plain[offset:]) != same {
+				t.Errorf("from %d, for %q: %q, %v", offset, use, part, err)
+			}
+		}
+	}
+}
