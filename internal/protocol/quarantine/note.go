@@ -24,13 +24,9 @@ type Head struct {
 	Kind      Kind
 }
 
-// Begin notes a call. Its body is the parts in a row.
-func (n *Note) Begin(id cell.ID, kind Kind, tag uint64, parts ...[]byte) {
-	length := 0
-	for _, part := range parts {
-		length += copy(n.Body[length:], part)
-	}
-	n.Cell, n.Kind, n.Tag, n.Length = id, kind, tag, length
+// Begin notes a call.
+func (n *Note) Begin(id cell.ID, kind Kind, tag uint64, body []byte) {
+	n.Cell, n.Kind, n.Tag, n.Length = id, kind, tag, copy(n.Body, body)
 	n.Calls += 1 + n.Calls&1
 }
 
