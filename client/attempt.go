@@ -130,7 +130,8 @@ func refusal(resp *http.Response, body []byte, resent bool) *failure {
 		problem.Code = ""
 	}
 	status := resp.StatusCode
-	serverFault := status >= http.StatusInternalServerError
+	// A quarantined request was not applied, and fares no better until an operator has acted.
+	serverFault := status >= http.StatusInternalServerError && problem.Code != ErrQuarantined
 	f := &failure{
 		Error: Error{Status: status, Code: problem.Code, Detail: problem.Detail},
 		retry: serverFault || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout,

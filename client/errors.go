@@ -37,6 +37,7 @@ const (
 	ErrOverloaded         Code = "overloaded"
 	ErrCellUnavailable    Code = "cell_unavailable"
 	ErrHistoryUnavailable Code = "history_unavailable"
+	ErrQuarantined        Code = "quarantined"
 	ErrHoldNotFound       Code = "hold_not_found"
 	ErrEntryNotFound      Code = "entry_not_found"
 	ErrCurrencyMismatch   Code = "currency_mismatch"

@@ -787,7 +787,7 @@ components:
             properties:
               status: {type: string, enum: [ok]}
     Refused:
-      description: invalid_request, unauthorized, forbidden, request_timeout, too_large or internal_error. Not applied.
+      description: invalid_request, unauthorized, forbidden, request_timeout, too_large, internal_error or quarantined. Not applied.
       content: &problem
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -983,6 +983,7 @@ components:
             - overloaded
             - rate_limited
             - internal_error
+            - quarantined
             - cell_unavailable
             - history_unavailable
             - not_ready

@@ -122,6 +122,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [An answer that waits for a settlement](waiting.md)
 - [Timers by a cell's age](timers.md)
 - [An interface for applications](applications.md)
+- [A call that runs away stays in its cell](quarantine.md)
 - [appkit on the wallet's outbox](one-outbox.md)
 - [A message declares its version, and no decoder is probed](message-versions.md)
 

@@ -136,7 +136,7 @@ groups:
     rules:
       - alert: CellgateRequestsFailing
         expr: |
-          sum(rate(cellgate_gateway_requests_total{code=~"overloaded|cell_unavailable|outcome_unknown|internal_error"}[2m]))
+          sum(rate(cellgate_gateway_requests_total{code=~"overloaded|cell_unavailable|outcome_unknown|internal_error|quarantined"}[2m]))
             / sum(rate(cellgate_gateway_requests_total{endpoint!~"healthz|readyz"}[2m])) > 0.001
         for: 3m
         labels: {severity: page}

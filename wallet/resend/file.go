@@ -169,7 +169,7 @@ func (in *line) fate(code client.Code) (fate, error) {
 		return 0, errors.New("a 422 needs its answer's code, which tells a decline from a key that another request has")
 	case status == http.StatusUnprocessableEntity && code != client.ErrKeyReused:
 		return declined, nil
-	case status == 0 || status == statusHungUp || status >= 500 && status <= 599 && code != client.ErrCellUnavailable && code != client.ErrHistoryUnavailable && code != "internal_error":
+	case status == 0 || status == statusHungUp || status >= 500 && status <= 599 && code != client.ErrCellUnavailable && code != client.ErrHistoryUnavailable && code != client.ErrQuarantined && code != "internal_error":
 		return unanswered, nil
 	case status >= 400 && status <= 599:
 		return notApplied, nil

@@ -74,6 +74,8 @@ func strike(bug string, tx *appkit.Tx) {
 		}
 	case "huge":
 		hoard = append(hoard, make([]byte, tooMany))
+	case "exit":
+		os.Exit(1)
 	case "slow": // This is no bug, but a fault is likely to find it at work.
 		for range 20 {
 			time.Sleep(time.Millisecond)

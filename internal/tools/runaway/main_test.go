@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
@@ -91,6 +93,21 @@ func TestARunawayCallStaysInItsCell(t *testing.T) {
 			r.Errorf("%d gateways were hit, and the list is\n%s", r.hits(cell.RoleGateway), list)
 		}
 	})
+	r.run("the caller tries new keys", func(r rig) {
+		id, _ := r.freshID()
+		before := r.hits(cell.RoleStore)
+		for key := range 5 {
+			r.want(gateway, "/v1/c/"+id+"/add", fmt.Sprint(key), `{"bug":"allocate"}`, 500, `"quarantined"`)
+			r.await("every cell is open", func() bool { return r.status().CheckCells() == nil })
+		}
+		r.want(gateway, "/v1/c/"+id, "", "", 200, "0")
+		r.await("status says so", func() bool {
+			return strings.Contains(r.finding(), fmt.Sprint("closed to all callers: write add in cell ", cellgate.CellOf(id)))
+		})
+		if hit := r.hits(cell.RoleStore) - before; hit != 3 {
+			r.Errorf("%d stores were hit", hit)
+		}
+	})
 	r.run("an operator mends the program", func(r rig) {
 		list, _ := r.command("quarantine", "list")
 		r.Log("\n", list)
@@ -163,5 +180,16 @@ func TestNoFaultGetsASoundCallQuarantined(t *testing.T) {
 	stop()
 	if hit, finding := r.hits(cell.RoleStore), r.finding(); hit > 0 || finding != "" {
 		t.Errorf("%d stores restarted: %s", hit, finding)
+	}
+}
+
+func TestACallThatExitsStaysInItsCell(t *testing.T) {
+	if knownbug.Shows(t, `\d stores have ended`) {
+		return
+	}
+	r := newRig(t)
+	status, _ := r.ask(r.gatewayAt("a"), "/v1/c/x/add", "k", `{"bug":"exit"}`)
+	if ended := slices.DeleteFunc(r.nodes(cell.RoleStore), func(n lab.Node) bool { return n.PID != 0 }); len(ended) > 1 {
+		t.Errorf("%d stores have ended, and the caller got %d", len(ended), status)
 	}
 }

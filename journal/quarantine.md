@@ -1,0 +1,81 @@
+# A call that runs away stays in its cell
+
+## The problem
+
+A panic was contained, but Go can stop neither a loop nor a stack overflow, and gateways resend to each new home. `internal/tools/runaway` is an application with such bugs. On 51de8791, in a lab of five stores:
+
+| Bug | Sent | 51de8791 | Now | Other cells' longest write |
+|---|---|---|---|---|
+| A write loops | three times, one key | 256 cells closed | one store restarts | 1.7 to 2.5 s |
+| A write recurses | once | three stores crashed, 25 cells closed | one | not measured |
+| A receiver recurses | once, answered 200 | three crashed, 26 cells closed | one | 1.1 to 1.5 s |
+| A write allocates without end | until answered | not run | one | 0.6 to 0.8 s |
+| A write asks for 64 TiB | until answered | not run | one crashes | 0.8 to 0.9 s |
+| A read loops at the standby | until answered | not run | one | 1.6 to 1.7 s |
+| A timer loops; `Open` loops | once | not run | one each | 1.9 to 2.5 s |
+
+The last column is from `TestARunawayCallStaysInItsCell`: 100 writes a second to other cells, retries included, on four shared cores, over five runs or more (`Open`: fewer).
+
+## The design
+
+Three things have three speeds, and so are kept apart.
+
+1. **A suspect** is a call that two looks, 10 ms apart, have both seen. Its store tells the cell's other stores, which put it off. This needs no proof, since a wrong suspicion costs one call at most 2 s.
+   It is what beats the failover, and a gateway that gives up on a standby after 200 ms.
+2. **A verdict** needs proof, and may take any time. Stores hold it, and repeat it, until the controller has it, so no quorum is needed to contain a call.
+3. **The list** is in Raft, and is the only thing that an operator changes.
+
+After a verdict the store calls `exec` on itself. That ends the loop and frees the memory with no supervisor, and to everyone else it is a crash, which was already safe. The verdict goes along in the environment.
+
+A barred keyed write runs as its inquiry, through the log. So its stored result comes first, and the refusal settles the attempt that died with the old home: the first caller gets 500, and not 504.
+
+## What counts as proof
+
+Only the last was built.
+
+| Evidence | Why not, or why |
+|---|---|
+| Time on a clock | A pause or a starved machine convicts whatever was running. |
+| A note that is found after a restart | A kill or a power cut leaves the same note. It also comes after the failover, or never. |
+| The thread's processor time | A loop that sleeps uses none, and goroutines change threads. |
+| Ticks of the watchdog that came on time | The kernel favours a thread that sleeps over one that computes. |
+| **A race** | The watchdog computes in laps of 20 ms of its own thread's time, and stops the world after each. Whatever starves the call starves the lap, and a thread that is held up holds up the stop. It costs a core, but only while a call is over 100 ms late. |
+
+A lap does not count while the call waits for a disk, or for a lock that another overdue call may hold. appkit has such a lock in `Parse`, so without that rule a second request would have been convicted too.
+
+Injecting a panic into the looping thread by a forged signal would save the restart. It was not tried: in the runtime's own code it is fatal, and in the store's it leaves locks held. Running the application in a process of its own would make each `Get` a round trip.
+
+## Death at once
+
+An allocation that the kernel refuses ends the process before any look. So the notes are in shared memory, and a child process waits on Go's crash output. It blames a call only for a stack overflow, or for asking for a gigabyte or more.
+It then takes the store's folder and certificate for a second, to tell every node. That needs new connections, so it is a race with the 600 ms of `store_dead`. In a site whose only process is one store it would lose, and a second store be hit.
+
+The notes are in no file. A page that is written back can block its next write while the disk stalls.
+
+## A bug that many requests meet
+
+Each new request would cost a restart. So three barred calls of an operation close it in their cell, and 16 in all. That refuses sound requests, on purpose: the other choice is a store down every two seconds for as long as the callers go on.
+It also means that whoever can find such an input can close that endpoint. Requests of an application that names no operations close nothing, since lookups and cancels would go with them.
+
+A gateway's verdict stays with that gateway, because one that spread would let a stolen gateway key close any endpoint everywhere.
+
+## Cost
+
+A call copies its body to its note, and counts each step into the store and back. With 100 bytes and ten reads or writes that is 30 to 34 ns (`BenchmarkNote`, three runs), against over 100 µs for a transfer. Nothing is hashed unless its cell has a bar of its kind.
+
+## What went wrong
+
+- **The monitor lost its race, and all five stores died.** Go spent 1.2 s and more on the books of a 64 TiB allocation, with every goroutine stopped, before the kernel refused it. A limit on the address space, of a terabyte and four times the memory, makes that fail in milliseconds.
+- **Logging the stack took longer than all the rest.** `runtime.Stack` walks every frame with the world stopped, and the pause was 2.4 s. A recursion is now logged from the goroutine profile, which reads only the top.
+- **Five laps were too many for a recursion.** Each lets the stack double, and a collection that scans 512 MiB of stack held a gateway's only thread for seconds. One lap now does if no other call is overdue.
+- **A gateway that had just started parsed each write twice,** and only the second was screened. So the retry that came first after the restart hit it again.
+
+## The simulator
+
+`TestRunaways` takes the proof as given, after 0.2 to 6 s, and runs the real warden, screen and list. It pauses the leader or a quorum, leaves the store down, restarts the others, and kills a home that has a sound suspect. 200 seeds passed. It catches each of the eight mutants.
+
+## Still open
+
+- A call that ends its process with no crash report cannot be told from a kill: `os.Exit`, or the kernel's killer if memory runs out before the verdict. Each next home runs it.
+- A batch is known only by its two cells, since its bytes change with each resend. So sound messages that are ahead of the bad one wait too, and `drop` cannot return a single credit: that needs the outbox to note each message.
+- A bad read that two callers send at the same moment, one to the home and one to the standby, hits both.
