@@ -74,6 +74,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [A surge on accounts beyond memory](beyond-memory.md)
 - [An hour of faults, and what a long history costs](ageing.md)
 - [History that leaves the stores](cold-history.md): formats that no role uses yet, with their [index](cold-index.md) and [pages](cold-pages.md)
+- [Events from an index that is part of the state](events.md)
 
 ## Gateways, routers and the wire
 

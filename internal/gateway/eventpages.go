@@ -61,7 +61,8 @@ type pageKey struct {
 // eventPage is the latest ask about a position, and its answer. It never changes.
 type eventPage struct {
 	askedAt time.Time
-	epoch   cell.Epoch
+	// epoch is the route's at that time.
+	epoch cell.Epoch
 	// pending says that the answer has yet to come, and failed that none has. atHome says that it is the home's.
 	pending, failed, atHome bool
 	// cutOff says that it failed with route.CutOff.
@@ -162,7 +163,7 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 	if busy == 0 {
 		busy = len(r.cells)
 	}
-	return asks, min(max(readAhead*r.limit/busy, leastPage), event.MaxPageEvents), c.news
+	return asks, min(max(min(readAhead*r.limit, maxReadAhead)/busy, leastPage), event.MaxPageEvents), c.news
 }
 
 // followLocked takes a reader through a cell's pages. It returns where that ends, and the page there, or nil.
@@ -173,7 +174,7 @@ func (c *eventPages) followLocked(r *eventReader, id cell.ID, epoch cell.Epoch) 
 		switch {
 		case p == nil, p.pending, p.failed:
 			return key, p
-		case p.epoch < epoch: // A force may have withdrawn its events.
+		case p.epoch != epoch: // A force may have withdrawn its events.
 			return key, nil
 		case p.askedAt.Before(r.began) && (key.after.Stage == event.Now || p.verdict == event.Withdrawn):
 			return key, nil
@@ -207,7 +208,7 @@ func (a *eventAsk) Answer(answer route.Answer) {
 	page, err := event.DecodePage(answer.Body)
 	done := *a.page
 	done.pending, done.failed, done.atHome = false, answer.Outcome != route.Served || err != nil, answer.Standby == 0
-	done.epoch, done.next, done.verdict, done.ahead = answer.Epoch, page.Next, page.Verdict, 0
+	done.next, done.verdict, done.ahead = page.Next, page.Verdict, 0
 	done.cutOff = answer.Outcome == route.CutOff
 	if page.Verdict == event.Ahead {
 		done.ahead = a.page.ahead + 1

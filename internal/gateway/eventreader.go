@@ -16,7 +16,8 @@ const (
 	// newsGap lets a store's other pages come before a request looks again.
 	newsGap = 2 * time.Millisecond
 	// A reader has pages on their way for readAhead times its limit, so that its next requests need not wait for them.
-	readAhead, leastPage = 8, 4
+	// That is at most maxReadAhead events, which take half of keptPageBytes.
+	readAhead, maxReadAhead, leastPage = 8, 32_000, 4
 )
 
 // cellState is what a request knows of a cell.

@@ -37,7 +37,7 @@ func (p *Position) code(c *codec.Coder) {
 }
 
 // MaxPageEvents and maxPageBytes keep a store's turn short.
-const MaxPageEvents, maxPageBytes = 512, 256 << 10
+const MaxPageEvents, maxPageBytes = 2048, 256 << 10
 
 // Query asks a copy for the events after a position.
 type Query struct {

@@ -16,9 +16,9 @@ import (
 // maxEventLag is how long a follower gives events after it last had all that was committed.
 const maxEventLag = 500 * time.Millisecond
 
-// A page that has some events to give waits no more than eventTries times for the disk, and eventFetches for a place.
-// A copy fetches eventsTogether cold rows at once, for all its readers, beside the one that each waits for.
-const eventTries, eventFetches, eventsTogether = 3, 8, 15
+// A page that has some events to give waits no more than eventTries times for the disk, and for a place only while half its time is left.
+// A copy fetches eventsTogether cold rows at once, for all its readers, beside the one that each waits for. More would queue ahead of callers'.
+const eventTries, eventsTogether = 3, 3
 
 func asksForEvents(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
@@ -103,8 +103,9 @@ func (c *Copy) eventPage(l envelope, rows *fetching) (page event.Page, ok bool) 
 	} else if err == nil {
 		page, err = event.Read(rows, c.schema, term, query)
 	}
+	waited := l.tries >= eventTries || l.fetches >= maxHistoryFetches || l.fetches > 0 && l.historyUntil-c.now < r.Timeout/2
 	switch {
-	case err == nil, errors.Is(err, event.ErrLater) && len(page.Events) > 0 && (l.tries >= eventTries || l.fetches >= eventFetches):
+	case err == nil, errors.Is(err, event.ErrLater) && len(page.Events) > 0 && waited:
 		return page, true
 	case errors.Is(err, event.ErrLater) && len(rows.misses) > 0:
 		c.awaitReads(l, rows.misses...)

@@ -1,0 +1,75 @@
+# Events from an index that is part of the state
+
+## The problem
+
+The only feed tailed the backup. A credit took 1.2 s at the median, a feed could not begin from now, and two stores that were down stalled every cell's rows for 51 s.
+`GET /v1/events` is to give each committed write once, from any copy, after a cursor that never expires. But logs are trimmed within minutes, copies' segments differ, a row has neither position nor time, and old rows go cold.
+
+## Where an old cursor's events come from
+
+| Option | Kept for a transfer, on 240 B | Why not |
+|---|---|---|
+| Keep the log for as long as a reader needs it | 0 | A dead reader fills the disks, or its cursor expires |
+| The log, and beyond it the backup's | 0 | Needs a backup, and that expires too |
+| The log, and beyond it the rows of each period | 0 | A cursor lies within a period, and no row says on which side. The reader would get up to 30 days again |
+| A position in every row | 8 | Every page would scan a whole period to sort it, and every application's rows would change |
+| A copy of each event, in order | about 240 | Doubles the history, the log and the backup. Only this reads cold events in sequence |
+| Keys in order, gathered over many entries | 36 to 84 | The end that has not been gathered is only in the log, which a snapshot or a backup's cut lacks |
+| **Keys in order, a row for each entry, in that entry** | **56 to 104** | Chosen |
+
+The last is `BenchmarkWrite` in `protocol/event`, for ids of 12 and 36 bytes, before a segment's own few bytes a row. The log carries 24 more, for the hot row that counts. The others are reckoned.
+The index is a numbered table, so once cold it has one fingerprint for 20 rows, which comes to 0.6 local bytes a transfer.
+
+The application lends two tables, and to everything else they are its own. So snapshots, backups, restores, audits and cold history needed no change, and **there is one way to read, whatever the cursor's age.** The log is never read.
+A hot row is listed with its value, since it may change again.
+
+Finding the last number by probing would spare the hot row. But a lookup of an absent row can match a cold group, and a failover would then wait for a bucket.
+
+## Rows from before the index
+
+`start` must give them, and no row says that it is one.
+
+| Option | Why not |
+|---|---|
+| The reader scans the tables, and passes over rows with a flag or a later date | Every application's formats need the flag, and dates can fall. The cursor needs a key for each cell, and a ledger's keys go the wrong way |
+| A row for each account with its version at the upgrade | Either a lookup for each write, which can go cold, or twice the hot rows |
+| One index, which leaves a new row to the sweep if that has yet to pass it | An account's new events would wait for hours |
+| Sweep only when someone asks for `start` | New rows would have to be noted until then, perhaps for years |
+| **A second index, which the home sweeps together once. New rows ahead of it get a note, which it removes** | Chosen |
+
+A worker sweeps 50,000 rows a second at most, and a cell's sweep goes on where it was after a failover. A lab of the released program with 300,000 entries was upgraded and finalized under load, and a store killed during the sweep. `start` then gave 600,792 events, as many as the export, with each account's versions in a row.
+`lab seed` writes that index itself, each period's part into its volume. Otherwise every measurement on a seeded lab would have had a sweep beneath it, and 17 more local bytes an entry.
+
+## Withdrawn cursors
+
+A cursor has a hash of all its cell's events so far. Epochs would not do: a restored cluster goes on from the cut's epoch, which the lost one had passed too. The hash also catches another cluster's cursor, and folders that went back.
+It cannot tell where two histories part. So the first write after a force or a restore notes a *branch*, and a cursor names the branch of its last event. If the cell no longer knows that branch, the reader goes back to the start.
+
+## Readers
+
+Stores keep nothing for a reader, and have no long poll. A gateway asks the standby or the spare of each quiet cell every 100 ms, all in one step so that the asks share packets, and only while a request is in progress.
+A poll that waited at the store would have saved 50 ms, at three messages a page in place of two, and a table of waiters in every role.
+
+A gateway keeps pages for a few seconds under their position. Readers at one position so share the asks and the JSON, and a reader's next request finds what was fetched ahead. Without that, a page of 1,000 would cost 256 asks and a round trip.
+A follower needs no lease, since its page can only be short. `now`, a withdrawal, and the empty page of a request with no wait come from the home.
+
+`now` has no answer for a cell that is behind. A 503 would let one cell delay the rest, and to begin when it returns would miss writes. So the cursor keeps the time, and every 16th row of the index has one.
+
+## What the simulator found
+
+Both were in runs with wrong rows, within 150 seeds.
+
+- A home whose hot row was stale withdrew a sound cursor. Such a page now waits for the standby's check, as any read does that rests on an unproven row.
+- I had spared the standby the sweep's scans, so that no write would wait behind cold ones. A row that the home lacked was then missed for good. The standby now repeats them, but for their cold parts.
+
+## Measured
+
+Not yet on a quiet machine.
+
+## Left
+
+- **Cold events are slow.** Each takes a read of a place, and a copy has four under way so that callers' reads do not queue. At 30 ms that is at most 34,000 a second for the cluster, by reckoning. Only a copy of each event would do better.
+- One cell gives a reader 2,048 events a round trip, so a hot cell must be read from a gateway near its standby.
+- A copy that `cell accept` has taken without some of its ledger's rows leaves a cursor at the first of those, and the cell `behind`.
+- Neither Debian nor conda-forge has a Kafka broker. The relay is tested against franz-go's `kfake`, which speaks the protocol, with SCRAM.
+- `relay` is only in the wallet's program, since it uses the wallet's client.
