@@ -117,7 +117,7 @@ func (r *laneRun) step() {
 	lane, from := cellgate.Lane(r.random.IntN(4)), r.from
 	switch r.random.IntN(16) {
 	case 0, 1, 2:
-		from.at.UnixMicro += r.random.Int64N(time.Second.Microseconds())
+		from.at.UnixMicro += r.random.Int64N(youngTime.Microseconds())
 		from.sendTo("mmnnabc"[r.random.IntN(7)], 1+r.random.IntN(80))
 	case 3, 4, 5:
 		r.batches = append(r.batches, from.batchIn(lane, r.random.IntN(200)))
@@ -220,10 +220,10 @@ func TestYoungMessagesStayInMemoryUpToALimit(t *testing.T) {
 	if send(20_000, 25*time.Microsecond); from.backlogged > 0 {
 		t.Errorf("%d of half a second's messages were spilled", from.backlogged)
 	}
-	if send(60_000, time.Microsecond); from.reopened().sentBytes > youngBytes+LowWaterEvery*2*overheadBytes {
+	if send(180_000, time.Microsecond); from.reopened().sentBytes > youngBytes+LowWaterEvery*2*overheadBytes {
 		t.Errorf("the next home would hold %d bytes", from.reopened().sentBytes)
 	}
-	if send(3000, time.Second); len(from.sent) > RecentMessages {
+	if send(7000, time.Second); len(from.sent) > RecentMessages {
 		t.Errorf("%d old messages are in memory", len(from.sent))
 	}
 }

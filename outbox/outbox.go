@@ -19,8 +19,8 @@ const (
 	// bounds a home's memory, and what a failover reads.
 	RecentMessages = 1024
 	// One that is younger than youngTime may see youngBytes of them, each counted with overheadBytes. A
-	// busy cell sends many more than RecentMessages in the time that one takes to be settled.
-	youngTime, youngBytes, overheadBytes = time.Second, 4 << 20, 64
+	// busy cell sends many more than RecentMessages in the time that one takes to be settled, or that a failover postpones it.
+	youngTime, youngBytes, overheadBytes = 3 * time.Second, 12 << 20, 64
 	// For RecentMessages and LowWaterEvery, a message counts once more for each weightBytes of its payload.
 	weightBytes = 1 << 10
 	// maxSpills keeps an entry short. More than one for each weight is due only in a state from

@@ -15,7 +15,7 @@ import (
 func (h *home) flood(from string, n int, to ...string) {
 	h.Helper()
 	for i := range n {
-		h.at.UnixMicro += 1000 // So those that RecentMessages overtake are no longer young.
+		h.at.UnixMicro += 3000 // So those that RecentMessages overtake are no longer young.
 		key := strconv.Itoa(int(h.at.Mark.Epoch)) + "/" + strconv.Itoa(int(h.at.Mark.Position))
 		equal(h, h.start(transfer(from, key, to[i%len(to)], 1)).Code, OK)
 	}

@@ -69,7 +69,7 @@ func TestAPlatformsStuckCellStopsNoPayment(t *testing.T) {
 	ann, shop, platform := a.fund(0, 2*payments), b.fund(0, 0), stuck.fund(0, 0)
 	carry := func(from, to *home) {
 		from.committed = from.at.Mark.Position        // A whole commit copies the state.
-		to.at.UnixMicro += time.Second.Microseconds() // So the fees so far are no longer young.
+		to.at.UnixMicro += time.Minute.Microseconds() // So the fees so far are no longer young.
 		for from.batch(to) != nil {
 			ack, err := to.Receive(to.tx(), to.stamp(), from.id, from.batch(to))
 			must(t, err)

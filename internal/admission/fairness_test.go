@@ -123,3 +123,39 @@ func TestLinesOfPartiesThatHaveGoneAreForgotten(t *testing.T) {
 		t.Errorf("%d are kept", len(q.ofParties))
 	}
 }
+
+// A failover releases a hot account's requests all at once, at a store that has never heard of it.
+func TestAnAccountThatFillsTheQueueLeavesRoomForOthers(t *testing.T) {
+	for _, most := range []int{1 << 20, maxBytes} {
+		w := newTestWorker(0)
+		w.MaxBytes = most
+		for w.Push(w.at, msg.Addr{}, &msg.Request{Timeout: time.Minute, Party: msg.Party{Account: 1}}) {
+		}
+		mate := &msg.Request{Timeout: time.Minute, Party: msg.Party{Account: 2}}
+		if !w.Push(w.at, msg.Addr{}, mate) {
+			t.Fatalf("with %d bytes, a cell-mate was refused", most)
+		}
+		w.readRoom = 1000
+		for ahead := 0; ; ahead++ {
+			if a, _ := w.Pop(); a.Request == mate {
+				break
+			} else if ahead > 2*turnCost {
+				t.Fatalf("with %d bytes, a cell-mate waits behind over %d", most, ahead)
+			}
+		}
+	}
+}
+
+func TestOnlyAnOverloadOfAllPostponesCredits(t *testing.T) {
+	for account, want := range map[uint32]bool{0: true, 7: false} {
+		w := newTestWorker(fairCapacity)
+		flood := &flow{rate: 300, cells: 47}
+		if account != 0 {
+			flood.cells, flood.Account = 1, account
+		}
+		runFlows(w, 2*time.Second, flood, &flow{rate: 10, cells: 47})
+		if got := w.shedder.Pace().Overloaded; got != want || w.shedder.Admitted() == 1 {
+			t.Errorf("with a flood of account %d, overloaded is %v, and %.2f is admitted", account, got, w.shedder.Admitted())
+		}
+	}
+}

@@ -22,7 +22,10 @@ const (
 	leastRefusals, refusalsPerCost = 24, 2
 
 	// A Queue holds maxLineRequests in one line, and maxBytes in all.
-	maxLineRequests, maxBytes = 1 << 14, 64 << 20
+	maxLineRequests, maxBytes = 1 << 16, 64 << 20
+	// The last 1/reserveShare of its bytes is a reserve, which also serves a full line. An account may have reserveRequests there.
+	// So one that floods its cell leaves room for the others, even before it is known to be hot.
+	reserveShare, reserveRequests = 4, 256
 	// overheadBytes is what a queued request takes beyond its body.
 	overheadBytes = 192
 )
@@ -143,11 +146,21 @@ func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 		q.returned += charge(r.Cost)
 	}
 	q.pushed = append(q.pushed, a)
-	if len(l.line(q.ownLine(r)).entries) >= maxLineRequests || q.bytes > cmp.Or(q.MaxBytes, maxBytes) {
+	most := cmp.Or(q.MaxBytes, maxBytes)
+	switch {
+	case q.bytes > most:
 		q.overflowed = true
 		return false
+	case len(l.line(q.ownLine(r)).entries) < maxLineRequests && (q.bytes <= most-most/reserveShare || r.Party.Account == 0):
+		q.file(a)
+	default:
+		reserve := l.line(lineKey{r.Cell, r.Party.Account})
+		if q.plan.isHot(r) || len(reserve.entries) >= reserveRequests {
+			q.overflowed = true
+			return false
+		}
+		q.fileIn(l, reserve, a)
 	}
-	q.file(a)
 	l.fresh, q.bytes = l.fresh+charge(r.Cost), q.bytes+a.bytes()
 	return true
 }
@@ -175,8 +188,11 @@ func (q *Queue) file(a Arrival) {
 	if lane == laneOf(r.Class(), false) && q.sheds(r) {
 		key.cell = sharedLine
 	}
-	l := &q.lanes[lane]
-	l.push(l.line(key), a.entry())
+	q.fileIn(&q.lanes[lane], q.lanes[lane].line(key), a)
+}
+
+func (q *Queue) fileIn(l *lane, line *line[Arrival], a Arrival) {
+	l.push(line, a.entry())
 	l.clock = max(l.clock, q.clock)
 }
 

@@ -223,7 +223,7 @@ type Pace struct {
 	AnswerTime time.Duration
 	// Rush is their present rate over that of the last several seconds.
 	Rush float64
-	// Overloaded says that requests are being shed, or just were.
+	// Overloaded says that requests are being shed, or just were, and not only those of hot accounts and cells.
 	Overloaded bool
 }
 
@@ -233,7 +233,8 @@ func (s *Shedder) Pace() Pace {
 	for _, q := range s.queues {
 		open += q.open.AllWrites
 	}
-	return Pace{g.timeFor(max(open, g.open)), g.answered.rate / max(g.usual.rate, 1), s.steppedAt < s.overloadedUntil}
+	overloaded := s.steppedAt < s.overloadedUntil && (len(s.demand.hot) == 0 || slices.Contains(s.plan.full[laneOf(0, false):], true))
+	return Pace{g.timeFor(max(open, g.open)), g.answered.rate / max(g.usual.rate, 1), overloaded}
 }
 
 // Admitted is the part of the work that callers ask for which is let in.

@@ -46,3 +46,25 @@ func TestHurriedCallersFindADetourToo(t *testing.T) {
 		t.Errorf("%d detours after 3 s of silence, want 1", w.Stats().Detours)
 	}
 }
+
+func TestAnAccountThatFillsItsCellLeavesRoomForOthers(t *testing.T) {
+	w := newWorld(1, Limits{PerCell: 640, Total: 10_000})
+	w.wait(3 * time.Second)
+	submit := func(account uint32, n int) (admitted int) {
+		before := w.Stats().Waiting
+		for range n {
+			w.Submit(w.now, Request{Cell: testCell, Timeout: 5 * time.Second, Party: msg.Party{Account: account}}, &testCaller{answer: func(Answer) {}})
+		}
+		return w.Stats().Waiting - before
+	}
+	for range 2 {
+		hot, mate, others := submit(1, 1000), submit(2, 5), 0
+		for account := range uint32(100) {
+			others += submit(3+account, 1)
+		}
+		if hot != 650 || mate != 5 || others != 65 {
+			t.Errorf("%d of the hot account's requests wait, %d of a cell-mate's, and %d of a hundred more", hot, mate, others)
+		}
+		w.wait(6 * time.Second)
+	}
+}
