@@ -13,7 +13,7 @@ func (c *controller) describeQuarantine(v view) admin.Quarantine {
 	for _, e := range list.Entries {
 		if e.State != quarantine.Lifted {
 			q.Calls = append(q.Calls, admin.QuarantinedCall{
-				ID: e.ID, Cell: e.Cell, Kind: e.Kind.String(), Operation: e.Operation, Subject: e.Subject, Call: e.Call.String(),
+				ID: e.ID, Cell: e.Cell, Kind: e.Kind.String(), Operation: e.Operation, Subject: e.Subject, Call: e.String(),
 				Cause: e.Cause.String(), Store: v.node(e.Store), Since: time.Unix(e.Unix, 0).UTC(), Dropped: e.State == quarantine.Dropped,
 			})
 		}
@@ -23,7 +23,7 @@ func (c *controller) describeQuarantine(v view) admin.Quarantine {
 	}
 	for _, sum := range c.traffic.bySite() {
 		for _, v := range sum.Health.Barred {
-			q.AtGateways = append(q.AtGateways, v.Call.String()+" "+v.Cause.String())
+			q.AtGateways = append(q.AtGateways, v.String()+" "+v.Cause.String())
 		}
 	}
 	slices.Sort(q.AtGateways)

@@ -116,7 +116,7 @@ func (s *store) healthy() bool {
 // and member a verdict, since nothing may restart the store before its cells have failed over, or at all.
 func Testify(n *node.Node, v quarantine.Verdict) error {
 	const repeats, gap = 10, 100 * time.Millisecond
-	n.Log.Error("a call of the application has crashed the store, and is quarantined", "call", v.Call.String(), "cause", v.Cause.String())
+	n.Log.Error("a call of the application has crashed the store, and is quarantined", "call", v.String(), "cause", v.Cause.String())
 	if n.ClusterVersion() < version.V2 {
 		return nil
 	}

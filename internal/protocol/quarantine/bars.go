@@ -79,7 +79,11 @@ type Bars struct {
 // NewBars returns those of a list, and of the calls that are only suspects.
 func NewBars(l List, suspects []Identity) *Bars {
 	b := &Bars{calls: map[Identity]Ruling{}, closed: map[Closure]bool{}}
-	bar := func(id Identity, ruling Ruling) { b.calls[id], b.covered[id.Cell][id.Kind] = ruling, true }
+	bar := func(id Identity, ruling Ruling) {
+		if id.Kind < kinds { // This program makes no call of a later one.
+			b.calls[id], b.covered[id.Cell][id.Kind] = ruling, true
+		}
+	}
 	for _, id := range suspects {
 		bar(id, Wait)
 	}

@@ -39,7 +39,15 @@ const (
 
 var kindNames = [kinds]string{"write", "read", "messages", "acknowledgement", "timer", "open", "standby's open", "outbox", "parse"}
 
-func (k Kind) String() string { return kindNames[k] }
+func (k Kind) String() string { return nameIn(kindNames[:], int(k)) }
+
+// nameIn allows for a number that a later release has added.
+func nameIn(names []string, n int) string {
+	if n < len(names) {
+		return names[n]
+	}
+	return fmt.Sprint("unknown ", n)
+}
 
 // IsRequest reports whether a caller is answered when the call is barred. Any other is work that waits.
 func (k Kind) IsRequest() bool { return k == Write || k == Read || k == Parse }
@@ -114,11 +122,10 @@ const (
 	Hung Cause = iota
 	Recursed
 	Allocated
-	causes
 )
 
 func (c Cause) String() string {
-	return [causes]string{"did not end", "recursed without end", "took too much memory"}[c]
+	return nameIn([]string{"did not end", "recursed without end", "took too much memory"}, int(c))
 }
 
 // Verdict is one process's proof that a call runs away.
@@ -137,9 +144,6 @@ func CodeIdentity(c *codec.Coder, id *Identity) {
 	codec.Uint(c, &id.Kind)
 	codec.Uint(c, &id.Tag)
 	codec.Uint(c, &id.Digest)
-	if c.Reading() && id.Kind >= kinds {
-		c.Fail()
-	}
 }
 
 // CodeVerdict gives the layout of a Verdict.
@@ -150,7 +154,7 @@ func CodeVerdict(c *codec.Coder, v *Verdict) {
 	codec.String(c, &v.Subject)
 	codec.Uint(c, &v.Cause)
 	codec.Uint(c, &v.Store)
-	if c.Reading() && (v.Cause >= causes || v.Operation != plain(v.Operation) || v.Subject != plain(v.Subject)) {
+	if c.Reading() && (v.Operation != plain(v.Operation) || v.Subject != plain(v.Subject)) {
 		c.Fail()
 	}
 }

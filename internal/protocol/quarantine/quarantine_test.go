@@ -129,7 +129,7 @@ func FuzzAnyCallCanBeSentAndShown(f *testing.F) {
 			CodeVerdict(&w, &v)
 			r := codec.WireReader(w.Buffer())
 			CodeVerdict(&r, &read)
-			if r.Done() != nil || read != v || strings.ContainsAny(v.Call.String(), "\n\t\x1b") {
+			if r.Done() != nil || read != v || strings.ContainsAny(v.String(), "\n\t\x1b") {
 				t.Errorf("%q was read as %q: %v", v.Call, read.Call, r.Done())
 			}
 		}

@@ -56,6 +56,6 @@ func (w *Watchdog) Explain(culprits []Culprit) {
 		default:
 			stack = allStacks().of(c.goroutine)
 		}
-		w.Log.Error("a call of the application has run away, and is quarantined; this process starts again", "call", c.Call.String(), "cause", c.Cause.String(), "stack", string(stack))
+		w.Log.Error("a call of the application has run away, and is quarantined; this process starts again", "call", c.String(), "cause", c.Cause.String(), "stack", string(stack))
 	}
 }

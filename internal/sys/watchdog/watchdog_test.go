@@ -101,7 +101,7 @@ func recurse(n int) int {
 }
 
 var crashes = map[string]func(){
-	"overflow": func() { debug.SetMaxStack(1 << 20); recurse(1) },
+	"overflow": func() { debug.SetMaxStack(1 << 20); kept = kept[:recurse(1)] },
 	"huge":     func() { kept = make([]byte, 1<<46+len(kept)) },
 	"panic":    func() { panic("runtime.throw(\n\nruntime.newstack(") },
 	"quit": func() {
