@@ -52,7 +52,10 @@ func (r rows) auditBacklogs(queues map[way][]message, a Auditor) {
 	all := map[way]backlogRow{}
 	r.state.ScanTable(r.Tables.backlogs(), func(key, value []byte) {
 		w, b := r.storedBacklog(key, value)
-		all[w], queues[w] = b, queues[w]
+		all[w] = b
+		if queues[w] == nil {
+			queues[w] = []message{} // Its backlog is checked all the same.
+		}
 	})
 	lowWater, debts := r.lowWater(), map[string]int64{}
 	for _, w := range slices.SortedFunc(maps.Keys(queues), way.compare) {

@@ -45,11 +45,16 @@ type courier struct {
 	// Unless they are zero, these have each message rejected, and are what its receiver and its return write.
 	receiverBytes, returnBytes int
 	returns                    int
+	// laned, if it is set, is the machine.
+	laned *lanedCourier
 }
 
-func newCourier(t *testing.T) *courier {
+func newCourier(t *testing.T, options ...func(*courier)) *courier {
 	s := &script{rig: newRig(), record: cell.Record{Cell: theCell}}
 	c, disk := &courier{store: s.stores[0], script: s, entries: map[cell.Mark]int{}}, &memdisk.Disk{}
+	for _, option := range options {
+		option(c)
+	}
 	c.disk, c.group = disk, replica.NewGroup(s.now, c.self, c, []replica.Stored{disk.Stored(theCell)})
 	s.play(t, "isolate\nplan a a b\ntell a b\nrun 50ms\nopen\ntell a b\nrun 100ms")
 	return c
@@ -69,6 +74,9 @@ func (c *courier) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, err
 	c.rows.Reading(state)
 	describe := func([]byte) (outbox.Envelope, bool) { return outbox.Envelope{To: theCell}, true }
 	c.Outbox = outbox.Open(&outbox.Config{Describe: describe, Tables: outbox.Tables{Messages: 'm', LowWater: 'g', Cursors: 'c', Earlier: 'e', Rejections: 'r'}}, id, &c.rows)
+	if c.laned != nil {
+		return c.laned, c.rows.Err()
+	}
 	return c, c.rows.Err()
 }
 

@@ -45,7 +45,7 @@ func (p *Parties) of(name string) *Party {
 func (p *Parties) add(o Parties) {
 	for name, theirs := range o {
 		ours := p.of(name)
-		ours.Counts.add(theirs.Counts)
+		ours.add(theirs.Counts)
 		ours.Writes.add(theirs.Writes)
 		ours.Credits.add(theirs.Credits)
 	}
@@ -74,7 +74,7 @@ func (c *cellCheck) partyOf(a *history.Attempt) *Party {
 
 func (c *cellCheck) measureParty(a *history.Attempt, counts Counts) {
 	if p := c.partyOf(a); p != nil {
-		p.Counts.add(counts)
+		p.add(counts)
 		if a.Op.Writes() && a.Code.Decided() {
 			p.Writes.record(a.Received-a.Due, steadyWidth)
 		}

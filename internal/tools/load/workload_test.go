@@ -37,3 +37,23 @@ func TestMixes(t *testing.T) {
 		}
 	}
 }
+
+func TestOneAccountIsSingledOutBesideItsCellMates(t *testing.T) {
+	for _, workload := range []Workload{Payee, Payer} {
+		opts := &Options{Workload: workload, Users: leastUsersBesideHot, Seed: 1}
+		g, hot, mates := newGenerator(opts), 0, 0
+		for range 100_000 {
+			switch j := g.next(0); {
+			case j.Account == j.Other:
+				t.Fatalf("drew %+v", j)
+			case workload == Payee && j.Other == history.Hot, workload == Payer && j.Account == history.Hot && j.Op.Writes():
+				hot++
+			case j.Account != history.Hot && (opts.inHotCell(j.Account) || j.Other != 0 && opts.inHotCell(j.Other)):
+				mates++
+			}
+		}
+		if math.Abs(float64(hot-97_000)) > 300 || math.Abs(float64(mates-1800)) > 200 {
+			t.Errorf("%s: %d transfers are the hot account's, and %d requests its cell-mates'", workload, hot, mates)
+		}
+	}
+}
