@@ -17,6 +17,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [A copy that can tell that it is wrong](integrity.md) | Checksums, digests and audits, in place of votes between copies. |
 | [A small hot state, and sealed segments](segments.md) | Why a long ledger costs little to keep, copy and back up. |
 | [A history ten times the memory](memory-limit.md) | What a real limit, a slow disk and large cells showed. |
+| [One account must not hurt another](hot-accounts.md) | Fair shares for accounts and tenants, and lanes in the outbox. |
 | [Shedding by bands](shedding.md) | How a storm of retries is made to end. |
 | [Where a surge's goodput went](surges.md) | Needless resends, late leases, an echo of postponed transfers, and one slow standby. |
 | [Stores that get little of a core](starved-stores.md) | What a full store does first, and with how many loops. |

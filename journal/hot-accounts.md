@@ -1,0 +1,64 @@
+# One account must not hurt another
+
+## The problem
+
+Two scripts showed it on a lab of five stores, on four cores.
+
+- One account offered 50,000 payouts a second and got 23,000. **57% of its cell-mates' transfers were refused too,** since bands and lines were by cell.
+- A merchant's cell was closed for 40 s at 20,000 payments a second. A new payment to a cell-mate then **waited 4.7 s** behind the backlog, since two cells had one queue and one limit.
+
+`bench --workload payee` and `payer` now measure both sides in one checked run.
+
+## Requests: the same controller, with finer keys
+
+No controller was added. The hot lanes, their valves and the max-min shares were there for cells, and now take accounts too. A request carries hashes of its account and tenant.
+
+| Option | Verdict |
+|---|---|
+| A line for every account | A map lookup and an allocation for each request, and gateways would still need to be told whom to refuse |
+| Gateways find hot accounts, as for `top` | Among 2,000, each sees 20 requests a second of one |
+| A sketch at the store | Not needed: only crowded cells are counted, so an exact map costs other traffic nothing |
+| Tenants as hot parties | The main tenant would be hot beside any small one, and lose the rules that only the ordinary lanes have |
+| **Accounts of crowded cells join the hot lanes; tenants divide the ordinary lanes' budgets** | Chosen |
+
+An account is found one step after its cell. It then takes over its part of the cell's smoothed past, or its mates would be charged with that for a second.
+
+Three more ways to hurt a neighbour showed only under load:
+
+- **The hot account's overload postponed all the store's credits,** so cell-mates' came 2.1 s late at p99. Only an overload of the ordinary lanes does that now.
+- **That postponement halved the account's own capacity.** Its messages grew old and were spilled, so it stayed overloaded: 9,000 a second were served where 28,000 had been.
+- **After a failover the new home has never heard of the account,** whose held requests filled the cell's line. Cell-mates failed 0.03 to 2.5%. Gateways and stores now keep a reserve for accounts with few requests, which needs no detection.
+
+## Credits: lanes
+
+| Option | Verdict |
+|---|---|
+| Park a crowded payee's messages at the sender, and give them ids as they leave | The receiver would not change. But a force that loses that entry gives a message a second id, and so pays it twice |
+| Park them at the receiver | That costs as much as crediting them |
+| Sixteen lanes by a hash of the payee | One mate in sixteen shares the merchant's fate |
+| Several lanes' messages in one batch | No change to replicas, but the receiver cannot put one part off, and a mate waits for the whole batch |
+| **A lane for a crowded payee, for as long as it is not empty, named in the id** | Chosen |
+
+Each lane is the old protocol with a cursor of its own, so the argument for exactly-once delivery is unchanged. `spec/` does not model it.
+The lane is in the id's top byte since `verify` must know it for messages that were settled long ago, and the ledger already keeps ids. That costs such a debit's entry about 12 bytes.
+
+appkit promises order. So a lane waits until lane 0 has settled all from before it, and its owner returns only once it is empty. That costs a round trip when a lane begins.
+One rule of the wallet did rest on order across recipients: the naming cell's transfer may name the default currency, because a lost home's is passed over once a question has come. That now holds only in lane 0.
+
+The simulator's `small-limits` gives nearly every recipient a lane. It passed 200 seeds each of the usual runs, cuts, forces, markets, upgrades, incarnations and regions. With one cursor for all lanes, it failed at its first seed.
+
+## The roofline of one worker
+
+A cell runs on one worker, so 100,000 credits a second leave it 10 µs for each, and 40,000 debits 25. These are from profiles of the hot cell's home on four crowded cores, one run each. They include that store's part in the other side of the transfers.
+
+| | Before | After | The change |
+|---|---|---|---|
+| A debit, all loops, at 29,000 a second | 25 µs | 23 | A message stays in memory while it is young |
+| Of which reading and writing backlogs | 6.8 | 0 | |
+| Of which sending | 0.3 | 1.3 | Messages stream again, in smaller batches |
+| A credit's `Receive`, at 34,000 a second | 2.9 µs | 2.3 | One row of balance for a batch |
+
+A hot payer sends 12,000 messages in the time that one takes to settle, and only 1,024 stayed in memory. So nearly all were spilled, and read back one by one. They now stay for 3 s, up to 12 MiB. The price is that a home may open on 110,000 messages.
+
+Bulk credits gained less than was guessed. Each still has an entry to hash, log and apply, and batches have 7 to 20.
+What is left of a debit is 5.6 µs in the wallet, 3 to settle it, 2.5 to apply both, 1.4 to answer, and the rest in queues and the wire. No part is a quarter, so a faster payer needs its cell's work on two cores.
