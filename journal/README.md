@@ -74,8 +74,8 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Preloading by a dry run, and old log off the loop](dry-runs.md)
 - [A surge on accounts beyond memory](beyond-memory.md)
 - [An hour of faults, and what a long history costs](ageing.md)
-- [History that leaves the stores](cold-history.md): formats that no role uses yet, with their [index](cold-index.md) and [pages](cold-pages.md)
 - [Events from an index that is part of the state](events.md)
+- [History that leaves the stores](cold-history.md): the formats, with their [index](cold-index.md) and [pages](cold-pages.md), and [the protocol as built](cold-protocol.md)
 
 ## Gateways, routers and the wire
 

@@ -1,6 +1,6 @@
 # History that leaves the stores
 
-**The formats and their readers are built. No role uses them yet.** This entry has the volume's format, and the protocol that is to be built on it. The [index](cold-index.md) and [pages](cold-pages.md) have entries of their own.
+This entry has the volume's format, and the protocol as it was planned. [Another](cold-protocol.md) has what changed as that was built. The [index](cold-index.md) and [pages](cold-pages.md) have entries of their own.
 
 ## The problem
 
@@ -103,19 +103,7 @@ A restore loads the hot state and the later log, and then writes the periods' ro
 The pair fetch the index's files and adopt the rest with no rows, and only then may the cell open. Any other copy takes a snapshot. The archive is one more place until the audit has copied everything to `history`.
 Without `history` it stays one, so the restore marks those folders against expiry, and a finding stands.
 
-### The order of work
-
-First, in one small step: the rows' layout in a new `protocol/period`, a `cold.Place` from `backup/archive/bucket.go` that tells an unmounted folder from a missing object, and `history` and `archive_key` in `node/config`. Then, side by side:
-
-| Part | Files | Begins with |
-|---|---|---|
-| A. The state | `storage/state`: `seal.go`, `segments.go`, `header.go`, `folder.go`, `audit.go`, `read.go`, `view.go`, `miss.go`, `seed.go`; `segment/{merge,set}.go` | Cutting at periods, the start's sum, adopting, reading |
-| B. The protocol | `store/replica`: a new `period.go`, `miss.go`, `check.go`, `ports.go`; `store/diskreads.go` and a builder beside it; `gateway/problem.go`; findings; the simulator's disk | Steps 1 to 3, against a disk in memory. The core is pure, so a volume is bytes to it |
-| C. Copies and checks | `state/{export,snapshot,reuse,difference,salvage}.go`, `store/backfill`, `verify`, `lab seed`, `wallet/ledger.go` | The index's files in snapshots, which must land before A drops a segment |
-| D. The backup | `backup/{segments,snapshot,restore,export}.go`, `archive/{segments,expire,object}.go`, `replica/restore.go` | Listing volumes, which must also land before A drops a segment |
-
 ## Left
 
-- Nothing has run in a store, so restarts, refills, restores and callers' p99 with cold history are not measured.
 - A build does not resume. The first of an old cell is all its history, and takes five hours of a core for five years.
 - Cold rows cannot come back to the stores, and a key cannot be retired, since no volume is written twice.

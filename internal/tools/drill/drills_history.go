@@ -40,7 +40,6 @@ var historyDrills = []Drill{{
 		})
 		r.goesColdThroughLosses()
 
-		r.settles()
 		r.noFailover(func() {
 			r.fault(r.renamePlaces("", ".unmounted"), "unmount every place")
 			r.finds("history_place_down")
@@ -50,6 +49,7 @@ var historyDrills = []Drill{{
 			r.insist(second.canaries, r.deposit)
 			r.insist(second.canaries, r.read)
 			r.finds("history_behind")
+			r.sleep(3 * time.Second) // Holds of the load expire meanwhile.
 		})
 		r.kill(store("a")) // Its cells open elsewhere with no place to ask.
 		r.resumes()

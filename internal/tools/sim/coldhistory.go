@@ -95,6 +95,7 @@ func (c *copyDisk) build(p *period.Period) {
 		case s.group.NameVolume(s.clock(), c.history.id, p, volume):
 			w.logf("%s names volume %d of cell %d", s.Name, p.Number, c.history.id)
 			w.count("volumes named")
+			s.later(w.upTo(3*w.places.local), func() { s.group.NameVolume(s.clock(), c.history.id, p, volume) }) // As a second, slower builder would.
 		case w.faults.on && w.chance(0.9): // A store keeps it, in case it becomes the home again.
 			s.later(500*time.Millisecond, name)
 			return

@@ -1,0 +1,80 @@
+# Going cold on a running cluster
+
+[The plan](cold-history.md#the-protocol) was argued before any role used the formats. This is what changed as the home, the standby and the store came to follow it.
+
+## The problem
+
+A place is a fourth party to a cell: slow, shared by all cells, and sometimes down for hours. Everything in a store takes slowness for a fault of its own. A read that waits is a stalled disk, a refusal is overload,
+a read's error spoils the copy, and a silent write is sent again and left in doubt. Each of those would turn a bucket's outage into failovers, or into shed balances.
+
+## Waiting for a row
+
+| The plan, or the obvious way | What it would have done | Instead |
+|---|---|---|
+| Park the request with those that wait for the disk | They share 4 MiB and a 1.5 s limit, and are refused as `Overloaded`, which feeds the shedding | A list, a queue and a status of their own |
+| Say nothing while it waits | The gateway sends a write again within a second. Both attempts are then in doubt, and the caller gets 504 for a write that never ran | `Queued` at each fetch, and a refusal up to 500 ms before the caller's deadline |
+| Trust the application to return a read's error | One that takes an error for "absent" would use a key twice | The guard fails the call, whatever it returns |
+| Let the standby fetch for a read | The gateway gives up on a slow standby, and rests it for every account | It says "ask the home" at once |
+| Let each read find out that a place hangs | Each holds a gateway's slot for 2.5 s | After 2 s of failures, one read at a time is let through |
+| Have all timers wait for one that lacks a row | No hold of the cell would expire during an outage | They keep their order for a second, and then pass it |
+
+## The standby's check
+
+The plan had the standby repeat every read but that of a row which the home has found. That leaves two reads that any caller can cause: a scan, and an absent row in a cold group, such as a refund of an entry that does not exist.
+The home may answer either from its cache, or from segments that it has yet to drop, while the places are down. The standby could then take no later entry, so one query would close the cell.
+
+| Option | Why not |
+|---|---|
+| The standby fetches | As above. With the places up, each such query still holds every write for a call |
+| It fetches for 200 ms, and then passes the entry | The same delay, and a check that lapses when it is most needed |
+| The home sends a sum of its local rows only | Copies adopt at different times, so their local rows differ |
+| **It passes those two unchecked** | A scan changes nothing, and a numbered row's absence follows from a count that is checked. The [guarantees](../docs/guarantees.md#wrong-copies) say so |
+
+It still fetches when the home found no key and its own index matches, since that is how a second payment would look. By chance that is once a year.
+
+## Periods
+
+The plan ended a period every `local`. With one second, 256 cells then ask for more volumes than a store builds, and during an outage the periods pile up, each with a segment that is never merged.
+Now no period ends while another lacks its volume. The pace follows the builder's by itself, and the home needs to know only the last period. It finds that by halves, so there is no summary row for a restore or a seed to get wrong.
+
+- The first period ends as soon as `history` is set. So data that is there already goes after `local`, and a wrong place shows at once and not in a month.
+- A volume is not sent to another store if the home moves. Its builder keeps it, and names it if the cell comes back, as it usually does. Otherwise the new home builds again.
+- I first let a period end only when the cluster's time was settled. That takes minutes after a start, and going cold early harms nothing. The real danger was an end dated years ahead, so the wait goes by the distance either way.
+
+## Failed builds
+
+Nothing is deleted from a place. With one of two down, a retry every ten seconds would leave a part of 16 MiB in the other each time: 145 GB a day for a store.
+So after a failure every place must take an empty probe first, and a cell whose builds still fail waits twice as long each time, up to an hour.
+
+## Audits without a cursor
+
+Each volume has a moment in every interval, by a hash of its name. So a move or a restart begins nothing again, and no progress is stored.
+A new place needs the opposite: all at once, and a word when it is done. That word is an empty object, named for the cell's first volume and the list of places. A home that does not find it audits everything, and `status` says so until then.
+
+## Measured
+
+A lab of five sites on four cores of a busy machine had two million entries over 180 days, in SeaweedFS behind a proxy that adds 30 ms. One gateway was sent 100 balances, 100 deposits and 100 old pages a second, for random accounts among 10,000.
+Each phase took 5 s, in turn, three times. Times include the trips between sites, and are the worst of the three.
+
+| p99, in ms | Balance | New deposit | Old page |
+|---|---|---|---|
+| No pages | 76 | 212 | |
+| Pages | 76 | 189 | 199, and none failed |
+| The place hangs | 77 | 208 | 2,666; 45 to 72% were refused, and the rest were in the caches |
+
+No balance or deposit failed. In the drill `cold-history`, writes resumed within a second of a store's death while both places were unmounted.
+
+## What the tests catch
+
+Directed tests catch all eight planted bugs. In 150 seeds, the simulator catches SIMCAUGHT. The others need a careless application, a put that reads nothing first, or a wrong row that a replay happens to meet.
+Its one failure in 600 seeds was its own: it gave a surplus row to the period in which that appeared, and not to the one in which it was really written.
+Trying an upgrade by hand found that `lab up` could never see that a lab of the release had been finalized.
+
+## Left
+
+- A place that takes over 2.5 s for a read is as good as down.
+- A batch of messages waits as a whole for one that needs a cold row.
+- An application that reads a cold row as it opens keeps its cell closed while no place answers.
+- A home that moves for good in mid-build leaves a folder that nothing names, and nothing counts those.
+- Going back to an earlier list of places finds that list's old mark, so the gap is filled only by the routine audit.
+- Reads ask the places in the order given, from every site.
