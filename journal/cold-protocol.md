@@ -68,6 +68,8 @@ No balance or deposit failed. In the drill `cold-history`, writes resumed within
 
 Directed tests catch all eight planted bugs. In 150 seeds, the simulator catches SIMCAUGHT. The others need a careless application, a put that reads nothing first, or a wrong row that a replay happens to meet.
 Its one failure in 600 seeds was its own: it gave a surplus row to the period in which that appeared, and not to the one in which it was really written.
+At first a store marked a folder as mounted if none of its copies had a volume yet. A trial with the cards example, whose few rows left one store without any, unmounted both folders.
+That store made them again, empty, and the others then took the history for lost. New volumes would have gone to the wrong disk. Now only `init` marks one.
 Trying an upgrade by hand found that `lab up` could never see that a lab of the release had been finalized.
 
 ## Left

@@ -85,6 +85,11 @@ func initCommand(app cellgate.App) *cobra.Command {
 			if err == nil && !dryRun {
 				_, err = plan.Apply()
 			}
+			if err == nil && !dryRun {
+				if failure := plan.BeginPlaces(cmd.Context()); failure != nil {
+					cmd.PrintErrf("Warning: %v\nWhere a new folder of history is mounted, make the empty file .cellgate-history in it.\n", failure)
+				}
+			}
 			switch {
 			case errors.Is(err, admin.ErrTooSoon):
 				return exitError{exitRefused, err}

@@ -2,6 +2,8 @@ package config
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -107,6 +109,28 @@ func (c *Cluster) checkOnePlaceStays(old *Cluster, changes Changes) (err error) 
 		}
 	})
 	return err
+}
+
+// BeginPlaces marks the folders of history that the plan adds as mounted. Only an operator's word can tell a new folder
+// from one that is unmounted, so no store does this.
+func (p *Plan) BeginPlaces(ctx context.Context) error {
+	var had, has []string
+	p.Cluster.eachHistory(p.old, func(_ string, was, is *History) {
+		had, has = append(had, cmp.Or(was, new(History)).At...), append(has, cmp.Or(is, new(History)).At...)
+	})
+	slices.Sort(has)
+	var errs []error
+	for _, url := range slices.Compact(has) {
+		if slices.Contains(had, url) || !strings.HasPrefix(url, "file:") {
+			continue
+		}
+		place, err := archive.NewPlace(url)
+		if err == nil {
+			err = place.Begin(ctx)
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
 }
 
 func (p *Plan) describeHistory() (lines []string) {

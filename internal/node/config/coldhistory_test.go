@@ -58,6 +58,15 @@ regions:
 	}
 }
 
+func TestOnlyANewFolderIsMarkedAsMounted(t *testing.T) {
+	dir, a, b := t.TempDir(), t.TempDir(), t.TempDir()
+	must(must(planWith(t, dir, "history: {local: 1h, multi_site: true, at: [file://"+a+"]}", Changes{})).Apply())
+	must(0, must(planWith(t, dir, "history: {local: 1h, at: [file://"+a+", file://"+b+"]}", Changes{})).BeginPlaces(t.Context()))
+	if exists(filepath.Join(a, ".cellgate-history")) || !exists(filepath.Join(b, ".cellgate-history")) {
+		t.Error("the old folder is marked, or the new one is not")
+	}
+}
+
 func TestOnePlaceOfHistoryStays(t *testing.T) {
 	dir := t.TempDir()
 	must(must(planWith(t, dir, "", Changes{})).Apply())

@@ -99,7 +99,7 @@ func (p *Places) setOf(id cell.ID) *placeSet {
 		if p.byURL[url] == nil {
 			storage, err := archive.NewPlace(url)
 			invariant.Check(err == nil, "a configuration's places have been checked")
-			p.byURL[url] = &place{objectStore: storage, url: url}
+			p.byURL[url] = &place{Place: storage, url: url}
 		}
 		set.all, all = append(set.all, p.byURL[url]), append(all, p.byURL[url])
 	}
@@ -140,16 +140,10 @@ func (s *placeSet) haveAll(ctx context.Context, name string) (bool, error) {
 	return true, nil
 }
 
-// objectStore is an *archive.Place.
-type objectStore interface {
-	cold.Place
-	Begin(ctx context.Context) error
-}
-
 // place remembers whether its storage answers. While that is down it lets only one read through at a time, and fails the others at once.
 // Requests would otherwise each wait out their time, and fill the gateways' room for those that need no place.
 type place struct {
-	objectStore
+	cold.Place
 	url string
 
 	mu sync.Mutex
@@ -193,7 +187,7 @@ func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byt
 	}
 	p.mu.Unlock()
 
-	data, err := p.objectStore.Get(ctx, name, offset, length)
+	data, err := p.Place.Get(ctx, name, offset, length)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()

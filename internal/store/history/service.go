@@ -95,7 +95,7 @@ func (s *Service) borrows(id cell.ID) bool {
 func (s *Service) runProbes(ctx context.Context) {
 	probedAt := map[*place]time.Time{}
 	for range clock.Every(ctx, time.Second) {
-		inUse, hasVolumes := s.placesInUse()
+		inUse := s.placesInUse()
 		s.mu.Lock()
 		s.probed = inUse
 		s.mu.Unlock()
@@ -103,42 +103,32 @@ func (s *Service) runProbes(ctx context.Context) {
 		for _, p := range inUse {
 			if p.failing() || time.Since(probedAt[p]) >= probeEvery {
 				probedAt[p] = time.Now()
-				wg.Go(func() { s.probe(ctx, p, !hasVolumes[p]) })
+				wg.Go(func() { s.probe(ctx, p) })
 			}
 		}
 		wg.Wait()
 	}
 }
 
-// placesInUse returns the places of the store's copies that have ended a period, and which of those should have volumes.
-func (s *Service) placesInUse() (inUse []*place, hasVolumes map[*place]bool) {
-	hasVolumes = map[*place]bool{}
+// placesInUse returns the places of the store's copies that have ended a period.
+func (s *Service) placesInUse() (inUse []*place) {
 	for id := range cell.Count {
-		periods := s.States.History(cell.ID(id)).Periods
 		set := s.Places.setOf(cell.ID(id))
-		for i := 0; set != nil && len(periods) > 0 && i < len(set.all); i++ {
-			p := set.all[i]
+		if set == nil || len(s.States.History(cell.ID(id)).Periods) == 0 {
+			continue
+		}
+		for _, p := range set.all {
 			if !slices.Contains(inUse, p) {
 				inUse = append(inUse, p)
 			}
-			hasVolumes[p] = hasVolumes[p] || periods[0].Volume != nil && !s.borrows(cell.ID(id))
 		}
 	}
-	return inUse, hasVolumes
+	return inUse
 }
 
-// probe begins a folder only while it should be empty. Later, one without its marker is more likely unmounted than new.
-func (s *Service) probe(ctx context.Context, p *place, mayBegin bool) {
+func (s *Service) probe(ctx context.Context, p *place) {
 	wasDown := p.whyDown() != nil
-	_, err := p.has(ctx, probeName)
-	if err != nil && mayBegin {
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		if p.Begin(ctx) == nil {
-			_, err = p.has(ctx, probeName)
-		}
-	}
-	if err == nil && wasDown {
+	if _, err := p.has(ctx, probeName); err == nil && wasDown {
 		s.Log.Info("a place of cold history answers again", "place", p.url)
 	}
 }

@@ -25,20 +25,15 @@ var errRefused = errors.New("refused")
 
 // bucket is a place in memory, whose objects are all empty.
 type bucket struct {
-	mu                     sync.Mutex
-	objects                map[string]bool
-	hangs, readOnly, begun bool
+	mu              sync.Mutex
+	objects         map[string]bool
+	hangs, readOnly bool
 }
 
 func (b *bucket) set(change func()) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	change()
-}
-
-func (b *bucket) Begin(context.Context) error {
-	b.set(func() { b.begun = true })
-	return nil
 }
 
 func (b *bucket) Put(_ context.Context, name string, _ []byte) (err error) {
@@ -96,7 +91,7 @@ func newRig(t *testing.T) *rig {
 	places := NewPlaces(func() *config.Cluster { return get(r, &r.cluster) })
 	for _, name := range []string{"a", "b", "c"} {
 		r.buckets[name] = &bucket{objects: map[string]bool{}}
-		places.byURL["file:///"+name] = &place{objectStore: r.buckets[name]}
+		places.byURL["file:///"+name] = &place{Place: r.buckets[name]}
 	}
 	r.Service = NewService(Store{
 		States: r, Places: places, Log: slog.New(slog.DiscardHandler),
@@ -247,8 +242,8 @@ func TestANewPlaceIsUnfilledUntilEveryVolumeHasPassed(t *testing.T) {
 		set(r, &r.auditErr, nil)
 		h := r.pass(time.Minute)
 		c.set(func() {
-			if names := fmt.Sprint(c.objects); h.Unfilled+h.Down.Count != 0 || !strings.Contains(names, "000/.filled-") || c.begun {
-				t.Errorf("it has %+v, and the place has %s; begun is %t", h, names, c.begun)
+			if names := fmt.Sprint(c.objects); h.Unfilled+h.Down.Count != 0 || !strings.Contains(names, "000/.filled-") {
+				t.Errorf("it has %+v, and the place has %s", h, names)
 			}
 		})
 	})
@@ -264,7 +259,7 @@ func (m missOf) Fetch(ctx context.Context) error {
 func TestReadsOfAPlaceThatHangsSoonFailAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := &bucket{objects: map[string]bool{"object": true}, hangs: true}
-		miss, f := missOf{&place{objectStore: b}}, NewFetcher()
+		miss, f := missOf{&place{Place: b}}, NewFetcher()
 		defer f.Close()
 		ended := make(chan error, maxFetches)
 		start := func(n int) (started int) {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
@@ -36,22 +35,13 @@ func (l *Lab) takeHistory(o Options) error {
 	if err := next.Check(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	for _, url := range next.At {
-		if slices.Contains(was.At, url) {
-			continue
-		}
-		place, err := archive.NewPlace(url)
-		if err == nil {
-			err = place.Begin(context.Background())
-		}
-		if err != nil {
-			return err
-		}
-	}
 	l.History = next
 	// The manifest is written first, and must not keep a setting that is then refused.
-	_, err := config.NewPlan(l.spec(), l.dir, config.Changes{})
-	return err
+	plan, err := config.NewPlan(l.spec(), l.dir, config.Changes{})
+	if err != nil {
+		return err
+	}
+	return plan.BeginPlaces(context.Background())
 }
 
 func (l *Lab) takeArchiveKey(file string) (err error) {
