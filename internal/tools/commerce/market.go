@@ -96,9 +96,10 @@ func (m *Market) Add(c Call) {
 		if c.Op.Keyed() && !c.Edited {
 			m.decided = append(m.decided, c.Request)
 		}
-		if c.Answer.Transfer == client.Completed {
+		switch c.Answer.Transfer {
+		case client.Completed:
 			m.due = append(m.due, Request{Op: ReadAccount, Account: c.To}, Request{Op: ReadTransfer, Account: c.Account, Key: c.Key})
-		} else if c.Answer.Transfer == client.Returned {
+		case client.Returned:
 			m.due = append(m.due, Request{Op: ReadAccount, Account: c.Account})
 		}
 	case c.Op == PlaceHold && !c.Edited:
