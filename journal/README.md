@@ -122,6 +122,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Naming the default currency](default-currency.md)
 - [A final answer about a key, without paying](key-cancel.md)
 - [An answer that waits for a settlement](waiting.md)
+- [A wait at the payee's cell, and an earlier hedge](waiting-at-the-payee.md)
 - [Timers by a cell's age](timers.md)
 - [An interface for applications](applications.md)
 - [A call that runs away stays in its cell](quarantine.md)

@@ -9,7 +9,7 @@ A transfer's 200 came before its credit, so callers who acted on it stranded mon
 | **The write is answered as ever. The gateway then sends a read, which the home keeps** | Chosen. Any failure of the read leaves a true answer, `pending`. It follows a move as any read does |
 
 "Not yet" is an empty result, so `Machine` needs no new method. The home notes which keys the read got, and marks it when an applied entry changes one.
-Marked reads run at the next pulse. That adds 25 ms on average, and keeps a thousand waits on a busy key from running a thousand times for each write.
+Marked reads run at the next pulse. That adds 25 ms on average, and keeps a thousand waits on a busy key from running a thousand times for each write. [Both have since changed](waiting-at-the-payee.md).
 
 Gateways and routers take a silent store for a lost one: they probe, resend, and count the wait as its latency. So the home first answers `Awaiting`.
 Our first version marked only the job's copy of the attempt, and a test showed the home's latency at 345 ms in place of 100.
