@@ -28,12 +28,12 @@ import (
 // directed lists the packages whose traces and directed tests are tried.
 var directed = []string{
 	"./internal/store/replica", "./internal/controller/failover/...", "./internal/gateway/route", "./wallet", "./outbox",
-	"./internal/controller/consensus", "./internal/controller/member", "./internal/protocol/quarantine",
+	"./internal/controller/consensus", "./internal/controller/member", "./internal/protocol/quarantine", "./internal/protocol/event",
 }
 
 const (
 	// families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
-	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|ColdHistory|Runaways|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*|APlanOnTwoOldDisks.*)$"
+	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|ColdHistory|Consumers|Runaways|Regions|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*|APlanOnTwoOldDisks.*)$"
 	// longLogs matches those that must send more log in time than smaller limits allow.
 	longLogs = "^TestA(LogThatStandbysSkipped|LogFillsTheGap|RestartedLogSourceThatIsFarAhead)"
 )
