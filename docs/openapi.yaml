@@ -537,7 +537,7 @@ paths:
         - {name: after, in: query, required: true, description: "start, now, or the cursor of an earlier answer.", schema: {type: string}}
         - {name: cells, in: query, description: "Numbers and ranges, such as 0-31,40. The default is all. The cursor must have each.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
-        - {name: wait, in: query, description: Seconds to wait for an event., schema: {type: integer, minimum: 0, maximum: 300, default: 0}}
+        - {name: wait, in: query, description: Seconds to wait for an event., schema: {type: integer, minimum: 0, maximum: 60, default: 0}}
       responses:
         "200":
           description: A page. With no wait, one with neither events nor cells behind means that nothing else had been committed.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -112,6 +113,7 @@ func TestCardsKeepThePromisesThroughASiteCut(t *testing.T) {
 			return b.send(0, request{path: fmt.Sprint("/v1/merchants/m", i)}).body == want
 		})
 	}
+	checkMerchantsEvents(t, b, must(l.Info()))
 	t.Logf("%d answers checked; %d cards failed over; %d stale stamps refused", b.checked.Load(), moved, b.stale.Load())
 	if b.stale.Load() == 0 {
 		t.Error("no write was stamped with a stale epoch")
@@ -126,6 +128,33 @@ func TestCardsKeepThePromisesThroughASiteCut(t *testing.T) {
 		return verified.Verdict == "sound"
 	})
 	t.Run("the wallet refuses this cluster", func(t *testing.T) { checkRefusals(t, l, cards) })
+}
+
+// checkMerchantsEvents demands that each merchant's record has come as it was at every change, and ends as it is now.
+func checkMerchantsEvents(t *testing.T, b *bank, info lab.Info) {
+	type record struct{ ID, Name, Value string }
+	type merchant struct{ Balance, Payments int64 }
+	c := must(client.New(client.Config{Gateways: []string{info.Gateways()[0].URL}, Token: info.Token}))
+	defer c.Close()
+	seen := map[string]merchant{}
+	for q, more := (client.EventQuery{After: client.Start}), true; more; {
+		page := must(client.ReadEvents[record](t.Context(), c, q))
+		for _, r := range page.Events {
+			var m merchant
+			if json.Unmarshal([]byte(r.Value), &m) != nil || m.Payments == 0 {
+				continue
+			} else if m.Payments <= seen[r.ID].Payments {
+				t.Errorf("the event %+v follows %+v", r, seen[r.ID])
+			}
+			seen[r.ID] = m
+		}
+		q.After, more = page.Cursor, len(page.Events)+len(page.Behind) > 0
+	}
+	for i := range b.paid {
+		if got, want := seen[fmt.Sprint("m", i)], (merchant{b.paid[i].Load(), b.payments[i].Load()}); got != want {
+			t.Errorf("the events leave merchant %d at %+v, want %+v", i, got, want)
+		}
+	}
 }
 
 // holdBriefly makes a hold on each of enough cards for every site to be home to some. It returns a

@@ -14,7 +14,7 @@ import (
 // The limits of GET /v1/events.
 const (
 	defaultEventLimit, maxEventLimit = 1000, 10_000
-	maxEventWaitSeconds              = 300
+	maxEventWaitSeconds              = uint64(maxTimeout / time.Second)
 	// An answer takes no further event once it has maxEventBytes.
 	maxEventBytes = 4 << 20
 	// maxEventReaders bounds the requests in progress at one gateway.

@@ -226,8 +226,8 @@ func TestBadRequestsForEvents(t *testing.T) {
 		"after=now&limit=0":                 "1 to 10000",
 		"after=now&limit=10001":             "1 to 10000",
 		"after=now&wait=30s":                "wait must be an integer",
-		"after=now&wait=301":                "at most 300",
-		"after=now&wait=999999999999999999": "at most 300",
+		"after=now&wait=61":                 "at most 60",
+		"after=now&wait=999999999999999999": "at most 60",
 		"after=now&after=start":             "after",
 	} {
 		r.do(t, "GET /v1/events?"+query, "").is(400, "invalid_request", words)
@@ -241,9 +241,9 @@ func TestAStoppingGatewayEndsAWaitForEvents(t *testing.T) {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		r.do(t, "GET /v1/events?after=now&wait=300", "").is(503, "not_ready")
+		r.do(t, "GET /v1/events?after=now&wait=60", "").is(503, "not_ready")
 	}()
-	eventually(t, "it waits", func() bool { return r.gateway.events.readers.Load() == 1 })
+	eventually(t, "it waits", func() bool { return r.events.readers.Load() == 1 })
 	r.stop()
 	<-ended
 }

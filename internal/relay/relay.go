@@ -14,6 +14,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -59,7 +60,14 @@ func (r *Relay) Run(ctx context.Context) error {
 	if err := r.readCursor(); err != nil {
 		return err
 	}
-	err = client.ConsumeEvents(ctx, r.Client, r.Query, func(page client.EventPage[json.RawMessage]) error { return r.pass(ctx, page) })
+	// A page comes every second, even an empty one.
+	silence := time.AfterFunc(complainEvery, func() { r.Log.Warn("no gateway gives events, and the relay goes on asking") })
+	defer silence.Stop()
+	err = client.ConsumeEvents(ctx, r.Client, r.Query, func(page client.EventPage[json.RawMessage]) error {
+		silence.Stop()
+		defer silence.Reset(complainEvery)
+		return r.pass(ctx, page)
+	})
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // A signal is how a relay ends.
 	}
