@@ -3,10 +3,13 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
+	"sync"
 	"time"
 )
 
@@ -86,6 +89,10 @@ func (c *Client) Events(ctx context.Context, q EventQuery) (EventPage[Event], er
 
 // ReadEvents is like Client.Events, and decodes each event's JSON into an E. So it serves any application.
 func ReadEvents[E any](ctx context.Context, c *Client, q EventQuery) (EventPage[E], error) {
+	return do[EventPage[E]](ctx, c, c.eventsCall(q))
+}
+
+func (c *Client) eventsCall(q EventQuery) call {
 	query := url.Values{"after": {string(q.After)}}
 	if q.Cells != "" {
 		query.Set("cells", q.Cells)
@@ -97,17 +104,21 @@ func ReadEvents[E any](ctx context.Context, c *Client, q EventQuery) (EventPage[
 	if wait != 0 {
 		query.Set("wait", strconv.Itoa(int(wait/time.Second)))
 	}
-	return do[EventPage[E]](ctx, c, call{method: http.MethodGet, path: "/v1/events?" + query.Encode(), heldFor: wait, stays: true})
+	return call{method: http.MethodGet, path: "/v1/events?" + query.Encode(), heldFor: wait, stays: true}
 }
 
-// followWait is short, since a gateway that falls silent is given up only after it.
-const followWait = time.Second
+const (
+	// followWait is short, since a gateway that falls silent is given up only after it.
+	followWait = time.Second
+	// pagesAhead are decoded side by side, since that takes longer than to fetch them.
+	pagesAhead = 2
+)
 
 // Consume gives handle each page after q.After, until that fails or ctx ends. It goes on through any outage,
 // and returns any other error, such as ErrCursorWithdrawn. A page comes about every second even if it is empty.
 //
 // To take each event exactly once, store the page's Cursor in the same transaction as its effects, and begin from that.
-// The next page is fetched while handle runs.
+// The next few pages are fetched while handle runs.
 func (c *Client) Consume(ctx context.Context, q EventQuery, handle func(EventPage[Event]) error) error {
 	return ConsumeEvents(ctx, c, q, handle)
 }
@@ -115,40 +126,57 @@ func (c *Client) Consume(ctx context.Context, q EventQuery, handle func(EventPag
 // ConsumeEvents is like Client.Consume, and decodes each event's JSON into an E.
 func ConsumeEvents[E any](ctx context.Context, c *Client, q EventQuery, handle func(EventPage[E]) error) error {
 	ctx, cancel := context.WithCancel(ctx)
-	pages := make(chan EventPage[E])
+	pages := make(chan func() (EventPage[E], error), pagesAhead)
 	var failure error
 	go func() {
 		defer close(pages)
-		failure = fetchEvents(ctx, c, q, pages)
+		failure = c.fetchEvents(ctx, q, func(raw rawEventPage) {
+			decode := sync.OnceValues(func() (EventPage[E], error) {
+				page := EventPage[E]{Cursor: raw.Cursor, Behind: raw.Behind}
+				err := json.Unmarshal(raw.Events, &page.Events)
+				return page, err
+			})
+			go func() { _, _ = decode() }() // The result is taken below.
+			pages <- decode
+		})
 	}()
 	defer func() {
 		cancel()
-		for range pages { //nolint:revive // It waits for the goroutine.
+		for decode := range pages {
+			_, _ = decode() // It only waits for the goroutines.
 		}
 	}()
-	for page := range pages {
-		if err := handle(page); err != nil {
+	for decode := range pages {
+		page, err := decode()
+		if err != nil {
+			return fmt.Errorf("cellgate: decode an event: %w", err)
+		} else if ctx.Err() != nil {
+			return ctx.Err()
+		} else if err := handle(page); err != nil {
 			return err
 		}
 	}
 	return failure
 }
 
-func fetchEvents[E any](ctx context.Context, c *Client, q EventQuery, pages chan<- EventPage[E]) error {
+type rawEventPage struct {
+	Events json.RawMessage
+	Cursor Cursor
+	Behind []int
+}
+
+func (c *Client) fetchEvents(ctx context.Context, q EventQuery, take func(rawEventPage)) error {
 	wait := cmp.Or(q.Wait, followWait)
 	for ctx.Err() == nil {
 		q.Wait = wait
 		if q.After == Now { // A repeat would mean a later instant, so that is fixed at once.
 			q.Wait = 0
 		}
-		page, err := ReadEvents[E](ctx, c, q)
+		page, err := do[rawEventPage](ctx, c, c.eventsCall(q))
 		switch e, _ := errors.AsType[*Error](err); {
 		case err == nil:
 			q.After = page.Cursor
-			select {
-			case pages <- page:
-			case <-ctx.Done():
-			}
+			take(page)
 		case !e.passing:
 			if ctx.Err() == nil {
 				return err

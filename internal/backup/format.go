@@ -40,8 +40,7 @@ func (f Format) AppendRow(buf []byte, columns []string, row []any) (_ []byte, er
 			buf = append(buf, ',')
 		}
 		if f == JSONLines {
-			buf, _ = jsontext.AppendQuote(buf, columns[i]) // It replaces what is not UTF-8.
-			buf = append(buf, ':')
+			buf = append(appendJSONText(buf, columns[i]), ':')
 		}
 		buf, err = f.appendValue(buf, value)
 		if err != nil {
@@ -64,10 +63,20 @@ func (f Format) appendValue(buf []byte, value any) ([]byte, error) {
 		if f == CSV {
 			return appendCSVText(buf, v), nil
 		}
-		buf, _ = jsontext.AppendQuote(buf, v)
-		return buf, nil
+		return appendJSONText(buf, v), nil
 	}
 	return nil, fmt.Errorf("the application gave a value of type %T", value)
+}
+
+// appendJSONText spares the library a text that needs no escapes. Most are so short that its call would cost more than they do.
+func appendJSONText(buf []byte, text string) []byte {
+	for i := range len(text) {
+		if c := text[i]; c < ' ' || c > '~' || c == '"' || c == '\\' {
+			buf, _ = jsontext.AppendQuote(buf, text) // It replaces what is not UTF-8.
+			return buf
+		}
+	}
+	return append(append(append(buf, '"'), text...), '"')
 }
 
 // appendTime gives a time in UTC, with six decimals. Package time writes RFC 3339 several times faster than any other layout.

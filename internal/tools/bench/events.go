@@ -89,11 +89,12 @@ func (r run) withConsumers(ctx context.Context, underLoad func() error) (err err
 		return err
 	}
 	events := r.timeEvents(followers)
-	began := time.Now()
+	began, last := time.Now(), time.Now()
+	late.Observe = func(*client.Event) { last = time.Now() } // Making sure of the end takes a wait.
 	if err := late.CatchUp(ctx, late.via); err != nil {
 		return err
 	}
-	events.CatchUp, r.result.Events = float64(late.Events)/time.Since(began).Seconds(), events
+	events.CatchUp, r.result.Events = float64(late.Events)/last.Sub(began).Seconds(), events
 	r.Say("comparing %d events with the ledgers", late.Events)
 	return eachFollower(append(followers, late), func(f *follower) error { return f.Compare(ctx, f.via, nil) })
 }

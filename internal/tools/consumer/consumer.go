@@ -59,7 +59,7 @@ func (c *Consumer) fault(format string, args ...any) {
 	}
 }
 
-func (c *Consumer) take(page client.EventPage[client.Event]) error {
+func (c *Consumer) take(page client.EventPage[client.Event]) {
 	for i, e := range page.Events {
 		if c.Observe != nil {
 			c.Observe(&page.Events[i])
@@ -77,7 +77,6 @@ func (c *Consumer) take(page client.EventPage[client.Event]) error {
 		}
 	}
 	c.cursor, c.Events = page.Cursor, c.Events+len(page.Events)
-	return nil
 }
 
 // goesBack reports whether an error is a withdrawal, and takes that.
@@ -95,15 +94,30 @@ func (c *Consumer) goesBack(err error) bool {
 // Follow reads until ctx ends, or until a refusal that will not pass, which it returns.
 func (c *Consumer) Follow(ctx context.Context, via *client.Client) error {
 	for {
-		err := via.Consume(ctx, client.EventQuery{After: c.cursor, Limit: pageEvents}, c.take)
+		err := via.Consume(ctx, client.EventQuery{After: c.cursor, Limit: pageEvents}, func(page client.EventPage[client.Event]) error {
+			c.take(page)
+			return nil
+		})
 		if !c.goesBack(err) {
 			return err
 		}
 	}
 }
 
+var errNearEnd = errors.New("a page was short")
+
 // CatchUp reads all that has been committed.
 func (c *Consumer) CatchUp(ctx context.Context, via *client.Client) error {
+	err := via.Consume(ctx, client.EventQuery{After: c.cursor, Limit: pageEvents}, func(page client.EventPage[client.Event]) error {
+		c.take(page)
+		if len(page.Events) < pageEvents/100 {
+			return errNearEnd
+		}
+		return nil
+	})
+	if !errors.Is(err, errNearEnd) && !c.goesBack(err) {
+		return err
+	}
 	for {
 		page, err := via.Events(ctx, client.EventQuery{After: c.cursor, Limit: pageEvents})
 		if c.goesBack(err) {
@@ -111,7 +125,7 @@ func (c *Consumer) CatchUp(ctx context.Context, via *client.Client) error {
 		} else if err != nil {
 			return err
 		}
-		_ = c.take(page) // It cannot fail.
+		c.take(page)
 		if len(page.Events)+len(page.Behind) == 0 {
 			return nil
 		}
