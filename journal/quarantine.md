@@ -43,6 +43,9 @@ Only the last was built.
 
 A lap does not count while the call waits for a disk, or for a lock that another overdue call may hold. appkit has such a lock in `Parse`, so without that rule a second request would have been convicted too.
 
+`TestNoFaultGetsASoundCallQuarantined` stops, pauses and kills stores whose calls each take 20 ms. In a trial by hand, two stores at nice 19 and 12 shared one core with six busy loops for 30 s, with failover held.
+Each write counted to 150 million, and 32 of 58 timed out after 3 s. None was quarantined.
+
 Injecting a panic into the looping thread by a forged signal would save the restart. It was not tried: in the runtime's own code it is fatal, and in the store's it leaves locks held. Running the application in a process of its own would make each `Get` a round trip.
 
 ## Death at once
