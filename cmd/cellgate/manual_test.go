@@ -93,7 +93,7 @@ func TestTheManualsSentencesNameRealCommandsAndFlags(t *testing.T) {
 		return cmd.Flag(flag) != nil || flag == "help"
 	}
 	root := rootCommand()
-	span, flag := regexp.MustCompile("`(cellgate )?([^`\n]+)`"), regexp.MustCompile(`--([a-z-]+)`)
+	span, flag := regexp.MustCompile("`(cellgate )?([^`\n]+)`"), regexp.MustCompile(`--([a-z][a-z0-9-]*)`)
 	eachPage(t, func(name, text string) {
 		for _, m := range span.FindAllStringSubmatch(shellBlock.ReplaceAllString(text, ""), -1) {
 			cmd, rest, _ := root.Find(strings.Fields(m[2])) // What is no command finds the root.
