@@ -1,6 +1,6 @@
 # Ruling out a key among five years of them
 
-Package `store/storage/cold/index` is built and measured. No role uses it yet: [cold history](cold-history.md) has the plan.
+This is package `store/storage/cold/index`, measured by itself. [Cold history](cold-history.md) has its use in a store.
 
 ## The problem
 

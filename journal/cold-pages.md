@@ -1,6 +1,6 @@
 # A page of an old ledger in two reads
 
-Package `store/storage/cold` is built and measured. No role uses it yet: [cold history](cold-history.md) has the plan.
+This is package `store/storage/cold`, measured by itself. [Cold history](cold-history.md) has its use in a store.
 
 ## The problem
 
@@ -37,7 +37,7 @@ A full cell has 100 times the largest of these. From the index measured at that 
 
 ### Pointers or carrying, and how often
 
-With 4,000 accounts and five years. "Pointers" is the same code with `BuildAlone`. It reads both groups whole, so a pointer for each range of versions would take fewer: see the next table.
+With 4,000 accounts and five years. "Pointers" is the same code with nothing carried. It reads both groups whole, so a pointer for each range of versions would take fewer: see the next table.
 
 | Step, in days | Local B | In a place, B | Fetched to build, B | Any page: mean reads, most, p99 in ms |
 |---|---|---|---|---|

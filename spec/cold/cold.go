@@ -1,5 +1,5 @@
 // Package cold models how a cell's history goes cold, through crashes, snapshots, forces, restores and lost places.
-// The product does not do this yet. journal/cold-history.md has the design.
+// journal/cold-history.md has the design.
 //
 // Replication is left out: the log is one register, which a force or a restore sets back. A period of the log has one row.
 // A builder may be slow, and may outlive the history that it began in.

@@ -94,7 +94,7 @@ func TestATransferWritesAtMost2kBOverItsCopies(t *testing.T) {
 	}
 }
 
-// Reads of files are what a long history adds to a request. The longer one here is over ten times the memory.
+// Reads of files are what a long history adds to a request. The longer one here is over ten times the memory, and none of it goes cold.
 func TestAHistoryAHundredTimesAsLongCostsAFifthMoreAtMost(t *testing.T) {
 	long.Test(t)
 	if knownbug.Shows(t, `payments and pages took \d+ reads, and then \d+`) {

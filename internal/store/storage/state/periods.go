@@ -55,8 +55,8 @@ func (p *periods) put(key, value []byte, schema kv.Schema) error {
 	}
 	i, next := int(row.Number)-1, Period{End: row.End}
 	for table := range integrity.LastTable + 1 {
-		if schema.IsAppendOnly(byte(table)) {
-			next.sealed += row.Digests.Table(byte(table))
+		if digest := row.Digests.Table(byte(table)); digest != 0 && schema.IsAppendOnly(byte(table)) {
+			next.sealed += digest
 		}
 	}
 	inherited := row.End.Position == 0
