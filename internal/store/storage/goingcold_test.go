@@ -424,17 +424,47 @@ func TestACopyKeepsItsRowsIfTheVolumeHasOthers(t *testing.T) {
 	})
 }
 
-func TestNoVolumeIsBuiltFromASegmentThatLacksARow(t *testing.T) {
+func TestASegmentThatLacksARowNeitherMakesAVolumeNorPassesForOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newColdLog()
+		l.pay(20)
+		l.endPeriod()
+		home, spare := l.newCopy(t, Options{}), l.newCopy(t, Options{})
+		for _, c := range []*chiller{home, spare} {
+			c.follow(100)
+			must(t, c.copy().state().Plant(state.WrongRow{Key: lineKey(0, 3), OnDisk: true}))
+		}
+		if _, err := home.build(0); !errors.Is(err, integrity.ErrWrong) || home.copy().Sound() {
+			t.Errorf("a build gave %v", err)
+		}
+		l.newCopy(t, Options{}).sendCold(0)
+		spare.follow(100)
+		if spare.States().History(1).Adopted > 0 || spare.copy().Sound() {
+			t.Error("the spare has not compared the volume with its own rows")
+		}
+	})
+}
+
+// A crash would otherwise leave a state whose segments are gone, and which names no volume.
+func TestNoVolumeIsAdoptedUntilItsNameIsFlushed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newColdLog()
 		c := l.newCopy(t, Options{})
 		l.pay(20)
+		c.goCold()
+		l.pay(20)
 		l.endPeriod()
 		c.follow(100)
-		must(t, c.copy().state().Plant(state.WrongRow{Key: lineKey(0, 3), OnDisk: true}))
-		if _, err := c.build(0); !errors.Is(err, integrity.ErrWrong) || c.copy().Sound() {
-			t.Errorf("it gave %v", err)
-		}
+		v, err := c.build(1)
+		must(t, err)
+		l.name(1, v)
+		c.fs.free.Store(c.Room().ForLog() + 4096) // Enough for the index, and not for a flush.
+		must(t, c.copy().Apply(l.entries[len(l.entries)-1:], l.last()))
+		time.Sleep(time.Minute)
+		c.wantAdopted(1)
+		c.fs.free.Store(diskBytes)
+		time.Sleep(time.Minute)
+		c.wantAdopted(2)
 	})
 }
 

@@ -168,7 +168,7 @@ func (c coldReader) fetched(kind coldKind, from, to []byte) (*piece, error) {
 		}
 	}
 	r := coldRead{kind, string(from), string(to)}
-	if p := c.folder.coldRows.get(pieceKey{c.name, c.set.Adopted(), r}); p != nil && !incomplete {
+	if p := c.folder.coldRows.get(pieceKey{c.name, c.set.Adopted(), r}); p != nil {
 		return p, nil
 	}
 	if !c.scanning {
