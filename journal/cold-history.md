@@ -1,6 +1,7 @@
 # History that leaves the stores
 
-This entry has the volume's format, and the protocol as it was planned. [Another](cold-protocol.md) has what changed as that was built. The [index](cold-index.md) and [pages](cold-pages.md) have entries of their own.
+This entry has the volume, the steps of going cold, a copy's part in them, and what it all costs.
+Others have the [index](cold-index.md), [pages](cold-pages.md), [the home and the standby](cold-protocol.md), and [the backup](restore-first.md).
 
 ## The problem
 
@@ -47,63 +48,92 @@ Of 20 bugs that were planted, five survived at first, and now have tests. One wa
 
 ## The protocol
 
-This is argued, and its order of steps is [modelled](../spec/README.md#going-cold). Names in brackets are the model's rules. All of it waits for version 2 of the cluster, and for digests that are not provisional.
+The order of steps is [modelled](../spec/README.md#going-cold), and names in brackets are the model's rules. All of it waits for version 2 of the cluster.
 
-### The cell's rows
+A cell has two more kinds of hot row (`protocol/period`), so digests, snapshots and differences cover them as they are. The **keying** has the secret of its fingerprints. Each **period** has the entry that ended it, and later its volume.
 
-Two kinds of hot row, under a key of Cellgate's own beneath the timers', so that digests, snapshots and differences cover them as they are:
+1. **The home ends a period** with an entry. Every copy cuts a segment there, and never merges across it. The merging grid would not do: a copy may have merged across a boundary before it hears, and rows carry neither position nor time.
+2. **The home's store builds** the volume, once the period ended `local` ago. Every place must give all of it back [read-back], and each attempt has a new folder [fresh-name].
+3. **The present home names it,** if that is still the same period [same-period]. The tables' digests do not change: they count all rows, cold or not.
+4. **Each copy adopts it** by itself, once that row is flushed [flush-first]. It compares the volume with its own rows, and adds it to its index.
+5. **It then drops the period's segments** [index-first].
 
-- **The keying:** `cold.Keying`. The home writes it once, with a secret from its driver, whether or not there is `history`. A table joins `Numbered` only if the schema has `Counters`, since a new row must need no lookup.
-- **A row for each period:** the mark of the entry that ended it, the cluster's time, the append-only tables' digests there, and later its `cold.Volume`.
+No list of adopted volumes is kept. A start finds them by the index's files, and demands that they and the later segments add up to the header [start-adds-up]. So a lost index is damage, and never "absent".
+**Nothing is deleted from a place** [keep-objects], since an old disk or a cut may name a volume that the live log does not.
 
-### Going cold
+## In a copy
 
-1. **The home ends a period** with an entry, once it has rows and has lasted `local`, or a thousandth of the history's age if that is more. The first has all that came before. Every copy cuts a segment at that entry, and never merges across it.
-   Boundaries of the merging grid would not do: a copy may have merged across one before it hears, and rows carry neither position nor time. So a store has one to two times `local` of history.
-2. **The home's store builds,** once the period ended `local` ago and the copy has adopted all before it: `History.Build(set.Between(from, to).Changes)`. That returns only after every place has given all of it back [read-back]. Each attempt has a new folder [fresh-name].
-   It goes on though the home moves, and is done one cell at a time, giving way as merges do. If it fails, the segments stay, and a finding stands.
-3. **The present home names the volume** in the period's row. It refuses unless that is its first period without one, with the same mark and digests [same-period], and `Config.Accepts` passes. The tables' digests do not change: they count all rows, cold or not.
-4. **Each copy adopts it** by itself, once that row is flushed [flush-first]: `History.Adopt` with its own rows, and then `Compact`. Rows that differ are an audit's failure. A place that is down, or a key that is lacking, only delays it.
-5. **It drops the period's segments** after that has returned [index-first], and swaps the set and the history in one step.
+**The cold history is part of the set of segments,** as its floor. So a read, a view and a snapshot each get both at one instant [one-instant], and steps 4 and 5 end in one swap.
 
-No list of adopted volumes is kept. A start calls `cold.Open`, passes over segments within the adopted periods, and demands that the last one's digests and the other segments add up to the header's [start-adds-up]. So a lost index is damage, and never "absent".
+A read looks in the buffers, the segments and the index. If that matches, it fails with a miss, which is fetched off the worker, and the request runs again.
+A page asks the index only at the first number that the segments lack. One that is all local would otherwise match its group, and fail with the places.
 
-**Nothing is ever deleted from a place** [keep-objects]. An old disk or a cut may name a volume that the live log does not. Failed attempts leave folders behind, which are only counted.
+| The plan | What was wrong with it | Instead |
+|---|---|---|
+| A copy that differs from the volume has failed an audit | Its rows have just added up to the log's digests. One bad volume would take all three copies out at once | It keeps its segments, and says so. Only a fault in its own rows counts against it |
+| The period's digests stand for the dropped rows | A copy cannot tell from them which tables went cold, and they do not follow a `cell accept` | Each volume says what it adds, less any rows that it replaces |
+| A cut in the write buffer, like the grid's | That one is given up if a row before it was replaced after it. A period's cannot be, and a spare's buffer may have many | The buffer keeps the version that a period ended with |
+| A miss keeps its rows for its request | Requests, timers, batches and the standby would each have had to carry them | One cache of fetched rows, which each new try refreshes. The cache of blocks would not do: 64 statements of 20 blocks each need 40 MB |
+| Repairs and `cell accept` need no change | Each could write one segment across the end of a period. Every copy would be refilled with it, and the cell could never go cold again | Both keep to periods. `accept` also reads the cold ledgers, or a count that is behind only those would overwrite them |
+| Compact the index after adopting | A restored cell would open with a read for each of its volumes, for every new key | The last inherited volume and the merge are one step |
+| A start checks the volumes' directories | By arithmetic, 9 GB for a store in its fifth year | It lists them, and the slow audit reads them |
 
-### Reads
+Tests cut the power before each of the 146 writes of going cold twice, and fail each for lack of room. Of nine bugs that were planted, four survived. Two now have tests, and one showed a needless condition. The last needs a view to be taken in the midst of a restore's flush.
 
-A read looks in buffers and segments, and then asks `MayHave`. That is a local read, and misses as any other. If it is true, the request is parked with a `Miss` whose `Fetch` calls `Get` or `ScanRun`, and keeps the rows for that request. The worker never calls a place.
+### Statements
 
-- A match sets `MayMiss`, so that writes are tried dry first. One that meets a match while it runs is undone as a failed call, and runs again.
-- These fetches have a queue and a limit of their own, and are no sign of a stalled disk. `ErrUnavailable` gives 503 `history_unavailable`. `ErrDamaged` gives that and a finding. Neither makes the copy stand down. Timers and messages wait.
-- A run's scan asks cold history only at the first number that the local rows lack. Otherwise a page that is all local would match its group, and fail with the places.
-- **The standby calls no place for a row that the home has found.** If it lacks that row locally, a match in its own index is enough. If the home found *none* and its index matches, it fetches, which happens about once a year. The wire does not change.
-- An audit, in a dispute too, is of the local segments and `Index().Audit`. One store for each cell runs `AuditVolume` slowly, and at once for an object that a read has suspected.
+A statement searched by halves, one fetch after another, and [missed 300 ms](cold-pages.md#measured). Interpolating by time would take 12 fetches at the 99th percentile of a busy account, which is still too many.
+Now both ends are sought in step, and a miss is told the entries of the next three halvings (`kv.Miss`). The hint rides on the error, so a search among local rows pays nothing, and no reader in between has to know.
 
-### Copies, forces and `verify`
+| `BenchmarkWallet`, five years, 30 ms a call: p99 in ms, and mean reads | 0.45 million payments | 7.2 million |
+|---|---|---|
+| Any account: before; now | 284, 4.7; **103,** 9.4 | 311, 4.4; **103,** 8.8 |
+| The busiest | 406, 9; **129,** 17 | 686, 16; **249,** 23 |
 
-| | |
-|---|---|
-| A snapshot or a difference | Lists `Index().Files()` with the segments, both held at one instant [one-instant]. Runs have the same names on any copy, so they are reused and fetched from anywhere as segments are. It is installed after `Open` and `Audit`, and needs no place. `Restock` follows |
-| A spare, or a store that was away | Learns of volumes from the log, and adopts them in order |
-| An old disk | Is whole in itself, since no object has gone |
-| A force | May go back to before a volume was named. The period is then built again, in another folder. `Open` uses no run of another history, and `Tidy` removes it. `cell lost` passes over the periods that both states have |
-| A damaged index | Another copy's files. If none has them, `Adopt` with no rows makes it again |
-| `verify`, exports and events | `Scan` by volume. The ends of periods are the lasting checkpoints. Cold rows are read once for a cell, and not by each copy |
-| A new place, or a new region | `AuditVolume` over the old and new places together, before the old are let go. Names have no cluster's id, so a restored cluster shares them |
+Each eightfold of entries adds a wait. By arithmetic, an account with 80 million takes seven, or about 220 ms on a quiet machine.
 
-### The backup and a restore
+## Measured
 
-**The archive's segments become volumes too,** made by `BuildAlone`. If it kept its format, a restore would still load 45 days through the log, which is 13 hours by the same straight line.
-That takes 135 to 158 bytes a payment in place of 183, and several times the CPU. Earlier archives restore through the log, as now, and then go cold as one period.
+Both rigs ran on four cores of a busy machine, with a folder for a place.
 
-**The backup holds all that it needs, and pins nothing.** A snapshot has the keying and the periods, the index's files, the later segments, and a copy of each adopted volume. It lists a volume in place of its rows only once the archive has that [archive-first], which `AuditVolume` sees to.
+`BenchmarkColdHistory` ages one copy by periods of 50,000 transfers, among 6,700 accounts. The last period stays local. A full cell's are 240 times as large. These are the slower of two runs.
 
-A restore loads the hot state and the later log, and then writes the periods' rows, with one for each of the archive's segments. That entry adds their digests, as negative removals. The order matters, or each row of that log would be looked for in a place.
-The pair fetch the index's files and adopt the rest with no rows, and only then may the cell open. Any other copy takes a snapshot. The archive is one more place until the audit has copied everything to `history`.
-Without `history` it stays one, so the restore marks those folders against expiry, and a finding stands.
+| Cold payments | None | 50,000 | 500,000 | 5 million |
+|---|---|---|---|---|
+| **Local bytes for each** (the aim is 12) | | 7.95 | 7.59 | **7.50** |
+| The state's memory, KiB, with no block cached | 2,646 | 2,658 | 2,643 | 2,695 |
+| Its open files | 18 | 24 | 19 | 19 |
+| Opening it, ms | 4.9 | 6.5 | 9.7 | **24** |
+| A new key: reads of files | 0.001 | 1.001 | 1.001 | 1.001 |
+| Its median and p99, µs | 1.1, 2.2 | 4.0, 9.3 | 4.0, 8.7 | 4.3, 10.5 |
+| Its median from the disk, µs | 2 | 82 | 90 | 227 |
+| **Any page of 20,** at 30 ms a call: most reads, p99 in ms (300) | 0, 9 | 1, 45 | 2, 58 | 2, **89** |
+| Bytes written for a transfer: all; the index | 711; 0 | 716; 3 | 761; 45 | 851; 125 |
+
+- The other run had 13 ms and 91 µs in the last column. A profile gave about 1 ms of the opening to the hundred volumes, and 4.5 to Pebble's manifest, which has a limit.
+- **The index costs a new payment 3 µs** at its home and at its standby, or one read of the disk. The filters that it replaces cost none until they outgrow the memory.
+- **2 kB for a transfer is missed, and by more.** Three copies write 2.55 kB here, with too few flushes for any merge, which [adds 0.4](bytes-to-disk.md). Each place takes 0.19 more.
+- A full cell in its fifth year has 140 times the last column. Only [the index](cold-index.md#measured) was run at that size: 6.4 local bytes, one read, and 197 bytes written with no filters.
+
+`scripts/ageing costs --days` loads a whole lab of 20,000 accounts at 800 requests/s, with `local` at 30 days and no limit on memory. The ends ran twice by turns, at 8fedb8ac. Every check passed, and no attempt failed at a surviving site.
+
+| Entries, and days | 130,000; 18, so none cold | 1.3 million; 180 | 13 million; 1,825 | Ratio (1.2) |
+|---|---|---|---|---|
+| The median second's p99 of writes, ms | 189, 189 | 189 | 189, 189 | 1.0 |
+| Of reads | 89, 85 | 121 | 121, 127 | **1.4** |
+| Longest outage, s, with up to 2 from the probes | 2.2, 2.2 | 2.2 | 2.2, 2.2 | 1.0 |
+| Largest store, MiB | 202, 204 | 210 | 228, 236 | 1.14 |
+| Stores' CPU for a request, µs | 1,011, 969 | 1,109 | 1,146, 1,307 | **1.24** |
+| A store's restart, s | 0.30 to 0.35 | 0.32 to 0.35 | 0.38 to 0.47 | **1.35** |
+| A store's states, MiB | 21 | 31 | 88 | |
+
+**Reads' p99 is a step and not a slope.** It is probably the pages that a standby must pass to the home, since only that waits for a place. The restart is a slope in the number of volumes, at about 2 ms for each. Each has a row and a file in each of a store's 154 copies.
+Periods lengthen with age, so their number grows slowly after the first thousand.
 
 ## Left
 
 - A build does not resume. The first of an old cell is all its history, and takes five hours of a core for five years.
 - Cold rows cannot come back to the stores, and a key cannot be retired, since no volume is written twice.
+- A call that scans a cold table takes a read of each volume for each 128 KiB, and fails if its rows outgrow the cache.
+- If `cell accept` changes a row of a period whose volume is named and not yet adopted, that copy can never adopt it, and keeps all its later rows.
+- A copy cannot borrow a lost segment from others that have already dropped theirs. It needs a snapshot.

@@ -69,7 +69,7 @@ Keeping each account's open group on the stores would need no carrying at all. B
 
 ## Left
 
-- **A statement misses 300 ms.** The wallet searches by halves, one entry after another. In a simulation of an account with 80 million entries, whose traffic grows and swings by the hour, that read 18 blocks for each end.
-  Interpolating by time, with the Illinois rule, read 9.3, and 12 at the 99th percentile. Halving at every third step as well, to bound the worst case, read 13.5. The two ends could also be sought at once. That is for `wallet/ledger.go`, and needs no change of format.
+- These statements searched by halves, one entry after another. They [now take about a third as many waits](cold-history.md#statements). In a simulation of an account with 80 million entries, whose traffic grows and swings by the hour, halving read 18 blocks for each end.
+  Interpolating by time, with the Illinois rule, read 9.3, and 12 at the 99th percentile. Halving at every third step as well, to bound the worst case, read 13.5.
 - **Each further keyed row of a payment costs 5.6 local bytes,** so the 12 have room for one. A scan of a table that is not numbered takes a read for each volume. An index by reference should be a numbered table.
 - At this rate 30 days hold six entries of the median account, so **most first pages need a place.** They fail while every place is down, and cost 1.5 calls each unless the block is cached.
