@@ -274,14 +274,18 @@ func TestReadsOfAPlaceThatHangsSoonFailAtOnce(t *testing.T) {
 		}
 		time.Sleep(fetchTimeout)
 		for range maxFetches {
-			<-ended
+			if <-ended == nil {
+				t.Fatal("a read of a place that hangs has worked")
+			}
 		}
 		if start(10); len(ended) != 9 {
 			t.Fatalf("%d of 10 have failed at once", len(ended))
 		}
 		b.set(func() { b.hangs = false })
 		for range 10 {
-			<-ended
+			if <-ended == nil {
+				t.Fatal("a read of a place that hangs has worked")
+			}
 		}
 		start(1)
 		start(10)
