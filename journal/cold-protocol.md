@@ -62,11 +62,11 @@ Each phase took 5 s, in turn, three times. Times include the trips between sites
 | Pages | 76 | 189 | 199, and none failed |
 | The place hangs | 77 | 208 | 2,666; 45 to 72% were refused, and the rest were in the caches |
 
-No balance or deposit failed. In the drill `cold-history`, writes resumed within a second of a store's death while both places were unmounted.
+No balance or deposit failed. In the drill `cold-history`, writes resumed 0.9 s after a store's death with both places unmounted, twice. A third run, in the middle of a failback, took 3.7 s, and I did not find out why.
 
 ## What the tests catch
 
-Directed tests catch all eight planted bugs. In 150 seeds, the simulator catches SIMCAUGHT. The others need a careless application, a put that reads nothing first, or a wrong row that a replay happens to meet.
+Directed tests catch all eight planted bugs. In 150 seeds, the simulator catches three: a late volume named for the next period, a call that is not undone, and a request that skips the fence after its wait. The others need such things as a careless application, or a wrong row that a replay happens to meet.
 Its one failure in 600 seeds was its own: it gave a surplus row to the period in which that appeared, and not to the one in which it was really written.
 At first a store marked a folder as mounted if none of its copies had a volume yet. A trial with the cards example, whose few rows left one store without any, unmounted both folders.
 That store made them again, empty, and the others then took the history for lost. New volumes would have gone to the wrong disk. Now only `init` marks one.
