@@ -129,7 +129,7 @@ func (h *History) Release() { h.index.Release() }
 // With returns the same history with other places or keys, or with more numbered tables.
 func (h *History) With(c Config) *History {
 	next := &History{Config: c, volumes: h.volumes, index: h.index.Hold(), tables: h.tables}
-	next.guard = h.guard - h.Keying.checksum() + c.Keying.checksum()
+	next.guard = h.guard - h.Keying.checksum() + c.checksum()
 	if c.Secret != h.Secret { // One of them has changed in memory, so every lookup must fail.
 		next.guard++
 	}

@@ -127,7 +127,7 @@ func (s *Snapshot) planSegmentChecks(segments *segment.Set) {
 	current := s.state.folder.Current(s.state.name.cell)
 	fromKept := false
 	for _, g := range slices.Backward(segments.Segments()) {
-		r, reused := s.reused[g.Name.String()]
+		r, reused := s.reused[g.String()]
 		fromKept = fromKept || r.trusted && r.from != current
 		if reused && (!r.trusted || r.from != current) {
 			s.audits = append(s.audits, func() (bool, error) { return false, segments.ScrubBlocks(g.Name) })
