@@ -55,16 +55,30 @@ A follower needs no lease, since its page can only be short. `now`, a withdrawal
 
 `now` has no answer for a cell that is behind. A 503 would let one cell delay the rest, and to begin when it returns would miss writes. So the cursor keeps the time, and every 16th row of the index has one.
 
-## What the simulator found
+## What the tests found
 
-Both were in runs with wrong rows, within 150 seeds.
+The fuzzer made a cursor with a sound CRC that was at the start, and past the index too. The store took that for a lost row. The simulator found two bugs, within 150 seeds with wrong rows:
 
 - A home whose hot row was stale withdrew a sound cursor. Such a page now waits for the standby's check, as any read does that rests on an unproven row.
 - I had spared the standby the sweep's scans, so that no write would wait behind cold ones. A row that the home lacked was then missed for good. The standby now repeats them, but for their cold parts.
 
 ## Measured
 
-Not yet on a quiet machine.
+`cellgate bench --users 5000 --rate 6000 --workload transfers --http2 --stores 1 --gateways 1 --consumers N`, for 6 s, three times each, and but for one consumer in turn. The whole lab and the consumers had four cores of a busy machine.
+Each consumer reads everything, at a site of its own, and is compared with the ledgers. A delay counts from before the commit.
+
+| | Before the index | No consumer | One | Three |
+|---|---|---|---|---|
+| Servers' CPU for a transfer, µs | 237, 254, 263 | 246, 269, 294 | 297, 310, 316 | **330, 350, 361** |
+| Callers' p99, ms | 201 | 201 to 205 | 203 to 207 | 201 to 205 |
+| Delay: p50; p99, ms | | | 229; 329 to 350 | 244; 362 to 387 |
+| For writes within 2 s of a site's cut: p99; longest | | | | 631 to 675; 1,123 |
+| Catching up, events a second | | | 111,000 to 130,000 | 125,000 to 152,000 |
+
+The index costs 4 to 11% of CPU. **Three consumers cost 23 to 34% more, and the aim was 10%.** A transfer is two events, so they take six. In a profile each took 4.6 µs to become JSON, and 2.5 µs to read at a store.
+That alone is 16%, and the rest is 7,700 asks a second, which do not grow with the load. Readers at one gateway share both. To go further, `Table.Row` would have to write JSON without boxing its 22 values, which is half of that time.
+
+Catching up was first 82,000 a second, since the client decoded each page before it asked for the next. Decoding side by side gave 137,000, and 96,000 with the default limit. Quoting plain text without the library took a gateway from 4.3 to 3.4 µs an event.
 
 ## Left
 

@@ -193,7 +193,9 @@ func (r *reader) readEarlier(begun bool) error {
 		r.page.Verdict = Sweeping
 		return nil
 	}
-	at.Stage, at.Sum = Earlier, s.sum
+	if at.Stage == Start {
+		at = Position{Stage: Earlier, Sum: s.sum}
+	}
 	for begins := at.Left == 0; !r.full() && r.page.Verdict == More; begins = true {
 		if begins && at.Row == s.rows {
 			if r.waiting == 0 {
