@@ -44,8 +44,9 @@ const (
 	// store's beats and replication queue behind them, and it is taken for dead.
 	// Their syncs only wait, and so overlap.
 	maxUnpacking = 1
-	// A store audits one large snapshot at a time for each threadsPerAudit. A core audits 400 MB of segments a second, or 200 of a cold index.
-	threadsPerAudit = 4
+	// maxAuditing bounds the large snapshots being audited, as the threads do. A whole core would audit 400 MB of segments
+	// a second, or 200 of a cold index, but each step of a millisecond lets all other work go first.
+	maxAuditing = 4
 )
 
 // tick is the unit of every wait. Waits are counted in ticks and not read from a
@@ -69,7 +70,7 @@ type Service struct {
 	// exporting counts the bytes of the states whose snapshots are being taken.
 	exporting *semaphore.Weighted
 	// unpacking holds a token for each small snapshot that is being put on disk, and auditing for each step of a large one's
-	// audit. With few threads they are the same.
+	// audit. With one thread they are the same.
 	unpacking, auditing chan struct{}
 	// lending holds a token for each SegmentQuery that is being answered, and lent has the answers to this store's own.
 	lending chan struct{}
@@ -103,8 +104,8 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 		lent:      make(chan *msg.SegmentPart, borrowTries),
 	}
 	s.auditing = s.unpacking
-	if threads.Most >= threadsPerAudit {
-		s.auditing = make(chan struct{}, threads.Most/threadsPerAudit)
+	if threads.Most > 1 {
+		s.auditing = make(chan struct{}, min(threads.Most, maxAuditing))
 	}
 	s.mu.fetches = make(map[cell.ID]*fetch)
 	s.mu.offers = make(map[offerKey]*offer)
