@@ -1,8 +1,8 @@
 package verify_test
 
 import (
-	"context"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +11,9 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/store/storage"
+	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 	"github.com/ferrowise/cellgate/internal/tools/load"
@@ -33,25 +34,30 @@ func must[T any](v T, err error) T {
 
 var history = wallet.SeedSpec{Users: 2000, Entries: 4000}
 
-// plant seeds a copy again, with one bit changed in its first account's balance.
-func plant(t *testing.T, dir string, id cell.ID) {
-	for _, path := range must(filepath.Glob(filepath.Join(dir, "state", fmt.Sprintf("%03d-*", id)))) {
-		if err := os.RemoveAll(path); err != nil {
-			t.Fatal(err)
+// planted is a history with one bit changed in the first balance of some cells. Each cell has its keying already,
+// since the entry that wrote one would show an odd copy its fault before verify could.
+type planted struct {
+	wallet.SeedSpec
+	cells []cell.ID
+}
+
+type putRecord = func(key, value []byte, unixMicro int64) error
+
+func (p planted) Records(regions cell.Regions, cells []cell.ID) (func(cell.ID, int64, int64, int, putRecord) error, error) {
+	records, err := p.SeedSpec.Records(regions, cells)
+	return func(id cell.ID, after, through int64, earlier int, put putRecord) error {
+		key, value := period.NewKeying([16]byte{1}, wallet.Schema).Row()
+		if err := put(key, value, math.MaxInt64); err != nil {
+			return err
 		}
-	}
-	err := storage.Seed(context.Background(), dir, id, wallet.Schema, nil, func(put func(key, value []byte) error) error {
-		first := true
-		return must(wallet.NewSeeder(history)).Seed(id, func(key, value []byte) error {
-			if first {
-				first, value = false, append([]byte{value[0] ^ 2}, value[1:]...)
+		flip := slices.Contains(p.cells, id)
+		return records(id, after, through, earlier, func(key, value []byte, unixMicro int64) error {
+			if flip {
+				flip, value = false, append([]byte{value[0] ^ 2}, value[1:]...)
 			}
-			return put(key, value)
+			return put(key, value, unixMicro)
 		})
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
+	}, err
 }
 
 func run(t *testing.T, l *lab.Lab) *verify.Result {
@@ -63,16 +69,16 @@ func run(t *testing.T, l *lab.Lab) *verify.Result {
 func TestPlantedFaultsAreFound(t *testing.T) {
 	const oneCopy, everyCopy = 17, 200
 	dir, options := labtest.Dir(t), lab.Options{Stores: 1, Gateways: 1, Binary: labtest.Binary(t), Tethered: true}
-	if err := lab.Seed(t.Context(), dir, options, history, nil); err != nil {
+	if err := lab.Seed(t.Context(), dir, options, planted{history, []cell.ID{everyCopy}}, nil); err != nil {
 		t.Fatal(err)
 	}
 	cfg := must(must(lab.Open(dir)).Config())
-	places := failover.Place(cfg.Topology())
-	odd, _ := cfg.Node(places[oneCopy].Spare) // The pair would find their digests unequal first.
-	plant(t, odd.DataDir, oneCopy)
-	for _, id := range places[everyCopy].Stores() {
-		store, _ := cfg.Node(id)
-		plant(t, store.DataDir, everyCopy)
+	odd, _ := cfg.Node(failover.Place(cfg.Topology())[oneCopy].Spare) // The pair would find their digests unequal first.
+	if err := os.RemoveAll(odd.DataDir); err != nil {
+		t.Fatal(err)
+	}
+	if err := lab.SeedStores(t.Context(), cfg, []config.Node{odd}, planted{history, []cell.ID{everyCopy, oneCopy}}, nil); err != nil {
+		t.Fatal(err)
 	}
 
 	l := must(lab.Up(t.Context(), dir, options))
