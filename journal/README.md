@@ -76,6 +76,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [An hour of faults, and what a long history costs](ageing.md)
 - [Events from an index that is part of the state](events.md)
 - [History that leaves the stores](cold-history.md): the formats, with their [index](cold-index.md) and [pages](cold-pages.md), and [the protocol as built](cold-protocol.md)
+- [Copying, checking and seeding above cold rows](cold-copies.md), and [a refill under load](refill.md)
 
 ## Gateways, routers and the wire
 

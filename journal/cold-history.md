@@ -1,7 +1,7 @@
 # History that leaves the stores
 
 This entry has the volume, the steps of going cold, a copy's part in them, and what it all costs.
-Others have the [index](cold-index.md), [pages](cold-pages.md), [the home and the standby](cold-protocol.md), and [the backup](restore-first.md).
+Others have the [index](cold-index.md), [pages](cold-pages.md), [the home and the standby](cold-protocol.md), [copies and checks](cold-copies.md), and [the backup](restore-first.md).
 
 ## The problem
 

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -155,31 +156,35 @@ func TestAStallInOneSnapshotDoesNotHoldUpTheNext(t *testing.T) {
 	})
 }
 
-// A source with room to spare still has a wait now and then, which often spans two intervals. Four sources share a refill.
-func TestThePaceYieldsByHowLongAndOftenWorkWaits(t *testing.T) {
-	const sources, intervals, second = 4, 300, int(time.Second / paceInterval)
-	for name, c := range map[string]struct {
-		wait        time.Duration
-		waiting     int
-		least, most float64
-	}{
-		"a short wait each second":     {2 * admission.BusyWait, 2, 200e6, sources * ceilingBytesPerSecond},
-		"a long wait each second":      {halvingWait, 2, 0, 25e6},
-		"short waits most of the time": {admission.BusyWait, 7, 0, 25e6},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			p := newPace(func() time.Duration { return 0 })
-			var mean float64
-			for n := range intervals {
-				time.Sleep(paceInterval)
-				if n%second < c.waiting {
-					p.noteWait(c.wait)
-				}
-				mean += sources * float64(p.adjust()) / intervals
+// meanPace is what the four sources of a refill send, if each has a wait in so many of a second's intervals.
+func meanPace(t *testing.T, wait time.Duration, waiting int) (bytesPerSecond float64) {
+	const sources, intervals = 4, 300
+	synctest.Test(t, func(*testing.T) {
+		p := newPace(func() time.Duration { return 0 })
+		for n := range intervals {
+			time.Sleep(paceInterval)
+			if n%int(time.Second/paceInterval) < waiting {
+				p.noteWait(wait)
 			}
-			if mean < c.least || mean > c.most {
-				t.Errorf("with %s, the sources sent %.0f MB/s", name, mean/1e6)
-			}
-		})
+			bytesPerSecond += sources * float64(p.adjust()) / intervals
+		}
+	})
+	return bytesPerSecond
+}
+
+// A source with room to spare still has a wait now and then, which often spans two intervals.
+func TestThePaceYieldsByHowLongWorkWaits(t *testing.T) {
+	if short, long := meanPace(t, 2*admission.BusyWait, 2), meanPace(t, halvingWait, 2); short < 200e6 || long > 25e6 {
+		t.Errorf("the sources sent %.0f MB/s with a short wait each second, and %.0f with a long one", short/1e6, long/1e6)
+	}
+}
+
+// Sources that were 60% busy before they took over the emptied store's callers have many.
+func TestManyShortWaitsLeaveARefillAt200MBPerSecond(t *testing.T) {
+	if knownbug.Shows(t, `the sources sent \d+ MB/s`) {
+		return
+	}
+	if mean := meanPace(t, 25*time.Millisecond, 5); mean < 200e6 {
+		t.Errorf("the sources sent %.0f MB/s", mean/1e6)
 	}
 }
