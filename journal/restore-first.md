@@ -1,3 +1,70 @@
 # A restore that serves first
 
+## The problem
+
+A restore sent every row through the cells' logs, and nothing served until the last had arrived. That takes 1.2 s for a million entries on 32 cores, and weeks for five years of them.
+With [cold history](cold-history.md) the stores no longer have most rows, so a snapshot could not even be taken as before.
+
+## The backup
+
+**Each of a snapshot's segments is a volume,** from the cluster's version 2, whether or not it has `history`. A local segment is built as one, and an adopted volume is copied as it is.
+Both lie in a segment's folder, with the volume's objects as its parts. So the code that checks, watches, shares and expires segments has not changed, and a cut pins nothing outside the archive.
+
+| Option | Why not |
+|---|---|
+| Name the volumes in the places | One mistake in the cluster would destroy both |
+| Keep the old format for local segments | A restore would still load 45 days through the log |
+| One volume for all that a snapshot lacks | Segments are reused between boundaries that both sides have. The next merge would cross its end, and the whole would go again each time |
+| A folder of volumes, with rules of its own | A second expiry, a second watch and a second audit |
+
+A volume is finished only after its segment has passed an audit, and each object is audited in memory, which makes its fingerprints a second time. Only the leader reads it back.
+The places are mended from these copies too. A volume that is lost from all places before a snapshot has copied it cannot be: its cell takes no more snapshots, and its rows are still in the last one and the log.
+
+**With keys,** objects that have rows are encrypted under a random salt, and the checksum covers the result. So audits and packs need no key, and a wrong key is never taken for damage.
+Manifests stay plain, since after a power cut every cell waits until a member has read one. A volume's objects are read by range, and may be older than the keys, so those go under AES-CTR. The volume's hashes show any change.
+
+## The restore
+
+1. Each cell loads its hot state, its log, and its newest 256 KiB of volumes. A small cluster so loads everything, as before.
+2. Once all have, each **inherits** the other volumes as its first periods. That cannot be undone, which is why it comes last.
+3. Each copy makes its index from their fingerprints, which it reads in the archive. The cells open when their pairs have. A copy that has not gives 503, so safety does not rest on that wait.
+4. Each copy **fetches** the volumes: into the places, or without any into its own folder. Until then it reads them in the archive, and `status` says so.
+
+The first design differed in three ways.
+
+**It kept the index's files in the backup,** since making them again would take a store seven hours of a core. Half of that was a sort by comparison, of numbers that are spread evenly. Dealing them out by bytes brought an entry from 410 to 170 ns in each copy.
+At five years that is two hours of a core, or a quarter of an hour on eight. The files would have needed their own upload, checks, expiry and transfer, and a new 4.4 GB for each cell each month.
+
+**Without `history` the archive stayed the only place,** for ever, with its folders marked against expiry. But operators remove an archive that they have restored, and three sites' disks would have become one bucket.
+
+| To end that | |
+|---|---|
+| Load the rows through the log after opening | Each row would be in the state twice for a time. Feeds, events and `verify` would all have to know |
+| Have each copy turn volumes into segments | A log entry must then forget the periods, or they could never go cold again. A copy that is late for it is damaged |
+| A folder on each store, with the other stores as further places | A copy would count as complete without its history |
+| **Keep the objects in the state's folder, named by their hashes** | Snapshots carry them as they do segments. No entry is needed, and `history` can be added later |
+
+A last file, the receipt, says that a volume is whole there. With it, a missing or altered object is damage, and the copy is refilled. The archive is only read, so a drill needs no right to write there.
+
+**A store that cannot read the archive** would have stopped a restore that used to work. Each is now asked to read a volume first, and if one cannot, the command loads everything.
+
 ## Measured
+
+`lab seed` with one account for 100 entries, `backup start` into a folder, and `restore` into a new lab of five stores. The time is the command's, and b12e7723 ran by turns with it.
+
+| Entries | Cores | b12e7723, s | Now, s | Until all is fetched, s |
+|---|---|---|---|---|
+| 2 million | 4, busy | 4.7 to 5.1 | 4.2 to 5.5 | |
+| 8 million | 4, busy | 18.9 to 20.1 | 5.7 to 7.4 | |
+| 25 million | 32 | 21.9, 29.6, 35.3 | 4.1, 4.6, 4.8 | 8.5 to 11.2 |
+
+About 1.8 s are round trips, and the first flush of 512 states takes about as long. The archive is a quarter smaller: 1,426 MB against 1,878 at 25 million.
+Its first snapshots cost more CPU: `backup start` took 13 s either way on 32 cores, but 18 s against 12 on four, at 8 million.
+
+## Left
+
+- **Accounts still go through the log,** as does the log since the snapshots, which is up to 16 MiB for each cell. Where those are a tenth of the rows, no restore can be twenty times as fast.
+- Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
+- An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
+- Kept objects are not salvaged across copies. If all three lose one each, the cell is closed, as it would be for a damaged hot state.
+- A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.
