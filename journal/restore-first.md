@@ -32,8 +32,8 @@ Manifests stay plain, since after a power cut every cell waits until a member ha
 
 The first design differed in three ways.
 
-**It kept the index's files in the backup,** since making them again would take a store seven hours of a core. Half of that was a sort by comparison, of numbers that are spread evenly. Dealing them out by bytes brought an entry from 410 to 170 ns in each copy.
-At five years that is two hours of a core, or a quarter of an hour on eight. The files would have needed their own upload, checks, expiry and transfer, and a new 4.4 GB for each cell each month.
+**It kept the index's files in the backup,** since making them again would take a store seven hours of a core. Half of that was a sort by comparison, of numbers that are spread evenly. Dealing them out by bytes takes 105 ns an entry in place of 330, and a profile now gives all of the indexing 170 ns in volumes of 60,000.
+At five years, with larger volumes and a last merge, that is about five hours of a core, or 40 minutes on eight. The files would have needed their own upload, checks, expiry and transfer, and a new 4.4 GB for each cell each month.
 
 **Without `history` the archive stayed the only place,** for ever, with its folders marked against expiry. But operators remove an archive that they have restored, and three sites' disks would have become one bucket.
 
@@ -44,7 +44,7 @@ At five years that is two hours of a core, or a quarter of an hour on eight. The
 | A folder on each store, with the other stores as further places | A copy would count as complete without its history |
 | **Keep the objects in the state's folder, named by their hashes** | Snapshots carry them as they do segments. No entry is needed, and `history` can be added later |
 
-A last file, the receipt, says that a volume is whole there. With it, a missing or altered object is damage, and the copy is refilled. The archive is only read, so a drill needs no right to write there.
+A last file, the receipt, says that a volume is whole there. With it, a missing or altered object is damage, and the copy is refilled, or borrows it if the others are damaged too. The archive is only read, so a drill needs no right to write there.
 
 **A store that cannot read the archive** would have stopped a restore that used to work. Each is now asked to read a volume first, and if one cannot, the command loads everything.
 
@@ -66,5 +66,4 @@ Its first snapshots cost more CPU: `backup start` took 13 s either way on 32 cor
 - **Accounts still go through the log,** as does the log since the snapshots, which is up to 16 MiB for each cell. Where those are a tenth of the rows, no restore can be twenty times as fast.
 - Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
 - An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
-- Kept objects are not salvaged across copies. If all three lose one each, the cell is closed, as it would be for a damaged hot state.
 - A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.

@@ -146,7 +146,8 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 
 	c = start()
 	c.restoreFirst(path("first"), want, done)
-	c.refillEveryCopyOf(account(0))
+	c.loseKeptObjects(account(0), 1)
+	c.loseKeptObjects(account(1), 3)
 	c.checkHistory(want, done)
 	c.checkBooks()
 	c.run("backup", "start", "--to", "file://"+path("second"))
@@ -167,24 +168,30 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 	c.checkBooks()
 }
 
-// refillEveryCopyOf takes an inherited object from each copy of an account's cell in turn, so that each comes to have it from another.
-func (c *cluster) refillEveryCopyOf(id string) {
+// loseKeptObjects takes an inherited object from so many copies of an account's cell, and not the same from all. One copy is refilled. All three must borrow.
+func (c *cluster) loseKeptObjects(id string, copies int) {
 	c.t.Helper()
 	var at struct{ Cell int }
 	must(0, json.Unmarshal([]byte(c.run("locate", "--json", id)), &at))
+	lost := map[string]string{}
 	for _, n := range must(c.Info()).Nodes {
-		kept := func() []string {
-			return must(filepath.Glob(fmt.Sprintf("%s/state/%03d-*/inherited-*", n.DataDir, at.Cell)))
+		folders := fmt.Sprintf("%s/state/%03d-*/", n.DataDir, at.Cell)
+		if kept := must(filepath.Glob(folders + "inherited-*")); len(kept) > 0 && len(lost) < copies {
+			slices.SortFunc(kept, bySize)
+			object := kept[len(kept)-1-len(lost)%2]
+			lost[n.Name] = folders + filepath.Base(object)
+			must(0, c.Stop(n.Name))
+			must(0, os.Remove(object))
 		}
-		if len(kept()) == 0 {
-			continue
-		}
-		lost := slices.MaxFunc(kept(), bySize)
-		must(0, c.Stop(n.Name))
-		must(0, os.Remove(lost))
-		must(0, c.Start(n.Name))
-		await(c.t, n.Name+" to have its object again", func() bool {
-			return slices.ContainsFunc(kept(), func(path string) bool { return filepath.Base(path) == filepath.Base(lost) }) && !c.finds("cells_unprotected")
-		})
 	}
+	for store := range lost {
+		must(0, c.Start(store))
+	}
+	for store, object := range lost {
+		await(c.t, store+" to have its object again", func() bool { return len(must(filepath.Glob(object))) > 0 })
+	}
+	await(c.t, "every cell to be protected", func() bool {
+		s, err := c.Status(c.t.Context())
+		return err == nil && s.FromLeader() && !c.finds("cells_unprotected") && !c.finds("cells_closed") && !c.finds("store_down")
+	})
 }

@@ -49,11 +49,24 @@ func (s *Service) runRepairs() {
 			c.waited += repairPoll
 			if c.waited >= max(c.wait, repairAfter) {
 				c.waited, c.wait = 0, min(2*c.waited, maxRepairWait)
+				s.repairKept(id)
 				s.rebuildColdIndex(id)
 				s.repairSegments(s.engine.States().Repair(id), id)
 				s.salvageHot(id)
 			}
 		}
+	}
+}
+
+func (s *Service) repairKept(id cell.ID) {
+	repaired := s.engine.States().RepairKept(id, func(file string) (loans []io.Reader) {
+		for _, from := range s.lenders(id) {
+			loans = append(loans, &loan{service: s, from: from, query: msg.SegmentQuery{Cell: id, File: file}})
+		}
+		return loans
+	})
+	if repaired > 0 {
+		s.log.Info("took lost objects of inherited history from other copies", "cell", id, "objects", repaired)
 	}
 }
 

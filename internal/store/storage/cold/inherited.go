@@ -156,14 +156,19 @@ func CheckKept(fs vfs.FS, path string) error {
 		return keptFailed(path, err)
 	}
 	defer file.Close()
-	data, err := io.ReadAll(io.LimitReader(file, maxObjectBytes))
-	if err == nil && keptName(hashOf(data)) != fs.PathBase(path) {
-		err = errAltered
-	}
-	if err != nil {
+	if _, err := ReadKept(fs.PathBase(path), file); err != nil {
 		return keptFailed(path, err)
 	}
 	return nil
+}
+
+// ReadKept returns the contents of a kept file, if they fit its name.
+func ReadKept(name string, contents io.Reader) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(contents, maxObjectBytes))
+	if err == nil && keptName(hashOf(data)) != name {
+		return nil, errAltered
+	}
+	return data, err
 }
 
 // receipt returns the contents of one. It says that the copy's own folder has all of a volume, or else that the places do.

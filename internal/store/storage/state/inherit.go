@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"slices"
@@ -228,14 +229,35 @@ func (s *State) scrubKept(rest func() error) error {
 	return nil
 }
 
-// checkSuspectKept reads again the kept files that have failed, or were missing.
-func (s *State) checkSuspectKept() error {
-	for path := range s.suspects.Range {
-		if cold.IsKept(s.fs.PathBase(path.(string))) {
-			if err := cold.CheckKept(files.FromDisk(s.fs), path.(string)); err != nil {
-				return err
+// lostKept reads again the kept files that have failed, or were missing. It returns those that still do, and the first error.
+func (s *State) lostKept() (lost []string, first error) {
+	for key := range s.suspects.Range {
+		if path := key.(string); cold.IsKept(s.fs.PathBase(path)) {
+			if err := cold.CheckKept(files.FromDisk(s.fs), path); err != nil {
+				lost, first = append(lost, s.fs.PathBase(path)), cmp.Or(first, err)
 			}
 		}
 	}
-	return nil
+	return lost, first
+}
+
+// RepairKept is for a copy with a fault that gets no snapshot. It gives it each kept file that it has lost, from the first
+// of the readers that has that whole, and returns how many. The folder then finds by itself that the fault has ended.
+func (f *Folder) RepairKept(id cell.ID, borrow func(file string) []io.Reader) (repaired int) {
+	s := f.Current(id)
+	if !s.isMendable() || !s.use() {
+		return 0
+	}
+	defer s.users.Done()
+	lost, _ := s.lostKept()
+	for _, file := range lost {
+		for _, lent := range borrow(file) {
+			if data, err := cold.ReadKept(file, lent); err == nil && (keeper{s}).Keep(file, data) == nil {
+				repaired++
+				break
+			}
+		}
+	}
+	s.fetching.recheck()
+	return repaired
 }

@@ -219,7 +219,7 @@ func (s *State) checkSuspectSegmentsLocked() error {
 			return err
 		}
 	}
-	if err := s.checkSuspectKept(); err != nil || !s.isSuspect(segment.IndexFile) {
+	if _, err := s.lostKept(); err != nil || !s.isSuspect(segment.IndexFile) {
 		return err
 	}
 	return s.dropSegmentIndex()
