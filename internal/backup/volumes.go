@@ -99,9 +99,9 @@ func (s *sealedRows) copyVolumes(ctx context.Context, h *cold.History, held []ar
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(copiesAtOnce)
 	for i, v := range h.Volumes() {
-		label, found := labelOfCopy(v), false
-		copies[i], found = byLabel[label]
-		if found {
+		label := labelOfCopy(v)
+		if g, found := byLabel[label]; found {
+			copies[i] = g
 			continue
 		}
 		all.Go(func() error {

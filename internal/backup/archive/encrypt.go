@@ -51,7 +51,7 @@ func (a *Archive) putPrivate(ctx context.Context, name string, body []byte) erro
 		return err
 	}
 	data := append(make([]byte, 0, len(head)+s2.MaxEncodedLen(len(body))+aead.Overhead()+sha256.Size), head...)
-	data = aead.Seal(data, make([]byte, aead.NonceSize()), s2.Encode(data[len(head):cap(data)], body), nil)
+	data = aead.Seal(data, make([]byte, aead.NonceSize()), s2.Encode(data[len(head):cap(data)], body), nil) //nolint:staticcheck // The format has S2.
 	return a.putSealed(ctx, name, append(data, checksum(name, data)...))
 }
 

@@ -75,7 +75,7 @@ func seal(name string, body []byte) []byte { return sealAs(magic, name, body) }
 func sealAs(magic, name string, body []byte) []byte {
 	data := make([]byte, len(magic), len(magic)+s2.MaxEncodedLen(len(body))+sha256.Size)
 	copy(data, magic)
-	data = append(data, s2.Encode(data[len(magic):cap(data)], body)...)
+	data = append(data, s2.Encode(data[len(magic):cap(data)], body)...) //nolint:staticcheck // The format has S2.
 	return append(data, checksum(name, data)...)
 }
 

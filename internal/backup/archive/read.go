@@ -96,7 +96,7 @@ func (r *Reader) bundle(ctx context.Context, name string) (spooledBundle, error)
 		for _, p := range pieces {
 			c := codec.Writer(nil)
 			codePiece(&c, &p)
-			data := s2.Encode(nil, c.Buffer())
+			data := s2.Encode(nil, c.Buffer()) //nolint:staticcheck // As the archive does.
 			size := int64(len(data))
 			b[p.Cell] = spooledPiece{p.Beneath, p.Prev, r.end.Add(size) - size, size}
 			if _, err := r.spool.WriteAt(data, b[p.Cell].offset); err != nil {
