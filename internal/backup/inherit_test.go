@@ -3,6 +3,7 @@ package backup_test
 import (
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -173,25 +174,31 @@ func (c *cluster) loseKeptObjects(id string, copies int) {
 	c.t.Helper()
 	var at struct{ Cell int }
 	must(0, json.Unmarshal([]byte(c.run("locate", "--json", id)), &at))
-	lost := map[string]string{}
-	for _, n := range must(c.Info()).Nodes {
-		folders := fmt.Sprintf("%s/state/%03d-*/", n.DataDir, at.Cell)
-		if kept := must(filepath.Glob(folders + "inherited-*")); len(kept) > 0 && len(lost) < copies {
-			slices.SortFunc(kept, bySize)
-			object := kept[len(kept)-1-len(lost)%2]
-			lost[n.Name] = folders + filepath.Base(object)
-			must(0, c.Stop(n.Name))
-			must(0, os.Remove(object))
-		}
+	kept := func(dataDir, name string) []string {
+		return must(filepath.Glob(fmt.Sprintf("%s/state/%03d-*/%s", dataDir, at.Cell, name)))
 	}
-	for store := range lost {
-		must(0, c.Start(store))
+	holders := slices.DeleteFunc(must(c.Info()).Nodes, func(n lab.Node) bool { return len(kept(n.DataDir, "inherited-*")) == 0 })[:copies]
+	for _, n := range holders {
+		must(0, c.Pause(n.Name)) // No copy is to be made elsewhere meanwhile.
 	}
-	for store, object := range lost {
-		await(c.t, store+" to have its object again", func() bool { return len(must(filepath.Glob(object))) > 0 })
+	var lost []string
+	for i, n := range holders {
+		objects := slices.SortedFunc(slices.Values(kept(n.DataDir, "inherited-*")), bySize)
+		object := objects[len(objects)-1-i%2]
+		lost = append(lost, filepath.Base(object))
+		must(0, errors.Join(c.Kill(n.Name), os.Remove(object)))
+	}
+	for _, n := range holders {
+		must(0, c.Start(n.Name))
+	}
+	for _, name := range lost {
+		await(c.t, "three copies of "+name, func() bool { return len(kept(filepath.Join(filepath.Dir(holders[0].DataDir), "*"), name)) >= 3 })
 	}
 	await(c.t, "every cell to be protected", func() bool {
 		s, err := c.Status(c.t.Context())
+		if c.finds("history_borrowed") {
+			c.t.Error("status asks for the archive again")
+		}
 		return err == nil && s.FromLeader() && !c.finds("cells_unprotected") && !c.finds("cells_closed") && !c.finds("store_down")
 	})
 }

@@ -76,7 +76,7 @@ func (r *reader) readKept(o object, offset, length int, sound func([]byte) bool)
 	}
 	path := r.keptPath(o.hash)
 	file, err := r.Dir.FS.Open(path, vfs.RandomReadsOption)
-	if errors.Is(err, fs.ErrNotExist) && (!r.HasReceipt(r.volume, true) || r.hasKept(o.hash)) {
+	if errors.Is(err, fs.ErrNotExist) && (!r.hasReceipt(r.volume, true) || r.hasKept(o.hash)) {
 		return nil
 	}
 	data := make([]byte, length)
@@ -176,8 +176,11 @@ func (v *Volume) receipt(own bool) []byte {
 	return fmt.Appendf(nil, "fetched %x, into the folder: %t\n", hashOf([]byte(v.Origin)), own)
 }
 
-// HasReceipt reports whether the copy has fetched a volume into its own folder, or into the places.
-func (c *Config) HasReceipt(v *Volume, own bool) bool { return c.hasKept(hashOf(v.receipt(own))) }
+// hasReceipt reports whether the copy has fetched a volume into its own folder, or into the places.
+func (c *Config) hasReceipt(v *Volume, own bool) bool { return c.hasKept(hashOf(v.receipt(own))) }
+
+// HasFetched reports whether it has done either.
+func (c *Config) HasFetched(v *Volume) bool { return c.hasReceipt(v, true) || c.hasReceipt(v, false) }
 
 func (c *Config) hasKept(h hash) bool {
 	_, err := c.Dir.FS.Stat(c.keptPath(h))
@@ -195,8 +198,8 @@ type Keeper interface {
 
 // Fetch makes the copy independent of an inherited volume's origin. If it is so already, it only makes sure that no kept file has gone.
 func (c *Config) Fetch(ctx context.Context, v *Volume, k Keeper) error {
-	own := c.HasReceipt(v, true)
-	if !own && c.HasReceipt(v, false) {
+	own := c.hasReceipt(v, true)
+	if !own && c.hasReceipt(v, false) {
 		return nil
 	}
 	r, err := c.openVolume(ctx, v)

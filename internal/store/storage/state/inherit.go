@@ -128,16 +128,9 @@ func (s *State) maybeFetch() {
 func (s *State) fetchAll(p *periods) (err error) {
 	c, _ := s.reachingPlaces(p) // A read that lacks its key says so.
 	volumes := p.borrowed()
-	fetched := func(v *cold.Volume) bool { return c.HasReceipt(v, true) || c.HasReceipt(v, false) }
-	var bytes int64
-	for _, v := range volumes {
-		if fetched(v) {
-			bytes += v.Bytes
-		}
-	}
-	s.fetching.bytes.Store(bytes)
+	s.countFetched(p)
 	for _, i := range rand.Perm(len(volumes)) {
-		was := fetched(volumes[i])
+		was := c.HasFetched(volumes[i])
 		failure := c.Fetch(s.folder.ctx, volumes[i], keeper{s})
 		if failure == nil && !was {
 			s.fetching.bytes.Add(volumes[i].Bytes)
@@ -148,6 +141,17 @@ func (s *State) fetchAll(p *periods) (err error) {
 		err = cmp.Or(err, failure)
 	}
 	return err
+}
+
+// countFetched reads the receipts. A state does so as it opens, or each start and refill would seem to need the backup again.
+func (s *State) countFetched(p *periods) {
+	c, bytes := s.coldConfig(p), int64(0)
+	for _, v := range p.borrowed() {
+		if c.HasFetched(v) {
+			bytes += v.Bytes
+		}
+	}
+	s.fetching.bytes.Store(bytes)
 }
 
 // keeper is a state as a cold.Keeper.

@@ -252,6 +252,7 @@ func (v *Salvage) build(s *Snapshot, h *header) error {
 		return err
 	}
 	next.standAt(h)
+	next.countFetched(h.periods)
 	next.adoption.due.Store(true)
 	next.measure()
 	s.planAudits()

@@ -85,6 +85,7 @@ func (s *State) loadSegments() error {
 	s.mu.segments, s.mu.periods, s.mu.flushedPeriods = segments, h.periods, h.periods
 	s.mu.Unlock()
 	old.Release()
+	s.countFetched(h.periods)
 	s.adoption.due.Store(len(h.periods.volumes) > 0)
 	s.measure()
 	return nil
