@@ -58,8 +58,9 @@ A last file, the receipt, says that a volume is whole there. With it, a missing 
 | 8 million | 4, busy | 18.9 to 20.1 | 5.7 to 7.4 | |
 | 25 million | 32 | 21.9, 29.6, 35.3 | 4.1, 4.6, 4.8 | 8.5 to 11.2 |
 
-About 1.8 s are round trips, and the first flush of 512 states takes about as long. The archive is a quarter smaller: 1,426 MB against 1,878 at 25 million.
+About 1.8 s are round trips, and the first flush of 768 states takes about as long. The archive is a quarter smaller: 1,426 MB against 1,878 at 25 million.
 Its first snapshots cost more CPU: `backup start` took 13 s either way on 32 cores, but 18 s against 12 on four, at 8 million.
+Leaving the spares' flushes for later gained up to a second, and was undone: once callers came, spares stayed without their index, and `verify` could not finish.
 
 ## Left
 

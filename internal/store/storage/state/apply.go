@@ -64,8 +64,8 @@ func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) 
 		s.cutRank = c.rank
 	}
 	if b.periods != nil {
-		if b.periods.inherited > s.mu.periods.inherited && Demand(s.folder.demands[s.name.cell].Load()) >= ReadLater {
-			s.wantedAt.Store(new(time.Time)) // As for FlushNow, since a restored cell waits for its pair.
+		if b.periods.inherited > s.mu.periods.inherited {
+			s.wantedAt.Store(new(time.Time)) // As for FlushNow, since a restored cell waits.
 			s.folder.AddFlusher()
 		}
 		if len(b.periods.volumes) > len(s.mu.periods.volumes) {
