@@ -74,7 +74,7 @@ A page asks the index only at the first number that the segments lack. One that 
 | The period's digests stand for the dropped rows | A copy cannot tell from them which tables went cold, and they do not follow a `cell accept` | Each volume says what it adds, less any rows that it replaces |
 | A cut in the write buffer, like the grid's | That one is given up if a row before it was replaced after it. A period's cannot be, and a spare's buffer may have many | The buffer keeps the version that a period ended with |
 | A miss keeps its rows for its request | Requests, timers, batches and the standby would each have had to carry them | One cache of fetched rows, which each new try refreshes. The cache of blocks would not do: 64 statements of 20 blocks each need 40 MB |
-| Repairs and `cell accept` need no change | Each could write one segment across the end of a period. Every copy would be refilled with it, and the cell could never go cold again | Both keep to periods. `accept` also reads the cold ledgers, or a count that is behind only those would overwrite them |
+| Repairs and `cell accept` need no change | Each could write one segment across the end of a period. Every copy would be refilled with it, and the cell could never go cold again | Both keep to periods. `accept` also reads the cold ledgers, or a count that is behind only those would overwrite them. It first adopts every volume that is named: a copy that had accepted other rows for that period could never do so |
 | Compact the index after adopting | A restored cell would open with a read for each of its volumes, for every new key | The last inherited volume and the merge are one step |
 | A start checks the volumes' directories | By arithmetic, 9 GB for a store in its fifth year | It lists them, and the slow audit reads them |
 
@@ -135,5 +135,4 @@ Periods lengthen with age, so their number grows slowly after the first thousand
 - A build does not resume. The first of an old cell is all its history, and takes five hours of a core for five years.
 - Cold rows cannot come back to the stores, and a key cannot be retired, since no volume is written twice.
 - A call that scans a cold table takes a read of each volume for each 128 KiB, and fails if its rows outgrow the cache.
-- If `cell accept` changes a row of a period whose volume is named and not yet adopted, that copy can never adopt it, and keeps all its later rows.
 - A copy cannot borrow a lost segment from others that have already dropped theirs. It needs a snapshot.

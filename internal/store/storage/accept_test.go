@@ -82,3 +82,32 @@ func TestAnAcceptedCopyKeepsItsColdHistoryAndGoesOnWithIt(t *testing.T) {
 		c.compare()
 	})
 }
+
+// The row is surplus, so that a count which was raised to it would point at nothing.
+func TestAnAcceptedCopyTakesThePeriodsThatAreNamedFromTheirVolumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, schema := newColdLog(), kv.Schema{AppendOnly: "k", Numbered: "n", Counters: oneCounter{}}
+		home, c := l.newCopy(t, Options{}), l.newCopy(t, Options{})
+		for _, each := range []*chiller{home, c} {
+			each.opts.Schema = schema
+			each.restart()
+		}
+		l.add(kv.Changes{}.Add([]byte("c"), []byte("2")).Add([]byte("n1"), []byte("x")).Add([]byte("n2"), []byte("y")))
+		l.endPeriod()
+		c.follow(100)
+		must(t, c.States().Current(1).Plant(state.WrongRow{Key: []byte("n3"), Value: []byte("z"), OnDisk: true}))
+		home.sendCold(0)
+		l.place.down.Store(true)
+		c.follow(100)
+		must(t, c.Close())
+
+		l.place.down.Store(false)
+		_, err := state.Accept(c.fs, c.fs.PathJoin(dataDir, stateDir), 1, schema, c.opts.History, false)
+		must(t, err)
+		c.Engine = open(t, c.opts)
+		l.add(kv.Changes{}.Add([]byte("k1"), []byte("x")))
+		c.wantAdopted(1)
+		c.goCold()
+		c.compare()
+	})
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -51,9 +52,49 @@ func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, history History
 	case !findings.Marked && findings.Altered+len(findings.Tables) == 0:
 		err = errors.New("the copy passes its audit, so there is nothing to accept")
 	case !dryRun:
-		_, err = f.rewrite(n, findings.Recounted, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
+		findings.Recounted, err = f.accept(n, schema, findings.Recounted)
 	}
 	return findings, err
+}
+
+// accept returns the counts that it has changed.
+func (f *Folder) accept(n name, schema kv.Schema, recounted map[string][]byte) (map[string][]byte, error) {
+	adopted, err := f.adoptNamed(n)
+	if err == nil && adopted {
+		var left Findings
+		left, err = f.examine(n, schema)
+		recounted = left.Recounted
+	}
+	if err == nil {
+		_, err = f.rewrite(n, recounted, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
+	}
+	return recounted, err
+}
+
+// adoptNamed has a state that is not open adopt the volumes that it names, whatever its own rows are, and reports whether any was left.
+// A volume has its period's true rows, and a copy that accepted others could never adopt it. Only if it is lost are those better than none.
+func (f *Folder) adoptNamed(n name) (anyLeft bool, _ error) {
+	s, least, err := f.liveState(n)
+	if err != nil {
+		return false, err
+	}
+	var p *periods
+	err = s.readClosed(least, func(rows flushedRows) error {
+		p = rows.header.periods
+		anyLeft = rows.segments.Adopted() < len(p.volumes)
+		return nil
+	})
+	if err != nil || !anyLeft {
+		return false, err
+	}
+	c, err := s.reachingPlaces(p)
+	if err == nil {
+		err = c.AdoptAll(f.ctx, p.volumes, f.ctx.Err)
+	}
+	if errors.Is(err, cold.ErrDamaged) {
+		err = nil
+	}
+	return true, err
 }
 
 func uncheckedValue(stored []byte) []byte {
