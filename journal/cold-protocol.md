@@ -49,7 +49,16 @@ So after a failure every place must take an empty probe first, and a cell whose 
 ## Audits without a cursor
 
 Each volume has a moment in every interval, by a hash of its name. So a move or a restart begins nothing again, and no progress is stored.
-A new place needs the opposite: all at once, and a word when it is done. That word is an empty object, named for the cell's first volume and the list of places. A home that does not find it audits everything, and `status` says so until then.
+A new place needs the opposite: all at once, and a word when it is done. That word is a **mark,** an empty object that is named for a volume and the list of places.
+
+At first only a cell's first volume had one, since each later one "is built into them all". An operator who trusted `status` could then remove the only places that had a volume, in three ways:
+
+- The cell fails over to a store that has yet to get the new list, which builds into the old. The mark still stands.
+- The list changes and changes back.
+- The search for marks ran between routine audits, which can take hours. Until then `status` found nothing.
+
+Now a mark covers its volume and all before it, and the builder makes the next only if it finds the last. `status` counts each home whose last volume is not known to be marked, so it errs for a second after a move, on the safe side. A fill also resumes.
+Putting the list in the volume's row would have saved the objects, but a place that is emptied would not have shown.
 
 ## Measured
 
@@ -78,5 +87,4 @@ Trying an upgrade by hand found that `lab up` could never see that a lab of the 
 - A batch of messages waits as a whole for one that needs a cold row.
 - An application that reads a cold row as it opens keeps its cell closed while no place answers.
 - A home that moves for good in mid-build leaves a folder that nothing names, and nothing counts those.
-- Going back to an earlier list of places finds that list's old mark, so the gap is filled only by the routine audit.
 - Reads ask the places in the order given, from every site.

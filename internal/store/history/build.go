@@ -146,8 +146,8 @@ func (s *Service) maybeBuild(ctx context.Context, id cell.ID, unwritable map[*pl
 	}
 	began := time.Now()
 	v, err := s.States.BuildVolume(ctx, id, int(due.Number)-1, due.End)
-	if err == nil && due.Number == 1 {
-		_ = places.putEverywhere(ctx, places.filledName(v)) // Without that the volume is audited soon.
+	if err == nil && s.Places.setOf(id) == places {
+		s.markBuilt(ctx, id, places, int(due.Number)-1, v)
 	}
 	s.mu.Lock()
 	switch {

@@ -51,8 +51,7 @@ type Service struct {
 	builds [cell.Count]build
 	// troubled has the volumes that are to be audited until they pass, by folder.
 	troubled map[string]*trouble
-	// unfilled has the homes with a place that is not known to have all their volumes.
-	unfilled cell.Set
+	marks    [cell.Count]marks
 	// probed has the places that are in use.
 	probed []*place
 
@@ -68,7 +67,7 @@ func NewService(store Store) *Service {
 // Run works until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	for _, work := range []func(context.Context){s.runBuilder, s.runAudits, s.runMender, s.runProbes} {
+	for _, work := range []func(context.Context){s.runBuilder, s.runAudits, s.runFills, s.runMender, s.runProbes} {
 		wg.Go(func() { work(ctx) })
 	}
 	wg.Wait()
@@ -135,6 +134,11 @@ func (s *Service) probe(ctx context.Context, p *place) {
 
 // Health describes the store's cold history.
 func (s *Service) Health() (h msg.HistoryHealth) {
+	for id := range cell.Count {
+		if s.isUnfilled(cell.ID(id)) {
+			h.Unfilled++
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range s.probed {
@@ -157,9 +161,6 @@ func (s *Service) Health() (h msg.HistoryHealth) {
 		h.Borrowed += uint64(borrowed)
 		if failure != nil {
 			h.Unfetched.Note(id, failure)
-		}
-		if s.unfilled.Has(id) {
-			h.Unfilled++
 		}
 	}
 	for _, t := range s.troubled {

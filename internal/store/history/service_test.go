@@ -13,12 +13,17 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 var errRefused = errors.New("refused")
@@ -68,7 +73,11 @@ type rig struct {
 	mu      sync.Mutex
 	cluster *config.Cluster
 	volume  *cold.Volume
-	origin  string
+	// later has the volumes that another home has named since.
+	later  []*cold.Volume
+	origin string
+	// Each audit takes so long.
+	auditTime time.Duration
 	// The next build and each audit end with these.
 	buildErr, auditErr error
 	builds, audits     int
@@ -139,7 +148,11 @@ func (r *rig) History(id cell.ID) state.HistoryStatus {
 	if id != 0 {
 		return state.HistoryStatus{}
 	}
-	return state.HistoryStatus{Periods: []state.Period{{Volume: get(r, &r.volume)}}}
+	periods := []state.Period{{Volume: get(r, &r.volume)}}
+	for _, v := range get(r, &r.later) {
+		periods = append(periods, state.Period{Volume: v})
+	}
+	return state.HistoryStatus{Periods: periods}
 }
 
 func (r *rig) BuildVolume(context.Context, cell.ID, int, cell.Mark) (*cold.Volume, error) {
@@ -156,7 +169,8 @@ func (r *rig) MendVolume(context.Context, cell.ID, int, string, func() error) (i
 	return 1, nil
 }
 
-func (r *rig) AuditVolume(context.Context, cell.ID, int, func() error) (int, error) {
+func (r *rig) AuditVolume(ctx context.Context, _ cell.ID, _ int, _ func() error) (int, error) {
+	clock.Sleep(ctx, get(r, &r.auditTime))
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.audits++
@@ -246,6 +260,55 @@ func TestANewPlaceIsUnfilledUntilEveryVolumeHasPassed(t *testing.T) {
 				t.Errorf("it has %+v, and the place has %s", h, names)
 			}
 		})
+	})
+}
+
+func TestANewPlaceIsUnfilledAtOnceThoughAnAuditIsUnderWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		set(r, &r.auditTime, time.Hour)
+		r.pass(2 * time.Minute)
+		set(r, &r.cluster, configure(t, "file:///b", "file:///c"))
+		if h := r.Health(); h.Unfilled != 1 {
+			t.Errorf("it has %+v", h)
+		}
+	})
+}
+
+func emptyVolume(t *testing.T) *cold.Volume {
+	folder, err := archive.NewPlace("file://" + t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, err := cold.Open(cold.Config{Dir: index.Dir{FS: vfs.NewMem(), Path: "/"}, Places: cold.NewPlaces(nil, folder)}, nil)
+	if err := errors.Join(err, folder.Begin(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	defer h.Release()
+	v, err := h.Build(t.Context(), func(func(key, value []byte) error) error { return nil })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return v
+}
+
+// The cell has been away, at a store that had yet to be told of one of the places.
+func TestAVolumeThatWasBuiltIntoOtherPlacesLeavesThemUnfilled(t *testing.T) {
+	later := emptyVolume(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		if h := r.pass(5 * time.Second); h.Unfilled != 0 {
+			t.Fatalf("at first it has %+v", h)
+		}
+		set(r, &r.auditErr, cold.ErrUnavailable)
+		set(r, &r.later, []*cold.Volume{later})
+		if h := r.pass(5 * time.Second); h.Unfilled != 1 {
+			t.Fatalf("it has %+v", h)
+		}
+		set(r, &r.auditErr, nil)
+		if h := r.pass(10 * time.Second); h.Unfilled != 0 {
+			t.Errorf("once that has passed it has %+v", h)
+		}
 	})
 }
 
