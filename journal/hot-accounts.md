@@ -26,7 +26,7 @@ An account is found one step after its cell. It then takes over its part of the 
 Three more ways to hurt a neighbour showed only under load:
 
 - **The hot account's overload postponed all the store's credits,** so cell-mates' came 2.1 s late at p99. Only an overload of the ordinary lanes does that now.
-- **That postponement halved the account's own capacity.** Its messages grew old and were spilled, so it stayed overloaded: 9,000 a second were served where 28,000 had been.
+- **That postponement also aged the account's messages,** which were then spilled. With retries of every refusal too, 9,000 to 12,000 a second were served where 25,000 to 28,000 had been. The workloads no longer retry the hot account's refusals, so that their rate is what is offered.
 - **After a failover the new home has never heard of the account,** whose held requests filled the cell's line. Cell-mates failed 0.03 to 2.5%. Gateways and stores now keep a reserve for accounts with few requests, which needs no detection.
 
 ## Credits: lanes
@@ -54,8 +54,7 @@ A cell runs on one worker, so 100,000 credits a second leave it 10 µs for each,
 | | Before | After | The change |
 |---|---|---|---|
 | A debit, all loops, at 29,000 a second | 25 µs | 23 | A message stays in memory while it is young |
-| Of which reading and writing backlogs | 6.8 | 0 | |
-| Of which sending | 0.3 | 1.3 | Messages stream again, in smaller batches |
+| Of which reading and writing backlogs | 8.9 | 0 | Most of that went again on small batches, since messages now stream |
 | A credit's `Receive`, at 34,000 a second | 2.9 µs | 2.3 | One row of balance for a batch |
 
 A hot payer sends 12,000 messages in the time that one takes to settle, and only 1,024 stayed in memory. So nearly all were spilled, and read back one by one. They now stay for 3 s, up to 12 MiB. The price is that a home may open on 110,000 messages.
