@@ -61,3 +61,31 @@ A hot payer sends 12,000 messages in the time that one takes to settle, and only
 
 Bulk credits gained less than was guessed. Each still has an entry to hash, log and apply, and batches have 7 to 20.
 What is left of a debit is 5.6 µs in the wallet, 3 to settle it, 2.5 to apply both, 1.4 to answer, and the rest in queues and the wire. No part is a quarter, so a faster payer needs its cell's work on two cores.
+
+## Measured
+
+Three runs of each in turn, on 32 EPYC vCPUs, with `--http2 --probe-every 1s`, 5 to 8 s of steady load, and a cut of 3 s. Every answer was checked. Two or three labs shared the machine, each on cores of its own.
+The later phase's writes a second read low, since it lasts until the last time-out. Each second's series shows the full rate.
+
+| | 51de8791 | Now |
+|---|---|---|
+| **101,000 credits a second,** 18 cores, on a crowded host (bcffa514) | | |
+| Credits' p99: steady; from the cut on, ms | 446, 167, 153; 5,443, 1,066, 890 | 190, 178, 204; 847, 847, 1,066 |
+| Cell-mates' failures from the cut on | 6.6%, 0, 0 | 0 |
+| **40,300 debits a second,** 16 cores (8fedb8ac) | | |
+| Its failures: steady; from the cut on | 10%, 0, 0; 11, 3.4, 13% | 0 |
+| Cell-mates' failures from the cut on | 3.1, 0.8, 2.8% | 0 |
+| **121,000 debits offered,** 16 cores: served | 37,400, 36,500, 35,400 | 53,900, 50,000, 48,100 |
+| Cell-mates: failures; their credits' p99 | 39, 40, 39%; 1.5 s | 0; 0.19 s |
+
+On four shared cores:
+
+- **The merchant's 800,000 pending credits** drained in 13 s, as before. A cell-mate's waited at most 0.7 s, for 4.7. One run each.
+- **Ordinary transfers** at 15,000 a second cost stores 116, 113 and 91 µs in bcffa514, and 103, 112 and 111 in 0d5b4525. Their ratio to the gateways' cost, which cancels the host's swings, was 3.24 to 3.31 in both.
+- **`BenchmarkTenants`:** beside a flood, a small tenant failed 0.02 to 0.6% in eight runs. Before, it failed 18 and 21% in two.
+
+## Still open
+
+- In three more of those earlier runs the stores hardly shed, and served 22,000 to 28,000 a second. While shedding, both programs serve 9,500 to 14,000. No run since 288074e1 has shown the faster state, and why is not known.
+- A payee was never offered twice its limit, which takes more than 32 cores. The drain above is the nearest case.
+- Lanes have not run under appkit on processes, only in its tests.
