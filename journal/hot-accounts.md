@@ -86,6 +86,7 @@ On four shared cores:
 
 ## Still open
 
-- In three more of those earlier runs the stores hardly shed, and served 22,000 to 28,000 a second. While shedding, both programs serve 9,500 to 14,000. No run since 288074e1 has shown the faster state, and why is not known.
+- In three more of those earlier runs the stores hardly shed, and served 22,000 to 28,000 a second. While shedding, both programs serve 8,600 to 14,700. No run since 288074e1 has shown the faster state, and why is not known.
+  With both loads in one tenant, 288074e1 served 9,600 and 12,200, and its parent 8,600 and 14,700. The small load then failed 13 to 28% in both.
 - A payee was never offered twice its limit, which takes more than 32 cores. The drain above is the nearest case.
 - Lanes have not run under appkit on processes, only in its tests.
