@@ -57,14 +57,19 @@ A last file, the receipt, says that a volume is whole there. With it, a missing 
 | 2 million | 4, busy | 4.7 to 5.1 | 4.2 to 5.5 | |
 | 8 million | 4, busy | 18.9 to 20.1 | 5.7 to 7.4 | |
 | 25 million | 32 | 21.9, 29.6, 35.3 | 4.1, 4.6, 4.8 | 8.5 to 11.2 |
+| 100 million | 32 | Not run: 88 to 141 by a straight line | 5.8, 6.7, 7.1 | 25 |
+
+So at 100 million it is about 18 times as fast, and 12 to 24 at the extremes, where the aim was 20. That row alone has the states flushed side by side, which took 16 million on four cores from 6.1 and 9.0 s to 5.2 and 5.4, together with the change below.
+These runs checked no answers. Smaller ones passed `verify`, and compared pages and replays with an export.
 
 About 1.8 s are round trips, and the first flush of 768 states takes about as long. The archive is a quarter smaller: 1,426 MB against 1,878 at 25 million.
 Its first snapshots cost more CPU: `backup start` took 13 s either way on 32 cores, but 18 s against 12 on four, at 8 million.
-Leaving the spares' flushes for later gained up to a second, and was undone: once callers came, spares stayed without their index, and `verify` could not finish.
+Leaving the spares' flushes for later was undone: once callers came, spares stayed without their index, and `verify` could not finish.
 
 ## Left
 
 - **Accounts still go through the log,** as does the log since the snapshots, which is up to 16 MiB for each cell. Where those are a tenth of the rows, no restore can be twenty times as fast.
 - Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
+- A volume that every place has lost keeps a new backup from its first cut, since no snapshot of that cell can be whole.
 - An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
 - A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.
