@@ -251,8 +251,8 @@ func (c *chiller) compare() {
 	for i := range c.log.payments + 5 {
 		keys = append(keys, string(paymentKey(cell.Position(i), 0)), string(lineKey(i%coldAccounts, i/coldAccounts+1)))
 	}
-	rand.New(rand.NewPCG(1, 2)).Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	for _, key := range keys[:min(len(keys), 600)] {
+	slices.Sort(keys)
+	for _, key := range slices.Compact(keys) {
 		got, err := c.get([]byte(key))
 		viewed, errView := v.Get([]byte(key))
 		if want := c.log.rows[key]; err != nil || errView != nil || !bytes.Equal(got, want) || !bytes.Equal(viewed, want) {
