@@ -72,7 +72,7 @@ func historyFilling(s *Status) string {
 	if cells == 0 {
 		return ""
 	}
-	return fmt.Sprintf("a place is still being given the cold history of %d cells: take no other out of `history` until this ends", cells)
+	return fmt.Sprintf("a place is not yet known to have all the cold history of %d cells: take no other out of `history` until this ends", cells)
 }
 
 func historyBorrowed(s *Status) string {

@@ -12,6 +12,8 @@ const (
 	maxFetching = 256
 	// maxFetches bounds those and the ones that wait for their turn.
 	maxFetches = 4096
+	// A scan holds a block of every volume, and calls for 32 at once. So scans have turns and a queue of their own.
+	maxScanning, maxScans = 8, 256
 	// fetchTimeout includes that wait. A gateway leaves a request alone for 3 s once it is told that it is queued.
 	fetchTimeout = 2500 * time.Millisecond
 )
@@ -20,6 +22,8 @@ const (
 type Miss interface {
 	// Fetch keeps the rows in memory for a while.
 	Fetch(ctx context.Context) error
+	// ReadsEveryVolume says that the index cannot tell which have the rows.
+	ReadsEveryVolume() bool
 }
 
 // Fetcher fetches the cold rows for which a store's loops wait. It shares nothing with the reads of the disk.
@@ -27,16 +31,25 @@ type Fetcher struct {
 	// Fetches counts all that were asked for, and Failed those that gave no rows.
 	Fetches, Failed atomic.Uint64
 
-	ctx     context.Context
-	stop    context.CancelFunc
+	ctx            context.Context
+	stop           context.CancelFunc
+	lookups, scans queue
+	running        sync.WaitGroup
+}
+
+// queue bounds the fetches of one kind that are under way, and those that are open.
+type queue struct {
 	turns   chan struct{}
 	open    atomic.Int64
-	running sync.WaitGroup
+	maxOpen int64
 }
 
 // NewFetcher returns one that must be closed.
 func NewFetcher() *Fetcher {
-	f := &Fetcher{turns: make(chan struct{}, maxFetching)}
+	f := &Fetcher{
+		lookups: queue{turns: make(chan struct{}, maxFetching), maxOpen: maxFetches},
+		scans:   queue{turns: make(chan struct{}, maxScanning), maxOpen: maxScans},
+	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f
 }
@@ -44,14 +57,18 @@ func NewFetcher() *Fetcher {
 // Start does not wait. It calls done from another goroutine, unless it reports false because too many wait.
 func (f *Fetcher) Start(miss Miss, done func(error)) bool {
 	f.Fetches.Add(1)
-	if f.open.Add(1) > maxFetches {
+	q := &f.lookups
+	if miss.ReadsEveryVolume() {
+		q = &f.scans
+	}
+	if q.open.Add(1) > q.maxOpen {
 		f.Failed.Add(1)
-		f.open.Add(-1)
+		q.open.Add(-1)
 		return false
 	}
 	f.running.Go(func() {
-		err := f.fetch(miss)
-		f.open.Add(-1)
+		err := q.fetch(f.ctx, miss)
+		q.open.Add(-1)
 		if err != nil {
 			f.Failed.Add(1)
 		}
@@ -60,12 +77,12 @@ func (f *Fetcher) Start(miss Miss, done func(error)) bool {
 	return true
 }
 
-func (f *Fetcher) fetch(miss Miss) error {
-	ctx, cancel := context.WithTimeout(f.ctx, fetchTimeout)
+func (q *queue) fetch(ctx context.Context, miss Miss) error {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	select {
-	case f.turns <- struct{}{}:
-		defer func() { <-f.turns }()
+	case q.turns <- struct{}{}:
+		defer func() { <-q.turns }()
 		return miss.Fetch(ctx)
 	case <-ctx.Done():
 		return ctx.Err()

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -317,6 +318,34 @@ type missOf struct{ *place }
 func (m missOf) Fetch(ctx context.Context) error {
 	_, err := m.Get(ctx, "object", 0, 1)
 	return err
+}
+
+func (missOf) ReadsEveryVolume() bool { return false }
+
+// scanOf takes as long as it may.
+type scanOf struct{ begun *atomic.Int64 }
+
+func (scanOf) ReadsEveryVolume() bool { return true }
+
+func (s scanOf) Fetch(ctx context.Context) error {
+	s.begun.Add(1)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAFloodOfScansHoldsUpNoLookup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, scan := NewFetcher(), scanOf{new(atomic.Int64)}
+		defer f.Close()
+		for f.Start(scan, func(error) {}) {
+		}
+		synctest.Wait()
+		ended := make(chan error, 1)
+		f.Start(missOf{&place{Place: &bucket{objects: map[string]bool{"object": true}}}}, func(err error) { ended <- err })
+		if synctest.Wait(); len(ended) == 0 || <-ended != nil || scan.begun.Load() != maxScanning {
+			t.Errorf("a lookup waits or fails behind %d scans", scan.begun.Load())
+		}
+	})
 }
 
 func TestReadsOfAPlaceThatHangsSoonFailAtOnce(t *testing.T) {

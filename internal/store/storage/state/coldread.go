@@ -67,6 +67,11 @@ func (*ColdMiss) Error() string { return "the row may be in cold history, and ha
 // Matched reports whether it is that of a Get, whose key the index matches.
 func (m *ColdMiss) Matched() bool { return m.kind == coldGet && !m.incomplete }
 
+// ReadsEveryVolume reports whether it is that of a scan which the index does not help.
+func (m *ColdMiss) ReadsEveryVolume() bool {
+	return m.kind == coldScan || m.kind == coldRun && !m.state.appliedPeriods().keying.Grouped([]byte(m.from))
+}
+
 // Fetch keeps the rows for a while. It waits for a place, and any goroutine may call it. Its error wraps cold.ErrUnavailable or cold.ErrDamaged.
 func (m *ColdMiss) Fetch(ctx context.Context) error {
 	s := m.state
