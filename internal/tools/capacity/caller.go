@@ -76,7 +76,7 @@ func (c *caller) run(ctx context.Context, window int, rate float64) {
 			c.tally.unsent += due - n
 		}
 		for range n {
-			c.sendLocked(now, draw(c.random, c.accounts))
+			c.sendLocked(now, draw(c.random, c.accounts, c.transfers))
 		}
 		c.batch.Flush()
 		c.mu.Unlock()

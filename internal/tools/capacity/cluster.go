@@ -63,7 +63,7 @@ func startCluster(ctx context.Context, o options) (*cluster, error) {
 		}
 		c.pids[part] = append(c.pids[part], c.lab.Machine().PID(n.Name))
 	}
-	return c, nil
+	return c, runToEnd(ctx, c.binary, "found", "--config", c.lab.ConfigPath())
 }
 
 func (c *cluster) seed(ctx context.Context, o options) (err error) {

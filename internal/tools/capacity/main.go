@@ -24,7 +24,7 @@ import (
 type options struct {
 	binary, dir, wrap, storeFlags string
 	cores, window, rate           int
-	all                           bool
+	all, transfers                bool
 	history                       wallet.SeedSpec
 	warmup, duration              time.Duration
 }
@@ -35,6 +35,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "", "where to make the lab's temporary folder")
 	flag.IntVar(&o.cores, "cores", 1, "cores for the measured store")
 	flag.BoolVar(&o.all, "all", false, "measure all five stores, on the same cores")
+	flag.BoolVar(&o.transfers, "transfers", false, "send only transfers, in place of the reference mix")
 	flag.StringVar(&o.wrap, "wrap", "", "a command that runs a measured store, for instance in a cgroup")
 	flag.StringVar(&o.storeFlags, "store-flags", "", "further flags for a measured store")
 	flag.IntVar(&o.window, "window", 4000, "requests in flight for each core, at most")

@@ -45,10 +45,14 @@ type call struct {
 	sent    time.Time
 }
 
-func draw(random *rand.Rand, accounts []*account) call {
+func draw(random *rand.Rand, accounts []*account, onlyTransfers bool) call {
 	k := call{account: drawAccount(random, accounts)}
 	k.version = k.account.version.Load()
-	switch percent := random.IntN(100); {
+	percent := random.IntN(100)
+	if onlyTransfers {
+		percent = 76
+	}
+	switch {
 	case percent < 70:
 		k.op = wallet.OpAccount
 	case percent < 73:
