@@ -98,6 +98,18 @@ type Preloader interface {
 	PreloadTimer(tx kv.Tx, at Stamp, due time.Duration, name []byte)
 }
 
+// Undoer is a Preloader that can take a write back. Execute, Receive and Settle are then tried with no dry run
+// before them, and run again only if a row was not in memory.
+type Undoer interface {
+	Preloader
+	// Undoes reports whether m is the receiver itself. A Machine that only embeds an Undoer may have memory of its own.
+	Undoes(m Machine) bool
+	// BeginWrite comes before one such call, and EndWrite after it. If undo is true, that must leave the Machine as
+	// BeginWrite found it, however the call has ended. The home takes back the changes to the state.
+	BeginWrite()
+	EndWrite(undo bool)
+}
+
 // StandbyReader is a Machine whose queries a cell's standby can answer too, for callers who are nearer to that. Such reads are
 // still linearizable: the standby leaves to the home any that asks for a key which a write under way changes.
 // Gateways send it the reads that have Command.AtStandby, once the cluster is at V2.

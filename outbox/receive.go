@@ -62,8 +62,8 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 	if last != handled {
 		o.state.Put(o.cursorKey(from, lane), last.codeRecord)
 	}
-	if lane == 0 && !o.undo.on {
-		o.cursors[from] = last
+	if lane == 0 {
+		o.cacheCursor(from, last)
 	}
 	return bytes.Clone(o.state.Encode(a.code))
 }

@@ -57,8 +57,8 @@ var Schema = kv.Schema{
 }
 
 // AccessHints says that nearly every request reads an account, and a balance the default currency.
-// A standby reads a cursor for each batch of transfers.
-var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency, tableRejectedThrough, tableProgress}), Keys: keyGuesser{}}
+// A standby reads a cursor for each batch of transfers, and during a backlog each credit reads a debt.
+var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency, tableRejectedThrough, tableProgress, tableDebt}), Keys: keyGuesser{}}
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{

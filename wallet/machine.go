@@ -17,24 +17,31 @@ type Machine struct {
 	id      cellgate.Cell
 	regions cellgate.Regions
 	tables  tables
-	// outbox and currency, the default one, follow the end of the log, not the
-	// applied state, so no query may answer from them.
-	outbox   *outbox.Outbox
+	// outbox and memory follow the end of the log, not the applied state, so no query may answer from them.
+	outbox *outbox.Outbox
+	memory
+	// before is the memory as BeginWrite found it.
+	before memory
+	// atStandby says that it only runs a standby's queries, and so has neither.
+	atStandby bool
+	// These are reused from call to call.
+	endKey  []byte
+	page    page
+	credits credits
+}
+
+// memory is all that a write may change in a Machine, beside its outbox.
+type memory struct {
+	// currency is the default one.
 	currency string
 	// namedAt, in the naming cell, is an entry that makes the name final once it is applied.
 	namedAt cellgate.Position
 	// asking says that a name is proposed.
 	asking bool
-	// unprobed has the cells that have yet to answer a probe. It is never changed in place, for the sake of dry runs.
+	// unprobed has the cells that have yet to answer a probe. It is never changed in place, so that it can be put back.
 	unprobed []cellgate.Cell
-	// atStandby says that it only runs a standby's queries, and so knows none of those.
-	atStandby bool
 	// doubted says that the last Settle put a transfer in doubt.
 	doubted bool
-	// These are reused from call to call.
-	endKey  []byte
-	page    page
-	credits credits
 }
 
 // tables reads and writes the wallet's records for one call of a Machine.

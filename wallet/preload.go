@@ -9,7 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/outbox"
 )
 
-var _ cellgate.Preloader = (*Machine)(nil)
+var _ cellgate.Undoer = (*Machine)(nil)
 
 // Preload implements cellgate.Preloader.
 func (m *Machine) Preload(tx kv.Tx, at cellgate.Stamp, command []byte) {
@@ -33,10 +33,27 @@ func (m *Machine) PreloadTimer(tx kv.Tx, at cellgate.Stamp, due time.Duration, n
 
 // dryRun runs a write, which may fail half-way, and leaves the Machine as it was.
 func (m *Machine) dryRun(write func()) {
-	was := *m
-	m.outbox.DryRun(write)
-	was.tables, was.credits.lines = m.tables, m.credits.lines[:0] // The buffers may have grown.
-	*m = was
+	m.BeginWrite()
+	write()
+	m.EndWrite(true)
+}
+
+// Undoes implements cellgate.Undoer.
+func (m *Machine) Undoes(other cellgate.Machine) bool { return other == m }
+
+// BeginWrite implements cellgate.Undoer.
+func (m *Machine) BeginWrite() {
+	m.before = m.memory
+	m.outbox.BeginWrite()
+}
+
+// EndWrite implements cellgate.Undoer.
+func (m *Machine) EndWrite(undo bool) {
+	m.outbox.EndWrite(undo)
+	if undo {
+		m.memory, m.credits = m.before, credits{lines: m.credits.lines[:0]}
+	}
+	m.before = memory{}
 }
 
 // keyGuesser implements kv.KeyGuesser.

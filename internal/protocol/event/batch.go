@@ -34,6 +34,27 @@ func (b *Batch) Reset() {
 	b.events, b.keyBytes, b.hash = b.events[:0], 0, 0
 }
 
+// Savepoint is what a Batch held at some time since its last Reset.
+type Savepoint struct {
+	bytes, keyBytes int
+	hash            uint64
+}
+
+// Save is for a batch that may be nil.
+func (b *Batch) Save() Savepoint {
+	if b == nil {
+		return Savepoint{}
+	}
+	return Savepoint{len(b.events), b.keyBytes, b.hash}
+}
+
+// Restore drops the events since a Save.
+func (b *Batch) Restore(at Savepoint) {
+	if b != nil {
+		b.events, b.keyBytes, b.hash = b.events[:at.bytes], at.keyBytes, at.hash
+	}
+}
+
 // Bytes is about the most that the batch, which may be nil, adds to its entry.
 func (b *Batch) Bytes() int {
 	if b == nil {

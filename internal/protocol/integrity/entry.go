@@ -29,6 +29,11 @@ type Tally struct {
 // Reset empties the tally for the next entry.
 func (t *Tally) Reset() { *t = Tally{removals: t.removals[:0]} }
 
+// CopyTo makes another tally equal to this one, in its own memory.
+func (t *Tally) CopyTo(other *Tally) {
+	*other = Tally{t.added, t.removed, append(other.removals[:0], t.removals...)}
+}
+
 // Change counts the change of a key from one value to another. Either may be empty.
 func (t *Tally) Change(key, old, value []byte) {
 	t.added += Hash(key, value)

@@ -77,8 +77,8 @@ func (h *home) receive(l envelope, p *msg.OutboxBatch) {
 		return
 	}
 	before := len(h.tx.changes)
-	body, err := h.machine.Receive(&h.tx, h.exchange.at, p.From, p.Body)
-	if !h.exchangeHolds(l, body, err) {
+	body, holds := h.callInExchange(l, func() ([]byte, error) { return h.machine.Receive(&h.tx, h.exchange.at, p.From, p.Body) })
+	if !holds {
 		return
 	}
 	ack := &msg.OutboxAck{Cell: p.From, From: h.id, Seq: p.Seq, Body: body, Cut: h.cutToSend(), Idle: len(h.tx.changes) == before, Lane: p.Lane}
@@ -92,7 +92,7 @@ func (h *home) settle(l envelope, r *msg.OutboxAck) {
 		return
 	}
 	before, pending := len(h.tx.changes), h.machine.Pending()
-	if h.exchangeHolds(l, nil, h.machine.Settle(&h.tx, h.exchange.at, r.From, r.Body)) {
+	if _, holds := h.callInExchange(l, func() ([]byte, error) { return nil, h.machine.Settle(&h.tx, h.exchange.at, r.From, r.Body) }); holds {
 		changed := len(h.tx.changes) > before
 		h.noteAck(r, changed || h.machine.Pending() < pending) // A message need not be stored.
 		h.maybeEndStall(r, changed)
@@ -112,6 +112,18 @@ func (h *home) joinExchange(cut uint64) bool {
 		h.exchange.open, h.exchange.at = true, h.begin()
 	}
 	return h.home == h
+}
+
+// callInExchange has the machine run l, and reports whether that is now part of the exchange.
+func (h *home) callInExchange(l envelope, call func() ([]byte, error)) (answer []byte, holds bool) {
+	waits, err := h.tentatively(l, func() (err error) {
+		answer, err = call()
+		return err
+	})
+	if waits && h.home == h {
+		h.leaveExchange()
+	}
+	return answer, !waits && h.exchangeHolds(l, answer, err)
 }
 
 // exchangeHolds takes what the machine has returned for l, and reports whether the exchange stands.

@@ -20,9 +20,10 @@ const openEmpty = "run 500ms; isolate; plan a a b; tell a b; run 50ms; open; ser
 type sorter struct {
 	*store
 	appender
-	cellgate.Preloader
 	answered []cell.ID
 }
+
+var _ cellgate.Preloader = (*sorter)(nil)
 
 func (s *sorter) OpenMachine(cell.ID, kv.Reader) (replica.Machine, error) { return s, nil }
 func (*sorter) Panicked(cell.ID, any)                                     {}

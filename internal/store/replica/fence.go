@@ -137,11 +137,11 @@ func (c *Copy) deliver(l envelope) {
 	case *msg.Request:
 		if !m.Write || c.home.repeats(m) {
 			c.home.read(l, m)
-		} else if !c.home.screens(l) && c.home.preloaded(l) {
+		} else if !c.home.screens(l) && c.home.preloaded(&l) {
 			c.home.write(l, m)
 		}
 	case *msg.OutboxBatch, *msg.OutboxAck:
-		if !c.home.screens(l) && c.home.preloaded(l) {
+		if !c.home.screens(l) && c.home.preloaded(&l) {
 			c.home.runArrival(l)
 		}
 	case *msg.Restore:

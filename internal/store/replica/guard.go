@@ -27,6 +27,7 @@ type guard struct {
 	machine   Machine
 	timed     cellgate.TimedMachine
 	preloader cellgate.Preloader
+	undoer    cellgate.Undoer
 	stream    cellgate.StreamingOutbox
 	lanes     cellgate.LanedOutbox
 	repeats   cellgate.RepeatAware
@@ -54,6 +55,9 @@ func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
 	g.machine, err = c.host.OpenMachine(c.id, g.state.reading(state))
 	g.timed, _ = g.machine.(cellgate.TimedMachine)
 	g.preloader, _ = unwrap(g.machine).(cellgate.Preloader)
+	if u, ok := unwrap(g.machine).(cellgate.Undoer); ok && err == nil && u.Undoes(unwrap(g.machine)) {
+		g.undoer = u
+	}
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
 	g.lanes, _ = unwrap(g.machine).(cellgate.LanedOutbox)
 	g.repeats, _ = unwrap(g.machine).(cellgate.RepeatAware)
@@ -249,7 +253,7 @@ func (g *guard) listCells(list func()) []cell.ID {
 	return g.cells
 }
 
-// dryRunPanicked reports whether one has, and then opens the machine again. The new one is
+// dryRunPanicked reports whether one has, or a call that was taken back, and then opens the machine again. The new one is
 // not asked to preload, so that the write can run. An open exchange is kept, since a dry run adds nothing to it.
 func (h *home) dryRunPanicked() bool {
 	if g, ok := h.preloader.(*guard); !ok || !g.spoilt {

@@ -11,8 +11,8 @@ import (
 // A message whose rows are not in memory waits while the store reads them, so that other cells need not. It then
 // passes the fence again and runs afresh. Until then it has had no effect, so to the protocol it has only come late.
 //
-// A query is simply tried. A write cannot be given up half-way, since its Machine may have changed. So the Machine
-// is first asked to read what the write will, and if that is not all, the write waits for the disk.
+// A query is simply tried, and so is a write that can be undone: see tentative.go. Any other cannot be given up half-way,
+// since its Machine may have changed. So the Machine is first asked to read what the write will, and if that is not all, the write waits for the disk.
 //
 // Work that no message brings, such as firing timers and sending old log, is just put off: see coldWork.
 
@@ -109,12 +109,14 @@ func (c *Copy) warm(l envelope, read func()) bool {
 }
 
 // preloaded reports whether a write, an outbox batch or its acknowledgement can run now. Otherwise it waits.
-func (h *home) preloaded(l envelope) bool {
+func (h *home) preloaded(l *envelope) bool {
 	machine := h.preloader
 	if machine == nil || !h.disk.MayMiss() {
 		return true
+	} else if h.undoer() != nil {
+		return h.preloadedGuesses(l)
 	}
-	ready := h.preloadedGuesses(&l) && h.warm(l, func() {
+	ready := h.preloadedGuesses(l) && h.warm(*l, func() {
 		switch m := l.m.(type) {
 		case *msg.Request:
 			machine.Preload(h.dryTx(), h.nextStamp(), m.Body)
@@ -125,11 +127,11 @@ func (h *home) preloaded(l envelope) bool {
 		}
 	})
 	if h.dryRunPanicked() && h.home != h && ready {
-		h.turnAway(l, msg.Unavailable)
+		h.turnAway(*l, msg.Unavailable)
 		return false
 	}
 	if miss := h.dryRunMiss(); ready && miss != nil {
-		h.awaitHistory(l, miss)
+		h.awaitHistory(*l, miss)
 		return false
 	}
 	return ready
@@ -137,7 +139,7 @@ func (h *home) preloaded(l envelope) bool {
 
 // preloadedGuesses reports whether the rows that a batch will probably read have been fetched. Otherwise it waits for some.
 //
-// A dry run ends at its first miss, so a batch for many cold accounts would be run again, and wait a turn, for each.
+// A try ends at its first miss, so a batch for many cold accounts would be run again, and wait a turn, for each.
 func (h *home) preloadedGuesses(l *envelope) bool {
 	m, isBatch := l.m.(*msg.OutboxBatch)
 	if !isBatch || h.guesser == nil || l.tries < triesBeforeGuessing {

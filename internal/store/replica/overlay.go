@@ -37,6 +37,8 @@ type overlay struct {
 	position       cell.Position
 	changes, reads kv.Changes
 	tally          integrity.Tally
+	// savedTally is the memory of a savepoint's.
+	savedTally integrity.Tally
 	// listed has reads by key, once they are many.
 	listed map[string][]byte
 	// readPending says that it has also read a change that is not yet applied.

@@ -140,9 +140,16 @@ func (p *pending) dropThrough(position cell.Position) {
 
 // dropNewest takes back the changes of the newest entry, which is at a position.
 func (p *pending) dropNewest(position cell.Position) {
-	for ; p.last > p.dropped && p.at(p.last).position == position; p.last-- {
-		c := p.at(p.last)
-		head, _ := p.head(c.key)
-		*head, *c = c.older, change{}
+	for p.len() > 0 && p.at(p.last).position == position {
+		p.dropLast()
 	}
 }
+
+func (p *pending) dropLast() {
+	c := p.at(p.last)
+	head, _ := p.head(c.key)
+	*head, *c = c.older, change{}
+	p.last--
+}
+
+func (p *pending) len() uint64 { return p.last - p.dropped }

@@ -31,7 +31,18 @@ func (h *home) write(l envelope, r *msg.Request) *msg.Reply {
 		inquiry = &inquiryTx{Tx: tx, keys: map[string]bool{}}
 		tx = inquiry
 	}
-	result, err := h.callAfterTimers(func(at Stamp) ([]byte, error) { return h.machine.Execute(tx, at, r.Body) })
+	var waits bool
+	result, err := h.callAfterTimers(func(at Stamp) (result []byte, err error) {
+		waits, err = h.tentatively(l, func() error {
+			result, err = h.machine.Execute(tx, at, r.Body)
+			return err
+		})
+		return result, err
+	})
+	if waits {
+		h.tx.begin(0)
+		return nil
+	}
 	if miss := h.undoIfMissed(err); miss != nil {
 		h.awaitHistory(l, miss)
 		return nil

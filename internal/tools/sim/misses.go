@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/tools/sim/memdisk"
 	"github.com/ferrowise/cellgate/kv"
@@ -46,3 +47,6 @@ func (m watchedMachine) Preload(tx kv.Tx, at replica.Stamp, tagged []byte) {
 	_, body := m.at.history.untag(tagged)
 	m.Machine.Preload(tx, at, body)
 }
+
+// Undoes leaves the dry runs to the stores of one site in three, since other applications need those.
+func (m watchedMachine) Undoes(cellgate.Machine) bool { return m.at.store.Site%3 != 2 }
