@@ -50,3 +50,16 @@ func (m watchedMachine) Preload(tx kv.Tx, at replica.Stamp, tagged []byte) {
 
 // Undoes leaves the dry runs to the stores of one site in three, since other applications need those.
 func (m watchedMachine) Undoes(cellgate.Machine) bool { return m.at.store.Site%3 != 2 }
+
+func (m watchedMachine) BeginWrite() {
+	*m.unwatch = nil
+	m.Machine.BeginWrite()
+}
+
+// EndWrite may undo a write that has seen no error, since the read that missed was for a row that it put.
+func (m watchedMachine) EndWrite(undo bool) {
+	if undo && *m.unwatch != nil {
+		(*m.unwatch)()
+	}
+	m.Machine.EndWrite(undo)
+}

@@ -251,7 +251,7 @@ func (s *storeHost) UnixMicro(time.Duration) (int64, bool) { return s.wall().Uni
 
 func (s *storeHost) OpenMachine(id cell.ID, state kv.Reader) (replica.Machine, error) {
 	m, err := wallet.OpenIn(s.w.regions, id, state)
-	return watchedMachine{m, s.copies[id], new([]byte)}, err
+	return watchedMachine{m, s.copies[id], new([]byte), new(func())}, err
 }
 
 // Panicked passes the panic on: the wallet has none, and the checks that run within it end a run so.
@@ -358,6 +358,8 @@ type watchedMachine struct {
 	at *copyDisk
 	// lent is what the last call returned.
 	lent *[]byte
+	// unwatch, unless it is nil, takes back what has been noted of the last write.
+	unwatch *func()
 }
 
 // lend wipes what the last call returned, as a machine that reuses its buffer would.
@@ -377,6 +379,8 @@ func (m watchedMachine) Execute(tx kv.Tx, at replica.Stamp, tagged []byte) ([]by
 	m.at.history.write(m.at, at.Mark, a.Epoch)
 	result, err := m.Machine.Execute(tx, at, body)
 	if err == nil {
+		entry, ranAt := a.entry, a.ranAt
+		*m.unwatch = func() { a.entry, a.ranAt = entry, ranAt }
 		a.entry, a.ranAt = at.Mark, m.at.store.w.now
 	}
 	return m.lend(result, err)
