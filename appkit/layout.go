@@ -14,7 +14,7 @@ import (
 
 // The first byte of a key in the state. A name holds no control character, so a zero byte ends it.
 const (
-	tableProgress    = 'c' // source cell, any lane  -> progress
+	tableProgress    = 'c' // source cell            -> progress
 	tableFingerprint = 'f' // id, 0, idempotency key -> fingerprint
 	tableKey         = 'k' // id, 0, idempotency key -> outcome
 	tableOldGroup    = 'o' // destination cell, mark -> oldGroup

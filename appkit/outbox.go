@@ -13,7 +13,7 @@ import (
 
 var errPassedOver = errors.New("a message was lost: its receiver passed it over while this cell had another forced home")
 
-// group is the messages that one call of the machine sends in one lane to one cell. To package outbox, which has it
+// group is the messages that one call of the machine sends to one cell. To package outbox, which has it
 // delivered once and in order, it is one message.
 type group struct {
 	// mark is the entry's, which the next group may share.
@@ -35,16 +35,7 @@ func (m *machine) describeGroup(payload []byte) (_ outbox.Envelope, ok bool) {
 	if decode(payload, g.code) != nil || len(g.messages) == 0 {
 		return outbox.Envelope{}, false
 	}
-	return m.envelope(g.messages), true
-}
-
-// envelope names the recipient of a group that has only one, which can then have a lane.
-func (m *machine) envelope(group []call) outbox.Envelope {
-	e := outbox.Envelope{To: m.destination(group[0])}
-	if !slices.ContainsFunc(group, func(c call) bool { return c.id != group[0].id }) {
-		e.Recipient = group[0].id
-	}
-	return e
+	return outbox.Envelope{To: m.destination(g.messages[0])}, true
 }
 
 func (m *machine) destination(c call) cellgate.Cell { return m.regions.CellOf(c.id) }
@@ -53,10 +44,7 @@ func (m *machine) destination(c call) cellgate.Cell { return m.regions.CellOf(c.
 func (m *machine) waiting(to cellgate.Cell) int { return m.oldQueues[to].length + m.outbox.Len(to) }
 
 func (m *machine) wouldOverfill(messages []call) bool {
-	return slices.ContainsFunc(messages, func(c call) bool {
-		to := m.destination(c)
-		return m.oldQueues[to].length+m.outbox.Ahead(to, c.id) >= outbox.MaxQueueMessages
-	})
+	return slices.ContainsFunc(messages, func(c call) bool { return m.waiting(m.destination(c)) >= outbox.MaxQueueMessages })
 }
 
 // deliverOwn runs the messages for the entry's own cell within it, for as long as none waits
@@ -75,18 +63,14 @@ func (e *entry) deliverOwn() (left []call) {
 // finish stores those of an entry's messages that it cannot deliver itself, and returns its first failure.
 func (e *entry) finish() error {
 	messages := e.deliverOwn()
-	wayOf := func(c call) int {
-		to := e.destination(c)
-		return int(to)*cellgate.Lanes + int(e.outbox.LaneOf(to, c.id))
-	}
-	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(wayOf(a), wayOf(b)) })
+	slices.SortStableFunc(messages, func(a, b call) int { return cmp.Compare(e.destination(a), e.destination(b)) })
 	for len(messages) > 0 {
-		way, n := wayOf(messages[0]), 1
-		for n < len(messages) && wayOf(messages[n]) == way {
+		to, n := e.destination(messages[0]), 1
+		for n < len(messages) && e.destination(messages[n]) == to {
 			n++
 		}
 		g := group{e.at.Mark, messages[:n]}
-		e.outbox.Send(e.at, e.envelope(g.messages), encode(nil, g.code))
+		e.outbox.Send(e.at, outbox.Envelope{To: to}, encode(nil, g.code))
 		messages = messages[n:]
 	}
 	return e.rows.Err()
@@ -129,23 +113,6 @@ func (m *machine) NextBatch(to cellgate.Cell, after, applied cellgate.Position) 
 	}
 	m.rows.Reading(nil)
 	return m.outbox.NextBatch(to, after, applied)
-}
-
-var _ cellgate.LanedOutbox = (*machine)(nil)
-
-func (m *machine) OtherLanes(applied cellgate.Position, visit func(to cellgate.Cell, lane cellgate.Lane)) {
-	m.outbox.OtherLanes(applied, visit) // Each waits for lane 0, and so for any old queue.
-}
-
-func (m *machine) LaneBatch(state kv.Reader, to cellgate.Cell, lane cellgate.Lane, applied cellgate.Position, maxRead int) (body []byte, read int, _ error) {
-	m.rows.Reading(state)
-	body, read = m.outbox.LaneBatch(to, lane, applied, maxRead)
-	return body, read, m.rows.Err()
-}
-
-func (m *machine) NextLaneBatch(to cellgate.Cell, lane cellgate.Lane, after, applied cellgate.Position) []byte {
-	m.rows.Reading(nil)
-	return m.outbox.NextLaneBatch(to, lane, after, applied)
 }
 
 func (m *machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []byte) error {

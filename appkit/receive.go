@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/outbox"
 )
 
-// progress is how far a cell has got with the last group in a lane from another that took more than one entry.
+// progress is how far a cell has got with the last group from another that took more than one entry.
 type progress struct {
 	// done is the last group that was handled under the old layout: see oldqueue.go.
 	done cellgate.Mark
@@ -24,29 +24,21 @@ func (p *progress) code(k *codec.Coder) {
 	}
 }
 
-func progressKey(from cellgate.Cell, lane cellgate.Lane) []byte {
-	if lane == 0 {
-		return []byte{tableProgress, byte(from)}
-	}
-	return []byte{tableProgress, byte(from), byte(lane)}
-}
-
 // Receive handles messages in order, each whole or not at all. It stops at the first that
 // fails, or when the entry is full. The sender offers the rest again.
 func (m *machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch []byte) ([]byte, error) {
 	e := m.newEntry(tx, at)
 	var p progress
-	lane := outbox.BatchLane(batch)
-	m.rows.Get(progressKey(from, lane), p.code)
+	m.rows.Get([]byte{tableProgress, byte(from)}, p.code)
 	ack := m.outbox.Receive(from, batch, func(payload []byte) outbox.Verdict {
 		var g group
-		return outbox.Verdict{Later: decode(payload, g.code) != nil || !e.deliverGroup(from, lane, g, &p)}
+		return outbox.Verdict{Later: decode(payload, g.code) != nil || !e.deliverGroup(from, g, &p)}
 	})
 	return ack, e.finish()
 }
 
 // deliverGroup reports whether it has got to the end of a group. If not, it records how far it has.
-func (e *entry) deliverGroup(from cellgate.Cell, lane cellgate.Lane, g group, p *progress) bool {
+func (e *entry) deliverGroup(from cellgate.Cell, g group, p *progress) bool {
 	switch {
 	case !p.done.Less(g.mark) || g.mark.Less(p.begun): // The latter comes from a home that a force has given up.
 		return true
@@ -63,7 +55,7 @@ func (e *entry) deliverGroup(from cellgate.Cell, lane cellgate.Lane, g group, p 
 	// The count goes back to zero at a group's end, or the next with the same mark would lose its first messages.
 	if count != p.count {
 		p.count = count
-		e.rows.Put(progressKey(from, lane), p.code)
+		e.rows.Put([]byte{tableProgress, byte(from)}, p.code)
 	}
 	return n == len(left)
 }

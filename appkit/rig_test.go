@@ -193,7 +193,6 @@ func (c *cluster) carry(rounds int) (left int) {
 		for i := range cellgate.Cells {
 			if from := cellgate.Cell(i); c.states[from] != nil {
 				c.home(from).Destinations(c.Last.Position, func(to cellgate.Cell) { c.carryBatch(from, to) })
-				c.home(from).(cellgate.LanedOutbox).OtherLanes(c.Last.Position, func(to cellgate.Cell, lane cellgate.Lane) { c.carryLane(from, to, lane) })
 				left += c.home(from).Pending()
 			}
 		}
@@ -204,17 +203,6 @@ func (c *cluster) carry(rounds int) (left int) {
 func (c *cluster) carryBatch(from, to cellgate.Cell) {
 	batch, _, err := c.home(from).OutboxBatch(c.states[from], to, c.Last.Position, 1000)
 	check(err)
-	c.exchange(from, to, batch)
-}
-
-func (c *cluster) carryLane(from, to cellgate.Cell, lane cellgate.Lane) {
-	batch, _, err := c.home(from).(cellgate.LanedOutbox).LaneBatch(c.states[from], to, lane, c.Last.Position, 1000)
-	check(err)
-	c.exchange(from, to, batch)
-}
-
-// exchange has a batch arrive twice, with a move between.
-func (c *cluster) exchange(from, to cellgate.Cell, batch []byte) {
 	receive := func(m cellgate.Machine, tx kv.Tx, at cellgate.Stamp) ([]byte, error) {
 		return m.Receive(tx, at, from, batch)
 	}

@@ -86,7 +86,7 @@ func (o *Outbox) lanesTo(to cellgate.Cell) func(yield func(cellgate.Lane, *queue
 	}
 }
 
-// LaneOf returns the lane that a recipient has at present, or 0. While it has one, every message for it must name it.
+// LaneOf returns the lane that a recipient has at present, or 0.
 func (o *Outbox) LaneOf(to cellgate.Cell, recipient string) cellgate.Lane {
 	for lane, q := range o.lanesTo(to) {
 		if q.owner == recipient {
