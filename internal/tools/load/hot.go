@@ -51,8 +51,7 @@ func (g *generator) nextBesideHot(due time.Duration) job {
 	}
 	pay := func(from, to history.Account, timed bool) job {
 		amount := 1 + g.random.Int64N(smallAmount)
-		return job{Request: history.Request{Op: history.Transfer, Account: from, Other: to, Amount: amount, Key: g.newKey(), Due: due}, timed: timed,
-			excess: from == history.Hot || to == history.Hot}
+		return job{Request: history.Request{Op: history.Transfer, Account: from, Other: to, Amount: amount, Key: g.newKey(), Due: due}, timed: timed}
 	}
 	mate, stranger := g.mates[g.random.IntN(len(g.mates))], g.stranger()
 	switch n := g.random.IntN(1000); {

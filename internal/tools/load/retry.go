@@ -35,7 +35,6 @@ func (l *loop) followUp(g *gateway, j job, code history.Code, now time.Duration,
 			now += firstBackoff
 		}
 		l.callHot(g, now)
-	case code == history.Overloaded && j.excess && !storming:
 	case j.Op.Writes() && j.ask.OfKey() && !j.race:
 		l.later.add(pending{job: j.question(), at: now})
 	case code.Failed() && l.mayRetry(&j, now, storming):

@@ -36,8 +36,6 @@ type job struct {
 	hangUp time.Duration
 	// timed has a transfer's answer recorded at its payee's cell too, so that the checker can tell how late the credit was.
 	timed bool
-	// excess says that it is the hot account's, and is dropped if it is refused. The rate is then what the account is offered.
-	excess bool
 }
 
 // notice returns a transfer's, for the time at which it was answered, or zero.
