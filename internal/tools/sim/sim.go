@@ -27,6 +27,7 @@
 //   - TestMarkets adds the commerce workload.
 //   - TestColdHistory has history go cold, to places that fail.
 //   - TestConsumers adds readers of events to several of these kinds.
+//   - TestSales adds bursts of transfers to several, so that payees get lanes.
 //   - TestRunaways has one call hang whichever store runs it.
 //   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
 //   - TestFaultsOfSingleMachines slows syncs, starves and stops loops, and cuts single links, all for good.
@@ -113,6 +114,7 @@ type world struct {
 	result      Result
 	sites       int
 	withRegions bool
+	withSales   bool
 	// concentrated gives each site a third level of routers.
 	concentrated bool
 
@@ -163,7 +165,8 @@ func Run(seed uint64, trace Trace) Result {
 		return run(seed, trace, func(w *world) { w.playIncarnations(w.drawSites(seed)) })
 	}
 	return run(seed, trace, func(w *world) {
-		w.consumers.on = seed >= WithConsumers
+		w.withSales = seed >= WithSales
+		w.consumers.on = seed%WithSales >= WithConsumers
 		seed := w.drawSites(seed % WithConsumers)
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)
@@ -249,6 +252,7 @@ func (w *world) build() {
 func (w *world) play() {
 	w.startClients()
 	w.startConsumers()
+	w.startSales()
 	if !w.faultsAtBoot {
 		w.await("the first boot", w.allServing)
 		w.awaitAggregation()

@@ -434,6 +434,9 @@ func (m watchedMachine) NextBatch(to cell.ID, after, applied cell.Position) []by
 
 func (m watchedMachine) LaneBatch(state kv.Reader, to cell.ID, lane cellgate.Lane, applied cell.Position, maxRead int) ([]byte, int, error) {
 	batch, read, err := m.Machine.LaneBatch(state, to, lane, applied, maxRead)
+	if batch != nil {
+		m.at.store.w.count(LaneBatches)
+	}
 	batch, err = m.lend(batch, err)
 	return batch, read, err
 }
