@@ -40,9 +40,13 @@ func (all stacks) with(frame string) []byte {
 func deepestStack() []byte {
 	var text bytes.Buffer
 	_ = pprof.Lookup("goroutine").WriteTo(&text, 1) // A buffer takes anything.
-	frames := func(stack []byte) int { return bytes.Count(stack, []byte("\n")) }
 	return slices.MaxFunc(bytes.Split(text.Bytes(), betweenStacks), func(a, b []byte) int { return frames(a) - frames(b) })
 }
+
+func frames(stack []byte) int { return bytes.Count(stack, []byte("\n")) }
+
+// anyIsDeep tells a recursion from many goroutines, as in a storm of connections. A profile has 128 frames of each at most.
+func anyIsDeep() bool { return frames(deepestStack()) >= 120 }
 
 // Explain logs the culprits, and where they are. Whatever is urgent comes first.
 func (w *Watchdog) Explain(culprits []Culprit) {

@@ -16,6 +16,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,13 +31,13 @@ const (
 	secondLook, raceAfter = 10 * time.Millisecond, 100 * time.Millisecond
 	// lap is the processor time between two looks in a race.
 	lap = 20 * time.Millisecond
-	// A call runs away once it has lost the race by hangLimit, or by growthLimit while the process grows quickly.
+	// A call runs away once it has lost the race by hangLimit, or by growthLimit if the process would not last that long.
 	hangLimit, growthLimit = time.Second, 100 * time.Millisecond
-	// That is by stackGrowth in its stacks, or by a quarter of its memory, within these bounds, in its heap.
+	// Its stacks have then grown by stackGrowth. Or its heap is full, and has grown by a quarter of its memory, within these bounds.
 	stackGrowth, leastHeapGrowth, mostHeapGrowth = 64 << 20, 256 << 20, 1 << 30
 	// maxStack leaves a recursion room to be caught, whatever the application has set.
 	maxStack = 1 << 30
-	// A call that goes into the store and back so often between two looks is not waiting for a disk.
+	// A call that goes into the store and back so often between two looks is a suspect, even if it also waits for a disk.
 	busyCrossings = 400
 	// A suspect that then waits for a disk stays one for suspectFor.
 	suspectFor = 500 * time.Millisecond
@@ -121,28 +122,32 @@ type sight struct {
 // look follows a rest, or a lap that has gained so much on the calls that were overdue before it.
 func (w *Watchdog) look(now, gained time.Duration) (s sight) {
 	var overdue []overdueCall
-	ended := false
+	// mayHoldLock says that a call which is not among the overdue has just ended, or waits for a disk.
+	mayHoldLock := false
 	for i := range w.calls {
 		c, h := &w.calls[i], w.Board.counters(i)
 		if !h.InCall() || h.Calls != c.seen.Calls {
-			ended, s.begun = ended || c.activeAt != 0, s.begun || h.InCall()
+			mayHoldLock, s.begun = mayHoldLock || c.activeAt != 0, s.begun || h.InCall()
 			*c = watched{seen: h, since: now, before: w.size}
 		} else if raced := c.follow(now, h); c.activeAt != 0 && now-c.activeAt <= suspectFor {
 			if call, underWay := w.Board.read(i, h.Calls); underWay {
 				overdue = append(overdue, overdueCall{c, call, raced})
 			}
+		} else {
+			mayHoldLock = true
 		}
 	}
-	if gained > 0 && (len(overdue) > 1 || ended) {
-		excuseQueued(overdue, ended)
+	w.size = measure()
+	recursion := slices.ContainsFunc(overdue, func(c overdueCall) bool { return w.size.stacks-c.before.stacks >= stackGrowth }) && anyIsDeep()
+	if gained > 0 && (len(overdue) > 1 || !recursion) { // Reading a deep stack takes seconds.
+		excuseWaiting(overdue, mayHoldLock)
 	}
 	halted := false
-	w.size = measure()
 	for _, c := range overdue {
 		if c.raced {
 			c.lost += gained
 		}
-		cause, limit := w.judge(c.before, w.size)
+		cause, limit := w.judge(c.before, w.size, recursion)
 		if cause == quarantine.Recursed && len(overdue) == 1 {
 			limit = lap // No other can have grown them, and each further lap lets the stack double.
 		}
@@ -177,27 +182,31 @@ func (c *watched) follow(now time.Duration, h quarantine.Head) (raced bool) {
 	return raced
 }
 
-// excuseQueued takes out of a lap the calls that wait for a lock, which another may hold. If all
-// of them wait, and none has just ended, they are in a deadlock.
-func excuseQueued(overdue []overdueCall, ended bool) {
-	all := allStacks()
-	queued := func(c overdueCall) bool { return bytes.HasPrefix(all.of(c.goroutine), []byte("[sync.")) }
-	if ended || slices.ContainsFunc(overdue, func(c overdueCall) bool { return !queued(c) }) {
-		for i, c := range overdue {
-			overdue[i].raced = c.raced && !queued(c)
-		}
+// excuseWaiting takes out of a lap the calls that wait for something in the store's code, or for a lock that another call
+// may hold. If all of them wait for locks, and no other may hold one, they are in a deadlock.
+func excuseWaiting(overdue []overdueCall, mayHoldLock bool) {
+	all := sync.OnceValue(allStacks) // It stops the world, and is seldom needed.
+	is := func(c overdueCall, state string) bool {
+		return bytes.HasPrefix(all().of(c.goroutine), []byte("["+state))
+	}
+	mayHoldLock = mayHoldLock || len(overdue) > 1 && slices.ContainsFunc(overdue, func(c overdueCall) bool { return !is(c, "sync.") })
+	for i, c := range overdue {
+		overdue[i].raced = c.raced && (!mayHoldLock || !is(c, "sync.")) && (!c.seen.InStore() || c.goroutine == 0 || is(c, "run"))
 	}
 }
 
 // judge returns what an overdue call seems to be doing, and by how much it must lose for that to be proven.
-func (w *Watchdog) judge(before, now size) (quarantine.Cause, time.Duration) {
+// Growth alone proves nothing, since it may be garbage or another goroutine's.
+func (w *Watchdog) judge(before, now size, recursion bool) (quarantine.Cause, time.Duration) {
 	switch {
-	case max(now.stacks, 0)-max(before.stacks, 0) >= stackGrowth:
+	case recursion && now.stacks-before.stacks >= stackGrowth:
 		return quarantine.Recursed, growthLimit
-	case now.heap-before.heap >= min(max(w.MemoryBytes/4, leastHeapGrowth), mostHeapGrowth):
-		return quarantine.Allocated, growthLimit
+	case now.heap-before.heap < min(max(w.MemoryBytes/4, leastHeapGrowth), mostHeapGrowth):
+		return quarantine.Hung, hangLimit
+	case now.heap < now.limit:
+		return quarantine.Allocated, hangLimit
 	}
-	return quarantine.Hung, hangLimit
+	return quarantine.Allocated, growthLimit
 }
 
 func (n noted) convict(cause quarantine.Cause, describe quarantine.Describer) Culprit {
@@ -221,12 +230,11 @@ func threadTime() time.Duration {
 	return time.Duration(t.Nano())
 }
 
-// size is the process's. stacks leaves out what its goroutines usually need, since a storm of connections brings thousands.
-type size struct{ heap, stacks int64 }
+// size is the process's. Go collects garbage before the heap reaches its limit.
+type size struct{ heap, limit, stacks int64 }
 
 func measure() size {
-	const usualStack = 64 << 10
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	return size{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()) - usualStack*int64(runtime.NumGoroutine())}
+	return size{int64(samples[0].Value.Uint64()), int64(samples[1].Value.Uint64()), int64(samples[2].Value.Uint64())}
 }
