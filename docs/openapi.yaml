@@ -842,7 +842,7 @@ components:
     Reason:
       type: string
       description: Why a transfer came back.
-      enum: [account_not_found, account_closed, account_frozen, currency_mismatch, balance_limit]
+      enum: [account_not_found, account_closed, account_frozen, currency_mismatch, balance_limit, quarantined]
     Fee:
       type: object
       description: What the payee passes on as the money arrives. It is at most the transfer's amount, and not to the payee.

@@ -98,6 +98,33 @@ func UsedBytes(tx Tx) int {
 	return 0
 }
 
+// Screened is a Tx in which one message of a batch can be quarantined by itself, as a store's. One that wraps a Tx should pass this on.
+type Screened interface {
+	// Screen says that what follows is for one message, or with no name, for the batch as a whole. The name is the same at each
+	// resend, and operators see it up to its first line feed. If the message is refusable, they may have it refused.
+	Screen(name []byte, refusable bool) Screening
+}
+
+// Screening is what to do with a message.
+type Screening uint8
+
+// The screenings.
+const (
+	Deliver Screening = iota
+	// Postpone leaves it unhandled.
+	Postpone
+	// Refuse gives it back to its sender.
+	Refuse
+)
+
+// Screen returns that of a Screened Tx, or else Deliver.
+func Screen(tx Tx, name []byte, refusable bool) Screening {
+	if s, ok := tx.(Screened); ok {
+		return s.Screen(name, refusable)
+	}
+	return Deliver
+}
+
 // Changes is an encoded list of puts and deletes, applied in order.
 type Changes []byte
 

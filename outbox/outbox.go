@@ -106,6 +106,8 @@ type summary struct {
 	owedLots int64
 	// repaired lists the cells whose backlogs Open has repaired in memory, until a write saves them.
 	repaired []cellgate.Cell
+	// receiving is the message that is being delivered.
+	receiving ID
 }
 
 type cellSet [cellgate.Cells / 64]uint64

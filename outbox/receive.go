@@ -20,7 +20,7 @@ type Verdict struct {
 // Receive hands deliver each message of a batch that is new, and returns the acknowledgement. One that
 // was handled before gets its first verdict. A batch that cannot be read, or that follows a message
 // which is not yet handled, gets an acknowledgement that covers nothing. deliver may call Send.
-// Once it has used 1 MiB of a [kv.Metered] Tx, it leaves the rest for later.
+// Once it has used 1 MiB of a [kv.Metered] Tx, it leaves the rest for later. So it does at a message that is quarantined.
 func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
 	b := batch{route: route{from, o.cell}}
 	if !o.state.Parse(body, b.code) {
@@ -45,6 +45,10 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 			a.verdicts = append(a.verdicts, o.firstVerdict(from, handled, m.id))
 			continue
 		}
+		o.receiving = m.id
+		if o.screen(false) != kv.Deliver {
+			break
+		}
 		v := deliver(m.payload)
 		if v.Later {
 			break
@@ -59,6 +63,8 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 		}
 		a.verdicts = append(a.verdicts, verdict{m.id, len(v.Reason) > 0, v.Reason})
 	}
+	o.receiving = ID{}
+	kv.Screen(o.state.Tx(), nil, false)
 	if last != handled {
 		o.state.Put(o.cursorKey(from, lane), last.codeRecord)
 	}
@@ -66,6 +72,19 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 		o.cacheCursor(from, last)
 	}
 	return bytes.Clone(o.state.Encode(a.code))
+}
+
+// Refusable is for Receive's deliver, before it acts on a message that it could reject. If the rest of deliver runs away, an operator
+// can then have the message rejected, and is shown the words for it. deliver must do as the result says.
+func (o *Outbox) Refusable(words ...string) kv.Screening { return o.screen(true, words...) }
+
+func (o *Outbox) screen(refusable bool, words ...string) kv.Screening {
+	name := o.state.Key[:0]
+	for _, word := range words {
+		name = append(name, word...)
+	}
+	o.state.Key = appendID(append(name, '\n'), o.receiving)
+	return kv.Screen(o.state.Tx(), o.state.Key, refusable)
 }
 
 func (r rows) rejectionKey(from cellgate.Cell, id ID) []byte {

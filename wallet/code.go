@@ -38,6 +38,8 @@ const (
 	OverRefund
 	// Settling refuses to close an account whose pending transfers may all be known to have completed.
 	Settling
+	// Quarantined is only the reason for a return: the credit had hung or killed a store, and an operator has dropped it.
+	Quarantined
 )
 
 // String gives the code's name in the HTTP API.
@@ -45,7 +47,7 @@ func (c Code) String() string {
 	return name(c, "ok", "invalid_request", "account_not_found", "transfer_not_found",
 		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_not_found", "precondition_failed", "key_cancelled",
 		"hold_not_found", "entry_not_found", "currency_mismatch", "account_frozen", "account_closed", "account_not_empty",
-		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable")
+		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable", "quarantined")
 }
 
 // Declined reports whether a write was turned down, and that recorded under its key.

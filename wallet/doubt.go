@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/outbox"
 )
 
@@ -162,20 +163,27 @@ func (m *Machine) pendingByDoubt(id, key string) bool {
 	return found && (d.deadline != 0 || m.outbox.Has(d.message))
 }
 
-// judge pays a message from another cell, or returns a rejection with a reason.
-func (m *Machine) judge(msg *message, at cellgate.Stamp) rejection {
+// judge pays a message from another cell, or returns a rejection with a reason, or leaves it for later.
+func (m *Machine) judge(msg *message, at cellgate.Stamp) (_ rejection, later bool) {
 	t := &m.tables
 	if msg.round == 0 {
-		return rejection{amount: msg.amount, reason: m.credit(msg, at)}
+		switch m.outbox.Refusable(msg.from, " to ", msg.to, " with key ", msg.key) {
+		case kv.Postpone:
+			return rejection{}, true
+		case kv.Refuse:
+			return rejection{amount: msg.amount, reason: Quarantined}, false
+		case kv.Deliver:
+		}
+		return rejection{amount: msg.amount, reason: m.credit(msg, at)}, false
 	}
 	var r ruling
 	if t.Get(rulingKey(t.Key, msg), r.code) && (r.reason == OK || msg.round <= r.round) {
-		return rejection{reason: r.reason}
+		return rejection{reason: r.reason}, false
 	}
 	r = ruling{msg.round, msg.recall}
 	if r.reason == OK {
 		r.reason = m.credit(msg, at)
 	}
 	t.Put(rulingKey(t.Key, msg), r.code)
-	return rejection{amount: msg.amount, reason: r.reason}
+	return rejection{amount: msg.amount, reason: r.reason}, false
 }

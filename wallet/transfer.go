@@ -177,7 +177,10 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 			if !m.nameMessage(&msg, from == namingCell && outbox.BatchLane(batch) == 0, sendersDefault) {
 				return outbox.Verdict{Later: true}
 			}
-			r := m.judge(&msg, at)
+			r, later := m.judge(&msg, at)
+			if later {
+				return outbox.Verdict{Later: true}
+			}
 			if r.reason != OK {
 				r.currency, rejectedWatched = stored, rejectedWatched || msg.watched
 				v.Reason = bytes.Clone(t.Encode(r.code))

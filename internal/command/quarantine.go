@@ -27,9 +27,10 @@ Messages and timers then run by themselves. A request runs only if its caller se
 		}),
 		rulingCommand(failover.OpDrop, &cobra.Command{
 			Use:   "drop CALL...",
-			Short: "Give up quarantined requests",
-			Long: `Give up quarantined requests. They are still refused, but are no longer a finding,
-and no longer keep their operation closed. Messages and timers cannot be dropped.`,
+			Short: "Give up quarantined requests and credits",
+			Long: `Give up quarantined requests and credits. A request is still refused, and a credit goes back
+to its sender. They are no longer a finding, and no longer keep their operation closed.
+Other messages, and timers, cannot be dropped.`,
 			Example: "  cellgate quarantine drop 1 --dir lab",
 		}))
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
@@ -101,8 +103,17 @@ func (s *store) watch(ctx context.Context) {
 // forOthers completes a verdict. Every member hears it, so it names nobody of a region that is confined to some sites.
 func forOthers(n *node.Node, v quarantine.Verdict) quarantine.Verdict {
 	v.Store = n.Self.ID
-	if n.Config().Topology().Locality(v.Cell).Sites != 0 && v.Kind != quarantine.Receive && v.Kind != quarantine.Settle {
-		v.Subject = ""
+	confined := func(id cell.ID) bool { return n.Config().Topology().Locality(id).Sites != 0 }
+	switch v.Kind { //nolint:exhaustive // The others are alike.
+	case quarantine.Receive, quarantine.Settle:
+	case quarantine.Credit:
+		if confined(v.Cell) || confined(cell.ID(v.Tag)) {
+			v.Subject = fmt.Sprint("from cell ", v.Tag)
+		}
+	default:
+		if confined(v.Cell) {
+			v.Subject = ""
+		}
 	}
 	return v
 }

@@ -104,6 +104,11 @@ func (t *checkedTx) Delete(key []byte) {
 // UsedBytes implements kv.Metered.
 func (t *checkedTx) UsedBytes() int { return kv.UsedBytes(t.Tx) }
 
+// Screen implements kv.Screened.
+func (t *checkedTx) Screen(name []byte, refusable bool) kv.Screening {
+	return kv.Screen(t.Tx, name, refusable)
+}
+
 func (t *checkedTx) allows(key []byte) bool {
 	if len(key) == 0 || bytes.HasPrefix(key, endOfKeys) || key[0] < kv.FirstKeyByte && (!t.timed || !bytes.HasPrefix(key, []byte(timer.Prefix))) {
 		t.err = fmt.Errorf("%w: it wrote the key %q, which is reserved", cellgate.ErrMachine, key)

@@ -19,9 +19,11 @@ const (
 	// Wait is for a suspect, which may be run a moment later.
 	Wait
 	Refuse
+	// Return is for a Credit that has been dropped.
+	Return
 )
 
-// Closure is an operation that is refused whatever its input. Messages, acknowledgements and timers each count as one operation.
+// Closure is an operation that is refused whatever its input. Messages, credits, acknowledgements and timers each count as one operation.
 type Closure struct {
 	Kind      Kind
 	Operation string
@@ -47,7 +49,7 @@ func (c Closure) String() string {
 // mayClose leaves out the requests of an application that names no operation, since its lookups would be closed with them.
 // It also leaves out the kinds of which a cell has only one call.
 func (c Call) mayClose() bool {
-	return c.Operation != "" || c.Kind == Receive || c.Kind == Settle || c.Kind == Timer
+	return c.Operation != "" || c.Kind == Receive || c.Kind == Credit || c.Kind == Settle || c.Kind == Timer
 }
 
 // Closures returns those that follow from the barred entries, in the order in which they came about.
@@ -88,7 +90,9 @@ func NewBars(l List, suspects []Identity) *Bars {
 		bar(id, Wait)
 	}
 	for _, e := range l.Entries {
-		if e.State != Lifted {
+		if e.State == Dropped && e.Kind == Credit {
+			bar(e.Identity, Return)
+		} else if e.State != Lifted {
 			bar(e.Identity, Refuse)
 		}
 	}
@@ -113,7 +117,7 @@ func (b *Bars) Rule(id cell.ID, kind Kind, tag uint64, body []byte, describe Des
 		return Run
 	}
 	ruling := b.calls[Identify(id, kind, tag, body)]
-	if ruling == Refuse || len(b.closed) == 0 {
+	if ruling >= Refuse || len(b.closed) == 0 {
 		return ruling
 	}
 	var operation string

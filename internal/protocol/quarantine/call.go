@@ -8,6 +8,7 @@
 package quarantine
 
 import (
+	"bytes"
 	"fmt"
 	"strconv"
 	"strings"
@@ -27,17 +28,18 @@ type Kind uint8
 const (
 	Write        Kind = iota // the command
 	Read                     // the query, at a home or a standby
-	Receive                  // the sending cell as its tag, since a batch grows with each resend
+	Receive                  // the sending cell as its tag, and one message's name, or none for the batch as a whole
 	Settle                   // the acknowledging cell as its tag
 	Timer                    // its name, and when it is due as its tag
 	Open                     // nothing
 	OpenForReads             // nothing; it is a standby's, on an empty state
 	Send                     // nothing; it is any look at the outbox
 	Parse                    // the HTTP request; it is a gateway's, and has no cell
+	Credit                   // as for Receive; it is a message that its sender can take back
 	kinds
 )
 
-var kindNames = [kinds]string{"write", "read", "messages", "acknowledgement", "timer", "open", "standby's open", "outbox", "parse"}
+var kindNames = [kinds]string{"write", "read", "messages", "acknowledgement", "timer", "open", "standby's open", "outbox", "parse", "credit"}
 
 func (k Kind) String() string { return nameIn(kindNames[:], int(k)) }
 
@@ -51,6 +53,9 @@ func nameIn(names []string, n int) string {
 
 // IsRequest reports whether a caller is answered when the call is barred. Any other is work that waits.
 func (k Kind) IsRequest() bool { return k == Write || k == Read || k == Parse }
+
+// MayDrop reports whether an operator may give such a call up.
+func (k Kind) MayDrop() bool { return k.IsRequest() || k == Credit }
 
 // Identity tells one call from all others, on every store.
 type Identity struct {
@@ -83,6 +88,9 @@ func Describe(id Identity, body []byte, describe Describer) Call {
 	switch {
 	case id.Kind.IsRequest():
 		c.Operation, c.Subject = describe(body)
+	case id.Kind == Credit:
+		words, _, _ := bytes.Cut(body, []byte("\n"))
+		c.Subject = fmt.Sprintf("from cell %d, %s", id.Tag, words)
 	case id.Kind == Receive, id.Kind == Settle:
 		c.Subject = fmt.Sprint("from cell ", id.Tag)
 	case id.Kind == Timer:

@@ -19,7 +19,7 @@ type State uint8
 const (
 	// Barred is the first.
 	Barred State = iota
-	// Dropped is a request that an operator has given up. It stays barred, and needs no more attention.
+	// Dropped is a request or a credit that an operator has given up. It stays barred, and needs no more attention.
 	Dropped
 	// Lifted may run again.
 	Lifted

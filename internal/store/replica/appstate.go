@@ -22,6 +22,7 @@ type appState struct {
 	tx     kv.Tx
 	// note has the call, and says whether the store's code is running or the application's.
 	note *quarantine.Note
+	bars func() *quarantine.Bars
 	// failure is the first error that the call was given.
 	failure error
 	// values has the call's first copies, up to used.

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // These are the errors of a call that was not made.
@@ -36,7 +37,7 @@ func (c *Copy) barred(kind quarantine.Kind, tag uint64, body []byte) error {
 	switch c.screen.Bars().Rule(c.id, kind, tag, body, c.screen.App.Describe) {
 	case quarantine.Wait:
 		return errSuspect
-	case quarantine.Refuse:
+	case quarantine.Refuse, quarantine.Return:
 		return errQuarantined
 	case quarantine.Run:
 	}
@@ -97,8 +98,29 @@ func (c *Copy) refuseBarred(to msg.Addr, id uint64, why error) {
 
 // begin notes a call, which catch ends.
 func (g *guard) begin(kind quarantine.Kind, tag uint64, body []byte) {
-	g.state.note = g.owner.screen.Note // The copy may have gone to another worker.
+	g.state.note, g.state.bars = g.owner.screen.Note, g.owner.screen.Bars // The copy may have gone to another worker.
 	g.state.note.Begin(g.owner.id, kind, tag, body)
+}
+
+// Screen implements kv.Screened. Each message is a call of its own, so a long batch of sound ones is no runaway either.
+func (s appTx) Screen(name []byte, refusable bool) kv.Screening {
+	n, kind := s.note, quarantine.Receive
+	if n.Kind != quarantine.Receive && n.Kind != quarantine.Credit {
+		return kv.Deliver
+	} else if refusable {
+		kind = quarantine.Credit
+	}
+	ruling := s.bars().Rule(n.Cell, kind, n.Tag, name, nil)
+	n.End()
+	if ruling == quarantine.Run {
+		n.Begin(n.Cell, kind, n.Tag, name)
+		return kv.Deliver
+	}
+	n.Begin(n.Cell, quarantine.Receive, n.Tag, nil) // Whatever runs away from here on must get a bar of its own.
+	if ruling == quarantine.Return {
+		return kv.Refuse
+	}
+	return kv.Postpone
 }
 
 // mayBegin is begin, for a call that its home has not screened.

@@ -96,6 +96,10 @@ func show(tx *appkit.Tx) (count int, _ error) {
 }
 
 func main() {
+	if os.Getenv(walletVariable) != "" {
+		cli.Main(buggyWallet())
+		return
+	}
 	debug.SetMaxStack(32 << 20) // It would overflow before any watchdog woke.
 	app := appkit.New("runaway",
 		appkit.Write("add", "/v1/c/{id}/add", add),

@@ -36,7 +36,9 @@ type rig struct {
 	used *sync.Map
 }
 
-func newRig(t *testing.T) rig {
+func newRig(t *testing.T) rig { return newRigOf(t, "runaway") }
+
+func newRigOf(t *testing.T, application string) rig {
 	dir, scratch := labtest.Dir(t), t.TempDir()
 	r := rig{T: t, deploy: filepath.Join(scratch, "switch"), used: new(sync.Map)}
 	t.Setenv(switchVariable, r.deploy)
@@ -46,7 +48,7 @@ func newRig(t *testing.T) rig {
 	if err != nil {
 		t.Fatalf("%v\n%s", err, out)
 	}
-	r.lab, err = lab.Up(t.Context(), dir, lab.Options{Binary: binary, Application: "runaway", Stores: 1, Gateways: 1, Tethered: true})
+	r.lab, err = lab.Up(t.Context(), dir, lab.Options{Binary: binary, Application: application, Stores: 1, Gateways: 1, Tethered: true})
 	r.must(err)
 	r.info, err = r.lab.Info()
 	r.must(err)
@@ -130,12 +132,17 @@ func (r rig) gatewayAt(site string) lab.Node {
 	return gateways[max(slices.IndexFunc(gateways, func(n lab.Node) bool { return n.Site == site }), 0)]
 }
 
+// put, in the place of a key, makes a request a PUT with no body.
+const put = "PUT"
+
 // ask sends a read, or a write if it has a key. The status is zero if there is no answer.
 func (r rig) ask(gateway lab.Node, path, key, body string) (status int, answer string) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
 	req, _ := http.NewRequestWithContext(ctx, http.MethodGet, gateway.URL+path, nil)
-	if key != "" {
+	if key == put {
+		req.Method = http.MethodPut
+	} else if key != "" {
 		req, _ = http.NewRequestWithContext(ctx, http.MethodPost, gateway.URL+path, strings.NewReader(body))
 		req.Header.Set("Idempotency-Key", key)
 		req.Header.Set("Content-Type", "application/json")

@@ -21,19 +21,22 @@ func (d *draft) retry() error {
 	return nil
 }
 
-// drop gives quarantined requests up. Any other call is work that the application has accepted, and counts on.
+// drop gives quarantined requests and credits up. Any other call is work that the application has accepted, and counts on.
 func (d *draft) drop() error {
 	entries, err := d.namedCalls()
 	if err != nil {
 		return err
 	}
 	for _, e := range entries {
-		if !e.Kind.IsRequest() {
+		if !e.Kind.MayDrop() {
 			return refuse(CodeUnsafe, "call %d (%s) is work that the application has accepted, and cannot be dropped; mend the program, and then retry it", e.ID, e.Call)
 		}
 	}
 	d.ruling = &meta.Ruling{Entries: d.Calls, State: quarantine.Dropped}
 	d.say("drop %s", callsInWords(entries))
+	if slices.ContainsFunc(entries, func(e quarantine.Entry) bool { return e.Kind == quarantine.Credit }) {
+		d.warn("a credit that is dropped goes back to its sender, and a retry cannot undo that")
+	}
 	return nil
 }
 
