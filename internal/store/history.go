@@ -20,7 +20,11 @@ type historyRead struct {
 
 // StartHistoryRead implements replica.Host.
 func (w *worker) StartHistoryRead(id cell.ID, r replica.HistoryRead) bool {
-	return w.fetcher.Start(r.Miss.(history.Miss), func(err error) { w.historyReadDone(historyRead{r, id, err}) })
+	start := w.fetcher.Start
+	if r.Ahead {
+		start = w.fetcher.StartAhead
+	}
+	return start(r.Miss.(history.Miss), func(err error) { w.historyReadDone(historyRead{r, id, err}) })
 }
 
 func (w *worker) historyReadDone(r historyRead) {

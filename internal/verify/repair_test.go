@@ -2,6 +2,7 @@ package verify_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	wallets "github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover/wait"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -170,6 +172,39 @@ func TestACopyWhoseAccountIsBehindItsLedgerIsAcceptedWithTheAccountMended(t *tes
 	must(0, engine.Close())
 	r.startAll()
 	r.awaitEqualCopies()
+}
+
+func TestEventsPassALedgersRowThatAnAcceptedCopyLacks(t *testing.T) {
+	long.Test(t)
+	r := newRepair(t)
+	var ledger [][]byte
+	must(0, must(wallet.NewSeeder(history)).Seed(wrongCell, func(key, _ []byte) error {
+		if wallet.Schema.IsNumbered(key[0]) {
+			ledger = append(ledger, bytes.Clone(key))
+		}
+		return nil
+	}))
+	store, _ := must(r.Config()).Named(r.home)
+	engine := must(storage.Open(store.DataDir, storage.Options{}))
+	must(0, errors.Join(engine.States().Current(wrongCell).Plant(state.WrongRow{Key: ledger[len(ledger)/2], OnDisk: true}), engine.Close()))
+	r.says("Done", "accept", r.home, "--confirm")
+	r.startAll()
+	r.awaitEqualCopies()
+	info := must(r.Info())
+	c := must(wallets.New(wallets.Config{Token: info.Token, Gateways: []string{info.Gateways()[0].URL}}))
+	defer c.Close()
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	defer stop()
+	events := 0
+	_ = c.Consume(ctx, wallets.EventQuery{After: wallets.Start, Cells: fmt.Sprint(wrongCell)}, func(page wallets.EventPage[wallets.Event]) error {
+		if events += len(page.Events); events > 0 && len(page.Events)+len(page.Behind) == 0 {
+			stop()
+		}
+		return nil
+	})
+	if events != len(ledger)-1 {
+		t.Errorf("%d events came, of %d rows", events, len(ledger))
+	}
 }
 
 // The cell moves to the other two of five stores. All three of its stores are then lost, and the two that it left have erased it.

@@ -116,7 +116,7 @@ func (b *Batch) Write(tx Tx, term Term, unixMicro int64) error {
 	}
 	h.swept = h.swept || !found && term.WasEmpty
 	if h.branch != term.Branch {
-		if err := h.beginBranch(tx, e, term.Branch); err != nil {
+		if err := h.beginBranch(tx, e, term, b.hash+uint64(unixMicro)); err != nil {
 			return err
 		}
 	}
@@ -133,13 +133,13 @@ func (b *Batch) Write(tx Tx, term Term, unixMicro int64) error {
 	return b.keepFromSweep(tx)
 }
 
-func (h *head) beginBranch(tx Tx, e *kv.Events, name uint32) error {
+func (h *head) beginBranch(tx Tx, e *kv.Events, term Term, firstEntry uint64) error {
 	var all branches
 	key := []byte{e.Progress, branched}
 	if _, err := get(tx, key, all.code); err != nil {
 		return err
 	}
-	all, h.branch = append(all, branch{name, h.rows, h.sum}), name
+	all, h.branch = append(all, branch{max(mix(term.Branch, firstEntry), 1), h.rows, h.sum}), term.Branch
 	tx.Set(key, encode(all.code))
 	return nil
 }

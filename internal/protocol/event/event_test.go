@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -236,6 +237,44 @@ func TestAWithdrawnPositionGoesBackToWhereTheHistoriesPart(t *testing.T) {
 	withdrawn(lost, Ahead, start)
 }
 
+// Both restores are from one cut, and so have one term.
+func TestAPositionFromAnotherLifeOfTheSameTermGoesBackToTheStart(t *testing.T) {
+	r, start := begun(t), Position{Stage: Start}
+	r.write("la=1")
+	cut := maps.Clone(r.Memory)
+	r.term.Branch = 7
+	r.write("lb=first")
+	r.write("lc=first")
+	lost := r.expect(start, "la=1", "lb=first", "lc=first")
+	r.Memory = cut
+	r.write("lb=second")
+	r.term.Branch = 8
+	r.write("lc=second")
+	_, page := r.read(r, lost, 5)
+	if rows, _ := r.read(r, page.Next, 5); page.Verdict != Withdrawn || !slices.Contains(rows, "lb=second") {
+		t.Fatalf("the verdict is %d, and then come only %q", page.Verdict, rows)
+	}
+}
+
+func TestARestoreThatLosesEarlierRowsWithdrawsThem(t *testing.T) {
+	for _, newer := range [][]string{nil, {"lc=3"}} {
+		r, start := newRig(t, false), Position{Stage: Start}
+		r.write("la=1")
+		cut := maps.Clone(r.Memory)
+		r.write("lb=2")
+		r.term.MayBegin = true
+		r.sweep(r, 10)
+		r.write(newer...)
+		lost := r.expect(start, append([]string{"la=1", "lb=2"}, newer...)...)
+		r.Memory, r.term.Branch = cut, 7
+		r.write("lx=1")
+		r.sweep(r, 10)
+		if _, page := r.read(r, lost, 5); page.Verdict != Withdrawn || page.Next != start {
+			t.Errorf("with the newer rows %q: %+v", newer, page)
+		}
+	}
+}
+
 func TestSinceMissesNothingAndRepeatsLittle(t *testing.T) {
 	r := begun(t)
 	for i := range 200 {
@@ -260,6 +299,53 @@ func TestAMissingRowIsAnErrorAndNoGap(t *testing.T) {
 			t.Errorf("without %q: %v", key, err)
 		}
 	}
+}
+
+func (r *rig) accept() {
+	rows, err := Accept(r, r.schema.Events)
+	r.must(err)
+	for key, value := range rows {
+		r.Put([]byte(key), value)
+	}
+}
+
+func TestAnAcceptedStateGivesTheRowsThatItHas(t *testing.T) {
+	all := []string{"la=1", "lb=2", "lc=3", "ld=4", "le=5"}
+	for _, fault := range []string{"la", "lb", "lc", "ld", "{", "{e", "{b", "stale", "altered"} {
+		r := newRig(t, false)
+		r.write(all[0])
+		if r.accept(); len(r.Memory) != 1 {
+			t.Fatalf("a state with no index has become %q", r.Memory)
+		}
+		r.term = Term{MayBegin: true, Branch: 7}
+		r.write(all[1], all[2])
+		stale := r.Memory["{"]
+		r.sweep(r, 10)
+		r.write(all[3])
+		end := r.expect(Position{Stage: Start}, all[:4]...)
+		if delete(r.Memory, fault); fault == "stale" {
+			r.Memory["{"] = stale
+		} else if fault == "altered" {
+			r.Memory["{"], r.Memory["{b"] = []byte{0xff}, []byte{0xff}
+		}
+		r.accept()
+		r.expect(end)
+		r.write(all[4])
+		r.expect(end, all[4])
+		r.expect(Position{Stage: Start}, slices.DeleteFunc(slices.Clone(all), func(row string) bool { return strings.HasPrefix(row, fault) })...)
+	}
+}
+
+func TestACursorPassesARowOfTheIndexThatAnAcceptedStateLacks(t *testing.T) {
+	if knownbug.Shows(t, `index row .* is missing`) {
+		return
+	}
+	r := begun(t)
+	r.write("la=1")
+	r.write("lb=2")
+	delete(r.Memory, "zn\x01\x01")
+	r.accept()
+	r.expect(Position{Stage: Start}, "la=1", "lb=2")
 }
 
 func TestAPanicOfTheApplicationIsItsError(t *testing.T) {

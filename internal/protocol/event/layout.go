@@ -9,6 +9,7 @@
 //	Index, 'n', number   a sum, sometimes the time, and the entry's events
 //	Index, 'e', number   some of the earlier rows
 //	Progress             head
+//	Progress, 'a'        says that `cell accept` has taken this state, which may so lack rows that the index lists
 //	Progress, 'b'        the branches
 //	Progress, 'e'        sweep: how far the earlier rows have been indexed
 //	Progress, 'n', key   says that this row is no earlier one, until the sweep has passed it
@@ -24,7 +25,7 @@ import (
 	"github.com/ferrowise/cellgate/kv/record"
 )
 
-const newer, earlier, branched = 'n', 'e', 'b'
+const newer, earlier, branched, accepted = 'n', 'e', 'b', 'a'
 
 // A row has the time if its number is a multiple of datedEvery.
 const datedEvery = 16
@@ -46,7 +47,7 @@ type head struct {
 	rows uint64
 	// sum is a hash of all the events so far. A cursor has it too, and so cannot be mistaken for one of another history.
 	sum uint32
-	// branch names the last of the branches, or is zero.
+	// branch is the Term's as the last of the branches began, or zero.
 	branch uint32
 	// swept says that all the earlier rows have been indexed.
 	swept bool
@@ -64,6 +65,7 @@ func IsHead(key []byte) bool { return len(key) == 1 }
 
 // branch is the part of the index that was written after a force or a restore.
 type branch struct {
+	// name comes from its first entry, since two restores of one cut have the same Term. It is never zero.
 	name uint32
 	// rows and sum were the head's as it began.
 	rows uint64

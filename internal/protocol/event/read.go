@@ -15,6 +15,9 @@ var ErrLater = errors.New("the row is being fetched")
 // lookAhead is how many rows a page asks for after the first that is being fetched.
 const lookAhead = 64
 
+// lackingBytes is what a row that is lacking counts for in a page. The standby must check each.
+const lackingBytes = maxPageBytes / 64
+
 // reader makes one page.
 type reader struct {
 	state  Getter
@@ -61,15 +64,15 @@ func (r *reader) read() error {
 	case Since:
 		err = r.seek(at.Row)
 	case Start, Earlier:
-		err = r.readEarlier(begun)
+		return r.readEarlier(begun)
 	case Newer:
 	default:
 		r.withdraw(Position{Stage: Start})
 	}
-	if err != nil || at.Stage != Newer || r.full() {
+	if err != nil || at.Stage != Newer {
 		return err
 	}
-	return r.readNewer()
+	return r.readNewer(*at)
 }
 
 func (r *reader) full() bool {
@@ -90,9 +93,10 @@ func (r *reader) positionAt(row uint64, sum uint32) Position {
 }
 
 // parting returns the last position that a withdrawn one's history is known to share with the cell's.
+// Only a shared row of the newer index shows that they share the earlier rows.
 func (r *reader) parting(p Position) Position {
 	next := slices.IndexFunc(r.branches, func(b branch) bool { return b.name == p.Branch }) + 1
-	if next == 0 && p.Branch != 0 || next == len(r.branches) || r.branches[next].rows >= p.Row {
+	if next == 0 && p.Branch != 0 || next == len(r.branches) || r.branches[next].rows >= p.Row || r.branches[next].rows == 0 {
 		return Position{Stage: Start}
 	}
 	return r.positionAt(r.branches[next].rows, r.branches[next].sum)
@@ -137,8 +141,7 @@ func (r *reader) seek(unixSecond uint64) error {
 	return nil
 }
 
-func (r *reader) readNewer() error {
-	at := r.page.Next
+func (r *reader) readNewer(at Position) error {
 	if at.Row > r.head.rows {
 		r.page = Page{Next: r.parting(at), Verdict: Ahead}
 		return nil
@@ -167,7 +170,7 @@ func (r *reader) readNewer() error {
 			r.waiting, err = r.waiting+1, nil
 		}
 	}
-	if next := r.page.Next; next.Stage == Newer && next.Row == r.head.rows && next.Left == 0 && r.page.Verdict == More {
+	if next := r.page.Next; r.page.Verdict == More && r.waiting == 0 && (r.head.rows == 0 || next.Stage == Newer && next.Row == r.head.rows && next.Left == 0) {
 		r.page.Verdict = End
 	}
 	return err
@@ -198,10 +201,8 @@ func (r *reader) readEarlier(begun bool) error {
 	}
 	for begins := at.Left == 0; !r.full() && r.page.Verdict == More; begins = true {
 		if begins && at.Row == s.rows {
-			if r.waiting == 0 {
-				r.page.Next = r.positionAt(0, 0)
-			}
-			return nil
+			// The position stays here until there is a newer event, or nothing in it would show a loss of these.
+			return r.readNewer(r.positionAt(0, 0))
 		} else if begins {
 			at.Row++
 		}
@@ -243,11 +244,21 @@ func (r *reader) give(events kv.Changes, at Position, resumes, backwards bool) e
 		if r.schema.IsAppendOnly(e.Key[0]) {
 			e.Value, err = r.need(e.Key)
 		}
+		lacking := errors.Is(err, kv.ErrMissing)
+		if lacking {
+			_, err = r.need([]byte{r.schema.Events.Progress, accepted})
+			if errors.Is(err, kv.ErrMissing) {
+				err = fmt.Errorf("the event %q: %w", e.Key, record.ErrMissing)
+			}
+		}
 		switch {
 		case err != nil && !errors.Is(err, ErrLater):
 			return err
 		case err != nil || r.waiting > 0:
 			r.waiting++
+		case lacking: // It is lost to its table and the export too.
+			at.Left = uint32(len(listed) - 1 - i)
+			r.page.Next, r.bytes = at, r.bytes+lackingBytes
 		default:
 			at.Left = uint32(len(listed) - 1 - i)
 			e.After, r.page.Next = at, at

@@ -31,10 +31,10 @@ type Fetcher struct {
 	// Fetches counts all that were asked for, and Failed those that gave no rows.
 	Fetches, Failed atomic.Uint64
 
-	ctx            context.Context
-	stop           context.CancelFunc
-	lookups, scans queue
-	running        sync.WaitGroup
+	ctx                   context.Context
+	stop                  context.CancelFunc
+	lookups, scans, ahead queue
+	running               sync.WaitGroup
 }
 
 // queue bounds the fetches of one kind that are under way, and those that are open.
@@ -49,6 +49,7 @@ func NewFetcher() *Fetcher {
 	f := &Fetcher{
 		lookups: queue{turns: make(chan struct{}, maxFetching), maxOpen: maxFetches},
 		scans:   queue{turns: make(chan struct{}, maxScanning), maxOpen: maxScans},
+		ahead:   queue{turns: make(chan struct{}, maxFetching), maxOpen: maxFetching},
 	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f
@@ -56,16 +57,27 @@ func NewFetcher() *Fetcher {
 
 // Start does not wait. It calls done from another goroutine, unless it reports false because too many wait.
 func (f *Fetcher) Start(miss Miss, done func(error)) bool {
-	f.Fetches.Add(1)
 	q := &f.lookups
 	if miss.ReadsEveryVolume() {
 		q = &f.scans
 	}
-	if q.open.Add(1) > q.maxOpen {
+	started := f.start(q, miss, done)
+	if !started {
+		f.Fetches.Add(1)
 		f.Failed.Add(1)
+	}
+	return started
+}
+
+// StartAhead is like Start, for a lookup that nothing waits for yet. Those have turns of their own and never wait, and so delay no other.
+func (f *Fetcher) StartAhead(miss Miss, done func(error)) bool { return f.start(&f.ahead, miss, done) }
+
+func (f *Fetcher) start(q *queue, miss Miss, done func(error)) bool {
+	if q.open.Add(1) > q.maxOpen {
 		q.open.Add(-1)
 		return false
 	}
+	f.Fetches.Add(1)
 	f.running.Go(func() {
 		err := q.fetch(f.ctx, miss)
 		q.open.Add(-1)

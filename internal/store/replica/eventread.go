@@ -17,8 +17,7 @@ import (
 const maxEventLag = 500 * time.Millisecond
 
 // A page that has some events to give waits no more than eventTries times for the disk, and for a place only while half its time is left.
-// A copy fetches eventsTogether cold rows at once, for all its readers, beside the one that each waits for. More would queue ahead of callers'.
-const eventTries, eventsTogether = 3, 3
+const eventTries = 3
 
 func asksForEvents(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
@@ -68,7 +67,7 @@ func (h *home) readEvents(l envelope) {
 	}
 }
 
-// answerOnceChecked holds a page until the standby has agreed on some hot rows. An entry that has changed one since has read it too.
+// answerOnceChecked holds a page until the standby has agreed on some rows. An entry that has changed one since has read it too.
 func (h *home) answerOnceChecked(l envelope, keys [][]byte, page []byte) {
 	r := l.m.(*msg.Request)
 	if status := h.admit(); status != msg.Done {
@@ -111,9 +110,7 @@ func (c *Copy) eventPage(l envelope, rows *fetching) (page event.Page, ok bool) 
 		c.awaitReads(l, rows.misses...)
 		return page, false
 	case errors.Is(err, event.ErrLater):
-		for _, miss := range rows.cold[1:] {
-			c.fetchFor(&c.eventRows, miss, eventsTogether)
-		}
+		c.fetchAhead(rows.cold[1:])
 		c.awaitHistory(l, rows.cold[0])
 		return page, false
 	}
@@ -126,6 +123,17 @@ func (c *Copy) eventPage(l envelope, rows *fetching) (page event.Page, ok bool) 
 	return page, false
 }
 
+// fetchAhead asks for the cold rows that a page will need next. It lets one lot end first, or most would be asked for twice.
+func (c *Copy) fetchAhead(misses []HistoryMiss) {
+	w := &c.eventRows
+	if w.reads > 0 || c.now < w.restUntil {
+		return
+	}
+	for w.reads < len(misses) && c.host.StartHistoryRead(c.id, HistoryRead{Miss: misses[w.reads], Ahead: true, work: w}) {
+		w.reads++
+	}
+}
+
 // fetching is the applied state, under newer if that is set. Its Get goes on after a miss, so that a page's rows are fetched together.
 type fetching struct {
 	copy   *Copy
@@ -133,7 +141,7 @@ type fetching struct {
 	newer  *pending
 	misses []Miss
 	cold   []HistoryMiss
-	// unproven has the keys of the index's hot rows that could be stale unseen; see witness.
+	// unproven has the keys of the index's hot rows that could be stale unseen, and of events that are lacking; see witness.
 	unproven [][]byte
 }
 
@@ -151,7 +159,7 @@ func (f *fetching) Get(key []byte) (value []byte, err error) {
 		f.cold = append(f.cold, miss)
 		return nil, event.ErrLater
 	}
-	if !proven && key[0] == f.copy.schema.Events.Progress {
+	if !proven && (key[0] == f.copy.schema.Events.Progress || err == nil && value == nil && f.copy.schema.IsAppendOnly(key[0])) {
 		f.unproven = append(f.unproven, slices.Clone(key))
 	}
 	return value, err

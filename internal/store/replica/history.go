@@ -47,6 +47,8 @@ func historyMissIn(errs ...error) HistoryMiss {
 // HistoryRead is a HistoryMiss whose rows are to be fetched, so that the same read then works for a while.
 type HistoryRead struct {
 	Miss HistoryMiss
+	// Ahead says that nothing waits for it yet, so that it must delay no other.
+	Ahead bool
 	// Either a message waits for it, or some work.
 	message *historyWaiter
 	work    *historyWork

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/event"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/kv"
@@ -30,6 +31,8 @@ type Findings struct {
 	Keys    []string
 	// Recounted has new values for the rows whose counts are lost or too low. Writes would use their numbers again.
 	Recounted map[string][]byte
+	// ofEvents has the rows that the index of events needs.
+	ofEvents map[string][]byte
 }
 
 // Accept takes a wrong state's rows for the truth, in a folder that is not open: they get new checksums, and
@@ -52,23 +55,24 @@ func Accept(fs vfs.FS, dir string, id cell.ID, schema kv.Schema, history History
 	case !findings.Marked && findings.Altered+len(findings.Tables) == 0:
 		err = errors.New("the copy passes its audit, so there is nothing to accept")
 	case !dryRun:
-		findings.Recounted, err = f.accept(n, schema, findings.Recounted)
+		findings.Recounted, err = f.accept(n, schema, findings)
 	}
 	return findings, err
 }
 
 // accept returns the counts that it has changed.
-func (f *Folder) accept(n name, schema kv.Schema, recounted map[string][]byte) (map[string][]byte, error) {
+func (f *Folder) accept(n name, schema kv.Schema, left Findings) (map[string][]byte, error) {
 	adopted, err := f.adoptNamed(n)
 	if err == nil && adopted {
-		var left Findings
 		left, err = f.examine(n, schema)
-		recounted = left.Recounted
 	}
 	if err == nil {
-		_, err = f.rewrite(n, recounted, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
+		mended := map[string][]byte{}
+		maps.Copy(mended, left.Recounted)
+		maps.Copy(mended, left.ofEvents)
+		_, err = f.rewrite(n, mended, func(_, stored []byte) ([]byte, error) { return uncheckedValue(stored), nil })
 	}
-	return recounted, err
+	return left.Recounted, err
 }
 
 // adoptNamed has a state that is not open adopt the volumes that it names, whatever its own rows are, and reports whether any was left.
@@ -109,7 +113,7 @@ func (f *Folder) examine(n name, schema kv.Schema) (Findings, error) {
 	}
 	findings := Findings{Marked: !s.Sound()}
 	err = s.readClosed(least, func(rows flushedRows) error {
-		if err := findings.gather(rows); err != nil || schema.Counters == nil {
+		if err := findings.gather(rows); err != nil {
 			return err
 		}
 		v := &View{state: s, flushedRows: rows}
@@ -144,13 +148,22 @@ func (findings *Findings) gather(rows flushedRows) error {
 	return err
 }
 
-// recount has the application mend each breach of the rule of kv.Counters.
-func (findings *Findings) recount(state kv.Reader, schema kv.Schema) error {
+// recount has the application mend each breach of the rule of kv.Counters, and does likewise for the index of events.
+func (findings *Findings) recount(state kv.Reader, schema kv.Schema) (err error) {
+	findings.Recounted = map[string][]byte{}
+	if schema.Events != nil {
+		findings.ofEvents, err = event.Accept(state, schema.Events)
+		if err != nil {
+			return fmt.Errorf("the index of events cannot be read, so accept another copy, or restore: %w", err)
+		}
+	}
+	if schema.Counters == nil {
+		return nil
+	}
 	behind, err := countsBehind(state, schema)
 	if err != nil {
 		return err
 	}
-	findings.Recounted = map[string][]byte{}
 	for _, counter := range slices.Sorted(maps.Keys(behind)) {
 		var value []byte
 		if r, ok := schema.Counters.(kv.Recounter); ok {
