@@ -23,6 +23,8 @@ const (
 	lateEvents, askEventsTime = 800 * time.Millisecond, 2 * time.Second
 	// The home is asked about a position once followers have been short of it so many times.
 	aheadRounds = 3
+	// A cell is asked about so many new positions at once. Readers that catch up take turns, or callers would queue behind their pages.
+	asksTogether = 2
 	// Pages last for one to two times keepPages, and less if they pass keptPageBytes.
 	keepPages, keptPageBytes = 5 * time.Second, 32 << 20
 	// pageOverheadBytes is about what a page, or an event in it, takes beside its JSON.
@@ -35,6 +37,10 @@ const (
 type eventPages struct {
 	readers    atomic.Int64
 	complaints rate.Sometimes
+	// gathered is the size of the events in the answers that have yet to be sent.
+	gathered atomic.Int64
+	// turn is held by the one reader that is at work, and comes before mu. The others queue here, where callers never wait.
+	turn sync.Mutex
 
 	mu           sync.Mutex
 	newer, older map[pageKey]*eventPage
@@ -44,6 +50,8 @@ type eventPages struct {
 	// news is closed when a page comes that may end a request. It is nil while nobody waits.
 	news  chan struct{}
 	cells [cell.Count]eventCell
+	// firstAsks has the times of each cell's asks about new positions that are under way. A free slot is zero.
+	firstAsks [cell.Count][asksTogether]time.Time
 }
 
 // eventCell is how a cell has last answered.
@@ -116,6 +124,8 @@ func (c *eventPages) age() {
 
 // advance gives a reader what has come, and asks for what it needs next. The channel is closed when there is news.
 func (c *eventPages) advance(g *gateway, r *eventReader) <-chan struct{} {
+	c.turn.Lock()
+	defer c.turn.Unlock()
 	routes := g.routes()
 	asks, limit, news := c.plan(r, &routes)
 	if len(asks) > 0 {
@@ -138,6 +148,8 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, busy := time.Now(), 0
+	r.room = min(max(r.bytes+r.socket.SpareBytes()/spareShare-int(c.gathered.Load()), leastEventBytes), maxEventBytes)
+	defer func(before int) { c.gathered.Add(int64(r.bytes - before)) }(r.bytes)
 	first, _ := slices.BinarySearch(r.cells, r.cursor.First)
 	for i := range r.cells {
 		id := r.cells[(first+i)%len(r.cells)]
@@ -145,7 +157,11 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 			continue
 		}
 		key, p := c.followLocked(r, id, routes[id].Epoch)
-		if ask := r.judge(key, p, now); ask != nil {
+		if r.placed(id) {
+			r.states[id] = cellQuiet
+			continue
+		}
+		if ask := r.judge(key, p, now); ask != nil && (p != nil || key.after.Stage == event.Now || c.admitLocked(id, now)) {
 			ask.epoch = routes[id].Epoch
 			c.keepLocked(key, ask, 0)
 			asks = append(asks, &eventAsk{r.gateway, key, ask, c.cells[id].more})
@@ -166,13 +182,26 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 	return asks, min(max(min(readAhead*r.limit, maxReadAhead)/busy, leastPage), event.MaxPageEvents), c.news
 }
 
+// admitLocked takes a slot in firstAsks. An ask that is late, as at a dead place, keeps no other reader waiting.
+func (c *eventPages) admitLocked(id cell.ID, now time.Time) bool {
+	slots := c.firstAsks[id][:]
+	i := slices.IndexFunc(slots, func(at time.Time) bool { return at.IsZero() || now.Sub(at) >= lateEvents })
+	if i >= 0 {
+		slots[i] = now
+	}
+	return i >= 0
+}
+
+// release follows the sending of a reader's answer.
+func (c *eventPages) release(r *eventReader) { c.gathered.Add(int64(-r.bytes)) }
+
 // followLocked takes a reader through a cell's pages. It returns where that ends, and the page there, or nil.
 func (c *eventPages) followLocked(r *eventReader, id cell.ID, epoch cell.Epoch) (pageKey, *eventPage) {
 	for {
 		key := pageKey{id, r.cursor.Cells[id]}
 		p := c.findLocked(key)
 		switch {
-		case p == nil, p.pending, p.failed:
+		case p == nil, p.pending, p.failed, r.placed(id):
 			return key, p
 		case p.epoch != epoch: // A force may have withdrawn its events.
 			return key, nil
@@ -231,6 +260,9 @@ func (c *eventPages) arrive(a *eventAsk, p *eventPage, bytes int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.keepLocked(a.key, p, bytes)
+	if i := slices.Index(c.firstAsks[a.key.cell][:], p.askedAt); i >= 0 {
+		c.firstAsks[a.key.cell][i] = time.Time{}
+	}
 	if end := (pageKey{a.key.cell, p.next}); !p.failed && p.verdict == event.End && end != a.key && c.findLocked(end) == nil {
 		empty := *p
 		empty.events = nil

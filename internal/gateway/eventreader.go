@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/event"
+	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	followGather, onceGather = 20 * time.Millisecond, 400 * time.Millisecond
 	// newsGap lets a store's other pages come before a request looks again.
 	newsGap = 2 * time.Millisecond
+	// gapPerCell is about eight times what a look at one cell takes.
+	gapPerCell = time.Microsecond
 	// A reader has pages on their way for readAhead times its limit, so that its next requests need not wait for them.
 	// That is at most maxReadAhead events, which take half of keptPageBytes.
 	readAhead, maxReadAhead, leastPage = 8, 32_000, 4
@@ -44,14 +47,29 @@ type eventReader struct {
 	asked  event.Cursor
 	states [cell.Count]cellState
 	events [][]byte
-	bytes  int
+	// bytes is the size of the events, and room the size at which it takes no more.
+	bytes, room int
+	// socket is the caller's.
+	socket *eventloop.Conn
 	// confirming says that no follower has more, so that the homes are asked.
 	confirming bool
+	// placesOnly says that it gives a cursor for now, and no events. A caller that died over those would begin again at a later now.
+	placesOnly bool
 	// cutOff says that the gateway's site has been found to reach no other.
 	cutOff bool
 }
 
-func (r *eventReader) full() bool { return len(r.events) >= r.limit || r.bytes >= maxEventBytes }
+func (r *eventReader) full() bool { return len(r.events) >= r.limit || r.bytes >= r.room }
+
+// placed reports whether the request wants nothing of a cell but the place that it has.
+func (r *eventReader) placed(id cell.ID) bool {
+	return r.placesOnly && r.cursor.Cells[id].Stage != event.Now
+}
+
+// gap is the least time between two looks. It grows with the readers, who so take a bounded share of the gateway.
+func (r *eventReader) gap() time.Duration {
+	return max(newsGap, time.Duration(r.gateway.events.readers.Load())*time.Duration(len(r.cells))*gapPerCell)
+}
 
 func (r *eventReader) cellsIn(state cellState) []cell.ID {
 	return slices.DeleteFunc(slices.Clone(r.cells), func(id cell.ID) bool { return r.states[id] != state })
@@ -65,6 +83,8 @@ func (r *eventReader) anyIn(state cellState) bool {
 func (r *eventReader) read(deserted func() bool) {
 	g := r.gateway
 	r.began, r.asked = time.Now(), *r.cursor
+	r.placesOnly = r.wait == 0 && r.asked.Cells[r.cells[0]].Stage == event.Now
+	r.confirming = r.placesOnly
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for lookedAt := r.began; ; {
@@ -84,10 +104,11 @@ func (r *eventReader) read(deserted func() bool) {
 				return
 			}
 		}
-		timer.Reset(min(end.Sub(now), now.Truncate(eventRound).Add(eventRound).Sub(now)))
+		gap := r.gap()
+		timer.Reset(min(end.Sub(now), max(gap, now.Truncate(eventRound).Add(eventRound).Sub(now))))
 		select {
 		case <-news:
-			time.Sleep(newsGap)
+			time.Sleep(max(newsGap, min(gap, end.Sub(now))-time.Since(now)))
 		case <-timer.C:
 		}
 	}
@@ -113,7 +134,7 @@ func (r *eventReader) end() time.Time {
 	case r.anyIn(cellWithdrawn), len(r.events) > 0 && r.wait == 0:
 		after = min(onceGather, r.patience)
 	case len(r.events) > 0:
-		after = followGather
+		after = min(max(followGather, r.gap()), r.wait)
 	case r.wait == 0:
 		after = 2 * r.patience // The followers are asked, and then the homes.
 	default:
@@ -151,6 +172,8 @@ func (r *eventReader) judge(key pageKey, p *eventPage, now time.Time) (ask *even
 			state = cellBehind
 		}
 	case len(p.events) > 0:
+	case p.verdict == event.Withdrawn && key.after != r.asked.Cells[key.cell]:
+		state = cellBehind // The events that led here must be given first, since the cell may have kept some.
 	case p.verdict == event.Withdrawn:
 		r.cursor.Cells[key.cell], state = p.next, cellWithdrawn
 	case r.wait == 0 && p.askedAt.Before(r.began):

@@ -15,8 +15,9 @@ import (
 const (
 	defaultEventLimit, maxEventLimit = 1000, 10_000
 	maxEventWaitSeconds              = uint64(maxTimeout / time.Second)
-	// An answer takes no further event once it has maxEventBytes.
-	maxEventBytes = 4 << 20
+	// An answer takes no further event once it has maxEventBytes. Beyond leastEventBytes each, those being made
+	// get one part in spareShare of what connections may still keep. So none is cut off to make room for another.
+	leastEventBytes, maxEventBytes, spareShare = 32 << 10, 4 << 20, 4
 	// maxEventReaders bounds the requests in progress at one gateway.
 	maxEventReaders = 512
 )
@@ -95,7 +96,7 @@ func (x *exchange) acceptEvents(r *request, who identity, unheard bool) *problem
 		return errNoEvents
 	}
 	x.request.Timeout = defaultTimeout
-	x.reader = &eventReader{eventQuery: r.events, gateway: g, token: who.named}
+	x.reader = &eventReader{eventQuery: r.events, gateway: g, token: who.named, socket: x.socket}
 	return nil
 }
 
@@ -107,9 +108,12 @@ func (x *exchange) serveEvents() {
 		x.respond(errTooManyReaders)
 		return
 	}
+	defer pages.release(x.reader)
 	p := x.safely(func() *problem {
 		defer pages.readers.Add(-1)
 		x.reader.read(x.deserted)
+		pages.turn.Lock()
+		defer pages.turn.Unlock()
 		return x.reader.write(x.answer())
 	})
 	x.respond(p)
@@ -131,7 +135,7 @@ func (r *eventReader) write(a *answer) *problem {
 	if withdrawn := r.cellsIn(cellWithdrawn); len(withdrawn) > 0 {
 		// The events that were found elsewhere are not given, so the other cells stay where they were.
 		for _, id := range r.cells {
-			if r.states[id] != cellWithdrawn && r.asked.Cells[id].Stage != event.Now {
+			if r.states[id] != cellWithdrawn {
 				r.cursor.Cells[id] = r.asked.Cells[id]
 			}
 		}

@@ -212,6 +212,60 @@ func TestAWithdrawnCursorLosesNoOtherCellsEvents(t *testing.T) {
 	}
 }
 
+// The gateway still has a page from before the loss, which takes the request past events that the cell has kept.
+func TestAWithdrawalWithinARequestSkipsNoEvent(t *testing.T) {
+	r, id := newRig(t, Options{}), cell.Of("ada")
+	only := fmt.Sprint("&cells=", id)
+	r.fund(t, "ada")
+	first, _ := r.drain(t, "start", only)
+	r.fund(t, "ada")
+	var kept kv.Memory
+	r.locked(func(f *fakeCluster) { kept = maps.Clone(f.states[id]) })
+	r.fund(t, "ada")
+	r.drain(t, first.Cursor, only)
+	r.locked(func(f *fakeCluster) {
+		f.states[id], f.machines[id], f.events.branch = kept, must(wallet.Open(id, kept)), 1
+	})
+	r.fund(t, "ada")
+	given := map[int]bool{}
+	for cursor, withdrawn, ended := first.Cursor, false, false; !ended; {
+		var a eventsAnswer
+		got := r.do(t, "GET /v1/events?after="+cursor+only, "")
+		must(0, json.Unmarshal([]byte(got.body), &a))
+		for _, e := range a.Events {
+			given[e.Version] = true
+		}
+		ended = withdrawn && len(a.Events)+len(a.Behind)+len(a.Cells) == 0
+		cursor, withdrawn = a.Cursor, withdrawn || a.Cells != nil || len(a.Events) == 0
+	}
+	if !given[2] {
+		t.Fatal("version 2 never came")
+	}
+}
+
+// A reader that dies over its first events would otherwise have no cursor, and begin again at a later now.
+func TestNowWithNoWaitGivesOnlyACursor(t *testing.T) {
+	r, id := newRig(t, Options{}), cell.Of("ada")
+	r.fund(t, "ada")
+	other, _ := r.drain(t, "start", fmt.Sprint("&cells=", id))
+	r.spoil(func(m *msg.Reply) bool { return m.Cell != cell.Of("bob") }) // This keeps the request open.
+	given := make(chan []string)
+	go func() {
+		defer close(given)
+		_, names := r.readEvents(t, 200, "after=now")
+		given <- names
+	}()
+	eventually(t, "it has a place", func() bool {
+		r.events.mu.Lock()
+		defer r.events.mu.Unlock()
+		p := r.events.findLocked(pageKey{id, event.Position{Stage: event.Now}})
+		return p != nil && !p.pending
+	})
+	r.fund(t, "ada")
+	r.drain(t, other.Cursor, fmt.Sprint("&cells=", id))
+	sameEvents(t, <-given)
+}
+
 func TestBadRequestsForEvents(t *testing.T) {
 	r := newRig(t, Options{})
 	part, _ := r.readEvents(t, 200, "after=now&cells=0-3")

@@ -23,8 +23,8 @@ type budget struct {
 	live, dying int
 	// begun counts the times that a connection has begun to keep something.
 	begun uint64
-	// short says that the two together are over the limit.
-	short atomic.Bool
+	// kept is the two together.
+	kept atomic.Int64
 }
 
 // share is a connection's part of the budget. Only the connection's holder changes bytes.
@@ -64,6 +64,8 @@ func (h *holders) Pop() any {
 	return s
 }
 
+func (b *budget) spare() int { return maxKeptBytes - int(b.kept.Load()) }
+
 // resize must bring a share to zero before its socket is closed.
 func (b *budget) resize(s *share, bytes int) {
 	before := s.bytes
@@ -88,7 +90,7 @@ func (b *budget) resize(s *share, bytes int) {
 		largest.evicted.Store(true)
 		_ = unix.Shutdown(largest.fd, unix.SHUT_RDWR) // It fails only if already broken.
 	}
-	b.short.Store(b.live+b.dying > maxKeptBytes)
+	b.kept.Store(int64(b.live + b.dying))
 }
 
 // account brings the connection's share up to date.
@@ -110,4 +112,7 @@ func (c *Conn) keep(bytes int) {
 // ShortOfMemory reports whether the server's connections keep more than they may. That lasts for a turn,
 // in which each of hundreds of them could take megabytes more, so a handler must refuse what it can.
 // It may be called without holding the connection.
-func (c *Conn) ShortOfMemory() bool { return c.server.budget.short.Load() }
+func (c *Conn) ShortOfMemory() bool { return c.SpareBytes() < 0 }
+
+// SpareBytes is how much more they may keep before any is evicted. It too needs no holding.
+func (c *Conn) SpareBytes() int { return c.server.budget.spare() }

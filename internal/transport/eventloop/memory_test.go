@@ -12,7 +12,7 @@ func TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed(t *testing.T) {
 		b.resize(&readers[i], each*7/8)
 	}
 	b.resize(&readers[3], maxKeptBytes-9*(each*7/8)-4000)
-	if b.short.Load() {
+	if b.spare() < 0 {
 		t.Fatal("it is short within the limit")
 	}
 	b.resize(payer, 20_000)
@@ -21,10 +21,10 @@ func TestTheLargestHolderIsEvictedAndCountsUntilItIsFreed(t *testing.T) {
 			t.Errorf("reader %d: evicted is %v", i, evicted)
 		}
 	}
-	if payer.evicted.Load() || !b.short.Load() {
-		t.Errorf("the payer's evicted is %v, and short is %v", payer.evicted.Load(), b.short.Load())
+	if payer.evicted.Load() || b.spare() >= 0 {
+		t.Errorf("the payer's evicted is %v, and short is %v", payer.evicted.Load(), b.spare() < 0)
 	}
-	if b.resize(&readers[3], 0); b.short.Load() {
+	if b.resize(&readers[3], 0); b.spare() < 0 {
 		t.Error("it is still short once the memory is free")
 	}
 	b.resize(payer, 0)
