@@ -48,6 +48,19 @@ A last file, the receipt, says that a volume is whole there. With it, a missing 
 
 **A store that cannot read the archive** would have stopped a restore that used to work. Each is now asked to read a volume first, and if one cannot, the command loads everything.
 
+## What a second reader found
+
+**A restore that followed an abandoned one paid twice.** It deletes the rows that the first had loaded, and then inherited the same rows. Those lie beneath all others, so the deletes hid them.
+The digests added up and `verify` passed, but pages failed, and an old key made a new transfer. It took only an interrupted `--whole` and then an earlier `--at`, as the error itself advises.
+A cell now remembers that it has deleted rows, its home refuses periods, and the command loads that cell whole. Dropping the deletes would have needed an entry that rewrites segments, for a case that empty folders solve.
+
+**A copy that was down during the fetch never got its history,** if the archive had been removed as `status` allowed. It had no receipt, so it was not damaged, and nothing refilled it.
+Counting silent stores as borrowers would have raised the finding at every later outage, and missed old disks. So a copy that the archive fails now asks the cell's other copies, as a damaged one does.
+
+**`status` could lack `history_borrowed` just after the command,** since stores report once a second. That was found by reading. The command now waits for reports from after the inheritance.
+
+`spec/cold/restore.go` has these steps, and needs each of six rules. The simulator still has no restore from an archive.
+
 ## Measured
 
 `lab seed` with one account for 100 entries, `backup start` into a folder, and `restore` into a new lab of five stores. The time is the command's, and b12e7723 ran by turns with it.

@@ -57,6 +57,7 @@ func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
 	// One witness is enough, even once it is down. So are the gateways alone.
 	most := c.keepersExcept("store-b1")
 	c.swapFolders(most, third, first)
+	c.awaitFinding("superseded", "more;") // The routers have knocked too, and not all can be named.
 	c.awaitFinding("superseded", "store-b1")
 	must(0, c.Kill("store-b1"))
 	c.swapFolders(most, first, first)

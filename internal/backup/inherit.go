@@ -73,6 +73,20 @@ func (r *Restore) planInheritance(ctx context.Context, reader *archive.Reader) e
 	return nil
 }
 
+// disinheritWiped has the cells that cannot inherit load all their history. It follows their closing, which wipes them.
+func (r *Restore) disinheritWiped() {
+	cells := 0
+	for id, h := range &r.inherits {
+		if len(h.Periods) > 0 && !r.cells[id].MayInherit() {
+			r.inherits[id] = inheritance{otherBytes: h.bytes + h.otherBytes}
+			r.total, cells = r.total+volumeGain*h.bytes, cells+1
+		}
+	}
+	if cells > 0 {
+		r.Note(fmt.Sprintf("%d cells load all their history first, since another restore had begun to fill them; on empty data folders they need not", cells))
+	}
+}
+
 // InheritedBytes returns how much of the archive the stores had yet to fetch as the cells opened.
 func (r *Restore) InheritedBytes() (bytes int64) {
 	for _, h := range &r.inherits {

@@ -17,9 +17,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/keyring"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 // busyAccounts have so much history that their cells inherit it.
@@ -48,6 +53,13 @@ func (c *cluster) payBusily(count int) (done []transfer) {
 func (c *cluster) checkHistory(want map[string][]client.Entry, done []transfer) {
 	c.t.Helper()
 	ctx := c.t.Context()
+	for i := 0; i < len(done); i += len(done) / 20 {
+		tr := done[i]
+		again, err := c.wallet.Transfer(ctx, tr.from, tr.to, 1, client.WithKey(tr.debit.Key), client.WithReference(tr.debit.Reference))
+		if err != nil || again.Version != tr.debit.Version {
+			c.t.Fatalf("%+v is replayed as %+v, %v", tr, again, err)
+		}
+	}
 	for i := range busyAccounts {
 		var keys, wanted []string
 		for e, err := range c.wallet.History(ctx, account(i)) {
@@ -60,19 +72,12 @@ func (c *cluster) checkHistory(want map[string][]client.Entry, done []transfer) 
 			c.t.Fatalf("account %d has %d entries, the export %d, or they differ", i, len(keys), len(wanted))
 		}
 	}
-	for i := 0; i < len(done); i += len(done) / 20 {
-		tr := done[i]
-		again, err := c.wallet.Transfer(ctx, tr.from, tr.to, 1, client.WithKey(tr.debit.Key), client.WithReference(tr.debit.Reference))
-		if err != nil || again.Version != tr.debit.Version {
-			c.t.Fatalf("%+v is replayed as %+v, %v", tr, again, err)
-		}
-	}
 }
 
 // loseAndRegain removes from every place the largest volume that the backup has, and waits until the stores have put it back.
-func (c *cluster) loseAndRegain(archive string, places ...string) {
+func (c *cluster) loseAndRegain(folder string, places ...string) {
 	c.t.Helper()
-	largest := slices.MaxFunc(must(filepath.Glob(archive+"/*/segments/*/*/*-0-0-*/000001")), bySize)
+	largest := slices.MaxFunc(must(filepath.Glob(folder+"/*/segments/*/*/*-0-0-*/000001")), bySize)
 	id := strings.Split(filepath.Base(filepath.Dir(largest)), "_")[1]
 	var lost []string
 	for _, place := range places {
@@ -149,6 +154,7 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 	c.restoreFirst(path("first"), want, done)
 	c.loseKeptObjects(account(0), 1)
 	c.loseKeptObjects(account(1), 3)
+	c.missTheFetch(account(2))
 	c.checkHistory(want, done)
 	c.checkBooks()
 	c.run("backup", "start", "--to", "file://"+path("second"))
@@ -161,6 +167,7 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 	}
 
 	c = start("new near", "new far")
+	c.abandonRestore(path("second"), path("keys"), cell.Of(account(0)))
 	c.restoreFirst(path("second"), again, done)
 	must(0, os.Rename(path("new near"), path("lost")))
 	must(0, c.Kill("a"))
@@ -169,15 +176,70 @@ func TestColdHistoryOutlivesItsPlacesAndItsArchives(t *testing.T) {
 	c.checkBooks()
 }
 
+// abandonRestore leaves a cell as a restore with --whole of another cut does, if that is interrupted.
+func (c *cluster) abandonRestore(folder, keys string, id cell.ID) {
+	ctx := c.t.Context()
+	a := must(archive.Open(ctx, "file://"+folder))
+	a.Keys = func() (*keyring.Ring, error) { return keyring.Load(keys) }
+	reader := must(a.Read(must(a.Newest(ctx, time.Time{}))))
+	defer reader.Close()
+	step := msg.Restore{Cell: id, Step: msg.RestoreClose, Source: "another/1"}
+	c.step(step)
+	step.Step = msg.RestoreLoad
+	must(0, reader.Changes(ctx, id, 0, func(key, value []byte) error {
+		step.Changes = kv.Changes(step.Changes).Add(key, value)
+		if len(step.Changes) > 128<<10 {
+			step.Loaded, step.Changes = c.step(step).Loaded, nil
+		}
+		return nil
+	}))
+	if step.Loaded == 0 {
+		c.t.Fatal("nothing was loaded")
+	}
+}
+
+// kept returns the files with a name in the copies of an account's cell, in some data folders.
+func (c *cluster) kept(id string) func(dataDir, name string) []string {
+	var at struct{ Cell int }
+	must(0, json.Unmarshal([]byte(c.run("locate", "--json", id)), &at))
+	return func(dataDir, name string) []string {
+		return must(filepath.Glob(fmt.Sprintf("%s/state/%03d-*/%s", dataDir, at.Cell, name)))
+	}
+}
+
+func (c *cluster) holders(kept func(dataDir, name string) []string) []lab.Node {
+	return slices.DeleteFunc(must(c.Info()).Nodes, func(n lab.Node) bool { return len(kept(n.DataDir, "inherited-*")) == 0 })
+}
+
+// missTheFetch leaves a copy as if its store had been down from the restore until the archive was removed.
+func (c *cluster) missTheFetch(id string) {
+	c.t.Helper()
+	kept := c.kept(id)
+	holders := c.holders(kept)
+	for _, n := range holders {
+		must(0, c.Pause(n.Name)) // No copy is to be made elsewhere meanwhile.
+	}
+	late := holders[0]
+	must(0, c.Kill(late.Name))
+	files := kept(late.DataDir, "inherited-*")
+	for _, file := range files {
+		must(0, os.Remove(file))
+	}
+	must(0, c.Start(late.Name))
+	for _, n := range holders[1:] {
+		must(0, c.Resume(n.Name))
+	}
+	await(c.t, "the late copy to have its history", func() bool {
+		whole := slices.DeleteFunc(c.holders(kept), func(n lab.Node) bool { return len(kept(n.DataDir, "inherited-*")) < len(files) })
+		return len(whole) >= 3 && !c.finds("history_borrowed")
+	})
+}
+
 // loseKeptObjects takes an inherited object from so many copies of an account's cell, and not the same from all. One copy is refilled. All three must borrow.
 func (c *cluster) loseKeptObjects(id string, copies int) {
 	c.t.Helper()
-	var at struct{ Cell int }
-	must(0, json.Unmarshal([]byte(c.run("locate", "--json", id)), &at))
-	kept := func(dataDir, name string) []string {
-		return must(filepath.Glob(fmt.Sprintf("%s/state/%03d-*/%s", dataDir, at.Cell, name)))
-	}
-	holders := slices.DeleteFunc(must(c.Info()).Nodes, func(n lab.Node) bool { return len(kept(n.DataDir, "inherited-*")) == 0 })[:copies]
+	kept := c.kept(id)
+	holders := c.holders(kept)[:copies]
 	for _, n := range holders {
 		must(0, c.Pause(n.Name)) // No copy is to be made elsewhere meanwhile.
 	}

@@ -117,6 +117,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err := r.refuseUnfit(ctx); err != nil {
 		return nil, err
 	}
+	r.disinheritWiped()
 	var loaded [cell.Count]uint64
 	err = eachCell(ctx, r.loadsAtOnce(), func(ctx context.Context, id cell.ID) (err error) {
 		loaded[id], err = r.load(ctx, reader, id)
@@ -126,6 +127,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 		return nil, fmt.Errorf("%w\n%s, or with an earlier --at", err, unfinished)
 	}
 	err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.inherit(ctx, id, loaded[id]) })
+	inheritedAt := time.Now()
 	if err == nil {
 		err = r.awaitIndexed(ctx)
 	}
@@ -135,7 +137,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s", err, unfinished)
 	}
-	return m, r.awaitStatus(ctx)
+	return m, r.awaitStatus(ctx, inheritedAt)
 }
 
 const unfinished = "the restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on"
@@ -145,11 +147,14 @@ func (r *Restore) loadsAtOnce() int {
 	return max(min(cellsPerStore*len(r.status.Stores), int(r.MemoryBytes/memoryPerCell)), cellsAtOnce)
 }
 
-// awaitStatus waits until the controller too has heard that every cell is open.
-func (r *Restore) awaitStatus(ctx context.Context) error {
+// awaitStatus waits until the controller too has heard that every cell is open, and from each store since it began to borrow.
+// Until then its status would say that the archive can go.
+func (r *Restore) awaitStatus(ctx context.Context, inheritedAt time.Time) error {
 	for {
+		since := time.Since(inheritedAt).Milliseconds()
 		s, err := r.Cluster.Status(ctx)
-		if err != nil || !s.Restoring() {
+		outdated := func(n admin.Node) bool { return n.Role == cell.RoleStore && n.Reporting > 0 && n.AgeMillis >= since }
+		if err != nil || !s.Restoring() && (r.InheritedBytes() == 0 || !slices.ContainsFunc(s.Nodes, outdated)) {
 			return err
 		}
 		if !clock.Sleep(ctx, stepPause) {

@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -164,4 +165,23 @@ func contains(folder, text string) (found bool) {
 		return err
 	}))
 	return found
+}
+
+func TestAVolumeThatEveryPlaceHasLostStopsNoNewBackup(t *testing.T) {
+	if knownbug.Shows(t, `the cell has no snapshot`) {
+		return
+	}
+	coldTest(t, func(b *bench) {
+		h := b.newSealingHome(100)
+		b.post(300)
+		h.goCold()
+		for _, object := range must(filepath.Glob(filepath.Join(h.place, "000/*/*"))) {
+			must(0, os.Remove(object))
+		}
+		b.post(10)
+		b.rounds(20)
+		if len(b.head.Snapshots) == 0 {
+			t.Fatal("the cell has no snapshot, which holds back every cut:", b.told.Delay)
+		}
+	})
 }

@@ -97,7 +97,7 @@ func (n *Node) Meet(peer cell.NodeID, name string, theirs incarnation.Greeting) 
 }
 
 // Outsiders names the members and stores that knock with an earlier incarnation than this node's or are
-// strangers to it, and all that have a later one.
+// strangers to it, and all that have a later one. Members and stores come first, since a finding has room for few names.
 func (n *Node) Outsiders() (earlier, later []string) {
 	m, cfg := &n.membership, n.Config()
 	m.mu.Lock()
@@ -117,7 +117,13 @@ func (n *Node) Outsiders() (earlier, later []string) {
 				names = append(names, peer.Name)
 			}
 		}
-		slices.Sort(names)
+		guest := func(name string) int {
+			if _, keepsData := cfg.Topology().Named(name); keepsData {
+				return 0
+			}
+			return 1
+		}
+		slices.SortFunc(names, func(a, b string) int { return cmp.Or(guest(a)-guest(b), cmp.Compare(a, b)) })
 		return slices.Compact(names)
 	}
 	return withNames(earlier, m.stamp.Strangers), withNames(later, m.stamp.SupersededBy)

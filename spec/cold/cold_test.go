@@ -33,3 +33,27 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoredCellTakesNoOldKeyForNew(t *testing.T) {
+	reached := false
+	states, ok := explore.All(restored{}, model{}.restoreSteps, func(c restored) bool {
+		reached = reached || c.removed && c.log.inherited && !c.copies[0].kept
+		return model{}.restoredSoundly(c)
+	})
+	t.Log(states, "states")
+	if !ok || !reached {
+		t.Errorf("sound is %t, and a copy has missed the archive: %t", ok, reached)
+	}
+}
+
+func TestEachRuleOfARestoreIsNeeded(t *testing.T) {
+	for name, r := range map[string]rule{
+		"open-last": openLast, "inherit-unwiped": inheritUnwiped, "stay-bound": stayBound,
+		"index-or-refuse": indexOrRefuse, "keep-archive": keepArchive, "lend-kept": lendKept,
+	} {
+		m := model{without: r}
+		if states, ok := explore.All(restored{}, m.restoreSteps, m.restoredSoundly); ok {
+			t.Errorf("nothing goes wrong without %s in %d states", name, states)
+		}
+	}
+}

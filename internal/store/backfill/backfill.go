@@ -72,9 +72,9 @@ type Service struct {
 	// unpacking holds a token for each small snapshot that is being put on disk, and auditing for each step of a large one's
 	// audit. With one thread they are the same.
 	unpacking, auditing chan struct{}
-	// lending holds a token for each SegmentQuery that is being answered, and lent has the answers to this store's own.
+	// lending holds a token for each SegmentQuery that is being answered. loans has, by ID, a chan *msg.SegmentPart for each of this store's own.
 	lending chan struct{}
-	lent    chan *msg.SegmentPart
+	loans   sync.Map
 
 	ctx     context.Context
 	stop    context.CancelFunc
@@ -101,7 +101,6 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 		exporting: semaphore.NewWeighted(smallBytes),
 		unpacking: make(chan struct{}, maxUnpacking),
 		lending:   make(chan struct{}, maxLending),
-		lent:      make(chan *msg.SegmentPart, borrowTries),
 	}
 	s.auditing = s.unpacking
 	if threads.Most > 1 {
@@ -112,6 +111,7 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 	s.mu.paths = make(map[cell.NodeID]*path)
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.workers.Go(s.runRepairs)
+	s.workers.Go(s.runLentFetches)
 	return s
 }
 
@@ -145,7 +145,9 @@ func (s *Service) Handle(from msg.Addr, m msg.Message) *msg.Append {
 	case *msg.SegmentQuery:
 		s.lendLocked(from, m)
 	case *msg.SegmentPart:
-		sendOrDrop(s.lent, m)
+		if answer, awaited := s.loans.Load(m.ID); awaited {
+			sendOrDrop(answer.(chan *msg.SegmentPart), m)
+		}
 	case *msg.SnapshotAck:
 		if p := s.mu.paths[from.Node]; p != nil {
 			p.peerBusy.Store(m.Busy)

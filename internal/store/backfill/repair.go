@@ -70,6 +70,23 @@ func (s *Service) repairKept(id cell.ID) {
 	}
 }
 
+// runLentFetches asks the other copies for the inherited history that the archive does not give. That can take hours, so no repair waits for it.
+func (s *Service) runLentFetches() {
+	for range clock.Every(s.ctx, repairAfter) {
+		for i := range cell.Count {
+			id := cell.ID(i)
+			for _, from := range s.lenders(id) {
+				fetched := s.engine.States().FetchLent(id, func(file string) io.Reader {
+					return &loan{service: s, from: from, query: msg.SegmentQuery{Cell: id, File: file}}
+				})
+				if fetched > 0 {
+					s.log.Info("took inherited history from another copy, since the archive does not give it", "cell", id, "volumes", fetched)
+				}
+			}
+		}
+	}
+}
+
 func (s *Service) rebuildColdIndex(id cell.ID) {
 	if rebuilt, err := s.engine.States().RebuildColdIndex(id); rebuilt {
 		s.log.Info("rebuilt the index of cold keys from the places of history", "cell", id)
@@ -154,13 +171,14 @@ func (l *loan) Read(p []byte) (n int, err error) {
 func (l *loan) ask() ([]byte, error) {
 	s := l.service
 	l.query.ID = rand.Uint64()
+	answer := make(chan *msg.SegmentPart, 1)
+	s.loans.Store(l.query.ID, answer)
+	defer s.loans.Delete(l.query.ID)
 	again := time.After(0)
 	for tries := 0; ; {
 		select {
-		case part := <-s.lent:
-			if part.ID == l.query.ID {
-				return part.Data, nil
-			}
+		case part := <-answer:
+			return part.Data, nil
 		case <-again:
 			if tries == borrowTries {
 				return nil, fmt.Errorf("store %d: %w", l.from, errSilent)

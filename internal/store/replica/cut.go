@@ -41,7 +41,7 @@ type Meta struct {
 	Source string
 	// Loaded counts the changes that it has applied.
 	Loaded uint64
-	// Wiped is how far an abandoned restore has been removed.
+	// Wiped is where the removal of an abandoned restore goes on. It is empty only if the cell has never begun one.
 	Wiped []byte
 }
 

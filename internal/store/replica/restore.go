@@ -132,7 +132,7 @@ func (h *home) restoreStep(r *msg.Restore) (next Restored, changes kv.Changes, e
 	case r.Step == msg.RestoreClose && next.Closed && !ours && !next.Bound:
 		changes, err = h.wipe(&next.Meta, r.Source)
 	case !ours || r.Loaded != next.Loaded:
-	case r.Step == msg.RestoreLoad && countInherited(r.Changes, last) > 0:
+	case r.Step == msg.RestoreLoad && next.MayInherit() && countInherited(r.Changes, last) > 0:
 		changes = r.Changes
 		next.Loaded += countInherited(changes, last)
 	case r.Step == msg.RestoreLoad && !next.Bound:
@@ -144,13 +144,19 @@ func (h *home) restoreStep(r *msg.Restore) (next Restored, changes kv.Changes, e
 	return next, changes, err
 }
 
+// MayInherit is false once the cell has deleted rows. Inherited ones lie beneath all others, so those deletes would hide them.
+func (m *Meta) MayInherit() bool { return len(m.Wiped) == 0 }
+
 // wipe deletes the next keys of an abandoned restore. With the last, the cell passes to source.
 func (h *home) wipe(m *Meta, source string) (deletes kv.Changes, err error) {
 	from, n := m.Wiped, 0
 	if len(from) == 0 {
 		from = firstAppKey
 	}
-	m.Source, m.Loaded, m.Wiped = source, 0, nil
+	if m.Loaded > 0 || len(m.Wiped) > 0 {
+		m.Wiped = firstAppKey
+	}
+	m.Source, m.Loaded = source, 0
 	err = h.tx.Scan(from, endOfKeys, func(key, _ []byte) bool {
 		n++
 		if n > maxWipedKeys || len(deletes) > maxWipedBytes {

@@ -262,6 +262,22 @@ func TestAnotherRestoreFirstWipesAnAbandonedOne(t *testing.T) {
 	}
 }
 
+func TestACellThatHasDeletedRowsInheritsNone(t *testing.T) {
+	b := newBackedUp(t)
+	inherited := kv.Changes{}.Add(period.Keying{}.Row()).Add((&period.Period{Number: 1, Volume: []byte("v")}).Row())
+	b.step(msg.Restore{Step: msg.RestoreClose, Source: "idle"})
+	if now := b.step(msg.Restore{Step: msg.RestoreClose, Source: "first"}); !now.MayInherit() {
+		t.Errorf("with nothing deleted, the cell is %+v", now)
+	}
+	b.step(msg.Restore{Step: msg.RestoreLoad, Source: "first", Changes: kv.Changes{}.Add([]byte("k1"), []byte("1"))})
+	for _, source := range []string{"second", "third"} {
+		b.step(msg.Restore{Step: msg.RestoreClose, Source: source})
+		if now := b.step(msg.Restore{Step: msg.RestoreLoad, Source: source, Changes: inherited}); now.Source != source || now.Loaded > 0 || now.MayInherit() {
+			t.Errorf("the %s restore leaves %+v", source, now)
+		}
+	}
+}
+
 func TestReadThatWaitsForALeaseIsRefusedWhenARestoreClosesTheCell(t *testing.T) {
 	b := newBackedUp(t)
 	b.play(t, "cut b\nrun 450ms\nheal b\nread a")

@@ -222,6 +222,28 @@ func (c *Config) Fetch(ctx context.Context, v *Volume, k Keeper) error {
 	return k.Keep(keptName(hashOf(v.receipt(false))), v.receipt(false))
 }
 
+// FetchLent takes from another copy's folder the objects of a volume that this one lacks. Fetch and Adopt then need no origin.
+func (c *Config) FetchLent(ctx context.Context, v *Volume, k Keeper, lent func(file string) io.Reader) error {
+	take := func(o object) error {
+		if c.hasKept(o.hash) {
+			return nil
+		}
+		data, err := ReadKept(keptName(o.hash), lent(keptName(o.hash)))
+		if err != nil {
+			return err
+		}
+		return cmp.Or(k.Keep(keptName(o.hash), data), k.Rest(o.size))
+	}
+	if err := take(v.manifest); err != nil {
+		return err
+	}
+	r, err := c.openVolume(ctx, v)
+	for i := 0; err == nil && i < len(r.parts); i++ {
+		err = take(r.parts[i].object)
+	}
+	return err
+}
+
 func (r *reader) fetchIntoFolder(ctx context.Context, k Keeper, whole bool) error {
 	for _, p := range r.objects() {
 		if r.hasKept(p.hash) {

@@ -143,6 +143,30 @@ func (s *State) fetchAll(p *periods) (err error) {
 	return err
 }
 
+// FetchLent does nothing unless a copy has failed to index or fetch its inherited volumes. It may have been down while the
+// others fetched theirs, and the archive removed since. So it takes them from one of those, as far as that has them, and returns how many.
+func (f *Folder) FetchLent(id cell.ID, lent func(file string) io.Reader) (fetched int) {
+	s := f.Current(id)
+	p := s.appliedPeriods()
+	unindexed := s.segments().Adopted() < p.inherited && s.adoption.failure.Load() != nil
+	if !unindexed && s.fetching.failure.Load() == nil || !s.Sound() || !s.use() {
+		return 0
+	}
+	defer s.users.Done()
+	s.fetching.Lock()
+	defer s.fetching.Unlock()
+	defer s.measureKept()
+	c, _ := s.reachingPlaces(p) // A read that lacks its key says so.
+	volumes := slices.DeleteFunc(p.borrowed(), c.HasFetched)
+	for _, i := range rand.Perm(len(volumes)) {
+		if c.FetchLent(f.ctx, volumes[i], keeper{s}, lent) != nil {
+			break // Status has the archive's failure, and the keeper reports the disk's.
+		}
+		fetched++
+	}
+	return fetched
+}
+
 // countFetched reads the receipts. A state does so as it opens, or each start and refill would seem to need the backup again.
 func (s *State) countFetched(p *periods) {
 	c, bytes := s.coldConfig(p), int64(0)
