@@ -49,15 +49,16 @@ So after a failure every place must take an empty probe first, and a cell whose 
 ## Audits without a cursor
 
 Each volume has a moment in every interval, by a hash of its name. So a move or a restart begins nothing again, and no progress is stored.
-A new place needs the opposite: all at once, and a word when it is done. That word is a **mark,** an empty object that is named for a volume and the list of places.
+A new place needs the opposite: all at once, and a word when it is done. That word is a **mark,** an empty object in each place, which is named for a volume.
 
-At first only a cell's first volume had one, since each later one "is built into them all". An operator who trusted `status` could then remove the only places that had a volume, in three ways:
+At first only a cell's first volume had one, named for the whole list of places too, since each later one is built into them all. So removing a place had all history read again. And an operator who trusted `status` could remove the only places that had a volume, in three ways:
 
 - The cell fails over to a store that has yet to get the new list, which builds into the old. The mark still stands.
 - The list changes and changes back.
 - The search for marks ran between routine audits, which can take hours. Until then `status` found nothing.
 
 Now a mark covers its volume and all before it, and the builder makes the next only if it finds the last. `status` counts each home whose last volume is not known to be marked, so it errs for a second after a move, on the safe side. A fill also resumes.
+With `local` at a second, such a fill never caught up with the builder, since it audited what had been built meanwhile. Those volumes now get a mark that speaks only for themselves.
 Putting the list in the volume's row would have saved the objects, but a place that is emptied would not have shown.
 
 ## Measured

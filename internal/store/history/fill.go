@@ -3,12 +3,9 @@ package history
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"path"
 	"sort"
+	"strings"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
@@ -16,16 +13,20 @@ import (
 )
 
 // A place that is new lacks a cell's volumes, and so does one that the builder's store had yet to be told of. The cell's home fills
-// it by auditing them. A mark is an empty object in each of a set of places, which says that all have had a volume and those before it.
+// it by auditing them. A mark is an empty object in a place, which says that it has had a volume and those before it.
 // An operator removes the old places on this word, so a cell counts as unfilled whenever its last volume is not known to be marked.
 
 // markOf returns the name of a volume's mark.
-func (s *placeSet) markOf(v *cold.Volume) string {
-	return fmt.Sprintf("%s/.filled-%016x", path.Dir(v.Folder()), xxhash.Sum64String(v.Folder()+s.name))
-}
+func markOf(v *cold.Volume) string { return strings.Replace(v.Folder(), "/", "/.filled-", 1) }
 
-// marks has the names of those of a cell that are known to be there: the last that was found or filled, and that of the last build.
-type marks struct{ found, built string }
+// loneMarkOf returns the name of a mark that says nothing of earlier volumes. It spares a fill those that are built meanwhile, with which it might never catch up.
+func loneMarkOf(v *cold.Volume) string { return markOf(v) + "-alone" }
+
+// marks has the names of those of a cell that all of some places are known to have: the last that was found, and that of the last build.
+type marks struct {
+	places       *placeSet
+	found, built string
+}
 
 // tended returns the places and the volumes of a cell that this store is to fill and audit, or no volumes.
 func (s *Service) tended(id cell.ID) (*placeSet, []*cold.Volume) {
@@ -43,8 +44,8 @@ func (s *Service) isUnfilled(id cell.ID) bool {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	last := places.markOf(volumes[len(volumes)-1])
-	return last != s.marks[id].found && last != s.marks[id].built
+	m, last := s.marks[id], markOf(volumes[len(volumes)-1])
+	return m.places != places || last != m.found && last != m.built
 }
 
 func (s *Service) setMarks(id cell.ID, m marks) {
@@ -53,14 +54,16 @@ func (s *Service) setMarks(id cell.ID, m marks) {
 	s.marks[id] = m
 }
 
-// markBuilt marks a volume that has just been built, if the one before is marked. After a failure it is audited soon.
+// markBuilt marks a volume that has just been built. After a failure it is audited soon.
 func (s *Service) markBuilt(ctx context.Context, id cell.ID, places *placeSet, i int, v *cold.Volume) {
-	m, follows := marks{built: places.markOf(v)}, i == 0
+	m, follows := marks{places: places, built: markOf(v)}, i == 0
 	if earlier := s.volumes(id); 0 < i && i <= len(earlier) {
-		m.found = places.markOf(earlier[i-1]) // That is the last until this one is named.
+		m.found = markOf(earlier[i-1]) // That is the last until this one is named.
 		follows, _ = places.haveAll(ctx, m.found)
 	}
-	if follows && places.putEverywhere(ctx, m.built) == nil {
+	if !follows {
+		_ = places.putEverywhere(ctx, loneMarkOf(v))
+	} else if places.putEverywhere(ctx, m.built) == nil {
 		s.setMarks(id, m)
 	}
 }
@@ -88,9 +91,9 @@ func (s *Service) runFills(ctx context.Context) {
 func (s *Service) findMark(ctx context.Context, id cell.ID) {
 	var m marks
 	if places, volumes := s.tended(id); len(volumes) > 0 && !places.anyDown() {
-		last := places.markOf(volumes[len(volumes)-1])
+		last := markOf(volumes[len(volumes)-1])
 		if found, _ := places.haveAll(ctx, last); found { // The probes report a place's error.
-			m.found = last
+			m = marks{places: places, found: last}
 		}
 	}
 	s.setMarks(id, m)
@@ -107,14 +110,15 @@ func (s *Service) fill(ctx context.Context, id cell.ID) {
 	}
 	var failure error
 	first := sort.Search(len(volumes), func(i int) bool {
-		found, err := places.haveAll(ctx, places.markOf(volumes[i]))
+		found, err := places.haveAll(ctx, markOf(volumes[i]))
 		failure = cmp.Or(failure, err)
 		return !found
 	})
 	for i, whole := first, true; i < len(volumes) && failure == nil && goesOn(); i++ {
-		whole = s.audit(ctx, id, i, volumes[i], urgentRest) && whole && goesOn()
+		built, _ := places.haveAll(ctx, loneMarkOf(volumes[i]))
+		whole = (built || s.audit(ctx, id, i, volumes[i], urgentRest)) && whole && goesOn()
 		if whole {
-			failure = places.putEverywhere(ctx, places.markOf(volumes[i]))
+			failure = places.putEverywhere(ctx, markOf(volumes[i]))
 		}
 	}
 	s.findMark(ctx, id)

@@ -3,11 +3,14 @@ package history
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -52,8 +55,7 @@ type Places struct {
 // placeSet is the places of the cells that share a setting.
 type placeSet struct {
 	*cold.Places
-	name string
-	all  []*place
+	all []*place
 	// writable says that each has taken an object since the last build that failed. It is the builder's.
 	writable bool
 }
@@ -93,7 +95,7 @@ func (p *Places) setOf(id cell.ID) *placeSet {
 	if p.sets[name] != nil {
 		return p.sets[name]
 	}
-	set := &placeSet{name: name}
+	set := new(placeSet)
 	var all []cold.Place
 	for _, url := range h.At {
 		if p.byURL[url] == nil {
@@ -123,7 +125,7 @@ func (s *placeSet) putEverywhere(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	for _, p := range s.all {
-		if err := p.Put(ctx, name, nil); err != nil {
+		if err := p.Put(ctx, p.own(name), nil); err != nil {
 			return err
 		}
 	}
@@ -133,7 +135,7 @@ func (s *placeSet) putEverywhere(ctx context.Context, name string) error {
 // haveAll reports whether every place has an empty object.
 func (s *placeSet) haveAll(ctx context.Context, name string) (bool, error) {
 	for _, p := range s.all {
-		if found, err := p.has(ctx, name); !found {
+		if found, err := p.has(ctx, p.own(name)); !found {
 			return false, err
 		}
 	}
@@ -152,6 +154,11 @@ type place struct {
 	failingSince time.Time
 	answeredAt   time.Time
 	tryingUntil  time.Time
+}
+
+// own returns its name for an empty object. What that says of it need not be true of a place to which it is being copied.
+func (p *place) own(name string) string {
+	return fmt.Sprintf("%s-%016x", name, xxhash.Sum64String(p.url))
 }
 
 // whyDown returns nil unless it is.

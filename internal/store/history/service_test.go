@@ -261,6 +261,11 @@ func TestANewPlaceIsUnfilledUntilEveryVolumeHasPassed(t *testing.T) {
 				t.Errorf("it has %+v, and the place has %s", h, names)
 			}
 		})
+		set(r, &r.auditErr, cold.ErrUnavailable)
+		set(r, &r.cluster, configure(t, "file:///b", "file:///c"))
+		if h := r.pass(2 * time.Second); h.Unfilled != 0 {
+			t.Errorf("with a place removed, the others are filled again: %+v", h)
+		}
 	})
 }
 
@@ -309,6 +314,22 @@ func TestAVolumeThatWasBuiltIntoOtherPlacesLeavesThemUnfilled(t *testing.T) {
 		set(r, &r.auditErr, nil)
 		if h := r.pass(10 * time.Second); h.Unfilled != 0 {
 			t.Errorf("once that has passed it has %+v", h)
+		}
+	})
+}
+
+func TestAFillAuditsNoVolumeThatWasBuiltDuringIt(t *testing.T) {
+	later := emptyVolume(t)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.pass(5 * time.Second)
+		set(r, &r.cluster, configure(t, "file:///b", "file:///c"))
+		before := get(r, &r.audits)
+		r.markBuilt(t.Context(), 0, r.Places.setOf(0), 1, later)
+		set(r, &r.later, []*cold.Volume{later})
+		r.fill(t.Context(), 0)
+		if h := r.Health(); h.Unfilled != 0 || get(r, &r.audits) != before+1 {
+			t.Errorf("after %d audits it has %+v", get(r, &r.audits)-before, h)
 		}
 	})
 }
