@@ -59,7 +59,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Changing sites in a running cluster](changing-sites.md)
 - [Regions](regions.md)
 - [Reads at any member of the commit set](reads-at-any-member.md)
-- [Two standbys, and moves that widen and then switch](two-standbys.md) (modelled, not built)
+- [Two standbys, and moves that widen and then switch](two-standbys.md) (the first is built)
 
 ## Storage and copying
 

@@ -1,6 +1,6 @@
 # Reads at any member of the commit set
 
-**Built for pairs, and modelled for three members too.** [The model](../spec/README.md#reads-at-any-member) has 19 rules, each with a mutant.
+**Built for pairs, and for [three members](two-standbys.md#what-was-built).** [The model](../spec/README.md#reads-at-any-member) has 19 rules, each with a mutant.
 
 ## The problem
 

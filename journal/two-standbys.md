@@ -1,8 +1,7 @@
 # Two standbys, and moves that widen and then switch
 
-**Modelled, and not built.** The product has one standby, and its planned moves seal first and fall back on joint service.
-The rules below are in [the model](../spec/README.md#not-built-two-standbys-and-widening), each with a mutant. The conclusion is to build two standbys, with [a simpler move](#a-simpler-move) than widening.
-It changes the commit path, so it waits until the [storms on one machine](../docs/results.md#storms) all meet their aims.
+**Two standbys are [built](#what-was-built). Moves that widen and then switch are only modelled:** planned moves still seal first, and fall back on joint service.
+The rules below are in [the model](../spec/README.md#two-standbys-and-widening), each with a mutant.
 
 ## The problem
 
@@ -56,7 +55,7 @@ These were foreseen, and the mutants confirm them:
 | `switch-unpromoted` | Until a member of the next set hears of the switch, the old home commits. If the switch is the promotion, those are stale writes. |
 | `restart-waits`, `outsider-waits` | Today, if all members have restarted, the home is one of them, so its lease is gone. After a switch the old home is no member, and may still read. The code already keeps the first of these rules. |
 
-`go test ./spec -run EachRule -v`, with `CELLGATE_LONG=1`, runs them all. `spec/unbuilt_test.go` has the bounds that print each trace.
+`go test ./spec -run EachRule -v`, with `CELLGATE_LONG=1`, runs them all. `spec/set_test.go` has the bounds that print each trace.
 
 ## Options
 
@@ -132,16 +131,35 @@ Joint service takes one more rule to trim and feed a spare: the old set must hav
 - **Every state of a move and a failover together,** or of two leaps. Searches from openings and walks cover those. Walks are weak on a long chain of faults: 3,000 passed with a lost write in the rules of leaps, which a search from an opening then showed in ten steps.
 - More than three followers at once, so a set of three brings in one store at a time.
 
-## A plan for building it
+## What was built
 
-Step 1 comes first, and the others can go side by side. Nothing can be reached until the planner picks a second standby. Packages are under `internal`, and those of the controller under `controller/failover`.
+A record has an optional second standby, and the rules and the home loop over the members. The model needed no new rule, since its plans could already pick either size at any time.
+A released node drops a field that it does not know and passes the record on, so a home would commit on two disks while the controller trusts a third. The setting therefore waits for the cluster's version.
 
-| Step | Changes |
-|---|---|
-| 1. Types | Records are compared whole, so they take no slice. `Record`, `Plan`, `Route`, `HomeReport` and `Event` gain `Second`, and the first two a `Set`. `CodeRecord` has a new flag for it. Under the setting, a target's spare means its second standby. |
-| 2. Stores | `home.standby` becomes a list, each with its lease. `flush`, `confirmed` and `ready` take the least. A dispute names its sender. Joint service takes all of both sets. |
-| 3. Rules and failovers | `rules` and `health` loop over the set. `bestPlan` adds a second standby if a sound one exists, and `NextSpare` keeps the whole copy that drops out. |
-| 4. The planner and users | A short `step` for sets of three, which brings a store in as a fourth copy. The setting, the status, a finding for a cell on two sites, and `checkStamp`. |
-| 5. Moves and tests | Joint service at once, the drain, and trimming, with the marker kept in `Copy`. The simulator draws the setting and spoils two disks. Drills of all ten pairs. |
+| Question | Chosen | Passed over |
+|---|---|---|
+| How a set changes size | An ordinary plan, with joint service if the controller is lost | Widening: 25 more rules, to save a pause of about one write |
+| What a failover plans | Always a pair. Only a new cluster's first plan has three | A third at once: each lost site would give three cells in five a tail, and a plan that waits for a doubtful store fails more often |
+| Where the second standby is | Its own field. The planner sees it as the placement's third store | A flag on the spare. That is less code, but each drain or move for balance would have put the cell on two sites while it copied |
+| What a home reports | The worse of each figure, and which standby is slower | A report for each: every verdict on a path would have needed a loop, and the slower is the one to blame |
+| An evacuated site | Leaves the set, like a lost one | Copying three cells in five elsewhere, for a short maintenance |
 
-**A released node drops a field that it does not know, and passes the record on.** A home would then commit on two disks while the controller trusts a third. So no set of three may be planned until every member and store has the configuration that asks for it.
+**The price of planning a pair is time on two sites.** After two sites returned, all 256 cells were on three again in about 30 s, at the pace of an operator's moves. That is also what follows a power cut.
+A site that has been cut off again and again sits out its probation first: the ninth loss in `two-sites-cut` waited 190 s. Widening onto it sooner would give each of its flaps to every caller.
+
+`cellgate bench` with the reference mix, 100,000 accounts and HTTP/2, on 32 AMD EPYC vCPUs, alternately with 5f074069 and three times each. Every run passed the check.
+
+| At 20,000/s | Before | One standby | Two |
+|---|---|---|---|
+| Reads, median; p99, ms | 38.6; 98.7 | 38.2 to 38.6; 98.7 | **10.6 to 10.9**; 97.7 to 98.7 |
+| Writes, median; p99, ms | 117 to 118; 201 | 117 to 118; 201 | 129 to 131; 203 |
+| Outage of the leader's site, s | 0.42, 0.43, 0.47 | 0.43, 0.44, 0.44 | 0.44, 0.43, 0.47 |
+| Server CPU a request, µs | 167, 166, 174 | 170, 159, 166 | 175, 174, 164 |
+
+Three reads in five are now local, so the median lies in the slow end of those, which is the stores' rounds. A write waits for the farther of two standbys, and the planner does not choose near ones. The mean and the bytes between sites were not measured.
+
+**Two sites.** In the simulator (`BenchmarkTwoSites`) no cell closes. The outage is 0.60 s at the median and 0.64 at most if both go at once, and 0.54 and 0.88 if they go 0.25 s apart.
+On real processes, two drills at a time on four busy cores, writes resumed within 0.6 to 1.5 s of the second loss in 29 of 30 trials, and within 2.8 s in one. The backup took a cut about 1.2 s later.
+
+**What the model did not show.** Two callers of "both of the pair" lay outside it, and were found by reading. A gateway refused an unknown epoch on the word of two members, though the third alone can be a log source.
+And `cell lost` called its list whole once two restarted members had shown their logs.

@@ -90,7 +90,7 @@ func parse(args []string) (Config, error) {
 	f.BoolVar(&c.rivals, "rivals", false, "it may then have a proposal that was never committed")
 	f.IntVar(&c.forces, "forces", 0, "forced plans, which are never promoted")
 	f.BoolVar(&c.cuts, "cuts", false, "let a home give a standstill for a cut of the backup")
-	f.IntVar(&c.standbys, "standbys", 1, "the most standbys that a cell may have, 1 or 2 (2 is not built)")
+	f.IntVar(&c.standbys, "standbys", 1, "the most standbys that a cell may have, 1 or 2")
 	f.BoolVar(&c.narrow, "narrow", false, "start on one standby, however many are allowed")
 	f.IntVar(&c.moves, "moves", 0, "planned moves that widen and then switch (not built)")
 	from := f.String("from", "", "start after an opening: "+strings.Join(slices.Sorted(maps.Keys(openings)), " "))

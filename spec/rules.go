@@ -84,7 +84,7 @@ const (
 	cutBacked
 	cutPassed
 
-	// The rules from here on are not built. These are for two standbys,
+	// These are for two standbys,
 	eachAck
 	eachLease
 	eachMarker

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// A cell's commit set is its home and its standbys. The product has one standby, and calls the set a pair.
-// A second one, with -standbys 2, is NOT BUILT: see journal/two-standbys.md.
+// A cell's commit set is its home and its standbys. The product calls it a pair,
+// even if there is a second standby, as with -standbys 2.
 //
 // The setting has no state here. Any plan or move may pick either size, which includes opening on
 // two sites after a loss, widening later, and every order in which members could learn of a new setting.

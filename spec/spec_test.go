@@ -206,7 +206,7 @@ var removals = []removal{
 func TestEachRuleIsNeeded(t *testing.T) {
 	long.Test(t)
 	tested := []string{"wipe-both", "old-both"}
-	for _, r := range slices.Concat(removals, unbuiltRemovals) {
+	for _, r := range slices.Concat(removals, setRemovals) {
 		tested = append(tested, r.rule)
 		t.Run(r.rule, func(t *testing.T) { expect(t, "-x "+r.rule+" -only "+r.breaks+" "+r.bounds, r.breaks, r.slow) })
 	}

@@ -114,6 +114,11 @@ groups:
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} cells have no ready spare"}
+      - alert: CellgateCellsOnTwoSites
+        expr: max(cellgate_controller_cells_on_two_sites and on (instance) cellgate_controller_leading == 1) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} cells have one standby in place of two"}
       - alert: CellgateStandbyLag
         expr: max(cellgate_controller_lag_seconds{follower="standby"} and on (instance) cellgate_controller_leading == 1) > 1
         for: 5m

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -79,7 +80,7 @@ func printCell(w io.Writer, c admin.Cell) {
 		behind := fmt.Sprintf("%d entries and %d ms behind", lag.Entries, lag.Millis)
 		fmt.Fprintf(w, "%s\t%s%s\n", title, cmp.Or(store, "none"), note(store != "" && c.State.Active(), behind))
 	}
-	follower("Standby", c.StandbyStore, c.StandbyLag)
+	follower("Standby", strings.Join(c.MemberStores()[1:], " and "), c.StandbyLag)
 	follower("Spare", c.SpareStore, c.SpareLag)
 	fmt.Fprintf(w, "Load\t%d units of work and %d log entries a second\n", c.Work, c.EntriesPerSecond)
 	if c.Wait != "" {

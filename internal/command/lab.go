@@ -103,6 +103,7 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 	flags.IntVar(&options.Routers, "routers", 0, "run `N` routers in each site (default none)")
 	flags.IntVar(&options.GatewaysPerHost, "gateways-per-host", 0, "with --routers, give each `N` gateways a further router, as on one host")
 	flags.BoolVar(&options.HTTPS, "https", false, "have a new lab serve its APIs with TLS, as a real cluster does")
+	flags.IntVar(&options.Standbys, "standbys", 0, "how many standbys each write waits for, 1 or 2; a running lab can change it (default 1)")
 	flags.DurationVar(&options.HistoryLocal, "history-local", 0, "with --history-at, keep history on the stores for this `long`, at least 1s (default 720h)")
 	flags.StringArrayVar(&options.HistoryAt, "history-at", nil, "move older history to this `URL`, file:///FOLDER or s3://BUCKET/PREFIX; repeat it for more places")
 	flags.StringVar(&options.ArchiveKey, "archive-key", "", "encrypt the backup and cold history with the keys in this `file`")
@@ -113,6 +114,8 @@ func AddLabShape(cmd *cobra.Command) func() (lab.Options, error) {
 			return options, LabError(lab.CheckSites(options.Sites))
 		case flags.Changed("stores") && options.Stores < 1, flags.Changed("gateways") && options.Gateways < 1:
 			return options, exitError{exitUsage, errors.New("a site needs at least one store and one gateway")}
+		case flags.Changed("standbys") && options.Standbys != 1 && options.Standbys != 2:
+			return options, exitError{exitUsage, errors.New("--standbys must be 1 or 2")}
 		case options.DelayScale < 0:
 			return options, exitError{exitUsage, errors.New("--delay-scale must not be negative")}
 		case flags.Changed("history-local") && options.HistoryLocal == 0:

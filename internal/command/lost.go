@@ -101,7 +101,7 @@ func printUnshown(w io.Writer, f verify.Force) {
 		fmt.Fprintln(w, "  neither of the old pair has come back with its log, so more may be lost")
 	}
 	if f.PairUnverified {
-		fmt.Fprintln(w, "  only one of the old pair has shown its log, and it had restarted, so the list is whole only if its disk was")
+		fmt.Fprintln(w, "  not all of the old pair have shown their logs, and those that did had restarted, so the list is whole only if their disks were")
 	}
 }
 

@@ -111,9 +111,14 @@ func describeCells(s *admin.Status) string {
 			parts = append(parts, fmt.Sprintf("%d %s", n, state))
 		}
 	}
-	protected, lagMillis := 0, int64(0)
+	protected, onThree, onTwo, lagMillis := 0, 0, 0, int64(0)
 	for _, c := range s.Cells {
-		if c.Protected {
+		if c.OnTwoSites {
+			onTwo++
+		}
+		if len(c.Standbys) > 1 {
+			onThree++
+		} else if c.Protected {
 			protected++
 		}
 		lagMillis = max(lagMillis, c.StandbyLag.Millis)
@@ -121,7 +126,11 @@ func describeCells(s *admin.Status) string {
 	if n := s.Closed(); n > 0 {
 		parts[len(parts)-1] += fmt.Sprintf("; %d TAKE NO WRITES", n)
 	}
-	return fmt.Sprintf("%s; %d with a ready spare; worst standby lag %d ms", strings.Join(parts, ", "), protected, lagMillis)
+	copies := fmt.Sprint(protected, " with a ready spare")
+	if onThree+onTwo > 0 {
+		copies = fmt.Sprintf("%d on three sites, %d on two in place of three, %s", onThree, onTwo, copies)
+	}
+	return fmt.Sprintf("%s; %s; worst standby lag %d ms", strings.Join(parts, ", "), copies, lagMillis)
 }
 
 func printRegions(w io.Writer, s *admin.Status) {

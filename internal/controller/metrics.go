@@ -87,15 +87,17 @@ func (g gauges) cells(s *admin.Status) {
 	for state := cell.Serving; state <= cell.Open; state++ {
 		g.set("cells", "Cells in each state.", float64(s.Count(state)), prometheus.Labels{"state": state.String()})
 	}
-	var stuck, unsettled, unprotected, standbyLag, spareLag float64
+	var stuck, unsettled, unprotected, onTwoSites, standbyLag, spareLag float64
 	for _, c := range s.Cells {
 		stuck, unsettled, unprotected = stuck+one(c.Stuck), unsettled+one(!c.Settled), unprotected+one(!c.Protected)
+		onTwoSites += one(c.OnTwoSites)
 		standbyLag, spareLag = max(standbyLag, float64(c.StandbyLag.Millis)/1000), max(spareLag, float64(c.SpareLag.Millis)/1000)
 	}
 	g.set("cells_closed", "Cells that take no writes.", float64(s.Closed()), nil)
 	g.set("cells_stuck", "Cells that cannot safely reopen.", stuck, nil)
 	g.set("cells_unsettled", "Cells that are not serving where they belong.", unsettled, nil)
 	g.set("cells_unprotected", "Cells without a spare that is ready to take over.", unprotected, nil)
+	g.set("cells_on_two_sites", "Cells that are to have two standbys, and have one.", onTwoSites, nil)
 	for follower, lag := range map[string]float64{"standby": standbyLag, "spare": spareLag} {
 		g.set("lag_seconds", "The worst apply lag among the cells.", lag, prometheus.Labels{"follower": follower})
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
@@ -120,6 +121,12 @@ func (v view) cell(id cell.ID) admin.Cell {
 		HomeStore: v.node(r.Home.Store), StandbyStore: v.node(r.Standby.Store), SpareStore: v.node(r.Spare),
 		Copies: make([]admin.Copy, len(known.Copies)),
 	}
+	c.Standbys, c.StandbyStores, c.OnTwoSites = []string{}, []string{}, known.LacksSecond
+	for _, p := range r.Standbys() {
+		if p.Store != 0 {
+			c.Standbys, c.StandbyStores = append(c.Standbys, v.SiteNameOf(p.Store)), append(c.StandbyStores, v.node(p.Store))
+		}
+	}
 	c.Unconfirmed, c.FillingSpare = v.member.State().Unconfirmed(id), known.FillingSpare
 	c.Work, c.EntriesPerSecond = known.Usage.Answers+known.Usage.Received, known.Usage.Entries
 	c.Pinned = v.member.State().Pinned(id)
@@ -135,14 +142,14 @@ func (v view) cell(id cell.ID) admin.Cell {
 		}
 	}
 	if known.PairBroken && c.Reason == "" {
-		c.Reason = c.StandbyStore + " does not acknowledge the writes of " + c.HomeStore
+		c.Reason = strings.Join(c.StandbyStores, " or ") + " does not acknowledge the writes of " + c.HomeStore
 	}
 	if h := known.Home; h != nil {
 		c.StandbyLag, c.SpareLag = lag(h.Standby), lag(h.Spare)
 		c.StandbyLag.Entries += h.Uncommitted.Entries
 		c.StandbyLag.Millis = max(c.StandbyLag.Millis, h.Uncommitted.Age.Milliseconds())
 		c.Restoring = h.Restoring
-		c.Protected = h.Spare.Current && !v.down(r.Spare)
+		c.Protected = h.Spare.Current && !v.down(r.Spare) || r.HasSecond() && h.Standby.Current && !v.down(r.Second.Store)
 	}
 	for i, held := range known.Copies {
 		report := held.Report
@@ -150,7 +157,7 @@ func (v view) cell(id cell.ID) admin.Cell {
 		c.Copies[i] = admin.Copy{
 			Store: v.node(held.Store), Site: v.SiteNameOf(held.Store), Role: role(r, held.Store),
 			Epoch: report.Epoch, Last: report.Last, Applied: report.Applied, Complete: report.Complete,
-			Verified: proc == r.Home || proc == r.Standby, AgeMillis: held.Age.Milliseconds(), Fetched: report.Fetched,
+			Verified: r.Has(proc), AgeMillis: held.Age.Milliseconds(), Fetched: report.Fetched,
 		}
 	}
 	return c
@@ -166,8 +173,8 @@ func lag(f msg.Follower) admin.Lag {
 
 // role names a store's part. A plan's parts come first, as the more telling.
 func role(r cell.Record, store cell.NodeID) string {
-	parts := []cell.NodeID{r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Source.Store, r.Home.Store, r.Standby.Store, r.Spare, store}
-	return []string{"next_home", "next_standby", "witness", "home", "standby", "spare", "none"}[slices.Index(parts, store)]
+	parts := []cell.NodeID{r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Second.Store, r.Plan.Source.Store, r.Home.Store, r.Standby.Store, r.Second.Store, r.Spare, store}
+	return []string{"next_home", "next_standby", "next_standby", "witness", "home", "standby", "standby", "spare", "none"}[slices.Index(parts, store)]
 }
 
 func (v view) sitesAndStores(leads bool) ([]admin.Site, []admin.Store) {
@@ -223,7 +230,7 @@ func addLoad(load *admin.Load, records []cell.Record, store cell.NodeID) {
 		switch r := &records[i]; store {
 		case r.Home.Store:
 			load.Homes++
-		case r.Standby.Store:
+		case r.Standby.Store, r.Second.Store:
 			load.Standbys++
 		case r.Spare:
 			load.Spares++
@@ -280,7 +287,7 @@ func operations(s *admin.Status) []admin.Operation {
 	astray := 0
 	for _, c := range s.Cells {
 		if c.State.Active() && !c.Settled && c.Wait != failover.WaitStore &&
-			c.Wanted != (admin.Placement{Home: c.HomeStore, Standby: c.StandbyStore, Spare: c.SpareStore}) {
+			c.Wanted != (admin.Placement{Home: c.HomeStore, Standby: c.StandbyStore, Spare: c.ThirdStore()}) {
 			astray++
 		}
 	}

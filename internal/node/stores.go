@@ -30,7 +30,7 @@ func (n *Node) storesInUse(next *config.Cluster) []config.Node {
 	named := make(map[cell.NodeID]bool)
 	for id := range cell.Count {
 		r := (*route)(cell.ID(id))
-		named[r.Home], named[r.Standby], named[r.Spare], named[r.NextHome] = true, true, true, true
+		named[r.Home], named[r.Standby], named[r.Second], named[r.Spare], named[r.NextHome] = true, true, true, true, true
 	}
 	var kept []config.Node
 	for _, store := range dropped {

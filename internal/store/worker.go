@@ -321,7 +321,7 @@ func (w *worker) Learned(r cell.Record) {
 	case r.Home.Store == w.self.Store:
 		states.Expect(r.Cell, state.ReadNow)
 	case r.State != cell.Serving:
-	case r.Standby.Store == w.self.Store:
+	case r.HasStore(w.self.Store):
 		states.Expect(r.Cell, state.ReadLater)
 	case r.Spare == w.self.Store:
 		states.Expect(r.Cell, state.ReadMaybe)

@@ -28,7 +28,7 @@ type Force struct {
 	Searched uint64 `json:"searched"`
 	// PairUnheard says that the force gave up the old pair's logs, and that neither has come back. They may have had more.
 	PairUnheard bool `json:"pair_unheard"`
-	// PairUnverified says that only one has, which had restarted. Its disk may have been an old one.
+	// PairUnverified says that not all have, and those that have had restarted. Their disks may have been old ones.
 	PairUnverified bool `json:"pair_unverified"`
 	// Unsearched says why a store's state could not be searched for the writes of its trimmed entries.
 	Unsearched map[string]string `json:"unsearched,omitempty"`
@@ -143,16 +143,19 @@ func (f *Force) hearPair(c *admin.Cell, held [][]audit.Loss) {
 		force, _ := lostTo(c, loss)
 		return loss.Cell == f.Cell && force == f.Force
 	}
-	heard, verified := 0, false
+	heard, members, verified := 0, 2, false
 	for _, losses := range held {
 		i := slices.IndexFunc(losses, func(loss audit.Loss) bool {
 			return concerns(loss) && !loss.Unpaired && cmp.Or(loss.Pair, f.pair) == f.pair
 		})
 		if i >= 0 {
 			heard, verified = heard+1, verified || !losses[i].Restarted
+			if losses[i].OfThree {
+				members = 3
+			}
 		}
 	}
-	f.PairUnheard, f.PairUnverified = heard == 0, heard == 1 && !verified
+	f.PairUnheard, f.PairUnverified = heard == 0, heard > 0 && heard < members && !verified
 }
 
 // lostTo returns the force by which to judge what a store has set aside. The next pair of a

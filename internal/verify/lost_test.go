@@ -64,6 +64,10 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 	loss := func(last cell.Position, unpaired bool, rowless ...audit.Run) []audit.Loss {
 		return []audit.Loss{{Force: force, Last: cell.Mark{Epoch: 5, Position: last}, Unpaired: unpaired, Rowless: rowless}}
 	}
+	ofThree := func(losses []audit.Loss) []audit.Loss {
+		losses[0].OfThree = true
+		return losses
+	}
 	restarted := func(losses []audit.Loss) []audit.Loss {
 		losses[0].Restarted = true
 		return losses
@@ -77,18 +81,19 @@ func TestAListIsCompleteOnlyIfNothingShowsMore(t *testing.T) {
 		a, b    []audit.Loss
 		want    string
 	}{
-		"one of the pair's own logs was kept":  {nil, nil, nil, "true: 0 0 false"},
-		"the pair's disks are gone":            {new(cell.Position(60)), nil, nil, "false: 57 0 true"},
-		"and nobody knows that they had more":  {new(cell.Position(3)), nil, nil, "false: 0 0 true"},
-		"only a spare has come back":           {new(cell.Position(5)), loss(5, true), nil, "false: 0 0 true"},
-		"one of the pair is on an old disk":    {new(cell.Position(8)), loss(5, false), nil, "false: 3 0 false"},
-		"one of the pair has it all":           {new(cell.Position(8)), loss(5, true), loss(9, false), "true: 0 0 false"},
-		"one of the pair had nothing more":     {new(cell.Position(3)), loss(3, false), nil, "true: 0 0 false"},
-		"one of an earlier pair has come back": {new(cell.Position(0)), of(2, loss(3, false)), of(7, loss(3, true)), "false: 0 0 true"},
-		"one of the last pair has come back":   {new(cell.Position(0)), of(7, loss(3, false)), of(7, loss(3, true)), "true: 0 0 false"},
-		"the one that is back had restarted":   {new(cell.Position(3)), restarted(loss(3, false)), nil, "false: 0 0 false"},
-		"both are back, and had restarted":     {new(cell.Position(3)), restarted(loss(3, false)), restarted(loss(3, false)), "true: 0 0 false"},
-		"two hold entries that changed no row": {nil, loss(6, false, audit.Run{After: 3, Last: 5}), loss(6, false, audit.Run{After: 4, Last: 6}), "false: 0 3 false"},
+		"one of the pair's own logs was kept":      {nil, nil, nil, "true: 0 0 false"},
+		"the pair's disks are gone":                {new(cell.Position(60)), nil, nil, "false: 57 0 true"},
+		"and nobody knows that they had more":      {new(cell.Position(3)), nil, nil, "false: 0 0 true"},
+		"only a spare has come back":               {new(cell.Position(5)), loss(5, true), nil, "false: 0 0 true"},
+		"one of the pair is on an old disk":        {new(cell.Position(8)), loss(5, false), nil, "false: 3 0 false"},
+		"one of the pair has it all":               {new(cell.Position(8)), loss(5, true), loss(9, false), "true: 0 0 false"},
+		"one of the pair had nothing more":         {new(cell.Position(3)), loss(3, false), nil, "true: 0 0 false"},
+		"one of an earlier pair has come back":     {new(cell.Position(0)), of(2, loss(3, false)), of(7, loss(3, true)), "false: 0 0 true"},
+		"one of the last pair has come back":       {new(cell.Position(0)), of(7, loss(3, false)), of(7, loss(3, true)), "true: 0 0 false"},
+		"the one that is back had restarted":       {new(cell.Position(3)), restarted(loss(3, false)), nil, "false: 0 0 false"},
+		"two of three are back, and had restarted": {new(cell.Position(3)), ofThree(restarted(loss(3, false))), ofThree(restarted(loss(3, false))), "false: 0 0 false"},
+		"both are back, and had restarted":         {new(cell.Position(3)), restarted(loss(3, false)), restarted(loss(3, false)), "true: 0 0 false"},
+		"two hold entries that changed no row":     {nil, loss(6, false, audit.Run{After: 3, Last: 5}), loss(6, false, audit.Run{After: 4, Last: 6}), "false: 0 3 false"},
 	} {
 		status := &admin.Status{Cells: []admin.Cell{{Force: &force, Forces: []cell.Force{force}}}, Stores: []admin.Store{{Name: "a"}, {Name: "b"}}}
 		if c.reached != nil {

@@ -207,7 +207,7 @@ func (r *run) enlist(s *admin.Status) {
 			if r.skips(c.Cell) {
 				continue
 			}
-			if c.HomeStore == store.Name || c.StandbyStore == store.Name || c.SpareStore == store.Name && !c.FillingSpare {
+			if slices.Contains(c.MemberStores(), store.Name) || c.SpareStore == store.Name && !c.FillingSpare {
 				p.order.Cells = append(p.order.Cells, int(c.Cell))
 			}
 		}

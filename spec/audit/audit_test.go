@@ -62,7 +62,7 @@ func verdictsHold(m model) bool {
 	return true
 }
 
-func TestUnbuiltSecondStandby(t *testing.T) {
+func TestASecondStandby(t *testing.T) {
 	long.Test(t)
 	for name, r := range map[string]rule{
 		"none": 0, "peer-first": peerFirst, "same-size": sameSize, "either-refuses": eitherRefuses, "upheld-refuser": upheldRefuser,

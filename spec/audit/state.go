@@ -25,7 +25,7 @@ const (
 	confirmFirst
 	samePair
 
-	// These are for two standbys, which are not built.
+	// These are for two standbys.
 	peerFirst
 	sameSize
 	eitherRefuses

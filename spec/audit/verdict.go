@@ -1,6 +1,6 @@
 package audit
 
-// With two standbys, which are NOT BUILT, both may refuse at once, over different tables. The home follows up one refusal.
+// With two standbys, both may refuse at once, over different tables. The home follows up one refusal.
 // This small model has the steps that lead from there to a copy standing down.
 
 // verdict has three copies, the home first, and two entries. Entry k, counting from 1, rests on table k alone.

@@ -80,7 +80,7 @@ func hasLeft(req failover.Request, c Cell) bool {
 	if req.Site+req.Store == "" || c.Wait != failover.WaitStore || c.State != cell.Serving || c.Closed {
 		return false
 	}
-	return req.Op == failover.OpEvacuate && c.Home != req.Site && c.Standby != req.Site ||
-		req.Op == failover.OpDrain && c.Protected && !slices.Contains([]string{c.HomeStore, c.StandbyStore, c.SpareStore}, req.Store) &&
-			(req.Site == "" || !slices.Contains([]string{c.Home, c.Standby, c.Spare}, req.Site))
+	return req.Op == failover.OpEvacuate && !c.WaitsFor(req.Site) ||
+		req.Op == failover.OpDrain && c.Protected && !slices.Contains(append(c.MemberStores(), c.SpareStore), req.Store) &&
+			(req.Site == "" || !c.WaitsFor(req.Site) && c.Spare != req.Site)
 }

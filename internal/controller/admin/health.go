@@ -46,6 +46,7 @@ var Rules = []Rule{
 	{"store_full", Risk, stores("short of disk", func(s Store) bool { return s.Alive && s.Full })},
 	{"failover_held", Risk, when(failoverHeld, "a hold keeps cells from failing over")},
 	{"cells_unprotected", Risk, cells("lack a third copy that is ready", func(c Cell) bool { return !c.redundant() })},
+	{"cells_on_two_sites", Risk, cells("have one standby in place of two, and so bear the loss of one site and not two", func(c Cell) bool { return c.OnTwoSites })},
 	{"cells_away", Risk, cells("are not yet where they belong", func(c Cell) bool { return !c.Settled })},
 	{"reconnecting", Risk, nodes("connections to stores are still being made after a return", func(n Node) bool { return n.Connecting })},
 	{"unreported", Risk, unreported},
@@ -157,7 +158,7 @@ func (c Cell) redundant() bool {
 			return held.Store == store && held.Complete && held.Last.Position > 0 && (held.Verified || !verified)
 		})
 	}
-	return has(c.HomeStore, true) && has(c.StandbyStore, true) && (c.Protected || c.Moving && has(c.SpareStore, false))
+	return has(c.HomeStore, true) && has(c.StandbyStore, true) && (c.Protected || c.Moving && has(c.ThirdStore(), false))
 }
 
 // when finds a fault of the whole cluster.

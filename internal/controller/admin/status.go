@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -100,6 +101,11 @@ type Cell struct {
 	HomeStore    string `json:"home_store"`
 	StandbyStore string `json:"standby_store"`
 	SpareStore   string `json:"spare_store"`
+	// Standbys has the site of each standby that writes wait for, and StandbyStores their stores. Standby is the first.
+	Standbys      []string `json:"standbys"`
+	StandbyStores []string `json:"standby_stores"`
+	// OnTwoSites says that the cell is to have two standbys and has one, so that it bears the loss of one site and not two.
+	OnTwoSites bool `json:"on_two_sites,omitempty"`
 	// Closed says that the cell takes no writes: it is between pairs and not
 	// Moving, or its pair is down or broken and has not been replaced.
 	Closed bool `json:"closed"`
@@ -137,7 +143,7 @@ type Cell struct {
 	// the writes that have yet to commit, and is at least the age of the oldest.
 	StandbyLag Lag `json:"standby_lag"`
 	SpareLag   Lag `json:"spare_lag"`
-	// Protected says that the spare is complete and close enough to take over.
+	// Protected says that a third copy, the spare or a second standby, is complete and close enough to take over.
 	Protected bool   `json:"protected"`
 	Copies    []Copy `json:"copies"`
 	// Work and EntriesPerSecond are what its home answered or received, and logged, in the last second.
@@ -275,4 +281,25 @@ type Operation struct {
 	Target string `json:"target"`
 	// Remaining is the number of cells still to be changed.
 	Remaining int `json:"remaining"`
+}
+
+// MemberStores lists the stores of the home and of its standbys.
+func (c Cell) MemberStores() []string {
+	if len(c.StandbyStores) < 2 {
+		return []string{c.HomeStore, c.StandbyStore}
+	}
+	return append([]string{c.HomeStore}, c.StandbyStores...)
+}
+
+// ThirdStore names that of the second standby, or else of the spare.
+func (c Cell) ThirdStore() string {
+	if len(c.StandbyStores) < 2 {
+		return c.SpareStore
+	}
+	return c.StandbyStores[1]
+}
+
+// WaitsFor reports whether the cell's writes wait for a site.
+func (c Cell) WaitsFor(site string) bool {
+	return c.Home == site || c.Standby == site || slices.Contains(c.Standbys, site)
 }

@@ -38,7 +38,7 @@ func (s *Status) GroupWaits() []WaitGroup {
 			g.Example, g.Reason, g.Remedy = int(c.Cell), c.Reason, c.Remedy
 		}
 		g.Cells = append(g.Cells, int(c.Cell))
-		for _, store := range [...]string{c.HomeStore, c.StandbyStore} {
+		for _, store := range c.MemberStores() {
 			if down[store] && !slices.Contains(g.DownStores, store) {
 				g.DownStores = append(g.DownStores, store)
 			}

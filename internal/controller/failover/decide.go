@@ -176,7 +176,7 @@ func (d *round) drive(r cell.Record) {
 
 // judgePlan says why a plan should be given up, and notes what the next should avoid.
 func (d *round) judgePlan(r cell.Record) meta.Reason {
-	why := d.health.FirstFault(r.Cell, r.Plan.Home, r.Plan.Standby)
+	why := d.health.FirstFault(r.Cell, r.Plan.Members()...)
 	why = cmp.Or(why, d.salvager.Needless(r), rules.Disproved(d.Moment, r))
 	if _, ok := rules.CaughtUp(d.Moment, r); !ok && why.Cause == "" {
 		why = d.health.PlanFault(r)

@@ -35,9 +35,9 @@ func (d *round) explain(r cell.Record) wait.Wait {
 		return d.explainIsolated(r)
 	case !r.State.Active():
 		return wait.For(wait.Switching, fmt.Sprintf("%s are copying the log of %s",
-			d.Names(r.Plan.Home.Store, r.Plan.Standby.Store), d.Names(r.Plan.Source.Store)), "")
+			d.Names(cell.StoresOf(r.Plan.Members())...), d.Names(r.Plan.Source.Store)), "")
 	case r.State == cell.Open:
-		return wait.For(wait.StandbyCopying, "taking writes; serving once "+d.Names(r.Standby.Store)+" has a complete copy", "")
+		return wait.For(wait.StandbyCopying, "taking writes; serving once "+d.Names(d.health.Filling(r).Store)+" has a complete copy", "")
 	}
 	return d.placement.ExplainServing(r)
 }
@@ -81,10 +81,12 @@ func (d *round) recoverAdvice() string {
 	return "run `cellgate recover`"
 }
 
+func (d *round) memberNames(r cell.Record) string { return d.Names(cell.StoresOf(r.Members())...) }
+
 func (d *round) explainIsolated(r cell.Record) wait.Wait {
 	force := d.forceAdvice(r)
 	var down []cell.NodeID
-	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+	for _, id := range cell.StoresOf(r.Members()) {
 		if !d.Store(id).Up() {
 			down = append(down, id)
 		}
@@ -99,20 +101,26 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 	switch {
 	case r.Forcing() && !found:
 		return wait.For(wait.Forced, fmt.Sprintf("the force in epoch %d has failed, and nothing is lost by it yet", r.Forced),
-			fmt.Sprintf("bring back %s, and run `cellgate stop --cell %d` if both have restarted%s", d.Names(r.Home.Store, r.Standby.Store), r.Cell, force))
+			fmt.Sprintf("bring back %s, and run `cellgate stop --cell %d` if both have restarted%s", d.memberNames(r), r.Cell, force))
 	case len(down) == 1 && rules.Undecided(d.Moment, r):
 		return d.explainAbsentDisputant(r, down[0])
-	case len(down) == 2:
+	case len(down) == 3:
+		return wait.For(wait.PairDown, "only "+d.Names(down...)+" hold every acknowledged write, and none is up",
+			"bring back "+d.Names(down...)+": one is enough only if it has not restarted"+force)
+	case len(down) == 2 && !r.HasSecond():
 		return wait.For(wait.PairDown, "only "+d.Names(down...)+" hold every acknowledged write, and neither is up",
 			"bring back both "+d.Names(down...)+": one is enough only if it has not restarted"+force)
 	case !sourceUp && len(down) == 1:
 		return wait.For(wait.Unverified, d.Names(down...)+" is not up, and its partner has restarted since they paired, so its disk may lack writes",
 			"bring back "+d.Names(down...)+force)
+	case !sourceUp && len(down) == 2:
+		return wait.For(wait.Unverified, d.Names(down...)+" are not up, and their partner has restarted since they paired, so its disk may lack writes",
+			"bring back "+d.Names(down...)+force)
 	case !sourceUp && d.PairSealed(r):
 		return d.explainSealedPair(r)
-	case sourceUp && !homeFound && (d.health.Status(d.Now, r.Home.Store).DiskFault || d.health.Status(d.Now, r.Standby.Store).DiskFault):
+	case sourceUp && !homeFound && slices.ContainsFunc(r.Members(), func(p cell.Proc) bool { return d.health.Status(d.Now, p.Store).DiskFault }):
 		return wait.For(wait.NoCompleteCopy, "no copy that is up is both whole and readable, and the pair's disks have had faults; the data is kept",
-			"check the disks of "+d.Names(r.Home.Store, r.Standby.Store)+", or bring back a store that held the cell; it reopens once one copy can be read")
+			"check the disks of "+d.memberNames(r)+", or bring back a store that held the cell; it reopens once one copy can be read")
 	case sourceUp && !homeFound && d.Store(r.Home.Store).Report(r.Cell).Unsound:
 		return wait.For(wait.NoCompleteCopy, "the copy on "+d.Names(r.Home.Store)+" has failed a check, and no other that is up is both whole and sound; all are kept",
 			"bring back a store that held the cell; failing that, see no_complete_copy in the runbook")
@@ -125,7 +133,7 @@ func (d *round) explainIsolated(r cell.Record) wait.Wait {
 	case sourceUp && !found:
 		return d.explainNoSecondSite(r.Cell)
 	}
-	return wait.For(wait.Switching, "waiting for "+d.Names(r.Home.Store, r.Standby.Store)+" to seal", "")
+	return wait.For(wait.Switching, "waiting for "+d.memberNames(r)+" to seal", "")
 }
 
 func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
@@ -160,9 +168,11 @@ func (d *round) explainNewStore(s *facts.Store) wait.Wait {
 
 // explainSealedPair says why two restarted members that have both reported give no log source.
 func (d *round) explainSealedPair(r cell.Record) wait.Wait {
-	pair, log := d.Names(r.Home.Store, r.Standby.Store), d.Store(r.Home.Store).Report(r.Cell)
-	if other := d.Store(r.Standby.Store).Report(r.Cell); rules.Outranks(d.Moment, r, other, log) {
-		log = other
+	pair, log := d.memberNames(r), d.Store(r.Home.Store).Report(r.Cell)
+	for _, p := range r.Standbys() {
+		if other := d.Store(p.Store).Report(r.Cell); rules.Outranks(d.Moment, r, other, log) {
+			log = other
+		}
 	}
 	last, floor, later := rules.OwnEnd(d.Moment, r, log), rules.Floor(d.Moment, r), rules.LaterCopy(d.Moment, r, log)
 	var detail string
@@ -269,20 +279,20 @@ func (d *round) explainStopped(r cell.Record, h *msg.HomeReport) *wait.Wait {
 	if h.DiskFull {
 		return new(wait.For(
 			wait.NotCommitting,
-			fmt.Sprintf("the disk of %s or %s is full or too slow, so the cell serves only reads", d.Names(r.Home.Store), d.Names(r.Standby.Store)),
+			fmt.Sprintf("the disk of %s or %s is full or too slow, so the cell serves only reads", d.Names(r.Home.Store), d.Names(cell.StoresOf(r.Standbys())...)),
 			"if this lasts, no store has room to take over: get larger or quicker disks, or add stores",
 		))
 	}
 	if health.PairDelay(h) < stoppedAfter {
 		return new(wait.For(
 			wait.NotCommitting,
-			fmt.Sprintf("%s has refused every write for %v, with too much that it or %s has yet to apply", d.Names(r.Home.Store), h.Refusing.Round(time.Second), d.Names(r.Standby.Store)),
+			fmt.Sprintf("%s has refused every write for %v, with too much that it or %s has yet to apply", d.Names(r.Home.Store), h.Refusing.Round(time.Second), d.Names(d.SlowerStandby(r))),
 			"check both stores' disks and processors; if this lasts, restart the home, so that the cell moves",
 		))
 	}
 	return new(wait.For(
 		wait.NotCommitting,
-		fmt.Sprintf("%s has waited %v for %s", d.Names(r.Home.Store), health.PairDelay(h).Round(time.Second), d.Names(r.Standby.Store)),
+		fmt.Sprintf("%s has waited %v for %s", d.Names(r.Home.Store), health.PairDelay(h).Round(time.Second), d.Names(d.SlowerStandby(r))),
 		"if this lasts, no sound store can take over: check both stores' disks, and the link between them for lost large packets or saturation",
 	))
 }

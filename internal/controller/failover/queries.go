@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -63,7 +64,7 @@ func (b *Coordinator) Held(id cell.ID) cell.Record { return b.heard.Held(id) }
 // MayStillServe reports whether a record's pair may be working in its epoch: neither is gone, and no store has reported a later one.
 func (b *Coordinator) MayStillServe(r cell.Record) bool {
 	gone := func(p cell.Proc) bool { return b.monitor.Gone(b.heard.Topology, p.Store) }
-	return r.State.Active() && b.heard.News(r.Cell).Epoch <= r.Epoch && !gone(r.Home) && !gone(r.Standby)
+	return r.State.Active() && b.heard.News(r.Cell).Epoch <= r.Epoch && !slices.ContainsFunc(r.Members(), gone)
 }
 
 // beside is for the questions whose answers do not depend on the time.

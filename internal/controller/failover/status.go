@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/health"
@@ -27,7 +28,9 @@ type CellStatus struct {
 	PairBroken bool
 	// FillingSpare says that a planned move has named a spare that is not current yet.
 	FillingSpare bool
-	Copies       []CopyStatus
+	// LacksSecond says that the cell is to have two standbys, and has one.
+	LacksSecond bool
+	Copies      []CopyStatus
 	// Home is the home's report in this epoch. Without one, lags are unknown.
 	Home *msg.HomeReport
 	// Wait says why the cell is not Settled.
@@ -55,14 +58,17 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	if home := d.Store(r.Home.Store); home.Up() {
 		status.Usage = *home.Usage(id)
 	}
-	if standby := d.Store(r.Standby.Store); standby.Up() {
-		status.Usage.Answers += standby.Usage(id).Answers
+	for _, p := range r.Standbys() {
+		if standby := d.Store(p.Store); standby.Up() {
+			status.Usage.Answers += standby.Usage(id).Answers
+		}
 	}
+	status.LacksSecond = r.Epoch != 0 && d.WantsSecond(id) && !r.HasSecond()
 	down := func(p cell.Proc) bool {
 		return b.Store(now, p.Store).Health != HealthUp && !d.health.LagsOnlyInReads(p.Store)
 	}
-	pairDown := down(r.Home) || down(r.Standby) || status.PairBroken
-	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current {
+	pairDown := slices.ContainsFunc(r.Members(), down) || status.PairBroken
+	if h := status.Home; r.State != cell.Serving || h == nil || !h.Spare.Current && !r.HasSecond() {
 		status.Moving, status.FillingSpare = d.moving(id) && !pairDown, d.fillingSpare(r)
 	}
 	closed, halted := pairDown || status.Disputed() || status.Stopped() || !d.committing(r) && !status.Moving, d.haltedStore(r)
@@ -88,7 +94,7 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 
 // haltedStore returns one of an active cell's pair whose work has stopped, or zero.
 func (d *round) haltedStore(r cell.Record) cell.NodeID {
-	for _, store := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+	for _, store := range cell.StoresOf(r.Members()) {
 		if r.State.Active() && d.health.Halted(store, stoppedAfter) {
 			return store
 		}

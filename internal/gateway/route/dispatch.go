@@ -84,11 +84,15 @@ func (d *Dispatcher) outlived(req Request) bool {
 }
 
 // checkStamp handles a caller's epoch that is above the one known here, which may be out of date. No later
-// epoch can serve unless the home or the standby knows of it. So the request is refused only after both
+// epoch can serve unless the home or a standby knows of it. So the request is refused only after all
 // have answered a question asked since it arrived, with nothing newer.
 func (d *Dispatcher) checkStamp(j *job) {
 	c := &d.cells[j.Cell]
-	if min(c.homeSaid, c.standbySaid) > j.arrived+stampCheck {
+	said := min(c.homeSaid, c.standbySaid)
+	if d.routes[j.Cell].Second != 0 {
+		said = min(said, c.secondSaid)
+	}
+	if said > j.arrived+stampCheck {
 		d.conclude(j, d.refuse(j, UnknownEpoch))
 		return
 	}
@@ -104,7 +108,7 @@ func (d *Dispatcher) askPair(id cell.ID) {
 		return
 	}
 	c.pairAskAt = d.now + stampCheck
-	for _, store := range [...]cell.NodeID{d.routes[id].Home, d.routes[id].Standby} {
+	for _, store := range [...]cell.NodeID{d.routes[id].Home, d.routes[id].Standby, d.routes[id].Second} {
 		if store != 0 && d.link(store).addr.Node != 0 {
 			d.stats.Queries++
 			d.net.Send(d.link(store).addr, &msg.EpochQuery{ID: questionID(store, d.now), Cell: id, Store: store})
@@ -134,6 +138,8 @@ func (d *Dispatcher) hearPair(m *msg.Reply) {
 		c.homeSaid = max(c.homeSaid, asked)
 	case route.Standby:
 		c.standbySaid = max(c.standbySaid, asked)
+	case route.Second:
+		c.secondSaid = max(c.secondSaid, asked)
 	}
 }
 
@@ -237,7 +243,7 @@ func (d *Dispatcher) retry(j *job) {
 // rerouted brings a cell's jobs in line with its new route.
 func (d *Dispatcher) rerouted(id cell.ID) {
 	c, route := &d.cells[id], &d.routes[id]
-	c.homeSaid, c.standbySaid = 0, 0
+	c.homeSaid, c.standbySaid, c.secondSaid = 0, 0, 0
 	for j := range c.jobs.all {
 		store, epoch := d.targetOf(j)
 		switch a := j.current; {

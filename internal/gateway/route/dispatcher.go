@@ -126,9 +126,9 @@ type cellState struct {
 	waiting int
 	// reviewAt is no later than the first time at which one of them is due, or has a caller's deadline.
 	reviewAt time.Duration
-	// pairAskAt is when its pair may next be asked about a stamp. homeSaid and
-	// standbySaid are when the latest question that each has answered was asked.
-	pairAskAt, homeSaid, standbySaid time.Duration
+	// pairAskAt is when its pair may next be asked about a stamp. homeSaid,
+	// standbySaid and secondSaid are when the latest question that each has answered was asked.
+	pairAskAt, homeSaid, standbySaid, secondSaid time.Duration
 	// standbyFrom is when its standby may next be given reads.
 	standbyFrom time.Duration
 	// eventsFrom is when its standby, and its spare, may next be asked for events.

@@ -1,6 +1,7 @@
 package route
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -18,12 +19,15 @@ func (d *Dispatcher) followerForEvents(j *job) (best *link) {
 		return nil
 	}
 	var soonest time.Duration
-	for i, store := range [...]cell.NodeID{route.Standby, route.Spare} {
+	for i, store := range [...]cell.NodeID{route.Standby, cmp.Or(route.Second, route.Spare)} {
 		if store == 0 || d.now < d.cells[j.Cell].eventsFrom[i] || d.link(store).addr.Node == 0 {
 			continue
 		}
 		l := d.link(store)
-		delay := time.Duration(i) * spareLag
+		var delay time.Duration
+		if store == route.Spare {
+			delay = spareLag
+		}
 		if l.site != d.layout.Site {
 			delay += l.latency * 3 / 2 // An event may just miss one page, and then comes with the next.
 		}
@@ -37,7 +41,7 @@ func (d *Dispatcher) followerForEvents(j *job) (best *link) {
 // onFollowerSetback sends home an ask for events that a follower has not answered.
 func (d *Dispatcher) onFollowerSetback(j *job, store cell.NodeID, status msg.Status) {
 	route := &d.routes[j.Cell]
-	for i, follower := range [...]cell.NodeID{route.Standby, route.Spare} {
+	for i, follower := range [...]cell.NodeID{route.Standby, cmp.Or(route.Second, route.Spare)} {
 		if follower == store && status != msg.AskHome && status != msg.Stale {
 			d.cells[j.Cell].eventsFrom[i] = d.now + cellRest
 		}

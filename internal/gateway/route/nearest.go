@@ -63,14 +63,12 @@ func (d *Dispatcher) nearerStandby(j *job, home *link) *link {
 	if !j.AtStandby || j.sent || j.held || j.Stamped || route.State != cell.Serving || d.now < d.cells[j.Cell].standbyFrom {
 		return nil
 	}
-	standby, n := d.link(route.Standby), &d.nearness
-	if standby.site == cell.NoSite || home.site == cell.NoSite || home.site == d.layout.Site || standby.addr.Node == 0 || d.now < standby.rest.until {
-		return nil
+	standby, n := d.nearerThan(home, route.Standby), &d.nearness
+	if second := d.nearerThan(home, route.Second); second != nil && (standby == nil || second.site == d.layout.Site ||
+		standby.site != d.layout.Site && n.readTime[second.site] < n.readTime[standby.site]) {
+		standby = second
 	}
-	theirs, homes := n.readTime[standby.site], n.readTime[home.site]
-	isLocal := standby.site == d.layout.Site
-	if isLocal && homes != 0 && theirs > homes+nearerBy || !isLocal && (theirs == 0 || theirs+nearerBy > homes) {
-		// A standby at this site that has been slow is still timed, by the reads of the cells whose homes are here.
+	if standby == nil {
 		return nil
 	}
 	if slot := n.slot(j.Subject); slot.subject == j.Subject && d.now < slot.until {
@@ -80,11 +78,29 @@ func (d *Dispatcher) nearerStandby(j *job, home *link) *link {
 	if d.bands.Sheds(d.now, standby.store) || d.bands.Sheds(d.now, home.store) {
 		return nil
 	}
-	if !isLocal {
+	if standby.site != d.layout.Site {
 		n.distant++
 		if n.distant%exploreEvery == 0 {
 			return nil
 		}
+	}
+	return standby
+}
+
+// nearerThan returns the link to a standby, if there is one that is worth asking before the home.
+func (d *Dispatcher) nearerThan(home *link, store cell.NodeID) *link {
+	if store == 0 {
+		return nil
+	}
+	standby, n := d.link(store), &d.nearness
+	if standby.site == cell.NoSite || home.site == cell.NoSite || home.site == d.layout.Site || standby.addr.Node == 0 || d.now < standby.rest.until {
+		return nil
+	}
+	theirs, homes := n.readTime[standby.site], n.readTime[home.site]
+	isLocal := standby.site == d.layout.Site
+	if isLocal && homes != 0 && theirs > homes+nearerBy || !isLocal && (theirs == 0 || theirs+nearerBy > homes) {
+		// A standby at this site that has been slow is still timed, by the reads of the cells whose homes are here.
+		return nil
 	}
 	return standby
 }

@@ -101,6 +101,7 @@ func (c *Cluster) check() error {
 	c.checkNamedTokens(&v)
 	c.checkSites(&v)
 	c.checkRegions(&v)
+	v.standbys(c.Standbys, c.Regions, c.presentSites())
 	for i, r := range c.Retired {
 		v.name(at("retired", i, "name"), "node", r.Name)
 		v.once(at("retired", i, "id"), fmt.Sprintf("id %d", r.ID), "")

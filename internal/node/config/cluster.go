@@ -39,6 +39,8 @@ type Cluster struct {
 	PlainHTTP bool `yaml:"plain_http"`
 	// Backup is empty or NoBackup.
 	Backup string `yaml:"backup,omitempty"`
+	// Standbys is 2, or zero for one; see standbys.go.
+	Standbys int `yaml:"standbys,omitempty"`
 	// ColdHistory is the Spec's History. HistoryOf gives a cell's.
 	ColdHistory *History `yaml:"cold_history,omitempty"`
 	// WalletTokens and AdminTokens list the tokens that are valid, oldest first.
@@ -261,7 +263,7 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // index fills in what is derived from a valid configuration.
 func (c *Cluster) index() {
-	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision}
+	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision, TwoStandbys: c.twoStandbys()}
 	c.indexRegions()
 	for _, r := range c.Retired {
 		c.topology.LastRemoved = max(c.topology.LastRemoved, r.ID)

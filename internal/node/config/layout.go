@@ -30,6 +30,7 @@ func layOut(spec *Spec, old *Cluster) (*Cluster, error) {
 	c.takeSites(&v, spec, old)
 	c.takeRegions(&v, spec, old)
 	c.takeHistory(spec)
+	c.takeStandbys(spec)
 	slots := slotsOf(spec)
 	c.retire(recognise(&v, slots, old))
 	c.name(slots)

@@ -16,6 +16,9 @@ func (c *Cluster) newKey() string {
 	if c.ArchiveKey != "" {
 		return "archive_key"
 	}
+	if c.hasStandbys() {
+		return "standbys"
+	}
 	if c.hasHistory() {
 		return "history"
 	}

@@ -166,7 +166,7 @@ func (p *Plan) Describe() (lines []string) {
 	if p.old.PlainHTTP != p.Cluster.PlainHTTP {
 		say("set plain_http to %t, for each member and gateway from its next start", p.Cluster.PlainHTTP)
 	}
-	return slices.Concat(p.describeSites(), lines, p.describeRegions(), p.describeHistory(), p.keyChanges, p.describeTokens())
+	return slices.Concat(p.describeSites(), lines, p.describeRegions(), p.describeStandbys(), p.describeHistory(), p.keyChanges, p.describeTokens())
 }
 
 // entries returns the entries of Nodes, by name.

@@ -19,6 +19,8 @@ type Region struct {
 	Home  []string `yaml:"home,flow"`
 	Near  []string `yaml:"near,flow,omitempty"`
 	Sites []string `yaml:"sites,flow,omitempty"`
+	// Standbys, if set, takes the place of the cluster's.
+	Standbys int `yaml:"standbys,omitempty" json:",omitempty"`
 	// History, if set, takes the place of the cluster's. A region with Sites has only its own.
 	History *History `yaml:"history,omitempty" json:",omitempty"`
 }

@@ -21,6 +21,8 @@ type Spec struct {
 	NoMetrics bool `yaml:"no_metrics"`
 	// Backup is empty or NoBackup.
 	Backup string `yaml:"backup"`
+	// Standbys is 1 or 2; see standbys.go. Zero means 1.
+	Standbys int `yaml:"standbys"`
 	// History is nil if all of it stays on the stores.
 	History *History `yaml:"history"`
 	// PublicNames are more names for the gateways' certificates, such as that
@@ -150,6 +152,7 @@ func (s *Spec) check() error {
 	}
 	v.memberCount(members, len(s.Sites))
 	v.regions(s.Regions, s.siteNames())
+	v.standbys(s.Standbys, s.Regions, s.siteNames())
 	v.require(len(s.Tokens) <= maxNamedTokens, at("tokens"), "there are %d named tokens, and the most is %d", len(s.Tokens), maxNamedTokens)
 	for i, t := range s.Tokens {
 		t.check(&v, at("tokens", i))

@@ -63,9 +63,13 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	if r.Holders != 0 {
 		flags |= flagHolders
 	}
+	if r.Second != (Proc{}) || r.Plan.Second != (Proc{}) {
+		flags |= flagSeconds
+	}
 	codec.Uint(c, &flags)
 	if c.Reading() {
 		r.Stuck, r.Kept, r.Earlier, r.Holders = flags&flagStuck != 0, Mark{}, Force{}, 0
+		r.Second, r.Plan.Second = Proc{}, Proc{}
 	}
 	if flags&flagKept != 0 {
 		CodeMark(c, &r.Kept)
@@ -75,17 +79,39 @@ func CodeRecord(c *codec.Coder, r *Record) {
 	if flags&flagHolders != 0 {
 		codec.Uint(c, &r.Holders)
 	}
+	if flags&flagSeconds != 0 {
+		codeSeconds(c, r)
+	}
 	for range bits.OnesCount64(flags / firstUnknownFlag) {
 		codec.Bytes(c, new([]byte))
 	}
 }
 
-// The flags of an encoded Record. flagKept says that Kept and Earlier follow, and flagHolders that Holders does.
+// codeSeconds codes the second standbys of a record and of its plan as one field with a length.
+func codeSeconds(c *codec.Coder, r *Record) {
+	var field []byte
+	inner := codec.Writer(nil)
+	if c.Reading() {
+		codec.Bytes(c, &field)
+		inner = codec.Reader(field)
+	}
+	codeProc(&inner, &r.Second)
+	codeProc(&inner, &r.Plan.Second)
+	if !c.Reading() {
+		field = inner.Buffer()
+		codec.Bytes(c, &field)
+	} else if inner.Done() != nil {
+		c.Fail()
+	}
+}
+
+// The flags of an encoded Record. flagKept says that Kept and Earlier follow, flagHolders that Holders does, and flagSeconds the second standbys.
 // Each flag that a later release adds must announce one field with a length, so that this one can skip it, on disk as on the wire.
 const (
 	flagStuck = 1 << iota
 	flagKept
 	flagHolders
+	flagSeconds
 	firstUnknownFlag
 )
 
@@ -99,4 +125,5 @@ func CodeRoute(c *codec.Coder, r *Route) {
 	codec.Uint(c, &r.Spare)
 	codec.Uint(c, &r.NextHome)
 	codec.Bool(c, &r.Stuck)
+	codec.Uint(c, &r.Second)
 }

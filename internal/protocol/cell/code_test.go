@@ -23,3 +23,19 @@ func TestARecordOnDiskMayHaveFieldsOfALaterRelease(t *testing.T) {
 		t.Errorf("got %+v, then %q, %v", got, next, r.Done())
 	}
 }
+
+func TestARecordKeepsItsSecondStandbys(t *testing.T) {
+	for _, want := range []Record{
+		{Epoch: 9, State: Serving, Second: Proc{12, 3}},
+		{Epoch: 9, State: CatchingUp, Plan: Plan{Second: Proc{13, 1 << 60}}, Holders: 5, Stuck: true},
+		{Epoch: 9, State: Serving},
+	} {
+		w, got := codec.Writer(nil), Record{Second: Proc{1, 1}, Plan: Plan{Second: Proc{2, 2}}}
+		CodeRecord(&w, &want)
+		r := codec.Reader(w.Buffer())
+		CodeRecord(&r, &got)
+		if got != want || r.Done() != nil {
+			t.Errorf("%+v comes back as %+v, %v", want, got, r.Done())
+		}
+	}
+}

@@ -61,6 +61,37 @@ type Plan struct {
 	// Home and Standby are the next pair.
 	Home    Proc `json:"home"`
 	Standby Proc `json:"standby"`
+	// Second is the next second standby, if there is to be one.
+	Second Proc `json:"second,omitzero"`
+}
+
+// Members lists the next home, and then its standbys.
+func (p Plan) Members() []Proc { return members(p.Home, p.Standby, p.Second) }
+
+// Has reports whether a process is the next home or a next standby.
+func (p Plan) Has(proc Proc) bool { return slices.Contains(p.Members(), proc) }
+
+// HasStore is like Has, for any life of a store.
+func (p Plan) HasStore(store NodeID) bool { return hasStore(p.Members(), store) }
+
+func members(home, standby, second Proc) []Proc {
+	all := []Proc{home, standby, second}
+	if second.Store == 0 {
+		return all[:2]
+	}
+	return all
+}
+
+func hasStore(procs []Proc, store NodeID) bool {
+	return slices.ContainsFunc(procs, func(p Proc) bool { return p.Store == store })
+}
+
+// StoresOf lists the stores of some processes.
+func StoresOf(procs []Proc) (stores []NodeID) {
+	for _, p := range procs {
+		stores = append(stores, p.Store)
+	}
+	return stores
 }
 
 // Record is all that the cluster agrees on about one cell. Only the controller
@@ -72,6 +103,9 @@ type Record struct {
 	// Home and Standby are the pair. It changes only on the move to Promoted.
 	Home    Proc `json:"home"`
 	Standby Proc `json:"standby"`
+	// Second is a second standby, or zero. It changes with the pair, and whatever is said of the standby, here or in
+	// any rule, holds of it too. It needs version.V2: an earlier store would drop it, and commit without it.
+	Second Proc `json:"second,omitzero"`
 	// Spare follows the log without being waited for. Zero means none.
 	Spare NodeID `json:"spare"`
 	// Plan is set only while CatchingUp.
@@ -108,20 +142,38 @@ func (s StoreSet) With(store NodeID) StoreSet { return s | 1<<(store%64) }
 // MayHave is false only for a store that was never added.
 func (s StoreSet) MayHave(store NodeID) bool { return s.With(store) == s }
 
+// Members lists the commit set: the home, and then its standbys.
+func (r Record) Members() []Proc { return members(r.Home, r.Standby, r.Second) }
+
+// Standbys lists the members other than the home.
+func (r Record) Standbys() []Proc { return r.Members()[1:] }
+
+// HasSecond reports whether writes wait for three sites.
+func (r Record) HasSecond() bool { return r.Second.Store != 0 }
+
+// Has reports whether a process is the home or a standby.
+func (r Record) Has(p Proc) bool { return slices.Contains(r.Members(), p) }
+
+// HasStore is like Has, for any life of a store.
+func (r Record) HasStore(store NodeID) bool { return hasStore(r.Members(), store) }
+
+// HasStandby reports whether a process is a standby.
+func (r Record) HasStandby(p Proc) bool { return slices.Contains(r.Standbys(), p) }
+
 // Served reports whether a closed cell's pair is the last that served.
 func (r Record) Served() bool { return r.Marker.Epoch != 0 && r.Base >= r.Marker.Position }
 
 // Names reports whether the record gives the store any part.
 func (r Record) Names(store NodeID) bool {
 	return slices.Contains([]NodeID{
-		r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Source.Store, r.Plan.Home.Store, r.Plan.Standby.Store,
+		r.Home.Store, r.Standby.Store, r.Second.Store, r.Spare, r.Plan.Source.Store, r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Second.Store,
 	}, store)
 }
 
 // BootsOf returns, in order, the boot ids that some records name. If they are more than most, it prefers those of the last records.
 func BootsOf(records []Record, most int) (boots []BootID) {
 	for _, r := range slices.Backward(records) {
-		for _, p := range [...]Proc{r.Home, r.Standby, r.Plan.Source, r.Plan.Home, r.Plan.Standby} {
+		for _, p := range [...]Proc{r.Home, r.Standby, r.Second, r.Plan.Source, r.Plan.Home, r.Plan.Standby, r.Plan.Second} {
 			if at, known := slices.BinarySearch(boots, p.Boot); p.Boot != 0 && !known && len(boots) < most {
 				boots = slices.Insert(boots, at, p.Boot)
 			}
@@ -139,9 +191,11 @@ type Route struct {
 	// NextHome is the plan's home, set only while CatchingUp.
 	NextHome NodeID
 	Stuck    bool
+	// Second is the second standby, or zero.
+	Second NodeID
 }
 
 // Route returns the record's route.
 func (r Record) Route() Route {
-	return Route{r.Cell, r.Epoch, r.State, r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Home.Store, r.Stuck}
+	return Route{r.Cell, r.Epoch, r.State, r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Home.Store, r.Stuck, r.Second.Store}
 }

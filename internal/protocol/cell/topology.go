@@ -98,6 +98,9 @@ type Topology struct {
 	// Localities has an entry for each of Regions that has a name.
 	Regions    Regions
 	Localities map[string]Locality
+	// TwoStandbys marks the regions whose writes should wait for three sites. Without regions, all cells are of the one with no name.
+	// It is only the controller's aim: a cell's record says how many it has.
+	TwoStandbys map[string]bool
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
 	Revision    uint64
 	LastRemoved NodeID
@@ -118,6 +121,9 @@ func (t *Topology) Cells() int { return Count - t.Idle }
 
 // Locality says where a cell's region wants it.
 func (t *Topology) Locality(id ID) Locality { return t.Localities[t.Regions.Holding(id).Name] }
+
+// WantsSecond reports whether a cell should have a second standby.
+func (t *Topology) WantsSecond(id ID) bool { return t.TwoStandbys[t.Regions.Holding(id).Name] }
 
 // NamedLocalities lists that of each region which has a name, in order.
 func (t *Topology) NamedLocalities() (localities []Locality) {

@@ -158,8 +158,10 @@ type HomeReport struct {
 	Base cell.Position
 	// Ready says that the home has applied its marker and its standby is
 	// complete: the cell may go from open to serving.
-	Ready          bool
+	Ready bool
+	// With two standbys, Standby has the worse of each of their figures. SecondIsSlower says which writes wait longer for.
 	Standby, Spare Follower
+	SecondIsSlower bool
 	// Disputed says that the standby's state differs from the home's. The cell
 	// serves nobody until the spare has shown which is wrong.
 	Disputed    bool
@@ -289,6 +291,7 @@ func codeHomeReport(c *codec.Coder, h *HomeReport) {
 	codec.Bool(c, &h.Restoring)
 	codec.Int(c, &h.Refusing)
 	codec.Bool(c, &h.DiskFull)
+	codec.Bool(c, &h.SecondIsSlower)
 }
 
 func codeFollower(c *codec.Coder, f *Follower) {

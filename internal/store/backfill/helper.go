@@ -36,7 +36,7 @@ func (f *fetch) maybeStartHelper(shared *state.Snapshot) {
 }
 
 // otherCopies has the other stores that hold a cell, and zero for none.
-type otherCopies [3]cell.NodeID
+type otherCopies [4]cell.NodeID
 
 func (c otherCopies) besides(source cell.NodeID) cell.NodeID {
 	for _, store := range c {
@@ -49,7 +49,7 @@ func (c otherCopies) besides(source cell.NodeID) cell.NodeID {
 
 // Learned tells where a cell's copies are. self is this store.
 func (s *Service) Learned(r cell.Record, self cell.NodeID) {
-	others := otherCopies{r.Home.Store, r.Standby.Store, r.Spare}
+	others := otherCopies{r.Home.Store, r.Standby.Store, r.Second.Store, r.Spare}
 	for i, store := range others {
 		if store == self {
 			others[i] = 0

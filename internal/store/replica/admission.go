@@ -34,8 +34,9 @@ func (g *Group) Unanswered(now time.Duration, withoutLate bool) (open admission.
 		if h == nil {
 			continue
 		}
-		late := open.Standbys.Note(max(h.standby.roundTrip, h.standby.lastTrip, h.uncommitted.age(now)))
-		if now-h.standby.heard < stuckAfter {
+		slower, heard := h.slowerStandby(), h.standbys.heard()
+		late := open.Standbys.Note(max(slower.roundTrip, slower.lastTrip, h.uncommitted.age(now)))
+		if now-heard < stuckAfter {
 			open.AllWrites += h.writes.count
 		}
 		if late && withoutLate {
@@ -44,7 +45,7 @@ func (g *Group) Unanswered(now time.Duration, withoutLate bool) (open admission.
 		if now-h.writes.movedAt < stuckAfter {
 			open.Writes += h.writes.count
 		}
-		if len(h.reads) == 0 || now-h.standby.heard >= stuckAfter/2 {
+		if len(h.reads) == 0 || now-heard >= stuckAfter/2 {
 			continue
 		}
 		for _, r := range h.reads {

@@ -85,7 +85,7 @@ func (c *Copy) pollAudits() error {
 // hearBadSnapshot takes a follower's word that a snapshot of this state has failed its audit. The fault may be the follower's.
 // But a standby that needs a snapshot can check nothing, so the home does not serve beside it until it knows.
 func (h *home) hearBadSnapshot(from *sender) {
-	if from == h.standby {
+	if from.part != asSpare {
 		h.suspect(digestsKey)
 	} else {
 		h.takePrecaution()

@@ -45,7 +45,7 @@ func (b backlog) age(now time.Duration) time.Duration {
 // timeCommits is called at each pulse. Probes are small, and can be answered on a path
 // that no entry gets across, so the controller goes by the age of the oldest write.
 func (h *home) timeCommits() {
-	received := max(h.commit, h.standby.theirReceived)
+	received := max(h.commit, least(h.standbys, func(s *sender) cell.Position { return s.theirReceived }))
 	waited := h.uncommitted.age(h.now)
 	if committed := h.uncommitted.reach(h.commit); committed {
 		h.commitTime = waited

@@ -129,7 +129,7 @@ func (g *Group) open(now time.Duration, self cell.Proc, s Stored) *Copy {
 // mayLeadBy is how many bytes of this copy's log a partner may lack. Entries reach a standby's disk first, so that can be ahead
 // by all that a home keeps in memory, as can any member in a move. An active cell's other copies lead only an old disk.
 func (c *Copy) mayLeadBy() int {
-	if c.record.State.Active() && c.record.Standby.Store != c.self.Store {
+	if r := &c.record; r.State.Active() && r.Standby.Store != c.self.Store && r.Second.Store != c.self.Store {
 		return nearBytes
 	}
 	return maxCacheBytes
@@ -241,7 +241,7 @@ func (c *Copy) takeRoles() {
 	case !r.State.Active():
 	case r.Home == c.self:
 		c.lead()
-	case r.Standby == c.self:
+	case r.HasStandby(c.self):
 		c.follower = &follower{Copy: c, source: r.Home.Store, part: asStandby}
 	case r.Spare == c.self.Store:
 		c.follower = &follower{Copy: c, source: r.Home.Store, part: asSpare}

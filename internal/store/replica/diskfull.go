@@ -13,8 +13,8 @@ import (
 func (g *Group) SetDiskFull(full bool) { g.diskFull = full }
 
 func (h *home) lacksDisk() bool {
-	return h.diskFull || h.standby.theirDiskFull ||
-		h.joint != nil && slices.ContainsFunc(h.joint.senders, func(s *sender) bool { return s.theirDiskFull })
+	full := func(s *sender) bool { return s.theirDiskFull }
+	return h.diskFull || slices.ContainsFunc(h.standbys, full) || h.joint != nil && slices.ContainsFunc(h.joint.senders, full)
 }
 
 // takesWrite reports whether a caller's write may be appended. If not, it has been refused.

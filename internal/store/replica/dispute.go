@@ -20,6 +20,8 @@ var ErrOverruled = fmt.Errorf("%w: its provisional digests are not the log's", i
 // two of a kind nothing can decide, so both copies stay as they are until an operator chooses.
 type dispute struct {
 	msg.Refusal
+	// by is the standby that has refused. If there is another, it is only probed meanwhile.
+	by cell.NodeID
 	// upheld says that the home has passed its audit, and reads what the entry was made from.
 	upheld bool
 }
@@ -43,16 +45,16 @@ func (f *follower) refusal() *msg.Refusal {
 	return &r
 }
 
-// hearRefusal takes the standby's side.
-func (h *home) hearRefusal(r msg.Refusal) error {
+// hearRefusal takes a standby's side. It counts even if the other has taken the entry [either-refuses].
+func (h *home) hearRefusal(s *sender, r msg.Refusal) error {
 	if h.dispute != nil {
-		h.dispute.Audited = h.dispute.Audited || r.Audited
+		h.dispute.Audited = h.dispute.Audited || r.Audited && s.to == h.dispute.by
 		return nil
-	} else if p := r.Position; p <= max(h.commit, h.standby.theirDurable, h.log.cached()) || p > h.log.last() {
+	} else if p := r.Position; p <= max(h.commit, s.theirDurable, h.log.cached()) || p > h.log.last() {
 		return nil
 	}
 	r.Key = bytes.Clone(r.Key)
-	h.dispute, h.own.checker = &dispute{Refusal: r}, checker{}
+	h.dispute, h.own.checker = &dispute{Refusal: r, by: s.to}, checker{}
 	return h.joinDispute(r.Key)
 }
 
@@ -98,7 +100,7 @@ func (h *home) disputed() bool { return h.dispute != nil || h.isSuspect() } // [
 
 // inQuestion reports whether the controller should put the lack of commits down to the state, and not to a slow pair.
 func (h *home) inQuestion() bool {
-	awaitsCopy := h.commit < h.confirmation && h.standby.cannotCheck
+	awaitsCopy := h.commit < h.confirmation && h.noneChecks()
 	return h.isSuspect() || h.dispute != nil && !h.dispute.upheld || awaitsCopy
 }
 

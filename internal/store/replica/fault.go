@@ -45,7 +45,7 @@ func (c *Copy) discard(cause error) {
 // never takes that up again: a home would not know what it had appended, or answered.
 func (c *Copy) sitsOut() bool {
 	r := &c.record
-	return c.stoodDown >= max(r.Term(), 1) && (!r.State.Active() || r.Home == c.self || r.Standby == c.self)
+	return c.stoodDown >= max(r.Term(), 1) && (!r.State.Active() || r.Has(c.self))
 }
 
 // recheck ends the wait of an unsound copy whose disk has recovered or been refilled. A suspect also

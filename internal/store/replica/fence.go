@@ -115,7 +115,7 @@ func (c *Copy) fence(l envelope) {
 // News of the opening often comes first. To refuse them would cost their callers the round trip that they were run early to save.
 func (c *Copy) overtaken(m msg.Message) bool {
 	a, ok := m.(*msg.Append)
-	return ok && a.Epoch == c.record.Marker.Epoch && !a.Joint && c.record.State.Active() && c.record.Standby == c.self
+	return ok && a.Epoch == c.record.Marker.Epoch && !a.Joint && c.record.State.Active() && c.record.HasStandby(c.self)
 }
 
 // keepOwedAck is for a next standby that hears of the opening. Its home waits for word of that, and perhaps of its last early
@@ -256,7 +256,7 @@ func (c *Copy) maybeAskAround() {
 	var stores []cell.NodeID
 	for id := range cell.Count {
 		r := c.host.Route(cell.ID(id))
-		stores = append(stores, r.Home, r.Standby, r.Spare)
+		stores = append(stores, r.Home, r.Standby, r.Second, r.Spare)
 	}
 	slices.Sort(stores)
 	for _, store := range slices.Compact(stores) {

@@ -247,7 +247,7 @@ func (g *Group) pulseDue(id cell.ID, ticks int64) bool {
 func (c *Copy) pulseEvery() time.Duration {
 	switch h := c.home; {
 	case c.record.State != cell.Serving || c.waiting() || !c.complete() || c.applied.Position < c.log.last() || len(c.parked.envelopes) > 0:
-	case h != nil && h.standby.restUntil != 0 && c.now-h.usedAt > idleAfter && c.now >= h.backlog.until && (h.spare == nil || h.spare.next > c.log.last()):
+	case h != nil && h.standbys.every(func(s *sender) bool { return s.restUntil != 0 }) && c.now-h.usedAt > idleAfter && c.now >= h.backlog.until && (h.spare == nil || h.spare.next > c.log.last()):
 		return idleProbeInterval
 	case c.follower != nil && c.lastReported == c.applied:
 		return idleSpareInterval

@@ -117,7 +117,7 @@ func (h *Heartbeater) Duties() (n int) {
 
 func (h *Heartbeater) hasDuty(id cell.ID) bool {
 	r, self := h.record(id), cell.Proc{Store: h.self.Store, Boot: h.reports[id].Boot}
-	return r.Home == self || r.Standby == self || r.Plan.Home == self || r.Plan.Standby == self
+	return r.Has(self) || r.Plan.Has(self)
 }
 
 // Tick beats, when that is due.

@@ -34,17 +34,16 @@ type home struct {
 	meta Meta
 	// open says that the cell is, and that the marker is applied. Until then
 	// all but early writes are parked.
-	open    bool
-	tx      overlay
-	standby *sender
-	spare   *sender
+	open     bool
+	tx       overlay
+	standbys standbys
+	spare    *sender
+	// standbyRoom holds standbys, which saves each write a miss of the cache.
+	standbyRoom [2]*sender
 	// joint is set only until the promotion.
 	joint *joint
 	// heardOpening says that the plan has been opened, though the record may not have come.
 	heardOpening bool
-	// standbyOpened says that the standby has had that record on disk too. Until then the pair commits nothing, not even
-	// its marker: members that have lost the promotion learn of it from the stores, and one of those may lose its disk.
-	standbyOpened bool
 
 	// waiters has the answers held back for their entries, in log order.
 	waiters        []waiter
@@ -63,8 +62,6 @@ type home struct {
 	// since the last pulse.
 	deferrable cell.Position
 
-	// lease is until when the standby's promise lets this home answer reads.
-	lease time.Duration
 	reads []waitingRead
 	lending
 	// awaited has the reads that have no result yet.
@@ -115,7 +112,10 @@ func newHome(c *Copy, term cell.Epoch) *home {
 func (h *home) enterEpoch() {
 	h.joint = nil
 	from := max(h.commit, h.record.Marker.Position)
-	h.standby = h.resume(h.standby, from, h.record.Standby.Store, asStandby)
+	for i, p := range h.record.Standbys() {
+		h.standbyRoom[i] = h.resume(h.standbyRoom[i], from, p.Store, asStandby)
+		h.standbys = h.standbyRoom[:i+1]
+	}
 	if h.record.Spare == 0 {
 		h.spare = nil
 		return
@@ -131,7 +131,7 @@ func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part
 		s.progress = old.progress
 	default:
 		// A next standby's other answers may predate its tail, and so its gap.
-		s.theirDurable, s.next = old.theirDurable, max(from, old.theirDurable)+1
+		s.theirDurable, s.opened, s.next = old.theirDurable, old.opened, max(from, old.theirDurable)+1
 	}
 	return s
 }
@@ -158,16 +158,16 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 	if h.joint != nil {
 		h.ackedJointly(from, m)
 	}
-	switch {
-	case from == h.standby.to:
-		h.standby.acked(m)
-		h.noteOpened(m)
+	switch s := h.standbys.find(from); {
+	case s != nil:
+		s.acked(m)
+		h.noteOpened(s, m)
 		if m.BadSnapshot {
-			h.hearBadSnapshot(h.standby)
+			h.hearBadSnapshot(s)
 		}
 		if m.Refusal == nil {
-			h.confirmed(m)
-		} else if err := h.hearRefusal(*m.Refusal); err != nil {
+			h.confirmed(s, m)
+		} else if err := h.hearRefusal(s, *m.Refusal); err != nil {
 			h.discard(err)
 		}
 	case h.spare != nil && from == h.spare.to:
@@ -181,29 +181,32 @@ func (h *home) acked(from cell.NodeID, m *msg.Ack) {
 // ackedEarlier takes an Ack from an earlier epoch of this term. Its durable position still holds, since
 // the standby follows no other log until there is a new plan.
 func (h *home) ackedEarlier(from cell.NodeID, m *msg.Ack) {
-	if from == h.standby.to && m.Epoch >= h.term {
-		h.standby.theirDurable = max(h.standby.theirDurable, m.Durable)
-		h.noteOpened(m)
+	if s := h.standbys.find(from); s != nil && m.Epoch >= h.term {
+		s.theirDurable = max(s.theirDurable, m.Durable)
+		h.noteOpened(s, m)
 	}
 }
 
-// noteOpened takes an Ack of the standby's. Every epoch of a term but its first follows the promotion.
-func (h *home) noteOpened(m *msg.Ack) {
-	h.standbyOpened = h.standbyOpened || m.Opened || m.Epoch > h.term
+// noteOpened takes a standby's Ack. Every epoch of a term but its first follows the promotion.
+func (h *home) noteOpened(s *sender, m *msg.Ack) {
+	s.opened = s.opened || m.Opened || m.Epoch > h.term
 }
 
 func (h *home) flush() {
-	h.freshBytes += sizeOf(h.log.pass(h.standby.theirDurable))
-	if h.record.State.Active() && h.standbyOpened { // [promotion-on-both]
-		// The one place where a write commits: on this disk and on the standby's, or on those of both pairs.
-		h.commit = min(max(h.commit, h.record.Marker.Position, min(h.log.durable, h.standby.theirDurable)), h.undisputed())
+	theirs := h.standbys.durable()
+	h.freshBytes += sizeOf(h.log.pass(theirs))
+	if h.record.State.Active() && h.standbys.every(func(s *sender) bool { return s.opened }) { // [promotion-on-both]
+		// The one place where a write commits: on this disk and on each standby's, or on those of both pairs.
+		h.commit = min(max(h.commit, h.record.Marker.Position, min(h.log.durable, theirs)), h.undisputed())
 	} else if h.joint != nil {
 		h.commit = min(max(h.commit, h.joint.durable(h.log.durable, h.led.Position)), h.undisputed())
 	}
-	if n := len(h.reads); n > 0 && h.reads[n-1].after == h.seq && h.now-h.standby.sentAt >= minProbeGap {
-		h.standby.probeDue = true
+	for _, s := range h.standbys {
+		if n := len(h.reads); n > 0 && h.reads[n-1].after >= s.sentSeq && h.now-s.sentAt >= minProbeGap {
+			s.probeDue = true
+		}
 	}
-	if h.standby.cannotCheck && !h.disputed() {
+	if h.noneChecks() && !h.disputed() {
 		if err := h.checkOwn(h.log.last()); err != nil {
 			h.discard(err)
 			return
@@ -211,13 +214,21 @@ func (h *home) flush() {
 	}
 	if h.dispute != nil {
 		// The standby has all beneath the refused entry, and is only probed.
-		h.standby.next = h.dispute.Position
-		h.standby.send(0)
+		h.standbys.find(h.dispute.by).next = h.dispute.Position
+		h.sendToStandbys(0)
 	} else if !h.gathering() {
 		h.deferrable = 0
-		h.standby.send(maxWindowBytes)
+		h.sendToStandbys(maxWindowBytes)
 		if j := h.joint; j != nil && h.home == h {
 			j.send()
+		}
+	}
+}
+
+func (h *home) sendToStandbys(budget int) {
+	for _, s := range h.standbys {
+		if h.home == h { // A failed read ends the term.
+			s.send(budget)
 		}
 	}
 }
@@ -225,7 +236,7 @@ func (h *home) flush() {
 // gathering reports whether every unsent entry can wait for the next write or pulse. Settlements
 // are not worth a packet each way and two syncs of their own.
 func (h *home) gathering() bool {
-	return h.deferrable > 0 && !h.standby.probeDue && h.standby.next+h.deferrable > h.log.last()
+	return h.deferrable > 0 && h.standbys.every(func(s *sender) bool { return !s.probeDue && s.next+h.deferrable > h.log.last() })
 }
 
 func (h *home) pulse() {
@@ -237,12 +248,14 @@ func (h *home) pulse() {
 	h.maybeStartSpare()
 	h.deferrable = 0
 	h.timeCommits()
-	if !h.standby.level() {
+	if !h.standbys.every((*sender).level) {
 		h.usedAt = h.now
 	}
-	h.standby.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
-	h.standby.pulse()
-	h.standby.feedGap()
+	for _, s := range h.standbys {
+		s.idle = h.record.State == cell.Serving && h.now-h.usedAt > idleAfter
+		s.pulse()
+		s.feedGap()
+	}
 	h.expireReads()
 	h.recent.expire(h.now)
 	h.ripen()
@@ -253,8 +266,8 @@ func (h *home) pulse() {
 }
 
 func (h *home) describe() *msg.HomeReport {
-	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standby.view(h.now, h.commit), Disputed: h.inQuestion()}
-	r.Uncommitted, r.Restoring = h.describeUncommitted(), h.meta.Closed
+	r := &msg.HomeReport{Base: h.commit, Ready: h.ready(), Standby: h.standbys.view(h.now, h.commit), Disputed: h.inQuestion()}
+	r.Uncommitted, r.Restoring, r.SecondIsSlower = h.describeUncommitted(), h.meta.Closed, h.slowerStandby() != h.standbys[0]
 	if !h.mayWrite() {
 		r.Refusing, r.DiskFull = h.now-h.roomAt, h.lacksDisk()
 	}
@@ -269,5 +282,5 @@ func (h *home) describe() *msg.HomeReport {
 }
 
 func (h *home) ready() bool {
-	return h.open && !h.restsOnGap() && h.standby.view(h.now, h.commit).Current
+	return h.open && !h.restsOnGap() && h.standbys.view(h.now, h.commit).Current
 }

@@ -18,8 +18,8 @@ const jointAfter = time.Second
 
 // joint is the part of a next home that serves before it is promoted.
 type joint struct {
-	// senders has the next standby's, and then one for each member of the pair that is going out.
-	senders []*sender
+	// senders has the next standbys', and then one for each member that is going out.
+	senders standbys
 }
 
 // mayBack reports whether this copy can take part.
@@ -30,14 +30,14 @@ func (c *Copy) mayBack() bool {
 
 // maybeServeJointly turns to the pair for their answers, once the promotion is overdue.
 func (h *home) maybeServeJointly() {
-	if h.joint != nil || h.saving != 0 || h.now-h.began < jointAfter || !h.mayBack() || h.standby.theirDurable < h.led.Position {
+	if h.joint != nil || h.saving != 0 || h.now-h.began < jointAfter || !h.mayBack() || h.standbys.durable() < h.led.Position {
 		return
 	}
-	plan, senders := h.record.Plan, []*sender{h.standby}
-	for _, p := range [...]cell.Proc{h.record.Home, h.record.Standby} { // [joint-home, joint-standby]
+	plan, senders := h.record.Plan, slices.Clone(h.standbys)
+	for _, p := range h.record.Members() { // [joint-home, joint-standby, joint-each]
 		switch {
-		case p == plan.Home || p == plan.Standby:
-		case p.Store == plan.Home.Store || p.Store == plan.Standby.Store:
+		case plan.Has(p):
+		case plan.HasStore(p.Store):
 			return // It has restarted.
 		default:
 			senders = append(senders, h.sendFrom(h.log.last(), p.Store, asOutgoing))
@@ -50,7 +50,7 @@ func (h *home) maybeServeJointly() {
 func (c *Copy) maybeFollowNextHome(from cell.NodeID, m *msg.Append) {
 	switch r := &c.record; {
 	case c.follower != nil || !c.mayBack() || from != r.Plan.Home.Store:
-	case m.Joint && (r.Home == c.self || r.Standby == c.self):
+	case m.Joint && r.Has(c.self):
 		c.follower = &follower{Copy: c, source: from, part: asOutgoing}
 	case m.ToSpare && r.Spare == c.self.Store:
 		c.follower = &follower{Copy: c, source: from, part: asSpare}
@@ -67,7 +67,7 @@ func (c *Copy) steady() bool {
 // maybeStartSpare has a next home feed the pair's spare, since the promotion may be hours away.
 func (h *home) maybeStartSpare() {
 	r := &h.record
-	if h.joint != nil && h.spare == nil && h.steady() && r.Spare != 0 && r.Spare != r.Plan.Home.Store && r.Spare != r.Plan.Standby.Store {
+	if h.joint != nil && h.spare == nil && h.steady() && r.Spare != 0 && !r.Plan.HasStore(r.Spare) {
 		h.spare = h.sendFrom(h.commit, r.Spare, asSpare)
 	}
 }
@@ -87,9 +87,9 @@ func (h *home) ackedJointly(from cell.NodeID, m *msg.Ack) {
 		}
 		s.backs = s.backs || m.Joint
 		h.hearCut(m.Cut)
-		if s != h.standby {
+		if s.part == asOutgoing {
 			s.acked(m)
-			h.confirmed(m)
+			h.confirmed(s, m)
 		}
 	}
 }
@@ -109,24 +109,17 @@ func (j *joint) durable(own, marker cell.Position) cell.Position {
 	return min(through, own)
 }
 
-// seen is the last Seq of which it is known that every follower has answered one as late [joint-read].
-func (j *joint) seen() uint64 {
-	seq := j.senders[0].seen
-	for _, s := range j.senders {
-		seq = min(seq, s.seen)
-	}
-	return seq
-}
-
 func (j *joint) quiet(now time.Duration) bool {
 	return slices.ContainsFunc(j.senders, func(s *sender) bool { return now-s.heard > maxQuiet })
 }
 
 // send gives the outgoing members what the next standby has been given, if only a probe.
 func (j *joint) send() {
-	for _, s := range j.senders[1:] {
-		s.probeDue = s.probeDue || s.sentAt < j.senders[0].sentAt
-		s.send(maxWindowBytes)
+	for _, s := range j.senders {
+		if s.part == asOutgoing {
+			s.probeDue = s.probeDue || s.sentAt < j.senders[0].sentAt
+			s.send(maxWindowBytes)
+		}
 	}
 }
 

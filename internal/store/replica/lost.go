@@ -23,6 +23,8 @@ type Lost struct {
 	// Pair is the marker's epoch of the latest pair that the store knew of before the force, and Paired says that it was one of those.
 	Pair   cell.Epoch
 	Paired bool
+	// OfThree says that the pair that it was in had a second standby.
+	OfThree bool
 	// Restarted says that it has, since it was paired, and so may be on an old disk.
 	Restarted bool
 	// Closed says that the cell was in a move, so the log may end in the entries of a plan that was never promoted.
@@ -52,9 +54,9 @@ func (c *Copy) setAside(f cell.Force, since, pair cell.Epoch) {
 	log, was := c.log.span.Clone(), &c.record
 	// The record has no boot id for a member whose log a forced plan may have overwritten.
 	is := func(member cell.Proc) bool { return member.Store == c.self.Store && member.Boot != 0 }
-	paired := pair == was.Marker.Epoch && (is(was.Home) || is(was.Standby)) && !log.Last().Less(was.Marker)
+	paired := pair == was.Marker.Epoch && slices.ContainsFunc(was.Members(), is) && !log.Last().Less(was.Marker)
 	note := Lost{Cell: c.id, Force: f, Log: log, Last: log.Last(), Since: since, Pair: pair, Paired: paired, Closed: !was.State.Active()}
-	note.Restarted = paired && c.self != was.Home && c.self != was.Standby
+	note.Restarted, note.OfThree = paired && !was.Has(c.self), paired && was.HasSecond()
 
 	above, sure := cell.LineageOf(f.Kept, log).Parting(log)
 	if !sure {

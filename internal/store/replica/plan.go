@@ -9,15 +9,15 @@ import "github.com/ferrowise/cellgate/internal/protocol/cell"
 // That is only for the usual plan, whose next home is a verified member and its own log source.
 func (c *Copy) mayJoinEagerly() bool {
 	r, plan := &c.record, &c.record.Plan
-	usual := r.State == cell.CatchingUp && !r.Forcing() && plan.Source == plan.Home && (plan.Home == r.Home || plan.Home == r.Standby)
-	return usual && c.saving == 0 && (c.self == plan.Home || c.self == plan.Standby)
+	usual := r.State == cell.CatchingUp && !r.Forcing() && plan.Source == plan.Home && r.Has(plan.Home)
+	return usual && c.saving == 0 && plan.Has(c.self)
 }
 
 // mayStayInPlan reports whether a record opens the plan in which this copy is one of the next pair. It then goes on
 // with early writes while it saves the record, just as if that had yet to arrive. A force may have entries to set aside first.
 func (c *Copy) mayStayInPlan(r cell.Record) bool {
 	opens := c.record.State == cell.CatchingUp && r.State.Active() && r.Marker.Epoch == c.record.Epoch
-	return opens && c.saving == 0 && !c.record.Forcing() && (r.Home == c.self || r.Standby == c.self)
+	return opens && c.saving == 0 && !c.record.Forcing() && r.Has(c.self)
 }
 
 // joinPlan takes up this copy's parts in a plan. It may be the log source as well
@@ -36,7 +36,7 @@ func (c *Copy) joinPlan() {
 		c.handover = c.handOver(plan.Home.Store, asNextHome)
 	}
 	switch {
-	case plan.Standby == c.self:
+	case plan.Standby == c.self, plan.Second == c.self:
 		c.follower = &follower{Copy: c, source: plan.Home.Store, part: asNextStandby}
 	case plan.Home != c.self:
 	case plan.Source != c.self:
@@ -69,15 +69,17 @@ func (c *Copy) mark(above cell.Position) {
 	if c.overwrite(above, []cell.Entry{c.newMarker()}) {
 		c.follower, c.home = nil, newHome(c, c.record.Epoch)
 		c.led = c.log.span.Last()
-		c.home.standby = c.handOver(c.record.Plan.Standby.Store, asNextStandby)
+		c.home.standbys = c.home.standbyRoom[:0]
+		for _, p := range c.record.Plan.Members()[1:] {
+			c.home.standbys = append(c.home.standbys, c.handOver(p.Store, asNextStandby))
+		}
 	}
 }
 
 // marker returns this epoch's marker, if the copy is one of the next pair and has it on disk.
 func (c *Copy) marker() (cell.Mark, bool) {
 	m, ok := c.markerInLog()
-	plan := &c.record.Plan
-	return m, ok && (plan.Home == c.self || plan.Standby == c.self) && m.Position <= c.log.durable
+	return m, ok && c.record.Plan.Has(c.self) && m.Position <= c.log.durable
 }
 
 // markerInLog returns the plan's first entry: early writes may lie above it.

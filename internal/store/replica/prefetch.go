@@ -118,13 +118,16 @@ func (h *home) prefetch(step int, use Use) {
 	switch {
 	case use&UseLog == 0:
 	case step == 1:
-		prefetch.Value(h.standby)
+		prefetch.Value(h.standbyRoom[0])
+		prefetch.Value(h.standbyRoom[1])
 		prefetch.Value(h.spare)
 		prefetch.Ends(h.waiters)
 		h.tx.pending.prefetchEnds()
 		h.recent.results.prefetchEnds()
-	case step == 2 && h.standby != nil:
-		prefetch.Ends(h.standby.window)
+	case step == 2:
+		for _, s := range h.standbys {
+			prefetch.Ends(s.window)
+		}
 	}
 }
 

@@ -20,6 +20,11 @@ type progress struct {
 	theirDurable, theirApplied  cell.Position
 	theirsComplete, cannotCheck bool
 	theirDiskFull               bool
+	// opened says that a standby has had the record that opens the term on disk. Until each has, the home commits nothing, not even
+	// its marker: members that have lost the promotion learn of it from the stores, and one of those may lose its disk.
+	opened bool
+	// lease is until when a standby's promise lets its home answer reads.
+	lease time.Duration
 	// caughtUp says that the follower has at some time applied all that this sender had committed. Until then
 	// its lag in time is unknown.
 	caughtUp bool

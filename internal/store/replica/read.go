@@ -26,7 +26,7 @@ type waitingRead struct {
 func (h *home) read(l envelope, r *msg.Request) {
 	h.usedAt = h.now
 	switch {
-	case h.now < h.lease:
+	case h.now < h.standbys.lease():
 		h.query(l, r)
 	case len(h.reads) >= maxWaitingReads:
 		h.fail(l.from, r.ID, msg.Overloaded)
@@ -119,16 +119,16 @@ func (h *home) succeeded(from msg.Addr, r *msg.Request, result []byte, err error
 	return false
 }
 
-// confirmed takes the standby's answer to a probe.
-func (h *home) confirmed(m *msg.Ack) {
+// confirmed takes a follower's answer to a probe.
+func (h *home) confirmed(s *sender, m *msg.Ack) {
 	if m.Lease > 0 { // A joint read is confirmed by no one store's answer.
-		h.lease = max(h.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
+		s.lease = max(s.lease, m.Sent+m.Lease-m.Lease/leaseMargin)
 	}
-	seen := m.Seq
+	seen, lease := h.standbys.seen(), h.standbys.lease()
 	if h.joint != nil {
-		seen = h.joint.seen()
+		seen = h.joint.senders.seen() // [joint-read]
 	}
-	for len(h.reads) > 0 && (h.reads[0].after < seen || h.reads[0].at < h.lease) {
+	for len(h.reads) > 0 && (h.reads[0].after < seen || h.reads[0].at < lease) {
 		r := h.reads[0]
 		h.reads[0], h.reads = waitingRead{}, h.reads[1:]
 		h.query(r.envelope, r.request)

@@ -45,6 +45,20 @@ func (c *Copy) checkedThrough() cell.Position {
 	return max(c.log.passed(), c.home.own.through)
 }
 
+// checkedByOthers is how far a follower that cannot check may take the log. What one standby has taken, the other may [peer-first].
+func (s *sender) checkedByOthers() cell.Position {
+	through := s.checkedThrough()
+	if h := s.home; h != nil && h.standbys.find(s.to) == s && len(h.standbys) > 1 {
+		through = max(through, h.standbys.besides(s).theirDurable)
+	}
+	return through
+}
+
+// noneChecks reports whether the home must check its entries itself.
+func (h *home) noneChecks() bool {
+	return h.standbys.every(func(s *sender) bool { return s.cannotCheck })
+}
+
 // checkOwn checks the entries through a position, or as many as need wait for no audit and no cold row.
 func (h *home) checkOwn(through cell.Position) error {
 	err := h.checkOwnEntries(through)

@@ -25,6 +25,8 @@ type sender struct {
 	probeDue bool
 	// began is when the sender was made, and sentAt when it last sent.
 	began, sentAt time.Duration
+	// sentSeq is the Seq of that Append.
+	sentSeq uint64
 	// idle says that the cell has no requests, so its standby is probed less often. The next probe can wait
 	// until restUntil without the lease running out.
 	idle      bool
@@ -130,7 +132,7 @@ func (s *sender) end() cell.Position {
 	if s.part == asSpare {
 		return s.log.passed()
 	} else if s.cannotCheck {
-		return s.checkedThrough()
+		return s.checkedByOthers()
 	}
 	return s.log.last()
 }
@@ -156,17 +158,17 @@ func (s *sender) draftAppend(from cell.Position, entries []cell.Entry) *msg.Appe
 		record := s.record
 		m.Record = &record
 	}
-	m.Checked = s.checkedThrough()
-	m.Upheld = s.home != nil && s == s.home.standby && s.home.dispute != nil && s.home.dispute.upheld
+	m.Checked = s.checkedByOthers()
+	m.Upheld = s.home != nil && s.home.dispute != nil && s.to == s.home.dispute.by && s.home.dispute.upheld // [upheld-refuser]
 	return m
 }
 
 func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	m, probeGap := s.draftAppend(s.next, entries), pulseInterval
 	if s.part == asStandby {
-		m.Lease, s.restUntil = s.leaseFor(pulseInterval), 0
+		m.Lease, s.restUntil = s.leaseToAsk(pulseInterval), 0
 	}
-	if long := s.leaseFor(idleProbeInterval); s.idle && long <= ShortLease {
+	if long := s.leaseToAsk(idleProbeInterval); s.idle && long <= ShortLease {
 		m.Lease, s.restUntil = long, s.now.Truncate(idleProbeInterval)+idleProbeInterval
 		probeGap = idleProbeInterval
 	}
@@ -180,7 +182,7 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 		s.window = s.room.append(s.window, batch{s.next - 1, bytes, m.Seq})
 		s.windowBytes += bytes
 	}
-	s.start, s.probeDue, s.sentAt = msg.StartNone, false, s.now
+	s.start, s.probeDue, s.sentAt, s.sentSeq = msg.StartNone, false, s.now, m.Seq
 	s.drafts.send(msg.To(s.to), m)
 	return bytes
 }

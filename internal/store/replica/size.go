@@ -52,7 +52,9 @@ func (g *Group) Leftovers() string {
 		note("changes pending", int(h.tx.pending.last-h.tx.pending.dropped))
 		note("bytes read for no entry", len(h.tx.reads))
 		note("bytes of backlogs on their way", h.backlog.outBytes)
-		note("bytes on their way to the standby", h.standby.windowBytes)
+		for _, s := range h.standbys {
+			note("bytes on their way to the standby", s.windowBytes)
+		}
 		if h.spare != nil && h.spare.level() {
 			note("bytes on their way to the spare", h.spare.windowBytes)
 			note("bytes to feed the spare", h.freshBytes)

@@ -53,7 +53,19 @@ func (h *home) lend(s *sender, m *msg.Append, probeGap time.Duration) {
 	// The request may have waited for this probe, and the lease must last until the next has arrived. It runs from
 	// the request, so the promise to a standby that is lost runs out while that is being detected.
 	m.Asked, m.Granted = s.request.asked, min(s.leaseFor(2*probeGap), ShortLease)
+	if other := h.standbys.besides(s); other != nil { // That one may be the next log source, and waits out only its own promise.
+		m.Granted = min(m.Granted, max(other.lease-s.request.heard, 0)) // [sublet-capped]
+	}
 	h.promise = max(h.promise, s.request.heard+m.Granted) // [home-promises]
+}
+
+// leaseToAsk is the promise that a home asks of a standby. With two, it must also cover the lease that is passed on to the other.
+func (s *sender) leaseToAsk(probeGap time.Duration) time.Duration {
+	lease := s.leaseFor(probeGap)
+	if h := s.home; h != nil && h.queriesAtStandby && len(h.standbys) > 1 {
+		lease = max(lease, min(lease+h.standbys.besides(s).roundTrip+probeGap, ShortLease))
+	}
+	return lease
 }
 
 // borrow takes the lease of the newest Append, and ends the last one if that has none.
@@ -81,7 +93,7 @@ func (f *follower) mayRead() bool {
 
 // read answers a query, or leaves it to the home.
 func (f *follower) read(l envelope, r *msg.Request) {
-	invariant.Check(f.record.State.Active() && f.record.Standby == f.self, "only the record's standby reads")
+	invariant.Check(f.record.State.Active() && f.record.HasStandby(f.self), "only a standby of the record reads")
 	var machine *guard
 	if f.mayRead() {
 		machine = f.queryMachine()

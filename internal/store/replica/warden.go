@@ -67,7 +67,7 @@ func (w *Warden) Tick(now time.Duration, suspects []quarantine.Identity) {
 // storesOf returns those that may be the next to run a cell's calls.
 func (w *Warden) storesOf(id cell.ID) []cell.NodeID {
 	r := w.Route(id)
-	return []cell.NodeID{r.Home, r.Standby, r.Spare, r.NextHome}
+	return []cell.NodeID{r.Home, r.Standby, r.Second, r.Spare, r.NextHome}
 }
 
 // Convict takes a verdict of the store's own, and sends it at once.

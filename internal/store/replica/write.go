@@ -79,7 +79,7 @@ func (h *home) admit() msg.Status {
 }
 
 func (h *home) admitWithin(bytes, answers int) msg.Status {
-	v := h.standby.view(h.now, h.commit)
+	v := h.standbys.view(h.now, h.commit)
 	switch {
 	case v.Quiet > maxQuiet, h.overdue(), h.open && h.joint != nil && h.joint.quiet(h.now):
 		return msg.Unavailable

@@ -142,7 +142,7 @@ func (r run) holdCut(ctx context.Context, site string, inForce time.Duration) er
 	if err := r.SleepUntil(ctx, inForce+r.opts.CutFor); err != nil {
 		return err
 	}
-	waiting := func(c admin.Cell) bool { return !c.State.Active() || c.Home == site || c.Standby == site }
+	waiting := func(c admin.Cell) bool { return !c.State.Active() || c.WaitsFor(site) }
 	r.Await(ctx, inForce+check.Bound+time.Second, statusEvery, func(s *admin.Status) bool { return !slices.ContainsFunc(s.Cells, waiting) })
 	return context.Cause(ctx)
 }

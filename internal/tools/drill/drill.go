@@ -63,7 +63,7 @@ var sets = []Set{Quick, CI, All}
 
 // Catalog returns every drill.
 func Catalog() []Drill {
-	return slices.Concat(siteDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, readDrills, commerceDrills, historyDrills, routerDrills, operationDrills, geographyDrills, randomDrills)
+	return slices.Concat(siteDrills, standbyDrills, linkDrills, lastingDrills, controllerDrills, diskDrills, engineDrills, overrideDrills, restoreDrills, loadDrills, callerDrills, readDrills, commerceDrills, historyDrills, routerDrills, operationDrills, geographyDrills, randomDrills)
 }
 
 // Select returns the drills that are named, singly or by set.

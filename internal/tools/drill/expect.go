@@ -173,7 +173,7 @@ func (r *run) whole() {
 	r.await(check.Bound, "every member to boot", r.booted)
 	r.awaitStatus(patience, "two complete copies of each cell", eachCellOnce(func(c admin.Cell) bool {
 		sound := slices.DeleteFunc(slices.Clone(c.Copies), func(copy admin.Copy) bool { return !copy.Verified || !copy.Complete })
-		return c.State == cell.Serving && len(sound) == 2
+		return c.State == cell.Serving && len(sound) == 1+len(c.Standbys)
 	}))
 	for _, n := range r.nodes {
 		n.restarted = false

@@ -80,7 +80,7 @@ func (l *Lab) spec() *config.Spec {
 			spec.Regions[i].History = l.History
 		}
 	}
-	spec.Tokens, spec.ArchiveKey = l.Tokens, l.ArchiveKey
+	spec.Tokens, spec.ArchiveKey, spec.Standbys = l.Tokens, l.ArchiveKey, l.Standbys
 	for _, n := range l.nodes() {
 		site := &spec.Sites[slices.Index(l.SiteNames(), n.Site)]
 		site.Name = n.Site

@@ -60,6 +60,8 @@ type Options struct {
 	HistoryAt    []string
 	// ArchiveKey is as in config.Spec, but starts at the working folder. The default is to keep the lab's, which is at first none.
 	ArchiveKey string
+	// Standbys is as in config.Spec. The default is to keep the lab's, which is at first 1.
+	Standbys int
 	// Binary is the cellgate program that the nodes run. The default is this one.
 	Binary string
 	// Application names the one that Binary is built for. Empty means the wallet.
@@ -158,6 +160,8 @@ type manifest struct {
 	// History is nil if all of it stays on the stores.
 	History    *config.History `json:"history,omitempty"`
 	ArchiveKey string          `json:"archive_key,omitempty"`
+	// Standbys is as in config.Spec.
+	Standbys int `json:"standbys,omitempty"`
 	// Ports has each port by its use, such as "store-a1/metrics".
 	Ports       map[string]uint16 `json:"ports"`
 	RegionSpecs []config.Region   `json:"regions,omitempty"`

@@ -118,6 +118,9 @@ func (l *Lab) prepare(options Options, ports claims) error {
 	if err := l.takeHistory(options); err != nil {
 		return err
 	}
+	if err := l.takeStandbys(options.Standbys); err != nil {
+		return err
+	}
 	if !running {
 		if lost := ports.reclaim(l.Ports); lost > 0 {
 			options.report("another program has taken %s of this lab's; some addresses change", plural(lost, "port"))

@@ -112,8 +112,17 @@ func (h *Host) target() (t load.Target, err error) {
 	return t, err
 }
 
-func standbys(s *admin.Status) []string {
-	return each(s.Cells, func(c admin.Cell) string { return c.Standby })
+// standbys has, for each cell, the site of the standby that is farthest from its home.
+func standbys(s *admin.Status, roundTrips map[string]map[string]time.Duration) []string {
+	return each(s.Cells, func(c admin.Cell) string {
+		farthest := c.Standby
+		for _, site := range c.Standbys {
+			if roundTrips[c.Home][site] > roundTrips[c.Home][farthest] {
+				farthest = site
+			}
+		}
+		return farthest
+	})
 }
 
 // scenario adds the network's floor to what the plan tells the checker, and saves where the cells are.
@@ -127,13 +136,14 @@ func (h *Host) scenario(ctx context.Context) (check.Scenario, error) {
 		return known, err
 	}
 	if sites := sitesOf(h.Nodes); h.Plan.RoundTrips != nil {
-		known.Standbys, known.RoundTrips = standbys(status), map[string]map[string]time.Duration{}
+		known.RoundTrips = map[string]map[string]time.Duration{}
 		for i, row := range h.Plan.RoundTrips {
 			known.RoundTrips[sites[i]] = map[string]time.Duration{}
 			for j, ms := range row {
 				known.RoundTrips[sites[i]][sites[j]] = time.Duration(ms * float64(time.Millisecond))
 			}
 		}
+		known.Standbys = standbys(status, known.RoundTrips)
 	}
 	return known, writeJSON(h.result(h.ofRun("status")+".json"), status)
 }

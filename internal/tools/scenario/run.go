@@ -145,7 +145,7 @@ func (r *Run) Steady(ctx context.Context, from, until time.Duration) (*admin.Sta
 	if err != nil {
 		return nil, err
 	}
-	r.Known.SteadyFrom, r.Known.SteadyUntil, r.Known.RoundTrips, r.Known.Standbys = from, until, r.Lab.RoundTrips(), standbys(status)
+	r.Known.SteadyFrom, r.Known.SteadyUntil, r.Known.RoundTrips, r.Known.Standbys = from, until, r.Lab.RoundTrips(), standbys(status, r.Lab.RoundTrips())
 	return status, nil
 }
 

@@ -82,7 +82,7 @@ func (w *world) unsettled() string {
 			return "a hold is in force"
 		case !status.Settled:
 			return fmt.Sprintf("cell %d belongs on %v, and waits (%s): %s", h.id, status.Wanted, status.Wait.Reason, status.Wait.Detail)
-		case !pairs(r.Home.Store) || !pairs(r.Standby.Store) || r.Spare != 0 && !active(r.Spare) || r.Spare == 0 && len(open) >= 3:
+		case !pairs(r.Home.Store) || !pairs(r.Standby.Store) || r.HasSecond() && !pairs(r.Second.Store) || r.Spare != 0 && !active(r.Spare) || r.Spare == 0 && !r.HasSecond() && len(open) >= 3:
 			return fmt.Sprintf("cell %d is called settled against the constraints", h.id)
 		}
 	}

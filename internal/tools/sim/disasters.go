@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
@@ -62,7 +63,7 @@ func (w *world) strand(h *history) {
 		return
 	}
 	w.logf("FAULT the pair of cell %d is lost", h.id)
-	for _, id := range [...]cell.NodeID{h.latest.Home.Store, h.latest.Standby.Store} {
+	for _, id := range cell.StoresOf(h.latest.Members()) {
 		n, lasts := w.node(id), w.upTo(pick(w, time.Second, 8*time.Second, 8*time.Second, time.Minute))
 		if w.chance(0.25) {
 			w.injectFor(lasts, "node cut", n, w.cut([]*node{n}, w.nodes, bothWays))
@@ -117,7 +118,8 @@ func (w *world) startForcing() {
 // pairHasEnded reports whether an operator could truthfully confirm that the pair is stopped: both processes have ended, or one has been restarted.
 func (w *world) pairHasEnded(r cell.Record) bool {
 	restarted := func(p cell.Proc) bool { return w.node(p.Store).up && !w.verified(r.Cell, p) }
-	return !w.verified(r.Cell, r.Home) && !w.verified(r.Cell, r.Standby) || restarted(r.Home) || restarted(r.Standby)
+	verified := func(p cell.Proc) bool { return w.verified(r.Cell, p) }
+	return !slices.ContainsFunc(r.Members(), verified) || slices.ContainsFunc(r.Members(), restarted)
 }
 
 func (w *world) forceRequest(r cell.Record) failover.Request {
@@ -159,7 +161,7 @@ func agePair(w *world, _ *node) (string, func()) {
 func (h *history) loseBoth(a, b *storeHost) {
 	r := h.latest
 	inPair := func(s *storeHost) bool { return s.ID == r.Home.Store || s.ID == r.Standby.Store }
-	if !inPair(a) || !inPair(b) {
+	if r.HasSecond() || !inPair(a) || !inPair(b) {
 		return
 	}
 	h.onOldDisks, h.mustKeep = true, h.entries[h.w.store(r.Spare).disk.Copy(h.id).Span.Last()]

@@ -131,9 +131,9 @@ func (c *copyDisk) acts(epoch cell.Epoch) {
 // own log source need not wait for the record, unless the message asks for a promise or gives one [eager].
 func (c *copyDisk) replicates(epoch cell.Epoch, to cell.NodeID, binds bool) {
 	r := c.history.records[epoch]
-	home, standby := r.Plan.Home, r.Plan.Standby
-	usual := r.State == cell.CatchingUp && !r.Forcing() && r.Plan.Source == home && (home == r.Home || home == r.Standby)
-	inPair := c.self == home && to == standby.Store || c.self == standby && to == home.Store
+	home := r.Plan.Home
+	usual := r.State == cell.CatchingUp && !r.Forcing() && r.Plan.Source == home && r.Has(home)
+	inPair := c.self == home && r.Plan.HasStore(to) || r.Plan.Has(c.self) && to == home.Store
 	if !usual || !inPair || binds {
 		c.acts(epoch)
 	}

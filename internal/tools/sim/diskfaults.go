@@ -28,15 +28,17 @@ func (w *world) expose(s *storeHost, histories ...*history) {
 // mayLose reports whether cells are bound to survive the loss of a store's data.
 func (w *world) mayLose(s *storeHost, histories ...*history) bool {
 	return (w.mode == modeSafe || w.emptiesStores) && (w.rotten == nil || w.rotten == s) && !slices.ContainsFunc(histories, func(h *history) bool {
-		x, r := h.exposure, h.latest
-		if x.store == nil || x.store == s {
-			return false
-		}
-		lost := func(p cell.Proc) bool {
-			return p.Store == x.store.ID && p.Boot <= x.boot && (x.stoodDown == 0 || r.Marker.Epoch <= x.stoodDown)
-		}
-		return r.State != cell.Serving || lost(r.Home) || lost(r.Standby) || x.store.isBad(x.store.disk.Copy(h.id))
+		return h.exposure.store != s && !w.exposureOver(h)
 	})
+}
+
+// exposureOver reports whether a cell has got over its last bad disk.
+func (w *world) exposureOver(h *history) bool {
+	x, r := h.exposure, h.latest
+	lost := func(p cell.Proc) bool {
+		return p.Store == x.store.ID && p.Boot <= x.boot && (x.stoodDown == 0 || r.Marker.Epoch <= x.stoodDown)
+	}
+	return x.store == nil || r.State == cell.Serving && !slices.ContainsFunc(r.Members(), lost) && !x.store.isBad(x.store.disk.Copy(h.id))
 }
 
 func (s *storeHost) isBad(c *memdisk.Copy) bool { return c.Damaged || s.falsified && c.Spoilt() }

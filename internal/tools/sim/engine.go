@@ -154,7 +154,7 @@ func (e *engineHost) listen() {
 	}
 	for id, c := range s.copies {
 		demand := state.Unread
-		if c.record.Home.Store == s.ID || c.record.Standby.Store == s.ID {
+		if c.record.HasStore(s.ID) {
 			demand = state.ReadNow
 		}
 		l.States().Expect(cell.ID(id), demand)

@@ -76,7 +76,7 @@ func (w *world) anyVictim() *node {
 	if leader := w.leader(); leader != nil && w.chance(0.15) {
 		return leader.node
 	}
-	if id := pick(w, r.Home.Store, r.Standby.Store, 0); id != 0 {
+	if id := pick(w, append(cell.StoresOf(r.Members()), 0)...); id != 0 {
 		return w.node(id)
 	}
 	return pick(w, w.nodes...)
@@ -173,7 +173,7 @@ func (w *world) lightFuse(n *node) {
 // neighbours returns a node with others that might fail with it.
 func (w *world) neighbours(n *node) []*node {
 	r := pick(w, w.histories...).latest
-	pair := w.nodesWhere(func(o *node) bool { return o == n || o.ID == r.Home.Store || o.ID == r.Standby.Store })
+	pair := w.nodesWhere(func(o *node) bool { return o == n || r.HasStore(o.ID) })
 	return pick(w, w.atSite(n.Site), w.atSite(n.Site), pair, pair, w.inRole(n.ID.Role()), w.nodes)
 }
 

@@ -91,11 +91,13 @@ func (h *history) noteRecord(r cell.Record) {
 	switch {
 	case r.Marker != h.pairMarker.Mark:
 		h.promote(r)
-	case r.Marker != cell.Mark{} && (!sameMember(was.Home, r.Home) || !sameMember(was.Standby, r.Standby)):
+	case r.Marker != cell.Mark{} && (!sameMember(was.Home, r.Home) || !sameMember(was.Standby, r.Standby) || !sameMember(was.Second, r.Second)):
 		h.fail("out-of-order", "the pair changed without a promotion in epoch %d", r.Epoch)
 	}
 	if r.State == cell.Serving && was.State == cell.Open {
-		h.checkComplete(r.Standby)
+		for _, standby := range r.Standbys() {
+			h.checkComplete(standby)
+		}
 	}
 }
 
@@ -104,8 +106,8 @@ func sameMember(was, is cell.Proc) bool { return is == was || is == cell.Proc{St
 
 func (h *history) promote(r cell.Record) {
 	marker := h.entries[r.Marker]
-	if marker == nil || !h.onTwoSites(marker, r) {
-		h.fail("not-durable", "the pair of epoch %d does not have its marker %v on disk at two sites", r.Epoch, r.Marker)
+	if marker == nil || !h.onEachSite(marker, r) {
+		h.fail("not-durable", "the pair of epoch %d does not have its marker %v on disk at each of their sites", r.Epoch, r.Marker)
 	}
 	h.pairMarker = marker
 	h.checkKept(marker)
@@ -131,9 +133,14 @@ func (h *history) rewind() {
 	h.w.books.rewind(h.id, h.chosen)
 }
 
-func (h *history) onTwoSites(e *entry, r cell.Record) bool {
-	home, standby := h.w.store(r.Home.Store), h.w.store(r.Standby.Store)
-	return home.Site != standby.Site && e.syncedBy.has(home.ID) && e.syncedBy.has(standby.ID)
+func (h *history) onEachSite(e *entry, r cell.Record) bool {
+	var sites cell.SiteSet
+	for _, member := range r.Members() {
+		if e.syncedBy.has(member.Store) {
+			sites.Add(h.w.store(member.Store).Site)
+		}
+	}
+	return sites.Count() == len(r.Members())
 }
 
 // checkComplete demands that a standby could take over by the time that the others may drop their copies.
@@ -150,9 +157,9 @@ func (h *history) checkComplete(standby cell.Proc) {
 func writers(r cell.Record) cell.Record {
 	switch {
 	case r.State == cell.CatchingUp:
-		r.Home, r.Standby = r.Plan.Home, r.Plan.Standby
+		r.Home, r.Standby, r.Second = r.Plan.Home, r.Plan.Standby, r.Plan.Second
 	case !r.State.Active():
-		r.Home, r.Standby = cell.Proc{}, cell.Proc{}
+		r.Home, r.Standby, r.Second = cell.Proc{}, cell.Proc{}, cell.Proc{}
 	}
 	return r
 }
@@ -204,7 +211,7 @@ func (h *history) applied(c *copyDisk, state cell.Mark, e cell.Entry) cell.Mark 
 		h.choose(next)
 	case e.Epoch < h.pairMarker.Epoch || !h.pairMarker.under(next) || !h.tip().under(next):
 		h.fail("stale-applied", "%s applies %v, which is not in the log of the pair promoted with %v", c.store.Name, next.Mark, h.pairMarker.Mark)
-	case !r.State.Active() && e.Epoch != h.pairMarker.Epoch || !h.onTwoSites(next, writers(r)):
+	case !r.State.Active() && e.Epoch != h.pairMarker.Epoch || !h.onEachSite(next, writers(r)):
 		h.fail("not-durable", "%s applies %v before it is committed", c.store.Name, next.Mark)
 	default:
 		h.choose(next)

@@ -54,7 +54,7 @@ func strandPlans(w *world, _ *node) (string, func()) {
 // askForAnyMove asks that any two of a cell's stores be its pair, and returns the three.
 func (w *world) askForAnyMove(h *history) []cell.NodeID {
 	r := h.latest
-	stores := []cell.NodeID{r.Home.Store, r.Standby.Store, cmp.Or(r.Spare, r.Standby.Store)}
+	stores := []cell.NodeID{r.Home.Store, r.Standby.Store, cmp.Or(r.Second.Store, r.Spare, r.Standby.Store)}
 	w.rand.Shuffle(len(stores), func(i, j int) { stores[i], stores[j] = stores[j], stores[i] })
 	w.ask(func(*failover.State) failover.Request {
 		return failover.Request{Op: failover.OpMove, Cell: &h.id, Home: w.name(stores[0]), Standby: w.name(stores[1])}
@@ -86,7 +86,7 @@ func (h *history) jointlyHeld(e *entry) bool {
 		}
 		lacks := func(p cell.Proc) bool { return !top.syncedBy.has(p.Store) }
 		return r.Marker == h.pairMarker.Mark && !r.Forcing() && e.under(top) && h.tip().under(e) &&
-			!slices.ContainsFunc([]cell.Proc{r.Home, r.Standby, r.Plan.Home, r.Plan.Standby}, lacks)
+			!slices.ContainsFunc(slices.Concat(r.Members(), r.Plan.Members()), lacks)
 	})
 }
 

@@ -168,7 +168,7 @@ func (h *history) shared(a *attempt) {
 func (h *history) answer(a route.Answer) {
 	r := h.records[a.Epoch]
 	home := cmp.Or(r.Plan.Home, r.Home)
-	if r.State == cell.Isolated || home.Store != a.Store || a.Standby != 0 && a.Standby != r.Standby.Store {
+	if r.State == cell.Isolated || home.Store != a.Store || a.Standby != 0 && a.Standby != r.Standby.Store && a.Standby != r.Second.Store {
 		h.fail("false-answer", "%s serves a caller in epoch %d, but the record is %s", h.w.name(a.Store), a.Epoch, h.w.describe(r))
 	}
 }
@@ -185,7 +185,7 @@ func (h *history) spyOnOldHomes() {
 		if r.State == cell.CatchingUp && r.Epoch < h.pairMarker.Epoch && h.servesJointly(r.Epoch) {
 			r.State, r.Epoch, r.Home = cell.Open, r.Epoch+2, r.Plan.Home
 		}
-		if isHome := r.Home.Store == s.ID; r.State.Active() && (isHome || r.Standby.Store == s.ID) {
+		if isHome := r.Home.Store == s.ID; r.State.Active() && r.HasStore(s.ID) {
 			h.w.count(map[bool]string{true: "reads from a replaced home", false: "reads from a replaced standby"}[isHome])
 			h.w.add(h.w.now, event{node: s.node, from: msg.To(spy), m: &msg.Request{
 				ID: h.w.rand.Uint64(), Cell: h.id, Epoch: r.Epoch, Timeout: time.Second, Body: query.Encode(nil), AtStandby: !isHome,

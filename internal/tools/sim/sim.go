@@ -28,6 +28,7 @@
 //   - TestColdHistory has history go cold, to places that fail.
 //   - TestConsumers adds readers of events to several of these kinds.
 //   - TestSales adds bursts of transfers to several, so that payees get lanes.
+//   - TestTwoStandbys gives most of these kinds a second standby, changes that setting, and loses two sites together.
 //   - TestRunaways has one call hang whichever store runs it.
 //   - TestLasting makes a fault that never ends. It runs one case in 397, or all with -stride 1.
 //   - TestFaultsOfSingleMachines slows syncs, starves and stops loops, and cuts single links, all for good.
@@ -35,7 +36,7 @@
 //
 // # Checks
 //
-//	not-durable         an entry is applied before both sites have synced it
+//	not-durable         an entry is applied before each member's site has synced it
 //	record-not-durable  a copy speaks in an epoch that is not on its disk, but to copy the log within a next pair
 //	lost-write          an applied entry or acknowledged write is missing
 //	doubled             one key makes two lines
@@ -151,6 +152,7 @@ type world struct {
 	places    places
 	faults    faults
 	runaways  runaways
+	seconds   seconds
 }
 
 // Run runs the cluster that a seed describes.
@@ -158,15 +160,20 @@ func Run(seed uint64, trace Trace) Result {
 	if seed/LargeSites == Upgrades/LargeSites {
 		return run(seed, trace, func(w *world) { w.playUpgrade(w.drawSites(seed)) })
 	}
-	if seed/LargeSites == Runaways/LargeSites {
-		return run(seed, trace, func(w *world) { w.playRunaways(seed % LargeSites) })
+	if seed%WithTwoStandbys/LargeSites == Runaways/LargeSites {
+		return run(seed, trace, func(w *world) {
+			w.seconds.on = seed >= WithTwoStandbys
+			w.playRunaways(seed % LargeSites)
+		})
 	}
 	if seed/LargeSites == Incarnations/LargeSites {
 		return run(seed, trace, func(w *world) { w.playIncarnations(w.drawSites(seed)) })
 	}
 	return run(seed, trace, func(w *world) {
-		w.withSales = seed >= WithSales
+		w.withSales = seed%WithTwoStandbys >= WithSales
 		w.consumers.on = seed%WithSales >= WithConsumers
+		w.seconds.on = seed >= WithTwoStandbys
+		w.seconds.changes = w.seconds.on && w.chance(0.4)
 		seed := w.drawSites(seed % WithConsumers)
 		w.scenario = w.drawScenario(seed)
 		w.logf("seed %d: %v", seed, &w.scenario)
@@ -231,6 +238,7 @@ func (w *world) build() {
 		w.topology.Nodes = append(w.topology.Nodes, n.Node)
 	}
 	w.drawRegions()
+	w.drawStandbys()
 	w.drawSiteChanges()
 	file := w.firstFile()
 	for _, n := range w.nodes {
@@ -259,6 +267,7 @@ func (w *world) play() {
 	}
 	w.startFaults()
 	w.startSiteChanges()
+	w.startChangingStandbys()
 	w.runFor(w.faultTime)
 	w.stopFaults()
 	w.reopen(w.gateways)
@@ -268,6 +277,7 @@ func (w *world) play() {
 	if w.chance(0.4) {
 		w.outlast(pick(w, lastingKinds...))
 	}
+	w.maybeOutlastTwoSites()
 	w.tradeCalmly()
 	w.clients.stopped = true
 	w.judgeMarket()
@@ -328,7 +338,7 @@ func (w *world) allServing() bool {
 	leader := w.leader()
 	return leader != nil && !slices.ContainsFunc(w.histories, func(h *history) bool {
 		r := h.latest
-		return r != leader.core.State().Record(h.id) || r.State != cell.Serving || !w.verified(h.id, r.Home) || !w.verified(h.id, r.Standby)
+		return r != leader.core.State().Record(h.id) || r.State != cell.Serving || slices.ContainsFunc(r.Members(), func(p cell.Proc) bool { return !w.verified(h.id, p) })
 	})
 }
 

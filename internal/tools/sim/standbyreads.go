@@ -19,7 +19,7 @@ func (h *history) readAtStandby(a *attempt) {
 	read := a.atStandby
 	c, state := read.by, read.by.State().Mark
 	switch r := h.records[a.Epoch]; {
-	case !r.State.Active() || r.Standby != c.self:
+	case !r.State.Active() || !r.HasStandby(c.self):
 		h.fail("two-writers", "%s serves a read as the standby, but the record is %s", h.w.procName(c.self), h.w.describe(r))
 	case r.Marker.Less(a.pairMarker):
 		h.fail("stale-read", "the standby %s serves a read of epoch %d that came after the promotion with %v", c.store.Name, a.Epoch, a.pairMarker)

@@ -31,6 +31,12 @@ func (w *world) describe(r cell.Record) string {
 		r.Cell, r.Epoch, r.State, w.procName(r.Home), w.procName(r.Standby), w.name(r.Spare), r.Marker, r.Base)
 	if p := r.Plan; r.State == cell.CatchingUp {
 		s += fmt.Sprintf(" source=%s next=%s,%s", w.procName(p.Source), w.procName(p.Home), w.procName(p.Standby))
+		if p.Second.Store != 0 {
+			s += "," + w.procName(p.Second)
+		}
+	}
+	if r.HasSecond() {
+		s += " second=" + w.procName(r.Second)
 	}
 	if r.Forced != 0 {
 		s += fmt.Sprint(" forced=", r.Forced)

@@ -49,8 +49,9 @@ type Loss struct {
 	Pair cell.Epoch `json:"pair,omitempty"`
 	// Unpaired says that the store was not of that pair, whose logs may have gone further.
 	Unpaired bool `json:"unpaired,omitempty"`
-	// Restarted is as in replica.Lost.
+	// Restarted and OfThree are as in replica.Lost.
 	Restarted bool `json:"restarted,omitempty"`
+	OfThree   bool `json:"of_three,omitempty"`
 	// Missed is an earlier release's word that the list is of a whole log, for any forces before Epoch.
 	Missed bool        `json:"missed,omitempty"`
 	Writes []LostWrite `json:"writes"`
@@ -175,7 +176,7 @@ func (l *Losses) Keep(lost replica.Lost) (Loss, error) {
 }
 
 func (l *Losses) list(lost replica.Lost) Loss {
-	loss := Loss{Cell: lost.Cell, Force: lost.Force, Log: lost.Log, Last: lost.Last, Since: lost.Since, Pair: lost.Pair, Unpaired: !lost.Paired, Restarted: lost.Restarted, At: time.Now().UTC()}
+	loss := Loss{Cell: lost.Cell, Force: lost.Force, Log: lost.Log, Last: lost.Last, Since: lost.Since, Pair: lost.Pair, Unpaired: !lost.Paired, Restarted: lost.Restarted, OfThree: lost.OfThree, At: time.Now().UTC()}
 	var listed cell.Position
 	for mark, e := range lost.Entries {
 		if beneath, _ := lost.Log.At(mark.Position - 1); lost.Closed && loss.PlanFrom == 0 && mark.Epoch > max(beneath.Epoch, lost.Pair) && len(e.Changes)+len(e.Digest) == 0 {

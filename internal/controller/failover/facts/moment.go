@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // Moment is what a member knows at one time. Those who are given one only read it.
@@ -32,11 +33,12 @@ func (m *Moment) Fresh(r cell.Record, store cell.NodeID) (*msg.Report, bool) {
 	return report, report.Boot != 0 && report.Epoch == r.Epoch
 }
 
-// PairSealed reports whether both of a closed cell's pair have reported in its epoch.
+// PairSealed reports whether all of a closed cell's members have reported in its epoch.
 func (m *Moment) PairSealed(r cell.Record) bool {
-	_, home := m.Fresh(r, r.Home.Store)
-	_, standby := m.Fresh(r, r.Standby.Store)
-	return home && standby
+	return !slices.ContainsFunc(r.Members(), func(member cell.Proc) bool {
+		_, sealed := m.Fresh(r, member.Store)
+		return !sealed
+	})
 }
 
 // FreshFrom is like Fresh, for a report that must come from one life of a store
@@ -52,6 +54,19 @@ func (m *Moment) HomeReport(r cell.Record) *msg.HomeReport {
 		return report.Home
 	}
 	return nil
+}
+
+// SlowerStandby returns the standby whose delays the home's report gives.
+func (m *Moment) SlowerStandby(r cell.Record) cell.NodeID {
+	if h := m.HomeReport(r); h != nil && h.SecondIsSlower {
+		return r.Second.Store
+	}
+	return r.Standby.Store
+}
+
+// WantsSecond reports whether the configuration asks for a cell to have two standbys, and the cluster's version allows it.
+func (m *Moment) WantsSecond(id cell.ID) bool {
+	return m.Topology.WantsSecond(id) && m.State.Version() >= version.V2
 }
 
 // Target is where a cell belongs.
@@ -82,7 +97,8 @@ func (m *Moment) lacks(store cell.NodeID) bool {
 
 // Unlisted reports whether a record's pair or plan has a store that this member has not heard of.
 func (m *Moment) Unlisted(r *cell.Record) bool {
-	return m.lacks(r.Home.Store) || m.lacks(r.Standby.Store) || m.lacks(r.Plan.Home.Store) || m.lacks(r.Plan.Standby.Store)
+	return m.lacks(r.Home.Store) || m.lacks(r.Standby.Store) || m.lacks(r.Plan.Home.Store) || m.lacks(r.Plan.Standby.Store) ||
+		m.lacks(r.Second.Store) || m.lacks(r.Plan.Second.Store)
 }
 
 // LacksStores reports whether the state names any such store.
@@ -90,7 +106,7 @@ func (m *Moment) LacksStores() bool {
 	last := m.State.Settings().LastAdded()
 	for id := range m.Records {
 		r := &m.Records[id]
-		last = max(last, r.Home.Store, r.Standby.Store, r.Spare, r.Plan.Home.Store, r.Plan.Standby.Store)
+		last = max(last, r.Home.Store, r.Standby.Store, r.Second.Store, r.Spare, r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Second.Store)
 	}
 	return m.Topology.Predates(last) ||
 		m.HasOldFile() && slices.ContainsFunc(m.Records, func(r cell.Record) bool { return m.Unlisted(&r) || m.lacks(r.Spare) })

@@ -141,12 +141,12 @@ func (j *Judge) latePaths() map[nodePair]time.Duration {
 		if h == nil || h.Disputed {
 			continue
 		}
-		pairLate := j.late(PairDelay(h), r.Home.Store, r.Standby.Store)
+		pairLate := j.late(PairDelay(h), r.Home.Store, j.SlowerStandby(r))
 		spareLate := j.late(max(h.Spare.Quiet, h.Spare.RoundTrip), r.Home.Store, r.Spare)
 		if !pairLate && !spareLate {
 			continue
 		}
-		home, standby, spare := j.store(r.Home.Store), j.store(r.Standby.Store), j.store(r.Spare)
+		home, standby, spare := j.store(r.Home.Store), j.store(j.SlowerStandby(r)), j.store(r.Spare)
 		if pairLate && j.linked(home, standby) {
 			late[pairOf(home.ID, standby.ID)] = 1
 			if j.full(home) || j.full(standby) {
@@ -167,14 +167,14 @@ func (j *Judge) linked(a, b *store) bool { return a.Up() && b.Up() && !j.cut(a.S
 
 // limps reports whether an active cell's pair should be given up for its delay.
 func (j *Judge) limps(r cell.Record) bool {
-	return j.late(PairDelay(j.HomeReport(r)), r.Home.Store, r.Standby.Store) && j.lags[pairOf(r.Home.Store, r.Standby.Store)].proven
+	return j.late(PairDelay(j.HomeReport(r)), r.Home.Store, j.SlowerStandby(r)) && j.lags[pairOf(r.Home.Store, j.SlowerStandby(r))].proven
 }
 
 // NoteSilence notes the setback of a pair that is given up because its standby is silent.
 func (j *Judge) NoteSilence(r cell.Record) {
-	j.NoteSetback(r.Home.Store, r.Standby.Store)
-	if j.lags[pairOf(r.Home.Store, r.Standby.Store)].level >= lagNoted {
-		j.noteLag(r.Home.Store, r.Standby.Store)
+	j.NoteSetback(r.Home.Store, j.SlowerStandby(r))
+	if j.lags[pairOf(r.Home.Store, j.SlowerStandby(r))].level >= lagNoted {
+		j.noteLag(r.Home.Store, j.SlowerStandby(r))
 	}
 }
 

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
@@ -49,14 +50,14 @@ func (j *Judge) FirstFault(id cell.ID, procs ...cell.Proc) meta.Reason {
 // PairFault says what is wrong with an active cell's pair, and whether it is
 // sure that the pair cannot work.
 func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
-	if why := j.FirstFault(r.Cell, r.Home, r.Standby); why.Cause != "" {
+	if why := j.FirstFault(r.Cell, r.Members()...); why.Cause != "" {
 		return why, true
 	}
 	// A disputed cell commits nothing, which is no fault of its link.
 	if h := j.HomeReport(r); h != nil && h.Disputed {
 		return meta.Reason{}, false
 	}
-	home, standby := j.store(r.Home.Store), j.store(r.Standby.Store)
+	home, standby, members := j.store(r.Home.Store), j.store(j.SlowerStandby(r)), j.appendStores(make([]*store, 0, 3), r.Members())
 	if quiet := j.pairQuiet(r); quiet >= QuietWithCut && !j.detector.Reconnecting() {
 		// Silence from a time when either was behind with its work may be a queue.
 		calmFor := j.Now - max(home.calmSince, standby.calmSince)
@@ -68,7 +69,7 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 			return meta.CauseLinkCut.At(standby.ID), false
 		}
 	}
-	for _, s := range [...]*store{home, standby} {
+	for _, s := range members {
 		if s.lagging {
 			return meta.CauseStalled.At(s.ID), false
 		}
@@ -77,27 +78,44 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		j.noteLag(home.ID, standby.ID)
 		return meta.CauseLinkCut.At(standby.ID), false
 	}
-	for _, s := range [...]*store{home, standby} {
+	for _, s := range members {
 		if j.outOfTouch(r, s) || j.badlyLinked(s) {
 			return meta.CauseLinkCut.At(s.ID), false
 		}
 	}
-	for _, s := range [...]*store{home, standby} {
+	for _, s := range members {
 		if s.beat.Leaving && j.Now-s.leavingAt >= leavingFor {
 			return meta.CauseLeaving.At(s.ID), false
 		}
 	}
-	for _, s := range [...]*store{home, standby} {
+	for _, s := range members {
 		if s.overfull && j.refusesForDisk(r) {
 			return meta.CauseFull.At(s.ID), false
 		}
 	}
-	for _, s := range [...]*store{home, standby} {
+	for _, s := range members {
 		if s.ailing {
 			return meta.CauseSlow.At(s.ID), false
 		}
 	}
 	return meta.Reason{}, false
+}
+
+func (j *Judge) appendStores(stores []*store, procs []cell.Proc) []*store {
+	for _, p := range procs {
+		stores = append(stores, j.store(p.Store))
+	}
+	return stores
+}
+
+// unlinkedStandby returns a standby that has no connection to its home, the first of some members, or zero.
+func (j *Judge) unlinkedStandby(members []cell.Proc) cell.NodeID {
+	for _, p := range members[1:] {
+		if j.unlinked(j.store(members[0].Store), j.store(p.Store)) {
+			return p.Store
+		}
+	}
+	return 0
 }
 
 // Parted reports whether members have seen the link between two stores' sites cut for longer than it takes to find a site dead.
@@ -115,34 +133,41 @@ func (j *Judge) refusesForDisk(r cell.Record) bool {
 
 // PlanDoubt says why a plan that has not failed yet is unlikely to finish soon.
 func (j *Judge) PlanDoubt(r cell.Record) meta.Reason {
-	home, standby := j.store(r.Plan.Home.Store), j.store(r.Plan.Standby.Store)
-	for _, s := range [...]*store{home, standby, j.store(r.Plan.Source.Store)} {
+	for _, s := range append(j.appendStores(nil, r.Plan.Members()), j.store(r.Plan.Source.Store)) {
 		if s.lagging && s.beat.Stall > 2*s.overcome.At(j.Now) {
 			return meta.CauseStalled.At(s.ID)
 		}
 	}
-	if j.unlinked(home, standby) {
-		return meta.CauseLinkCut.At(standby.ID)
+	if standby := j.unlinkedStandby(r.Plan.Members()); standby != 0 {
+		return meta.CauseLinkCut.At(standby)
 	}
 	return meta.Reason{}
 }
 
-// Pace is the longest wait for its disk or its work that either of two stores has lately got through.
-func (j *Judge) Pace(a, b cell.Proc) time.Duration {
-	return max(j.store(a.Store).overcome.At(j.Now), j.store(b.Store).overcome.At(j.Now))
+// Pace is the longest wait for its disk or its work that any of some stores has lately got through.
+func (j *Judge) Pace(members []cell.Proc) time.Duration {
+	return j.longest(members, func(s *store) time.Duration { return s.overcome.At(j.Now) })
+}
+
+func (j *Judge) longest(members []cell.Proc, of func(*store) time.Duration) time.Duration {
+	most := of(j.store(members[0].Store))
+	for _, p := range members[1:] {
+		most = max(most, of(j.store(p.Store)))
+	}
+	return most
 }
 
 // Plods reports whether an active cell's pair has slow disks, and is working as fast as those allow.
 func (j *Judge) Plods(r cell.Record) bool {
-	pace, home, standby := j.Pace(r.Home, r.Standby), j.store(r.Home.Store), j.store(r.Standby.Store)
+	pace, stall := j.Pace(r.Members()), j.longest(r.Members(), func(s *store) time.Duration { return s.beat.Stall })
 	delay := max(j.pairQuiet(r), PairDelay(j.HomeReport(r)))
 	return r.State.Active() && pace > calmStall && delay < waitsPerCommit*pace &&
-		max(home.beat.Stall, standby.beat.Stall) <= 2*pace && !j.unlinked(home, standby)
+		stall <= 2*pace && j.unlinkedStandby(r.Members()) == 0
 }
 
 // Settling reports whether such a pair has had its record too briefly to have committed a write. Another would start that wait again.
 func (j *Judge) Settling(r cell.Record) bool {
-	pace, slowAt := j.Pace(r.Home, r.Standby), max(j.store(r.Home.Store).calmSince, j.store(r.Standby.Store).calmSince)
+	pace, slowAt := j.Pace(r.Members()), j.longest(r.Members(), func(s *store) time.Duration { return s.calmSince })
 	return j.Plods(r) && j.Now-slowAt < minStall && j.clock-j.Since(r.Cell) < waitsPerCommit*pace
 }
 
@@ -167,8 +192,8 @@ func (j *Judge) PairBroken(r cell.Record) bool {
 	if !r.State.Active() {
 		return false
 	}
-	h, lagging := j.HomeReport(r), j.store(r.Home.Store).lagsInCommits() || j.store(r.Standby.Store).lagsInCommits()
-	return j.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || lagging || h != nil && h.Standby.Quiet >= QuietBroken || j.HomeTrails(r)
+	h, lagging := j.HomeReport(r), slices.ContainsFunc(r.Members(), func(p cell.Proc) bool { return j.store(p.Store).lagsInCommits() })
+	return j.FirstFault(r.Cell, r.Members()...).Cause != "" || lagging || h != nil && h.Standby.Quiet >= QuietBroken || j.HomeTrails(r)
 }
 
 // HomeTrails reports whether an active cell's home has long gone on reporting an earlier epoch, in which gateways no longer ask.
@@ -188,7 +213,7 @@ func (j *Judge) KeepsUp(r cell.Record, s *facts.Store) bool {
 		return true
 	case h == nil:
 		return !j.store(s.ID).ailing
-	case s.ID == r.Standby.Store:
+	case r.HasStore(s.ID):
 		return max(PairDelay(h), h.Standby.LagTime) < trailsAt
 	default:
 		return s.ID == r.Spare && h.Spare.Current

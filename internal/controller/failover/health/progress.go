@@ -11,7 +11,7 @@ import (
 )
 
 // progress is whatever changes while a plan is getting anywhere.
-type progress [3]struct {
+type progress [4]struct {
 	epoch         cell.Epoch
 	last, applied cell.Mark
 	beneath       cell.Position
@@ -35,7 +35,7 @@ func (j *Judge) PlanFault(r cell.Record) meta.Reason {
 
 	var latest progress
 	patience := planPatience << min(w.replans, maxDoublings)
-	members := [...]cell.NodeID{r.Plan.Source.Store, r.Plan.Home.Store, r.Plan.Standby.Store}
+	members := append([]cell.NodeID{r.Plan.Source.Store}, cell.StoresOf(r.Plan.Members())...)
 	for i, id := range members {
 		s := j.store(id)
 		p, report := &latest[i], s.Report(r.Cell)
@@ -46,7 +46,7 @@ func (j *Judge) PlanFault(r cell.Record) meta.Reason {
 		// A store that says it is waiting for its disk, or is behind with its work, is judged by that.
 		patience = max(patience, planPatience+min(max(2*s.stalls.At(j.Now), s.queue.delay()-calmStall), maxStall))
 	}
-	if j.unlinked(j.store(r.Plan.Home.Store), j.store(r.Plan.Standby.Store)) && latest[1].epoch == r.Epoch && latest[2].epoch == r.Epoch {
+	if j.unlinkedStandby(r.Plan.Members()) != 0 && latest[1].epoch == r.Epoch && latest[2].epoch == r.Epoch {
 		patience = planPatience << min(w.replans, maxDoublings) // Their disks are not what holds them up.
 	}
 	if latest != w.progress {
@@ -76,18 +76,26 @@ func toMarker(r cell.Record, m cell.Mark) cell.Mark {
 	return m
 }
 
+// Filling returns the standby that keeps an open cell from serving: the second only if the first is complete.
+func (j *Judge) Filling(r cell.Record) cell.Proc {
+	if report, ok := j.FreshFrom(r, r.Standby); r.HasSecond() && ok && report.Complete {
+		return r.Second
+	}
+	return r.Standby
+}
+
 // fillStalled reports whether an open cell's standby has stopped filling the gap
 // beneath its tail. A full one may fetch for ever, and fail at the end each time.
 func (j *Judge) fillStalled(r cell.Record) bool {
-	w := j.watch(r.Cell)
-	report, ok := j.FreshFrom(r, r.Standby)
+	w, standby := j.watch(r.Cell), j.Filling(r)
+	report, ok := j.FreshFrom(r, standby)
 	if !ok || report.Complete {
 		return false
 	}
-	if latest := (progress{{fetched: report.Fetched}}); latest != w.progress && !j.store(r.Standby.Store).beat.Full {
+	if latest := (progress{{fetched: report.Fetched}}); latest != w.progress && !j.store(standby.Store).beat.Full {
 		w.progress, w.progressAt = latest, j.clock
 	}
-	if j.store(r.Standby.Store).beat.Unreadable {
+	if j.store(standby.Store).beat.Unreadable {
 		return j.clock-w.progressAt >= QuietAlone
 	}
 	return j.clock-w.progressAt >= fillPatience
@@ -112,7 +120,7 @@ func (j *Judge) SpareStalled(r cell.Record) bool {
 
 // blame says where a plan has stalled: at a store that never took the record, or else
 // between the two that failed to copy the log.
-func (j *Judge) blame(r cell.Record, members [3]cell.NodeID) (from, to cell.NodeID) {
+func (j *Judge) blame(r cell.Record, members []cell.NodeID) (from, to cell.NodeID) {
 	for _, id := range members {
 		if _, ok := j.Fresh(r, id); !ok {
 			return id, id
@@ -121,6 +129,9 @@ func (j *Judge) blame(r cell.Record, members [3]cell.NodeID) (from, to cell.Node
 	source, home, standby := members[0], members[1], members[2]
 	if report, _ := j.Fresh(r, home); !report.Marked {
 		return source, home
+	}
+	if report, _ := j.Fresh(r, standby); report.Marked {
+		return home, members[len(members)-1]
 	}
 	return home, standby
 }
@@ -178,7 +189,7 @@ func (j *Judge) FillMoves(r cell.Record) bool {
 func (j *Judge) FillFailed(r cell.Record) bool {
 	stalled := j.fillStalled(r) && j.Hold(r) == nil
 	if stalled {
-		j.NoteSetback(r.Home.Store, r.Standby.Store)
+		j.NoteSetback(r.Home.Store, j.Filling(r).Store)
 	}
 	return stalled
 }

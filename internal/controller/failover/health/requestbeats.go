@@ -32,7 +32,7 @@ func (j *Judge) RequestBeats() (stores []cell.NodeID) {
 	// A home notices by itself that it is cut off. For a standby, its homes do.
 	for _, r := range j.Records {
 		if h := j.HomeReport(r); h != nil && h.Standby.Quiet >= QuietWithCut {
-			if s := j.store(r.Standby.Store); j.detector.Aggregated(s.ID) && !j.detector.Suspects(s.Site) {
+			if s := j.store(j.SlowerStandby(r)); j.detector.Aggregated(s.ID) && !j.detector.Suspects(s.Site) {
 				request(s)
 			}
 		}

@@ -65,6 +65,9 @@ func (j *Judge) Follow(r *cell.Record) bool {
 // Since returns when Follow first saw a cell's record.
 func (j *Judge) Since(id cell.ID) time.Duration { return j.watch(id).since }
 
+// Replanned reports whether a plan has failed since a cell closed.
+func (j *Judge) Replanned(id cell.ID) bool { return j.watch(id).failed || j.watch(id).replans > 0 }
+
 // Stalls counts the plans that have stalled between two stores since a cell closed. A store that
 // is named twice has those that it failed alone.
 func (j *Judge) Stalls(id cell.ID, a, b *facts.Store) (n int) {
@@ -94,7 +97,7 @@ const sparePatience = time.Second
 // two restarted members alone, while their spare may be about to show more.
 func (j *Judge) AwaitsSpare(r cell.Record) bool {
 	_, sealed := j.Fresh(r, r.Spare)
-	if sealed || r.Spare == 0 || r.Marker.Epoch == 0 || rules.Verified(j.Moment, r.Cell, r.Home) || rules.Verified(j.Moment, r.Cell, r.Standby) {
+	if sealed || r.Spare == 0 || r.Marker.Epoch == 0 || rules.AnyVerified(j.Moment, r) {
 		return false
 	}
 	w := j.watch(r.Cell)

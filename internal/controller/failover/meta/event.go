@@ -24,6 +24,8 @@ const (
 	CauseUnreached  Cause = "log_unreached"
 	CauseFailback   Cause = "failback"
 	CauseUneven     Cause = "uneven"
+	// CauseStandbys gives a cell its second standby, or takes that away.
+	CauseStandbys Cause = "standbys"
 	// CauseLogOutdated ends a plan whose log has turned out to lack entries.
 	CauseLogOutdated Cause = "log_outdated"
 	// CauseOperator is also the cause of every change of settings.
@@ -45,7 +47,7 @@ const (
 )
 
 // Routine reports whether the controller chose the move, with no fault to force it.
-func (c Cause) Routine() bool { return c == CauseFailback || c == CauseUneven }
+func (c Cause) Routine() bool { return c == CauseFailback || c == CauseUneven || c == CauseStandbys }
 
 // Reason is the cause of a move, and the store that gave it. The zero Reason is none.
 type Reason struct {

@@ -158,7 +158,7 @@ func (s *State) applyStep(cmd *Command, st Step) {
 		}
 		at := place.Of(r)
 		if r.State == cell.CatchingUp {
-			at = place.Placement{Home: r.Plan.Home.Store, Standby: r.Plan.Standby.Store}
+			at = place.Placement{Home: r.Plan.Home.Store, Standby: r.Plan.Standby.Store, Spare: r.Plan.Second.Store}
 		}
 		s.log(Event{Time: cmd.Time, Cell: r.Cell, Epoch: r.Epoch, State: r.State, Placement: at, Cause: st.Cause, Store: st.Store, By: by})
 	}

@@ -58,7 +58,7 @@ func (d *draft) force() error {
 		onto = "the copy of " + way.Home.Name + " and the log of " + way.Source.Name
 	}
 	d.say("force cell %d onto %s, which ends at entry %v, with standby %s", r.Cell, onto, way.Kept, d.Names(next.Plan.Standby.Store))
-	floor, paired := rules.Floor(d.Moment, r), way.Source.ID == r.Home.Store || way.Source.ID == r.Standby.Store
+	floor, paired := rules.Floor(d.Moment, r), r.HasStore(way.Source.ID)
 	short := !paired || way.Kept.Less(r.Marker) || way.Kept.Position < floor
 	if short || !rules.Verified(d.Moment, r.Cell, memberOn(r, way.Source)) {
 		d.forced.GivesUp, d.forced.Reached = true, floor
@@ -81,8 +81,11 @@ func givesUp(r cell.Record, kept, entry cell.Mark) bool {
 
 // memberOn returns the process that was paired on a store of the pair.
 func memberOn(r cell.Record, s *facts.Store) cell.Proc {
-	if s.ID == r.Home.Store {
+	switch s.ID {
+	case r.Home.Store:
 		return r.Home
+	case r.Second.Store:
+		return r.Second
 	}
 	return r.Standby
 }
@@ -238,7 +241,7 @@ func (d *draft) needFence(r cell.Record) error {
 	}
 	var awaited bool
 	var unproven []cell.NodeID
-	for _, member := range [...]cell.Proc{r.Home, r.Standby} {
+	for _, member := range r.Members() {
 		report, sealed := d.Fresh(r, member.Store)
 		switch fences := rules.Fences(d.Moment, r, member); {
 		case fences && report.LeaseOver:
@@ -250,7 +253,7 @@ func (d *draft) needFence(r cell.Record) error {
 			awaited = true
 		}
 	}
-	pair := d.Names(r.Home.Store, r.Standby.Store)
+	pair := d.Names(cell.StoresOf(r.Members())...)
 	switch {
 	case awaited && (unproven == nil || !d.ConfirmStopped):
 		return refuse(CodeNotNow, "one of %s is running but has not sealed; wait for it, or stop it", pair)

@@ -136,7 +136,7 @@ func (d *draft) mayRetire(s *facts.Store) error {
 		if r.Names(s.ID) || s.HasCopy(r.Cell) && d.Behind(r) {
 			copies++
 		}
-		if r.Home.Store == s.ID || r.Standby.Store == s.ID {
+		if r.HasStore(s.ID) {
 			paired++
 		}
 	}

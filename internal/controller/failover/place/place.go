@@ -5,6 +5,7 @@
 package place
 
 import (
+	"cmp"
 	"math/big"
 	"slices"
 
@@ -24,8 +25,10 @@ type Table [cell.Count]Placement
 // roles is the number of copies of a cell.
 const roles = 3
 
-// Of returns the stores that a record names as its pair and spare.
-func Of(r cell.Record) Placement { return Placement{r.Home.Store, r.Standby.Store, r.Spare} }
+// Of returns the stores that a record names as its pair and spare. A second standby takes the spare's place.
+func Of(r cell.Record) Placement {
+	return Placement{r.Home.Store, r.Standby.Store, cmp.Or(r.Second.Store, r.Spare)}
+}
 
 // From is the inverse of Placement.Stores.
 func From(stores [roles]cell.NodeID) Placement { return Placement{stores[0], stores[1], stores[2]} }

@@ -129,7 +129,7 @@ func (d *Round) absenceAdvice(s *facts.Store) string {
 	needing := 0
 	for i := range d.Records {
 		r := &d.Records[i]
-		if r.Home.Store == s.ID || r.Standby.Store == s.ID || !r.State.Active() && r.Names(s.ID) {
+		if r.HasStore(s.ID) || !r.State.Active() && r.Names(s.ID) {
 			needing++
 		}
 	}

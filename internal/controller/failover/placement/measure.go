@@ -85,6 +85,9 @@ func (d *Round) sample() bool {
 		used, sum := d.Store(r.Home.Store).Usage(r.Cell), &l.sums[r.Cell]
 		entries := float64(used.Entries)
 		sum[0], sum[1], sum[2] = sum[0]+float64(used.Answers)+1.5*entries, sum[1]+entries+float64(d.Store(r.Standby.Store).Usage(r.Cell).Answers), sum[2]+entries/2
+		if r.HasSecond() {
+			sum[2] += entries/2 + float64(d.Store(r.Second.Store).Usage(r.Cell).Answers)
+		}
 	}
 	d.sampleStores()
 	l.samples++

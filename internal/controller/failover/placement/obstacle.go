@@ -128,33 +128,37 @@ func (d *Round) isCold(r cell.Record, s *facts.Store, cause meta.Cause) bool {
 // One that is in the pair already may stay, or become the home, even on probation: a write
 // needs both, so the cell depends on it as it is.
 func (d *Round) switchObstacle(r cell.Record, home, standby *facts.Store, cause meta.Cause) obstacle {
-	h := d.followers(r)
-	for _, s := range [...]*facts.Store{home, standby} {
-		current := s.ID == r.Home.Store || h != nil && (s.ID == r.Standby.Store && h.Standby.Current ||
-			s.ID == r.Spare && h.Spare.Current && h.Spare.Quiet < health.QuietWithCut && s.HasCopy(r.Cell))
-		switch {
-		case !d.Usable(s):
-			return unfitFor(health.Absent, s)
-		case d.health.Of(s).Has(health.Stalled):
-			return unfitFor(health.Stalled, s)
-		case !current:
-			return obstacle{kind: behind, store: s}
-		case cause == meta.CauseLeaving || s.ID == r.Home.Store:
-		case !d.insisting && d.isCold(r, s, cause):
-			return obstacle{kind: cold, store: s, soft: true}
-		case s.ID == r.Spare:
-			if o := cmp.Or(d.barred(s), d.untrusted(home, standby)); o != (obstacle{}) {
-				return o
-			}
-		case s == home && cause.Routine() && d.health.Of(s).Has(health.Remote|health.SetBack):
-			return unfitFor(health.BadLinks, s)
-		}
+	if o := cmp.Or(d.memberObstacle(r, home, home, standby, cause), d.memberObstacle(r, standby, home, standby, cause)); o != (obstacle{}) {
+		return o
 	}
 	switch {
 	case home.Site == standby.Site || d.linkCost(home, standby) > 0:
 		return obstacle{kind: linkDown, store: home, other: standby}
 	case cause.Routine():
 		return cmp.Or(d.homeObstacle(r, home), d.loadObstacle(r, home, standby))
+	}
+	return obstacle{}
+}
+
+// memberObstacle says why s, which is a next home or one of its standbys, is not ready for that.
+func (d *Round) memberObstacle(r cell.Record, s, home, standby *facts.Store, cause meta.Cause) obstacle {
+	h := d.followers(r)
+	current := s.ID == r.Home.Store || h != nil && (r.HasStore(s.ID) && h.Standby.Current ||
+		s.ID == r.Spare && h.Spare.Current && h.Spare.Quiet < health.QuietWithCut && s.HasCopy(r.Cell))
+	switch {
+	case !d.Usable(s):
+		return unfitFor(health.Absent, s)
+	case d.health.Of(s).Has(health.Stalled):
+		return unfitFor(health.Stalled, s)
+	case !current:
+		return obstacle{kind: behind, store: s}
+	case cause == meta.CauseLeaving || s.ID == r.Home.Store:
+	case !d.insisting && d.isCold(r, s, cause):
+		return obstacle{kind: cold, store: s, soft: true}
+	case s.ID == r.Spare:
+		return cmp.Or(d.barred(s), d.untrusted(home, standby))
+	case s == home && cause.Routine() && d.health.Of(s).Has(health.Remote|health.SetBack):
+		return unfitFor(health.BadLinks, s)
 	}
 	return obstacle{}
 }

@@ -60,6 +60,9 @@ type Choice struct {
 // Choose returns the best plan for an isolated cell.
 func (d *Round) Choose(r cell.Record) Choice {
 	plan, least := d.bestPlan(r)
+	if least < costImpossible {
+		plan.Second = d.firstSecond(r, plan)
+	}
 	unfit := d.health.UnfitHome(r.Cell, d.Store(plan.Home.Store))
 	return Choice{plan, least < costImpossible, unfit || d.mayImprove(r, least)}
 }
@@ -73,10 +76,10 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 		return
 	}
 	// A cell on a full disk still serves reads, which moves among full disks would only interrupt.
-	if why.Cause == meta.CauseFull && d.diskCost(plan.Home.Store, plan.Standby.Store) >= d.diskCost(r.Home.Store, r.Standby.Store) {
+	if why.Cause == meta.CauseFull && d.diskCost(plan.Home.Store, plan.Standby.Store) >= d.diskCost(cell.StoresOf(r.Members())...) {
 		return
 	}
-	quicker := 2*d.health.Pace(plan.Home, plan.Standby) <= d.health.Pace(r.Home, r.Standby)
+	quicker := 2*d.health.Pace(plan.Members()) <= d.health.Pace(r.Members())
 	if why.Cause != meta.CauseLeaving && why.Cause != meta.CauseFull && (d.health.Settling(r) || d.health.Plods(r) && !quicker) {
 		return
 	}
@@ -87,7 +90,7 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 // wrong one. If that one's site has now lost more links, the other takes its place while it still can.
 func (d *Round) MaybeChooseAgain(r cell.Record) {
 	own := d.Target(r.Cell)
-	if r.Spare != own.Home && r.Spare != own.Standby {
+	if r.HasSecond() || r.Spare != own.Home && r.Spare != own.Standby {
 		return
 	}
 	kept, dropped := d.Store(own.Home), d.Store(r.Spare)
@@ -114,12 +117,14 @@ func (d *Round) frays(s *facts.Store) bool { return d.health.Cuts(s) > 1 }
 // with no connection get nowhere, so for them a plan on slow disks is better, unless it has failed already.
 // So it is for a store whose reads hang.
 func (d *Round) worthLeavingFor(r cell.Record) cost {
-	home, standby := r.Home, r.Standby
+	members := r.Members()
 	if r.State == cell.CatchingUp {
-		home, standby = r.Plan.Home, r.Plan.Standby
+		members = r.Plan.Members()
 	}
-	if a, b := d.Store(home.Store), d.Store(standby.Store); d.health.Between(a, b).Unlinked || d.health.Hung(a) || d.health.Hung(b) {
-		return costStalled
+	for _, standby := range members[1:] {
+		if a, b := d.Store(members[0].Store), d.Store(standby.Store); d.health.Between(a, b).Unlinked || d.health.Hung(a) || d.health.Hung(b) {
+			return costStalled
+		}
 	}
 	return costUnsound
 }
@@ -137,7 +142,7 @@ func (d *Round) bestPlan(r cell.Record) (cell.Plan, cost) {
 			c += d.retryCost(r, from, from) + when(from != home, d.retryCost(r, from, home)) + when(!d.Usable(home), costRetired)
 			c += d.fitness(r, home) + when(d.health.Of(home).Has(health.Slow), costUnsound) + d.linkCost(from, home)
 			c += when(d.lastToStandDown(r, home), costFlapping) + when(d.health.UnfitHome(r.Cell, home), costUnfitHome)
-			c += when(from.Report(r.Cell).Unsound && home.ID != r.Home.Store && home.ID != r.Standby.Store, costRereads)
+			c += when(from.Report(r.Cell).Unsound && !r.HasStore(home.ID), costRereads)
 			if c < least {
 				best, least = cell.Plan{Source: source, Home: home.Proc(r.Cell), Standby: standby.Proc(r.Cell)}, c
 			}
@@ -149,16 +154,20 @@ func (d *Round) bestPlan(r cell.Record) (cell.Plan, cost) {
 // lastToStandDown reports whether a store's copy has met an error since the pair was made, and neither of the
 // pair has since. What failed it may do so again, so the other gets a turn as home.
 func (d *Round) lastToStandDown(r cell.Record, s *facts.Store) bool {
-	return s.StoodDownSince(r.Cell, max(r.Marker.Epoch, d.Store(r.Home.Store).Report(r.Cell).StoodDown, d.Store(r.Standby.Store).Report(r.Cell).StoodDown))
+	latest := r.Marker.Epoch
+	for _, member := range r.Members() {
+		latest = max(latest, d.Store(member.Store).Report(r.Cell).StoodDown)
+	}
+	return s.StoodDownSince(r.Cell, latest)
 }
 
 // mayImprove reports whether the best plan is unsound, while a possible log source that holds only a tail
 // has not yet reported where the tail begins. No plan can use that source until it does.
 // Likewise, a member whose disk has failed may be spared reading its log once its partner has reported.
 func (d *Round) mayImprove(r cell.Record, best cost) bool {
-	pair := [...]*facts.Store{d.Store(r.Home.Store), d.Store(r.Standby.Store)}
-	for i, partner := range pair {
-		if _, reported := d.Fresh(r, partner.ID); best >= costRereads && pair[1-i].Report(r.Cell).Unsound && partner.Up() && !reported {
+	for _, partner := range r.Members() {
+		unsound := func(p cell.Proc) bool { return p != partner && d.Store(p.Store).Report(r.Cell).Unsound }
+		if _, reported := d.Fresh(r, partner.Store); best >= costRereads && slices.ContainsFunc(r.Members(), unsound) && d.Store(partner.Store).Up() && !reported {
 			return true
 		}
 	}
@@ -248,21 +257,21 @@ func fillsGap(log, c *msg.Report) bool {
 // relay returns the source's partner, if its log bridges the gap between a complete copy and the source's
 // [relay]. Damage can leave the later log of a restarted pair with only its last entries readable. As next home,
 // the partner copies those and gives the plan up. Its log is then as late, so it is a log source itself.
-func (d *Round) relay(r cell.Record, source cell.Proc, log *msg.Report) []*facts.Store {
-	partner := d.Store(r.Home.Store)
-	if partner.ID == source.Store {
-		partner = d.Store(r.Standby.Store)
-	}
-	own, sealed := d.Fresh(r, partner.ID)
-	verified := (source == r.Home || source == r.Standby) && !log.Unsound // then it stays the only log source
-	if !sealed || verified || !d.health.MayFollow(r, source, partner) {
+func (d *Round) relay(r cell.Record, source cell.Proc, log *msg.Report) (partners []*facts.Store) {
+	if r.Has(source) && !log.Unsound { // It is verified, and stays the only log source.
 		return nil
 	}
-	bridges := !own.Last.Less(log.Beneath) && d.reaching(r, partner.Proc(r.Cell), own) != nil
-	if !bridges || !own.Last.Less(log.Last) {
-		return nil
+	for _, member := range r.Members() {
+		partner := d.Store(member.Store)
+		own, sealed := d.Fresh(r, partner.ID)
+		if !sealed || partner.ID == source.Store || !r.HasStore(source.Store) && member != r.Home || !d.health.MayFollow(r, source, partner) {
+			continue
+		}
+		if bridges := !own.Last.Less(log.Beneath) && d.reaching(r, partner.Proc(r.Cell), own) != nil; bridges && own.Last.Less(log.Last) {
+			partners = append(partners, partner)
+		}
 	}
-	return []*facts.Store{partner}
+	return partners
 }
 
 // nextLinks lists the copies that would bring a tail nearer to a complete copy [chain]. As next home, one copies
@@ -335,8 +344,8 @@ func (d *Round) partners(s *facts.Store) map[cell.NodeID]bool {
 	for id := range d.Records {
 		switch r := &d.Records[id]; s.ID {
 		case r.Home.Store:
-			found[r.Standby.Store], found[r.Spare] = true, true
-		case r.Standby.Store, r.Spare:
+			found[r.Standby.Store], found[r.Second.Store], found[r.Spare] = true, true, true
+		case r.Standby.Store, r.Second.Store, r.Spare:
 			found[r.Home.Store] = true
 		}
 	}
@@ -375,7 +384,7 @@ func (d *Round) leaving(s *facts.Store) bool { return d.health.Of(s).Has(health.
 
 // fitness is the cost of putting a store in a cell's pair.
 func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
-	inPair := s.ID == r.Home.Store || s.ID == r.Standby.Store
+	inPair := r.HasStore(s.ID)
 	hasCopy, verdict := s.HasCopy(r.Cell), d.health.Of(s)
 	return when(!inPair, costNotInPair) +
 		when(!inPair && s.ID != r.Spare, costUnnamed) +
@@ -412,12 +421,15 @@ func when(condition bool, c cost) cost {
 }
 
 // NextSpare chooses the spare of a cell being promoted, from the stores that
-// drop out. Even a dead one is named, so that it keeps its copy for its return.
+// drop out. Even a dead one is named, so that it keeps its copy for its return. Three members need no spare.
 func (d *Round) NextSpare(r cell.Record) cell.NodeID {
+	if r.Plan.Second.Store != 0 {
+		return 0
+	}
 	home, standby := d.Store(r.Plan.Home.Store), d.Store(r.Plan.Standby.Store)
 	was, target := place.Of(r), d.Target(r.Cell)
 	s, _ := d.cheapest(r.Cell, func(s *facts.Store) cost {
-		if !was.Has(s.ID) || s.Site == home.Site || s.Site == standby.Site || !d.mayServe(r, s) || d.State.Mode(s.ID) == meta.ModeRetired {
+		if !was.Has(s.ID) && s.ID != r.Spare || s.Site == home.Site || s.Site == standby.Site || !d.mayServe(r, s) || d.State.Mode(s.ID) == meta.ModeRetired {
 			return costImpossible
 		}
 		return when(!s.HasCopy(r.Cell), costNoCopy) + when(!s.Up(), costUnwelcome) +

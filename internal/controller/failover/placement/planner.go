@@ -179,7 +179,7 @@ func (d *Round) goal(r cell.Record) place.Placement {
 		return s.Up() && d.welcome(s) && pairsWith(home) && pairsWith(standby)
 	}
 	kept := func(s *facts.Store) bool {
-		return at.Has(s.ID) && d.State.Settings().Limit(s.Node) != place.NoCopies && (s.ID != r.Spare || !d.spareLost(r))
+		return at.Has(s.ID) && d.State.Settings().Limit(s.Node) != place.NoCopies && (s.ID != at.Spare || !d.spareLost(r))
 	}
 	first := func(p place.Placement, suits func(*facts.Store) bool) bool {
 		for _, id := range p.Stores() {
@@ -258,7 +258,7 @@ func (d *Round) maySupply(r *cell.Record, from, to place.Placement) bool {
 	case to.Spare != 0 && !d.trusted(home, d.Store(to.Spare)):
 		return false
 	case to.SamePair(place.Of(*r)):
-		return to.Spare == 0 || to.Spare != r.Spare || from.Has(r.Spare) // Otherwise it has been given up.
+		return to.Spare == 0 || to.Spare != place.Of(*r).Spare || from.Has(to.Spare) // Otherwise it has been given up.
 	}
 	return d.trusted(home, d.Store(to.Standby)) && d.routeObstacle(*r, to) == obstacle{}
 }

@@ -32,7 +32,7 @@ func (d *Round) slowCost(r cell.Record, s *facts.Store) cost {
 // relieves reports whether a plan is worth starting for the sake of a slow store.
 func (d *Round) relieves(r cell.Record, slow *facts.Store, plan cell.Plan) bool {
 	home, standby := d.Store(plan.Home.Store), d.Store(plan.Standby.Store)
-	same := home.ID == r.Home.Store && standby.ID == r.Standby.Store
+	same := home.ID == r.Home.Store && standby.ID == r.Standby.Store && !r.HasSecond()
 	return !same && !d.burdens(r, home, standby) && (standby.HasCopy(r.Cell) || d.health.Of(slow).SlowFor >= copyAfter)
 }
 
@@ -40,5 +40,5 @@ func (d *Round) relieves(r cell.Record, slow *facts.Store, plan cell.Plan) bool 
 // slow or strained. A home that becomes the standby has less.
 func (d *Round) burdens(r cell.Record, home, standby *facts.Store) bool {
 	weak := func(s *facts.Store) bool { return s.ID != r.Home.Store && d.health.Of(s).Overworked() }
-	return weak(home) || standby.ID != r.Standby.Store && weak(standby)
+	return weak(home) || !r.HasStore(standby.ID) && weak(standby)
 }

@@ -38,7 +38,7 @@ func (d *Round) fits(r cell.Record, s *facts.Store) bool {
 		d.promised = make(map[cell.NodeID]uint64)
 		for _, other := range d.Records {
 			held := d.holders(other)
-			for _, id := range [...]cell.NodeID{other.Standby.Store, other.Spare, other.Plan.Standby.Store, d.proposals[other.Cell].spare} {
+			for _, id := range [...]cell.NodeID{other.Standby.Store, other.Second.Store, other.Spare, other.Plan.Standby.Store, d.proposals[other.Cell].spare} {
 				if id != 0 && !held.Has(id) {
 					d.promised[id] += d.copyBytes(other)
 				}

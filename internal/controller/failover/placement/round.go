@@ -148,7 +148,7 @@ func (d *Round) Settled(r cell.Record) bool {
 	if spare := d.Store(r.Spare); r.State != cell.Serving || spare.Up() && !spare.HasCopy(r.Cell) {
 		return false
 	}
-	if d.health.FirstFault(r.Cell, r.Home, r.Standby).Cause != "" || d.State.Unconfirmed(r.Cell) {
+	if d.health.FirstFault(r.Cell, r.Members()...).Cause != "" || d.wrongSize(r) && d.Store(at.Spare).Up() || d.State.Unconfirmed(r.Cell) {
 		return false
 	}
 	// With two of its three sites evacuated, a cell has to borrow a store.

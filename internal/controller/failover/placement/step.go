@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/health"
@@ -15,9 +16,10 @@ import (
 type chore struct {
 	record cell.Record
 	why    meta.Reason
-	spare  *facts.Store
-	// home and standby are the next pair.
-	home, standby *facts.Store
+	// spare is facts.Nobody if the cell is to give its spare up.
+	spare *facts.Store
+	// home and standby are the next pair, and second is set if there is to be a second standby.
+	home, standby, second *facts.Store
 	// lightens says that it takes work from an overtaxed store.
 	lightens bool
 }
@@ -29,19 +31,21 @@ func (c *chore) empty() bool { return c.spare == nil && c.home == nil }
 func (d *Round) chore(r cell.Record) (chore, obstacle) {
 	home, standby := d.Store(r.Home.Store), d.Store(r.Standby.Store)
 	at, wanted := place.Of(r), d.Target(r.Cell)
-	leaving := d.leaving(home) || d.leaving(standby)
-	if at == wanted && !leaving && d.detours[r.Cell].to == (place.Placement{}) && !d.spareLost(r) {
+	leaving := slices.ContainsFunc(r.Members(), func(p cell.Proc) bool { return d.leaving(d.Store(p.Store)) })
+	if at == wanted && !leaving && d.detours[r.Cell].to == (place.Placement{}) && !d.spareLost(r) && !d.wrongSize(r) {
 		return chore{}, obstacle{}
 	}
 	if h := d.followers(r); h == nil || h.Disputed || h.Standby.Quiet >= health.QuietWithCut {
-		return chore{}, obstacle{kind: behind, store: standby}
+		return chore{}, obstacle{kind: behind, store: d.Store(d.SlowerStandby(r))}
 	}
-	for _, s := range [...]*facts.Store{home, standby} {
-		if d.health.Of(s).Has(health.Stalled) {
+	for _, p := range r.Members() {
+		if s := d.Store(p.Store); d.health.Of(s).Has(health.Stalled) {
 			return chore{}, unfitFor(health.Stalled, s)
 		}
 	}
-	if leaving {
+	if leaving && r.HasSecond() {
+		return d.handOverThree(r)
+	} else if leaving {
 		return d.handOver(r, home, standby)
 	}
 	to := d.destination(r)
@@ -50,14 +54,23 @@ func (d *Round) chore(r cell.Record) (chore, obstacle) {
 	switch asked := d.State.Asked(r.Cell); {
 	case !to.SamePair(at) && (d.overfull(home) || d.overfull(standby)):
 		c.why.Cause = meta.CauseUneven
-	case asked != "" && asked != meta.ByPlanner || !d.welcome(home) || !d.welcome(standby):
+	case asked != "" && asked != meta.ByPlanner || !d.welcome(home) || !d.welcome(standby) || r.HasSecond() && !d.welcome(d.Store(r.Second.Store)):
 		c.why.Cause = meta.CauseOperator
 	case to.SamePair(at) && !wanted.Has(to.Spare) && d.spareLost(r):
-		c.why = meta.CauseSpareLost.At(r.Spare)
+		c.why = meta.CauseSpareLost.At(at.Spare)
 	case asked == meta.ByPlanner && d.inUnrest() && !c.lightens && !d.State.Displaced(r.Cell) && !d.spareLost(r) && d.WithinLimits(at):
-		return chore{}, obstacle{kind: unrest}
+		if !d.wrongSize(r) {
+			return chore{}, obstacle{kind: unrest}
+		}
+		to = at
 	case asked == meta.ByPlanner || !to.SamePair(at) && !to.SamePair(wanted):
 		c.why.Cause = meta.CauseUneven
+	}
+	switch {
+	case r.HasSecond():
+		return c, d.stepThree(&c, to)
+	case d.wantsSecond(r, to):
+		return c, d.widen(&c, to)
 	}
 	return c, d.step(&c, to)
 }
@@ -149,8 +162,11 @@ func (d *Round) switchTo(c *chore, home, standby *facts.Store) obstacle {
 	return o
 }
 
-// spareLost reports whether a serving cell has no spare worth waiting for.
+// spareLost reports whether a serving cell has no spare worth waiting for, or should replace the second standby that it has in place of one.
 func (d *Round) spareLost(r cell.Record) bool {
+	if r.HasSecond() {
+		return d.overfull(d.Store(r.Second.Store))
+	}
 	s, h := d.Store(r.Spare), d.HomeReport(r)
 	// A store that has just come back has not had time to answer the home.
 	outOfReach := h != nil && h.Spare.Quiet >= spareGrace && !d.health.Of(s).Has(health.Probation)

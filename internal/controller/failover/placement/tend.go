@@ -38,7 +38,7 @@ func (c *chore) urgency() int {
 	switch {
 	case c.why.Cause == meta.CauseLeaving:
 		return 3
-	case c.record.State == cell.Open, c.why.Cause == meta.CauseSpareLost && c.record.Spare == 0:
+	case c.record.State == cell.Open, c.second != nil && !c.record.HasSecond(), c.why.Cause == meta.CauseSpareLost && place.Of(c.record).Spare == 0:
 		return 2
 	case c.why.Cause == meta.CauseSpareLost, c.lightens:
 		return 1
@@ -173,7 +173,7 @@ func (d *Round) tendOpen(r cell.Record) {
 	case rules.Ready(d.Moment, r) && d.clock >= min(d.lastOpened, opened+openFor)+openFor:
 		d.Propose(r, meta.Reason{Cause: meta.CauseReady}, rules.Serving(r))
 	case d.health.FillFailed(r):
-		d.MaybeReplace(r, meta.CauseNoProgress.At(r.Standby.Store))
+		d.MaybeReplace(r, meta.CauseNoProgress.At(d.health.Filling(r).Store))
 	}
 }
 
@@ -187,7 +187,7 @@ func (d *Round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 	r := c.record
 	// An open cell's spare takes no snapshot yet, and must not wait for those of others.
 	waits := r.State == cell.Serving && max(builds[r.Home.Store], builds[c.spare.ID]) >= maxBuilds
-	if waits || !d.fits(r, c.spare) {
+	if c.spare != facts.Nobody && (waits || !d.fits(r, c.spare)) {
 		return
 	}
 	d.promise(r, c.spare)
@@ -207,16 +207,20 @@ func (d *Round) maybeBuild(c chore, builds map[cell.NodeID]int) {
 func (d *Round) startMove(c chore) {
 	r := c.record
 	sealed := rules.Isolate(d.Moment, r)
-	d.Propose(r, c.why, sealed, rules.CatchingUp(sealed, cell.Plan{Source: r.Home, Home: c.home.Proc(r.Cell), Standby: c.standby.Proc(r.Cell)}))
+	plan := cell.Plan{Source: r.Home, Home: c.home.Proc(r.Cell), Standby: c.standby.Proc(r.Cell)}
+	if c.second != nil {
+		plan.Second = c.second.Proc(r.Cell)
+	}
+	d.Propose(r, c.why, sealed, rules.CatchingUp(sealed, plan))
 	d.proposals[r.Cell].pair = place.Placement{Home: c.home.ID, Standby: c.standby.ID}
 	switch start := max(d.nextMove, d.clock); c.why.Cause {
 	case meta.CauseLeaving:
 		d.nextMove = max(start, d.clock+failbackEvery)
-	case meta.CauseOperator:
+	case meta.CauseOperator, meta.CauseStandbys:
 		d.nextMove = start + askedEvery
 	default:
 		d.nextMove = start + failbackEvery
-		if c.lightens {
+		if c.lightens || c.second != nil && !r.HasSecond() {
 			d.nextMove = start + askedEvery
 		}
 		d.watchMove(c)

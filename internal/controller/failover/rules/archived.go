@@ -35,9 +35,9 @@ func (l *Leap) lacksArchived(r cell.Record) bool {
 		return false
 	case archived.Epoch > l.knownEpoch(r.Cell):
 		return true
-	case archived.Epoch < r.Marker.Epoch, l.pairIsVerified(r): // A force may have given up an earlier pair's entries.
+	case archived.Epoch < r.Marker.Epoch, AnyVerified(l.Moment, r): // A force may have given up an earlier pair's entries.
 		return false
-	case r.Stuck || r.Forcing() || !l.Store(r.Home.Store).Whole() || !l.Store(r.Standby.Store).Whole():
+	case r.Stuck || r.Forcing() || slices.ContainsFunc(r.Members(), func(p cell.Proc) bool { return !l.Store(p.Store).Whole() }):
 		return false // The cell stays closed by the usual rules.
 	}
 	return !slices.ContainsFunc(l.Stores, func(s *facts.Store) bool {
@@ -46,14 +46,9 @@ func (l *Leap) lacksArchived(r cell.Record) bool {
 	})
 }
 
-// pairIsVerified reports whether either of a pair holds all that the two have acknowledged.
-func (l *Leap) pairIsVerified(r cell.Record) bool {
-	return Verified(l.Moment, r.Cell, r.Home) || Verified(l.Moment, r.Cell, r.Standby)
-}
-
 // SealOnArchived is Seal, and holds the next home to the backup's entry. The only log that has it may yet be lost [cutIsFloor].
 func (l *Leap) SealOnArchived(r cell.Record) cell.Record {
-	if l.pairIsVerified(r) {
+	if AnyVerified(l.Moment, r) {
 		return l.Seal(r)
 	}
 	return rebased(l.Seal(r), l.Archived(r.Cell))

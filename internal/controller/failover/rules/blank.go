@@ -63,7 +63,7 @@ func (l *Leap) atTwoSites(match func(*facts.Store) bool) (ids []cell.NodeID) {
 // hasLostALog reports whether a store has found its log damaged, or lacks the marker of a pair that a doubted record,
 // or a store's later one, has it in. Members with no records cannot tell, and suspect any that is blank.
 func (l *Leap) hasLostALog(s *facts.Store) bool {
-	lacks := func(r cell.Record) bool { return inPair(r, s.ID) && s.Report(r.Cell).Last.Less(r.Marker) }
+	lacks := func(r cell.Record) bool { return r.HasStore(s.ID) && s.Report(r.Cell).Last.Less(r.Marker) }
 	return s.LogDamaged() || s.Blank() && !l.State.Started() || s.Whole() && slices.ContainsFunc(l.Records, func(r cell.Record) bool {
 		return l.State.Unconfirmed(r.Cell) && (lacks(r) || lacks(l.Held(r.Cell)))
 	})
@@ -90,7 +90,7 @@ func (l *Leap) ToVouchFor() (stores []cell.Proc) {
 	last := l.Last()
 	for _, s := range l.Stores {
 		lacks := func(r cell.Record) bool {
-			return l.MayBeOutdated(r) || l.Behind(r) || inPair(r, s.ID) && s.Report(r.Cell).Epoch < r.Marker.Epoch
+			return l.MayBeOutdated(r) || l.Behind(r) || r.HasStore(s.ID) && s.Report(r.Cell).Epoch < r.Marker.Epoch
 		}
 		uninformed := l.State.Mode(s.ID) == meta.ModeRetired && s.Revision() < l.Topology.Revision
 		if s.Up() && (!s.Vouched() || !Witnesses(s, last)) && !uninformed && !slices.ContainsFunc(l.Records, lacks) {

@@ -18,7 +18,8 @@ func AwaitsDisputant(m *facts.Moment, r cell.Record, why meta.Reason) bool {
 // It ends once either has digests from the log, or the operator has emptied or retired one, or forces the cell.
 func Undecided(m *facts.Moment, r cell.Record) bool {
 	unconfirmed := false
-	for _, s := range [...]*facts.Store{m.Store(r.Home.Store), m.Store(r.Standby.Store)} {
+	for _, member := range r.Members() {
+		s := m.Store(member.Store)
 		c := s.Report(r.Cell)
 		if c.Boot != 0 && !c.Unsound && (!s.HasCopy(r.Cell) || !c.Unconfirmed) || m.State.Mode(s.ID) == meta.ModeRetired {
 			return false
@@ -30,6 +31,5 @@ func Undecided(m *facts.Moment, r cell.Record) bool {
 
 // DisputeBars reports whether an undecided dispute rules out a next pair.
 func DisputeBars(m *facts.Moment, r cell.Record, home, standby *facts.Store) bool {
-	inPair := func(s *facts.Store) bool { return s.ID == r.Home.Store || s.ID == r.Standby.Store }
-	return Undecided(m, r) && (!inPair(home) || !inPair(standby))
+	return Undecided(m, r) && (!r.HasStore(home.ID) || !r.HasStore(standby.ID))
 }

@@ -28,7 +28,7 @@ type Salvager struct {
 // who names a store has not asked to do without that, unless the member is one side of a dispute.
 func (v *Salvager) KeepsAll(r cell.Record, w Salvage) bool {
 	source, log := w.Source.Proc(r.Cell), w.Source.Report(r.Cell)
-	return source.Boot != 0 && (source == r.Home || source == r.Standby) && w.Kept == DataEnd(v.Moment, r, log) && !log.Unconfirmed
+	return source.Boot != 0 && r.Has(source) && w.Kept == DataEnd(v.Moment, r, log) && !log.Unconfirmed
 }
 
 // Needless says why a forced plan should be given up: a verified member is back, and the cell can reopen without the loss.
@@ -36,7 +36,7 @@ func (v *Salvager) Needless(r cell.Record) meta.Reason {
 	if !r.ForcedPlan() {
 		return meta.Reason{}
 	}
-	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store} {
+	for _, id := range cell.StoresOf(r.Members()) {
 		s := v.Store(id)
 		log := s.Report(r.Cell)
 		if whole := (Salvage{s, s, DataEnd(v.Moment, r, log)}); s.Up() && log.Complete && v.KeepsAll(r, whole) && r.Kept.Less(whole.Kept) {

@@ -1,6 +1,8 @@
 package rules
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -10,20 +12,24 @@ import (
 // could otherwise forget that the first old home may still be serving reads.
 func CaughtUp(m *facts.Moment, r cell.Record) (marker cell.Mark, ok bool) {
 	home, homeOK := m.FreshFrom(r, r.Plan.Home)
-	standby, standbyOK := m.FreshFrom(r, r.Plan.Standby)
+	unmarked := func(p cell.Proc) bool {
+		standby, ok := m.FreshFrom(r, p)
+		return !ok || !standby.Marked
+	}
 	source, sourceOK := m.FreshFrom(r, r.Plan.Source)
-	homeMarked := homeOK && home.Marked          // [home-marker]
-	standbyMarked := standbyOK && standby.Marked // [standby-marker]
-	leaseOver := sourceOK && source.LeaseOver    // [lease-wait]
+	homeMarked := homeOK && home.Marked                                   // [home-marker]
+	standbyMarked := !slices.ContainsFunc(r.Plan.Members()[1:], unmarked) // [standby-marker, each-marker]
+	leaseOver := sourceOK && source.LeaseOver                             // [lease-wait]
 	return home.Last, homeMarked && standbyMarked && (leaseOver || sourceOK && givenBack(m, r))
 }
 
-// givenBack reports whether both of the pair have sealed, and so read no more [all-give-back]. A report
+// givenBack reports whether every member has sealed, and so reads no more [all-give-back]. A report
 // from another process under the same name says nothing of the one that held a lease [give-back-boot].
 func givenBack(m *facts.Moment, r cell.Record) bool {
-	_, homeSealed := m.FreshFrom(r, r.Home)
-	_, standbySealed := m.FreshFrom(r, r.Standby)
-	return homeSealed && standbySealed
+	return !slices.ContainsFunc(r.Members(), func(member cell.Proc) bool {
+		_, sealed := m.FreshFrom(r, member)
+		return !sealed
+	})
 }
 
 // Ready reports whether an open cell's standby is complete [serving-complete].

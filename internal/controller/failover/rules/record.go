@@ -34,7 +34,7 @@ func neededHolders(m *facts.Moment, r cell.Record) cell.StoreSet {
 		return r.Holders
 	}
 	from := r.Base // They may trim all beneath it.
-	for _, member := range [...]cell.Proc{r.Home, r.Standby} {
+	for _, member := range r.Members() {
 		log := m.Store(member.Store).Report(r.Cell)
 		if !Verified(m, r.Cell, member) || log.Last.Less(r.Marker) {
 			return r.Holders
@@ -61,7 +61,7 @@ func base(m *facts.Moment, r cell.Record) cell.Mark {
 	if applied := m.Store(r.Spare).Report(r.Cell).Applied; applied.Epoch >= r.Marker.Epoch && base.Epoch >= r.Marker.Epoch {
 		base.Position = max(base.Position, applied.Position)
 	}
-	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store, r.Plan.Home.Store} {
+	for _, id := range [...]cell.NodeID{r.Home.Store, r.Standby.Store, r.Second.Store, r.Plan.Home.Store} {
 		report, ok := m.Fresh(r, id)
 		if ok && m.Store(id).Up() && report.Beneath.Epoch >= r.Marker.Epoch && (base.Epoch < r.Marker.Epoch || base.Position < report.Beneath.Position) {
 			base = report.Beneath
@@ -122,8 +122,10 @@ func Promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
 	} else {
 		next = Unforced(next)
 	}
-	next.Holders = r.Holders.With(r.Home.Store).With(r.Standby.Store) // [holders-keep]
-	next.Home, next.Standby, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, spare, marker
+	for _, member := range r.Members() {
+		next.Holders = next.Holders.With(member.Store) // [holders-keep, each-holder]
+	}
+	next.Home, next.Standby, next.Second, next.Spare, next.Marker = r.Plan.Home, r.Plan.Standby, r.Plan.Second, spare, marker
 	return next
 }
 
@@ -134,8 +136,8 @@ func Promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
 func Forced(r cell.Record, plan cell.Plan, kept cell.Mark) cell.Record {
 	next := CatchingUp(r, plan)
 	next.Forced, next.Kept, next.Earlier = next.Epoch, kept, r.LastForce()
-	for _, member := range [...]*cell.Proc{&next.Home, &next.Standby} {
-		if member.Store == plan.Home.Store || member.Store == plan.Standby.Store {
+	for _, member := range [...]*cell.Proc{&next.Home, &next.Standby, &next.Second} {
+		if plan.HasStore(member.Store) {
 			member.Boot = 0
 		}
 	}

@@ -95,10 +95,11 @@ func (l *Leap) Unhalted(id cell.ID) bool {
 		_, ok := l.FreshFrom(held, p)
 		return ok && !l.halted(id, p.Store) && l.Store(p.Store).Reserved() == l.Reservation()
 	}
-	if held.State == cell.CatchingUp && held.Epoch == l.State.Record(id).Marker.Epoch && l.mayBack(id, held.Home) && l.mayBack(id, held.Standby) {
+	isOut := func(p cell.Proc) bool { return !l.mayBack(id, p) }
+	if held.State == cell.CatchingUp && held.Epoch == l.State.Record(id).Marker.Epoch && !slices.ContainsFunc(held.Members(), isOut) {
 		return true
 	}
-	return l.mayBePromoted(held, l.Unreported()) && (takesRecords(held.Plan.Home) || takesRecords(held.Plan.Standby))
+	return l.mayBePromoted(held, l.Unreported()) && slices.ContainsFunc(held.Plan.Members(), takesRecords)
 }
 
 // halted reports whether a store's copy takes no record short of this leap. An earlier one may be lost too [halt-lasts].
@@ -141,7 +142,7 @@ func (l *Leap) MayHideLeap(missing []cell.NodeID) bool {
 func (l *Leap) MayHideRecord(r cell.Record, missing []cell.NodeID) bool {
 	// One store that knows of a promotion is enough to open the cell with the other.
 	return l.MayHideLeap(missing) || slices.ContainsFunc(l.promotable(r, missing), func(p cell.Plan) bool {
-		return slices.Contains(missing, p.Home.Store) || slices.Contains(missing, p.Standby.Store)
+		return slices.ContainsFunc(missing, p.HasStore)
 	})
 }
 
@@ -157,12 +158,12 @@ func (l *Leap) promotable(r cell.Record, missing []cell.NodeID) (plans []cell.Pl
 	return plans
 }
 
-// mayBePromoted reports whether r is a plan whose marker may have been on both disks.
+// mayBePromoted reports whether r is a plan whose marker may have been on all of its disks.
 // A store that has restarted cannot show that it never had it [leap-boot].
 func (l *Leap) mayBePromoted(r cell.Record, missing []cell.NodeID) bool {
 	mayHaveMarker := func(p cell.Proc) bool {
 		s := l.Store(p.Store)
 		return slices.Contains(missing, s.ID) || s.Proc(r.Cell) != p || s.Report(r.Cell).Last.Epoch == r.Epoch
 	}
-	return r.State == cell.CatchingUp && mayHaveMarker(r.Plan.Home) && mayHaveMarker(r.Plan.Standby)
+	return r.State == cell.CatchingUp && mayHaveMarker(r.Plan.Home) && mayHaveMarker(r.Plan.Standby) && (r.Plan.Second.Store == 0 || mayHaveMarker(r.Plan.Second))
 }

@@ -333,3 +333,42 @@ func TestAHolderIsReleasedOnlyOnceThePairHasAllOfItsTail(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeRestartedMembersMustAllReport(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.Isolated, Home: procA, Standby: procB, Second: procC, Marker: mark(4, 10)}
+	at := func(p cell.Proc, last cell.Position) heard {
+		return heard{p, msg.Report{Epoch: 9, Last: mark(6, last)}}
+	}
+	a, b, c := restarted(procA), restarted(procB), restarted(procC)
+	if got := LogSources(having(at(a, 15), at(b, 15)), r); got != nil {
+		t.Errorf("two old disks give %v", got)
+	}
+	if got := LogSources(having(at(a, 15), at(b, 15), at(c, 20)), r); !slices.Equal(got, []cell.Proc{c}) {
+		t.Errorf("three reports give %v", got)
+	}
+	if got := LogSources(having(at(procC, 20)), r); !slices.Equal(got, []cell.Proc{procC}) {
+		t.Errorf("a verified second standby alone gives %v", got)
+	}
+}
+
+func TestAPromotionNeedsTheSecondStandbysMarkerAndSeal(t *testing.T) {
+	r := cell.Record{Epoch: 9, State: cell.CatchingUp, Home: procA, Standby: procB, Second: procC}
+	marked := func(p cell.Proc) heard { return heard{p, msg.Report{Epoch: 9, Marked: true, Last: mark(9, 20)}} }
+	sealed := heard{procC, msg.Report{Epoch: 9}}
+	for _, c := range []struct {
+		name   string
+		second cell.Proc
+		heard  []heard
+		want   bool
+	}{
+		{"a next second standby with no marker", procC, []heard{marked(procA), marked(procB), sealed}, false},
+		{"with it", procC, []heard{marked(procA), marked(procB), marked(procC)}, true},
+		{"an old one that may still read", cell.Proc{}, []heard{marked(procA), marked(procB)}, false},
+		{"once it has sealed", cell.Proc{}, []heard{marked(procA), marked(procB), sealed}, true},
+	} {
+		r.Plan = cell.Plan{Source: procA, Home: procA, Standby: procB, Second: c.second}
+		if _, got := CaughtUp(having(c.heard...), r); got != c.want {
+			t.Errorf("%s: got %t", c.name, got)
+		}
+	}
+}

@@ -14,6 +14,11 @@ func Verified(m *facts.Moment, id cell.ID, member cell.Proc) bool {
 	return member.Boot != 0 && m.Store(member.Store).Proc(id) == member
 }
 
+// AnyVerified reports whether some member of a cell is.
+func AnyVerified(m *facts.Moment, r cell.Record) bool {
+	return slices.ContainsFunc(r.Members(), func(member cell.Proc) bool { return Verified(m, r.Cell, member) })
+}
+
 // LogSources returns the copies of an isolated cell, the home first,
 // whose log may be taken as the truth.
 //
@@ -37,8 +42,7 @@ func LogSources(m *facts.Moment, r cell.Record) []cell.Proc {
 // A plan waits only for its own source's promise, so the member's must be over already [chain-lease].
 func heirs(m *facts.Moment, r cell.Record, source cell.Proc) (found []cell.Proc) {
 	log, sealed := m.FreshFrom(r, source)
-	member := source.Store == r.Home.Store || source.Store == r.Standby.Store
-	if !sealed || !member || !Skipped(r, log) || !log.LeaseOver {
+	if !sealed || !r.HasStore(source.Store) || !Skipped(r, log) || !log.LeaseOver {
 		return nil
 	}
 	for _, s := range m.Stores {
@@ -58,8 +62,7 @@ func Skipped(r cell.Record, log *msg.Report) bool {
 // firstSources returns the log sources whose standing is their own.
 func firstSources(m *facts.Moment, r cell.Record) []cell.Proc {
 	var found []cell.Proc
-	pair := [2]cell.Proc{r.Home, r.Standby}
-	for _, member := range pair {
+	for _, member := range r.Members() {
 		if Verified(m, r.Cell, member) {
 			found = append(found, member)
 		}
@@ -81,14 +84,16 @@ func firstSources(m *facts.Moment, r cell.Record) []cell.Proc {
 
 // latestLogs returns the log sources of a pair whose boot ids vouch for nothing.
 func latestLogs(m *facts.Moment, r cell.Record) (found []cell.Proc) {
-	pair := [2]cell.Proc{r.Home, r.Standby}
-	// Either disk may be old or empty, so both must speak [both-report].
-	for i, member := range pair {
-		own, reported := m.Fresh(r, member.Store)
-		other, otherReported := m.Fresh(r, pair[1-i].Store)
-		greatest := !Outranks(m, r, other, own)            // [greater-last, epoch-first]
-		reachesMarker := !OwnEnd(m, r, own).Less(r.Marker) // [reach-marker]
-		if reported && otherReported && greatest && reachesMarker && reachesFloor(m, r, own) {
+	// All disks but one may be old or empty, so each must speak [both-report, each-report].
+	if !m.PairSealed(r) {
+		return nil
+	}
+	for _, member := range r.Members() {
+		own := m.Store(member.Store).Report(r.Cell)
+		outranks := func(other cell.Proc) bool { return Outranks(m, r, m.Store(other.Store).Report(r.Cell), own) }
+		greatest := !slices.ContainsFunc(r.Members(), outranks) // [greater-last, epoch-first]
+		reachesMarker := !OwnEnd(m, r, own).Less(r.Marker)      // [reach-marker]
+		if greatest && reachesMarker && reachesFloor(m, r, own) {
 			found = append(found, cell.Proc{Store: member.Store, Boot: own.Boot})
 		}
 	}

@@ -57,7 +57,7 @@ func Outranks(m *facts.Moment, r cell.Record, a, b *msg.Report) bool {
 
 // unvouched reports whether a cell has had a pair, and neither of it is verified.
 func unvouched(m *facts.Moment, r cell.Record) bool {
-	return r.Marker.Epoch != 0 && !Verified(m, r.Cell, r.Home) && !Verified(m, r.Cell, r.Standby)
+	return r.Marker.Epoch != 0 && !AnyVerified(m, r)
 }
 
 // PlanCause returns the cause to give for a plan on one of LogSources. The state notes it; see meta.State.UnbackedFrom.

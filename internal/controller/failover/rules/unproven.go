@@ -45,7 +45,7 @@ func (l *Leap) RestartedBesideSilent() (restarted []cell.NodeID) {
 // record has it in the pair, since the first of any lost moves took the log of one of those [retiredAreSilent].
 func (l *Leap) Silent() (ids []cell.NodeID) {
 	for _, s := range l.Stores {
-		paired := func(r cell.Record) bool { return l.State.Unconfirmed(r.Cell) && inPair(r, s.ID) }
+		paired := func(r cell.Record) bool { return l.State.Unconfirmed(r.Cell) && r.HasStore(s.ID) }
 		if s.Reserved() != l.Reservation() && (l.State.Mode(s.ID) != meta.ModeRetired || slices.ContainsFunc(l.Records, paired)) {
 			ids = append(ids, s.ID)
 		}
@@ -57,15 +57,11 @@ func (l *Leap) Silent() (ids []cell.NodeID) {
 // or made a record that names it. The store then has every record since that it has acted on.
 func (l *Leap) keptRunning(s *facts.Store) bool {
 	return s.Vouched() || s.Whole() && slices.ContainsFunc(l.Records, func(r cell.Record) bool {
-		return l.State.Unconfirmed(r.Cell) && (r.Home == s.Life() || r.Standby == s.Life())
+		return l.State.Unconfirmed(r.Cell) && r.Has(s.Life())
 	})
 }
 
 // pairMayBeOld reports whether two sites each have a store that is not known to have kept running [twoMayBeOld].
 func (l *Leap) pairMayBeOld() bool {
 	return l.atTwoSites(func(s *facts.Store) bool { return !l.keptRunning(s) }) != nil
-}
-
-func inPair(r cell.Record, store cell.NodeID) bool {
-	return r.Home.Store == store || r.Standby.Store == store
 }

@@ -50,6 +50,8 @@ export function showDetail(s, { events, older }) {
     html('h2', {}, `Cell ${cell.cell}${region}: ${words(condition(cell))}, epoch ${cell.epoch}`, html('button', { id: 'close' }, 'Close')),
     account && html('p', {}, 'Account ', html('bdi', {}, JSON.stringify(account)), ' belongs here, whether or not it has been opened.'),
     html('p', {}, `Home ${part(cell.home_store)}, standby ${part(cell.standby_store, cell.standby_lag)}, spare ${part(cell.spare_store, cell.spare_lag)}.`),
+    cell.standbys?.length > 1 && html('p', {}, `Writes also wait for a second standby, ${part(cell.standby_stores[1])}.`),
+    cell.on_two_sites && html('p', {}, 'It is on two sites in place of three, until a third copy is ready.'),
     html('p', {}, describeLoad(s, cell)),
     cell.wait && html('p', {}, `Waiting, ${cell.wait}: ${cell.reason}`),
     cell.remedy && html('p', { class: 'dim' }, 'Remedy: ', withCode(cell.remedy)),

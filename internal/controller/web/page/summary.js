@@ -63,12 +63,15 @@ export function showFigures(s, flow) {
   const count = test => s.cells.filter(test).length;
   const worst = follower => Math.max(...s.cells.map(cell => cell[follower].ms));
   const [all, writing, spared] = [s.cells.length, count(cell => !cell.closed), count(cell => cell.protected && !cell.closed)];
+  const [onThree, onTwo] = [count(cell => cell.standbys?.length > 1), count(cell => cell.on_two_sites)];
   const reporting = `from ${Math.min(flow?.sites ?? 0, s.sites.length)} of ${s.sites.length} sites`;
   const configured = s.nodes.filter(node => node.role === 'gateway').reduce((sum, node) => sum + node.configured, 0);
   const g = { ...s.gateways, expected: Math.max(configured, s.gateways.count) };
   show($('#figures'),
     figure('Cells taking writes', `${writing} / ${all}`, `${count(cell => cell.stuck)} stuck`, writing < all && 'bad'),
-    figure('Cells with a ready spare', `${spared} / ${all}`, `worst spare lag ${duration(worst('spare_lag'))}`, spared < all && 'warn'),
+    onThree + onTwo > 0
+      ? figure('Cells on three sites', `${onThree} / ${onThree + onTwo}`, `${all - spared} with no third copy ready`, (onTwo > 0 || spared < all) && 'warn')
+      : figure('Cells with a ready spare', `${spared} / ${all}`, `worst spare lag ${duration(worst('spare_lag'))}`, spared < all && 'warn'),
     figure('Requests a second', flow ? number(flow.answered) : 'unknown', reporting),
     figure('Failed a second', flow ? number(flow.failed) : 'unknown', `429 and 5xx, ${reporting}`, flow?.failed > 0 && 'bad'),
     figure('Worst standby lag', duration(worst('standby_lag')), 'in applying; writes are on its disk', worst('standby_lag') > slowLagMillis && 'warn'),

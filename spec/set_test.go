@@ -6,7 +6,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// These test a design that the product does not have yet: two standbys, and moves that widen and then switch.
+// These test two standbys, and with -moves a design that the product does not have: moves that widen and then switch.
 
 const (
 	twoDeep  = deep + " -standbys 2 -disks 2"
@@ -29,7 +29,7 @@ const (
 	leapRivalSwitch   = "-from widened-rival -leaps 1 -rivals -bumps 1 " + oneMove
 )
 
-func TestUnbuiltDesignHolds(t *testing.T) {
+func TestSetsOfThreeAndWideningHold(t *testing.T) {
 	long.Test(t)
 	for _, run := range []struct {
 		args string
@@ -76,7 +76,7 @@ func TestUnbuiltDesignHolds(t *testing.T) {
 	}
 }
 
-var unbuiltRemovals = []removal{
+var setRemovals = []removal{
 	{"each-ack", "lost-ack", "-standbys 2", false},
 	{"each-lease", "stale-read", "-standbys 2", false},
 	{"each-marker", "lost-ack", twoWalks, false},
