@@ -34,3 +34,13 @@ func BenchmarkWrite(b *testing.B) {
 		})
 	}
 }
+
+// One field whose layout lets the Coder escape costs every message an allocation at each end.
+func TestTheCommonestMessagesAreEncodedWithoutAllocating(t *testing.T) {
+	buf := make([]byte, 0, 1<<10)
+	for _, m := range []Message{&Request{}, &Reply{}, &Append{Entries: make([]cell.Entry, 2)}, &Ack{}, &OutboxBatch{}, &OutboxAck{}} {
+		if n := testing.AllocsPerRun(10, func() { Encode(buf, m) }); n != 0 {
+			t.Errorf("a %T takes %v allocations", m, n)
+		}
+	}
+}

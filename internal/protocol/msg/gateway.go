@@ -230,8 +230,12 @@ func (m *Reply) code(c *codec.Coder) {
 	if m.Band.ShedsWrites() {
 		cell.CodeSet(c, &m.Neglected)
 	}
-	codec.Slice(c, &m.Accounts, MaxShares, codeShare)
-	codec.Slice(c, &m.Tenants, MaxShares, codeShare)
+	for share := range codec.Items(c, &m.Accounts, MaxShares) {
+		codeShare(c, share)
+	}
+	for share := range codec.Items(c, &m.Tenants, MaxShares) {
+		codeShare(c, share)
+	}
 	codec.Bool(c, &m.Quarantined)
 }
 

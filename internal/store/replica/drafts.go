@@ -20,8 +20,8 @@ type drafts struct {
 	append  msg.Append
 	ack     msg.Ack
 	entries []cell.Entry
-	// answered is the read that reply is for.
-	answered msg.Message
+	// done is a message that has left nothing for a flush to do.
+	done msg.Message
 }
 
 func newDrafts(host Host) *drafts {

@@ -40,7 +40,7 @@ func (f *follower) readEvents(l envelope) {
 	case doubtful, page.Verdict == event.Withdrawn, page.Verdict == event.Sweeping:
 		f.host.Send(l.from, &msg.Reply{ID: r.ID, Cell: f.id, Status: msg.AskHome})
 	default:
-		f.drafts.reply, f.drafts.answered = msg.Reply{ID: r.ID, Cell: f.id, Body: page.Encode()}, r
+		f.drafts.reply, f.drafts.done = msg.Reply{ID: r.ID, Cell: f.id, Body: page.Encode()}, r
 		f.drafts.send(l.from, &f.drafts.reply)
 	}
 }
@@ -62,7 +62,7 @@ func (h *home) readEvents(l envelope) {
 	case rows.unproven != nil:
 		h.answerOnceChecked(l, rows.unproven, page.Encode())
 	default:
-		h.drafts.reply, h.drafts.answered = msg.Reply{ID: r.ID, Cell: h.id, Body: page.Encode()}, r
+		h.drafts.reply, h.drafts.done = msg.Reply{ID: r.ID, Cell: h.id, Body: page.Encode()}, r
 		h.release(l.from, &h.drafts.reply)
 	}
 }

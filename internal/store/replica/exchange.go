@@ -41,6 +41,9 @@ func (c *Copy) gathers(l envelope) bool {
 	a := &c.arrivals
 	a.envelopes = append(a.envelopes, l)
 	a.due = a.due || batch || c.home.isAwaited() || len(a.envelopes) >= maxWaitingAcks
+	if !a.due {
+		c.drafts.done = l.m
+	}
 	return true
 }
 

@@ -146,12 +146,13 @@ func (g *Group) Step(now time.Duration, from msg.Addr, m msg.Message) {
 	}
 }
 
-// step leaves out the flush after a read that is answered at once. Most messages are such, and they make nothing due in a copy that is not resting.
+// step leaves out the flush after a read that is answered at once, or an acknowledgement that waits for company.
+// Most messages are such, and they make nothing due in a copy that is not resting.
 func (g *Group) step(now time.Duration, id cell.ID, from msg.Addr, m msg.Message) {
 	c := g.copies[id]
-	c.now, c.postponement, c.diskFull, g.drafts.answered = now, g.postponement, g.diskFull, nil
+	c.now, c.postponement, c.diskFull, g.drafts.done = now, g.postponement, g.diskFull, nil
 	c.step(from, m)
-	if g.drafts.answered != m || g.rest[id] > 0 || c.record.State != cell.Serving {
+	if g.drafts.done != m || g.rest[id] > 0 || c.record.State != cell.Serving {
 		g.touch(now, id)
 	}
 }

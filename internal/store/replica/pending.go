@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -39,9 +40,21 @@ func (l link) number() uint64 { return uint64(l >> linkBits) }
 // change is a key's value, nil if deleted, and the entry that set it.
 type change struct {
 	key, value []byte
-	position   cell.Position
+	// start has the key's first bytes, so that a search of a range need not fetch most keys.
+	start    uint64
+	position cell.Position
 	// older leads to the bucket's previous change.
 	older link
+}
+
+// startOf returns a number that never falls as keys rise.
+func startOf(key []byte) uint64 {
+	var start [8]byte
+	if len(key) >= len(start) {
+		return binary.BigEndian.Uint64(key)
+	}
+	copy(start[:], key)
+	return binary.BigEndian.Uint64(start[:])
 }
 
 func (p *pending) at(number uint64) *change { return &p.ring[number&uint64(len(p.ring)-1)] }
@@ -67,7 +80,7 @@ func (p *pending) put(key, value []byte, position cell.Position) {
 		seen |= *head % (1 << linkBits)
 	}
 	p.last++
-	*p.at(p.last), *head = change{key, value, position, *head}, link(p.last)<<linkBits|seen
+	*p.at(p.last), *head = change{key, value, startOf(key), position, *head}, link(p.last)<<linkBits|seen
 }
 
 // reserve makes room for n more changes.
@@ -116,6 +129,17 @@ func (p *pending) find(key []byte) *change {
 		next = c.older
 	}
 	return nil
+}
+
+// anyBetween reports whether a change is to a key from from up to to.
+func (p *pending) anyBetween(from, to []byte) bool {
+	least, greatest := startOf(from), startOf(to)
+	for c := range p.all {
+		if least <= c.start && c.start <= greatest && bytes.Compare(from, c.key) <= 0 && bytes.Compare(c.key, to) < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // all yields the changes from the oldest, with those that have been replaced.

@@ -67,7 +67,7 @@ func (h *home) query(l envelope, r *msg.Request) {
 	if len(unfiredIn(err)) > 0 || h.witness.unproven && (err == nil || errors.Is(err, ErrMachine)) {
 		h.queryInLog(l, r)
 	} else if h.succeeded(from, r, result, err) {
-		h.drafts.reply, h.drafts.answered = msg.Reply{ID: r.ID, Cell: h.id, Body: result}, r
+		h.drafts.reply, h.drafts.done = msg.Reply{ID: r.ID, Cell: h.id, Body: result}, r
 		h.release(from, &h.drafts.reply)
 	}
 }

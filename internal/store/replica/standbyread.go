@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
 	"time"
 
@@ -127,7 +126,7 @@ func (f *follower) read(l envelope, r *msg.Request) {
 			f.takePrecaution()
 		}
 	default:
-		f.drafts.reply, f.drafts.answered = msg.Reply{ID: r.ID, Cell: f.id, Body: result}, r
+		f.drafts.reply, f.drafts.done = msg.Reply{ID: r.ID, Cell: f.id, Body: result}, r
 		f.drafts.send(l.from, &f.drafts.reply)
 	}
 }
@@ -164,13 +163,7 @@ var _ kv.Layered = (*untouched)(nil)
 func (u *untouched) noteKey(key []byte) { u.touched = u.touched || u.ahead.find(key) != nil }
 
 func (u *untouched) noteRange(from, to []byte) {
-	u.touched = u.touched || u.ahead.last-u.ahead.dropped > maxScannedChanges
-	for c := range u.ahead.all {
-		if u.touched {
-			return
-		}
-		u.touched = bytes.Compare(from, c.key) <= 0 && bytes.Compare(c.key, to) < 0
-	}
+	u.touched = u.touched || u.ahead.len() > maxScannedChanges || u.ahead.anyBetween(from, to)
 }
 
 func (u *untouched) Get(key []byte) ([]byte, error) {
