@@ -22,7 +22,7 @@ import (
 func (s *State) options() *pebble.Options {
 	f := s.folder
 	o := tableOptions()
-	o.FS, o.Cache, o.FileCache = unlockedFS{usageFS{orderedFS{files.ShareDirs(s.fs)}}}, f.cache, f.files
+	o.FS, o.Cache, o.FileCache = unlockedFS{usageFS{orderedFS{bufferingFS{files.ShareDirs(s.fs)}}}}, f.cache, f.files
 	o.Logger = logger{f.Log.With("cell", s.name.cell), f.fail}
 	o.DisableWAL, o.MemTableSize = true, 16<<10
 	o.DisableTableStats = true
@@ -287,6 +287,17 @@ func (o orderedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File
 		}
 	}
 	return o.FS.Create(path, category)
+}
+
+// bufferingFS has the tables of compactions written in large pieces.
+type bufferingFS struct{ vfs.FS }
+
+func (b bufferingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := b.FS.Create(path, category)
+	if err == nil && strings.HasSuffix(path, tableSuffix) {
+		file = files.Buffered(file)
+	}
+	return file, err
 }
 
 // usageFS keeps a failure to measure the disk from Pebble, which would report it as it does a failed

@@ -70,7 +70,7 @@ func (w *tableWriter) put(key, value []byte) error {
 			return err
 		}
 		w.paths = append(w.paths, path)
-		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
+		w.table = sstable.NewWriter(objstorageprovider.NewFileWritable(files.Buffered(file)), w.options)
 	}
 	w.bytes += len(key) + len(value)
 	if len(value) == 0 {
