@@ -77,14 +77,29 @@ func (w *world) maybeOutlastTwoSites() {
 	wipes, gap := w.mode == modeSafe && w.rotten == nil && w.chance(0.4), pick(w, 0, w.upTo(500*time.Millisecond), w.upTo(2*time.Second))
 	wipes = wipes && !slices.ContainsFunc(w.histories, func(h *history) bool { return !w.exposureOver(h) })
 	var ends []func()
-	for _, site := range sites {
-		ends = append(ends, w.takeSiteAway(site, wipes))
-		w.runFor(gap)
+	if !wipes && w.chance(0.3) {
+		ends = append(ends, w.cutTogether(sites))
+	} else {
+		for _, site := range sites {
+			ends = append(ends, w.takeSiteAway(site, wipes))
+			w.runFor(gap)
+		}
 	}
 	w.count("lasting fault: two sites")
-	w.reopen(slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return slices.Contains(sites, g.Site) }))
+	w.reopen(w.gatewaysOutside(sites))
 	callAll(ends)
 	w.await("a complete pair for every cell", w.allServing)
+}
+
+func (w *world) gatewaysOutside(sites []cell.Site) []*gatewayHost {
+	return slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return slices.Contains(sites, g.Site) })
+}
+
+// cutTogether parts some sites from the rest, and leaves them in touch with each other.
+func (w *world) cutTogether(sites []cell.Site) (end func()) {
+	inside := w.nodesWhere(func(n *node) bool { return slices.Contains(sites, n.Site) })
+	w.logf("FAULT cut off together: %s", names(inside))
+	return w.cut(inside, w.nodesWhere(func(n *node) bool { return !slices.Contains(inside, n) }), bothWays)
 }
 
 // takeSiteAway cuts a site off or stops it, and may then empty its stores' disks.

@@ -59,6 +59,24 @@ func TestWithTwoStandbysNoTwoSitesCloseACell(t *testing.T) {
 	}
 }
 
+// A home and one standby go on renewing each other's leases. The spy reads from both as soon as the other standby is promoted.
+func TestTwoMembersThatAreCutOffTogetherStopReading(t *testing.T) {
+	for i := range 2 {
+		onThreeSites(t, 4, func(w *world) {
+			w.startCalm(10, 1, 1)
+			w.reopen(w.gateways)
+			w.runFor(2 * time.Second)
+			r := w.histories[0].latest
+			sites := []cell.Site{w.node(r.Home.Store).Site, w.node(r.Standbys()[i].Store).Site}
+			w.cutTogether(sites)
+			w.reopen(w.gatewaysOutside(sites))
+			if w.result.Counts["reads from a replaced standby"] == 0 {
+				t.Error("no replaced standby was read from")
+			}
+		})
+	}
+}
+
 // BenchmarkTwoSites gives the outage of the second of two sites' losses, with two standbys.
 //
 //	go test ./internal/tools/sim -run '^$' -bench TwoSites -benchtime 1x
@@ -130,6 +148,25 @@ func TestTheSettingChangesAndAStoreIsDrainedWithNoFailedWrite(t *testing.T) {
 		w.runFor(time.Second)
 		if i := slices.IndexFunc(sent, func(o *order) bool { return !o.acked }); i >= 0 {
 			t.Errorf("write %d of %d has failed", i, len(sent))
+		}
+	})
+}
+
+func TestAnEvacuationWaitsForTheCellsWhoseSecondStandbyLeaves(t *testing.T) {
+	onThreeSites(t, 3, func(w *world) {
+		w.startCalm(10, 1, 1)
+		w.await("three sites", w.allOnThree)
+		site, leader := w.node(w.histories[0].latest.Second.Store).Site, w.leader()
+		request := failover.Request{Op: failover.OpEvacuate, Site: w.topology.SiteNames[site], By: "test"}
+		outcome, err := leader.core.Coordinator().Change(leader.clock(), leader.wall(), leader.core.State(), request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, h := range w.histories {
+			waitsForSite := slices.ContainsFunc(h.latest.Members(), func(p cell.Proc) bool { return w.node(p.Store).Site == site })
+			if slices.Contains(outcome.Cells, int(h.id)) != waitsForSite {
+				t.Errorf("it waits for cells %v, and %s", outcome.Cells, w.describe(h.latest))
+			}
 		}
 	})
 }

@@ -34,7 +34,7 @@ var siteLosses = []siteLoss{
 func (w *world) startBusy(without ...cell.Site) []*gatewayHost {
 	w.startCalm(outageCells, 1, 1)
 	w.reopen(w.gateways)
-	gateways := slices.DeleteFunc(slices.Clone(w.gateways), func(g *gatewayHost) bool { return slices.Contains(without, g.Site) })
+	gateways := w.gatewaysOutside(without)
 	w.repeat(20*time.Millisecond, func() bool {
 		o := w.newOrder(wallet.Command{Op: wallet.OpDeposit, Account: pick(w, w.accountNames...)[0], Amount: 1})
 		pick(w, gateways...).submitPlainly(o, patientWait)

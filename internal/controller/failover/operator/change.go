@@ -151,7 +151,7 @@ func (d *draft) redirected() []cell.ID {
 		// Asking again for what is under way lists what is left of it.
 		asked := target != d.Target(r.Cell) || d.State.Asked(r.Cell) != "" && d.Cell == nil ||
 			d.Op == OpRebalance || d.Cell != nil && *d.Cell == r.Cell || slices.ContainsFunc(stops, d.vacates)
-		if asked && slices.ContainsFunc(stops, func(p place.Placement) bool { return p != target }) || d.stranded(r) {
+		if asked && slices.ContainsFunc(stops, func(p place.Placement) bool { return p != target }) || d.stranded(r) || d.resizes(r) {
 			ids = append(ids, r.Cell)
 		}
 	}
@@ -165,6 +165,16 @@ func (d *draft) vacates(p place.Placement) bool {
 		return d.namesAny(p)
 	}
 	return d.Op == OpEvacuate && (d.Topology.SiteNameOf(p.Home) == d.Site || d.Topology.SiteNameOf(p.Standby) == d.Site)
+}
+
+// resizes reports whether the change takes a cell's second standby away, or gives it back, though its placement may stay as it is.
+func (d *draft) resizes(r cell.Record) bool {
+	atSite := func(store cell.NodeID) bool { return store != 0 && d.Topology.SiteNameOf(store) == d.Site }
+	if d.Op == OpEvacuate {
+		mayBeWidening := d.WantsSecond(r.Cell) && d.placement.Proposed(r.Cell)
+		return atSite(r.Second.Store) || atSite(r.Plan.Second.Store) || mayBeWidening && atSite(r.Spare)
+	}
+	return d.Op == OpRestore && d.WantsSecond(r.Cell) && !r.HasSecond() && atSite(r.Spare)
 }
 
 // stranded reports whether the change tells a cell to leave a store, and no other can take it.

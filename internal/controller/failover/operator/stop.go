@@ -67,7 +67,7 @@ func (d *draft) stop() error {
 func (d *draft) endEvacuations() {
 	for _, r := range d.Records {
 		at := d.placement.NextPlacement(r)
-		for _, s := range [...]*facts.Store{d.store(at.Home), d.store(at.Standby)} {
+		for _, s := range [...]*facts.Store{d.store(at.Home), d.store(at.Standby), d.store(r.Second.Store)} {
 			if d.next.Evacuated.Has(s.Site) && !d.State.Displaced(r.Cell) {
 				d.next.Evacuated.Set(s.Site, false)
 				d.warn("site %s is no longer being evacuated", d.Topology.SiteNames[s.Site])
