@@ -78,7 +78,7 @@ A page asks the index only at the first number that the segments lack. One that 
 | Compact the index after adopting | A restored cell would open with a read for each of its volumes, for every new key | The last inherited volume and the merge are one step |
 | A start checks the volumes' directories | By arithmetic, 9 GB for a store in its fifth year | It lists them, and the slow audit reads them |
 
-Tests cut the power before each of the 146 writes of going cold twice, and fail each for lack of room. Of nine bugs that were planted, four survived. Two now have tests, and one showed a needless condition. The last needs a view to be taken in the midst of a restore's flush.
+Tests cut the power before each of the 146 writes of going cold twice, and fail each for lack of room. Of nine bugs that were planted, four survived. Two now have tests, and one showed a needless condition. The last has one that takes a view in the midst of a restore's flush.
 
 ### Statements
 

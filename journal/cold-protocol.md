@@ -16,6 +16,7 @@ a read's error spoils the copy, and a silent write is sent again and left in dou
 | Trust the application to return a read's error | One that takes an error for "absent" would use a key twice | The guard fails the call, whatever it returns |
 | Let the standby fetch for a read | The gateway gives up on a slow standby, and rests it for every account | It says "ask the home" at once |
 | Let each read find out that a place hangs | Each holds a gateway's slot for 2.5 s | After 2 s of failures, one read at a time is let through |
+| Let scans share the lookups' turns | Each holds a block of every volume. A flood of them would fill the memory, and time out every replay | Eight turns and a queue of their own |
 | Have all timers wait for one that lacks a row | No hold of the cell would expire during an outage | They keep their order for a second, and then pass it |
 
 ## The standby's check
@@ -82,10 +83,22 @@ At first a store marked a folder as mounted if none of its copies had a volume y
 That store made them again, empty, and the others then took the history for lost. New volumes would have gone to the wrong disk. Now only `init` marks one.
 Trying an upgrade by hand found that `lab up` could never see that a lab of the release had been finalized.
 
+## A second look
+
+A lab had `local` at a second, two SeaweedFS places for the cluster and a third for one region, each behind a proxy. Clients paid, held, replayed and paged, and every entry was compared with each later sight of it.
+The places hung, throttled, reset and cut bodies short. Meanwhile stores were killed, frozen, cut off, wiped and given old disks, and 90 cells were forced back by several periods.
+
+No answer was wrong, no new payment was refused for want of history, and no call for the region's cells reached another's place. With the places hung, five kills in the midst of failbacks held writes up for at most 0.8 s.
+So the 3.7 s is still unexplained. The drill gave 2.2 s once more, on a machine with a load of over 100.
+
+The standby's two unchecked reads cannot pay twice. Keys are looked up singly and are in no numbered table, so a standby whose index has one that the home missed still fetches it. The index's pages and filters check themselves too.
+
 ## Left
 
 - A place that takes over 2.5 s for a read is as good as down.
 - A batch of messages waits as a whole for one that needs a cold row.
 - An application that reads a cold row as it opens keeps its cell closed while no place answers.
 - A home that moves for good in mid-build leaves a folder that nothing names, and nothing counts those.
+- While no place answers, a cell that has moved counts as unfilled. `CellgateHistoryMended` is then silent for two hours.
+- The simulator's runs on the real engine do not go cold. An old disk is written there as one entry, which would cross its periods.
 - Reads ask the places in the order given, from every site.
