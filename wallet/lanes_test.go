@@ -90,3 +90,37 @@ func TestCreditsInARowChangeTheirAccountOnce(t *testing.T) {
 	equal(t, [...]int64{b.balance(shop), b.balance(platform)}, [...]int64{23, 2})
 	equal(t, balanced(a, b).InFlight, Money{})
 }
+
+func TestLanesThatAreAuditedInShortReconcile(t *testing.T) {
+	long.Test(t)
+	a, b := newHome(t, 1), newHome(t, 2)
+	const each = maxListed/3 + 500
+	ann, shop, stall, nobody := a.fund(0, MaxAmount), b.fund(0, 0), b.fund(1, 0), b.name(2)
+	a.flood(ann, 3*each, shop, stall, nobody)
+	a.commit()
+	senders, receivers := []Totals{a.audit()}, []Totals{b.audit()}
+	// The receiver stops among each lane's unlisted messages, and then gets past them.
+	a.deliverBatchIn(0, b)
+	for _, batches := range [][3]int{{15, 0, 0}, {3, 15, 1}, {0, 3, 17}} {
+		for i, n := range batches {
+			for ; n > 0 && a.batchIn(cellgate.Lane(i+1), b) != nil; n-- {
+				a.settle(b, b.receive(a, a.batchIn(cellgate.Lane(i+1), b)))
+			}
+		}
+		a.commit()
+		senders, receivers = append(senders, a.audit()), append(receivers, b.audit())
+	}
+	equal(t, [...]bool{senders[0].Sent[b.id].Lanes[1].Unlisted.Count > 0, a.Pending() == 0}, [...]bool{true, true})
+	for i, sender := range senders {
+		for j, receiver := range receivers {
+			books := Reconcile([]Totals{sender, receiver})
+			if exact := books.Held() == books.In; len(books.Problems) > 0 || !exact && books.Skewed == 0 || i == j && books.Skewed > 0 {
+				t.Errorf("the sender at step %d and the receiver at step %d: %d skewed, exact %v, %q", i, j, books.Skewed, exact, books.Problems)
+			}
+		}
+	}
+
+	// More credits than there were debits are found out, even among unlisted messages.
+	receivers[1].Received[a.id].Credited.note(MaxAmount)
+	equal(t, len(Reconcile([]Totals{senders[0], receivers[1]}).Problems) > 0, true)
+}
