@@ -36,6 +36,9 @@ type Config struct {
 	Tables Tables
 	// Describe returns the Envelope with which a payload was sent, or false if it is malformed.
 	Describe func(payload []byte) (Envelope, bool)
+	// ColdRow, if set, returns the key of a row in cold history that Settle's giveBack will need for a payload, or nil.
+	// Once one giveBack has missed a row, the others' are fetched with it. Or each would cost a fetch and a run of the whole call.
+	ColdRow func(state *record.State, payload []byte) []byte
 }
 
 // Envelope is what an Outbox knows of a message.

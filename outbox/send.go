@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"errors"
 	"sort"
 
 	"github.com/ferrowise/cellgate"
@@ -202,10 +203,23 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 		o.state.Delete(o.idKey(o.Tables.Messages, v.id))
 		if v.rejected && o.state.Err() == nil {
 			giveBack(m.payload, v.reason)
+		} else if v.rejected {
+			o.expectColdRow(m.payload)
 		}
 	}
 	if popped {
 		o.saveBacklog(w, q)
 	}
 	o.maybeRaiseLowWater(at)
+}
+
+// expectColdRow adds to the call's failure, if that is a miss, a row that a rejected message needs.
+func (o *Outbox) expectColdRow(payload []byte) {
+	miss, missed := errors.AsType[kv.Miss](o.state.Err())
+	if !missed || o.ColdRow == nil {
+		return
+	}
+	if key := o.ColdRow(o.state, payload); key != nil {
+		miss.Expect(key)
+	}
 }

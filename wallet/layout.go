@@ -62,6 +62,7 @@ var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCur
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{
+		ColdRow: coldRowOfReturn,
 		Tables: outbox.Tables{
 			Messages: tableOutbox, Links: tableLink, LowWater: tableLowWater, OldLowWater: tableOldLowWater, Debts: tableDebt,
 			Cursors: tableCursor, Earlier: tableEarlier, Rejections: tableRejected,

@@ -6,6 +6,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
+	"github.com/ferrowise/cellgate/kv/record"
 	"github.com/ferrowise/cellgate/outbox"
 )
 
@@ -84,6 +85,26 @@ func (t *tables) debitOf(msg *message) uint64 {
 	var o outcome
 	t.Need(outcomeKey(t.Key, msg.from, msg.key), o.code)
 	return o.version
+}
+
+// coldRowOfReturn follows debitOf and giveBack as far as the first row that they would have to wait for.
+func coldRowOfReturn(s *record.State, payload []byte) []byte {
+	var msg message
+	if !s.Parse(payload, msg.code) || msg.isNotice() {
+		return nil
+	}
+	o := outcome{version: msg.feeOf + 1}
+	if msg.feeOf == 0 {
+		key := outcomeKey(nil, msg.from, msg.key)
+		if value, err := s.Tx().Get(key); err != nil || !s.Parse(value, o.code) {
+			return key
+		}
+	}
+	key := ledgerKey(nil, msg.from, o.version)
+	if _, err := s.Tx().Get(key); err != nil {
+		return key
+	}
+	return nil
 }
 
 // transferStatus works the status out from the outbox, so that the usual end of a transfer, completion, writes

@@ -86,6 +86,14 @@ func (*HistoryMiss) Error() string { return "a row is in cold history" }
 // Matched implements replica.HistoryMiss.
 func (m *HistoryMiss) Matched() bool { return m.matched }
 
+// Expect implements kv.Miss.
+func (m *HistoryMiss) Expect(key []byte) {
+	const maxExpected = 64
+	if len(m.keys) <= maxExpected {
+		m.keys = append(m.keys, string(key))
+	}
+}
+
 // Fetch lets the read work, until the copy forgets it.
 func (m *HistoryMiss) Fetch() {
 	if m.of.fetched == nil {
