@@ -15,8 +15,9 @@ const (
 	leastUsersBesideHot = 5000
 	// One of the hot account's credits in timedEvery is timed.
 	timedEvery = 16
-	// smallAmount lets the hot account pay for hours.
-	smallAmount = 2
+	// A hot payer gets a topUp in place of one of those reads. That is several times what it pays out
+	// meanwhile, at up to smallAmount each. Its opening balance alone would last for seconds.
+	topUp, smallAmount = 10_000, 2
 )
 
 // SinglesOut reports whether the workload shows what history.Hot does to the other accounts.
@@ -61,6 +62,8 @@ func (g *generator) nextBesideHot(due time.Duration) job {
 		return pay(mate, stranger, false)
 	case n < matesRequests:
 		return pay(stranger, mate, true)
+	case n == matesRequests && g.opts.Workload == Payer:
+		return job{Request: history.Request{Op: history.Deposit, Account: history.Hot, Amount: topUp, Key: g.newKey(), Due: due}}
 	case n < matesRequests+hotReads:
 		return read(history.Hot)
 	case n < matesRequests+hotReads+othersRequests:

@@ -57,3 +57,17 @@ func TestOneAccountIsSingledOutBesideItsCellMates(t *testing.T) {
 		}
 	}
 }
+
+func TestAHotPayerNeverRunsOutOfMoney(t *testing.T) {
+	g, gained := newGenerator(&Options{Workload: Payer, Users: leastUsersBesideHot, Seed: 1}), int64(0)
+	for range 100_000 {
+		if j := g.next(0); j.Account == history.Hot && j.Op == history.Deposit {
+			gained += j.Amount
+		} else if j.Account == history.Hot {
+			gained -= j.Amount
+		}
+	}
+	if gained < 0 {
+		t.Errorf("its balance falls by %d", -gained)
+	}
+}
