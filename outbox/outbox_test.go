@@ -13,7 +13,7 @@ func TestUnsettledMessagesTakeBoundedMemory(t *testing.T) {
 	describe := func(payload []byte) (Envelope, bool) {
 		return Envelope{To: cellgate.Cell(payload[0]), Sender: string(payload), Amount: 1, Exempt: payload[0]%2 == 0}, true
 	}
-	config := &Config{Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd'}, describe}
+	config := &Config{Tables: Tables{Messages: 'm', Links: 'l', LowWater: 'g', Debts: 'd'}, Describe: describe}
 	var state record.State
 	memory := kv.Memory{}
 	var at cellgate.Stamp

@@ -31,7 +31,7 @@ func describeByLastByte(payload []byte) (Envelope, bool) {
 }
 
 func newTestCell(t *testing.T, id cellgate.Cell, tables Tables) *testCell {
-	c := &testCell{Outbox: &Outbox{rows: rows{Config: &Config{tables, describeByLastByte}}, cell: id}, t: t, memory: kv.Memory{}}
+	c := &testCell{Outbox: &Outbox{rows: rows{Config: &Config{Tables: tables, Describe: describeByLastByte}}, cell: id}, t: t, memory: kv.Memory{}}
 	c.move()
 	return c
 }
