@@ -38,7 +38,7 @@ func storeCommand(app cellgate.App) *cobra.Command {
 	if asNode := cmd.RunE; watchdog.IsMonitor() {
 		cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 			signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM) // A supervisor signals both processes, and this one must outlast its store.
-			crash, err = watchdog.AwaitCrash(store.Describer(app))
+			crash, err = watchdog.AwaitCrash(quarantine.Guarded(app.Describe))
 			if crash == nil {
 				return err
 			}

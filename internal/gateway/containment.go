@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -15,26 +16,28 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/watchdog"
 )
 
-// A request whose Parse runs away restarts its gateway, which then refuses it. Each gateway keeps its own list, for the life
+// A request whose Parse or Render runs away restarts its gateway, which then refuses it. Each gateway keeps its own list, for the life
 // of its process: one that could bar a request everywhere would be worth stealing a gateway's key for.
 
 const (
-	// parseNotes is more than can be parsed at once, unless that many are overdue.
-	parseNotes = 64
+	// callNotes is more than can be called at once, unless that many are overdue.
+	callNotes = 64
 	// watchEvery is as seldom as a recursion allows, since waking is most of what an idle gateway costs.
 	watchEvery = 250 * time.Millisecond
 )
 
 var errQuarantined = &problem{500, "quarantined", "this request, or others like it, hung or killed a process; it was not applied, and will not be until an operator has acted"}
 
-// parseWatch is nil in a gateway that has no process of its own.
-type parseWatch struct {
+var errRenderBarred = errors.New("its Render is quarantined")
+
+// callWatch is nil in a gateway that has no process of its own.
+type callWatch struct {
 	watchdog watchdog.Watchdog
 	// verdicts are those of the process's earlier lives, and bars follows from them.
 	verdicts []quarantine.Verdict
 	bars     *quarantine.Bars
 	// taken marks the notes that are in use. Each has a cache line to itself.
-	taken [parseNotes]struct {
+	taken [callNotes]struct {
 		atomic.Bool
 		_ [60]byte
 	}
@@ -42,13 +45,13 @@ type parseWatch struct {
 	loops atomic.Int32
 }
 
-func newParseWatch(n *node.Node) (*parseWatch, error) {
-	board, err := watchdog.NewBoard(parseNotes)
+func newCallWatch(n *node.Node, app cellgate.App) (*callWatch, error) {
+	board, err := watchdog.NewBoard(callNotes)
 	if err != nil {
 		return nil, err
 	}
-	w := &parseWatch{watchdog: watchdog.Watchdog{Board: board, Every: watchEvery, MemoryBytes: node.MemoryBytes(), Describe: describeParse, Log: n.Log}}
-	w.watchdog.Frame = "(*parseWatch).parse("
+	w := &callWatch{watchdog: watchdog.Watchdog{Board: board, Every: watchEvery, MemoryBytes: node.MemoryBytes(), Describe: describer(app), Log: n.Log}}
+	w.watchdog.Frame = "(*callWatch).call"
 	w.verdicts, err = watchdog.Inherited()
 	var list quarantine.List
 	for _, v := range w.verdicts {
@@ -58,9 +61,9 @@ func newParseWatch(n *node.Node) (*parseWatch, error) {
 	return w, err
 }
 
-// run starts the process again if a Parse runs away, and otherwise lasts until ctx ends.
-func (w *parseWatch) run(ctx context.Context, n *node.Node) {
-	culprits := w.watchdog.Run(ctx)
+// run starts the process again if a call runs away, and otherwise lasts until serving ends. ctx ends when the gateway is told to stop.
+func (w *callWatch) run(ctx, serving context.Context, n *node.Node) {
+	culprits := w.watchdog.Run(serving)
 	if culprits == nil {
 		return
 	}
@@ -70,13 +73,13 @@ func (w *parseWatch) run(ctx context.Context, n *node.Node) {
 		verdicts = append(verdicts, c.Verdict)
 	}
 	n.FlushLog()
-	watchdog.Restart(verdicts[max(len(verdicts)-quarantine.MaxCalls, 0):])
+	watchdog.Restart(ctx, verdicts[max(len(verdicts)-quarantine.MaxCalls, 0):])
 }
 
-func (w *parseWatch) halted() bool { return w != nil && w.watchdog.Halted() }
+func (w *callWatch) halted() bool { return w != nil && w.watchdog.Halted() }
 
 // firstNote gives each loop another.
-func (w *parseWatch) firstNote() int {
+func (w *callWatch) firstNote() int {
 	if w == nil {
 		return 0
 	}
@@ -84,7 +87,7 @@ func (w *parseWatch) firstNote() int {
 }
 
 // reported returns the latest verdicts for the members, who hear of no path that may name somebody of a confined region.
-func (w *parseWatch) reported(t *cell.Topology, version cellgate.Version) []quarantine.Verdict {
+func (w *callWatch) reported(t *cell.Topology, version cellgate.Version) []quarantine.Verdict {
 	if w == nil || version < cellgate.V2 {
 		return nil
 	}
@@ -95,29 +98,59 @@ func (w *parseWatch) reported(t *cell.Topology, version cellgate.Version) []quar
 	return latest
 }
 
-// parse calls the endpoint's Parse under a note, unless the request is barred.
-func (w *parseWatch) parse(r *request, firstNote int) (c cellgate.Command) {
+// callParse calls the endpoint's Parse under a note, unless the request is barred.
+func (w *callWatch) callParse(r *request, firstNote int) (c cellgate.Command) {
 	if w == nil {
 		return r.endpoint.Parse(r)
 	}
-	for tries := range parseNotes {
-		if i := (firstNote + tries) % parseNotes; w.taken[i].CompareAndSwap(false, true) {
-			note := w.watchdog.Board.Note(i)
-			defer func() { note.End(); w.taken[i].Store(false) }()
-			note.Goroutine = 0
-			if len(r.text) > smallBodyBytes { // Only for these is it worth its cost, and only these wait for each other.
-				note.Goroutine = watchdog.Goroutine()
-			}
-			note.Begin(0, quarantine.Parse, 0, r.appendIdentity(note.Body[:0]))
-			if w.bars.Rule(0, quarantine.Parse, 0, note.Body[:note.Length], describeParse) == quarantine.Refuse {
-				r.problem = errQuarantined
-				return c
-			}
-			return r.endpoint.Parse(r)
+	i, note := w.take(firstNote)
+	if note == nil {
+		r.problem = errOverloaded
+		return c
+	}
+	defer w.release(i)
+	if len(r.text) > smallBodyBytes { // Only for these is it worth its cost, and only these wait for each other.
+		note.Goroutine = watchdog.Goroutine()
+	}
+	if !w.begin(note, quarantine.Parse, r.appendIdentity(note.Body[:0])) {
+		r.problem = errQuarantined
+		return c
+	}
+	return r.endpoint.Parse(r)
+}
+
+// callRender does the same for Render. A call is known by its command, since the result may differ at each repeat.
+func (w *callWatch) callRender(e *endpoint, buf []byte, reply cellgate.Reply, firstNote int) (cellgate.Response, error) {
+	if i, note := w.take(firstNote); note != nil { // The store has acted, so a want of notes is no reason to refuse.
+		defer w.release(i)
+		if !w.begin(note, quarantine.Render, append(append(append(note.Body[:0], e.Name...), "\n\n"...), reply.Command...)) {
+			return cellgate.Response{}, errRenderBarred
 		}
 	}
-	r.problem = errOverloaded
-	return c
+	return e.Render(buf, reply)
+}
+
+// take returns a free note, or nil.
+func (w *callWatch) take(first int) (int, *quarantine.Note) {
+	for tries := 0; w != nil && tries < callNotes; tries++ {
+		if i := (first + tries) % callNotes; w.taken[i].CompareAndSwap(false, true) {
+			note := w.watchdog.Board.Note(i)
+			note.Goroutine = 0
+			return i, note
+		}
+	}
+	return 0, nil
+}
+
+// begin notes a call, and reports whether it may be made.
+func (w *callWatch) begin(note *quarantine.Note, kind quarantine.Kind, identity []byte) bool {
+	note.Begin(0, kind, 0, identity)
+	return w.bars.Rule(0, kind, 0, note.Body[:note.Length], w.watchdog.Describe) == quarantine.Run
+}
+
+func (w *callWatch) release(i int) {
+	w.watchdog.Board.Note(i).End()
+	w.taken[i].Store(false)
 }
 
 // appendIdentity appends all that Parse can see: the endpoint's name, the target, the headers and the body. No line but the last has a line feed.
@@ -132,8 +165,16 @@ func (r *request) appendIdentity(b []byte) []byte {
 	return append(append(b, '\n'), r.text...)
 }
 
-func describeParse(identity []byte) (operation, subject string) {
-	name, rest, _ := bytes.Cut(identity, []byte("\n"))
-	target, _, _ := bytes.Cut(rest, []byte("\n"))
-	return string(name), string(target)
+// describer names a Parse by its target, and a Render, which has none, by its command.
+func describer(app cellgate.App) quarantine.Describer {
+	ofCommand := quarantine.Guarded(app.Describe)
+	return func(identity []byte) (operation, subject string) {
+		name, rest, _ := bytes.Cut(identity, []byte("\n"))
+		target, command, _ := bytes.Cut(rest, []byte("\n"))
+		if len(target) == 0 {
+			_, subject = ofCommand(command)
+			return string(name), subject
+		}
+		return string(name), string(target)
+	}
 }

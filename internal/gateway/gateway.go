@@ -68,7 +68,7 @@ type environment struct {
 	log     *slog.Logger
 	metrics prometheus.Registerer
 	links   shard.Config
-	watch   *parseWatch
+	watch   *callWatch
 }
 
 type gateway struct {

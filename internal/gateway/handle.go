@@ -252,7 +252,7 @@ func (g *gateway) render(x *exchange, a *route.Answer) *problem {
 	if x.wait != nil {
 		x.wait.Fill(&reply)
 	}
-	r, err := x.endpoint.Render(h.body, reply)
+	r, err := g.watch.callRender(x.endpoint, h.body, reply, x.driver.firstNote)
 	if err == nil {
 		err = cmp.Or(checkStatus(r), checkHeaders(r.Headers))
 	}

@@ -28,7 +28,7 @@ type request struct {
 	target   []byte
 	path     path
 	// These say where its Parse is to be noted.
-	watch     *parseWatch
+	watch     *callWatch
 	firstNote int
 	// These lose each part as it is taken.
 	headers headers
@@ -92,7 +92,7 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 	var stamp uint64
 	var stamped bool
 	if e.needsCell() {
-		*cmd = r.watch.parse(r, r.firstNote)
+		*cmd = r.watch.callParse(r, r.firstNote)
 		if cmd.Check != nil {
 			if err := cmd.Check(regions); err != nil {
 				r.Fail("%v", err)

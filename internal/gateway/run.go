@@ -30,7 +30,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	}
 	defer poller.Close()
 
-	watch, err := newParseWatch(n)
+	watch, err := newCallWatch(n, app)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	var wg sync.WaitGroup
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx)) // It lasts through the drain.
 	wg.Go(func() { g.shards.FollowLayout(serving) })
-	wg.Go(func() { watch.run(serving, n) })
+	wg.Go(func() { watch.run(ctx, serving, n) })
 	wg.Go(func() { g.reportTraffic(serving, n) })
 
 	n.Log.Info("serving clients", "address", tcp.Addr().String(), "max_connections", g.options.MaxConns)

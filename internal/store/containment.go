@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -61,7 +60,7 @@ func (s *store) startWatch() error {
 			}
 		},
 	}
-	c.monitor, err = watchdog.StartMonitor(board, s.memoryBytes)
+	c.monitor, err = watchdog.StartMonitor(board, s.memoryBytes, s.node.Log)
 	return err
 }
 
@@ -73,13 +72,13 @@ func (s *store) withWarden(f func(*replica.Warden, time.Duration)) {
 	c.bars.Store(c.warden.Bars())
 }
 
-// watch starts the process again if a call runs away, and otherwise lasts until ctx ends.
-func (s *store) watch(ctx context.Context) {
+// watch starts the process again if a call runs away, and otherwise lasts until running ends. ctx ends when the store is told to stop.
+func (s *store) watch(ctx, running context.Context) {
 	c := &s.containment
 	if c.watchdog == nil {
 		return
 	}
-	culprits := c.watchdog.Run(ctx)
+	culprits := c.watchdog.Run(running)
 	if culprits == nil {
 		return
 	}
@@ -97,7 +96,7 @@ func (s *store) watch(ctx context.Context) {
 	c.watchdog.Explain(culprits)
 	c.monitor.Stop()
 	s.node.FlushLog()
-	watchdog.Restart(unlisted)
+	watchdog.Restart(ctx, unlisted)
 }
 
 // forOthers completes a verdict. Every member hears it, so it names nobody of a region that is confined to some sites.
@@ -145,17 +144,6 @@ func Testify(n *node.Node, v quarantine.Verdict) error {
 		time.Sleep(gap)
 	}
 	return peers.Close()
-}
-
-// Describer returns an application's Describe, which then cannot panic, and need not have been set.
-func Describer(app cellgate.App) quarantine.Describer {
-	return func(body []byte) (operation, subject string) {
-		if app.Describe == nil {
-			return "", ""
-		}
-		defer catchPanic(new(error))
-		return app.Describe(body)
-	}
 }
 
 // screen is what a worker's copies need to keep from running a barred call.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -42,7 +43,7 @@ func guardApp(app cellgate.App) cellgate.App {
 	if app.AccessHints.Keys != nil {
 		app.AccessHints.Keys = guardedGuesser{app.AccessHints.Keys}
 	}
-	app.Describe = Describer(app)
+	app.Describe = quarantine.Guarded(app.Describe)
 	app.Tables = slices.Clone(app.Tables)
 	for i, t := range app.Tables {
 		app.Tables[i].Row = func(key, value []byte) (_ []any, err error) {

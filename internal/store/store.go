@@ -205,7 +205,7 @@ func (s *store) serve(ctx context.Context) error {
 	}
 	wg.Go(func() { s.aside.standAside(running) })
 	wg.Go(func() { s.tick(running) })
-	wg.Go(func() { s.watch(running) })
+	wg.Go(func() { s.watch(ctx, running) })
 	wg.Go(func() { s.pacer.follow(running) })
 	wg.Go(func() { s.followCrowding(running) })
 	wg.Go(func() { s.tendHeap(running) })

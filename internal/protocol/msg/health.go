@@ -50,7 +50,7 @@ type Health struct {
 	Clock    clustertime.Reading
 	// History is a store's.
 	History HistoryHealth
-	// Barred has up to MaxBarred of the requests that gateways refuse, since their Parse has run away.
+	// Barred has up to MaxBarred of the requests that gateways refuse, since their Parse or Render has run away.
 	Barred []quarantine.Verdict
 }
 

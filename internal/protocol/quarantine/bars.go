@@ -38,7 +38,7 @@ func (c Closure) String() string {
 		name += " " + c.Operation
 	}
 	switch {
-	case c.Kind == Parse:
+	case c.Kind.atGateway():
 		return name
 	case c.Everywhere:
 		return name + " in every cell"

@@ -36,10 +36,11 @@ const (
 	Send                     // nothing; it is any look at the outbox
 	Parse                    // the HTTP request; it is a gateway's, and has no cell
 	Credit                   // as for Receive; it is a message that its sender can take back
+	Render                   // its endpoint and command; it too is a gateway's
 	kinds
 )
 
-var kindNames = [kinds]string{"write", "read", "messages", "acknowledgement", "timer", "open", "standby's open", "outbox", "parse", "credit"}
+var kindNames = [kinds]string{"write", "read", "messages", "acknowledgement", "timer", "open", "standby's open", "outbox", "parse", "credit", "render"}
 
 func (k Kind) String() string { return nameIn(kindNames[:], int(k)) }
 
@@ -52,7 +53,9 @@ func nameIn(names []string, n int) string {
 }
 
 // IsRequest reports whether a caller is answered when the call is barred. Any other is work that waits.
-func (k Kind) IsRequest() bool { return k == Write || k == Read || k == Parse }
+func (k Kind) IsRequest() bool { return k == Write || k == Read || k.atGateway() }
+
+func (k Kind) atGateway() bool { return k == Parse || k == Render }
 
 // MayDrop reports whether an operator may give such a call up.
 func (k Kind) MayDrop() bool { return k.IsRequest() || k == Credit }
@@ -78,6 +81,17 @@ type Call struct {
 
 // Describer is the application's account of a request's body.
 type Describer func(body []byte) (operation, subject string)
+
+// Guarded returns an application's Describer, which then cannot panic, and need not have been set.
+func Guarded(describe Describer) Describer {
+	return func(body []byte) (operation, subject string) {
+		if describe == nil {
+			return "", ""
+		}
+		defer func() { _ = recover() }() // The call then has no name.
+		return describe(body)
+	}
+}
 
 // maxTextBytes bounds each of a Call's texts.
 const maxTextBytes = 160
@@ -116,7 +130,7 @@ func (c Call) String() string {
 	if c.Subject != "" {
 		words += " " + c.Subject
 	}
-	if c.Kind == Parse {
+	if c.Kind.atGateway() {
 		return words
 	}
 	return fmt.Sprintf("cell %d: %s", c.Cell, words)

@@ -66,8 +66,8 @@ func TestALongScanOfASlowDiskIsNoLoop(t *testing.T) {
 	if err := syscall.Pipe(disk[:]); err != nil {
 		t.Fatal(err)
 	}
-	defer syscall.Close(disk[0]) //nolint:errcheck // Nothing is written.
-	defer syscall.Close(disk[1]) //nolint:errcheck // It ends the call.
+	defer syscall.Close(disk[0])
+	defer syscall.Close(disk[1])
 	w := newWatchdog(t)
 	n := w.Board.Note(0)
 	n.Cross()

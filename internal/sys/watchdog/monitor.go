@@ -2,17 +2,20 @@ package watchdog
 
 import (
 	"bytes"
-	"errors"
+	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime/debug"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // monitorVariable marks a monitor. Its standard input is its parent's crash report, and its next file the Board.
@@ -28,15 +31,42 @@ const (
 	spareAddresses, addressesPerByte = 1 << 40, 4
 )
 
-// Monitor is a child process, of the same program and arguments, that sleeps until this one ends.
-type Monitor struct{ child *exec.Cmd }
+// Monitor keeps a child process, of the same program and arguments, that sleeps until this one ends.
+type Monitor struct {
+	stop    context.CancelFunc
+	keeping sync.WaitGroup
+}
 
 // StartMonitor starts one, which is to find IsMonitor true and call AwaitCrash. The process may count on so much memory.
-func StartMonitor(b *Board, memoryBytes int64) (*Monitor, error) {
+func StartMonitor(b *Board, memoryBytes int64, log *slog.Logger) (*Monitor, error) {
 	if err := limitAddressSpace(spareAddresses + addressesPerByte*uint64(memoryBytes)); err != nil {
 		return nil, fmt.Errorf("limit the address space: %w", err)
 	}
-	program, err := os.Executable()
+	ctx, stop := context.WithCancel(context.Background())
+	child, err := startChild(ctx, b)
+	if err != nil {
+		stop()
+		return nil, fmt.Errorf("start the crash monitor: %w", err)
+	}
+	m := &Monitor{stop: stop}
+	m.keeping.Go(func() {
+		for pause := time.Second; ; pause = min(2*pause, time.Hour) {
+			if err == nil {
+				err = child.Wait()
+			}
+			if !clock.Sleep(ctx, pause) {
+				return
+			}
+			log.Warn("the crash monitor has ended, and is started again", "cause", err)
+			child, err = startChild(ctx, b)
+		}
+	})
+	return m, nil
+}
+
+// startChild starts one that is killed when ctx ends.
+func startChild(ctx context.Context, b *Board) (*exec.Cmd, error) {
+	program, err := runningProgram()
 	if err != nil {
 		return nil, err
 	}
@@ -46,20 +76,19 @@ func StartMonitor(b *Board, memoryBytes int64) (*Monitor, error) {
 	}
 	defer report.Close()
 	defer w.Close() // The runtime keeps a copy.
-	child := exec.Command(program, os.Args[1:]...)
-	child.Env = append(os.Environ(), monitorVariable+"=1", "NOTIFY_SOCKET=")
-	child.Stdin, child.Stderr, child.ExtraFiles = report, os.Stderr, []*os.File{b.file}
-	if err := errors.Join(debug.SetCrashOutput(w, debug.CrashOptions{}), child.Start()); err != nil {
-		return nil, fmt.Errorf("start the crash monitor: %w", err)
+	if err := debug.SetCrashOutput(w, debug.CrashOptions{}); err != nil {
+		return nil, err
 	}
-	return &Monitor{child}, nil
+	child := exec.CommandContext(ctx, program)
+	child.Args, child.Env = os.Args, append(os.Environ(), monitorVariable+"=1", "NOTIFY_SOCKET=")
+	child.Stdin, child.Stderr, child.ExtraFiles = report, os.Stderr, []*os.File{b.file}
+	return child, child.Start()
 }
 
 // Stop ends it.
 func (m *Monitor) Stop() {
-	// These fail only if it has ended already.
-	_ = m.child.Process.Kill()
-	_ = m.child.Wait()
+	m.stop()
+	m.keeping.Wait()
 }
 
 // IsMonitor reports whether this process is one.

@@ -1,6 +1,8 @@
 package watchdog
 
 import (
+	"cmp"
+	"context"
 	"encoding/hex"
 	"fmt"
 	"os"
@@ -14,18 +16,19 @@ import (
 const verdictsVariable = "CELLGATE_VERDICTS"
 
 // Restart replaces the process by a new one with the same id and arguments, so it needs no supervisor. To its files
-// and its peers that is a crash. If it fails, the process exits.
-func Restart(verdicts []quarantine.Verdict) {
+// and its peers that is a crash. If it fails, the process exits. So it does if ctx has ended, since the new one would not know that it is to stop.
+func Restart(ctx context.Context, verdicts []quarantine.Verdict) {
 	c := codec.WireWriter(nil)
 	codeVerdicts(&c, &verdicts)
 	program, err := os.Executable()
+	err = cmp.Or(ctx.Err(), err)
 	if err == nil {
 		err = os.Setenv(verdictsVariable, hex.EncodeToString(c.Buffer()))
 	}
 	if err == nil {
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}
-	fmt.Fprintln(os.Stderr, "could not start again:", err)
+	fmt.Fprintln(os.Stderr, "not starting again:", err)
 	os.Exit(1)
 }
 

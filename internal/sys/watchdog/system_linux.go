@@ -16,6 +16,9 @@ func newSharedFile() (*os.File, error) {
 	return os.NewFile(uintptr(fd), name), nil
 }
 
+// runningProgram returns a path to this very program, even once an upgrade has replaced its file.
+func runningProgram() (string, error) { return "/proc/self/exe", nil }
+
 // limitAddressSpace lowers the process's, unless it is lower already.
 func limitAddressSpace(bytes uint64) error {
 	var limit unix.Rlimit

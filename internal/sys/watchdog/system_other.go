@@ -12,4 +12,6 @@ func newSharedFile() (*os.File, error) {
 	return file, os.Remove(file.Name())
 }
 
+func runningProgram() (string, error) { return os.Executable() }
+
 func limitAddressSpace(uint64) error { return nil }

@@ -2,6 +2,7 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -111,6 +112,14 @@ func main() {
 		appkit.Read("show", "/v1/c/{id}", show),
 		appkit.Read("think", "/v1/c/{id}/think/{bug}", func(tx *appkit.Tx) (int, error) { strike(tx.Path("bug"), tx); return show(tx) }),
 		appkit.Receive("arrive", func(tx *appkit.Tx, in order) error { _, err := add(tx, in); return err }))
+	for i, e := range app.Endpoints {
+		app.Endpoints[i].Render = func(buf []byte, r cellgate.Reply) (cellgate.Response, error) {
+			if bytes.Contains(r.Command, []byte("unrenderable")) {
+				strike("loop", nil)
+			}
+			return e.Render(buf, r)
+		}
+	}
 	open := app.Open
 	app.Open = func(id cellgate.Cell, state kv.Reader) (cellgate.Machine, error) {
 		if of, bad := strings.CutPrefix(deployed(), "open "); bad && cellgate.CellOf(of) == id {

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
@@ -58,6 +60,7 @@ func TestARunawayCallStaysInItsCell(t *testing.T) {
 	})
 	r.run("a write allocates", write("allocate", "took too much memory"))
 	r.run("a write kills its store at once, and nothing restarts that", func(r rig) {
+		r.killMonitors()
 		write("huge", "took too much memory")(r)
 		r.await("the store starts", func() bool { return r.lab.Start(r.status().Quarantine.Calls[2].Store) == nil })
 	})
@@ -84,6 +87,19 @@ func TestARunawayCallStaysInItsCell(t *testing.T) {
 			r.want(gateway, "/v1/c/"+id+"/later", "k", `{"bug":"reread"}`, 200, "true")
 		})
 	})
+	r.run("every node starts again, with that timer due", func(r rig) {
+		before := r.hits(cell.RoleStore)
+		for _, act := range []func(string) error{r.lab.Kill, r.lab.Start} {
+			for _, site := range r.lab.SiteNames() {
+				r.must(act(site))
+			}
+		}
+		r.want(gateway, "/v1/c/"+waiting[1], "", "", 200, "0")
+		r.freshID()
+		if hit := r.hits(cell.RoleStore) - before; hit != 0 {
+			r.Errorf("%d stores were hit", hit)
+		}
+	})
 	r.run("Parse recurses", func(r rig) {
 		before := r.hits(cell.RoleStore)
 		r.want(gateway, "/v1/c/x/add", "k", `{"parsed":"recurse"}`, 500, `"quarantined"`)
@@ -91,6 +107,17 @@ func TestARunawayCallStaysInItsCell(t *testing.T) {
 		r.await("status names it", func() bool { return len(r.status().Quarantine.AtGateways) == 1 })
 		if list, _ := r.command("quarantine", "list"); !strings.Contains(list, "parse add /v1/c/x/add recursed") || r.hits(cell.RoleGateway) != 1 || r.hits(cell.RoleStore) != before {
 			r.Errorf("%d gateways were hit, and the list is\n%s", r.hits(cell.RoleGateway), list)
+		}
+	})
+	r.run("Render loops", func(r rig) {
+		other := r.gatewayAt("b")
+		r.want(other, "/v1/c/unrenderable", "", "", 500, "")
+		r.want(other, "/v1/c/x", "", "", 200, "1")
+		r.await("status names it", func() bool {
+			return slices.Contains(r.status().Quarantine.AtGateways, `render show of "unrenderable" did not end`)
+		})
+		if hit := r.hits(cell.RoleGateway); hit != 2 {
+			r.Errorf("gateways were hit %d times, once by Parse", hit)
 		}
 	})
 	r.run("the caller tries new keys", func(r rig) {
@@ -130,6 +157,28 @@ func TestARunawayCallStaysInItsCell(t *testing.T) {
 		r.want(gateway, "/v1/c/"+refused[0]+"/add", "k", `{"bug":"loop"}`, 200, "2")
 		r.want(gateway, "/v1/c/"+refused[1]+"/add", "k", `{"bug":"allocate"}`, 500, `"quarantined"`)
 	})
+}
+
+// killMonitors returns once each store has another.
+func (r rig) killMonitors() {
+	child := func(store lab.Node) (pid int) {
+		all, err := procfs.AllProcs()
+		r.must(err)
+		for _, p := range all {
+			if stat, err := p.Stat(); err == nil && stat.PPID == store.PID {
+				return p.PID
+			}
+		}
+		return 0
+	}
+	was := map[string]int{}
+	for _, store := range r.nodes(cell.RoleStore) {
+		r.await(store.Name+" has a monitor", func() bool { was[store.Name] = child(store); return was[store.Name] != 0 })
+		r.must(syscall.Kill(was[store.Name], syscall.SIGKILL))
+	}
+	for _, store := range r.nodes(cell.RoleStore) {
+		r.await(store.Name+" has another", func() bool { pid := child(store); return pid != 0 && pid != was[store.Name] })
+	}
 }
 
 // probeStores reports whether any store's /healthz has failed.
