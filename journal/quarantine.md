@@ -77,8 +77,38 @@ A call copies its body to its note, and counts each step into the store and back
 
 `TestRunaways` takes the proof as given, after 0.2 to 6 s, and runs the real warden, screen and list. It pauses the leader or a quorum, leaves the store down, restarts the others, and kills a home that has a sound suspect. 200 seeds passed. It catches each of the eight mutants.
 
+## One message at a time
+
+A batch's bytes change with each resend, so at first it was known only by its two cells. Now the outbox notes each message by its id, through `kv.Screened`, and leaves a barred one for later. Those ahead of it go on. Those behind it in its lane wait, since order is promised.
+
+The wallet notes a first credit once more, just before it touches the payee. Only a call that runs away from there on may be dropped, since a refusal has to run all that comes before. The refusal is an ordinary rejection, with the reason `quarantined`, so forces, restores and audits need no new rule. An appeal is not refusable: its ruling may already be stored.
+
+## A second reading
+
+Each of these convicted a sound call, in the tests of `innocent_test.go`. None was seen on a running cluster.
+
+| The rule | What it forgot | Now |
+|---|---|---|
+| The heap grew by a quarter of the memory, in a call of 100 ms | Garbage, other goroutines, and the watchdog's own 8 MiB for each reading of the stacks | The heap must also have passed Go's limit, which garbage does not |
+| Stacks grew by 64 MiB, in a call of 20 ms | Many goroutines do that too | One stack must be 120 frames deep |
+| 200 steps into the store in a lap are no wait for a disk | A scan visits that many rows for a few blocks. A wallet's `Open` may scan 12 MiB of messages, and a verdict on it closes the cell | The goroutine must be running |
+| A lock's waiter is excused while another call is overdue | The holder may wait for a disk, and so not be overdue | That excuses it too |
+
+**The collector** makes a goroutine that allocates do its marking. With 4 GB of pointers and 500 MB to spare, one allocation of 7 MiB lost 760 ms of the race. It loses 100 ms now that such laps are excused (one run of 20 s each).
+
+The other way round, a loop of few, slow steps into the store was never convicted, and `Render` was not watched. A monitor that was killed was not replaced.
+
+These held:
+
+- Writes of 500 ms of processor time, or 400 MiB of garbage, three at once, with and without twelve busy loops on the lab's four cores.
+- Three instant crashes, a loop and a recursion with the round trips tripled: one store each, and pauses of 1.3 to 2.8 s.
+- Killing and starting every node while a timer was barred, also with the stores started first.
+- Four new stores among nodes of b12e7723. A bad write hit three of them once each, its caller got 504, and lookup and cancel worked.
+
+A gateway's bar is still lifted only by its restart. Deploying the mended program does that.
+
 ## Still open
 
 - A call that ends its process with no crash report cannot be told from a kill: `os.Exit`, or the kernel's killer if memory runs out before the verdict. Each next home runs it.
-- A batch is known only by its two cells, since its bytes change with each resend. So sound messages that are ahead of the bad one wait too, and `drop` cannot return a single credit: that needs the outbox to note each message.
-- A bad read that two callers send at the same moment, one to the home and one to the standby, hits both.
+- A loop that spends nearly all its time in slow steps of the store's is no suspect for its first 10,000 steps, so its cell may fail over first. Racing every call that reads a slow disk would cost a sound store more.
+- A bad read that two callers send at the same moment, one to the home and one to the standby, hits both. Other cells then paused for 3.2 s, in one trial.

@@ -38,7 +38,8 @@ const (
 	// maxStack leaves a recursion room to be caught, whatever the application has set.
 	maxStack = 1 << 30
 	// A call that goes into the store and back so often between two looks is a suspect, even if it also waits for a disk.
-	busyCrossings = 400
+	// So is one that goes on after endlessCrossings in all, or while the heap grows.
+	busyCrossings, endlessCrossings = 400, 20_000
 	// A suspect that then waits for a disk stays one for suspectFor.
 	suspectFor = 500 * time.Millisecond
 	// haltedAfter is by how much a call must have lost for Halted.
@@ -67,7 +68,7 @@ type Watchdog struct {
 
 // watched is what is known of a note's latest call.
 type watched struct {
-	seen quarantine.Head
+	first, seen quarantine.Head
 	// since is when it was first seen, and activeAt when it was last overdue and not waiting for a disk, or zero.
 	since, activeAt time.Duration
 	// before is the process's size at the look before it was first seen.
@@ -128,8 +129,8 @@ func (w *Watchdog) look(now, gained time.Duration) (s sight) {
 		c, h := &w.calls[i], w.Board.counters(i)
 		if !h.InCall() || h.Calls != c.seen.Calls {
 			mayHoldLock, s.begun = mayHoldLock || c.activeAt != 0, s.begun || h.InCall()
-			*c = watched{seen: h, since: now, before: w.size}
-		} else if raced := c.follow(now, h); c.activeAt != 0 && now-c.activeAt <= suspectFor {
+			*c = watched{first: h, seen: h, since: now, before: w.size}
+		} else if raced := c.follow(now, h, w.heapHasGrown(c.before, w.size)); c.activeAt != 0 && now-c.activeAt <= suspectFor {
 			if call, underWay := w.Board.read(i, h.Calls); underWay {
 				overdue = append(overdue, overdueCall{c, call, raced})
 			}
@@ -140,7 +141,7 @@ func (w *Watchdog) look(now, gained time.Duration) (s sight) {
 	w.size = measure()
 	recursion := slices.ContainsFunc(overdue, func(c overdueCall) bool { return w.size.stacks-c.before.stacks >= stackGrowth }) && anyIsDeep()
 	if gained > 0 && (len(overdue) > 1 || !recursion) { // Reading a deep stack takes seconds.
-		excuseWaiting(overdue, mayHoldLock)
+		excuseWaiting(overdue, mayHoldLock, w.size.heap >= w.size.limit)
 	}
 	halted := false
 	for _, c := range overdue {
@@ -172,10 +173,11 @@ type overdueCall struct {
 }
 
 // follow takes a further sight of the same call, and reports whether the time since the last counts against it.
-func (c *watched) follow(now time.Duration, h quarantine.Head) (raced bool) {
-	waitsForDisk := h.InStore() && h.Crossings-c.seen.Crossings < busyCrossings
+func (c *watched) follow(now time.Duration, h quarantine.Head, heapHasGrown bool) (raced bool) {
+	crossed := h.Crossings - c.seen.Crossings
+	busy := crossed >= busyCrossings || crossed > 0 && (heapHasGrown || h.Crossings-c.first.Crossings >= endlessCrossings)
 	c.seen = h
-	if waitsForDisk {
+	if h.InStore() && !busy {
 		return false
 	}
 	raced, c.activeAt = c.activeAt != 0, now
@@ -184,14 +186,23 @@ func (c *watched) follow(now time.Duration, h quarantine.Head) (raced bool) {
 
 // excuseWaiting takes out of a lap the calls that wait for something in the store's code, or for a lock that another call
 // may hold. If all of them wait for locks, and no other may hold one, they are in a deadlock.
-func excuseWaiting(overdue []overdueCall, mayHoldLock bool) {
+//
+// It also excuses those that the collector has put to work, which takes a second in a heap of some gigabytes.
+// That is asked only at one lap in five, where such a call then stays.
+func excuseWaiting(overdue []overdueCall, mayHoldLock, heapIsFull bool) {
 	all := sync.OnceValue(allStacks) // It stops the world, and is seldom needed.
 	is := func(c overdueCall, state string) bool {
 		return bytes.HasPrefix(all().of(c.goroutine), []byte("["+state))
 	}
 	mayHoldLock = mayHoldLock || len(overdue) > 1 && slices.ContainsFunc(overdue, func(c overdueCall) bool { return !is(c, "sync.") })
 	for i, c := range overdue {
-		overdue[i].raced = c.raced && (!mayHoldLock || !is(c, "sync.")) && (!c.seen.InStore() || c.goroutine == 0 || is(c, "run"))
+		switch {
+		case !c.raced || c.goroutine == 0:
+		case mayHoldLock && is(c, "sync."),
+			c.seen.InStore() && !is(c, "run"),
+			!heapIsFull && c.lost/lap%5 == 4 && is(c, "GC assist"):
+			overdue[i].raced = false
+		}
 	}
 }
 
@@ -201,12 +212,16 @@ func (w *Watchdog) judge(before, now size, recursion bool) (quarantine.Cause, ti
 	switch {
 	case recursion && now.stacks-before.stacks >= stackGrowth:
 		return quarantine.Recursed, growthLimit
-	case now.heap-before.heap < min(max(w.MemoryBytes/4, leastHeapGrowth), mostHeapGrowth):
+	case !w.heapHasGrown(before, now):
 		return quarantine.Hung, hangLimit
 	case now.heap < now.limit:
 		return quarantine.Allocated, hangLimit
 	}
 	return quarantine.Allocated, growthLimit
+}
+
+func (w *Watchdog) heapHasGrown(before, now size) bool {
+	return now.heap-before.heap >= min(max(w.MemoryBytes/4, leastHeapGrowth), mostHeapGrowth)
 }
 
 func (n noted) convict(cause quarantine.Cause, describe quarantine.Describer) Culprit {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -137,4 +138,27 @@ func TestOnlyARunawayIsBlamedForACrash(t *testing.T) {
 func raceDetector() bool {
 	info, _ := debug.ReadBuildInfo()
 	return strings.Contains(info.String(), "-race=true")
+}
+
+func TestALoopOfSlowStepsInTheStoreIsConvictedInTheEnd(t *testing.T) {
+	const crossings = busyCrossings / 8
+	for grownBytes, laps := range map[int]int{0: endlessCrossings / crossings, leastHeapGrowth + 1<<20: 1} {
+		runtime.GC()
+		w := newWatchdog(t)
+		w.MemoryBytes = 0
+		n := w.Board.Note(0)
+		n.Cross()
+		ctx, end := context.WithCancel(t.Context())
+		call(w, 0, "loop", func() {
+			for ctx.Err() == nil {
+				continue
+			}
+		})
+		rows := make([]byte, grownBytes)
+		if s := race(w, laps+2*enoughLaps, lap, lap, func() { n.Crossings += crossings }); len(s.culprits) != 1 {
+			t.Errorf("after %d bytes: %+v", len(rows), s)
+		}
+		runtime.KeepAlive(rows)
+		end()
+	}
 }

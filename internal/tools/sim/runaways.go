@@ -124,6 +124,9 @@ func (w *world) playRunaways(seed uint64) {
 	w.stopFaults()
 	w.reopen(w.gateways)
 
+	if o.quarantined && o.line != nil {
+		w.fail("quarantine", "%v was refused, but has been applied", o)
+	}
 	w.runaways.bug = nil
 	w.await("the end of the quarantine", func() bool {
 		w.ask(func(s *failover.State) failover.Request {
