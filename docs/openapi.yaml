@@ -534,7 +534,7 @@ paths:
       summary: Read the committed writes that follow a cursor, each once and an account's in order
       parameters:
         - $ref: "#/components/parameters/Timeout"
-        - {name: after, in: query, required: true, description: "start, now, or the cursor of an earlier answer.", schema: {type: string}}
+        - {name: after, in: query, required: true, description: "start, now, or the cursor of an earlier answer. With no wait, now gives only a cursor.", schema: {type: string}}
         - {name: cells, in: query, description: "Numbers and ranges, such as 0-31,40. The default is all. The cursor must have each.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait, in: query, description: Seconds to wait for an event., schema: {type: integer, minimum: 0, maximum: 60, default: 0}}

@@ -62,6 +62,27 @@ The fuzzer made a cursor with a sound CRC that was at the start, and past the in
 - A home whose hot row was stale withdrew a sound cursor. Such a page now waits for the standby's check, as any read does that rests on an unproven row.
 - I had spared the standby the sweep's scans, so that no write would wait behind cold ones. A row that the home lacked was then missed for good. The standby now repeats them, but for their cold parts.
 
+## What a second reader found
+
+Each of the first five has a test that failed first.
+
+- **A 410 could skip events.** A request took a gateway's page from before a force, was then withdrawn, and got the cursor of the parting without the kept events before it. It now gives what it has, and the next request gets the 410.
+- **Two restores of one cut named their branches alike.** After a further force, a cursor from the first life went back only to the end of the second's branch, and missed all of that. A branch's name now comes from its first entry.
+- **A restore that lost earlier rows withdrew nothing,** since the position after them was the newer index's row 0, with the sum 0. It now stays among them until there is a newer event. Their sum depends on where the sweep's steps ended, so a restore to before the sweep withdrew 62 cells where at most 4 had lost an event. A second sum and a mark for the end would cure that.
+- **`now` could bring events,** from other readers' pages. A relay that was killed while its webhook refused those had no cursor yet, and began again at a later now.
+- **`cell accept` knew nothing of the index.** With a stale head its numbers would have been used again, and a lost ledger row stopped every cursor. It now raises the counts and leaves a mark. With that mark a reader passes a lacking row, once the standby agrees that it is lacking.
+- The simulator's consumers got 35 cold events a second from a cell, and ran out of time on one seed. Reads ahead shared the callers' turns, so a copy had only three. They now have 256 turns a store of their own, and a page asks for 64.
+
+Many readers hurt callers. This is one gateway of one core, with 200 deposits a second beside the readers, and the whole lab and its clients on four cores. Each is one run of 3 to 5 s.
+
+| | Before | After | By |
+|---|---|---|---|
+| 512 ask for 4 MiB and never read: the gateway's peak memory; callers' p99, which is 187 ms alone | 3,150 MB; 2,536 ms | 253 MB; 188 ms | Answers share a quarter of what connections may still keep |
+| 500 wait on a quiet cluster: the gateway's CPU | 95% | 21% | The gap between looks grows with the readers |
+| 500 follow: callers' p50, which is 104 ms alone | 181 ms | 146 ms | The same |
+| | | 137 ms | Readers queue at a lock of their own |
+| 512 read from the start: callers' p99; failures | 5,076 ms; 6, with the changes above | 761 ms; 0 | Two asks about new positions to a cell at once |
+
 ## Measured
 
 `cellgate bench --users 5000 --rate 6000 --workload transfers --http2 --stores 1 --gateways 1 --consumers N`, for 6 s, three times each, and but for one consumer in turn. The whole lab and the consumers had four cores of a busy machine.
@@ -82,8 +103,8 @@ Catching up was first 82,000 a second, since the client decoded each page before
 
 ## Left
 
-- **Cold events are slow.** Each takes a read of a place, and a copy has four under way so that callers' reads do not queue. At 30 ms that is at most 34,000 a second for the cluster, by reckoning. Only a copy of each event would do better.
+- **Cold events are slow.** Each takes a read of a place, and a store has 256 under way ahead of its pages. At 30 ms that is 8,500 a second for each store, by reckoning. Only a copy of each event would do better.
 - One cell gives a reader 2,048 events a round trip, so a hot cell must be read from a gateway near its standby.
-- A copy that `cell accept` has taken without some of its ledger's rows leaves a cursor at the first of those, and the cell `behind`.
+- A copy that `cell accept` has taken without some rows of the index itself leaves a cursor at the first of those, and the cell `behind`.
 - Neither Debian nor conda-forge has a Kafka broker. The relay is tested against franz-go's `kfake`, which speaks the protocol, with SCRAM.
 - `relay` is only in the wallet's program, since it uses the wallet's client.

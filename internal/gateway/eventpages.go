@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -232,6 +233,9 @@ type eventAsk struct {
 
 func (*eventAsk) Gone() bool { return false }
 
+// renderTurns bounds the pages that become JSON at once. Hundreds would otherwise run between two turns of the callers' loop.
+var renderTurns = make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 1))
+
 // Answer is called within a step, which the making of JSON must not hold up.
 func (a *eventAsk) Answer(answer route.Answer) {
 	page, err := event.DecodePage(answer.Body)
@@ -247,7 +251,9 @@ func (a *eventAsk) Answer(answer route.Answer) {
 		return
 	}
 	go func() {
+		renderTurns <- struct{}{}
 		bytes, err := a.gateway.renderEvents(&done, page.Events)
+		<-renderTurns
 		if err != nil {
 			done.failed, done.events = true, nil
 			a.gateway.events.complaints.Do(func() { a.gateway.log.Error("an event cannot be read", "cell", a.key.cell, "error", err) })

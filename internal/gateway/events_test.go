@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -264,6 +265,35 @@ func TestNowWithNoWaitGivesOnlyACursor(t *testing.T) {
 	r.fund(t, "ada")
 	r.drain(t, other.Cursor, fmt.Sprint("&cells=", id))
 	sameEvents(t, <-given)
+}
+
+func TestPagesShrinkWhileOthersTakeTheMemory(t *testing.T) {
+	const deposits = 200
+	r, query := newRig(t, Options{}), fmt.Sprint("after=start&cells=", cell.Of("ada"))
+	r.fund(t, slices.Repeat([]string{"ada"}, deposits)...)
+	if _, names := r.readEvents(t, 200, query); len(names) != deposits {
+		t.Fatalf("a reader by itself gets %d events", len(names))
+	}
+	eventually(t, "its share is free", func() bool { return r.events.gathered.Load() == 0 })
+	r.events.gathered.Add(16 * maxEventBytes)
+	if _, names := r.readEvents(t, 200, query); len(names) == 0 || len(names) == deposits {
+		t.Fatalf("among others it gets %d events", len(names))
+	}
+}
+
+func TestReadersAtNewPositionsTakeTurnsAtACell(t *testing.T) {
+	var c eventPages
+	now := time.Now()
+	for i := range asksTogether + 1 {
+		if admitted := c.admitLocked(7, now); admitted != (i < asksTogether) {
+			t.Fatalf("for ask %d, admitted is %v", i, admitted)
+		}
+	}
+	c.arrive(&eventAsk{key: pageKey{cell: 7}}, &eventPage{askedAt: now}, 0)
+	c.ageing.Stop()
+	if !c.admitLocked(7, now) || c.admitLocked(7, now) || !c.admitLocked(8, now) || !c.admitLocked(7, now.Add(lateEvents)) {
+		t.Error("a slot must be free once its ask is answered or late, and only then")
+	}
 }
 
 func TestBadRequestsForEvents(t *testing.T) {
