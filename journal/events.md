@@ -71,6 +71,7 @@ Each of the first five has a test that failed first.
 - **A restore that lost earlier rows withdrew nothing,** since the position after them was the newer index's row 0, with the sum 0. It now stays among them until there is a newer event. Their sum depends on where the sweep's steps ended, so a restore to before the sweep withdrew 62 cells where at most 4 had lost an event. A second sum and a mark for the end would cure that.
 - **`now` could bring events,** from other readers' pages. A relay that was killed while its webhook refused those had no cursor yet, and began again at a later now.
 - **`cell accept` knew nothing of the index.** With a stale head its numbers would have been used again, and a lost ledger row stopped every cursor. It now raises the counts and leaves a mark. With that mark a reader passes a lacking row, once the standby agrees that it is lacking.
+- **Under steady load a 410 came 17 s late,** when the load ended, and the cell was not `behind` meanwhile. A request takes only a withdrawal that it asked for, and other cells' events ended each after 20 ms. By the same rule, a reader that came back after its pages had aged got only the near cells. A request now waits up to 400 ms for such asks.
 - The simulator's consumers got 35 cold events a second from a cell, and ran out of time on one seed. Reads ahead shared the callers' turns, so a copy had only three. They now have 256 turns a store of their own, and a page asks for 64.
 
 Many readers hurt callers. This is one gateway of one core, with 200 deposits a second beside the readers, and the whole lab and its clients on four cores. Each is one run of 3 to 5 s.

@@ -149,7 +149,7 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, busy := time.Now(), 0
-	r.room = min(max(r.bytes+r.socket.SpareBytes()/spareShare-int(c.gathered.Load()), leastEventBytes), maxEventBytes)
+	r.room = min(max(r.bytes+r.spareBytes()/spareShare-int(c.gathered.Load()), leastEventBytes), maxEventBytes)
 	defer func(before int) { c.gathered.Add(int64(r.bytes - before)) }(r.bytes)
 	first, _ := slices.BinarySearch(r.cells, r.cursor.First)
 	for i := range r.cells {
@@ -163,6 +163,9 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 			continue
 		}
 		if ask := r.judge(key, p, now); ask != nil && (p != nil || key.after.Stage == event.Now || c.admitLocked(id, now)) {
+			if was := c.findLocked(key); key.after == r.asked.Cells[id] && (was == nil || was.verdict == event.Withdrawn) {
+				r.awaited.Put(id, true)
+			}
 			ask.epoch = routes[id].Epoch
 			c.keepLocked(key, ask, 0)
 			asks = append(asks, &eventAsk{r.gateway, key, ask, c.cells[id].more})

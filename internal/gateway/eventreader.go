@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/event"
-	"github.com/ferrowise/cellgate/internal/transport/eventloop"
 )
 
 const (
@@ -49,8 +48,11 @@ type eventReader struct {
 	events [][]byte
 	// bytes is the size of the events, and room the size at which it takes no more.
 	bytes, room int
-	// socket is the caller's.
-	socket *eventloop.Conn
+	// spareBytes is how much more the gateway's connections may keep.
+	spareBytes func() int
+	// awaited has the cells whose answers it must wait for, since its caller's next request might not get them either:
+	// that may come too late to find a page, and takes no withdrawal from before it began.
+	awaited cell.Set
 	// confirming says that no follower has more, so that the homes are asked.
 	confirming bool
 	// placesOnly says that it gives a cursor for now, and no events. A caller that died over those would begin again at a later now.
@@ -126,12 +128,13 @@ func (r *eventReader) end() time.Time {
 	placing := slices.ContainsFunc(r.cells, func(id cell.ID) bool {
 		return r.cursor.Cells[id].Stage == event.Now && r.states[id] != cellBehind
 	})
+	awaiting := slices.ContainsFunc(r.cells, func(id cell.ID) bool { return r.states[id] == cellPending && r.awaited.Has(id) })
 	var after time.Duration
 	switch pending := r.anyIn(cellPending); {
 	case placing:
 		after = r.patience
 	case r.full(), !pending && (r.wait == 0 || r.anyIn(cellWithdrawn)):
-	case r.anyIn(cellWithdrawn), len(r.events) > 0 && r.wait == 0:
+	case r.anyIn(cellWithdrawn), len(r.events) > 0 && (r.wait == 0 || awaiting):
 		after = min(onceGather, r.patience)
 	case len(r.events) > 0:
 		after = min(max(followGather, r.gap()), r.wait)

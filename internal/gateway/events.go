@@ -96,7 +96,7 @@ func (x *exchange) acceptEvents(r *request, who identity, unheard bool) *problem
 		return errNoEvents
 	}
 	x.request.Timeout = defaultTimeout
-	x.reader = &eventReader{eventQuery: r.events, gateway: g, token: who.named, socket: x.socket}
+	x.reader = &eventReader{eventQuery: r.events, gateway: g, token: who.named, spareBytes: x.socket.SpareBytes}
 	return nil
 }
 

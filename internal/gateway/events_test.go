@@ -267,6 +267,25 @@ func TestNowWithNoWaitGivesOnlyACursor(t *testing.T) {
 	sameEvents(t, <-given)
 }
 
+// Near cells would otherwise end each request first, for as long as they have events.
+func TestAFarCellIsWaitedForIfALaterRequestMightNotGetItsAnswer(t *testing.T) {
+	r := newRig(t, Options{})
+	far, at := cell.Of("ada"), event.Position{Stage: event.Newer, Row: 1}
+	for name, kept := range map[string]*eventPage{"no page": nil, "an earlier withdrawal": {verdict: event.Withdrawn}} {
+		var pages eventPages
+		var routes [cell.Count]cell.Route
+		q := &eventQuery{cells: []cell.ID{far}, cursor: new(event.Cursor), limit: 9, wait: time.Minute, patience: lateEvents}
+		q.cursor.Cells[far] = at
+		reader := &eventReader{eventQuery: q, gateway: r.gateway, spareBytes: func() int { return 0 }, began: time.Now(), asked: *q.cursor, events: make([][]byte, 1)}
+		pages.keepLocked(pageKey{far, at}, kept, 0)
+		pages.plan(reader, &routes)
+		pages.ageing.Stop()
+		if waits := reader.end().Sub(reader.began); waits != onceGather {
+			t.Errorf("with %s, it waits for %v", name, waits)
+		}
+	}
+}
+
 func TestPagesShrinkWhileOthersTakeTheMemory(t *testing.T) {
 	const deposits = 200
 	r, query := newRig(t, Options{}), fmt.Sprint("after=start&cells=", cell.Of("ada"))
