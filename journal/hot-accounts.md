@@ -26,7 +26,7 @@ An account is found one step after its cell. It then takes over its part of the 
 Three more ways to hurt a neighbour showed only under load:
 
 - **The hot account's overload postponed all the store's credits,** so cell-mates' came 2.1 s late at p99. Only an overload of the ordinary lanes does that now.
-- **That postponement also aged the account's messages,** which were then spilled. With retries of every refusal too, 9,000 to 12,000 a second were served where 25,000 to 28,000 had been. The workloads no longer retry the hot account's refusals, so that their rate is what is offered.
+- **That postponement also aged the account's messages,** which were then spilled. With retries of every refusal too, 9,000 to 12,000 a second were served where 25,000 to 28,000 had been. The workloads were then made to drop the hot account's refusals, which changed the test after a failure. That has been [undone](#a-second-reading).
 - **After a failover the new home has never heard of the account,** whose held requests filled the cell's line. Cell-mates failed 0.03 to 2.5%. Gateways and stores now keep a reserve for accounts with few requests, which needs no detection.
 
 ## Credits: lanes
@@ -42,7 +42,7 @@ Three more ways to hurt a neighbour showed only under load:
 Each lane is the old protocol with a cursor of its own, so the argument for exactly-once delivery is unchanged. `spec/` does not model it.
 The lane is in the id's top byte since `verify` must know it for messages that were settled long ago, and the ledger already keeps ids. That costs such a debit's entry about 12 bytes.
 
-appkit promises order. So a lane waits until lane 0 has settled all from before it, and its owner returns only once it is empty. That costs a round trip when a lane begins.
+A recipient's messages keep their order. So a lane waits until lane 0 has settled all from before it, and its owner returns only once it is empty. That costs a round trip when a lane begins.
 One rule of the wallet did rest on order across recipients: the naming cell's transfer may name the default currency, because a lost home's is passed over once a question has come. That now holds only in lane 0.
 
 The simulator's `small-limits` gives nearly every recipient a lane. It passed 200 seeds each of the usual runs, cuts, forces, markets, upgrades, incarnations and regions. With one cursor for all lanes, it failed at its first seed.
@@ -84,9 +84,29 @@ On four shared cores:
 - **Ordinary transfers** at 15,000 a second cost stores 116, 113 and 91 µs in bcffa514, and 103, 112 and 111 in 0d5b4525. Their ratio to the gateways' cost, which cancels the host's swings, was 3.24 to 3.31 in both.
 - **`BenchmarkTenants`:** beside a flood, a small tenant failed 0.02 to 0.6% in eight runs. Before, it failed 18 and 21% in two.
 
+## A second reading
+
+- **appkit had lost a released promise.** b12e7723 says that each message between cells is delivered "in the order sent", and lanes kept that only for each id. An application that sends a record to one id and then a pointer to its cell-mate would break.
+  appkit now names no recipients, and so has no lanes. A switch for each application would be new surface that nothing uses. The wallet's released manual promises no order between transfers.
+- **The hot payer ran out of money.** Five runs ended at 695,000 payouts whatever their speed. It opens with 1,000,000, and its declines then counted as answers. It is now topped up. The debits' rows above are from before that, so their last seconds may be declines.
+- **Returns of cold debits did not settle.** The plain simulator opened no lane, so `TestSales` adds bursts of 150 transfers. Of 1,200 seeds with forces, cuts, wrong rows and cold history, three with the last were stuck.
+  Lanes were not the cause. Each rejection in an acknowledgement needs two old rows, which were fetched one by one, with a run of the whole call for each. The first had left memory before the last came. They are now fetched 64 at a time.
+
+**With the retries back,** 97,000 new payouts a second were offered on 20 EPYC vCPUs, three runs of each kind in turn:
+
+| Callers | Refusals a second, at most | Payouts a second, before the money ran out | Cell-mates' failures; writes' p99 |
+|---|---|---|---|
+| Six tries, as the manual says | 310,000 to 380,000 | about 40,000 to 55,000 | 0; 282 to 373 ms |
+| `--storm 3` | 270,000 to 280,000 | about 40,000 to 60,000 | 0; 220 to 236 ms |
+
+So it does not collapse. With the whole lab and its load on four cores, retries did cut 21,800 to 12,700, and a storm to 12,400, one run each. Cell-mates failed 0.04% at most, but their p99 rose from 0.3 to 1.1 s.
+There the refusals took the stores' cores: the gateways and the load used three times the CPU for each answer.
+
+**What held on processes.** 250 callers paid 20 payees of one cell from the naming cell, with fees, refunds and freezes, while both homes were paused, killed and cut off, `verify` ran, the currency was named and an upgrade finalized. One run was of a mixed cluster. Each of 175,000 transfers ended once.
+Beside them 11,000 waits ended `completed`. No status, balance, page, refund or close then went back. Four repeats of the wait said `pending`, as one did under b12e7723: that only means that the wait ended first.
+
 ## Still open
 
 - In three more of those earlier runs the stores hardly shed, and served 22,000 to 28,000 a second. While shedding, both programs serve 8,600 to 14,700. No run since 288074e1 has shown the faster state, and why is not known.
   With both loads in one tenant, 288074e1 served 9,600 and 12,200, and its parent 8,600 and 14,700. The small load then failed 13 to 28% in both.
 - A payee was never offered twice its limit, which takes more than 32 cores. The drain above is the nearest case.
-- Lanes have not run under appkit on processes, only in its tests.
