@@ -93,7 +93,7 @@ func restoreCommand(app cellgate.App) *cobra.Command {
 
 The cluster must be running and hold no data, and may have any number of stores. It
 serves once it has the hot state and can tell old keys from new. Its stores then fetch the
-history: keep the archive until status no longer finds history_borrowed. If the command is
+history: keep the archive until all are up and status lacks history_borrowed. If the command is
 interrupted, run it again. The archive is only read. It lists what was in flight at the cut.
 Afterwards, start a backup to a new place.`,
 		Example: `  cellgate restore --from file:///srv/backup --dir lab
@@ -138,7 +138,7 @@ Afterwards, start a backup to a new place.`,
 				restored.InFlight.print(w, restored.cutTaken)
 			}
 			if restored.BorrowedBytes > 0 {
-				fmt.Fprintln(w, "the stores are now fetching the history: keep this archive until `status` no longer finds history_borrowed")
+				fmt.Fprintln(w, "the stores are now fetching the history: keep this archive until every store is up and `status` does not find history_borrowed")
 			}
 			fmt.Fprintln(w, "this cluster has no backup yet: run `backup start` with a new place")
 			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)
