@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -226,7 +227,7 @@ func (w *world) containRunaway() *order {
 	for range 2 {
 		w.await("a complete pair for every cell", w.allServing)
 		record := w.histories[bug.Cell].latest
-		for _, s := range []*storeHost{w.store(record.Spare), w.store(record.Home.Store)} {
+		for _, s := range []*storeHost{w.store(cmp.Or(record.Second.Store, record.Spare)), w.store(record.Home.Store)} {
 			s.stop()
 			s.start()
 			w.runFor(2 * time.Second)
