@@ -99,6 +99,8 @@ func list(events kv.Changes, schema kv.Schema, key, value []byte) kv.Changes {
 type Term struct {
 	// Branch names the cell's latest force and restore together. It is zero if there has been neither.
 	Branch uint32
+	// Forced says that there has been a force since any restore.
+	Forced bool
 	// MayBegin says that the cluster's version allows an index.
 	MayBegin bool
 	// WasEmpty says that the cell is known to have no earlier rows.
@@ -139,7 +141,7 @@ func (h *head) beginBranch(tx Tx, e *kv.Events, term Term, firstEntry uint64) er
 	if _, err := get(tx, key, all.code); err != nil {
 		return err
 	}
-	all, h.branch = append(all, branch{max(mix(term.Branch, firstEntry), 1), h.rows, h.sum}), term.Branch
+	all, h.branch = append(all, branch{max(mix(term.Branch, firstEntry), 1), h.rows, h.sum, term.Forced}), term.Branch
 	tx.Set(key, encode(all.code))
 	return nil
 }

@@ -256,6 +256,26 @@ func TestAPositionFromAnotherLifeOfTheSameTermGoesBackToTheStart(t *testing.T) {
 	}
 }
 
+// The copy that is forced had an entry in its log which the pair went on to drop.
+func TestAForceThatRevivesAnEntryWithdrawsToBeforeIt(t *testing.T) {
+	r := begun(t)
+	r.write("la=1")
+	standby := maps.Clone(r.Memory)
+	r.write("lb=committed")
+	r.write("lc=committed")
+	lost := r.expect(Position{Stage: Start}, "la=1", "lb=committed", "lc=committed")
+	r.Memory = standby
+	r.write("lb=dropped")
+	r.term.Branch, r.term.Forced = 7, true
+	for range 2 { // The second time, the branch has been written.
+		_, page := r.read(r, lost, 5)
+		if rows, _ := r.read(r, page.Next, 5); !slices.Contains(rows, "lb=dropped") {
+			t.Fatalf("after the withdrawal come only %q", rows)
+		}
+		r.write("lc=new")
+	}
+}
+
 func TestARestoreThatLosesEarlierRowsWithdrawsThem(t *testing.T) {
 	for _, newer := range [][]string{nil, {"lc=3"}} {
 		r, start := newRig(t, false), Position{Stage: Start}

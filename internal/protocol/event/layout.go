@@ -70,6 +70,8 @@ type branch struct {
 	// rows and sum were the head's as it began.
 	rows uint64
 	sum  uint32
+	// forced says that a force began it. That may keep entries which the lost history had dropped, so the two can part anywhere before.
+	forced bool
 }
 
 type branches []branch
@@ -79,6 +81,7 @@ func (all *branches) code(c *codec.Coder) {
 		codec.Uint(c, &b.name)
 		codec.Uint(c, &b.rows)
 		codec.Uint(c, &b.sum)
+		codec.Bool(c, &b.forced)
 	})
 }
 

@@ -56,7 +56,7 @@ func (r *reader) read() error {
 		return err
 	}
 	if r.head.branch != r.term.Branch {
-		r.branches = append(r.branches, branch{r.term.Branch, r.head.rows, r.head.sum})
+		r.branches = append(r.branches, branch{r.term.Branch, r.head.rows, r.head.sum, r.term.Forced})
 	}
 	switch at.Stage {
 	case Now:
@@ -96,10 +96,14 @@ func (r *reader) positionAt(row uint64, sum uint32) Position {
 // Only a shared row of the newer index shows that they share the earlier rows.
 func (r *reader) parting(p Position) Position {
 	next := slices.IndexFunc(r.branches, func(b branch) bool { return b.name == p.Branch }) + 1
-	if next == 0 && p.Branch != 0 || next == len(r.branches) || r.branches[next].rows >= p.Row || r.branches[next].rows == 0 {
+	if next == 0 && p.Branch != 0 || next == len(r.branches) {
 		return Position{Stage: Start}
 	}
-	return r.positionAt(r.branches[next].rows, r.branches[next].sum)
+	b := r.branches[next]
+	if b.forced || b.rows >= p.Row || b.rows == 0 {
+		return Position{Stage: Start}
+	}
+	return r.positionAt(b.rows, b.sum)
 }
 
 func (r *reader) need(key []byte) ([]byte, error) {

@@ -54,7 +54,8 @@ func (c *Copy) eventTerm(origin cell.Mark) event.Term {
 	if c.record.ForcedPlan() { // Its early writes commit only if it is promoted.
 		forced = c.record.Forced
 	}
-	if forced != 0 || origin != (cell.Mark{}) {
+	term.Forced = forced != 0
+	if term.Forced || origin != (cell.Mark{}) {
 		w := codec.Writer(make([]byte, 0, 32))
 		codec.Uint(&w, &forced)
 		cell.CodeMark(&w, &origin)
