@@ -257,7 +257,16 @@ func TestAPositionFromAnotherLifeOfTheSameTermGoesBackToTheStart(t *testing.T) {
 }
 
 // The copy that is forced had an entry in its log which the pair went on to drop.
-func TestAForceThatRevivesAnEntryWithdrawsToBeforeIt(t *testing.T) {
+func TestAForceThatRevivesAnEntryWithdrawsToBeforeIt(t *testing.T) { reviveEntry(t, true) }
+
+func TestARestoreOfAForcedCellWithNoEventSinceWithdrawsToBeforeWhatWasRevived(t *testing.T) {
+	if !knownbug.Shows(t, `after the withdrawal come only`) {
+		reviveEntry(t, false)
+	}
+}
+
+// reviveEntry goes on in a term that knows of the force, or in one of a later restore.
+func reviveEntry(t *testing.T, forced bool) {
 	r := begun(t)
 	r.write("la=1")
 	standby := maps.Clone(r.Memory)
@@ -266,7 +275,7 @@ func TestAForceThatRevivesAnEntryWithdrawsToBeforeIt(t *testing.T) {
 	lost := r.expect(Position{Stage: Start}, "la=1", "lb=committed", "lc=committed")
 	r.Memory = standby
 	r.write("lb=dropped")
-	r.term.Branch, r.term.Forced = 7, true
+	r.term.Branch, r.term.Forced = 7, forced
 	for range 2 { // The second time, the branch has been written.
 		_, page := r.read(r, lost, 5)
 		if rows, _ := r.read(r, page.Next, 5); !slices.Contains(rows, "lb=dropped") {
