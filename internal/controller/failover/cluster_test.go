@@ -86,6 +86,8 @@ type puppet struct {
 	clockLoses float64
 	// lag is the age of the oldest write in each of its pairs, whose probes are answered.
 	lag time.Duration
+	// trip is added to its round trips, and syncing is the age of its oldest record that is not on disk.
+	trip, syncing time.Duration
 	// cold has it report that none of its copies is loaded.
 	cold bool
 	// trails is how far behind it is as cell 0's spare.
@@ -283,6 +285,7 @@ func (c *cluster) runStore(s *puppet) {
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)
 	}
+	beat.Stall = s.syncing
 	if s.stalledAt != nil {
 		beat.Stall, informed = c.now-*s.stalledAt, false
 	}
@@ -420,7 +423,7 @@ func (c *cluster) report(s *puppet, id cell.ID) msg.Report {
 		}
 		f := &c.store(store).cells[id]
 		quiet := c.now - max(f.heard, p.learned)
-		return msg.Follower{Quiet: quiet, Current: f.complete() && f.last == p.last && f.heard >= p.learned && quiet <= tick}
+		return msg.Follower{RoundTrip: s.trip + c.store(store).trip, Quiet: quiet, Current: f.complete() && f.last == p.last && f.heard >= p.learned && quiet <= tick}
 	}
 	report.Home = &msg.HomeReport{Base: p.last.Position, Standby: follower(r.Standby.Store), Spare: follower(r.Spare)}
 	report.Home.Uncommitted.Age = max(s.lag, c.store(r.Standby.Store).lag)

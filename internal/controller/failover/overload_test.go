@@ -57,3 +57,25 @@ func TestAStarvedStoreThatIsHomeToNothingLeavesItsPairs(t *testing.T) {
 		t.Errorf("its cells' writes go on waiting for it:\n%s", got)
 	}
 }
+
+// A full machine's syncs and workers can wait for seconds, as when every copy is flushed at once.
+func TestAFullStoreThatLagsIsNotFailedOverToOthersAsFull(t *testing.T) {
+	long.Test(t)
+	for _, c := range []struct {
+		own, cpu, others, stall string
+		leaves                  bool
+	}{
+		{"90", "4s", "88", "5s", false},
+		{"90", "4s", "88", "9s", true},
+		{"90", "4s", "40", "3s", true},
+		{"60", "4s", "88", "3s", true},
+		{"90", "200ms", "88", "3s", true},
+	} {
+		s := &script{t: t}
+		s.lines("new stores=1", "watch", "machine "+c.others+" b1 c1 d1 e1", "machine "+c.own+" a1", "load a1 cpu="+c.cpu, "run 3s")
+		got := s.lines("stall a1", "run "+c.stall, "unstall a1", "run 2s")
+		if strings.Contains(got, "store_stalled") != c.leaves {
+			t.Errorf("%+v:\n%s", c, got)
+		}
+	}
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -194,12 +193,31 @@ func TestAnOvertaxedStoreAlsoHandsOverWhatALostSiteLeftIt(t *testing.T) {
 
 func TestAStoreThatSuddenlyFallsBehindIsRelievedWithinThreeSeconds(t *testing.T) {
 	long.Test(t)
-	if knownbug.Shows(t, `it shed for [4-9] s`) {
-		return
-	}
 	h := newHosts(t, "stores=5", 0.4)
 	h.share["a1"] = 0.3
 	if o := h.pass(12); o.shedding > 3 {
 		t.Errorf("it shed for %d s, beside stores that had room", o.shedding)
+	}
+}
+
+// The median machine says nothing of the room that a store's own partners have.
+func TestAStoreThatFallsBehindIsRelievedThoughMostMachinesAreBusy(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	h := newHosts(t, "stores=5", 0.4)
+	partners := map[cell.NodeID]bool{}
+	for _, r := range h.state.Records() {
+		if r.Names(h.named("a1").ID) {
+			partners[r.Home.Store], partners[r.Standby.Store], partners[r.Spare] = true, true, true
+		}
+	}
+	for _, s := range h.stores {
+		if !partners[s.ID] {
+			h.share[s.Name] = float64(s.load.CPU) / float64(h.whole) / 0.75
+		}
+	}
+	h.share["a1"] = 0.3
+	if o := h.pass(30); o.shedding > 3 {
+		t.Errorf("it shed for %d s, though its %d partners had room", o.shedding, len(partners)-1)
 	}
 }

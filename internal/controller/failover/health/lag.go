@@ -17,6 +17,9 @@ const (
 	// A path is late while its delay is above minLag, and stallFactor times the usual. A caller's
 	// request and answer may cross the same queues, so a write can take twice minLag.
 	minLag = 750 * time.Millisecond
+	// It is also late while its round trip is above longTrip, which no way between two sites takes. That
+	// leaves out syncs, but for those of a disk that stands out. So disks that are all slow tell against no path.
+	longTrip = 300 * time.Millisecond
 	// A path with lagNoted of evidence is avoided, and at lagLimit it is given up. The
 	// time between lets all of a store's paths tell on it before any plan is made.
 	lagNoted, lagLimit = 2 * time.Second, 5 * time.Second
@@ -41,6 +44,8 @@ type usual struct {
 	delay time.Duration
 	// work is the median store's.
 	work uint64
+	// stall is the median store's longest of late.
+	stall time.Duration
 }
 
 // norm is worked out at most once in a round, and only if some pair may lag.
@@ -48,7 +53,7 @@ func (j *Judge) norm() *usual {
 	if j.usual != nil {
 		return j.usual
 	}
-	delays, work := []time.Duration{0}, []uint64{0}
+	delays, work, stalls := []time.Duration{0}, []uint64{0}, []time.Duration{0}
 	for _, r := range j.Records {
 		if h := j.HomeReport(r); h != nil {
 			delays = append(delays, PairDelay(h))
@@ -56,18 +61,35 @@ func (j *Judge) norm() *usual {
 	}
 	for _, s := range j.stores {
 		if s.Up() && s.beat.Paired {
-			work = append(work, s.beat.Load.Work)
+			work, stalls = append(work, s.beat.Load.Work), append(stalls, s.stalls.At(j.Now))
 		}
 	}
 	slices.Sort(delays)
 	slices.Sort(work)
-	j.usual = &usual{delays[len(delays)/4], work[len(work)/2]}
+	slices.Sort(stalls)
+	j.usual = &usual{delays[len(delays)/4], work[len(work)/2], stalls[len(stalls)/2]}
 	return j.usual
 }
 
 // late reports whether a delay between two stores tells against their path.
 func (j *Judge) late(delay time.Duration, a, b cell.NodeID) bool {
 	return delay >= minLag && onPath(delay, j.store(a), j.store(b)) >= minLag && delay >= stallFactor*j.norm().delay
+}
+
+// slowTrip reports whether a round trip between two stores tells against their path. The bound is
+// low, and their queues are only roughly known, so those are taken off twice.
+func (j *Judge) slowTrip(trip time.Duration, from, to cell.NodeID) bool {
+	a, b := j.store(from), j.store(to)
+	if stall := max(a.commitStall(), b.commitStall()); trip+2*stall >= longTrip && stall >= 2*j.norm().stall {
+		trip += 2 * stall // A write waits for the sync that is under way, and then for its own.
+	}
+	return onPath(onPath(trip, a, b), a, b) >= longTrip && trip >= stallFactor*j.norm().delay
+}
+
+// pairLate reports whether the path of a cell's pair is late now.
+func (j *Judge) pairLate(r cell.Record) bool {
+	h, standby := j.HomeReport(r), j.SlowerStandby(r)
+	return h != nil && (j.late(PairDelay(h), r.Home.Store, standby) || j.slowTrip(h.Standby.RoundTrip, r.Home.Store, standby))
 }
 
 // full reports whether a store's own load may be what makes its paths late.
@@ -141,8 +163,8 @@ func (j *Judge) latePaths() map[nodePair]time.Duration {
 		if h == nil || h.Disputed {
 			continue
 		}
-		pairLate := j.late(PairDelay(h), r.Home.Store, j.SlowerStandby(r))
-		spareLate := j.late(max(h.Spare.Quiet, h.Spare.RoundTrip), r.Home.Store, r.Spare)
+		pairLate := j.pairLate(r)
+		spareLate := j.late(max(h.Spare.Quiet, h.Spare.RoundTrip), r.Home.Store, r.Spare) || j.slowTrip(h.Spare.RoundTrip, r.Home.Store, r.Spare)
 		if !pairLate && !spareLate {
 			continue
 		}
@@ -167,7 +189,7 @@ func (j *Judge) linked(a, b *store) bool { return a.Up() && b.Up() && !j.cut(a.S
 
 // limps reports whether an active cell's pair should be given up for its delay.
 func (j *Judge) limps(r cell.Record) bool {
-	return j.late(PairDelay(j.HomeReport(r)), r.Home.Store, j.SlowerStandby(r)) && j.lags[pairOf(r.Home.Store, j.SlowerStandby(r))].proven
+	return j.lags[pairOf(r.Home.Store, j.SlowerStandby(r))].proven && j.pairLate(r)
 }
 
 // NoteSilence notes the setback of a pair that is given up because its standby is silent.

@@ -4,15 +4,13 @@ import (
 	"time"
 )
 
-// This file finds a store that has more than it can do, while most others have room. It is not failed over, as a slow
+// This file finds a store that has more than it can do, while most others keep up. It is not failed over, as a slow
 // one is. The planner hands some of its roles to others (placement/unburden.go). See journal/overtaxed-stores.md.
 
 const (
 	// A machine that is fullPercent busy could not take its share of a lost site's work.
 	// It stands out at fullFactor times the median machine's figure.
 	fullPercent, fullFactor = 80, 1.6
-	// overtaxedAfter outlasts what a pause leaves behind, and one reading of a machine's load.
-	overtaxedAfter = 2 * time.Second
 )
 
 // taxation is what a member makes of a store's room for work.
@@ -23,27 +21,29 @@ type taxation struct {
 	atEase, overtaxed bool
 }
 
-// weighRoom says which stores have room, and which are overtaxed.
+// weighRoom says which stores have room, and which are overtaxed. How busy the median machine is says nothing
+// of the few stores that could take one's roles, so the planner asks each of those whether it has room.
 func (m *Monitor) weighRoom(now, clock, passed time.Duration, f *field) {
-	roomy := 0
+	keepingUp := 0
 	for _, s := range m.stores {
 		if s.beat.Load.Shedding {
 			s.shedUntil = clock + troubleMemory
 		}
-		s.atEase = s.Up() && !s.slow && clock >= max(s.troubledUntil, s.shedUntil) && s.busyPercent < saturatedPercent
-		if s.atEase && s.beat.Paired {
-			roomy++
+		keepsUp := s.Up() && !s.slow && clock >= max(s.troubledUntil, s.shedUntil)
+		s.atEase = keepsUp && s.busyPercent < saturatedPercent
+		if keepsUp && s.beat.Paired {
+			keepingUp++
 		}
 	}
-	mostHaveRoom := 2*min(roomy, len(f.busy)) > f.paired
+	mostKeepUp := 2*min(keepingUp, len(f.busy)) > f.paired
 	for _, s := range m.stores {
 		switch {
-		case !mostHaveRoom || !s.Up() || !s.beat.Paired || !f.outOfRoom(s):
+		case !mostKeepUp || !s.Up() || !s.beat.Paired || !f.outOfRoom(s):
 			s.overwork.drain(passed)
 		case now >= s.warmAt:
-			s.overwork.fill(passed, overtaxedAfter)
+			s.overwork.fill(passed, slowAfter)
 		}
-		s.overtaxed = s.overwork.proven && mostHaveRoom && !s.slow
+		s.overtaxed = s.overwork.proven && mostKeepUp && !s.slow
 		if s.overtaxed {
 			m.penalties.renew(offenceOvertaxed.by(s))
 		}

@@ -22,7 +22,8 @@ const (
 	// A strained store is feeble at cpuShare of the median calm store's CPU time, or at workShare of
 	// its work. Work has the wider margin, as it also depends on which cells a store has.
 	cpuShare, workShare = 0.5, 0.25
-	// slowAfter is how long a store must be strained and feeble. It outlasts what a pause leaves behind.
+	// slowAfter is how long a store must be strained and feeble, or out of room. It outlasts what a pause
+	// leaves behind, and one reading of a machine's load.
 	slowAfter = 1500 * time.Millisecond
 	// warmUp is the time after a home opens in which it may be loading accounts.
 	warmUp = 2 * time.Second

@@ -79,7 +79,7 @@ const (
 
 	Strained  // Its work waits long, or it sheds some while more waits.
 	Shedding  // It refuses some requests, be it for a hot cell or a slow standby.
-	Overtaxed // It has had no room for some seconds, while most stores have.
+	Overtaxed // It has had no room for some time, while most stores keep up.
 	Saturated // It has been strained within LoadWindow, or its machine nearly full, or it has lately been Overtaxed.
 	Loaded    // It should take over only one cell at a time.
 )

@@ -75,6 +75,9 @@ func (d *Round) MaybeReplace(r cell.Record, why meta.Reason) {
 	if cost >= d.worthLeavingFor(r) || plan == r.Plan || why.Cause == meta.CauseSlow && !d.relieves(r, d.Store(why.Store), plan) {
 		return
 	}
+	if why.Cause == meta.CauseStalled && r.State.Active() && d.passesOverloadOn(r, d.Store(why.Store), plan) {
+		return
+	}
 	// A cell on a full disk still serves reads, which moves among full disks would only interrupt.
 	if why.Cause == meta.CauseFull && d.diskCost(plan.Home.Store, plan.Standby.Store) >= d.diskCost(cell.StoresOf(r.Members())...) {
 		return

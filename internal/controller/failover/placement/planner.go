@@ -78,18 +78,21 @@ func (d *Round) AllUp(p place.Placement) bool {
 // MaybeReplan returns a new wanted placement, if the present one breaks a constraint that can
 // now be met, or leaves some store outside the dead band.
 func (d *Round) MaybeReplan() *meta.Replan {
-	if d.clock < d.nextSample || d.steps != nil || d.LacksStores() || d.laterRegions != nil {
+	due := d.clock >= d.nextSample
+	if !due && !d.unburdenDue() || d.steps != nil || d.LacksStores() || d.laterRegions != nil {
 		return nil
 	}
-	d.nextSample = d.clock + sampleEvery
+	if due {
+		d.nextSample = d.clock + sampleEvery
+	}
 	now := d.State.Settings()
 	var improve func(*place.Planner)
-	switch measured, free := d.sample(), !now.Paused && !d.anySiteEvacuated(); {
+	switch measured, free := due && d.sample(), !now.Paused && !d.anySiteEvacuated(); {
 	case free && measured && !d.inUnrest():
 		improve = d.balance
 	case free && d.lowerCapacities():
 		improve = d.unburdenWanted
-	case !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) && !slices.ContainsFunc(d.Records, d.misplaced):
+	case !due || !slices.ContainsFunc(now.Wanted[:d.Topology.Cells()], d.broken) && !slices.ContainsFunc(d.Records, d.misplaced):
 		return nil
 	}
 	next := *now

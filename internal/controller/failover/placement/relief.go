@@ -15,6 +15,8 @@ const (
 	// copyAfter is how much longer a store must ail before a cell is copied to relieve it. That
 	// loads two other stores for many seconds, and losing its other cells is often enough.
 	copyAfter = 10 * time.Second
+	// A store that fills its machine has ownShare of that time at least. Packets and other tenants can take half.
+	ownShare = 1.0 / 3
 )
 
 // slowCost is what a store's slowness adds to its cost as a cell's next standby. A standby does little
@@ -41,4 +43,13 @@ func (d *Round) relieves(r cell.Record, slow *facts.Store, plan cell.Plan) bool 
 func (d *Round) burdens(r cell.Record, home, standby *facts.Store) bool {
 	weak := func(s *facts.Store) bool { return s.ID != r.Home.Store && d.health.Of(s).Overworked() }
 	return weak(home) || !r.HasStore(standby.ID) && weak(standby)
+}
+
+// passesOverloadOn reports whether a plan would take a cell from a store that lags because it fills its machine, to one that
+// has no room either. That one would lag next. A store that has stopped is another matter: it falls idle, or is found hung.
+func (d *Round) passesOverloadOn(r cell.Record, lagging *facts.Store, plan cell.Plan) bool {
+	noRoom := func(id cell.NodeID) bool { return id != r.Home.Store && !d.health.Gauges(d.Store(id)).AtEase }
+	own := d.health.Gauges(lagging)
+	return own.MachineBusy >= fullShare && own.Busy >= ownShare*own.MachineBusy && !d.health.Hung(lagging) &&
+		(noRoom(plan.Home.Store) || !r.HasStore(plan.Standby.Store) && noRoom(plan.Standby.Store))
 }

@@ -27,7 +27,7 @@ const (
 	maxTurn = 30 * time.Second
 	// A planned move holds one cell's requests for a few hundred milliseconds.
 	// At one each failbackEvery that is about 0.5% of all requests, which stays
-	// out of the 99th percentile. An operator who is waiting, or an overtaxed store, gets a faster pace.
+	// out of the 99th percentile. An operator who is waiting gets a faster pace, and an overtaxed store, whose callers wait anyway, none.
 	// Moves start MaxSwitches at a time, since each entry is pushed to every gateway.
 	failbackEvery = 250 * time.Millisecond
 	askedEvery    = 100 * time.Millisecond
@@ -157,7 +157,7 @@ func (d *Round) MaybeTend() {
 	for _, c := range chores {
 		if c.spare != nil {
 			d.maybeBuild(c, u.builds)
-		} else if c.why.Cause == meta.CauseLeaving || due && d.admits(&u, c) {
+		} else if c.why.Cause == meta.CauseLeaving || (due || c.lightens) && d.admits(&u, c) {
 			d.startMove(c)
 			u.addSwitch(c.home.ID, c.standby.ID)
 		}
@@ -219,9 +219,11 @@ func (d *Round) startMove(c chore) {
 	case meta.CauseOperator, meta.CauseStandbys:
 		d.nextMove = start + askedEvery
 	default:
-		d.nextMove = start + failbackEvery
-		if c.lightens || c.second != nil && !r.HasSecond() {
+		switch {
+		case c.second != nil && !r.HasSecond():
 			d.nextMove = start + askedEvery
+		case !c.lightens:
+			d.nextMove = start + failbackEvery
 		}
 		d.watchMove(c)
 	}

@@ -23,10 +23,15 @@ const (
 	hotFactor = 4
 )
 
+// unburdenDue reports whether some store is overtaxed, and may be relieved now. Its callers do not wait for the next sample of load.
+func (d *Round) unburdenDue() bool {
+	return d.clock >= d.nextUnburden && slices.ContainsFunc(d.Stores, func(s *facts.Store) bool { return d.overtaxed(s.ID) })
+}
+
 // lowerCapacities takes a step for each store that is still overtaxed, and reports whether there was one.
 // It waits for an operator's moves, since the command that follows them fails if one of its cells is sent elsewhere.
 func (d *Round) lowerCapacities() (lowered bool) {
-	if d.clock < d.nextUnburden || slices.ContainsFunc(d.Records, d.operatorAsked) || d.allAnswers() < leastLoad*float64(len(d.Stores)) {
+	if !d.unburdenDue() || slices.ContainsFunc(d.Records, d.operatorAsked) || d.allAnswers() < leastLoad*float64(len(d.Stores)) {
 		return false
 	}
 	for _, s := range d.Stores {
