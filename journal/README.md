@@ -50,6 +50,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [A pair that limps](late-paths.md)
 - [Slow stores](slow-stores.md)
 - [Overtaxed stores](overtaxed-stores.md)
+- [Overload that fed on failovers](overload-and-failover.md)
 - [Where cells belong, and how they get there](placement.md)
 - [A log source that no complete copy reaches](log-relay.md)
 - [The slowest cell's outage, on real TCP](outage-on-real-tcp.md)

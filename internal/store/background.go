@@ -12,6 +12,8 @@ const (
 	idleWork = 1000
 	// maxIdleCores bounds the memory of the work on them: a snapshot holds about 50 MB.
 	maxIdleCores = 8
+	// A machine that is fullPercent busy has no core to spare, as its packets and other tenants come in bursts.
+	fullPercent = 80
 )
 
 // pressure is the signal by which all other work gives way to callers.
@@ -28,6 +30,12 @@ func (s *store) pressure() admission.Pressure {
 // slowdown multiplies the rests of all work in the background. It is bounded, so that work ends under any load.
 func (s *store) slowdown() time.Duration {
 	return [...]time.Duration{admission.Calm: 1, admission.Busy: 4, admission.Full: 8}[s.pressure()]
+}
+
+// shortOfCores reports whether the store is under pressure for want of a core, and not of a quicker disk or standby.
+func (s *store) shortOfCores() bool {
+	u := s.usage.Load()
+	return u != nil && u.BusyPercent >= fullPercent && s.pressure() != admission.Calm
 }
 
 // idleCores is how many cores a first snapshot or a verify may use without resting. One is always left to callers.

@@ -150,6 +150,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 		Log:     n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),
 		Synced: s.onSynced, Damaged: s.onDamaged, Mended: s.onMended, Failed: s.onFailed, Banned: s.banned(), Forgetful: s.becomeBlank,
 		MemoryBytes: cmp.Or(limits.MemoryBytes, node.MemoryBytes()/8*3), LogBytes: limits.LogBytes, CachedFiles: cachedFiles,
+		ShortOfCores: s.shortOfCores,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data folder: %w", err)

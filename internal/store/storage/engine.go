@@ -68,6 +68,8 @@ type Options struct {
 	FS vfs.FS
 	// Slowdown, if set, returns how many times longer than usual audits, and flushes that can wait, are to rest. Merges take that much longer.
 	Slowdown func() time.Duration
+	// ShortOfCores, if set, reports whether the store's work is waiting on a full machine.
+	ShortOfCores func() bool
 	// Synced says that every write through a ticket is durable. Tickets are
 	// numbered across all copies.
 	Synced func(replica.Ticket)
@@ -154,7 +156,7 @@ type Engine struct {
 	collector sync.WaitGroup
 	// checkRoomAt is how much the log may have written before room is measured again. It is zero until the states are open.
 	checkRoomAt atomic.Uint64
-	// flushesLate is what flushesAreLate said at the last sync.
+	// flushesLate says that flusherShare was above zero at the last sync.
 	flushesLate atomic.Bool
 	// outrunSince is when the room last became Outrun, unless that is over.
 	outrunSince atomic.Pointer[time.Time]
@@ -258,7 +260,7 @@ func (e *Engine) onSynced(ticket uint64) {
 	if at == 0 {
 		return
 	}
-	e.flushesLate.Store(e.logIsOverLimit() && e.flushesAreLate())
+	e.flushesLate.Store(e.logIsOverLimit() && e.flusherShare() > 0)
 	if e.log.Written() >= at || e.flushesLate.Load() && !e.Room().Outrun && e.isOutrun() {
 		e.checkRoom()
 	}

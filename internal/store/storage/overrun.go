@@ -24,8 +24,18 @@ func (e *Engine) LogOverrun() bool {
 	return int64(held) > e.opts.LogBytes+e.logSlack()
 }
 
-// flushesAreLate reports whether more flushes should run at once.
-func (e *Engine) flushesAreLate() bool { return e.heldByFlushes() > e.opts.LogBytes+e.logSlack()/2 }
+// flusherShare is the share of the further flushers that should run. Those that wait for a slow disk cost nothing. On a full machine, all at once
+// would starve replication until its cells failed over. So there they are let in only as the log nears its ceiling, and mostly late.
+func (e *Engine) flusherShare() float64 {
+	from := e.opts.LogBytes + e.logSlack()/2
+	switch late := float64(e.heldByFlushes()-from) / float64(e.logCeiling()-from); {
+	case late <= 0:
+		return 0
+	case e.opts.ShortOfCores != nil && e.opts.ShortOfCores():
+		return late * late
+	}
+	return 1
+}
 
 // logCeiling is the size past which a log that waits for flushes takes no more writes. On a slow disk a round of flushes
 // outlasts the slack, and yet ends. A limit holds a minute of writes or more, so this gives the round that long.
@@ -64,7 +74,7 @@ func (e *Engine) heldByFlushes() int64 {
 // hurryFlushes gives late flushes one more flusher. No append waits for them: that would stall its worker, and fail a sound store over.
 // If all flushers are too few, the disk is state.Room.Outrun, and homes refuse new writes.
 func (e *Engine) hurryFlushes() {
-	if e.flushesLate.Load() && e.flushesAreLate() {
-		e.states.AddFlusher()
+	if e.flushesLate.Load() {
+		e.states.AddFlusher(e.flusherShare)
 	}
 }

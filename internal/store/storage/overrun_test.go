@@ -2,6 +2,7 @@ package storage
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -189,4 +190,34 @@ func TestRecordsThatWaitForASlowDiskKeepWithinTheLogsSlack(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAFullMachineRunsOnlyAsManyFlushesAtOnceAsItsLogNeeds(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			var running, most int
+			note := func(change int) {
+				mu.Lock()
+				defer mu.Unlock()
+				running += change
+				most = max(most, running)
+			}
+			disk := beforeFlush(func() error {
+				note(1)
+				defer note(-1)
+				time.Sleep(time.Second)
+				return nil
+			})
+			e, err := Open(dataDir, Options{LogBytes: 2 * minLogSlack, FS: disk, ShortOfCores: func() bool { return full }})
+			must(t, err)
+			defer e.Close()
+			load := writeSteadily(t, e, 64)
+			mu.Lock()
+			defer mu.Unlock()
+			if load.waited+load.refused > 0 || full != (most <= 6) {
+				t.Errorf("full is %v: %d flushes ran at once, appends waited for %v, and writes were refused for %v", full, most, load.waited, load.refused)
+			}
+		})
+	}
 }

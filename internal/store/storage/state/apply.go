@@ -66,7 +66,7 @@ func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) 
 	if b.periods != nil {
 		if b.periods.inherited > s.mu.periods.inherited {
 			s.wantedAt.Store(new(time.Time)) // As for FlushNow, since a restored cell waits.
-			s.folder.AddFlusher()
+			s.folder.AddFlusher(func() float64 { return 1 })
 		}
 		if len(b.periods.volumes) > len(s.mu.periods.volumes) {
 			s.wantFlush() // A volume is adopted only once its name is flushed.

@@ -93,16 +93,19 @@ func (s *State) tryFlush() bool {
 	return true
 }
 
-// AddFlusher starts one more, if there are fewer than openers, for as long as some flush is urgent. A flush is dozens of
-// steps that each wait for the disk, and then for a thread. Where those waits are long, only more flushes at once end sooner.
+// AddFlusher starts one more, for as long as some flush is urgent and their number is within a share of openers.
 // It is for a goroutine that uses a copy.
-func (f *Folder) AddFlusher() {
-	if !f.extraFlushers.TryAcquire(1) {
+//
+// A flush is dozens of steps that each wait for the disk, and then for a thread. Where those waits are long, only more
+// flushes at once end sooner. Where they are short, each flusher takes a core from callers and from replication.
+func (f *Folder) AddFlusher(share func() float64) {
+	hasRoom := func(others int32) bool { return float64(others) < min(share(), 1)*(openers-flushers) }
+	if n := f.extraFlushers.Load(); !hasRoom(n) || !f.extraFlushers.CompareAndSwap(n, n+1) {
 		return
 	}
 	f.workers.Go(func() {
-		defer f.extraFlushers.Release(1)
-		for s, urgent := f.nextToFlush(); urgent && f.ctx.Err() == nil; s, urgent = f.nextToFlush() {
+		defer f.extraFlushers.Add(-1)
+		for s, urgent := f.nextToFlush(); urgent && hasRoom(f.extraFlushers.Load()-1) && f.ctx.Err() == nil; s, urgent = f.nextToFlush() {
 			s.tryFlush()
 		}
 	})

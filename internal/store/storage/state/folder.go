@@ -116,8 +116,8 @@ type Folder struct {
 	buffered atomic.Int64
 	flushes  atomic.Uint64
 	wake     chan struct{}
-	// extraFlushers bounds those that AddFlusher starts.
-	extraFlushers *semaphore.Weighted
+	// extraFlushers counts those that AddFlusher has started.
+	extraFlushers atomic.Int32
 
 	// remerge, reindex and readopt wake the work on segments.
 	remerge, reindex, readopt    chan struct{}
@@ -159,7 +159,6 @@ func newFolder(cfg Config) *Folder {
 		coldRows:    newPieceCache(max(cfg.MemoryBytes/coldRowShare, minColdRowBytes)),
 		replan:      make(chan struct{}, 1),
 	}
-	f.extraFlushers = semaphore.NewWeighted(openers - flushers)
 	f.tables.EnsureDefaults()
 	f.hot = f.hotTables()
 	f.segmentCache, f.segmentFiles = segment.NewCache(f.cache), files.NewPool(cached-tables)

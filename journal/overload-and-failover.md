@@ -1,0 +1,59 @@
+# Overload that fed on failovers
+
+[Runs past the aim](where-the-time-goes.md#past-the-aim) and a tester's slow site left three hard cases. No controller was added for them: each was a rule that asked the wrong question.
+
+## A store that waited 25 s for relief
+
+**Cause.** A store was [overtaxed](overtaxed-stores.md) only while over half of the others were under 70% busy. The median host was at 72%. The samples show the verdict coming just as the thirteenth fell beneath that line. The store's four usual partners had been under 70% all along.
+
+Now most stores need only keep up, and each store that would take a role must be under 70%, as before. These figures are from the tests' model, which sees a store's work a second late.
+
+| Seconds of shedding | Median machine at 40% | At 75%, with the partners at 40 |
+|---|---|---|
+| Before | 4 | 30, to the end |
+| Most need only keep up; a verdict in 1.5 s, not 2; no wait for the next sample of load | 4 | not run |
+| And relief has no pace, but for four moves at once | 3 | 3 |
+
+If the partners are full too, nothing moves. Real stores that are seconds behind [hand over more slowly](overtaxed-stores.md#what-is-left) than the model's, and that was not measured again.
+
+## The collapse began before the loss
+
+At 600,000 transfers a second, goodput had fallen to 378,000 three seconds *before* the site was frozen. The first `store_stalled` came before it too.
+Every store's log reached its limit of 1 GiB in those seconds, for the first time. The store that stalled first had the longest log, and was about 5 s past the size at which [further flushers](bugs/log-outgrows-limit-under-pressure.md#it-came-back) start.
+Fourteen start at once. That suits flushes that wait for a disk. On a full machine they compute, and outnumber the loops.
+
+We guessed wrong twice first. Applying does wait for full buffers, but at 6 GiB, which they never neared. And a storm with a frozen site, on warm or cold accounts, moved no other cell while the log was short.
+The samples of the stalls themselves were not kept, so the cause at full size is inferred.
+
+Five stores on two cores then took 24,000 transfers a second, with `--log-mib 64` and no fault. The machine had other work.
+
+| Further flushers | Worst second | Longest standby lag, s | Cells failed over | Mean from 20 to 40 s |
+|---|---|---|---|---|
+TABLE
+
+So on a full machine their number now grows with the square of the log's way to its ceiling. A slow disk with idle cores gets them all at once, as before. **The cost** is a longer log, and no gain in goodput: the flushes take what they take.
+
+**No better store.** A store whose work had waited 2 s was failed over to any whose own had not waited 1 s, however full. It now keeps its cells if it fills its machine and the next pair has no room, until it counts as stopped, at 8 s or more.
+So one stuck worker in a full cluster costs 8 s, where it cost 2. Asking whether there was a storm was rejected: a hung disk makes its partners shed, and so makes one.
+
+**Planned moves were left alone.** Of 101 failbacks, 64 went to the returning site, which had lost its work. The other 37 undid the needless failovers. Barring a full machine would also stop every failback where stores share one.
+
+## A slow site
+
+A path was late only from 750 ms. Now a round trip of 300 ms counts too, with the syncs of a disk that stands out. The spares' round trips then keep the verdict alive.
+One store in each site took 500 writes a second. These are single runs, with writes' p99 at the sound sites, which is 190 to 200 ms with no fault.
+
+| Fault at one site | Before: its pairs; p99 | After |
+|---|---|---|
+| 500 ms added | 102; 1,132 | 0; 194 |
+| Syncs of 200 ms | 102; 979, by the tester | 0; 202 |
+| 5% loss | 102; 736, by the tester | **102; 543 to 670** |
+
+`status --check` passes, as it does with a dead site: callers are served. `status` shows the risk `store_remote`.
+
+We first lowered the bound on every delay of a pair. A slow disk then lost its cells and got them back, since a spare answers probes without a sync. And by argument, disks that are all slow would have looked late beside the idle cells.
+
+### Still open
+
+- **Loss of 5%** delays under a third of the answers, so no path is proven late. It needs a measure of the tail.
+- **A gateway at a slow site stays ready.** With 500 ms and 5% loss it failed 8 to 28% of its writes, and passed 225 of 228 checks. Its share of failures is no signal: overload or closed cells would take out every gateway at once, and one with no traffic has none. It should time its calls to other sites.
