@@ -29,9 +29,14 @@ Five stores on two cores then took 24,000 transfers a second, with `--log-mib 64
 
 | Further flushers | Worst second | Longest standby lag, s | Cells failed over | Mean from 20 to 40 s |
 |---|---|---|---|---|
-TABLE
+| All at once, as before | 1,500; 1,400 | 4.1; 5.4 | 14; 103 | 18,600; 18,500 |
+| **Gradually** | 8,800; 6,600 | 2.3; 3.5 | 0; 0 | 18,600; 16,000 |
+| None | 4,000 | 2.2 | 0 | 10,700, from 18 to 36 s |
+| Gradually, but all by the end of the slack | 1,900 | 4.8 | 0 | not run so long |
 
-So on a full machine their number now grows with the square of the log's way to its ceiling. A slow disk with idle cores gets them all at once, as before. **The cost** is a longer log, and no gain in goodput: the flushes take what they take.
+The first two rows alternated, and the others are single earlier runs. Three earlier runs of the first row failed over 132, 44 and 0 cells. A store there has five times the copies, so small flushes cost far more than at full size.
+
+So on a full machine their number now grows with the square of the log's way to its ceiling. A slow disk with idle cores gets them all at once, as before. **The cost** is a longer log, and no gain in mean goodput, or a small loss: the flushes take what they take.
 
 **No better store.** A store whose work had waited 2 s was failed over to any whose own had not waited 1 s, however full. It now keeps its cells if it fills its machine and the next pair has no room, until it counts as stopped, at 8 s or more.
 So one stuck worker in a full cluster costs 8 s, where it cost 2. Asking whether there was a storm was rejected: a hung disk makes its partners shed, and so makes one.
