@@ -102,6 +102,15 @@ On four shared cores:
 So it does not collapse. With the whole lab and its load on four cores, retries did cut 21,800 to 12,700, and a storm to 12,400, one run each. Cell-mates failed 0.04% at most, but their p99 rose from 0.3 to 1.1 s.
 There the refusals took the stores' cores: the gateways and the load used three times the CPU for each answer.
 
+**With the payer topped up** (31a1a1d2), on the same cores and with its home's site cut for 3 s, three runs each:
+
+| Offered | Payouts a second: steady; from the cut on | Failures at surviving sites | Cell-mates' credits' p99 from the cut on |
+|---|---|---|---|
+| 40,300 | 40,300; 39,800 | none | 0.63 to 0.69 s |
+| 97,000, with `--storm 3` | 50,900 to 53,600; 43,500 to 47,400 | only the hot account's | 0.60 to 0.67 s |
+
+To open on 110,000 young messages takes the wallet 0.11 to 0.15 s of processor time, without the scan. A call is taken for a runaway at 1 s.
+
 **What held on processes.** 250 callers paid 20 payees of one cell from the naming cell, with fees, refunds and freezes, while both homes were paused, killed and cut off, `verify` ran, the currency was named and an upgrade finalized. One run was of a mixed cluster. Each of 175,000 transfers ended once.
 Beside them 11,000 waits ended `completed`. No status, balance, page, refund or close then went back. Four repeats of the wait said `pending`, as one did under b12e7723: that only means that the wait ended first.
 
@@ -109,4 +118,7 @@ Beside them 11,000 waits ended `completed`. No status, balance, page, refund or 
 
 - In three more of those earlier runs the stores hardly shed, and served 22,000 to 28,000 a second. While shedding, both programs serve 8,600 to 14,700. No run since 288074e1 has shown the faster state, and why is not known.
   With both loads in one tenant, 288074e1 served 9,600 and 12,200, and its parent 8,600 and 14,700. The small load then failed 13 to 28% in both.
+  Six more runs of each on a quiet machine showed the faster state in neither. But 0d5b4525 served the flood 1.05 to 1.21 times its measured capacity, and 31a1a1d2 only 0.83 to 1.06. The small tenant's gain explains 0.03 of that.
+  It failed 14 to 37% before, and 0.07 to 1.2% now. The later runs had a busier neighbour, and many commits lie between, so the cause is not known.
+- The Go client's early hedge has not been measured with many single-call clients in an overload. It sends a second attempt 0.3 s sooner, and the third too.
 - A payee was never offered twice its limit, which takes more than 32 cores. The drain above is the nearest case.

@@ -9,7 +9,7 @@ import (
 
 func TestSales(t *testing.T) {
 	long.Test(t)
-	for _, kind := range []uint64{0, sim.Forces, sim.OldPairs, sim.WithCuts, sim.WrongRows, sim.ColdHistory} {
+	for _, kind := range []uint64{0, sim.Forces, sim.OldPairs, sim.WithCuts, sim.WrongRows, sim.ColdHistory, sim.WithConsumers} {
 		runSeeds(t, sim.WithSales+kind+*first, *seeds/20)
 	}
 }
