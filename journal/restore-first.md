@@ -59,6 +59,9 @@ Counting silent stores as borrowers would have raised the finding at every later
 
 **`status` could lack `history_borrowed` just after the command,** since stores report once a second. That was found by reading. The command now waits for reports from after the inheritance.
 
+These held on real processes, by ledgers, replays and events from old cursors: a site killed during the restore, transfers to one busy payee in flight, `history` added during and after the fetch,
+a backup begun while the cluster borrowed and then restored, and a disk that filled during the fetch. Forces and regions were not tried.
+
 `spec/cold/restore.go` has these steps, and needs each of six rules. The simulator still has no restore from an archive.
 
 ## Measured
@@ -73,7 +76,7 @@ Counting silent stores as borrowers would have raised the finding at every later
 | 100 million | 32 | Not run: 88 to 141 by a straight line | 5.8, 6.7, 7.1 | 25 |
 
 So at 100 million it is about 18 times as fast, and 12 to 24 at the extremes, where the aim was 20. That row alone has the states flushed side by side, which took 16 million on four cores from 6.1 and 9.0 s to 5.2 and 5.4, together with the change below.
-These runs checked no answers. Smaller ones passed `verify`, and compared pages and replays with an export.
+These runs checked no answers. A later one at 8 million, on four busy cores, took 6.6 s. Right after it, 1,500 pages of 500 accounts and 4,989 replays were as in the first cluster.
 
 About 1.8 s are round trips, and the first flush of 768 states takes about as long. The archive is a quarter smaller: 1,426 MB against 1,878 at 25 million.
 Its first snapshots cost more CPU: `backup start` took 13 s either way on 32 cores, but 18 s against 12 on four, at 8 million.
@@ -84,5 +87,6 @@ Leaving the spares' flushes for later was undone: once callers came, spares stay
 - **Accounts still go through the log,** as does the log since the snapshots, which is up to 16 MiB for each cell. Where those are a tenth of the rows, no restore can be twenty times as fast.
 - Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
 - A volume that every place has lost keeps a new backup from its first cut, since no snapshot of that cell can be whole.
+- Nothing keeps an old cluster that still runs from expiring what a restored one borrows, since a restore only reads the archive. The manual says to use a copy.
 - An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
 - A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.
