@@ -76,6 +76,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Preloading by a dry run, and old log off the loop](dry-runs.md)
 - [A surge on accounts beyond memory](beyond-memory.md)
 - [An hour of faults, and what a long history costs](ageing.md)
+- [A store under lasting pressure](background-under-pressure.md)
 - [Events from an index that is part of the state](events.md)
 - [History that leaves the stores](cold-history.md): the formats, with their [index](cold-index.md) and [pages](cold-pages.md), and [the protocol as built](cold-protocol.md)
 - [Copying, checking and seeding above cold rows](cold-copies.md), and [a refill under load](refill.md)
@@ -149,7 +150,7 @@ The folder [bugs](bugs) has an entry for each bug.
 
 Each feature was measured on the commit that brought it:
 [long histories](segments.md), [transfers](streaming-transfers.md), [a store's cores](a-loop-for-each-core.md), [a gateway's cores](gateway-loops.md), [TLS](http2.md#with-and-without-tls),
-[low rates](fixed-costs.md), [regions](regions.md#measured), [counts of sites](any-number-of-sites.md), and [backup and restore](backup.md#measured).
+[low rates](fixed-costs.md), [regions](regions.md#measured), [counts of sites](any-number-of-sites.md), [the backup](backup.md#measured), [restores](restore-first.md#measured), [cold history](cold-history.md#measured), [events](events.md#measured), [hot accounts](hot-accounts.md#measured) and [two standbys](two-standbys.md#what-was-built).
 
 - [Where the time goes](where-the-time-goes.md), at full size and beyond
 - [The baseline](baseline.md)
