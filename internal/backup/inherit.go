@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -164,20 +165,14 @@ func (r *Restore) probeStores(ctx context.Context) error {
 	})
 }
 
-// askPairs asks each store that is the home or the standby of some cells that inherit. It gives take one answer at a time.
+// askPairs asks each store that is the home or a standby of some cells that inherit. It gives take one answer at a time.
 func (r *Restore) askPairs(ctx context.Context, probe func([]cell.ID) []byte, take func(store string, cells []cell.ID, a *msg.Inherited) error) error {
 	for began := time.Now(); ; {
 		status, err := r.locate(ctx)
 		if err != nil {
 			return err
 		}
-		pairs := map[string][]cell.ID{}
-		for id, c := range status.Cells {
-			if len(r.inherits[id].Periods) > 0 {
-				pairs[c.HomeStore] = append(pairs[c.HomeStore], cell.ID(id))
-				pairs[c.StandbyStore] = append(pairs[c.StandbyStore], cell.ID(id))
-			}
-		}
+		pairs := r.heirs(status)
 		answers, err := r.ask(ctx, status.Member, pairs, probe)
 		for store, a := range answers {
 			if err == nil {
@@ -190,6 +185,19 @@ func (r *Restore) askPairs(ctx context.Context, probe func([]cell.ID) []byte, ta
 			return err
 		}
 	}
+}
+
+// heirs lists, for each store, the cells that inherit and whose writes wait for it.
+func (r *Restore) heirs(status *admin.Status) map[string][]cell.ID {
+	cells := map[string][]cell.ID{}
+	for id, c := range status.Cells {
+		if len(r.inherits[id].Periods) > 0 {
+			for _, store := range c.MemberStores() {
+				cells[store] = append(cells[store], cell.ID(id))
+			}
+		}
+	}
+	return cells
 }
 
 func (r *Restore) ask(ctx context.Context, member string, stores map[string][]cell.ID, probe func([]cell.ID) []byte) (map[string]*msg.Inherited, error) {
