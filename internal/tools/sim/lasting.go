@@ -102,6 +102,8 @@ type Lasting struct {
 	Victim string
 	// Routers puts routers between the gateways and the stores.
 	Routers bool
+	// TwoStandbys asks for those. It needs five sites.
+	TwoStandbys bool
 	// Wait, unless zero, is how long callers wait for an answer, and Limit how long a cell may take no write.
 	Wait, Limit time.Duration
 }
@@ -111,10 +113,13 @@ type Lasting struct {
 func RunLasting(l Lasting, trace Trace) Result {
 	return run(l.Seed, trace, func(w *world) {
 		// Twenty cells have every pair of sites as home and standby.
-		w.withRouters, w.sites = l.Routers, cmp.Or(l.Sites, w.sites)
+		w.withRouters, w.sites, w.seconds.on = l.Routers, cmp.Or(l.Sites, w.sites), l.TwoStandbys
 		w.startCalm(cmp.Or(l.Cells, 20*min(l.StoresPerSite, 3)), l.StoresPerSite, pick[time.Duration](w, 1, 1, 2))
 		w.elect(l.Leader)
 		w.awaitAggregation()
+		if l.TwoStandbys {
+			w.await("three sites", w.allOnThree)
+		}
 		w.runFor(w.upTo(time.Second))
 		avoided := l.Cuts
 		w.cutSites(l.Cuts, l.Closing)
@@ -255,7 +260,7 @@ func (w *world) covered(h *history, cuts Cuts) bool {
 	return slices.ContainsFunc(cuts.Quorums(w.sites), func(sites []cell.Site) bool {
 		holds := func(p cell.Proc) bool { return w.verified(h.id, p) && slices.Contains(sites, w.node(p.Store).Site) }
 		// Only one store dies in a run, so a quorum always has a second.
-		return r.State.Active() && holds(r.Home) || r.State == cell.Serving && holds(r.Standby)
+		return r.State.Active() && holds(r.Home) || r.State == cell.Serving && slices.ContainsFunc(r.Standbys(), holds)
 	})
 }
 

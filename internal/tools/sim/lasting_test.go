@@ -20,6 +20,8 @@ import (
 
 var stride = flag.Uint64("stride", 397, "TestLasting runs one case in so many; 1 runs all")
 
+var twoStandbys = flag.Bool("two-standbys", false, "TestLasting asks for two standbys")
+
 const linkCount = geography.UsualSites * (geography.UsualSites - 1) / 2
 
 // twoWay numbers every set of two-way cuts with every site as the leader's. Each
@@ -127,6 +129,7 @@ func TestLasting(t *testing.T) {
 			run := func(n uint64, trace sim.Trace) sim.Result {
 				l := family.draw(n)
 				l.Routers = n%7 < 2
+				l.TwoStandbys = *twoStandbys && (l.Sites == 0 || l.Sites >= geography.UsualSites)
 				r := sim.RunLasting(l, trace)
 				if r.Violation != nil {
 					t.Errorf("replay with -run Lasting/%s -seed=%d: %+v: %v", family.name, n, l, r.Violation)
