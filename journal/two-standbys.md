@@ -163,3 +163,14 @@ On real processes, two drills at a time on four busy cores, writes resumed withi
 
 **What the model did not show.** Two callers of "both of the pair" lay outside it, and were found by reading. A gateway refused an unknown epoch on the word of two members, though the third alone can be a log source.
 And `cell lost` called its list whole once two restarted members had shown their logs.
+
+## A second reading
+
+It found no lost write and no stale read. A third caller of "both of the pair" turned up: a restore waited only for the home and the first standby to index inherited history, though writes wait for the second too.
+
+Lasting faults had only been run with one standby. With `-run Lasting -two-standbys`, no case of any family failed. Nor did 120 runs that lost two sites at a random moment of widening or narrowing close a cell that had a member left.
+
+Two costs follow from the rules, and are not mended. Both figures are from the simulator, on five sites:
+
+- **A power cut that leaves a site down** closes 36 cells of 60, against 24 with one standby. That is `each-report`: two restarted members that agree may both be on old disks.
+- **A slow site stays the spare.** With 200 ms added each way, its cells left it, and were still on two sites eight minutes later. It answers its homes, so it is not lost, and its links bar it from a set.
