@@ -14,7 +14,7 @@ Now most stores need only keep up, and each store that would take a role must be
 | Most need only keep up; a verdict in 1.5 s, not 2; no wait for the next sample of load | 4 | not run |
 | And relief has no pace, but for four moves at once | 3 | 3 |
 
-If the partners are full too, nothing moves. Real stores that are seconds behind [hand over more slowly](overtaxed-stores.md#what-is-left) than the model's, and that was not measured again.
+If the partners are full too, nothing moves. Real stores that are seconds behind [hand over more slowly](overtaxed-stores.md#what-is-left) than the model's, and [at full size one was never relieved](where-the-time-goes.md#again-with-events-fair-shares-and-the-quarantine).
 
 ## The collapse began before the loss
 

@@ -63,3 +63,42 @@ In the last two the generator sent up to 4% of its attempts late. These are the 
 1. **At two million it is the tail.** One store of 25, whose host lost 27% to other tenants, refused up to two thirds of its work while the median store had a quarter of its cores idle. Its first cell was moved only after 25 s of that, and then 18 were moved in 6 s, which ended it.
 2. **With transfers the machines are busy.** Sealing buffers took 19% of the stores' CPU, Pebble's compactions 9%, and the dry run that precedes a write 16%. Reading the outbox's rows of debt took 8% by itself. A run of eight seconds on small data neither seals nor compacts.
 3. **Overload feeds on the failover.** With four fifths of the stores, half of the work was served. Standbys lagged by up to 23 s, and 38 cells were moved as `store_stalled` with no fault. Planned moves went on, 12 in the loss and 88 in the return, onto hosts that were 86% busy.
+
+## Again, with events, fair shares and the quarantine
+
+These runs ask the same two questions, of the changes that the first led to and of the features that had landed since.
+
+e6b53d57 ran the main job and then the transfers, once each, on new machines of the same shape. The transfers thus had fewer earlier writes behind them. Code and machines are again not told apart.
+
+**The main job missed three aims,** though the check passed on 124 million attempts, and no call was quarantined. 0.42% of first attempts failed at surviving sites, steady writes' p99 was 603 ms, and the outage, which lasts until no probe fails, was 4.8 s.
+
+| Phase | The limit, as above | Half | 90% | Last, or p99 | Why the last were last |
+|---|---|---|---|---|---|
+| A read, ms | 30; 80 | 54 | | 245 | Stores c1 and a4, whose hosts lost 37 and 42% to other tenants |
+| A write, ms | 100; 180 | 149 | | **603** | The same |
+| The loss: 94 cells' first write, s | 0.43 | 0.49 | 0.59 | 0.69 | Not traced |
+| No probe fails | 0.43 | | | **4.81** | a4 was the home of the five slowest, and refused up to 40% |
+| 93 cells are back | None | 17 | 26 | 29 | The pace |
+
+| % of the hosts' cores: steady; in the loss; in the return | Stores | Gateways |
+|---|---|---|
+| Computing | 15; 14; 16 | 8; 7; 8 |
+| System calls | 8; 5; 6 | 3; 2; 3 |
+| Sending | 19; 14; 19 | 22; 18; 22 |
+| Stolen | 10; 6; 7 | 8; 7; 4 |
+| Waiting for the disk | 1; 1; 1 | 0 |
+| Idle | 47; 60; 50 | 59; 66; 64 |
+
+The means are the first run's, so **what stands in the way is the tail.** c1 was relieved of ten roles, but that took from 4 to 23 s. **a4 was never relieved,** though its host stayed 85% busy while the median was under 50, and it refused requests in two spells of a few seconds. So the quicker relief, which passes in the model, does not cure this on real machines. Why it passed a4 over is not known.
+
+| 600,000 transfers a second | 08273480 | e6b53d57 |
+|---|---|---|
+| Served: steady; in the loss | 555,000; 272,000 | 596,000; 585,000 |
+| Failed at surviving sites' first attempts | 27% | 1.2% |
+| Moved cells' first write, s: half; 90%; last | 2.0; 9.3; 23.4 | 0.54; 1.10; 1.67 |
+| Until no probe failed, s | 38.7 | 14.9 |
+| Moved as `store_stalled`; as `store_slow` | 38; 0 | 1; 15 |
+| The longest lag of a standby, s | 23 | **27** |
+| The median store's CPU a transfer, µs | 199 | 131 |
+
+It no longer collapsed. But it was also never as far past its capacity, so this does not show that overload has stopped feeding on failovers.
