@@ -193,6 +193,9 @@ func (s *aged) anyPage() int64 {
 // The local rows are as many at either age. The longer history, as segments, would be over ten times the memory.
 func TestAHundredTimesTheColdHistoryCostsNoMoreReads(t *testing.T) {
 	long.Test(t)
+	if testing.Short() {
+		t.Skip("it counts reads, and would take minutes under the race detector")
+	}
 	const keys = 2000
 	a := newAger(t, 100, 1500, Options{MemoryBytes: 2 << 20})
 	for _, volumes := range []int{1, 100} {

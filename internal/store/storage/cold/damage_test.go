@@ -157,13 +157,14 @@ func TestNoVolumeIsBuiltUnlessEveryPlaceGivesItBack(t *testing.T) {
 func TestALostVolumeDoesNotStopLaterOnes(t *testing.T) {
 	r := newRig(t, 1, nil)
 	r.goCold(payments("ann", 1, 5), true)
-	lost := r.places[0].objects
-	r.places[0].objects = map[string][]byte{}
+	lost := r.places[0].empty()
 	r.goCold(payments("ann", 6, 9), true)
 	if err := r.compare(); !errors.Is(err, ErrDamaged) {
 		t.Errorf("a read gave %v", err)
 	}
-	maps.Copy(r.places[0].objects, lost)
+	for name, data := range lost {
+		r.places[0].set(name, data)
+	}
 	must(t, r.compare())
 }
 
@@ -172,7 +173,7 @@ func TestUnavailableIsNotDamaged(t *testing.T) {
 	r := newRig(t, 2, nil)
 	r.Places.suspect = func(object string) { suspects = append(suspects, object) }
 	v := r.goCold(payments("ann", 1, 1), true)
-	clear(r.places[0].objects)
+	r.places[0].empty()
 	r.places[1].down.Store(true)
 	_, errAudit := r.audit()
 	for _, err := range []error{r.compareGet(ledgerKey("ann", 1)), errAudit} {

@@ -70,6 +70,15 @@ func (m *memory) set(name string, data []byte) {
 	m.objects[name] = data
 }
 
+// empty removes every object, and returns them. A read that has been given up may still be looking.
+func (m *memory) empty() map[string][]byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	had := m.objects
+	m.objects = map[string][]byte{}
+	return had
+}
+
 func (m *memory) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
 	m.reads.Add(1)
 	if m.delay > 0 {
