@@ -75,8 +75,10 @@ a backup begun while the cluster borrowed and then restored, and a disk that fil
 | 25 million | 32 | 21.9, 29.6, 35.3 | 4.1, 4.6, 4.8 | 8.5 to 11.2 |
 | 100 million | 32 | Not run: 88 to 141 by a straight line | 5.8, 6.7, 7.1 | 25 |
 
-So at 100 million it is about 18 times as fast, and 12 to 24 at the extremes, where the aim was 20. That row alone has the states flushed side by side, which took 16 million on four cores from 6.1 and 9.0 s to 5.2 and 5.4, together with the change below.
+So at 100 million it seemed about 18 times as fast, and 12 to 24 at the extremes, where the aim was 20. That row alone has the states flushed side by side, which took 16 million on four cores from 6.1 and 9.0 s to 5.2 and 5.4, together with the change below.
 These runs checked no answers. A later one at 8 million, on four busy cores, took 6.6 s. Right after it, 1,500 pages of 500 accounts and 4,989 replays were as in the first cluster.
+
+**The straight line flattered us.** At 100 million, by turns, b12e7723 then took 116.9, 98.4 and 99.2 s, and d217731e 6.2, 6.1 and 6.1. That is 16 times as fast. Other tenants slowed the first run. After each, 1,000 random accounts' balances and pages of 100 were as in the first cluster.
 
 About 1.8 s are round trips, and the first flush of 768 states takes about as long. The archive is a quarter smaller: 1,426 MB against 1,878 at 25 million.
 Its first snapshots cost more CPU: `backup start` took 13 s either way on 32 cores, but 18 s against 12 on four, at 8 million.
