@@ -36,11 +36,13 @@ func TestAViewInTheMidstOfARestoresFlushKnowsOfTheInheritedRows(t *testing.T) {
 	rows := period.List{Keying: new(period.Keying), Periods: []*period.Period{{Number: 1, Volume: volume.Encode()}}}.Changes()
 	must(rows.Each(func(key, value []byte) { tally.Change(key, nil, value) }))
 	tally.Inherit(key[0], integrity.Hash(key, key))
-	f := offlineFolder(fs, "states") // It has no flusher.
+	f := offlineFolder(fs, "states")
 	defer f.Close()
 	f.Schema = kv.Schema{AppendOnly: "k"}
 	must(f.reopenAll())
 	s := f.Current(0)
+	s.flushing.Lock() // A restore's entry starts a flusher, which must wait for the flush below.
+	defer s.flushing.Unlock()
 	must(s.Apply([]cell.Entry{{Epoch: 1, Changes: rows, Digest: tally.AppendDigest(nil, 0)}}, cell.Mark{Epoch: 1, Position: 1}))
 	b, h, err := s.freeze()
 	must(err)
