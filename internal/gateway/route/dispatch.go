@@ -12,8 +12,6 @@ const (
 	// switchEpochs is the fewest epochs between the last of one pair and the
 	// first in which the next one serves.
 	switchEpochs = 4
-	// planToOpen is the number of epochs from a plan to its opening.
-	planToOpen = 2
 	// earlyKeep is how long a store keeps a request of an epoch that it has not reached.
 	earlyKeep = time.Second
 	// stampCheck is how often the pair is asked about a stamp from the future,
@@ -31,7 +29,7 @@ func target(route cell.Route) (store cell.NodeID, epoch cell.Epoch) {
 	case cell.Serving, cell.Open:
 		return route.Home, route.Epoch
 	case cell.CatchingUp:
-		return route.NextHome, route.Epoch + planToOpen
+		return route.NextHome, route.Epoch.Opening()
 	case cell.Promoted:
 		return route.Home, route.Epoch + 1
 	default:

@@ -134,7 +134,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 	// been its replay, or the fence will refuse it. One of the same epoch may still be on its way.
 	// So may one of the plan's epoch, since a next home that serves jointly takes both.
 	j.open = slices.DeleteFunc(j.open, func(o attempt) bool {
-		ofPlan := o.store == a.store && o.epoch+planToOpen == a.epoch
+		ofPlan := o.store == a.store && o.epoch.Opening() == a.epoch
 		if o.epoch < a.epoch && !ofPlan && o.id != j.current.id {
 			d.attempts.remove(o.id)
 			return true
@@ -152,7 +152,7 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 // mayBeOvertaken reports whether the log has, under an attempt's epoch, writes that may have been served in a later one.
 // Those are the early writes of a plan that has opened. It has not if an answer comes with the route of the very next plan.
 func (a attempt) mayBeOvertaken(answered *cell.Route) bool {
-	return a.inMove && (answered == nil || answered.Epoch != a.epoch+planToOpen)
+	return a.inMove && (answered == nil || answered.Epoch != a.epoch.Opening())
 }
 
 // onSetback handles the failure of the attempt that a job was waiting for.

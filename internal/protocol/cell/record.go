@@ -43,6 +43,15 @@ func (s *State) UnmarshalText(text []byte) error {
 // Active reports whether the home takes requests in this state.
 func (s State) Active() bool { return s == Serving || s == Open }
 
+// MayBecome reports whether a cell's next record may have a state. A move can be given up at any step, and an
+// active cell keeps its state through a change of spare.
+func (s State) MayBecome(next State) bool {
+	return next == Isolated || next == s+1 && s != Open || s == Open && next == Serving || s == next && s.Active()
+}
+
+// Opening is the epoch in which the plan of this epoch opens, past Promoted.
+func (e Epoch) Opening() Epoch { return e + 2 }
+
 // BootID names one life of a copy. A store draws one, never zero, when its
 // process starts, and another for a copy that it discards as damaged. So a copy
 // with an unchanged boot id still holds all that it ever acknowledged.

@@ -154,7 +154,7 @@ func (h *home) answerAwaited() { h.rerunAwaited(math.MaxInt) }
 func (h *home) rerunAwaited(maxRuns int) {
 	for _, read := range h.awaited.take(h.now, maxRuns) {
 		switch r := read.request; {
-		case h.home != h:
+		case h.deposed():
 			h.fail(read.from, r.ID, msg.Unavailable)
 		case r.Epoch < h.record.Epoch:
 			h.fail(read.from, r.ID, msg.Stale)

@@ -201,6 +201,7 @@ func (c *Copy) maybeEnterOpening() {
 
 // enter makes a record the copy's own, and ends the roles that do not go on under it.
 func (c *Copy) enter(r cell.Record) {
+	invariant.Check(r.Epoch > c.record.Epoch, "a copy's epoch only rises")
 	c.maybeDropHeld(r)
 	c.maybeUnmark(r)
 	c.maybeSetAside(r)

@@ -107,14 +107,14 @@ func (h *home) settle(l envelope, r *msg.OutboxAck) {
 func (h *home) joinExchange(cut uint64) bool {
 	if cut > h.meta.Cut {
 		h.endExchange()
-		if h.home == h {
+		if !h.deposed() {
 			h.markCut(cut)
 		}
 	}
-	if h.home == h && !h.exchange.open {
+	if !h.deposed() && !h.exchange.open {
 		h.exchange.open, h.exchange.at = true, h.begin()
 	}
-	return h.home == h
+	return !h.deposed()
 }
 
 // callInExchange has the machine run l, and reports whether that is now part of the exchange.
@@ -123,7 +123,7 @@ func (h *home) callInExchange(l envelope, call func() ([]byte, error)) (answer [
 		answer, err = call()
 		return err
 	})
-	if waits && h.home == h {
+	if waits && !h.deposed() {
 		h.leaveExchange()
 	}
 	return answer, !waits && h.exchangeHolds(l, answer, err)
@@ -145,7 +145,7 @@ func (h *home) exchangeHolds(l envelope, answer []byte, err error) bool {
 		h.awaitHistory(l, miss)
 	}
 	for _, call := range calls {
-		if len(calls) > 1 && h.home == h {
+		if len(calls) > 1 && !h.deposed() {
 			h.runArrival(call)
 			h.endExchange()
 		}

@@ -28,7 +28,7 @@ func (h *home) callFailed(returned error) bool {
 	h.host.Failed(h.id, cause)
 	h.tx.err = nil
 	h.undoEntry()
-	if h.home == h && len(reads) <= cellgate.MaxEntryBytes {
+	if !h.deposed() && len(reads) <= cellgate.MaxEntryBytes {
 		h.appendReads(reads)
 	}
 	return true

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -74,37 +73,48 @@ func (c *Copy) stamp(m msg.Message) (epoch cell.Epoch, forHome bool) {
 // the epoch of a durable record or of a plan joined eagerly or, for an early write, in another of the same term.
 func (c *Copy) fence(l envelope) {
 	epoch, forHome := c.stamp(l.m)
-	if r, ok := l.m.(*msg.Request); ok && r.Opened && c.home != nil && epoch == c.home.term+planToOpen {
+	if r, ok := l.m.(*msg.Request); ok && r.Opened && c.home != nil && epoch == c.home.term.Opening() {
 		c.home.hearOpening()
 	}
 	switch {
-	case c.overtaken(l.m) && c.saving != 0:
-		c.park(l)
 	case c.overtaken(l.m):
-		c.notify(l.from)
-		c.deliver(l)
+		c.takeOvertaken(l)
 	case epoch < c.record.Epoch:
 		if ack, ok := l.m.(*msg.Ack); ok && c.home != nil {
 			c.home.ackedEarlier(l.from.Node, ack)
 		}
 		c.turnAway(l, msg.Stale)
-	case epoch > c.latestEpoch() && !forHome:
+	case forHome:
+		c.offerWork(l, epoch)
+	case epoch > c.latestEpoch():
 		c.notify(l.from) // the sender answers with its record
-	case forHome && c.home != nil && c.home.disputed():
-		c.turnAway(l, msg.Unavailable)
-	case forHome && c.home != nil && c.home.closedTo(l.m):
-		c.turnAway(l, msg.Unavailable)
-	case c.record.State == cell.CatchingUp && c.home != nil && (c.home.runsEarly(l.m) || c.home.takesJointly(l.m)):
+	case c.isEarly(epoch):
+		c.park(l)
+	default:
 		c.deliver(l)
-	case epoch > c.record.Epoch, c.awaitsRecord(), forHome && c.saving != 0:
+	}
+}
+
+// isEarly reports whether a message of an epoch that is not stale must wait for its record to come, or to be durable.
+func (c *Copy) isEarly(epoch cell.Epoch) bool { return epoch > c.record.Epoch || c.awaitsRecord() }
+
+// offerWork takes work for the home that is not stale. It is done, parked or refused, as the copy is ready for it.
+func (c *Copy) offerWork(l envelope, epoch cell.Epoch) {
+	h := c.home
+	switch {
+	case h != nil && (h.disputed() || h.closedTo(l.m)):
+		c.turnAway(l, msg.Unavailable)
+	case h != nil && c.record.State == cell.CatchingUp && (h.runsEarly(l.m) || h.takesJointly(l.m)):
+		c.deliver(l)
+	case c.isEarly(epoch), c.saving != 0:
 		c.park(l)
 	case c.follower != nil && asksForEvents(l.m):
 		c.follower.readEvents(l)
 	case c.readsAsStandby(l.m):
 		c.follower.read(l, l.m.(*msg.Request))
-	case forHome && (c.home == nil || !c.record.State.Active()):
+	case h == nil || !c.record.State.Active():
 		c.turnAway(l, msg.Unavailable)
-	case forHome && !c.home.open:
+	case !h.open:
 		c.park(l)
 	default:
 		c.deliver(l)
@@ -116,6 +126,15 @@ func (c *Copy) fence(l envelope) {
 func (c *Copy) overtaken(m msg.Message) bool {
 	a, ok := m.(*msg.Append)
 	return ok && a.Epoch == c.record.Marker.Epoch && !a.Joint && c.record.State.Active() && c.record.HasStandby(c.self)
+}
+
+func (c *Copy) takeOvertaken(l envelope) {
+	if c.saving != 0 {
+		c.park(l)
+		return
+	}
+	c.notify(l.from)
+	c.deliver(l)
 }
 
 // keepOwedAck is for a next standby that hears of the opening. Its home waits for word of that, and perhaps of its last early
@@ -183,85 +202,4 @@ func (c *Copy) turnAway(l envelope, why msg.Status) {
 func (c *Copy) fail(to msg.Addr, id uint64, status msg.Status) {
 	route := c.record.Route()
 	c.host.Send(to, &msg.Reply{ID: id, Cell: c.id, Status: status, Route: &route})
-}
-
-// parking holds the messages that came a moment too early: before their record,
-// before it was durable, or before the home had applied its marker.
-type parking struct {
-	envelopes []envelope
-	bytes     int
-}
-
-func (l *envelope) size() int {
-	size := itemOverheadBytes
-	switch m := l.m.(type) {
-	case *msg.Request:
-		size += len(m.Body)
-	case *msg.OutboxBatch:
-		size += len(m.Body)
-	case *msg.OutboxAck:
-		size += len(m.Body)
-	case *msg.Restore:
-		size += len(m.Changes)
-	case *msg.Append:
-		size += sizeOf(m.Entries)
-	}
-	return size
-}
-
-func (c *Copy) park(l envelope) {
-	if c.parked.bytes > maxParkedBytes {
-		c.turnAway(l, msg.Overloaded)
-		return
-	}
-	c.parked = parking{append(c.parked.envelopes, l), c.parked.bytes + l.size()}
-}
-
-// unpark passes the parked messages through the fence again.
-func (c *Copy) unpark() {
-	envelopes := c.parked.envelopes
-	c.parked = parking{}
-	for _, l := range envelopes {
-		c.fence(l)
-	}
-}
-
-func (c *Copy) expireParked() {
-	envelopes := c.parked.envelopes
-	c.parked = parking{}
-	for _, l := range envelopes {
-		switch epoch, _ := c.stamp(l.m); {
-		case c.now < l.until:
-			c.park(l)
-		case epoch > c.latestEpoch():
-			c.turnAway(l, msg.Behind)
-			c.maybeAskAround()
-		default:
-			c.turnAway(l, msg.Unavailable)
-		}
-	}
-}
-
-// maybeAskAround asks the other stores for the cell's record, once senders have long been ahead of this copy.
-// They may have their route from a store that has no part in the cell, and the members may be gone.
-func (c *Copy) maybeAskAround() {
-	if c.now < c.askAroundAt {
-		return
-	}
-	first := c.askAroundAt == 0
-	c.askAroundAt = c.now + routePatience
-	if first {
-		return
-	}
-	var stores []cell.NodeID
-	for id := range cell.Count {
-		r := c.host.Route(cell.ID(id))
-		stores = append(stores, r.Home, r.Standby, r.Second, r.Spare)
-	}
-	slices.Sort(stores)
-	for _, store := range slices.Compact(stores) {
-		if store != 0 && store != c.self.Store {
-			c.notify(msg.To(store))
-		}
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
 // part is the role in which a copy follows another's log.
@@ -55,6 +56,7 @@ type follower struct {
 func (f *follower) take(m *msg.Append) {
 	ack := msg.Ack{Cell: f.id, Epoch: m.Epoch, Seq: m.Seq, Sent: m.Sent}
 	if f.part == asStandby {
+		invariant.Check(f.record.HasStandby(f.self), "only the process that the record names acknowledges as standby [boot-standby]")
 		ack.Opened = m.Epoch < f.record.Epoch
 		ack.Lease = min(max(m.Lease, 0), MaxLease)
 		f.promise = max(f.promise, f.now+ack.Lease)

@@ -6,6 +6,7 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -107,9 +108,13 @@ func newHome(c *Copy, term cell.Epoch) *home {
 	}
 }
 
+// deposed reports whether the term has ended. Any call that reads the disk can end it, so a caller that goes on asks first.
+func (h *home) deposed() bool { return h.home != h }
+
 // enterEpoch starts the senders afresh, since what was in flight in the last
 // epoch may be refused. The entries themselves are sent again unchanged.
 func (h *home) enterEpoch() {
+	invariant.Check(h.term == h.record.Marker.Epoch, "a term lasts only while the record keeps its marker")
 	h.joint = nil
 	from := max(h.commit, h.record.Marker.Position)
 	for i, p := range h.record.Standbys() {
@@ -139,7 +144,7 @@ func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part
 // runsEarly reports whether a message is an early write that can be run now.
 func (h *home) runsEarly(m msg.Message) bool {
 	r, ok := m.(*msg.Request)
-	return ok && r.Write && r.Epoch == h.term+planToOpen && h.machine != nil && h.mayWrite()
+	return ok && r.Write && r.Epoch == h.term.Opening() && h.machine != nil && h.mayWrite()
 }
 
 // resign ends the term. An appended write may yet be committed by the next
@@ -192,15 +197,27 @@ func (h *home) noteOpened(s *sender, m *msg.Ack) {
 	s.opened = s.opened || m.Opened || m.Epoch > h.term
 }
 
+// maybeCommit is the one place where a write commits: once it is on this disk and on each standby's, or in
+// joint service on those of both pairs. theirs is how far every standby has the log on disk.
+func (h *home) maybeCommit(theirs cell.Position) {
+	var safe cell.Position
+	if h.record.State.Active() && h.standbys.every(func(s *sender) bool { return s.opened }) { // [promotion-on-both]
+		safe = max(h.record.Marker.Position, min(h.log.durable, theirs))
+	} else if h.joint != nil {
+		safe = h.joint.durable(h.log.durable, h.led.Position)
+	} else {
+		return
+	}
+	limit := h.undisputed()
+	invariant.Check(h.commit <= limit, "a committed entry stays in the home's log, and is never disputed")
+	h.commit = min(max(h.commit, safe), limit)
+	invariant.Check(safe == 0 || h.applied.Position <= h.commit, "a home has applied only what is committed")
+}
+
 func (h *home) flush() {
 	theirs := h.standbys.durable()
 	h.freshBytes += sizeOf(h.log.pass(theirs))
-	if h.record.State.Active() && h.standbys.every(func(s *sender) bool { return s.opened }) { // [promotion-on-both]
-		// The one place where a write commits: on this disk and on each standby's, or on those of both pairs.
-		h.commit = min(max(h.commit, h.record.Marker.Position, min(h.log.durable, theirs)), h.undisputed())
-	} else if h.joint != nil {
-		h.commit = min(max(h.commit, h.joint.durable(h.log.durable, h.led.Position)), h.undisputed())
-	}
+	h.maybeCommit(theirs)
 	for _, s := range h.standbys {
 		if n := len(h.reads); n > 0 && h.reads[n-1].after >= s.sentSeq && h.now-s.sentAt >= minProbeGap {
 			s.probeDue = true
@@ -219,7 +236,7 @@ func (h *home) flush() {
 	} else if !h.gathering() {
 		h.deferrable = 0
 		h.sendToStandbys(maxWindowBytes)
-		if j := h.joint; j != nil && h.home == h {
+		if j := h.joint; j != nil && !h.deposed() {
 			j.send()
 		}
 	}
@@ -227,7 +244,7 @@ func (h *home) flush() {
 
 func (h *home) sendToStandbys(budget int) {
 	for _, s := range h.standbys {
-		if h.home == h { // A failed read ends the term.
+		if !h.deposed() { // A failed read ends the term.
 			s.send(budget)
 		}
 	}
@@ -260,7 +277,7 @@ func (h *home) pulse() {
 	h.recent.expire(h.now)
 	h.ripen()
 	h.sendOutbox()
-	if h.home == h && !h.postponement.All {
+	if !h.deposed() && !h.postponement.All {
 		h.feedSpare()
 	}
 }

@@ -128,7 +128,7 @@ func (j *joint) send() {
 func (h *home) takesJointly(m msg.Message) bool {
 	switch m := m.(type) {
 	case *msg.Request:
-		return h.open && (m.Epoch == h.term+planToOpen || m.Epoch == h.term && !h.heardOpening)
+		return h.open && (m.Epoch == h.term.Opening() || m.Epoch == h.term && !h.heardOpening)
 	case *msg.OutboxBatch:
 		return h.open && m.Epoch == h.term
 	case *msg.OutboxAck:

@@ -30,9 +30,6 @@ const (
 // maxBackoff bounds the wait between probes, and so how late a sender notices that a link has healed.
 const maxBackoff = 500 * time.Millisecond
 
-// planToOpen is the number of epochs from a plan to its opening, past promoted.
-const planToOpen = 2
-
 // Leases.
 const (
 	// MaxLease bounds a standby's promise. A home asks for no more than keeps

@@ -126,7 +126,7 @@ func (h *home) preloaded(l *envelope) bool {
 			machine.PreloadAck(h.dryTx(), h.nextStamp(), m.From, m.Body)
 		}
 	})
-	if h.dryRunPanicked() && h.home != h && ready {
+	if h.dryRunPanicked() && h.deposed() && ready {
 		h.turnAway(*l, msg.Unavailable)
 		return false
 	}

@@ -160,7 +160,7 @@ func (h *home) sendOutbox() {
 			maxRead = 0
 		}
 		bytes, read := h.offer(w, maxRead)
-		if bytes == 0 && w.lane != 0 && c.seq != 0 && h.home == h {
+		if bytes == 0 && w.lane != 0 && c.seq != 0 && !h.deposed() {
 			h.extendRun(w)
 		}
 		if c.overdue(h.now) && c.epoch == h.host.Route(to).Epoch {
@@ -176,14 +176,14 @@ func (h *home) sendOutbox() {
 			left, b.next = 0, int(to)+1
 		}
 	})
-	if h.home == h {
+	if !h.deposed() {
 		h.noteStalls(overdue)
 	}
 }
 
 // offer begins a run to a cell, if one is due. It returns the batch's size, and how many messages it has read from disk.
 func (h *home) offer(w way, maxRead int) (bytes, read int) {
-	if h.home != h {
+	if h.deposed() {
 		return 0, 0
 	}
 	c, route := h.sender(w), h.host.Route(w.to)

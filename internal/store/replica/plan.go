@@ -1,6 +1,9 @@
 package replica
 
-import "github.com/ferrowise/cellgate/internal/protocol/cell"
+import (
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
+)
 
 // mayJoinEagerly reports whether the copy may take up its part in a new plan before that record is durable, so that one sync
 // serves for the record and the marker [eager]. The disk writes them in order, and nothing counts until the marker is durable.
@@ -63,6 +66,7 @@ func (f *follower) maybeMark(end, first cell.Position) {
 // may the next home serve its log: without the marker, a copy of it could pass
 // for a later log than the log source's while lacking some of its entries.
 func (c *Copy) mark(above cell.Position) {
+	invariant.Check(c.record.Plan.Home == c.self && c.complete(), "only the plan's home makes a marker, and on a whole copy [boot-plan, complete-home]")
 	if kept := c.record.Kept; c.record.ForcedPlan() && kept != (cell.Mark{}) && c.log.span.Contains(kept) {
 		above = kept.Position // A force keeps just what it has said, and not a failed plan's entries above that.
 	}

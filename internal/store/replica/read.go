@@ -80,7 +80,7 @@ func (h *home) queryInLog(l envelope, r *msg.Request) {
 		return
 	}
 	result, err := h.callAfterTimers(func(Stamp) ([]byte, error) { return h.machine.Query(&h.tx, r.Body) })
-	if h.home != h {
+	if h.deposed() {
 		h.fail(from, r.ID, msg.Unavailable)
 		return
 	}

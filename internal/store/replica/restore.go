@@ -73,7 +73,7 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 		}
 	}
 	h.appendEntry()
-	if h.home != h {
+	if h.deposed() {
 		h.fail(from, r.ID, msg.Unavailable)
 		return
 	}

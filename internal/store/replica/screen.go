@@ -81,7 +81,7 @@ func (h *home) answerByKey(l envelope, r *msg.Request) {
 	if h.preloader != nil && h.disk.MayMiss() && !h.warm(l, func() { h.preloader.Preload(h.dryTx(), h.nextStamp(), inquiry.Body) }) {
 		return
 	}
-	if h.dryRunPanicked() && h.home != h {
+	if h.dryRunPanicked() && h.deposed() {
 		h.fail(l.from, r.ID, msg.Unavailable)
 		return
 	}

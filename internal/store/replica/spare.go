@@ -67,7 +67,7 @@ func (h *home) feedSpare() {
 	default:
 		s.pulse()
 		s.send(0)
-		if h.home == h && s.wantsParcel() {
+		if !h.deposed() && s.wantsParcel() {
 			s.sendParcel(min(2*h.freshBytes, maxWindowBytes))
 			h.freshBytes = 0
 		} else if !s.flowing() {

@@ -61,7 +61,7 @@ func (h *home) noteStalls(overdue cell.Set) {
 	for i := range s.Set {
 		s.Set[i] |= overdue[i]
 	}
-	if s.Set == s.saved || h.home != h || !h.takesOwnEntry() {
+	if s.Set == s.saved || h.deposed() || !h.takesOwnEntry() {
 		return
 	}
 	w := codec.Writer(nil)

@@ -37,7 +37,7 @@ func (h *home) sendFresh() {
 	f.cells = slices.DeleteFunc(f.cells, func(to cell.ID) bool {
 		c := &h.outbox[to]
 		switch {
-		case h.home != h, c.seq != 0 && h.now < c.sentAt+minBatchGap:
+		case h.deposed(), c.seq != 0 && h.now < c.sentAt+minBatchGap:
 			return false
 		case c.seq == 0:
 			h.offer(way{to: to}, 0)

@@ -101,10 +101,10 @@ func (h *home) fireTimers() {
 	}
 	for more := true; more; {
 		more = h.fireSome(all)
-		if h.home == h && ahead.undone != nil {
+		if !h.deposed() && ahead.undone != nil {
 			more = h.fireSome(ahead) || more
 		}
-		more = more && h.home == h && h.turnTime() < lightTurn
+		more = more && !h.deposed() && h.turnTime() < lightTurn
 	}
 }
 
@@ -123,7 +123,7 @@ func (h *home) fireSome(s *search) (more bool) {
 	if caughtUp {
 		s.lookAt = h.now + timerInterval
 	}
-	for end, inTime := h.turnTime()+maxStint, true; err == nil && len(due) > 0 && inTime && h.home == h && h.mayWrite(); due = due[1:] {
+	for end, inTime := h.turnTime()+maxStint, true; err == nil && len(due) > 0 && inTime && !h.deposed() && h.mayWrite(); due = due[1:] {
 		var waits bool
 		waits, err = h.fireInTurn(s, due[0])
 		if waits {
@@ -137,7 +137,7 @@ func (h *home) fireSome(s *search) (more bool) {
 	if err != nil {
 		h.discard(timerError(err))
 	}
-	return !caughtUp && len(due) == 0 && h.home == h
+	return !caughtUp && len(due) == 0 && !h.deposed()
 }
 
 // patient reports whether all wait for one that lacks its cold rows.
@@ -184,7 +184,7 @@ func (h *home) preloadTimers(s *search) (most int) {
 			}
 		}
 		// A panic must not put the firing off. By the next pulse the machine may have been opened again, and preload again.
-		if h.dryRunPanicked() && h.home != h {
+		if h.dryRunPanicked() && h.deposed() {
 			return 0
 		}
 	}

@@ -25,7 +25,7 @@ func (h *home) callAfterTimers(call func(Stamp) ([]byte, error)) ([]byte, error)
 		}
 		h.tx.end()
 		h.fireOutOfTurn(unfiredIn(err))
-		if h.home != h {
+		if h.deposed() {
 			return nil, err
 		}
 	}
@@ -50,7 +50,7 @@ func (h *home) stillAsks(err error) bool {
 func (h *home) fireOutOfTurn(timers cellgate.Unfired) {
 	end := h.turnTime() + maxStint
 	for _, t := range timers {
-		if h.home != h || !h.mayFire() || t.Due > h.age() {
+		if h.deposed() || !h.mayFire() || t.Due > h.age() {
 			continue
 		}
 		if _, _, err := h.fire(dueTimer{t.Due, t.Name}); err != nil {

@@ -7,7 +7,7 @@ import (
 )
 
 // A write runs at once, against the state at the end of the log, and becomes an entry. Its answer is held
-// until home.flush has committed that entry and Copy.apply has applied it.
+// until home.maybeCommit has committed that entry and Copy.apply has applied it.
 
 // waiter is an answer that may be sent once the entry at position is applied.
 type waiter struct {
@@ -47,7 +47,7 @@ func (h *home) write(l envelope, r *msg.Request) *msg.Reply {
 		h.awaitHistory(l, miss)
 		return nil
 	}
-	if h.home != h || h.stillAsks(err) || h.callFailed(err) {
+	if h.deposed() || h.stillAsks(err) || h.callFailed(err) {
 		h.fail(from, r.ID, msg.Unavailable)
 		return nil
 	}
@@ -108,7 +108,7 @@ func (h *home) appendEntry() {
 	h.indexEvents()
 	if h.tx.err == nil {
 		h.append(h.tx.end())
-	} else if h.home == h {
+	} else if !h.deposed() {
 		h.discard(h.tx.err)
 	}
 }

@@ -11,10 +11,12 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/sys/invariant"
 )
 
 // Successor starts the record that follows r.
 func Successor(r cell.Record, state cell.State) cell.Record {
+	invariant.Check(r.State.MayBecome(state), "a cell's states follow in their order")
 	r.Epoch++
 	r.State, r.Plan, r.Stuck = state, cell.Plan{}, false
 	return r
@@ -116,6 +118,8 @@ func CatchingUp(r cell.Record, plan cell.Plan) cell.Record {
 
 // Promoted makes the plan's pair the cell's pair.
 func Promoted(r cell.Record, marker cell.Mark, spare cell.NodeID) cell.Record {
+	home, standby, second := r.Plan.Home.Store, r.Plan.Standby.Store, r.Plan.Second.Store
+	invariant.Check(home != standby && home != second && standby != second, "a write waits for separate stores")
 	next := Successor(r, cell.Promoted)
 	if r.ForcedPlan() {
 		next.Base = marker.Position - 1 // The old one may be lost, or of another branch.

@@ -297,7 +297,7 @@ func TestHoldersLastUntilTheCellServes(t *testing.T) {
 	next := func(r cell.Record) cell.StoreSet {
 		return CatchingUp(isolated(Successor(r, cell.Open), cell.Mark{}), cell.Plan{}).Holders
 	}
-	if h := next(r); !h.MayHave(procB.Store) || h.MayHave(procC.Store+1) || Serving(r).Holders != 0 {
+	if h := next(r); !h.MayHave(procB.Store) || h.MayHave(procC.Store+1) || Serving(Successor(r, cell.Open)).Holders != 0 {
 		t.Errorf("the holders are %b, and then %b", h, Serving(r).Holders)
 	}
 	r.Holders = 0
