@@ -35,6 +35,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [The leader's reading of the backup](backup-reading.md) | Keeping up with a million requests a second over a long link. |
 | [What may delete a cut](backup-expiry.md) | Why expiry counts in cuts' numbers, and waits for an operator after a founding. |
 | [A restore that serves first](restore-first.md) | Keeping segments as volumes, so that a cell can inherit its history and fetch it later. |
+| [Pins](pins.md) | Keeping an old cluster from expiring what a restored one borrows. |
 | [Two changes to the backup that are not built](backup-next.md) | A keeper that is not Raft's leader, and partial cuts beside a lost cell. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 | [One version for the cluster](cluster-version.md) | How new formats wait for an operator, and why the version travels with the incarnation. |

@@ -44,7 +44,7 @@ At five years, with larger volumes and a last merge, that is about five hours of
 | A folder on each store, with the other stores as further places | A copy would count as complete without its history |
 | **Keep the objects in the state's folder, named by their hashes** | Snapshots carry them as they do segments. No entry is needed, and `history` can be added later |
 
-A last file, the receipt, says that a volume is whole there. With it, a missing or altered object is damage, and the copy is refilled, or borrows it if the others are damaged too. The archive is only read, so a drill needs no right to write there.
+A last file, the receipt, says that a volume is whole there. With it, a missing or altered object is damage, and the copy is refilled, or borrows it if the others are damaged too. The archive was only read, until [pins](pins.md).
 
 **A store that cannot read the archive** would have stopped a restore that used to work. Each is now asked to read a volume first, and if one cannot, the command loads everything.
 
@@ -89,6 +89,5 @@ Leaving the spares' flushes for later was undone: once callers came, spares stay
 - **Accounts still go through the log,** as does the log since the snapshots, which is up to 16 MiB for each cell. Where those are a tenth of the rows, no restore can be twenty times as fast.
 - Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
 - A volume that every place has lost keeps a new backup from its first cut, since no snapshot of that cell can be whole.
-- Nothing keeps an old cluster that still runs from expiring what a restored one borrows, since a restore only reads the archive. The manual says to use a copy.
 - An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
 - A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,8 @@ type inheritance struct {
 	period.List
 	// bytes is their size, and otherBytes that of the snapshot's other volumes.
 	bytes, otherBytes int64
+	// folders has where they lie.
+	folders []string
 }
 
 // planInheritance settles which volumes each cell inherits, and with that the restore's source.
@@ -56,8 +59,14 @@ func (r *Restore) planInheritance(ctx context.Context, reader *archive.Reader) e
 	switch {
 	case begun == r.source || r.Whole || !inherits:
 		inherits = false
-	case begun != r.source+inheritsSuffix || !slices.ContainsFunc(r.cells[:], isBound):
-		if err := r.probeStores(ctx); errors.Is(err, errOutOfReach) {
+	case begun == r.source+inheritsSuffix && slices.ContainsFunc(r.cells[:], isBound):
+		_ = r.pin(ctx, reader.Manifest) // The run that began to inherit has pinned the history, or was told not to.
+	default:
+		err := r.probeStores(ctx)
+		if err == nil {
+			err = r.pin(ctx, reader.Manifest)
+		}
+		if errors.Is(err, errOutOfReach) || errors.Is(err, errUnpinned) {
 			r.Note(fmt.Sprintf("all history is loaded first, since %v", err))
 			inherits = false
 		} else if err != nil {
@@ -73,6 +82,32 @@ func (r *Restore) planInheritance(ctx context.Context, reader *archive.Reader) e
 	}
 	return nil
 }
+
+var errUnpinned = errors.New("it cannot be pinned, and so could expire before it is fetched (if no cluster writes to this archive any more, --unpinned is far quicker)")
+
+// pin keeps the archive's own cluster from expiring what the cells are to inherit.
+func (r *Restore) pin(ctx context.Context, m *archive.Manifest) error {
+	if r.Unpinned {
+		return nil
+	}
+	status, err := r.locate(ctx)
+	if err != nil {
+		return err
+	}
+	var folders []string
+	for _, h := range &r.inherits {
+		folders = append(folders, h.folders...)
+	}
+	name := archive.PinName(m, status.Incarnation.Founded)
+	if err := r.Archive.Pin(ctx, name, m, folders); err != nil {
+		return cmp.Or(ctx.Err(), fmt.Errorf("%w: %w", errUnpinned, err))
+	}
+	r.pinName = name
+	return nil
+}
+
+// PinName returns that of the pin which the restore has left in the archive, if any.
+func (r *Restore) PinName() string { return r.pinName }
 
 // disinheritWiped has the cells that cannot inherit load all their history. It follows their closing, which wipes them.
 func (r *Restore) disinheritWiped() {
@@ -117,7 +152,7 @@ func (r *Restore) readInheritance(ctx context.Context, reader *archive.Reader, i
 	h.otherBytes, h.bytes = h.bytes, 0
 	for i, v := range volumes {
 		v.AddTo(&digests)
-		v.Origin = r.Archive.Origin(&l.Segments[i])
+		v.Origin, h.folders = r.Archive.Origin(&l.Segments[i]), append(h.folders, l.Segments[i].Folder)
 		h.Periods = append(h.Periods, &period.Period{Number: uint32(i + 1), UnixMicro: reader.Snapshot(id).UnixMicro, Digests: digests, Volume: v.Encode()})
 		h.bytes, h.otherBytes = h.bytes+v.Bytes, h.otherBytes-v.Bytes
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -100,15 +102,45 @@ func (c *cluster) finds(code string) bool {
 // restoreFirst restores an archive, which is away for a time once the cells serve, and is removed once status allows.
 func (c *cluster) restoreFirst(folder string, want map[string][]client.Entry, done []transfer) {
 	c.t.Helper()
-	if out := c.run("restore", "--from", "file://"+folder); !strings.Contains(out, "history_borrowed") {
-		c.t.Fatal("it has loaded everything:", out)
+	out := c.run("restore", "--from", "file://"+folder)
+	pin := strings.TrimSpace(must(try(c.t, "backup", "unpin", "--from", "file://"+folder)))
+	if !strings.Contains(out, "history_borrowed") || pin == "" || !strings.Contains(out, pin) {
+		c.t.Fatalf("it has loaded everything, or its pin is not %q: %s", pin, out)
 	}
 	must(0, os.Rename(folder, folder+".away"))
 	c.payBusily(30)
 	must(0, os.Rename(folder+".away", folder))
 	c.checkHistory(want, done)
 	await(c.t, "the history to be fetched", func() bool { return !c.finds("history_borrowed") })
+	must(try(c.t, "backup", "unpin", "--from", "file://"+folder, pin))
 	must(0, os.RemoveAll(folder))
+}
+
+func TestARestoreThatCannotWriteBorrowsOnlyIfToldTo(t *testing.T) {
+	long.Test(t)
+	mock, options := s3test.NewMock(t), lab.Options{DelayScale: lab.NoDelay, Stores: 1, Gateways: 1}
+	url, c := mock.URL("prefix"), newCluster(t, options)
+	c.openAccounts()
+	done := c.payBusily(6000)
+	c.checkBooks()
+	c.run("backup", "start", "--to", url)
+	c.destroy()
+	want := ledgers(t, exportEntries(t, url))
+	mock.SetProxy(func(w http.ResponseWriter, r *http.Request, storage http.Handler) {
+		if r.Method != http.MethodGet {
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		} else {
+			storage.ServeHTTP(w, r)
+		}
+	})
+	for _, unpinned := range []bool{false, true} {
+		c = newCluster(t, options)
+		if out := c.run("restore", "--from", url, fmt.Sprint("--unpinned=", unpinned)); strings.Contains(out, "history_borrowed") != unpinned {
+			t.Errorf("with --unpinned=%t: %s", unpinned, out)
+		}
+		c.checkHistory(want, done)
+		c.destroy()
+	}
 }
 
 // TestColdHistoryOutlivesItsPlacesAndItsArchives restores into a cluster without places, and from that into one with new ones.

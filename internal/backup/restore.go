@@ -46,6 +46,9 @@ type Restore struct {
 	// Whole has the cells load all their history, and inherit none. The cluster then needs the archive no more once
 	// it serves, but that takes as much longer as the history is larger. See journal/restore-first.md.
 	Whole bool
+	// Unpinned has the cells inherit though nothing keeps their history from expiring. It makes a restore that cannot write to
+	// the archive as quick as any. Set it only if no cluster writes there any more. See journal/pins.md.
+	Unpinned bool
 	// Note is told, in words, of what the operator should know.
 	Note func(string)
 	// MemoryBytes is what the process may use, or zero if that is unknown.
@@ -68,6 +71,7 @@ type Restore struct {
 	statusAt    time.Time
 	done, total int64
 	source      string
+	pinName     string
 	cells       [cell.Count]replica.Restored
 	inherits    [cell.Count]inheritance
 }

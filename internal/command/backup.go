@@ -29,7 +29,7 @@ const (
 )
 
 func backupCommand(app cellgate.App) *cobra.Command {
-	return commandGroup("backup", "Back the whole cluster up, continuously", backupStartCommand(app), backupStatusCommand(), backupStopCommand())
+	return commandGroup("backup", "Back the whole cluster up, continuously", backupStartCommand(app), backupStatusCommand(), backupStopCommand(), backupUnpinCommand())
 }
 
 func backupStartCommand(app cellgate.App) *cobra.Command {

@@ -93,14 +93,16 @@ func restoreCommand(app cellgate.App) *cobra.Command {
 
 The cluster must be running and hold no data, and may have any number of stores. It
 serves once it has the hot state and can tell old keys from new. Its stores then fetch the
-history: keep the archive until all are up and status lacks history_borrowed. If the command is
-interrupted, run it again. The archive is only read. It lists what was in flight at the cut.
+history: keep the archive until all are up and status lacks history_borrowed. The command pins that
+history in the archive, so that it cannot expire. If it cannot write there, it loads all history first.
+If it is interrupted, run it again. It lists what was in flight at the cut.
 Afterwards, start a backup to a new place.`,
 		Example: `  cellgate restore --from file:///srv/backup --dir lab
   cellgate restore --from s3://ledger/eu --at 2027-01-31T09:30:00Z --config cluster.yaml`,
 	}
 	from := addSource(cmd)
 	whole := cmd.Flags().Bool("whole", false, "load and check all history before serving, which is far slower")
+	unpinned := cmd.Flags().Bool("unpinned", false, "serve first without pinning the history; safe only if no cluster writes to the archive any more")
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		a, at, err := from.open(cmd, app, c.config.ArchiveKeys)
 		if err != nil {
@@ -112,7 +114,7 @@ Afterwards, start a backup to a new place.`,
 		bar := progressbar.NewOptions64(1, progressbar.OptionSetDescription("restoring"), progressbar.OptionShowBytes(true),
 			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
-		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Whole: *whole, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
+		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Whole: *whole, Unpinned: *unpinned, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
 			if bar.GetMax64() != total+1 {
 				bar.ChangeMax64(total + 1) // It is not full until the cells are open.
 			}
@@ -131,7 +133,8 @@ Afterwards, start a backup to a new place.`,
 			cutTaken
 			InFlight      *flights `json:"in_flight,omitempty"`
 			BorrowedBytes int64    `json:"borrowed_bytes,omitempty"`
-		}{describeCut(m), inFlight, restore.InheritedBytes()}
+			Pin           string   `json:"pin,omitempty"`
+		}{describeCut(m), inFlight, restore.InheritedBytes(), restore.PinName()}
 		return c.show(restored, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %v\n", restored.cutTaken)
 			if restored.InFlight != nil {
@@ -139,6 +142,9 @@ Afterwards, start a backup to a new place.`,
 			}
 			if restored.BorrowedBytes > 0 {
 				fmt.Fprintln(w, "the stores are now fetching the history: keep this archive until every store is up and `status` does not find history_borrowed")
+			}
+			if restored.Pin != "" {
+				fmt.Fprintf(w, "if the archive's own cluster still runs, then let that history expire: backup unpin --from '%s' %s\n", a.URL, restored.Pin)
 			}
 			fmt.Fprintln(w, "this cluster has no backup yet: run `backup start` with a new place")
 			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)

@@ -27,6 +27,8 @@
 //	ID/damage             the latest loss that was found, and when
 //	ID/consent            the history of the members' log whose leaders may remove cuts; see consent.go
 //	ID/expired            the highest cut that was removed, so that a longer retention takes none for lost
+//	ID/pins/…             the segments that a restored cluster borrows, which do not expire; see pins.go
+//	ID/pinned             the pins' names
 package archive
 
 import (

@@ -89,8 +89,8 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, con
 	if err := confirm(); err != nil {
 		return err
 	}
-	highest, _, _ := a.parseManifestName(expired[0])
-	if err := a.noteExpired(ctx, highest); err != nil {
+	oldest, _, _ := a.parseManifestName(kept[len(kept)-1])
+	if err := a.noteExpired(ctx, oldest-1); err != nil { // That covers any cut which the listing has left out.
 		return err
 	}
 	remove := func(names []string) error {
@@ -110,10 +110,10 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, con
 			return err
 		}
 	}
-	if err := e.removeSegments(ctx, segmentFloors, listed, remove); err != nil {
+	if err := e.removeBundles(ctx, a.bundlesFrom(slices.Min(needed.floors[:])), remove); err != nil {
 		return err
 	}
-	return e.removeBundles(ctx, a.bundlesFrom(slices.Min(needed.floors[:])), remove)
+	return e.removeSegments(ctx, segmentFloors, listed, remove)
 }
 
 // withLists puts the lists that name some packs before those, so that no list is left behind.
@@ -278,7 +278,7 @@ func (e *Expirer) listedSegments(ctx context.Context, needed *needs) (listed map
 	return listed, floors, nil
 }
 
-// removeSegments removes those that are beneath their cells' floors, and not listed.
+// removeSegments removes those that are beneath their cells' floors, and neither listed nor pinned. Their cuts must be gone.
 func (e *Expirer) removeSegments(ctx context.Context, f *floors, listed map[uint64]bool, remove func([]string) error) error {
 	var names []string
 	err := e.archive.scanSegments(ctx, func(name string) bool {
@@ -287,6 +287,11 @@ func (e *Expirer) removeSegments(ctx context.Context, f *floors, listed map[uint
 		}
 		return true
 	})
+	if err != nil || len(names) == 0 {
+		return err
+	}
+	pinned, err := e.archive.pinnedFolders(ctx)
+	names = slices.DeleteFunc(names, func(name string) bool { return pinned[path.Dir(name)] })
 	for some := range slices.Chunk(names, removeAtOnce) {
 		if err == nil {
 			err = remove(some)

@@ -7,7 +7,7 @@ import (
 )
 
 // The present retention does not tell which cuts an earlier, shorter one has removed. So the archive has a note of the
-// highest, which is written before they go. It only keeps them from being taken for lost: nothing is removed on its word.
+// highest, which is written before they go. It keeps them from being taken for lost, or pinned: nothing is removed on its word.
 
 func (a *Archive) expiredName() string { return a.ID + "/expired" }
 
