@@ -65,6 +65,8 @@ The fuzzer made a cursor with a sound CRC that was at the start, and past the in
 ## What a second reader found
 
 - **A force can revive entries, and the cursor went back too little.** The drill `force-with-loss` failed two runs in three, both with the seed 485059658. A frozen standby held entries that its home then dropped and wrote again. The force kept the standby's, so the histories parted before the branch, and a reader missed those and kept the lost ones. After a force a cursor now goes back to the start. To go back less, a branch would need the number of rows that the forced copy knew to be committed.
+- **A restore forgot a force,** which leaves no branch until the cell's next event. Writing the branch with the next mark of a cut would not do, since a force can revive a mark too, and a standstill has none.
+  So the backup's heads carry the cell's latest force, and the restore begins its branch if the rows lack it. Seen the other way, a cursor that had read revived events did not name the force, and a restore to before that took it back too little. Every position now names the last force.
 - **A 410 could skip events.** A request took a gateway's page from before a force, was then withdrawn, and got the cursor of the parting without the kept events before it. It now gives what it has, and the next request gets the 410.
 - **Two restores of one cut named their branches alike.** After a further force, a cursor from the first life went back only to the end of the second's branch, and missed all of that. A branch's name now comes from its first entry.
 - **A restore that lost earlier rows withdrew nothing,** since the position after them was the newer index's row 0, with the sum 0. It now stays among them until there is a newer event. Their sum depends on where the sweep's steps ended, so a restore to before the sweep withdrew 62 cells where at most 4 had lost an event. A second sum and a mark for the end would cure that.
@@ -103,7 +105,6 @@ Catching up was first 82,000 a second, since the client decoded each page before
 
 ## Left
 
-- A force leaves no branch until the cell's next event. If a backup from between the two is restored, a cursor from before the force goes back only to the cut, and misses any entries that the force revived.
 - **Cold events are slow.** Each takes a read of a place, and a store has 256 under way ahead of its pages. At 30 ms that is 8,500 a second for each store, by reckoning. Only a copy of each event would do better.
 - One cell gives a reader 2,048 events a round trip, so a hot cell must be read from a gateway near its standby.
 - A copy that `cell accept` has taken without some rows of the index itself leaves a cursor at the first of those, and the cell `behind`.

@@ -100,9 +100,13 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	// The logs are read first: a fault there then leaves the cluster as it was.
 	reader.Prefetch(ctx, m.OldestSeq(), func() { r.advance(0) })
 	var origins [cell.Count]cell.Mark
+	var forcedBranches [cell.Count]uint32
 	err = eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) error {
 		end, err := reader.Log(ctx, id, m.Snapshot(id).Applied, func(_, _ []byte) error { return nil })
 		origins[id] = end.Meta.At.Mark
+		if forced := m.Heads[id].Forced; forced != 0 {
+			forcedBranches[id] = replica.EventBranch(forced, end.Meta.Origin)
+		}
 		return err
 	})
 	if err != nil {
@@ -136,7 +140,7 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 		err = r.awaitIndexed(ctx)
 	}
 	if err == nil {
-		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id]) })
+		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id], forcedBranches[id]) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s", err, unfinished)
@@ -270,8 +274,8 @@ func (l *loader) send(ctx context.Context) error {
 	return err
 }
 
-func (r *Restore) open(ctx context.Context, id cell.ID, origin cell.Mark) error {
-	err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Loaded: r.cells[id].Loaded, Origin: origin})
+func (r *Restore) open(ctx context.Context, id cell.ID, origin cell.Mark, forcedBranch uint32) error {
+	err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Loaded: r.cells[id].Loaded, Origin: origin, ForcedBranch: forcedBranch})
 	if err == nil && !r.finished(id) {
 		err = fmt.Errorf("another restore is writing to cell %d", id)
 	}

@@ -66,6 +66,8 @@ type Store interface {
 	Marks(ctx context.Context) ([cell.Count]cell.Mark, error)
 	// Homes returns the cells for which Standstill gives a cut. Those copies have applied every write that was acknowledged.
 	Homes(ctx context.Context) ([cell.Count]bool, error)
+	// Forces returns each copy's msg.Head.Forced.
+	Forces(ctx context.Context) ([cell.Count]cell.Epoch, error)
 	// Entries is like replica.Group.AppliedEntries, for a last that Marks has given.
 	Entries(ctx context.Context, id cell.ID, after, last cell.Mark) ([]cell.Entry, error)
 	// Cut has the homes mark a cut. It does not wait.
@@ -304,6 +306,10 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 		return false, err
 	}
 	applied := &asked.applied
+	forced, err := u.store.Forces(ctx)
+	if err != nil {
+		return false, err
+	}
 	all, seq := u.plan(j, applied)
 	var pieces []archive.Piece
 	room := maxBundleBytes
@@ -316,6 +322,7 @@ func (u *Uploader) uploadBundle(ctx context.Context, j *job) (more bool, err err
 		if err := u.extend(ctx, e, applied[e.head.Cell], max(room/2, 1)); err != nil {
 			return false, err
 		}
+		e.head.Forced = forced[e.head.Cell]
 		room -= int(e.head.LogBytes)
 		if len(e.piece.Entries) > 0 {
 			pieces, more = append(pieces, e.piece), more || e.head.Last != applied[e.head.Cell]

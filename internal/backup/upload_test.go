@@ -98,6 +98,8 @@ func (h *history) Homes(context.Context) ([cell.Count]bool, error) {
 	return [cell.Count]bool{true}, nil
 }
 
+func (*history) Forces(context.Context) (forced [cell.Count]cell.Epoch, _ error) { return forced, nil }
+
 func (h *history) Entries(_ context.Context, _ cell.ID, after, last cell.Mark) ([]cell.Entry, error) {
 	switch {
 	case after.Position < h.trimmed:

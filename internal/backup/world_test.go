@@ -417,6 +417,10 @@ func (s worldStore) Homes(context.Context) (homes [cell.Count]bool, _ error) {
 	return homes, nil
 }
 
+func (worldStore) Forces(context.Context) (forced [cell.Count]cell.Epoch, _ error) {
+	return forced, nil
+}
+
 func (s worldStore) Entries(ctx context.Context, id cell.ID, after, last cell.Mark) (entries []cell.Entry, err error) {
 	s.w.change(func() {
 		if h := &s.w.cells[id]; int(last.Position) > len(h.entries) || h.at(last.Position) != last {

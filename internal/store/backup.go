@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
 
@@ -48,6 +49,17 @@ func (a archived) Homes(ctx context.Context) ([cell.Count]bool, error) {
 		return [cell.Count]bool{}, err
 	}
 	return homes, nil
+}
+
+func (a archived) Forces(ctx context.Context) ([cell.Count]cell.Epoch, error) {
+	var forced [cell.Count]cell.Epoch
+	if a.node.ClusterVersion() < version.V2 {
+		return forced, nil
+	}
+	if err := a.onEachCell(ctx, func(g *replica.Group, id cell.ID) { forced[id] = g.Forced(id) }); err != nil {
+		return [cell.Count]cell.Epoch{}, err
+	}
+	return forced, nil
 }
 
 func (a archived) Now() time.Time { return a.node.Clock.Now() }

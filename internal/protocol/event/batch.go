@@ -135,6 +135,21 @@ func (b *Batch) Write(tx Tx, term Term, unixMicro int64) error {
 	return b.keepFromSweep(tx)
 }
 
+// NoteForce comes last in a restore of a cell that had been forced. branch was then its Term's. A force
+// leaves no trace until the next event, so this begins its branch, unless the restored rows have that.
+func NoteForce(tx Tx, e *kv.Events, branch uint32, unixMicro int64) error {
+	var h head
+	key := []byte{e.Progress}
+	if found, err := get(tx, key, h.code); err != nil || !found || h.branch == branch {
+		return err
+	}
+	if err := h.beginBranch(tx, e, Term{Branch: branch, Forced: true}, uint64(unixMicro)); err != nil {
+		return err
+	}
+	tx.Set(key, encode(h.code))
+	return nil
+}
+
 func (h *head) beginBranch(tx Tx, e *kv.Events, term Term, firstEntry uint64) error {
 	var all branches
 	key := []byte{e.Progress, branched}

@@ -260,8 +260,37 @@ func TestAPositionFromAnotherLifeOfTheSameTermGoesBackToTheStart(t *testing.T) {
 func TestAForceThatRevivesAnEntryWithdrawsToBeforeIt(t *testing.T) { reviveEntry(t, true) }
 
 func TestARestoreOfAForcedCellWithNoEventSinceWithdrawsToBeforeWhatWasRevived(t *testing.T) {
-	if !knownbug.Shows(t, `after the withdrawal come only`) {
-		reviveEntry(t, false)
+	reviveEntry(t, false)
+}
+
+func TestARestoreToBeforeAForceWithdrawsWhatThatRevivedToTheStart(t *testing.T) {
+	r := begun(t)
+	r.write("la=1")
+	standby := maps.Clone(r.Memory)
+	r.write("lb=committed")
+	cut := r.Memory
+	r.Memory = standby
+	r.write("lb=dropped")
+	r.write("lc=dropped")
+	r.term.Branch, r.term.Forced = 6, true
+	lost := r.expect(Position{Stage: Start}, "la=1", "lb=dropped", "lc=dropped")
+	r.Memory, r.term.Branch, r.term.Forced = cut, 7, false
+	_, page := r.read(r, lost, 5)
+	r.expect(page.Next, "la=1", "lb=committed")
+}
+
+func TestARestoreOfACellWithEventsSinceItsForceWithdrawsOnlyToTheCut(t *testing.T) {
+	r := begun(t)
+	r.write("la=1")
+	r.term.Branch, r.term.Forced = 6, true
+	r.write("lb=2")
+	kept, cut := r.expect(Position{Stage: Start}, "la=1", "lb=2"), maps.Clone(r.Memory)
+	r.write("lc=3")
+	lost := r.expect(kept, "lc=3")
+	r.Memory, r.term.Branch, r.term.Forced = cut, 7, false
+	r.must(NoteForce(r, r.schema.Events, 6, 1))
+	if _, page := r.read(r, lost, 5); page.Next != kept {
+		t.Errorf("it goes back to %+v, and not to %+v", page.Next, kept)
 	}
 }
 
@@ -276,6 +305,9 @@ func reviveEntry(t *testing.T, forced bool) {
 	r.Memory = standby
 	r.write("lb=dropped")
 	r.term.Branch, r.term.Forced = 7, forced
+	if !forced {
+		r.must(NoteForce(r, r.schema.Events, 6, 1))
+	}
 	for range 2 { // The second time, the branch has been written.
 		_, page := r.read(r, lost, 5)
 		if rows, _ := r.read(r, page.Next, 5); !slices.Contains(rows, "lb=dropped") {

@@ -85,7 +85,7 @@ func (r *reader) withdraw(to Position) { r.page = Page{Next: to, Verdict: Withdr
 func (r *reader) positionAt(row uint64, sum uint32) Position {
 	p := Position{Stage: Newer, Row: row, Sum: sum}
 	for _, b := range r.branches {
-		if b.rows < row {
+		if b.rows < row || b.forced { // A force may have revived any row before it.
 			p.Branch = b.name
 		}
 	}

@@ -98,6 +98,8 @@ type Head struct {
 	Digest uint64
 	// Generation rises when a home finds that the log is of another history than its own.
 	Generation uint64
+	// Forced is the epoch of the cell's latest force, as the store knew it once it had applied Last. It is zero before the cluster's version 2.
+	Forced cell.Epoch
 }
 
 // Snapshot describes a cell's whole state in the archive.
@@ -172,6 +174,8 @@ type Restore struct {
 	Loaded  uint64
 	Changes []byte
 	Origin  cell.Mark
+	// ForcedBranch, in a RestoreOpen of a cell that had been forced, names the branch of its events since then.
+	ForcedBranch uint32
 }
 
 func (*BackupOrder) kind() kind  { return kindBackupOrder }
@@ -237,6 +241,7 @@ func CodeHead(c *codec.Coder, h *Head) {
 	codec.Uint(c, &h.LogBytes)
 	codec.Uint(c, &h.Digest)
 	codec.Uint(c, &h.Generation)
+	codec.Uint(c, &h.Forced)
 }
 
 func codeSnapshot(c *codec.Coder, s *Snapshot) {
@@ -260,4 +265,5 @@ func (m *Restore) code(c *codec.Coder) {
 	codec.Uint(c, &m.Loaded)
 	codec.Bytes(c, &m.Changes)
 	cell.CodeMark(c, &m.Origin)
+	codec.Uint(c, &m.ForcedBranch)
 }

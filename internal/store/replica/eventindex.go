@@ -50,18 +50,38 @@ func (t *indexTx) Set(key, value []byte) {
 // eventTerm takes the cell's origin.
 func (c *Copy) eventTerm(origin cell.Mark) event.Term {
 	term := event.Term{MayBegin: c.host.ClusterVersion() >= version.V2, WasEmpty: c.home != nil && c.home.indexing.wasEmpty}
-	forced := c.record.LastForce().Epoch
-	if c.record.ForcedPlan() { // Its early writes commit only if it is promoted.
-		forced = c.record.Forced
-	}
-	term.Forced = forced != 0
-	if term.Forced || origin != (cell.Mark{}) {
-		w := codec.Writer(make([]byte, 0, 32))
-		codec.Uint(&w, &forced)
-		cell.CodeMark(&w, &origin)
-		term.Branch = max(uint32(xxhash.Sum64(w.Buffer())), 1)
-	}
+	term.Branch, term.Forced = EventBranch(c.forced(), origin), c.forced() != 0
 	return term
+}
+
+// forced returns the epoch of the latest force on which the copy's log may rest, or zero.
+func (c *Copy) forced() cell.Epoch {
+	if c.record.ForcedPlan() { // Its early writes commit only if it is promoted.
+		return c.record.Forced
+	}
+	return c.record.LastForce().Epoch
+}
+
+// Forced is that epoch for one of the group's copies.
+func (g *Group) Forced(id cell.ID) cell.Epoch { return g.copies[id].forced() }
+
+// EventBranch returns the Branch of an event.Term, from a cell's latest force and its origin.
+func EventBranch(forced cell.Epoch, origin cell.Mark) uint32 {
+	if forced == 0 && origin == (cell.Mark{}) {
+		return 0
+	}
+	w := codec.Writer(make([]byte, 0, 32))
+	codec.Uint(&w, &forced)
+	cell.CodeMark(&w, &origin)
+	return max(uint32(xxhash.Sum64(w.Buffer())), 1)
+}
+
+// noteRestoredForce takes the ForcedBranch of the step that opens a restored cell.
+func (h *home) noteRestoredForce(branch uint32, at Stamp) {
+	if branch != 0 && h.schema.Events != nil {
+		err := event.NoteForce((*indexTx)(&h.tx), h.schema.Events, branch, at.UnixMicro)
+		h.tx.err = cmp.Or(h.tx.err, err)
+	}
 }
 
 // restartIndexing goes with each opening of the machine. A restore may have brought earlier rows.

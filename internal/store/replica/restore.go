@@ -63,7 +63,7 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 		h.discard(err)
 		return
 	}
-	h.begin()
+	at := h.begin()
 	if value := next.encode(); !bytes.Equal(value, h.meta.encode()) {
 		h.tx.Put(metaKey, value)
 		if key, _, _ := changes.Cut(); period.IsKey(key) {
@@ -71,6 +71,7 @@ func (h *home) restore(from msg.Addr, r *msg.Restore) {
 		} else {
 			h.restoreRows(changes, r.Step == msg.RestoreLoad && r.Loaded == 0)
 		}
+		h.noteRestoredForce(r.ForcedBranch, at)
 	}
 	h.appendEntry()
 	if h.deposed() {
