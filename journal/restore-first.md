@@ -20,6 +20,10 @@ Both lie in a segment's folder, with the volume's objects as its parts. So the c
 A volume is finished only after its segment has passed an audit, and each object is audited in memory, which makes its fingerprints a second time. Only the leader reads it back.
 The places are mended from these copies too. A volume that is lost from all places before a snapshot has copied it cannot be: its cell takes no more snapshots, and its rows are still in the last one and the log.
 
+**A new backup keeps a stub** of such a volume, since it would otherwise never get a cut. To list the volume as lacking would not do: a restored cell could not tell its keys from new ones, and so could not open.
+Keeping the index's files would have needed a second way to restore. A stub is an ordinary volume with the lost one's sums, no rows, and fingerprints from the store's index. That has dropped those which later volumes remove, so they are read back from those.
+It has an id of its own, or its cipher would use the lost one's nonces again. No stub follows a cut that has the rows, which would then expire.
+
 **With keys,** objects that have rows are encrypted under a random salt, and the checksum covers the result. So audits and packs need no key, and a wrong key is never taken for damage.
 Manifests stay plain, since after a power cut every cell waits until a member has read one. A volume's objects are read by range, and may be older than the keys, so those go under AES-CTR. The volume's hashes show any change.
 
@@ -88,6 +92,5 @@ Leaving the spares' flushes for later was undone: once callers came, spares stay
 
 - **Accounts still go through the log,** as does the log since the snapshots, which is up to 16 MiB for each cell. Where those are a tenth of the rows, no restore can be twenty times as fast.
 - Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
-- A volume that every place has lost keeps a new backup from its first cut, since no snapshot of that cell can be whole.
 - An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
 - A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.

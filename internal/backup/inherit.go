@@ -43,6 +43,8 @@ type inheritance struct {
 	bytes, otherBytes int64
 	// folders has where they lie.
 	folders []string
+	// stubs counts the volumes whose rows were lost before the backup began.
+	stubs int
 }
 
 // planInheritance settles which volumes each cell inherits, and with that the restore's source.
@@ -72,6 +74,13 @@ func (r *Restore) planInheritance(ctx context.Context, reader *archive.Reader) e
 		} else if err != nil {
 			return err
 		}
+	}
+	if id := slices.IndexFunc(r.inherits[:], func(h inheritance) bool { return h.stubs > 0 }); id >= 0 {
+		lack := fmt.Sprintf("some cold history, as of cell %d, was lost before this backup began", id)
+		if !inherits {
+			return errors.New(lack + ", so only a restore that serves first can take it; nothing was changed")
+		}
+		r.Note(lack + ": requests for it will fail, as they did")
 	}
 	if inherits {
 		r.source += inheritsSuffix
@@ -146,6 +155,9 @@ func (r *Restore) readInheritance(ctx context.Context, reader *archive.Reader, i
 	}
 	for _, v := range volumes {
 		h.bytes += v.Bytes
+		if v.IsStub() {
+			h.stubs++
+		}
 	}
 	volumes = volumes[:countInherited(id, h.Keying, volumes)]
 	var digests integrity.Digests
@@ -179,7 +191,7 @@ func countInherited(id cell.ID, k *period.Keying, volumes []*cold.Volume) int {
 		return 0
 	}
 	n := len(volumes)
-	for room := int64(loadedBytes); n > 0 && volumes[n-1].Bytes <= room; n-- {
+	for room := int64(loadedBytes); n > 0 && volumes[n-1].Bytes <= room && !volumes[n-1].IsStub(); n-- {
 		room -= volumes[n-1].Bytes
 	}
 	if n > 0 && slices.ContainsFunc(volumes[n:], (*cold.Volume).Replaces) {

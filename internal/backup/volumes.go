@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	copiesAtOnce = 4
 	// copyEachMiB is about the work of hashing and encrypting so much, for a snapshot's rests.
 	copyEachMiB = 2 * time.Millisecond
+	// indexStep is about the work between two rests, as the index of cold keys is read.
+	indexStep = time.Millisecond / 4
 )
 
 // labelOf stands for a keying, so that no snapshot lists a volume whose fingerprints its cell could not use.
@@ -89,14 +92,15 @@ func (s *sealedRows) uploadVolume(ctx context.Context, g *segment.Segment) (*arc
 }
 
 // copyVolumes returns the archive's own copy of each volume that the view has adopted, and makes those that are not among held.
-// So no cut needs a place of the cluster's history.
-func (s *sealedRows) copyVolumes(ctx context.Context, h *cold.History, held []archive.Segment) ([]archive.Segment, error) {
+// So no cut needs a place of the cluster's history. One that every place has lost may get a stub.
+func (s *sealedRows) copyVolumes(whole context.Context, h *cold.History, held []archive.Segment) ([]archive.Segment, error) {
 	byLabel := map[string]archive.Segment{}
 	for _, g := range slices.Backward(held) {
 		byLabel[g.Label()] = g
 	}
 	copies := make([]archive.Segment, len(h.Volumes()))
-	all, ctx := errgroup.WithContext(ctx)
+	stubbed := make([]bool, len(copies))
+	all, ctx := errgroup.WithContext(whole)
 	all.SetLimit(copiesAtOnce)
 	for i, v := range h.Volumes() {
 		label := labelOfCopy(v)
@@ -109,18 +113,54 @@ func (s *sealedRows) copyVolumes(ctx context.Context, h *cold.History, held []ar
 			if err != nil {
 				return err
 			}
-			err = h.CopyVolume(ctx, v, func(number int, stored []byte) error {
-				if err := s.archive.PutVolumeObject(ctx, g, number, stored); err != nil {
-					return err
-				}
-				return s.rest(copyEachMiB * time.Duration(len(stored)) >> 20)
-			})
-			if err == nil {
+			err = h.CopyVolume(ctx, v, s.putInto(ctx, g))
+			if errors.Is(err, cold.ErrDamaged) {
+				stubbed[i], err = true, s.mayLack(ctx, v, err)
+			} else if err == nil {
 				err = s.archive.FinishVolume(ctx, g, v)
 			}
 			copies[i] = *g
 			return err
 		})
 	}
-	return copies, all.Wait()
+	err := all.Wait()
+	for i := 0; i < len(copies) && err == nil; i++ {
+		if stubbed[i] {
+			copies[i], err = s.uploadStub(whole, h, i, stubbed)
+		}
+	}
+	return copies, err
+}
+
+func (s *sealedRows) putInto(ctx context.Context, g *archive.Segment) cold.PutObject {
+	return func(number int, stored []byte) error {
+		if err := s.archive.PutVolumeObject(ctx, g, number, stored); err != nil {
+			return err
+		}
+		return s.rest(copyEachMiB * time.Duration(len(stored)) >> 20)
+	}
+}
+
+// labelOfStub is never looked for among the segments that a snapshot may reuse. So each tries the volume again, which may have been put back.
+func labelOfStub(v *cold.Volume) string { return labelOfCopy(v) + "00" }
+
+// mayLack returns a volume's loss, unless no cut has its rows either. A cut that does must not be followed by one that lets them expire.
+func (s *sealedRows) mayLack(ctx context.Context, v *cold.Volume, loss error) error {
+	l, err := s.archive.NewestSegments(ctx, s.head.Cell)
+	if err != nil || l == nil || slices.ContainsFunc(l.Segments, func(g archive.Segment) bool { return g.Label() == labelOfStub(v) }) {
+		return err
+	}
+	return loss
+}
+
+func (s *sealedRows) uploadStub(ctx context.Context, h *cold.History, at int, stubbed []bool) (archive.Segment, error) {
+	g, err := s.archive.NewVolume(s.head.Cell, s.head.Seq, segment.Name{}, labelOfStub(h.Volumes()[at]))
+	if err != nil {
+		return archive.Segment{}, err
+	}
+	stub, err := h.BuildStub(ctx, s.putInto(ctx, g), at, stubbed, func() error { return s.rest(indexStep) })
+	if err == nil {
+		err = s.archive.FinishVolume(ctx, g, stub)
+	}
+	return *g, err
 }

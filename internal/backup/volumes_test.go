@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,10 +16,10 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -167,21 +168,50 @@ func contains(folder, text string) (found bool) {
 	return found
 }
 
+// losePlace returns what puts its volumes back.
+func (h *sealingHome) losePlace() (undo func()) {
+	volumes := filepath.Join(h.place, "000")
+	must(0, os.Rename(volumes, h.place+".lost"))
+	return func() { must(0, os.Rename(h.place+".lost", volumes)) }
+}
+
 func TestAVolumeThatEveryPlaceHasLostStopsNoNewBackup(t *testing.T) {
-	if knownbug.Shows(t, `the cell has no snapshot`) {
-		return
-	}
 	coldTest(t, func(b *bench) {
 		h := b.newSealingHome(100)
 		b.post(300)
 		h.goCold()
-		for _, object := range must(filepath.Glob(filepath.Join(h.place, "000/*/*"))) {
-			must(0, os.Remove(object))
-		}
+		putBack := h.losePlace()
 		b.post(10)
 		b.rounds(20)
 		if len(b.head.Snapshots) == 0 {
 			t.Fatal("the cell has no snapshot, which holds back every cut:", b.told.Delay)
+		}
+		for range 2 {
+			b.makeDue()
+			b.rounds(3)
+			m, _ := archive.ManifestOf(slices.Repeat([]msg.Head{b.head}, cell.Count))
+			must(0, b.archive.PutManifest(b.Context(), m))
+			if err := readAll(b.Context(), b.archive, m); !errors.Is(err, archive.ErrDamaged) || b.told.Delay != "" {
+				t.Fatalf("reading every row gives %v, and the store says %q", err, b.told.Delay)
+			}
+		}
+		putBack()
+		b.renew()
+	})
+}
+
+func TestNoSnapshotGivesUpRowsThatOnlyTheBackupHas(t *testing.T) {
+	coldTest(t, func(b *bench) {
+		h := b.newSealingHome(100)
+		b.post(300)
+		m := b.renew()
+		must(0, b.archive.PutManifest(b.Context(), m))
+		h.goCold()
+		h.losePlace()
+		b.makeDue()
+		b.rounds(5)
+		if s := b.head.Snapshots; s[len(s)-1].Name != m.Snapshot(0).Name || !strings.Contains(b.told.Delay, "damaged") {
+			t.Errorf("it has %+v, and says %q", s, b.told.Delay)
 		}
 	})
 }

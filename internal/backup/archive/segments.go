@@ -221,6 +221,18 @@ func (a *Archive) Reusable(ctx context.Context, h *msg.Head) (listed, since []Se
 	return listed, since, nil
 }
 
+// NewestSegments returns those of a cell's last snapshot in the newest cut, or nil if the archive has never had a cut.
+func (a *Archive) NewestSegments(ctx context.Context, id cell.ID) (*SegmentList, error) {
+	end, newest, err := a.End(ctx)
+	if err != nil || end == 0 {
+		return nil, err
+	} else if newest == nil {
+		return new(SegmentList), nil
+	}
+	snapshots := newest.Heads[id].Snapshots
+	return a.getSegmentList(ctx, &snapshots[len(snapshots)-1])
+}
+
 // wholeSegments lists those of a cell that have all their parts, and are not known to be damaged.
 func (a *Archive) wholeSegments(ctx context.Context, id cell.ID) (whole []Segment, err error) {
 	names, err := a.sorted(ctx, listing{folder: a.segments(id)})

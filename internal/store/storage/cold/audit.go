@@ -17,7 +17,7 @@ func (c *Config) AuditVolume(ctx context.Context, v *Volume, rest func() error) 
 		return 0, err
 	}
 	_, mended, err = a.mend(ctx, part{object: v.manifest})
-	whole, size := true, int64(v.manifest.size)
+	whole, size := !v.IsStub(), int64(v.manifest.size)
 	for i := range a.parts {
 		p := &a.parts[i]
 		stored, written, failure := a.mend(ctx, *p)
@@ -32,6 +32,9 @@ func (c *Config) AuditVolume(ctx context.Context, v *Volume, rest func() error) 
 		if ended := rest(); ended != nil {
 			return mended, ended
 		}
+	}
+	if err == nil && v.IsStub() {
+		err = v.lostRows()
 	}
 	if t := a.tally; whole && (!t.sameOwn(&v.sums) || t.carried != v.carried || t.removed != v.removed || size != v.Bytes) {
 		err = a.named(errMalformed)

@@ -88,6 +88,11 @@ type Objects struct {
 
 // Rows visits the volume's own rows that have a prefix, deletes included, in order of key or backwards.
 func (o Objects) Rows(prefix []byte, backwards bool, visit func(key, value []byte) error) error {
+	if v := o.Volume; v.IsStub() && slices.ContainsFunc(v.Tables, func(t Table) bool { return len(prefix) == 0 || t.Table == prefix[0] }) {
+		return v.lostRows()
+	} else if v.IsStub() {
+		return nil
+	}
 	r, err := (&Config{Keys: o.Keys}).newReader(o.Volume)
 	if err != nil {
 		return err

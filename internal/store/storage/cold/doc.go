@@ -25,6 +25,8 @@
 // Each block is compressed with Zstandard. It is then encrypted if there is a key, with a cipher of the folder's own,
 // and the object's number [4] and the block's offset [8] as nonce. Hashes are of the bytes as stored.
 //
+// A stub stands for a volume that is lost. Its parts have no rows, and a directory of one byte.
+//
 // So a chain of hashes leads from the log to every row, and a read gives that row or an error. A copy keeps each volume's manifest and
 // directories in one local file, to spare two reads. That is only a cache.
 //

@@ -2,7 +2,6 @@ package cold
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -165,17 +164,7 @@ func (h *History) Adopt(ctx context.Context, v *Volume, own Rows, rest func() er
 	}
 	number := uint32(len(h.volumes) + 1)
 	x, err := h.index.With(v.indexDigest(number), rest, func(add func(index.Entry) error) error {
-		for i := range r.parts {
-			p := &r.parts[i]
-			plain, err := r.fetch(ctx, p.number, p.object, p.fingerprints)
-			if err != nil {
-				return err
-			}
-			if err := errors.Join(eachEntry(plain[0], number, add), rest()); err != nil {
-				return err
-			}
-		}
-		return nil
+		return r.eachEntry(ctx, number, rest, add)
 	})
 	if err != nil {
 		return nil, err

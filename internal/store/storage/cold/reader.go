@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 )
 
 // Blocks that are this close are fetched in one read, with those between them. That costs less than another call.
@@ -107,6 +109,9 @@ type stretch struct {
 // plan visits the stretches that have the rows of some spans, which are in order, until visit returns false.
 // Each is of one block, or of at most maxBytes.
 func (r *reader) plan(ctx context.Context, spans []span, maxBytes int, visit func(stretch) bool) error {
+	if r.volume.IsStub() {
+		return r.volume.lostRows()
+	}
 	for i := 0; i < len(r.parts) && len(spans) > 0; i++ {
 		p := &r.parts[i]
 		if bytes.Compare(p.end, spans[0].from) <= 0 {
@@ -155,4 +160,19 @@ func (r *reader) readRows(ctx context.Context, s stretch, cached bool, visit fun
 		err = r.named(eachRow(plain[i], visit))
 	}
 	return err
+}
+
+// eachEntry visits what the volume adds to an index, in which it gets a number.
+func (r *reader) eachEntry(ctx context.Context, number uint32, rest func() error, visit func(index.Entry) error) error {
+	for i := range r.parts {
+		p := &r.parts[i]
+		plain, err := r.fetch(ctx, p.number, p.object, p.fingerprints)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(eachEntry(plain[0], number, visit), rest()); err != nil {
+			return err
+		}
+	}
+	return nil
 }

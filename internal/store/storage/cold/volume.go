@@ -2,6 +2,7 @@ package cold
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,7 +15,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 )
 
-const formatVersion = 1
+// A stub has stubVersion, and one more field.
+const formatVersion, stubVersion = 1, 2
 
 var errOrder = errors.New("the rows are not in order of key")
 
@@ -27,6 +29,8 @@ type Volume struct {
 	cell cell.ID
 	id   [16]byte
 	key  uint64
+	// stubOf is the id of the lost volume for which this one stands, if any. See stub.go.
+	stubOf [16]byte
 	// The manifest is one object, and has one block.
 	manifest      object
 	manifestBlock hash
@@ -64,8 +68,14 @@ type Table struct {
 // Code gives its layout.
 func (v *Volume) Code(c *codec.Coder) {
 	version := uint8(formatVersion)
+	if v.IsStub() {
+		version = stubVersion
+	}
 	codec.Uint(c, &version)
-	if version != formatVersion {
+	if version == stubVersion {
+		codeArray(c, v.stubOf[:])
+	}
+	if version != formatVersion && !v.IsStub() {
 		c.Fail()
 	}
 	codec.Uint(c, &v.cell)
@@ -158,8 +168,12 @@ func lineage(volumes []*Volume) (sum uint64) {
 }
 
 func (v *Volume) extend(lineage uint64) uint64 {
-	return xxhash.Sum64(byteOrder.AppendUint64(v.id[:], lineage)) | 1
+	id := v.lineageID()
+	return xxhash.Sum64(byteOrder.AppendUint64(id[:], lineage)) | 1
 }
+
+// lineageID is the id by which later volumes know this one.
+func (v *Volume) lineageID() [16]byte { return cmp.Or(v.stubOf, v.id) }
 
 // sameOwn compares all that does not depend on what was carried.
 func (s *sums) sameOwn(o *sums) bool {

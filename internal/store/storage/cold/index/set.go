@@ -122,6 +122,33 @@ func (s *Set) Find(f Fingerprint) (volumes []uint32, err error) {
 	return volumes, nil
 }
 
+// Each visits the fingerprints that lead to a volume. They are known to be right only once it has returned nil.
+func (s *Set) Each(volume uint32, rest func() error, visit func(Fingerprint) error) error {
+	var last Fingerprint
+	var net int
+	var failure error
+	flush := func() {
+		if net < 0 {
+			failure = errRemoval
+		}
+		for ; net > 0 && failure == nil; net-- {
+			failure = visit(last)
+		}
+	}
+	err := inOrder(s.runs, func() error { return cmp.Or(failure, rest()) }, func(e Entry) {
+		if e.Volume != volume {
+			return
+		} else if e.Fingerprint != last {
+			flush()
+		}
+		last, net = e.Fingerprint, net+e.sign()
+	})
+	if err == nil {
+		flush()
+	}
+	return cmp.Or(err, failure)
+}
+
 // With durably adds the next volume. Its entries, which fill adds in any order, must have this digest.
 func (s *Set) With(digest uint64, rest func() error, fill func(add func(Entry) error) error) (*Set, error) {
 	return s.withLimit(spillEntries, digest, rest, fill)
