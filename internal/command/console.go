@@ -25,6 +25,7 @@ type console struct {
 	cmd           *cobra.Command
 	regions       cell.Regions
 	config        *config.Cluster
+	configPath    string
 	out, progress io.Writer
 	json          bool
 }
@@ -45,6 +46,7 @@ func operatorCommand(cmd *cobra.Command, run func(context.Context, *console, []s
 		}
 		defer c.Close()
 		c.config = cfg
+		c.configPath, _ = cluster.path() // Load has checked the flags.
 		c.regions, c.out, c.progress = cfg.Topology().Regions, cmd.OutOrStdout(), adviceWriter{cmd, cmd.ErrOrStderr()}
 		return run(cmd.Context(), c, args)
 	}

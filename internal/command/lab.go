@@ -19,7 +19,7 @@ type labCommands struct{ dir string }
 func labCommand() *cobra.Command {
 	c := new(labCommands)
 	cmd := commandGroup("lab", "Run a cluster on this machine, and break it",
-		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.proxy(), c.moveMember(),
+		c.up(), c.info(), c.cut(), c.degrade(), c.limit(), c.push(), c.proxy(), c.moveMember(), c.restart(),
 		c.onSite("add-site", "f", "Start one more site, which takes cells after `site add`", (*lab.Lab).AddSite),
 		c.onSite("remove-site", "c", "End a site that has no member, after `site drain` and `site retire`", (*lab.Lab).RemoveSite),
 		c.whole("down", "Stop the lab, keeping its data", (*lab.Lab).Down),
@@ -80,6 +80,16 @@ func (c *labCommands) onNodes(name, short string, act func(*lab.Lab, string) err
 func (c *labCommands) onSite(name, example, short string, act func(*lab.Lab, context.Context, string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: name + " SITE", Short: short, Example: fmt.Sprintf("  cellgate lab %s %s --dir /tmp/lab", name, example)}
 	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return act(l, cmd.Context(), args[0]) })
+}
+
+func (c *labCommands) restart() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "restart NODE|SITE", Short: "Stop a node or a site and start it again, perhaps on another program",
+		Example: `  cellgate lab restart store-b1 --dir /tmp/lab
+  cellgate rollout --run 'cellgate lab restart $CELLGATE_NODE --program ./new --dir /tmp/lab' --dir /tmp/lab`,
+	}
+	program := cmd.Flags().String("program", "", "run the program in this `file`, until the next \"lab up\"")
+	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return l.Restart(args[0], *program) })
 }
 
 func (c *labCommands) moveMember() *cobra.Command {

@@ -1,6 +1,9 @@
 package admin
 
 import (
+	"context"
+	"fmt"
+	"net/http"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -30,6 +33,14 @@ type Flow struct {
 	Answered      float64 `json:"answered"`
 	Failed        float64 `json:"failed"`
 	SlowestMillis int64   `json:"slowest_ms"`
+}
+
+// Traffic returns a member's samples that are later than a time.
+func (c *Client) Traffic(ctx context.Context, member string, after time.Time) (*Traffic, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answer := new(Traffic)
+	return answer, c.call(ctx, member, http.MethodGet, fmt.Sprint("/v1/traffic?after=", max(after.UnixMilli(), 0)), nil, answer)
 }
 
 // Members is the answer to GET /v1/members.

@@ -84,19 +84,23 @@ func (l *Lab) install(program string) (err error) {
 			return err
 		}
 	}
+	return copyProgram(program, l.Binary())
+}
+
+func copyProgram(program, to string) error {
 	source, err := os.Open(program)
 	if err != nil {
 		return fmt.Errorf("copy the program: %w", err)
 	}
 	defer func() { _ = source.Close() }()
-	if err := os.MkdirAll(filepath.Dir(l.Binary()), folderMode); err != nil {
+	if err := os.MkdirAll(filepath.Dir(to), folderMode); err != nil {
 		return err
 	}
 	// A child forked meanwhile would hold the copy open for writing, and nothing
 	// could run it until that child let go.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	return replaceFile(l.Binary(), folderMode, func(w io.Writer) error {
+	return replaceFile(to, folderMode, func(w io.Writer) error {
 		_, err := io.Copy(w, source)
 		return err
 	})

@@ -111,6 +111,9 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 			args = append(args, l.storeFlags...)
 		}
 		cmd := l.command(l.threads(n.Role), args...)
+		if _, err := os.Stat(l.ownProgram(n)); err == nil {
+			cmd.Path = l.ownProgram(n)
+		}
 		if os.Getenv("GOMEMLIMIT") == "" {
 			cmd.Env = append(cmd.Env, fmt.Sprint("GOMEMLIMIT=", node.HeapBytes(min(nodeMemoryBytes, node.MemoryBytes()))))
 		}

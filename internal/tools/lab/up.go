@@ -80,7 +80,7 @@ func (l *Lab) start(ctx context.Context, options Options) error {
 	if err := l.prepare(options, ports); err != nil {
 		return err
 	}
-	if err := l.install(options.Binary); err != nil {
+	if err := errors.Join(l.install(options.Binary), os.RemoveAll(l.ownPrograms())); err != nil {
 		return err
 	}
 	if err := l.alive().signal(unix.SIGCONT); err != nil {

@@ -150,7 +150,7 @@ func (d *draft) redirected() []cell.ID {
 		target, stops := d.next.Target(d.Topology, r.Cell), d.placement.Itinerary(r)
 		// Asking again for what is under way lists what is left of it.
 		asked := target != d.Target(r.Cell) || d.State.Asked(r.Cell) != "" && d.Cell == nil ||
-			d.Op == OpRebalance || d.Cell != nil && *d.Cell == r.Cell || slices.ContainsFunc(stops, d.vacates)
+			d.Op == OpRebalance || d.Cell != nil && *d.Cell == r.Cell || slices.ContainsFunc(stops, d.vacates) || d.recalls(target)
 		if asked && slices.ContainsFunc(stops, func(p place.Placement) bool { return p != target }) || d.stranded(r) || d.resizes(r) {
 			ids = append(ids, r.Cell)
 		}
@@ -165,6 +165,11 @@ func (d *draft) vacates(p place.Placement) bool {
 		return d.namesAny(p)
 	}
 	return d.Op == OpEvacuate && (d.Topology.SiteNameOf(p.Home) == d.Site || d.Topology.SiteNameOf(p.Standby) == d.Site)
+}
+
+// recalls reports whether the change asks for the cells of a pair's site, which then fail back at an operator's pace.
+func (d *draft) recalls(p place.Placement) bool {
+	return d.Op == OpRestore && d.placement.AllUp(p) && (d.Topology.SiteNameOf(p.Home) == d.Site || d.Topology.SiteNameOf(p.Standby) == d.Site)
 }
 
 // resizes reports whether the change takes a cell's second standby away, or gives it back, though its placement may stay as it is.

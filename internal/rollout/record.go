@@ -1,0 +1,94 @@
+package rollout
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/sys/filelock"
+)
+
+// step is how far a node has got. One that has none is on the old program.
+type step string
+
+const (
+	// begun is saved before the command starts, so the node may be on either program, or stopped.
+	begun step = "begun"
+	ran   step = "ran"
+	// passed says that its wave has been watched, and did well.
+	passed step = "passed"
+)
+
+// record is what a rollout needs to go on after an interruption. Each field is saved before the change that it tells of.
+type record struct {
+	// Owner is the name under which it asks for changes, by which it knows its own holds.
+	Owner   string          `json:"owner"`
+	Command string          `json:"command"`
+	Steps   map[string]step `json:"steps"`
+	Trial   canary          `json:"canary"`
+	// Usual is the share of requests that failed before it began.
+	Usual float64 `json:"usual_failed_share"`
+	// Failure says why it has stopped, and Suspects names the nodes that showed it.
+	Failure  string   `json:"failure,omitempty"`
+	Suspects []string `json:"suspects,omitempty"`
+	// Evacuated is the site of suspects that could not be undone.
+	Evacuated string `json:"evacuated,omitempty"`
+	// Pinned counts the canary cells that its moves have pinned.
+	Pinned int `json:"pinned,omitempty"`
+
+	path string
+	lock io.Closer
+	// finished says that nothing is left to go on with.
+	finished bool
+}
+
+// openRecord locks and reads the record at a path, or begins one.
+func openRecord(path, by string) (*record, error) {
+	lock, err := filelock.Try(path+".lock", os.O_CREATE)
+	if errors.Is(err, filelock.ErrHeld) {
+		return nil, fmt.Errorf("%w, and has %s open", ErrBusy, path)
+	} else if err != nil {
+		return nil, fmt.Errorf("%w; give --record a path that can be written", err)
+	}
+	r := &record{Owner: fmt.Sprintf("%s%s by %s", ownerPrefix, rand.Text()[:6], by), Steps: map[string]step{}, path: path, lock: lock}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = r.save()
+	} else if err == nil {
+		err = json.Unmarshal(text, r)
+	}
+	if err == nil && r.Steps == nil {
+		err = errors.New("it has no steps")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("the record %s: %w", path, err), lock.Close())
+	}
+	return r, nil
+}
+
+func (r *record) save() error {
+	text, err := json.MarshalIndent(r, "", " ")
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(r.path, text, 0o600)
+}
+
+// close removes a record that has nothing to go on with.
+func (r *record) close() (err error) {
+	if r.finished || r.Command == "" {
+		err = os.Remove(r.path)
+	}
+	return errors.Join(err, r.lock.Close())
+}
+
+func (r *record) mark(w wave, s step) {
+	for _, n := range w {
+		r.Steps[n.Name] = s
+	}
+}

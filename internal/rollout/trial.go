@@ -1,0 +1,239 @@
+package rollout
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+)
+
+const (
+	// The status may vouch for a store or a member that has gone for beatLag, and for a gateway or a router for reportLag.
+	beatLag, reportLag = 1500 * time.Millisecond, 4 * time.Second
+	// aftermath is how long requests may go on failing after a fault has ended, as they reach their deadlines.
+	aftermath = 5 * time.Second
+	// A wave that has had fewer than enoughRequests is watched for up to maxOvertime more.
+	enoughRequests, maxOvertime = 100, 20 * time.Second
+	// watching is what a trial waits for while nothing is wrong.
+	watching = "watching"
+)
+
+// programFindings are those that a program's bug can cause.
+var programFindings = []string{"messages_stalled", "timers_failing"}
+
+// trial watches a wave from the end of its commands until the next may go. What goes wrong meanwhile is held
+// against the new program, unless the cluster has a fault elsewhere: that stops the trial's clocks.
+type trial struct {
+	*rollout
+	yardstick
+	wave   wave
+	before *admin.Status
+	began  time.Time
+	// lookedAt is the time of the last look, and faultAt that of the last one to find a fault.
+	lookedAt, faultAt time.Time
+	// served is for how long the wave has been up since it was last absent, and away the reverse.
+	served, away time.Duration
+	// up has the nodes that were up at the last look, and fell those that have gone down once. The gateways count as one.
+	up, fell map[string]bool
+	// seconds has the traffic since the last fault, up to the time sampled. answered counts on through faults.
+	seconds  []admin.Flow
+	sampled  time.Time
+	answered float64
+}
+
+func (r *rollout) newTrial(w wave, before *admin.Status) *trial {
+	peers := wave(r.Nodes).without(func(n config.Node) bool { return n.Role != w[0].Role })
+	return &trial{
+		rollout: r, yardstick: yardstick{r.Usual, float64(len(w)) / float64(len(peers))}, wave: w, before: before,
+		began: time.Now(), lookedAt: time.Now(), up: map[string]bool{}, fell: map[string]bool{},
+	}
+}
+
+// until judges the wave until check has nothing to wait for.
+func (t *trial) until(ctx context.Context, check func(*admin.Status) string) error {
+	return t.await(ctx, func(s *admin.Status) (string, error) {
+		waiting, err := t.judge(ctx, s)
+		if waiting == "" && err == nil {
+			waiting = check(s)
+		}
+		return waiting, err
+	})
+}
+
+// judge returns a *failure, or else what keeps the wave from being judged.
+func (t *trial) judge(ctx context.Context, s *admin.Status) (waiting string, err error) {
+	passed := time.Since(t.lookedAt)
+	t.lookedAt = time.Now()
+	if err := t.quarantined(s); err != nil {
+		return "", err
+	}
+	if time.Since(t.began) < t.wave.lag() {
+		return watching, nil
+	}
+	if err := t.crashed(s); err != nil {
+		return "", err
+	}
+	absent, fault := t.absent(s, t.wave), t.fault(s, t.wave)
+	if fault != "" || strained(s, t.wave) != "" {
+		t.faultAt, t.seconds = time.Now(), nil
+	}
+	switch {
+	case fault != "":
+		return fault, nil
+	case absent == "":
+		t.served, t.away = t.served+passed, 0
+	case t.away >= t.Timeout:
+		return "", &failure{fmt.Sprintf("after %v, %s", t.Timeout, absent), t.wave}
+	default:
+		t.served, t.away = 0, t.away+passed
+	}
+	if err := t.sample(ctx, s); err != nil {
+		return err.Error(), nil
+	}
+	if time.Since(t.faultAt) < aftermath {
+		return absent, nil
+	}
+	if sum, bad := t.condemns(t.seconds); bad {
+		return "", &failure{fmt.Sprintf("since the restart of %s, %.0f of %.0f requests have failed, where %.0f would be usual",
+			t.wave, sum.Failed, sum.Answered, t.usual*sum.Answered), t.wave}
+	}
+	for _, f := range s.Findings {
+		if slices.Contains(programFindings, f.Code) && !finds(t.before, f.Code) {
+			return "", &failure{fmt.Sprintf("since the restart of %s, %s", t.wave, f.Detail), t.wave}
+		}
+	}
+	return absent, nil
+}
+
+func (w wave) lag() time.Duration {
+	if w[0].Role.KeepsData() {
+		return beatLag
+	}
+	return reportLag
+}
+
+func finds(s *admin.Status, code string) bool {
+	return slices.ContainsFunc(s.Findings, func(f admin.Finding) bool { return f.Code == code })
+}
+
+// sample takes the seconds of traffic that have passed since the last look.
+func (t *trial) sample(ctx context.Context, s *admin.Status) error {
+	traffic, err := t.Cluster.Traffic(ctx, s.Member, t.sampled)
+	switch {
+	case err != nil:
+		return err
+	case t.sampled.IsZero():
+		t.sampled = traffic.Now
+	case len(traffic.Samples) > 0:
+		t.sampled = traffic.Samples[len(traffic.Samples)-1].Time
+		fresh := flows(traffic)
+		t.answered += total(fresh).Answered
+		if time.Since(t.faultAt) >= aftermath {
+			t.seconds = last(append(t.seconds, fresh...), usualSeconds)
+		}
+	}
+	return nil
+}
+
+// quarantined fails if a call has run away in the new program.
+func (t *trial) quarantined(s *admin.Status) error {
+	for _, call := range s.Quarantine.Calls {
+		known := slices.ContainsFunc(t.before.Quarantine.Calls, func(old admin.QuarantinedCall) bool { return old.ID == call.ID })
+		if !known && t.before.FromLeader() && t.Steps[call.Store] != "" {
+			return &failure{fmt.Sprintf("on %s, a call %s (%s)", call.Store, call.Cause, call.Call), t.blamed(call.Store)}
+		}
+	}
+	for _, request := range s.Quarantine.AtGateways {
+		if t.wave.is(cell.RoleGateway) && !slices.Contains(t.before.Quarantine.AtGateways, request) {
+			return &failure{"at a gateway, " + request, t.wave}
+		}
+	}
+	return nil
+}
+
+// crashed fails if a node on the new program goes down for a second time. Once may be its machine's fault.
+func (t *trial) crashed(s *admin.Status) error {
+	if !s.FromLeader() {
+		return nil
+	}
+	fallsAgain := func(name string, up bool) bool {
+		falls := t.up[name] && !up
+		again := falls && t.fell[name]
+		t.up[name], t.fell[name] = up, t.fell[name] || falls
+		return again
+	}
+	reachable := len(s.Links) == 0 && !slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return !site.Alive })
+	for _, n := range t.Nodes {
+		// Gateways and routers also go unheard, or cease to be ready, for others' faults.
+		telling := n.Role.KeepsData() && reachable || n.Role == cell.RoleRouter && t.fault(s, wave{n}) == ""
+		if t.Steps[n.Name] != "" && telling && fallsAgain(n.Name, isUp(s, n)) {
+			return &failure{n.Name + " has gone down twice on the new program", t.blamed(n.Name)}
+		}
+	}
+	if t.wave.is(cell.RoleGateway) && t.fault(s, t.wave) == "" && fallsAgain("gateways", t.absent(s, t.wave) == "") {
+		return &failure{"gateways have gone down twice since the restart of " + t.wave.String(), t.wave}
+	}
+	return nil
+}
+
+// blamed returns the wave if a node is in it, and otherwise just that node.
+func (t *trial) blamed(name string) wave {
+	if t.wave.has(name) {
+		return t.wave
+	}
+	return t.named([]string{name})
+}
+
+// isBack has nothing to add to what every look checks.
+func (t *trial) isBack(*admin.Status) string { return "" }
+
+// watch goes on for a time, and until the wave has had enough requests to be judged by.
+func (t *trial) watch(ctx context.Context, least time.Duration) error {
+	t.served, t.answered = 0, 0
+	err := t.until(ctx, func(*admin.Status) string {
+		few := t.answered > 0 && t.answered*t.part < enoughRequests && t.served < least+maxOvertime
+		if t.served < max(least, reportLag) || few || t.doubts(t.seconds) {
+			return watching
+		}
+		return ""
+	})
+	if err == nil && t.answered == 0 {
+		t.say("Warning: no requests came, so this shows only that the program runs.")
+	}
+	return err
+}
+
+// finish returns once the wave has its cells back, has done well with them, and the next may go.
+func (t *trial) finish(ctx context.Context) error {
+	hurried, settledAt := false, time.Time{}
+	return t.until(ctx, func(s *admin.Status) string {
+		hurried = hurried || t.hurry(ctx, s, t.wave)
+		unsafe := t.unsafe(s)
+		if unsafe != "" || settledAt.IsZero() {
+			settledAt = time.Now()
+		}
+		if t.doubts(t.seconds) || t.wave.is(cell.RoleGateway) && time.Since(settledAt) < beatLag {
+			return cmp.Or(unsafe, watching)
+		}
+		return unsafe
+	})
+}
+
+// hurry has a wave's cells come back at an operator's pace, in place of a failback's, once its stores have
+// caught up. It reports whether that is dealt with.
+func (r *rollout) hurry(ctx context.Context, s *admin.Status, w wave) bool {
+	if !w.is(cell.RoleStore) {
+		return true
+	}
+	site := w[0].SiteName
+	if site != r.Evacuated && slices.ContainsFunc(s.Sites, func(known admin.Site) bool { return known.Name == site && known.Evacuated }) {
+		return true // An operator has done that.
+	}
+	return !finds(s, "cells_unprotected") && r.ask(ctx, failover.Request{Op: failover.OpRestore, Site: site}) == nil
+}
