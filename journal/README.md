@@ -38,6 +38,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Pins](pins.md) | Keeping an old cluster from expiring what a restored one borrows. |
 | [Two changes to the backup that are not built](backup-next.md) | A keeper that is not Raft's leader, and partial cuts beside a lost cell. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
+| [Rollouts](rollout.md) | How a canary is confined with changes that every release knows, and where a restart's time went. |
 | [One version for the cluster](cluster-version.md) | How new formats wait for an operator, and why the version travels with the incarnation. |
 | [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
 
