@@ -42,6 +42,8 @@ type Stamp struct {
 	Age time.Duration
 	// Rewound says that the cell has been forced or restored at some time. It may then lack writes of which other cells have heard.
 	Rewound bool
+	// RewoundIn is the epoch of the last force or restore, or zero. What followed an entry of an earlier epoch may have been lost.
+	RewoundIn Epoch
 	// Restored is the position of the cut from which the cell was last restored, or zero. Entries up to there were made by the cluster before.
 	Restored Position
 	// Version is the latest that the home knows the cluster to have. Nothing that needs a later one may be written or sent.

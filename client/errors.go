@@ -27,6 +27,8 @@ const (
 	ErrForbidden          Code = "forbidden"
 	ErrAccountNotFound    Code = "account_not_found"
 	ErrTransferNotFound   Code = "transfer_not_found"
+	ErrPaymentNotFound    Code = "payment_not_found"
+	ErrNotAgreed          Code = "not_agreed"
 	ErrKeyNotFound        Code = "key_not_found"
 	ErrTooLarge           Code = "too_large"
 	ErrInsufficientFunds  Code = "insufficient_funds"

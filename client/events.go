@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Event is a row of the export's table "activity": an entry of a ledger, or a new status of a hold or an account.
+// Event is a row of the export's table "activity": an entry of a ledger, or a new status of a hold, a payment or an account.
 // Those have a Kind such as "hold_open" or "account_frozen", and no Version, Amount or Balance.
 type Event struct {
 	Account      string    `json:"account"`
@@ -40,6 +40,7 @@ type Event struct {
 	StatusChange uint64 `json:"status_change"`
 	Tenant       string `json:"tenant"`
 	Caller       string `json:"caller"`
+	Leg          int    `json:"leg"`
 }
 
 // Cursor is a place in the events. It never expires, and is good at any gateway.

@@ -19,10 +19,11 @@ const (
 type KeyResult struct {
 	Key    string    `json:"key"`
 	Status KeyStatus `json:"status"`
-	// If the write was Applied, one of these three is its first answer. A transfer's Entry is the debit.
-	Entry   Entry   `json:"entry,omitzero"`
-	Hold    Hold    `json:"hold,omitzero"`
-	Account Account `json:"account,omitzero"`
+	// If the write was Applied, one of these is its first answer. A transfer's Entry is the debit.
+	Entry   Entry    `json:"entry,omitzero"`
+	Hold    Hold     `json:"hold,omitzero"`
+	Account Account  `json:"account,omitzero"`
+	Payment *Payment `json:"payment,omitempty"`
 	// Code says why the write was Declined.
 	Code Code `json:"code,omitempty"`
 }

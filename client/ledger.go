@@ -48,6 +48,8 @@ type Entry struct {
 	RefundOf uint64 `json:"refund_of,omitempty"`
 	// Reason says why a transfer came back, in a KindTransferReturn.
 	Reason Code `json:"reason,omitempty"`
+	// Leg is the number of the leg that caused the entry, counted from 1, if Key is that of a Payment.
+	Leg int `json:"leg,omitempty"`
 	// Tenant owns Key and Hold, and is empty for the main one.
 	Tenant string `json:"tenant,omitempty"`
 	// Caller names the token whose request caused the entry. An entry from before the cluster had tenants has none.

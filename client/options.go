@@ -22,7 +22,7 @@ func IfVersion(version uint64) Option {
 // that a payment causes. It is part of the request, so a retry must repeat it.
 func WithReference(reference string) Option { return func(c *call) { c.terms.Reference = &reference } }
 
-// Capturing pays a withdrawal or a transfer out of the hold with this key, and frees the rest of that hold.
+// Capturing pays a withdrawal, a transfer or a payment out of the hold with this key, and frees the rest of that hold.
 func Capturing(hold string) Option { return func(c *call) { c.terms.Hold = &hold } }
 
 // WithFee has the payee of a transfer pass part of it on to another account, as it arrives.
@@ -45,6 +45,8 @@ type terms struct {
 	Hold      *string        `json:"hold,omitempty"`
 	Fee       *Fee           `json:"fee,omitempty"`
 	RefundOf  *uint64        `json:"refund_of,omitempty"`
+	Mode      Mode           `json:"mode,omitempty"`
+	Legs      []Leg          `json:"legs,omitempty"`
 	Override  bool           `json:"override,omitempty"`
 }
 

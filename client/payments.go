@@ -50,21 +50,26 @@ func (c *Client) Transfer(ctx context.Context, from, to string, amount int64, op
 // Once the debit is known there is no error. The status is Pending if Config.RetryFor or the
 // context ends first: call again, with the debit's Key.
 func (c *Client) TransferAndWait(ctx context.Context, from, to string, amount int64, options ...Option) (Entry, Status, error) {
-	w := transferCall(from, to, amount, options)
+	known, err := settle(ctx, c, transferCall(from, to, amount, options), func(a *awaited) Status { return a.status })
+	return known.Entry, known.status, err
+}
+
+// settle makes a write that waits, and repeats it while it is Pending.
+func settle[T any](ctx context.Context, c *Client, w call, status func(*T) Status) (T, error) {
 	w.wait, w.began = true, time.Now()
-	known, err := do[awaited](ctx, c, w)
-	for err == nil && known.status == Pending && time.Since(w.began) < c.config.RetryFor {
+	known, err := do[T](ctx, c, w)
+	for err == nil && status(&known) == Pending && time.Since(w.began) < c.config.RetryFor {
 		select { // A gateway that cannot reach the cell answers at once.
 		case <-time.After(firstBackoff):
 		case <-ctx.Done():
 		}
-		again, err := do[awaited](ctx, c, w)
+		again, err := do[T](ctx, c, w)
 		if err != nil {
 			break
 		}
 		known = again
 	}
-	return known.Entry, known.status, err
+	return known, err
 }
 
 // awaited is the answer to a transfer that waits.

@@ -233,6 +233,81 @@ paths:
         "431": {$ref: "#/components/responses/Refused"}
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
+  /v1/accounts/{id}/payments:
+    post:
+      operationId: pay
+      x-scopes: [pay]
+      summary: Pay several accounts under one key
+      description: The answer shows the payment as it was accepted, or with Cellgate-Wait as it has ended. One that has failed still gets 200.
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [legs]
+              properties:
+                legs:
+                  type: array
+                  description: They add up to at most 10^15.
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [to, amount]
+                    properties:
+                      to: {$ref: "#/components/schemas/Name"}
+                      amount: {$ref: "#/components/schemas/Amount"}
+                      reference: {$ref: "#/components/schemas/Reference"}
+                mode: {$ref: "#/components/schemas/Mode"}
+                reference: {$ref: "#/components/schemas/Reference"}
+                hold: {$ref: "#/components/schemas/HoldKey"}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "412": {$ref: "#/components/responses/Declined"}
+        "422": {$ref: "#/components/responses/Declined"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
+        "504": {$ref: "#/components/responses/OutcomeUnknown"}
+  /v1/accounts/{id}/payments/{key}:
+    get:
+      operationId: getPayment
+      x-scopes: [read, pay]
+      summary: Read a payment as it is now
+      description: A 404 means only "not so far".
+      parameters: *ofKey
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "401": {$ref: "#/components/responses/Refused"}
+        "403": {$ref: "#/components/responses/Refused"}
+        "408": {$ref: "#/components/responses/Refused"}
+        "409": {$ref: "#/components/responses/WrongEpoch"}
+        "413": {$ref: "#/components/responses/Refused"}
+        "429": {$ref: "#/components/responses/TryLater"}
+        "431": {$ref: "#/components/responses/Refused"}
+        "500": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/keys/{key}:
     get:
       operationId: getKey
@@ -703,7 +778,7 @@ components:
     Region: {description: "The account's region, if the cluster has regions.", schema: {type: string}}
     GatewaySite: {description: The gateway's own site. Every answer has it., schema: {type: string}}
     Ready: {description: This gateway is cut off or full or stopping. Try another site without waiting., schema: {type: string, enum: ["false"]}}
-    Transfer: {description: "Answers Cellgate-Wait. After pending, repeat the request.", schema: {type: string, enum: [pending, completed, returned]}}
+    Transfer: {description: "Answers Cellgate-Wait. After pending, repeat the request. Only a payment can have failed.", schema: {type: string, enum: [pending, completed, returned, failed]}}
     Replayed: {description: The result was recorded under the key earlier., schema: {type: string, enum: ["true"]}}
   responses:
     Account:
@@ -721,7 +796,7 @@ components:
           schema: {$ref: "#/components/schemas/AccountState"}
     Applied:
       description: The ledger entry, which is durable at two sites.
-      headers:
+      headers: &awaited
         Cellgate-Cell: {$ref: "#/components/headers/Cell"}
         Cellgate-Epoch: {$ref: "#/components/headers/ServedEpoch"}
         Cellgate-Site: {$ref: "#/components/headers/Site"}
@@ -733,6 +808,12 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Entry"}
+    Payment:
+      description: The payment.
+      headers: *awaited
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/PaymentState"}
     Hold:
       description: The hold.
       headers: *recorded
@@ -874,6 +955,33 @@ components:
         seconds_left: {type: integer, minimum: 0, description: "Rounded up, and 0 once it has ended."}
         reference: {$ref: "#/components/schemas/Reference"}
         tenant: {$ref: "#/components/schemas/Tenant"}
+    Mode: {type: string, enum: [all, each], default: all, description: "With all, every leg is credited or none is. With each, every leg is debited, and then credited or returned."}
+    Failure:
+      type: string
+      description: Why a leg came back, or a payment failed.
+      enum: [account_not_found, account_closed, account_frozen, currency_mismatch, balance_limit, quarantined, not_agreed, hold_not_open, over_capture, insufficient_funds]
+    PaymentState:
+      type: object
+      required: [key, status, mode, amount, version, legs]
+      properties:
+        key: {$ref: "#/components/schemas/Name"}
+        status: {type: string, enum: [pending, completed, failed], description: "It is pending until no leg is. In the mode each, a completed payment may have returned legs."}
+        reason: {$ref: "#/components/schemas/Failure"}
+        mode: {$ref: "#/components/schemas/Mode"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        version: {type: integer, format: int64, minimum: 0, description: "The payer's, as the request left it."}
+        reference: {$ref: "#/components/schemas/Reference"}
+        legs:
+          type: array
+          items:
+            type: object
+            required: [to, amount, status]
+            properties:
+              to: {$ref: "#/components/schemas/Name"}
+              amount: {$ref: "#/components/schemas/Amount"}
+              status: {type: string, enum: [pending, completed, returned, failed]}
+              reason: {$ref: "#/components/schemas/Failure"}
+              reference: {$ref: "#/components/schemas/Reference"}
     Boundary:
       type: object
       required: [version, balance]
@@ -896,6 +1004,7 @@ components:
         override: {$ref: "#/components/schemas/Override"}
         fee: {$ref: "#/components/schemas/Fee"}
         refund_of: {$ref: "#/components/schemas/RefundOf"}
+        leg: {type: integer, minimum: 1, maximum: 1000, description: "The number of the leg that caused it, if its key is a payment's."}
         fee_of: {type: integer, format: int64, minimum: 1, description: "In a fee's entries, the version of the payee's credit that bore it."}
         reason: {$ref: "#/components/schemas/Reason"}
         tenant: {$ref: "#/components/schemas/Tenant"}
@@ -903,11 +1012,11 @@ components:
     Event:
       type: object
       description: A row of the export's table activity. A column that does not apply is empty or 0.
-      required: [account, version, kind, amount, balance, key, counterparty, time, currency, reference, reason, hold, override, fee_to, fee_amount, fee_of, refund_of, hold_amount, hold_seconds, status_change, tenant, caller]
+      required: [account, version, kind, amount, balance, key, counterparty, time, currency, reference, reason, hold, override, fee_to, fee_amount, fee_of, refund_of, hold_amount, hold_seconds, status_change, tenant, caller, leg]
       properties:
         account: {$ref: "#/components/schemas/Name"}
         version: {type: integer, format: int64, description: "The entry's, or 0."}
-        kind: {type: string, description: "An Entry's, or hold_ or account_ and a status, or transfer_resent."}
+        kind: {type: string, description: "An Entry's, or hold_, payment_ or account_ and a status, or transfer_resent."}
         amount: {type: integer, format: int64}
         balance: {type: integer, format: int64}
         key: {type: string}
@@ -927,6 +1036,7 @@ components:
         status_change: {type: integer, format: int64}
         tenant: {type: string}
         caller: {type: string}
+        leg: {type: integer}
     KeyResult:
       type: object
       required: [key, status]
@@ -936,6 +1046,7 @@ components:
         entry: {$ref: "#/components/schemas/Entry"}
         hold: {$ref: "#/components/schemas/HoldState"}
         account: {$ref: "#/components/schemas/AccountState"}
+        payment: {$ref: "#/components/schemas/PaymentState"}
         code:
           type: string
           description: Why it was declined.
@@ -956,6 +1067,7 @@ components:
             - not_found
             - account_not_found
             - transfer_not_found
+            - payment_not_found
             - key_not_found
             - method_not_allowed
             - request_timeout

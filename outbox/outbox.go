@@ -49,6 +49,8 @@ type Envelope struct {
 	Recipient string
 	// Exempt keeps the message out of the count for Full. It is for those that could not have been refused.
 	Exempt bool
+	// Reported has Settle hand the message to Outbox.Accepted, unless it was rejected.
+	Reported bool
 	// Amount, which is not negative, is what a rejection would give back to Sender. See Outbox.Owed.
 	Sender string
 	Amount int64
@@ -78,6 +80,9 @@ func weightOf(payloadBytes int) int { return 1 + payloadBytes/weightBytes }
 // disk, and the low-water mark passes over it. So a stuck cell does not slow a failover.
 type Outbox struct {
 	rows
+	// Accepted is given each message that is Reported, as it settles. It may call Send.
+	Accepted func(at cellgate.Stamp, payload []byte)
+
 	cell cellgate.Cell
 	summary
 	// batch is reused from call to call.

@@ -205,6 +205,8 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 			giveBack(m.payload, v.reason)
 		} else if v.rejected {
 			o.expectColdRow(m.payload)
+		} else if m.Reported && o.state.Err() == nil {
+			o.Accepted(at, m.payload)
 		}
 	}
 	if popped {

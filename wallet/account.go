@@ -16,7 +16,7 @@ type account struct {
 
 	// currency is empty for the default one.
 	currency string
-	// held is the sum of the account's row in tableHolds.
+	// held is the sum of the account's row in tableHolds, and of paying.
 	held   int64
 	status AccountStatus
 	// statusChanges counts those that were applied, and so puts them in order.
@@ -26,6 +26,8 @@ type account struct {
 	// inDoubt is the sum of its transfers in doubt.
 	inDoubt int64
 	falls   falls
+	// paying is the part of held that its polls have, and promised the sum of its promises.
+	paying, promised int64
 }
 
 func (a *account) codeHead(k *codec.Coder) {
@@ -43,11 +45,16 @@ func (a *account) code(k *codec.Coder) {
 		codec.Uint(k, &a.statusChanges)
 		codec.Uint(k, &a.lastReturned)
 	}
-	if k.More(a.inDoubt != 0 || a.falls != "") {
+	polling := a.paying != 0 || a.promised != 0
+	if k.More(a.inDoubt != 0 || a.falls != "" || polling) {
 		codec.Int(k, &a.inDoubt)
 	}
-	if k.More(a.falls != "") {
+	if k.More(a.falls != "" || polling) {
 		codec.String(k, (*string)(&a.falls))
+	}
+	if k.More(polling) {
+		codec.Int(k, &a.paying)
+		codec.Int(k, &a.promised)
 	}
 }
 
@@ -89,12 +96,12 @@ func (m *Machine) open(c *Command, at cellgate.Stamp) Result {
 }
 
 // afford says whether amount may be added to an account. Held money cannot leave. Unsettled
-// debits count toward the limit, so that their return always fits.
+// debits and promises count toward the limit, so that their money always fits.
 func (m *Machine) afford(id string, a *account, amount int64) Code {
 	switch {
 	case a.balance-a.held+amount < 0:
 		return InsufficientFunds
-	case amount > 0 && m.outbox.OwedAbove(id, MaxBalance-a.balance-a.inDoubt-amount):
+	case amount > 0 && m.outbox.OwedAbove(id, MaxBalance-a.balance-a.inDoubt-a.promised-amount):
 		return BalanceLimit
 	}
 	return OK

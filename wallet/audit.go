@@ -47,6 +47,7 @@ func (a *auditor) readAll(state kv.Reader) (Totals, error) {
 	a.checkStatuses()
 	a.readHolds(state)
 	a.readDoubts()
+	a.readPolls()
 	a.readHistory()
 	a.finish()
 	a.shortenLists()
@@ -70,6 +71,7 @@ func (a *auditor) readAccountsAndKeys() {
 
 func (a *auditor) readHistory() {
 	a.tables.ScanTable(tableHoldEnd, a.holdEnd)
+	a.readPayments()
 	a.readLedgers()
 }
 
@@ -96,7 +98,7 @@ type auditor struct {
 	// awaited has the entry that follows each of those, until it is read. It must not lie before a checkpoint.
 	awaited map[match]bool
 	// Each of these compares two tables that should tell of the same things.
-	keys, returns, refunds, holds, captures, timers, runs match
+	keys, returns, refunds, holds, captures, timers, runs, payments match
 }
 
 // match compares two sets of any size. It rises with a hash of each member of
@@ -136,7 +138,7 @@ func (a *auditor) Problem(format string, args ...any) { a.Problems.add(format, a
 func (a *auditor) Unsettled(id outbox.ID, to cellgate.Cell, payload []byte) {
 	var m message
 	a.tables.Parse(payload, m.code)
-	if m.isNotice() {
+	if !m.carriesMoney() {
 		return
 	}
 	m.appeal, m.watched = appeal{}, false // Its debit says nothing of those.
@@ -173,6 +175,8 @@ func (a *auditor) outcome(key, value []byte) {
 		a.keys -= member(string(id), string(name), o.version)
 	case o.applied(kindHold):
 		a.holds += member(string(id), string(name), uint64(o.request.amount))
+	case o.isPayment():
+		a.notePayment(string(id), string(name), &o)
 	case o.applied(kindStatus):
 		a.statuses[string(id)] = append(a.statuses[string(id)], o.account)
 		a.awaited[member(string(id), "", o.account.version+1)] = true
@@ -222,6 +226,7 @@ func (a *auditor) finish() {
 		{a.refunds, "the totals of refunds do not match the ledgers"},
 		{a.holds, "not every hold is either open or ended once"},
 		{a.captures, "the captured holds do not match the ledgers"},
+		{a.payments, "the payments to several payees do not match the ledgers"},
 		{a.timers, "the timers do not match the open holds"},
 	} {
 		if pair.match != 0 {

@@ -13,8 +13,8 @@ import (
 func (a *auditor) readHolds(state kv.Reader) {
 	t, unexplained := &a.tables, map[string]int64{}
 	for id, acct := range a.accounts {
-		if acct.held != 0 {
-			unexplained[id] = acct.held
+		if acct.held != acct.paying {
+			unexplained[id] = acct.held - acct.paying
 		}
 	}
 	t.ScanTable(tableHolds, func(key, value []byte) {
@@ -46,7 +46,7 @@ func (a *auditor) holdEnd(key, value []byte) {
 	id, name := splitKey(key)
 	a.holds -= member(string(id), string(name), uint64(e.amount))
 	if e.status == HoldCaptured {
-		a.captures -= member(string(id), string(name), uint64(e.captured))
+		a.captures -= member(string(id), string(name)) * match(e.captured)
 	}
 	switch {
 	case (e.status == HoldExpired) != (e.age >= e.deadline):

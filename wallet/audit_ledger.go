@@ -104,7 +104,7 @@ func (g *ledgerAudit) check(l *line) {
 	require(l.Version == g.next.version && l.Balance == g.next.balance && g.next.mayFollow(l), "does not lead to what follows it")
 	require(l.Balance >= 0 && l.Balance <= MaxBalance && l.Amount != 0 && l.Amount < 0 == outgoing, "has an impossible amount or balance")
 	require(l.currency == g.next.currency, "is not in the account's currency")
-	require(g.statusAt(l.Version).allows(l.Override || l.Kind == KindTransferReturn) == OK, "was made while the account was frozen or closed")
+	require(g.statusAt(l.Version).allows(l.Override || l.Kind == KindTransferReturn || isPromised(l.Key)) == OK, "was made while the account was frozen or closed")
 	require(g.feeFollows(l), "is not followed by exactly the fee that it bears")
 	require(g.noteReturn(l), "is not returned once, and as it was sent")
 	require(g.noteRefund(l), "is refunded by more than it credited, or to another than its payer")
@@ -193,11 +193,13 @@ func (g *ledgerAudit) count(l *line) {
 			sums.Returning.note(-l.Amount)
 		}
 	}
-	if l.Kind == KindDeposit || l.Kind == KindWithdrawal || l.Kind == KindTransferOut && l.FeeOf == 0 {
+	if key, leg := SplitLeg(l.Key); leg != 0 {
+		g.countLeg(l, key, leg)
+	} else if l.Kind == KindDeposit || l.Kind == KindWithdrawal || l.Kind == KindTransferOut && l.FeeOf == 0 {
 		g.keys += member(g.id, l.Key, l.Version)
 	}
 	if l.Hold != "" {
-		g.captures += member(g.id, l.Hold, uint64(-l.Amount))
+		g.captures += member(g.id, l.Hold) * match(-l.Amount) // The legs of a payment share a capture.
 	}
 }
 

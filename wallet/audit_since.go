@@ -13,7 +13,7 @@ import (
 // from nothing up to the account, is one more match. The few rules that reach back further look their rows up.
 
 // checkpointVersion changes with the layout or the rules, so that everything is read again.
-const checkpointVersion = 2
+const checkpointVersion = 3
 
 // Checkpoint is what AuditSince needs to know of the rows before it. It passes through JSON, and serves only one call.
 type Checkpoint struct {
@@ -26,7 +26,7 @@ type Checkpoint struct {
 }
 
 func (a *auditor) lastingMatches() []*match {
-	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs}
+	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs, &a.payments}
 }
 
 // NextCheckpoint is like AuditSince, and returns what that needs to go on after these rows. It returns nil if it

@@ -29,10 +29,11 @@ func (c *Command) fitVersion(at cellgate.Stamp) bool {
 		return true
 	}
 	c.Caller, c.Wait = "", false
-	return c.Tenant == ""
+	return c.Tenant == "" && c.Op != OpPayment
 }
 
 func checkStoredKey(stored string) error {
+	stored, _ = SplitLeg(stored)
 	tenant, key := cellgate.SplitKey(stored)
 	return cmp.Or(optional(tenant, CheckName), CheckName(key))
 }

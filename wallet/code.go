@@ -40,6 +40,9 @@ const (
 	Settling
 	// Quarantined is only the reason for a return: the credit had hung or killed a store, and an operator has dropped it.
 	Quarantined
+	PaymentNotFound
+	// NotAgreed is only the reason why a payment has failed: a payee did not answer in time.
+	NotAgreed
 )
 
 // String gives the code's name in the HTTP API.
@@ -47,7 +50,8 @@ func (c Code) String() string {
 	return name(c, "ok", "invalid_request", "account_not_found", "transfer_not_found",
 		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_not_found", "precondition_failed", "key_cancelled",
 		"hold_not_found", "entry_not_found", "currency_mismatch", "account_frozen", "account_closed", "account_not_empty",
-		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable", "quarantined")
+		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable", "quarantined",
+		"payment_not_found", "not_agreed")
 }
 
 // Declined reports whether a write was turned down, and that recorded under its key.
@@ -97,10 +101,12 @@ const (
 	Pending Status = iota
 	Completed
 	Returned
+	// Failed is only for a Payment in ModeAll, and its legs.
+	Failed
 )
 
 // String gives the status's name in the HTTP API.
-func (s Status) String() string { return name(s, "pending", "completed", "returned") }
+func (s Status) String() string { return name(s, "pending", "completed", "returned", "failed") }
 
 // AccountStatus says what an account may do. The numbers are stored.
 type AccountStatus uint8

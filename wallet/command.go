@@ -41,6 +41,12 @@ const (
 	OpArrival                      // Account (the payee), Watch, [Wait]
 )
 
+// The operations on a Payment.
+const (
+	OpPayment       Op = iota + 30 // Account, Key, Payment, Amount (its Total), [IfVersion, Reference, Hold, Wait]
+	OpPaymentStatus                // Account, Key, [Wait]
+)
+
 // Writes reports whether the operation goes through the log.
 func (op Op) Writes() bool {
 	return op.Keyed() || op == OpOpen || op == OpImport || op == OpCancel || op == OpRelease || op == OpNameCurrency
@@ -48,12 +54,12 @@ func (op Op) Writes() bool {
 
 // Keyed reports whether the operation takes effect once for each idempotency key.
 func (op Op) Keyed() bool {
-	return op >= OpDeposit && op <= OpTransfer || op == OpHold || op == OpSetStatus
+	return op >= OpDeposit && op <= OpTransfer || op == OpHold || op == OpSetStatus || op == OpPayment
 }
 
 // UsesKey reports whether the command's Key is a caller's, and so belongs to a tenant.
 func (op Op) UsesKey() bool {
-	return op.Keyed() || op == OpTransferStatus || op == OpKeyStatus || op == OpCancel || op == OpRelease || op == OpHoldStatus
+	return op.Keyed() || op == OpTransferStatus || op == OpKeyStatus || op == OpCancel || op == OpRelease || op == OpHoldStatus || op == OpPaymentStatus
 }
 
 // Command is a client's request. Running one twice has the effect of running it
@@ -77,7 +83,7 @@ type Command struct {
 	Seconds int64
 	Status  AccountStatus
 	// Wait has a query give an empty result, which means "not yet", in place of one that says pending.
-	// In an OpTransfer it says that the caller will wait. It is no part of what the key stands for, and must be unset before cellgate.V2.
+	// In an OpTransfer or an OpPayment it says that the caller will wait. It is no part of what the key stands for, and must be unset before cellgate.V2.
 	Wait  bool
 	Watch Watch
 	// Currency is empty in an OpOpen that fits any account, and opens one in the default currency.
@@ -93,6 +99,7 @@ type Command struct {
 	From, Until int64
 	// Accounts all belong to one cell.
 	Accounts []Opening
+	Payment  *Payment
 }
 
 // Terms is the optional parts of a payment. A part that is absent is zero.
@@ -208,7 +215,11 @@ func (c *Command) code(k *codec.Coder) {
 		for item := range codec.Items(k, &c.Accounts, MaxImportBatch) {
 			codeOpening(k, item)
 		}
-	case OpTransferStatus, OpCurrency:
+	case OpPayment:
+		codec.Int(k, &c.Amount)
+		codec.Bool(k, &c.Wait)
+		made(&c.Payment).codeRequest(k)
+	case OpTransferStatus, OpCurrency, OpPaymentStatus:
 		codec.Bool(k, &c.Wait)
 	case OpArrival:
 		codec.Bool(k, &c.Wait)

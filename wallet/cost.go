@@ -5,6 +5,8 @@ const (
 	entriesPerRead = 4
 	// statementReads is for two searches by halves, of a ledger with a thousand entries.
 	statementReads = 20
+	// legReads is less than a transfer's, since legs share a request, a key and a log entry.
+	legReads = 2
 )
 
 // Cost is about how much of a store's time the command may take, in reads of a balance.
@@ -14,6 +16,8 @@ func (c *Command) Cost() uint32 {
 		return 1 + uint32(c.Limit)/entriesPerRead
 	case c.Op == OpImport:
 		return 1 + uint32(len(c.Accounts))
+	case c.Op == OpPayment:
+		return 10 + legReads*uint32(len(c.Payment.Legs))
 	case c.Op == OpStatement:
 		return statementReads
 	case c.Op.Writes():

@@ -166,7 +166,9 @@ func (m *Machine) pendingByDoubt(id, key string) bool {
 // judge pays a message from another cell, or returns a rejection with a reason, or leaves it for later.
 func (m *Machine) judge(msg *message, at cellgate.Stamp) (_ rejection, later bool) {
 	t := &m.tables
-	if msg.round == 0 {
+	if msg.round == 0 && isPromised(msg.key) { // Not even an operator may refuse it.
+		return rejection{amount: msg.amount, reason: m.credit(msg, at)}, false
+	} else if msg.round == 0 {
 		switch m.outbox.Refusable(msg.from, " to ", msg.to, " with key ", msg.key) {
 		case kv.Postpone:
 			return rejection{}, true

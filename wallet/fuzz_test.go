@@ -30,6 +30,7 @@ func sampleCommands(ann string) []Command {
 		with(transfer(ann, "all", "bob", 2), Terms{"order", "h", true, Fee{"cy", 1}, 1}), release(ann, "h"), setStatus(ann, "s", StatusFrozen),
 		{Op: OpStatement, Account: ann, From: 1, Until: 2}, {Op: OpEntries, Account: ann, Limit: 5, After: new(uint64(1))},
 		{Op: OpOpen, Account: ann, Currency: "KES"}, {Op: OpNameCurrency, Currency: "KES"}, {Op: OpCurrency},
+		payOut(ann, "p", ModeAll, leg("bob", 1), leg("cy", 2)), payOut(ann, "e", ModeEach, leg("bob", 1)), {Op: OpPaymentStatus, Account: ann, Key: "p"},
 	}
 }
 

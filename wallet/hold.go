@@ -85,7 +85,7 @@ func splitTimerName(name []byte) (id, key string) {
 }
 
 func (t *tables) openHolds(id string, a *account) (s openHolds) {
-	if a.held != 0 {
+	if a.held != a.paying {
 		t.Need(holdsKey(t.Key, id), s.code)
 	}
 	return s
@@ -228,12 +228,14 @@ func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result)
 	return r
 }
 
-// Fire implements cellgate.TimedMachine. A timer is a doubt's, or else a hold's, which ends as its account is read.
+// Fire implements cellgate.TimedMachine. A timer is a doubt's, a poll's, a promise's, or else a hold's, which ends as its account is read.
 func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte) error {
 	t := &m.tables
 	t.Writing(tx)
 	id, key := splitTimerName(name)
 	m.endDoubt(id, key, sendBack, at)
+	m.expirePoll(id, key, at)
+	m.inquire(name, at)
 	t.holdings(id, at)
 	return t.Err()
 }

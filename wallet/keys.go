@@ -11,6 +11,9 @@ const (
 	kindStatus
 )
 
+// The kinds of a Payment, in the order of their modes.
+const kindAll, kindEach Kind = 72, 73
+
 // request is the part of a write that its idempotency key stands for.
 type request struct {
 	kind   Kind
@@ -29,6 +32,8 @@ func requestOf(c *Command) request {
 		return request{kind: KindWithdrawal, amount: -c.Amount, Terms: c.Terms}
 	case OpHold:
 		return request{kind: kindHold, amount: c.Amount, Terms: c.Terms, seconds: c.Seconds}
+	case OpPayment:
+		return paymentRequest(c)
 	case OpSetStatus:
 		return request{kind: kindStatus, status: c.Status}
 	}
@@ -110,6 +115,8 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	case r.Code != OK:
 	case c.Op == OpHold:
 		r = m.hold(c, &holds, at)
+	case c.Op == OpPayment:
+		r = m.accept(c, &holds, at)
 	case c.Op == OpSetStatus:
 		r = m.setStatus(c, a, at)
 	default:
@@ -124,8 +131,8 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 // repeat is replay, and also sends a transfer again that is in doubt.
 func (m *Machine) repeat(c *Command, o *outcome, at cellgate.Stamp) Result {
 	r := m.tables.replay(c, o)
-	if r.Replayed && c.Op == OpTransfer {
-		m.endDoubt(c.Account, c.Key, sendAgain, at)
+	if r.Replayed && (c.Op == OpTransfer || c.Op == OpPayment) {
+		m.endDoubts(c.Account, c.Key, sendAgain, at)
 	}
 	return r
 }
@@ -153,6 +160,8 @@ func (t *tables) firstResult(c *Command, o *outcome) Result {
 		return Result{Entry: t.line(c.Account, o.version).Entry}
 	case o.applied(kindHold):
 		return Result{Hold: Hold{Key: c.Key, Amount: o.request.amount, SecondsLeft: o.request.seconds, Reference: o.request.Reference}}
+	case o.isPayment():
+		return t.payment(c.Account, c.Key, o).result()
 	case o.applied(kindStatus):
 		return o.account.result("")
 	}
@@ -181,6 +190,8 @@ func (t *tables) keyStatus(c *Command) Result {
 		r.RecordedOp = OpHold
 	} else if o.applied(kindStatus) {
 		r.RecordedOp = OpSetStatus
+	} else if o.isPayment() {
+		r.RecordedOp = OpPayment
 	}
 	return r
 }

@@ -22,6 +22,8 @@ const (
 	tableResent          table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
 	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
 	tableRejectedThrough table = 'j' // a payer's cell, a lane -> an id above which none of its watched messages has been rejected
+	tablePoll            table = 'W' // id, 0, a payment's key -> poll
+	tablePromise         table = 'V' // id, 0, a payer's id, 0, a leg's key, 0, its amount -> promise
 	tableProgress        table = '{' // Cellgate's, for events
 	tableLink            table = 'b' // This and the rest are the outbox's.
 	tableCursor          table = 'c'
@@ -40,6 +42,9 @@ const (
 	tableReturn   table = 't' // id, 0, a debit's version             -> the Code for why it came back
 	tableRefunded table = 'u' // id, 0, a credit's version, 1, 2, ... -> how much of it is now refunded
 	tableHoldEnd  table = 'x' // id, 0, a hold's key                  -> holdEnd
+	tableOrder    table = 'L' // id, 0, a payment's key               -> order
+	tableDecision table = 'O' // id, 0, a payment's key               -> decision
+	tablePaid     table = 'K' // as in tablePromise, once it is paid  -> 1
 	tableEvents   table = 'z' // Cellgate's index of events
 	tableEarlier  table = 'e' // This and the next are the outbox's.
 	tableRejected table = 'r' // Its values are rejections.
@@ -47,12 +52,12 @@ const (
 
 // Schema lists the append-only tables.
 var Schema = kv.Schema{
-	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected}),
+	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected, tableOrder, tableDecision, tablePaid}),
 	Numbered:   string(tableLedger),
 	Counters:   versions{},
 	Events: &kv.Events{
 		Index: tableEvents, Progress: tableProgress,
-		Tables: string([]table{tableLedger, tableKey, tableResent, tableHoldEnd}), Has: isActivity, NewestFirst: true,
+		Tables: string([]table{tableLedger, tableKey, tableResent, tableHoldEnd, tableDecision}), Has: isActivity, NewestFirst: true,
 	},
 }
 
@@ -104,6 +109,19 @@ func resentKey(buf []byte, id, key string, n uint64) []byte {
 func rulingKey(buf []byte, m *message) []byte {
 	buf = append(append(rowsKey(buf, tableRuling, m.from), m.key...), 0)
 	return record.Ascending.Append(record.Ascending.Append(buf, uint64(m.debited.Epoch)), uint64(m.debited.Position))
+}
+
+func orderKey(buf []byte, id, key string) []byte { return append(rowsKey(buf, tableOrder, id), key...) }
+func pollKey(buf []byte, id, key string) []byte  { return append(rowsKey(buf, tablePoll, id), key...) }
+
+func decisionKey(buf []byte, id, key string) []byte {
+	return append(rowsKey(buf, tableDecision, id), key...)
+}
+
+// promiseKey has the amount, since a force can free a key for another payment.
+func promiseKey(buf []byte, t table, m *message) []byte {
+	buf = append(append(append(append(rowsKey(buf, t, m.to), m.from...), 0), m.key...), 0)
+	return record.Ascending.Append(buf, uint64(m.amount))
 }
 
 // ledgerKey sorts newer entries first, so that any page is one forward scan.

@@ -68,6 +68,7 @@ func OpenIn(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) (*Machi
 	n := t.naming()
 	m.currency, m.namedAt, m.asking = n.currency, n.notices.Position, n.proposed != ""
 	m.outbox = outbox.Open(outboxConfig(regions), id, &t.State)
+	m.outbox.Accepted = m.stepAccepted
 	if err := t.Err(); err != nil {
 		return nil, err
 	}
@@ -87,14 +88,16 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 		r.Code = Overloaded
 	case c.Op.Keyed():
 		*r = m.once(c, at)
-		if c.Wait && r.Code == OK {
+		if c.Wait && r.Code == OK && c.Op == OpPayment { // So a caller whose wait has ended learns how far each leg has got.
+			r.Payment = m.paymentStatus(c.Account, c.Key, false).Payment
+		} else if c.Wait && r.Code == OK {
 			r.Watch = m.watchOf(new(t.line(c.Account, r.Entry.Version)))
 		}
 	case c.Op == OpOpen:
 		*r = m.open(c, at)
 	case c.Op == OpCancel:
 		*r = t.cancel(c)
-		m.endDoubt(c.Account, c.Key, sendBack, at)
+		m.endDoubts(c.Account, c.Key, sendBack, at)
 	case c.Op == OpRelease:
 		*r = t.release(c, at)
 	case c.Op == OpImport:
@@ -123,6 +126,9 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	case c.Op == OpTransferStatus:
 		*r = m.transferStatus(c)
 		pending = r.Code == OK && r.Transfer.Status == Pending
+	case c.Op == OpPaymentStatus:
+		*r = m.paymentStatus(c.Account, c.Key, c.Wait)
+		pending = r.Code == OK && r.Payment.Status == Pending
 	case c.Op == OpArrival:
 		*r = m.arrival(c.Watch)
 		pending = r.Transfer.Status == Pending

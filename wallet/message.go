@@ -22,6 +22,7 @@ type message struct {
 	appeal
 	// watched says that a caller may learn of the credit from the payee's cell; see watch.go.
 	watched bool
+	step    step
 }
 
 func (m *message) code(k *codec.Coder) {
@@ -29,7 +30,7 @@ func (m *message) code(k *codec.Coder) {
 	codec.String(k, &m.to)
 	codec.String(k, &m.key)
 	codec.Int(k, &m.amount)
-	named := m.caller != "" || m.watched
+	named := m.caller != "" || m.watched || m.step != stepCredit
 	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0 || named) {
 		codec.String(k, &m.currency)
 		codec.String(k, &m.reference)
@@ -42,22 +43,32 @@ func (m *message) code(k *codec.Coder) {
 	if k.More(named) {
 		codeCaller(k, &m.caller)
 	}
-	if k.More(m.watched) {
+	if k.More(m.watched || m.step != stepCredit) {
 		codec.Bool(k, &m.watched)
+	}
+	if k.More(m.step != stepCredit) {
+		codec.Uint(k, &m.step)
 	}
 }
 
 // messageOf returns the message that a debit sends.
 func messageOf(from, currency string, debit *Entry) message {
-	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, debit.Caller, appeal{}, false}
+	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, debit.Caller, appeal{}, false, stepCredit}
 }
 
 func (m *message) isNotice() bool { return m.from == "" }
 
+func (m *message) carriesMoney() bool { return !m.isNotice() && m.step == stepCredit }
+
 // envelope exempts a fee from the limit on pending transfers, or else a platform's stuck cell would stop payments.
 func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
-	if m.isNotice() {
+	switch {
+	case m.isNotice():
 		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
+	case m.step == stepInquiry:
+		return outbox.Envelope{To: regions.CellOf(m.from), Exempt: true, Reported: true}
+	case m.step != stepCredit:
+		return outbox.Envelope{To: regions.CellOf(m.to), Recipient: m.to, Exempt: m.step == stepRelease, Reported: m.step == stepAsk}
 	}
 	return outbox.Envelope{To: regions.CellOf(m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
 }
@@ -77,7 +88,11 @@ func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
 	if m.isNotice() {
 		return from == namingCell && optional(m.currency, CheckCurrency) == nil
 	}
-	return regions.CellOf(m.from) == from && (m.feeOf == 0 || m.fee == Fee{}) &&
+	sender := m.from
+	if m.step == stepInquiry {
+		sender = m.to
+	}
+	return regions.CellOf(sender) == from && (m.feeOf == 0 || m.fee == Fee{}) && (m.step == stepCredit || m.step <= stepInquiry && isPromised(m.key)) &&
 		cmp.Or(CheckName(m.from), CheckName(m.to), checkStoredKey(m.key), CheckAmount(m.amount), optional(m.caller, CheckName),
 			optional(m.currency, CheckCurrency), optional(m.reference, CheckName), m.fee.validate(m.to, m.amount)) == nil
 }

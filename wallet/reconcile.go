@@ -181,8 +181,8 @@ func (b *Books) compare(from cellgate.Cell, at cellgate.Mark, to cellgate.Cell, 
 		ok = (senderIsLater || due.sub(partly).within(handled) && out.Returned.within(in.Rejected)) && (receiverIsLater || handled.within(due))
 	case receiverIsLater:
 		b.Skewed++
-		// All that it has handled since may be a notice.
-		ok = (due != handled || from == namingCell) && due.within(handled) && out.Returned.within(in.Rejected)
+		// All that it has handled since may be messages that carry no money.
+		ok = due.within(handled) && out.Returned.within(in.Rejected)
 	case senderIsLater:
 		b.Skewed++
 		ok = due != handled && handled.within(due)

@@ -43,6 +43,16 @@ func (versions) Recount(state kv.Reader, counter []byte) ([]byte, error) {
 	for _, h := range open {
 		a.held += h.amount
 	}
+	scan(tablePoll, func(key, value []byte) {
+		var v poll
+		t.Decode(key, value, v.code)
+		a.held, a.paying = a.held+v.held, a.paying+v.held
+	})
+	scan(tablePromise, func(key, value []byte) {
+		var p promise
+		t.Decode(key, value, p.code)
+		a.promised += p.credit.amount
+	})
 	var doubted []string
 	scan(tableDoubt, func(key, _ []byte) { doubted = append(doubted, string(key[len(counter)+1:])) })
 	for _, key := range doubted {

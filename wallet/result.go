@@ -13,7 +13,7 @@ type Entry struct {
 	// Amount is negative for money going out, and Balance is what it left.
 	Amount, Balance int64
 	// Key is empty in an opening entry, and Counterparty in all but transfers.
-	// Every entry that a transfer causes has its Key, those of its fee too. It is a stored key, as Hold is.
+	// Every entry that a transfer causes has its Key, those of its fee too. It is a stored key, as Hold is, and may name a leg: see SplitLeg.
 	Key, Counterparty string
 	// Caller names the token whose request caused the entry. It is empty before cellgate.V2.
 	Caller    string
@@ -87,7 +87,7 @@ type Result struct {
 	Currency     string
 	PendingCells int
 	// Recorded answers OpKeyStatus and OpCancel: it is OK, a decline or KeyCancelled. With OK comes
-	// the write's first result. RecordedOp says if that is of an OpHold or an OpSetStatus, and is zero for a payment.
+	// the write's first result. RecordedOp says if that is of an OpHold, an OpSetStatus or an OpPayment, and is zero for an entry.
 	Recorded   Code
 	RecordedOp Op
 	// Entry answers OpDeposit, OpWithdraw and OpTransfer.
@@ -105,6 +105,8 @@ type Result struct {
 	Holds     []Hold
 	Statement Statement
 	Imported  Imported
+	// Payment answers OpPayment and OpPaymentStatus.
+	Payment *Payment
 }
 
 // Lasting reports whether an encoded Result has a Final code.
@@ -190,6 +192,8 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 	case OpTransfer:
 		codeEntryThen(k, &r.Entry, r.Watch != Watch{})
 		r.Watch.code(k)
+	case OpPayment, OpPaymentStatus:
+		made(&r.Payment).codeResult(k)
 	case OpArrival:
 		codec.Uint(k, &r.Transfer.Status)
 	case OpTransferStatus:

@@ -12,7 +12,7 @@ var (
 	entryColumns = []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time",
 		"currency", "reference", "reason", "hold", "override", "fee_to", "fee_amount", "fee_of", "refund_of"}
 	// callerColumns end a table, so that its other columns are where they have always been.
-	callerColumns = []string{"tenant", "caller"}
+	callerColumns = []string{"tenant", "caller", "leg"}
 
 	fullEntries  = cellgate.Table{Name: "entries-full", Columns: slices.Concat(entryColumns, callerColumns), Row: entryRow, Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
 	fullAccounts = cellgate.Table{Name: "accounts-full", Columns: []string{"account", "balance", "version", "currency", "status", "held", "available"},
@@ -60,15 +60,16 @@ func (l *line) row(key []byte, kind string, more ...any) []any {
 		override = 1
 	}
 	id, _ := splitKey(key)
-	tenant, ownKey := cellgate.SplitKey(l.Key)
+	stored, leg := SplitLeg(l.Key)
+	tenant, ownKey := cellgate.SplitKey(stored)
 	_, hold := cellgate.SplitKey(l.Hold)
 	row := append(make([]any, 0, len(entryColumns)+len(more)+len(callerColumns)),
 		string(id), int64(l.Version), kind, l.Amount, l.Balance, ownKey, l.Counterparty, time.UnixMicro(l.UnixMicro).UTC(),
 		l.currency, l.Reference, reason, hold, override, l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf))
-	return append(append(row, more...), tenant, l.Caller)
+	return append(append(row, more...), tenant, l.Caller, int64(leg))
 }
 
-// activityRow shows an entry, the making or the end of a hold, a resending, or a change of status. Only an entry has an amount.
+// activityRow shows an entry, the making or the end of a hold, the beginning or the failure of a poll, a resending, or a change of status. Only an entry has an amount.
 func activityRow(key, value []byte) (row []any, err error) {
 	var t tables
 	_, name := splitKey(key)
@@ -82,8 +83,16 @@ func activityRow(key, value []byte) (row []any, err error) {
 		l := line{Entry: Entry{Key: string(name), Caller: o.caller, UnixMicro: o.unixMicro, Terms: o.request.Terms}, currency: o.currency}
 		if o.applied(kindHold) {
 			row = l.row(key, "hold_open", o.request.amount, o.request.seconds, int64(0))
+		} else if o.applied(kindAll) {
+			row = l.row(key, "payment_pending", o.request.amount, int64(0), int64(0))
 		} else if o.applied(kindStatus) {
 			row = l.row(key, "account_"+o.request.status.String(), int64(0), int64(0), int64(o.account.statusChanges))
+		}
+	case tableDecision:
+		var d decision
+		if t.Decode(key, value, d.code) && d.failure != OK {
+			l := line{Entry: Entry{Key: string(name), Reason: d.failure, Caller: d.caller, UnixMicro: d.unixMicro, Terms: Terms{Reference: d.reference}}, currency: d.currency}
+			row = l.row(key, "payment_failed", d.amount, int64(0), int64(0))
 		}
 	case tableResent:
 		var r resending
@@ -102,14 +111,14 @@ func activityRow(key, value []byte) (row []any, err error) {
 // isActivity reports whether a key of the tables that activityRow knows gives a row. A payment's key has none of its own.
 func isActivity(key, value []byte) bool {
 	if key[0] != tableKey || len(value) == 0 {
-		return len(value) > 0
+		return len(value) > 0 && (key[0] != tableDecision || Code(value[0]) != OK)
 	}
 	if value[0] != 0 { // It begins with the version of its entry.
 		return false
 	}
 	var t tables
 	var o outcome
-	return t.Decode(key, value, o.code) && (o.applied(kindHold) || o.applied(kindStatus))
+	return t.Decode(key, value, o.code) && (o.applied(kindHold) || o.applied(kindStatus) || o.applied(kindAll))
 }
 
 // activityOmits reports an account that was opened with nothing, a decline or a cancel. The same log entry may open
@@ -133,11 +142,12 @@ func activityOmits(key, value []byte) bool {
 func flightRow(key, value []byte) ([]any, error) {
 	var t tables
 	var m message
-	if key[0] != tableOutbox || !t.Decode(key, outbox.Payload(value), m.code) || m.isNotice() {
+	if key[0] != tableOutbox || !t.Decode(key, outbox.Payload(value), m.code) || !m.carriesMoney() {
 		return nil, t.Err()
 	}
-	tenant, ownKey := cellgate.SplitKey(m.key)
-	return []any{m.from, ownKey, m.to, m.amount, m.currency, m.reference, m.fee.To, m.fee.Amount, int64(m.feeOf), tenant, m.caller}, nil
+	stored, leg := SplitLeg(m.key)
+	tenant, ownKey := cellgate.SplitKey(stored)
+	return []any{m.from, ownKey, m.to, m.amount, m.currency, m.reference, m.fee.To, m.fee.Amount, int64(m.feeOf), tenant, m.caller, int64(leg)}, nil
 }
 
 func accountRow(key, value []byte) ([]any, error) {

@@ -20,7 +20,7 @@ func (m *Machine) setStatus(c *Command, a *account, at cellgate.Stamp) Result {
 	// With no balance there is no open hold.
 	switch {
 	case c.Status != StatusClosed:
-	case a.balance != 0 || a.inDoubt != 0:
+	case a.balance != 0 || a.inDoubt != 0 || a.promised != 0:
 		return Result{Code: AccountNotEmpty}
 	case m.outbox.Owed(c.Account) == 0:
 	case m.surelyOwes(c.Account, a, at):

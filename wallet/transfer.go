@@ -31,19 +31,34 @@ func (m *Machine) send(id string, a *account, debit *line, watched bool, at cell
 	}
 }
 
-// credit pays a message to its recipient, or returns the reason why it cannot.
-// Any fee leaves in the same step, so the recipient can never spend it. The caller must save m.credits.
+// credit pays a message to its recipient, or returns the reason why it cannot. The caller must save m.credits.
 func (m *Machine) credit(msg *message, at cellgate.Stamp) Code {
-	a, exists := m.credits.payee(&m.tables, msg.to)
+	if isPromised(msg.key) {
+		return m.keepPromise(msg, at)
+	}
+	return m.enterCredit(msg, false, at)
+}
+
+// takes says whether a message's recipient can take its money.
+func (m *Machine) takes(msg *message, a *account, exists, evenIfFrozen bool) Code {
 	switch {
 	case !exists:
 		return AccountNotFound
-	case a.status != StatusOpen:
-		return a.status.allows(false)
+	case a.status.allows(evenIfFrozen) != OK:
+		return a.status.allows(evenIfFrozen)
 	case m.resolve(a.currency) != m.resolve(msg.currency):
 		return CurrencyMismatch
 	case m.afford(msg.to, a, msg.amount) != OK:
 		return BalanceLimit
+	}
+	return OK
+}
+
+// enterCredit is credit with no regard to promises. Any fee leaves in the same step, so the recipient can never spend it.
+func (m *Machine) enterCredit(msg *message, evenIfFrozen bool, at cellgate.Stamp) Code {
+	a, exists := m.credits.payee(&m.tables, msg.to)
+	if code := m.takes(msg, a, exists, evenIfFrozen); code != OK {
+		return code
 	}
 	l := line{Entry: Entry{Kind: KindTransferIn, Amount: msg.amount, Key: msg.key, Counterparty: msg.from, Caller: msg.caller,
 		Terms: Terms{Reference: msg.reference, Fee: msg.fee}, FeeOf: msg.feeOf}}
@@ -81,6 +96,8 @@ func returnOf(debit *Entry, reason Code) Entry {
 func (t *tables) debitOf(msg *message) uint64 {
 	if msg.feeOf != 0 {
 		return msg.feeOf + 1
+	} else if key, leg := SplitLeg(msg.key); leg != 0 {
+		return t.debitOfLeg(msg.from, key, leg)
 	}
 	var o outcome
 	t.Need(outcomeKey(t.Key, msg.from, msg.key), o.code)
@@ -90,11 +107,18 @@ func (t *tables) debitOf(msg *message) uint64 {
 // coldRowOfReturn follows debitOf and giveBack as far as the first row that they would have to wait for.
 func coldRowOfReturn(s *record.State, payload []byte) []byte {
 	var msg message
-	if !s.Parse(payload, msg.code) || msg.isNotice() {
+	if !s.Parse(payload, msg.code) || !msg.carriesMoney() {
 		return nil
 	}
 	o := outcome{version: msg.feeOf + 1}
-	if msg.feeOf == 0 {
+	if payment, leg := SplitLeg(msg.key); leg != 0 {
+		var d decision
+		key := decisionKey(nil, msg.from, payment)
+		if value, err := s.Tx().Get(key); err != nil || !s.Parse(value, d.code) || leg > len(d.legs) {
+			return key
+		}
+		o.version = d.legs[leg-1].version
+	} else if msg.feeOf == 0 {
 		key := outcomeKey(nil, msg.from, msg.key)
 		if value, err := s.Tx().Get(key); err != nil || !s.Parse(value, o.code) {
 			return key
@@ -121,20 +145,29 @@ func (m *Machine) transferStatus(c *Command) Result {
 	if debit.message != (outbox.ID{}) && m.outbox.Has(debit.message) {
 		return Result{Transfer: sent, Watch: m.watchOf(&debit)}
 	}
-	codeReason := func(k *codec.Coder) { codec.Uint(k, &sent.Reason) }
 	switch a, exists := t.account(c.Account); {
 	case !exists:
 		return Result{Code: AccountNotFound}
 	case debit.Kind != KindTransferOut:
 		return Result{Code: TransferNotFound}
-	// lastReturned spares most queries a search for an absent row, which the standby would have to confirm.
-	case o.returned, o.version <= a.lastReturned && t.Get(returnKey(t.Key, c.Account, o.version), codeReason):
+	case o.returned:
 		sent.Status = Returned
-	case o.version <= a.lastReturned && m.pendingByDoubt(c.Account, c.Key):
 	default:
-		sent.Status = Completed
+		sent.Status, sent.Reason = m.ending(c.Account, &a, c.Key, o.version)
 	}
 	return Result{Transfer: sent}
+}
+
+// ending gives the status of the debit with a key and a version, once its first message is settled.
+func (m *Machine) ending(id string, a *account, key string, version uint64) (_ Status, reason Code) {
+	switch t := &m.tables; {
+	case version > a.lastReturned: // That spares most queries a search for an absent row, which the standby would have to confirm.
+	case t.Get(returnKey(t.Key, id, version), func(k *codec.Coder) { codec.Uint(k, &reason) }):
+		return Returned, reason
+	case m.pendingByDoubt(id, key):
+		return Pending, OK
+	}
+	return Completed, OK
 }
 
 // Pending implements cellgate.Machine.
@@ -193,10 +226,14 @@ func (m *Machine) Receive(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, batch
 			v.Later = true
 		case msg.isNotice():
 			v = m.hearNotice(msg.currency)
+		case msg.step == stepRelease || msg.step == stepInquiry:
+			v = m.receiveStep(&msg, at)
 		default:
 			stored := msg.currency
 			if !m.nameMessage(&msg, from == namingCell && outbox.BatchLane(batch) == 0, sendersDefault) {
 				return outbox.Verdict{Later: true}
+			} else if msg.step == stepAsk {
+				return m.receiveStep(&msg, at)
 			}
 			r, later := m.judge(&msg, at)
 			if later {
@@ -230,11 +267,16 @@ func (m *Machine) Settle(tx kv.Tx, at cellgate.Stamp, from cellgate.Cell, ack []
 		var r rejection
 		t.Parse(payload, msg.code) // The outbox has read it before.
 		t.Parse(reason, r.code)    // With no reason, the money still comes back.
-		if msg.isNotice() {
+		switch {
+		case msg.isNotice():
 			unheard = unheard || r.currency == ""
 			m.learnCurrency(r.currency)
-		} else {
+		case msg.step == stepCredit:
 			m.takeBack(&msg, r.reason, at)
+		case len(reason) == 0:
+			m.stepRejected(&msg, nil, at)
+		default:
+			m.stepRejected(&msg, &r, at)
 		}
 	})
 	if m.asking {

@@ -124,7 +124,7 @@ func (c *Command) validateArguments() error {
 		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
 	case OpStatement:
 		return field("until", unless(c.From <= c.Until, errPeriod))
-	case OpTransferStatus, OpKeyStatus, OpCancel, OpRelease, OpHoldStatus:
+	case OpTransferStatus, OpKeyStatus, OpCancel, OpRelease, OpHoldStatus, OpPaymentStatus:
 		return field("key", CheckName(c.Key))
 	}
 	if !c.Op.Keyed() {
@@ -136,6 +136,8 @@ func (c *Command) validateArguments() error {
 func (c *Command) validateBody() error {
 	if c.Op == OpSetStatus {
 		return field("status", unless(c.Status <= StatusClosed, errStatus))
+	} else if c.Op == OpPayment {
+		return c.validatePayment()
 	}
 	switch err := CheckAmount(c.Amount); {
 	case err != nil:
@@ -158,6 +160,8 @@ func (c *Command) validateTerms() error {
 		taken = c.Terms
 	case OpWithdraw:
 		taken = Terms{Reference: c.Reference, Hold: c.Hold, Override: c.Override}
+	case OpPayment:
+		taken = Terms{Reference: c.Reference, Hold: c.Hold}
 	case OpDeposit, OpHold:
 		taken = Terms{Reference: c.Reference}
 	}

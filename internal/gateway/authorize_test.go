@@ -24,6 +24,7 @@ func TestANamedTokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
 	r.do(t, "POST /v1/accounts/ada/deposits", `{"amount":100}`, "Idempotency-Key: first").is(200)
 	r.do(t, "POST /v1/accounts/ada/transfers", `{"to":"bob","amount":10}`, "Idempotency-Key: sent").is(200)
 	r.do(t, "POST /v1/accounts/ada/holds", `{"amount":10,"seconds":9}`, "Idempotency-Key: held").is(200)
+	r.do(t, "POST /v1/accounts/ada/payments", `{"legs":[{"to":"bob","amount":1}]}`, "Idempotency-Key: paid").is(200)
 
 	requests := []struct{ line, body, scopes string }{
 		{"GET /v1/accounts/ada", "", "read"},
@@ -36,6 +37,8 @@ func TestANamedTokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
 		{"POST /v1/accounts/ada/withdrawals", `{"amount":2}`, "pay"},
 		{"POST /v1/accounts/ada/deposits", `{"amount":1000}`, "create-money"},
 		{"POST /v1/accounts/ada/holds", `{"amount":1,"seconds":9}`, "pay"},
+		{"POST /v1/accounts/ada/payments", `{"legs":[{"to":"bob","amount":1}]}`, "pay"},
+		{"GET /v1/accounts/ada/payments/paid", "", "read pay"},
 		{"GET /v1/accounts/ada/holds", "", "read pay"},
 		{"GET /v1/accounts/ada/holds/held", "", "read pay"},
 		{"POST /v1/accounts/ada/holds/held/release", "", "pay"},

@@ -125,6 +125,7 @@ func TestATokenReachesOnlyItsAccountsAndMayPayAny(t *testing.T) {
 	r.do(t, "POST /v1/accounts/p%2F1/deposits", five, key, partner).is(200)
 	r.do(t, "POST /v1/accounts/p%2F1/transfers", `{"to":"ada","amount":1}`, "Idempotency-Key: pay", partner).is(200)
 	bodies := map[string]string{"transfer": `{"to":"p/1","amount":1}`, "deposit": five, "withdrawal": five, "hold": `{"amount":1,"seconds":1}`, "status": `{"status":"frozen"}`}
+	bodies["payment"] = `{"legs":[{"to":"p/1","amount":1}]}`
 	before := r.writesRun()
 	for _, e := range service.App.Endpoints {
 		for _, id := range []string{"ada", "p", "P%2F1", "xp%2F1"} {

@@ -30,6 +30,8 @@ func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
 		body = five
 	case "transfer":
 		body = `{"to":"bob","amount":5}`
+	case "payment":
+		body = `{"legs":[{"to":"bob","amount":5}]}`
 	case "import":
 		body = `{"accounts":[{"id":"ada","balance":5}]}`
 	case "hold":

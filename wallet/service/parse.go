@@ -50,13 +50,17 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 		withdrawalBody(r, keyed(r, cmd))
 	case wallet.OpTransfer:
 		transferBody(r, keyed(r, cmd))
-		await = settlement(r, cmd)
+		await = settlement(r, cmd, wallet.OpTransferStatus)
 		cmd.Wait = await != nil && caller.Name != "" // A caller has a name from V2 on.
+	case wallet.OpPayment:
+		paymentBody(r, keyed(r, cmd))
+		await = settlement(r, cmd, wallet.OpPaymentStatus)
+		cmd.Wait = await != nil
 	case wallet.OpHold:
 		holdBody(r, keyed(r, cmd))
 	case wallet.OpSetStatus:
 		statusBody(r, keyed(r, cmd))
-	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel, wallet.OpHoldStatus, wallet.OpRelease:
+	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel, wallet.OpHoldStatus, wallet.OpRelease, wallet.OpPaymentStatus:
 		cmd.Key = keyOf(r.Path("key"))
 	case wallet.OpEntries:
 		page(r, cmd)
@@ -113,8 +117,8 @@ func keyed(r cellgate.Request, cmd *wallet.Command) *wallet.Command {
 	return cmd
 }
 
-// settlement returns the query that a transfer's answer is to wait for, or nil.
-func settlement(r cellgate.Request, transfer *wallet.Command) []byte {
+// settlement returns the query that a transfer's or a payment's answer is to wait for, or nil.
+func settlement(r cellgate.Request, transfer *wallet.Command, status wallet.Op) []byte {
 	wait, ok := r.Header(headerWait)
 	if !ok {
 		return nil
@@ -122,7 +126,7 @@ func settlement(r cellgate.Request, transfer *wallet.Command) []byte {
 	if string(wait) != "settled" {
 		r.Fail(`%s must be "settled", without the quotes`, headerWait)
 	}
-	return (&wallet.Command{Op: wallet.OpTransferStatus, Tenant: transfer.Tenant, Account: transfer.Account, Key: transfer.Key, Wait: true}).Encode(nil)
+	return (&wallet.Command{Op: status, Tenant: transfer.Tenant, Account: transfer.Account, Key: transfer.Key, Wait: true}).Encode(nil)
 }
 
 // ifMatch reads the version that a write insists on, with or without the quotes

@@ -11,6 +11,7 @@ const finalAnswer = "; POST /v1/accounts/{id}/keys/{key}/cancel gives the final 
 var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.AccountNotFound:    problem(404, wallet.AccountNotFound, "the account does not exist"),
 	wallet.TransferNotFound:   problem(404, wallet.TransferNotFound, "the account has sent no transfer with this key so far: it may be on its way, or declined or cancelled"+finalAnswer),
+	wallet.PaymentNotFound:    problem(404, wallet.PaymentNotFound, "the account has made no payment with this key so far: it may be on its way, or declined or cancelled"+finalAnswer),
 	wallet.KeyUnused:          problem(404, wallet.KeyUnused, "the key has no result so far, and a write may still be on its way"+finalAnswer),
 	wallet.PreconditionFailed: problem(412, wallet.PreconditionFailed, "the account's version was not the one in If-Match; try again with a new key"),
 	wallet.KeyCancelled:       problem(422, wallet.KeyCancelled, "the Idempotency-Key was cancelled, and no request with it is ever applied"),
@@ -22,7 +23,7 @@ var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.CurrencyMismatch:   problem(409, wallet.CurrencyMismatch, "the currency is already another, and cannot change"),
 	wallet.AccountFrozen:      problem(422, wallet.AccountFrozen, "the account is frozen"),
 	wallet.AccountClosed:      problem(422, wallet.AccountClosed, "the account is closed"),
-	wallet.AccountNotEmpty:    problem(422, wallet.AccountNotEmpty, "the account has a balance, an open hold, or a pending transfer or fee; try again with a new key"),
+	wallet.AccountNotEmpty:    problem(422, wallet.AccountNotEmpty, "the account has a balance, an open hold, or a pending transfer, fee or payment; try again with a new key"),
 	wallet.HoldNotOpen:        problem(422, wallet.HoldNotOpen, "the hold has been captured or released, or has expired"),
 	wallet.OverCapture:        problem(422, wallet.OverCapture, "the amount is more than the hold's"),
 	wallet.HoldLimit:          problem(422, wallet.HoldLimit, "the account has 100 open holds"),

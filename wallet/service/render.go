@@ -28,7 +28,9 @@ func render(buf []byte, reply cellgate.Reply) (cellgate.Response, error) {
 		if r.Created {
 			answer.Status = http.StatusCreated
 		}
-		if reply.Await != nil {
+		if reply.Await != nil && r.Op == wallet.OpPayment {
+			awaitPayment(&answer, r, reply)
+		} else if reply.Await != nil {
 			renderWait(&answer, r, reply)
 		} else if r.Op == wallet.OpTransferStatus && r.Watch != (wallet.Watch{}) {
 			renderWatched(&answer, r, reply)
@@ -129,7 +131,9 @@ func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
 		return b.name(`{"key":`, key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
 			text(`,"status":`, r.Transfer.Status.String()).reason(r.Transfer.Reason).optionalText(`,"reference":`, r.Transfer.Reference).raw("}")
 	case wallet.OpKeyStatus, wallet.OpCancel:
-		return renderRecorded(b.name(`{"key":`, key), account, r).raw("}")
+		return renderRecorded(b.name(`{"key":`, key), account, key, r).raw("}")
+	case wallet.OpPayment, wallet.OpPaymentStatus:
+		return renderPayment(b, key, r.Payment)
 	case wallet.OpHold, wallet.OpRelease, wallet.OpHoldStatus:
 		return renderHold(b, &r.Hold)
 	case wallet.OpHolds:
@@ -153,7 +157,7 @@ func renderAccount(b jsonText, id []byte, r *wallet.Result) jsonText {
 		number(`,"held":`, r.Held).number(`,"available":`, r.Balance-r.Held).raw("}")
 }
 
-func renderRecorded(b jsonText, account []byte, r *wallet.Result) jsonText {
+func renderRecorded(b jsonText, account, key []byte, r *wallet.Result) jsonText {
 	switch {
 	case r.Recorded == wallet.KeyCancelled:
 		return b.raw(`,"status":"cancelled"`)
@@ -161,6 +165,8 @@ func renderRecorded(b jsonText, account []byte, r *wallet.Result) jsonText {
 		return b.text(`,"status":"declined","code":`, r.Recorded.String())
 	case r.RecordedOp == wallet.OpHold:
 		return renderHold(b.raw(`,"status":"applied","hold":`), &r.Hold)
+	case r.RecordedOp == wallet.OpPayment:
+		return renderPayment(b.raw(`,"status":"applied","payment":`), key, r.Payment)
 	case r.RecordedOp == wallet.OpSetStatus:
 		return renderAccount(b.raw(`,"status":"applied","account":`), account, r)
 	}
@@ -168,7 +174,8 @@ func renderRecorded(b jsonText, account []byte, r *wallet.Result) jsonText {
 }
 
 func renderEntry(b jsonText, e *wallet.Entry) jsonText {
-	tenant, key := cellgate.SplitKey(e.Key)
+	stored, leg := wallet.SplitLeg(e.Key)
+	tenant, key := cellgate.SplitKey(stored)
 	b = b.number(`{"version":`, int64(e.Version)).text(`,"kind":`, e.Kind.String()).
 		number(`,"amount":`, e.Amount).number(`,"balance":`, e.Balance).
 		text(`,"key":`, key).text(`,"counterparty":`, e.Counterparty).raw(`,"time":"`)
@@ -176,7 +183,7 @@ func renderEntry(b jsonText, e *wallet.Entry) jsonText {
 	if e.Detailed() {
 		b = renderTerms(b, &e.Terms).optionalNumber(`,"fee_of":`, e.FeeOf).reason(e.Reason)
 	}
-	return b.optionalText(`,"tenant":`, tenant).optionalText(`,"caller":`, e.Caller).raw("}")
+	return b.optionalNumber(`,"leg":`, uint64(leg)).optionalText(`,"tenant":`, tenant).optionalText(`,"caller":`, e.Caller).raw("}")
 }
 
 func renderTerms(b jsonText, t *wallet.Terms) jsonText {

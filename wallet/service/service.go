@@ -40,6 +40,8 @@ var App = cellgate.Regional(cellgate.App{
 		endpoint("release", "POST", "/v1/accounts/{id}/holds/{key}/release", wallet.OpRelease, scopePay),
 		endpoint("hold_status", "GET", "/v1/accounts/{id}/holds/{key}", wallet.OpHoldStatus, scopeRead, scopePay),
 		endpoint("holds", "GET", "/v1/accounts/{id}/holds", wallet.OpHolds, scopeRead, scopePay),
+		endpoint("payment", "POST", "/v1/accounts/{id}/payments", wallet.OpPayment, scopePay),
+		endpoint("payment_status", "GET", "/v1/accounts/{id}/payments/{key}", wallet.OpPaymentStatus, scopeRead, scopePay),
 		endpoint("statement", "GET", "/v1/accounts/{id}/statement", wallet.OpStatement, scopeRead),
 		endpoint("status", "POST", "/v1/accounts/{id}/status", wallet.OpSetStatus, scopeManage),
 		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),

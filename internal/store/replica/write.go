@@ -99,8 +99,12 @@ func (h *home) begin() Stamp {
 func (h *home) nextStamp() Stamp {
 	at := cell.Mark{Epoch: h.record.Epoch, Position: h.log.last() + 1}
 	rewound := h.record.Forced != 0 || h.meta.Origin != cell.Mark{} // A backup does not say whether its cell had been forced.
+	var rewoundIn cell.Epoch
+	if rewound {
+		rewoundIn = h.machineMark(cell.Mark{Epoch: max(h.record.Forced, 1)}).Epoch
+	}
 	unixMicro, settled := h.host.UnixMicro(h.now)
-	return Stamp{Mark: h.machineMark(at), UnixMicro: unixMicro, TimeSettled: settled, Age: h.age(), Rewound: rewound, Restored: h.meta.Origin.Position, Version: h.host.ClusterVersion()}
+	return Stamp{Mark: h.machineMark(at), UnixMicro: unixMicro, TimeSettled: settled, Age: h.age(), Rewound: rewound, RewoundIn: rewoundIn, Restored: h.meta.Origin.Position, Version: h.host.ClusterVersion()}
 }
 
 // appendEntry ends the entry being made, and adds it to the log. If one of its changes has failed, the term ends instead.

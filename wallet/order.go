@@ -1,0 +1,228 @@
+package wallet
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/kv/record"
+	"github.com/ferrowise/cellgate/outbox"
+)
+
+// A Payment that is accepted leaves an outcome and an order under its key. Its decision follows in the same
+// entry in ModeEach, and in ModeAll once its payees have answered: see poll.go.
+
+// order is a Payment as it was accepted.
+type order struct {
+	Payment
+	// asks has, in ModeAll, the message that first asked each leg's payee. It is zero for a payee in the same cell.
+	asks []outbox.ID
+}
+
+func (o *order) code(k *codec.Coder) {
+	o.codeRequest(k)
+	codec.Uint(k, &o.Version)
+	for id := range codec.Items(k, &o.asks, MaxLegs) {
+		id.Code(k)
+	}
+}
+
+// decision says that a payment's legs have been debited, or never will be.
+type decision struct {
+	// failure is OK if they have.
+	failure Code
+	legs    []legEnd
+	// These repeat the outcome's, as in a line, but for the time, which is the decision's own.
+	amount, unixMicro           int64
+	currency, reference, caller string
+}
+
+// legEnd has a leg's debit and its message, or else the reason why that leg has failed the payment, if it has.
+type legEnd struct {
+	version uint64
+	message outbox.ID
+	reason  Code
+}
+
+func (d *decision) code(k *codec.Coder) {
+	codec.Uint(k, &d.failure)
+	codec.Int(k, &d.amount)
+	for leg := range codec.Items(k, &d.legs, MaxLegs) {
+		if d.failure == OK {
+			codec.Uint(k, &leg.version)
+			leg.message.Code(k)
+		} else {
+			codec.Uint(k, &leg.reason)
+		}
+	}
+	if d.failure != OK {
+		codec.Int(k, &d.unixMicro)
+		codec.String(k, &d.currency)
+		codec.String(k, &d.reference)
+		codeCaller(k, &d.caller)
+	}
+}
+
+// payment is all that a cell keeps of one that it has accepted, but its decision.
+type payment struct {
+	id, key string
+	outcome outcome
+	order
+}
+
+func (o *outcome) isPayment() bool { return o.applied(kindAll) || o.applied(kindEach) }
+
+func (t *tables) payment(id, key string, o *outcome) *payment {
+	p := &payment{id: id, key: key, outcome: *o}
+	t.Need(orderKey(t.Key, id, key), p.order.code)
+	return p
+}
+
+func (t *tables) decision(id, key string) (d decision, found bool) {
+	found = t.Get(decisionKey(t.Key, id, key), d.code)
+	return d, found
+}
+
+// result shows the payment as it was accepted.
+func (p *payment) result() Result {
+	p.Reference = p.outcome.request.Reference
+	return Result{Payment: &p.Payment}
+}
+
+// debit returns the entry of the leg with an index.
+func (p *payment) debit(i int) Entry {
+	leg, terms := &p.Legs[i], p.outcome.request.Terms
+	terms.Reference = cmp.Or(leg.Reference, terms.Reference)
+	return Entry{Kind: KindTransferOut, Amount: -leg.Amount, Key: legKey(p.key, p.Mode, i), Counterparty: leg.To, Caller: p.outcome.caller, Terms: terms}
+}
+
+// accept runs an OpPayment. It changes nothing unless it returns OK.
+func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
+	t := &m.tables
+	if code := m.covers(c, h); code != OK {
+		return Result{Code: code}
+	}
+	if slices.ContainsFunc(c.Payment.Legs, func(leg Leg) bool { return m.outbox.FullFor(m.regions.CellOf(leg.To), leg.To) }) {
+		return Result{Code: Overloaded}
+	}
+	p := &payment{id: c.Account, key: c.Key, order: order{Payment: *c.Payment},
+		outcome: outcome{request: requestOf(c), unixMicro: at.UnixMicro, caller: c.Caller, currency: h.account.currency}}
+	t.putOutcome(c, &p.outcome)
+	if p.Mode == ModeEach {
+		m.debitLegs(p, h, at)
+	} else {
+		m.beginPoll(p, h, at)
+	}
+	a, _ := t.account(p.id)
+	p.Version = a.version
+	t.Put(orderKey(t.Key, p.id, p.key), p.order.code)
+	return p.result()
+}
+
+// covers says whether an account can part with a payment's total, out of the hold if it names one.
+func (m *Machine) covers(c *Command, h *holdings) Code {
+	if c.Hold != "" {
+		_, code := m.tables.capturable(c, h)
+		return code
+	}
+	return m.afford(c.Account, &h.account, -c.Amount)
+}
+
+// debitLegs pays a payment that the account covers.
+func (m *Machine) debitLegs(p *payment, h *holdings, at cellgate.Stamp) {
+	t, request := &m.tables, &p.outcome.request
+	if request.Hold != "" {
+		t.endHold(h, h.open.index(request.Hold), HoldCaptured, request.amount, at)
+		t.saveHolds(h)
+	}
+	d := decision{amount: request.amount, legs: make([]legEnd, len(p.Legs))}
+	for i := range p.Legs {
+		a, _ := t.account(p.id) // A leg within the cell may have come back.
+		l := line{Entry: p.debit(i)}
+		m.send(p.id, &a, &l, false, at)
+		d.legs[i] = legEnd{version: l.Version, message: l.message}
+	}
+	t.Put(decisionKey(t.Key, p.id, p.key), d.code)
+}
+
+// debitOfLeg is debitOf for the leg with a number.
+func (t *tables) debitOfLeg(id, key string, leg int) uint64 {
+	d, _ := t.decision(id, key)
+	if leg > len(d.legs) {
+		t.Fail(decisionKey(t.Key, id, key), record.ErrMissing)
+		return 0
+	}
+	return d.legs[leg-1].version
+}
+
+// endDoubts is endDoubt for all that a caller's key has sent.
+func (m *Machine) endDoubts(id, key string, again bool, at cellgate.Stamp) {
+	t := &m.tables
+	m.endDoubt(id, key, again, at)
+	if at.Restored == 0 {
+		return
+	}
+	if a, _ := t.account(id); a.inDoubt == 0 {
+		return
+	}
+	if o, _ := t.outcome(id, key); o.isPayment() {
+		p := t.payment(id, key, &o)
+		for i := range p.Legs {
+			m.endDoubt(id, legKey(key, p.Mode, i), again, at)
+		}
+	}
+}
+
+// paymentStatus shows a payment as it is now. If only its end is wanted, it reads no further than the first
+// sign that it is pending, since a change of any row that it has read wakes the caller.
+func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
+	t := &m.tables
+	o, _ := t.outcome(id, key)
+	if !o.isPayment() {
+		if _, exists := t.account(id); !exists {
+			return Result{Code: AccountNotFound}
+		}
+		return Result{Code: PaymentNotFound}
+	}
+	var d decision
+	polling := o.applied(kindAll) && t.Has(pollKey(t.Key, id, key))
+	if !polling {
+		t.Need(decisionKey(t.Key, id, key), d.code)
+	}
+	if onlyEnd && (polling || slices.ContainsFunc(d.legs, m.isUnsettled)) {
+		return Result{Payment: new(Payment)}
+	}
+	p := t.payment(id, key, &o)
+	if !polling && len(d.legs) != len(p.Legs) {
+		t.Fail(decisionKey(t.Key, id, key), record.ErrMalformed)
+	} else if !polling {
+		m.showDecision(p, &d)
+	}
+	return p.result()
+}
+
+func (m *Machine) isUnsettled(end legEnd) bool {
+	return end.message != outbox.ID{} && m.outbox.Has(end.message)
+}
+
+func (m *Machine) showDecision(p *payment, d *decision) {
+	if d.failure != OK {
+		p.Status, p.Reason = Failed, d.failure
+		for i := range p.Legs {
+			p.Legs[i].Status, p.Legs[i].Reason = Failed, d.legs[i].reason
+		}
+		return
+	}
+	a, _ := m.tables.account(p.id)
+	p.Status = Completed
+	for i, end := range d.legs {
+		leg := &p.Legs[i]
+		if !m.isUnsettled(end) {
+			leg.Status, leg.Reason = m.ending(p.id, &a, legKey(p.key, p.Mode, i), end.version)
+		}
+		if leg.Status == Pending {
+			p.Status = Pending
+		}
+	}
+}

@@ -1,0 +1,223 @@
+package wallet
+
+import (
+	"time"
+
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
+	"github.com/ferrowise/cellgate/outbox"
+)
+
+// The payer's cell polls the payees of a payment in ModeAll. It holds the money, and asks each to promise that it will take
+// its leg. Then it decides alone: it debits the legs and sends credits that cannot be refused, or it releases the promises.
+// Until then it may give up, so a stuck payee holds nobody's money. spec/payment is the model.
+//
+// A force may take the decision from the cell after some payees have acted on it. So a poll from before a force or a restore does not
+// give up [rewound-waits], and asks once more before it pays [rewound-asks-again]. A payee that has been paid agrees, and is not paid again.
+
+// pollTime is how long the payees have to agree.
+const pollTime = 10 * time.Second
+
+// step is what a message is for. The numbers are stored. Only a credit carries money: the others name a leg in ModeAll.
+type step uint8
+
+const (
+	stepCredit step = iota
+	stepAsk
+	stepRelease
+	// stepInquiry goes from the payee's cell to the payer's.
+	stepInquiry
+)
+
+// poll is kept until its payment is decided.
+type poll struct {
+	// deadline is the cell's age at which its timer fires, or zero if that has.
+	deadline time.Duration
+	// held is its part of the account's paying: the whole amount, or zero if that is in one of the caller's holds.
+	amount, held int64
+	// unanswered counts the asks that are unsettled, which were sent in the epoch askedIn.
+	unanswered       int
+	begunIn, askedIn cellgate.Epoch
+}
+
+func (p *poll) code(k *codec.Coder) {
+	codec.Int(k, &p.deadline)
+	codec.Int(k, &p.amount)
+	codec.Int(k, &p.held)
+	codec.Int(k, &p.unanswered)
+	codec.Uint(k, &p.begunIn)
+	codec.Uint(k, &p.askedIn)
+}
+
+func (p *poll) rewound(at cellgate.Stamp) bool { return p.begunIn < at.RewoundIn }
+func (p *poll) overdue(at cellgate.Stamp) bool { return p.deadline <= at.Age && !p.rewound(at) }
+
+// message returns one about the leg with an index.
+func (p *payment) message(i int, s step) message {
+	msg := messageOf(p.id, p.outcome.currency, new(p.debit(i)))
+	msg.step = s
+	return msg
+}
+
+// beginPoll takes a payment that the account covers. A caller's hold stays open until the decision, and so outlasts a failure.
+func (m *Machine) beginPoll(p *payment, h *holdings, at cellgate.Stamp) {
+	t, v := &m.tables, poll{deadline: at.Age + pollTime, amount: p.outcome.request.amount, begunIn: at.Mark.Epoch}
+	if p.outcome.request.Hold == "" {
+		v.held = v.amount
+		t.addPaying(p.id, &h.account, v.held)
+	}
+	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
+	for i, leg := range p.Legs {
+		if m.regions.CellOf(leg.To) != m.id {
+			continue
+		}
+		if reason := m.promise(new(p.message(i, stepAsk)), at); reason != OK {
+			m.fail(p, &v, reason, i, at)
+			return
+		}
+	}
+	p.asks = m.ask(p, &v, at)
+	if v.unanswered == 0 {
+		m.conclude(p, &v, at)
+	} else {
+		t.Put(pollKey(t.Key, p.id, p.key), v.code)
+	}
+}
+
+func (t *tables) addPaying(id string, a *account, amount int64) {
+	a.held, a.paying = a.held+amount, a.paying+amount
+	t.putAccount(id, a)
+}
+
+// ask asks the payees in other cells.
+func (m *Machine) ask(p *payment, v *poll, at cellgate.Stamp) []outbox.ID {
+	asks := make([]outbox.ID, len(p.Legs))
+	v.askedIn = at.Mark.Epoch
+	for i, leg := range p.Legs {
+		if m.regions.CellOf(leg.To) != m.id {
+			asks[i] = m.sendStep(new(p.message(i, stepAsk)), at)
+			v.unanswered++
+		}
+	}
+	return asks
+}
+
+func (m *Machine) sendStep(msg *message, at cellgate.Stamp) outbox.ID {
+	return m.outbox.Send(at, msg.envelope(m.regions), m.tables.Encode(msg.code))
+}
+
+// polled reads the payment of a poll.
+func (t *tables) polled(id, key string) *payment {
+	var o outcome
+	t.Need(outcomeKey(t.Key, id, key), o.code)
+	return t.payment(id, key, &o)
+}
+
+// countAnswer takes a payee's answer to an ask, which is OK if it has promised.
+func (m *Machine) countAnswer(ask *message, answer Code, at cellgate.Stamp) {
+	t, v := &m.tables, poll{}
+	key, leg := SplitLeg(ask.key)
+	if !t.Get(pollKey(t.Key, ask.from, key), v.code) {
+		return
+	}
+	v.unanswered--
+	switch {
+	case answer != OK:
+		m.fail(t.polled(ask.from, key), &v, answer, leg-1, at)
+		return
+	case v.overdue(at):
+		m.fail(t.polled(ask.from, key), &v, NotAgreed, leg-1, at)
+		return
+	case v.unanswered > 0:
+	case v.askedIn < at.RewoundIn:
+		m.ask(t.polled(ask.from, key), &v, at)
+	default:
+		m.conclude(t.polled(ask.from, key), &v, at)
+		return
+	}
+	t.Put(pollKey(t.Key, ask.from, key), v.code)
+}
+
+// expirePoll does nothing unless a timer's name is that of a poll.
+func (m *Machine) expirePoll(id, key string, at cellgate.Stamp) {
+	t, v := &m.tables, poll{}
+	switch {
+	case !t.Get(pollKey(t.Key, id, key), v.code):
+	case v.overdue(at):
+		m.fail(t.polled(id, key), &v, NotAgreed, noLeg, at)
+	default:
+		v.deadline = 0
+		t.Put(pollKey(t.Key, id, key), v.code)
+	}
+}
+
+// endPoll frees what a poll has held.
+func (t *tables) endPoll(p *payment, v *poll, at cellgate.Stamp) {
+	t.Delete(pollKey(t.Key, p.id, p.key))
+	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
+	if v.held != 0 {
+		a, _ := t.account(p.id)
+		t.addPaying(p.id, &a, -v.held)
+	}
+}
+
+// conclude pays a payment to which all have agreed, unless the hold that it names has ended meanwhile.
+func (m *Machine) conclude(p *payment, v *poll, at cellgate.Stamp) {
+	t, request := &m.tables, &p.outcome.request
+	if t.Err() != nil {
+		return
+	}
+	if request.Hold != "" {
+		h, _ := t.holdings(p.id, at)
+		c := Command{Account: p.id, Amount: request.amount, Terms: request.Terms}
+		code := m.covers(&c, &h)
+		if code != OK && v.rewound(at) && h.account.status != StatusClosed { // The decision that was lost may have been in time.
+			c.Hold, request.Hold = "", ""
+			code = m.covers(&c, &h)
+		}
+		if code != OK {
+			m.fail(p, v, code, noLeg, at)
+			return
+		}
+	}
+	t.endPoll(p, v, at)
+	if h, _ := t.holdings(p.id, at); t.Err() == nil {
+		m.debitLegs(p, &h, at)
+	}
+}
+
+const noLeg = -1
+
+// fail ends a poll for a reason, which the leg with an index has given. Once time is up, so has each whose payee is silent.
+func (m *Machine) fail(p *payment, v *poll, reason Code, leg int, at cellgate.Stamp) {
+	t, o := &m.tables, &p.outcome
+	t.endPoll(p, v, at)
+	d := decision{reason, make([]legEnd, len(p.Legs)), o.request.amount, at.UnixMicro, o.currency, o.request.Reference, o.caller}
+	for i := range p.Legs {
+		release, asked := p.message(i, stepRelease), i < len(p.asks) && p.asks[i] != outbox.ID{}
+		if i == leg || reason == NotAgreed && asked && m.outbox.Has(p.asks[i]) {
+			d.legs[i].reason = reason
+		}
+		if asked {
+			m.sendStep(&release, at)
+		} else if m.regions.CellOf(release.to) == m.id {
+			m.dropPromise(&release, at)
+		}
+	}
+	t.Put(decisionKey(t.Key, p.id, p.key), d.code)
+}
+
+// answerInquiry says whether a payee's promise is still needed, and if not, whether its leg should have been paid.
+func (m *Machine) answerInquiry(msg *message) (underWay, paid bool) {
+	m.credits.save(&m.tables)
+	key, number := SplitLeg(msg.key)
+	p := m.paymentStatus(msg.from, key, false).Payment
+	if p == nil || p.Mode != ModeAll || number > len(p.Legs) {
+		return false, false
+	}
+	leg := &p.Legs[number-1]
+	if leg.To != msg.to || leg.Amount != msg.amount { // A force has freed the key for another payment.
+		return false, false
+	}
+	return leg.Status == Pending, leg.Status == Completed // [inquiry-waits]
+}
