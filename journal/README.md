@@ -155,6 +155,7 @@ Each feature was measured on the commit that brought it:
 [low rates](fixed-costs.md), [regions](regions.md#measured), [counts of sites](any-number-of-sites.md), [the backup](backup.md#measured), [restores](restore-first.md#measured), [cold history](cold-history.md#measured), [events](events.md#measured), [hot accounts](hot-accounts.md#measured) and [two standbys](two-standbys.md#what-was-built).
 
 - [Where the time goes](where-the-time-goes.md), at full size and beyond
+- [The fifth year and the ordinary week, on a fifth of the machines](first-small-runs.md)
 - [The baseline](baseline.md)
 - [The cost of a request](cost-per-request.md)
 - [Everything else that users call](every-call.md)

@@ -49,6 +49,7 @@ func loadCommand() *cobra.Command {
 	flags.DurationVar(&options.ProbeAfter, "probe-after", 0, "begin the probes this long after the start")
 	flags.DurationVar(&options.StormFrom, "storm-from", 0, "begin the storm this long after the start")
 	flags.DurationVar(&options.StormUntil, "storm-until", 0, "end the storm this long after the start; 0 means never")
+	flags.Float64Var(&options.Merchant, "merchant", 0, "make this `share` of the requests transfers to user-0")
 	flags.Float64Var(&options.Surge, "surge", 0, "send this `multiple` of the rate as new requests")
 	flags.DurationVar(&options.SurgeFrom, "surge-from", 0, "begin the surge this long after the start")
 	flags.DurationVar(&options.SurgeUntil, "surge-until", 0, "end the surge this long after the start; 0 means never")

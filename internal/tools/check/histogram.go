@@ -14,6 +14,9 @@ type Histogram map[int]int64
 // bucketsPerE is the number of buckets in which a duration grows e times.
 const bucketsPerE = 100
 
+// Record counts a duration.
+func (h *Histogram) Record(d time.Duration) { h.record(d, 1) }
+
 // record counts a duration in a bucket of the given width, in percent.
 func (h *Histogram) record(d time.Duration, width int) {
 	bucket := int(math.Ceil(math.Log(float64(max(d, time.Microsecond))/float64(time.Microsecond)) * bucketsPerE))
@@ -27,7 +30,8 @@ func (h *Histogram) count(bucket int, n int64) {
 	(*h)[bucket] += n
 }
 
-func (h *Histogram) add(o Histogram) {
+// Add counts another's durations too.
+func (h *Histogram) Add(o Histogram) {
 	for bucket, n := range o {
 		h.count(bucket, n)
 	}

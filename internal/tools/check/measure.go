@@ -90,8 +90,8 @@ func (l *Latencies) record(op history.Op, d time.Duration, width int) {
 }
 
 func (l *Latencies) add(o Latencies) {
-	l.Reads.add(o.Reads)
-	l.Writes.add(o.Writes)
+	l.Reads.Add(o.Reads)
+	l.Writes.Add(o.Writes)
 }
 
 // Second is what was answered in one second of the run.

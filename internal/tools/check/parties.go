@@ -46,8 +46,8 @@ func (p *Parties) add(o Parties) {
 	for name, theirs := range o {
 		ours := p.of(name)
 		ours.add(theirs.Counts)
-		ours.Writes.add(theirs.Writes)
-		ours.Credits.add(theirs.Credits)
+		ours.Writes.Add(theirs.Writes)
+		ours.Credits.Add(theirs.Credits)
 	}
 }
 

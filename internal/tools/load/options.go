@@ -70,6 +70,8 @@ type Options struct {
 	// Users is the number of accounts, from user-0, that exist already.
 	Users    int
 	Workload Workload
+	// Merchant is the share of the requests that are transfers to user-0, in place of the workload's.
+	Merchant float64
 	// Rate is the requests a second of all clients together.
 	Rate float64
 	// Callers is the Hot workload's requests in flight, of all clients together.
@@ -139,6 +141,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("the %s workload needs at least %d users", o.Workload, leastUsersBesideHot)
 	case o.Workload == Commerce && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
 		return errors.New("the commerce workload has no storm, surge or balancing")
+	case !(o.Merchant >= 0 && o.Merchant <= 1) || o.Merchant > 0 && o.Workload != Reference && o.Workload != Transfers:
+		return errors.New("the merchant's share must be from 0 to 1, and needs the reference or transfers workload")
 	case o.Users < 2:
 		return errors.New("there must be at least 2 users")
 	case !(o.Rate >= 0 && o.Rate <= maxRate):

@@ -106,6 +106,9 @@ func (g *generator) next(due time.Duration) job {
 		return g.nextBesideHot(due)
 	}
 	j := job{Request: history.Request{Op: g.op(), Account: g.user(), Due: due}}
+	if share := g.opts.Merchant; share > 0 && g.random.Float64() < share {
+		j.Op, j.Other = history.Transfer, history.Hot
+	}
 	if j.Op.Writes() {
 		j.Key, j.Amount = g.newKey(), 1+g.random.Int64N(maxAmount)
 	}

@@ -71,3 +71,15 @@ func TestAHotPayerNeverRunsOutOfMoney(t *testing.T) {
 		t.Errorf("its balance falls by %d", -gained)
 	}
 }
+
+func TestTheMerchantIsPaidItsShare(t *testing.T) {
+	g, paid := newGenerator(&Options{Workload: Reference, Users: 1_000_000, Merchant: 0.1, Seed: 1}), 0
+	for range 100_000 {
+		if j := g.next(0); j.Op == history.Transfer && j.Other == history.Hot && j.Account != history.Hot && j.Key != 0 {
+			paid++
+		}
+	}
+	if paid < 9600 || paid > 10_400 {
+		t.Errorf("%d of 100,000 requests paid the merchant", paid)
+	}
+}

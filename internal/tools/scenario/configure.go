@@ -52,7 +52,7 @@ func Configure(hostsFile, planFile, dir string, cold *config.History, out io.Wri
 	if err != nil {
 		return err
 	}
-	spec := &config.Spec{PlainHTTP: t.Plan.PlainHTTP, History: cold}
+	spec := &config.Spec{PlainHTTP: t.Plan.PlainHTTP, History: cold, Standbys: t.Plan.Standbys}
 	t.Loaders, err = readHosts(hostsFile, spec)
 	if err != nil {
 		return err

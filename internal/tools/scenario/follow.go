@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/tools/check"
+	"github.com/ferrowise/cellgate/internal/tools/consumer"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
@@ -22,9 +23,11 @@ func Follow(ctx context.Context, s Setup, plan Plan, processes int, seed uint64)
 	s.Users, s.Entries, s.Days = plan.Users, plan.Entries, plan.Days
 	sites := len(s.Shape.SiteNames())
 	s.Shape.Gateways = cmp.Or(s.Shape.Gateways, (plan.Gateways+sites-1)/sites)
+	s.Shape.Standbys = cmp.Or(s.Shape.Standbys, plan.Standbys)
 	traffic := plan.traffic()
 	traffic.Seed, traffic.Duration = cmp.Or(seed, rand.Uint64()), traffic.Duration+time.Minute
 	var seen *report
+	var tailed consumer.Tailed
 	checked, err := Measure(ctx, s, func(r *Run) error {
 		nodes := each(r.Info.Nodes, labNode)
 		if err := errors.Join(plan.fits(nodes), plan.fitsLab()); err != nil {
@@ -35,17 +38,22 @@ func Follow(ctx context.Context, s Setup, plan Plan, processes int, seed uint64)
 		if err != nil {
 			return err
 		}
-		return r.UnderLoad(ctx, traffic, processes, func(ctx context.Context) error {
+		return r.UnderLoad(ctx, traffic, processes, func(ctx context.Context) (err error) {
 			seen = newReport(plan, r.start, nodes)
 			seen.before = before
-			return r.follow(ctx, seen)
+			tailed, err = plan.tailing(ctx, r.Info.Target(), 0, 1, func() error { return r.follow(ctx, seen) })
+			return errors.Join(err, tailed.Err())
 		})
 	})
 	if err != nil {
 		return "", nil, err
 	}
 	seen.traffic = *checked
-	return seen.text(), checked, nil
+	steps = seen.text()
+	if plan.Consumer {
+		steps += tailed.String() + "\n"
+	}
+	return steps, checked, nil
 }
 
 // labNode takes each of a lab's nodes for a host, though all have one machine's counters.
@@ -75,6 +83,9 @@ func (p Plan) fitsLab() error {
 func (r *Run) follow(ctx context.Context, seen *report) error {
 	var mu sync.Mutex
 	s := &stage{stopwatch: r.stopwatch, nodes: seen.nodes, machine: r.Lab.Machine(), launch: func(n Node) error { return r.Lab.Start(n.Name) }}
+	s.dataDir = func(n Node) string {
+		return r.Info.Nodes[slices.IndexFunc(r.Info.Nodes, func(own lab.Node) bool { return own.Name == n.Name })].DataDir
+	}
 	s.disturb = func(ctx context.Context, step Step) error { return r.disturb(ctx, s, step) }
 	s.keep = func(n note) {
 		mu.Lock()

@@ -12,11 +12,12 @@ import (
 
 func TestPlanOnALab(t *testing.T) {
 	plan, err := ReadPlan(write(t, filepath.Join(t.TempDir(), "plan"), `{
-	  "users": 500, "entries": 500, "rate": 100, "probe_every": "3s", "seconds": 9, "steady": [1, 3],
+	  "users": 500, "entries": 500, "rate": 100, "probe_every": "3s", "seconds": 9, "steady": [1, 3], "consumer": true,
 	  "steps": [
 	    {"name": "slow", "do": "starve", "on": "gateway-a1", "share": 0.2, "at": 1, "until": 2},
 	    {"name": "site c cut off", "do": "cut", "on": "c-store-1", "lost": ["c"], "at": 3, "until": 8},
-	    {"do": "kill", "on": "c-gateway-1", "at": 4, "until": 6}
+	    {"do": "kill", "on": "c-gateway-1", "at": 4, "until": 6},
+	    {"do": "wipe", "on": "c-store-1", "at": 7, "until": 8}
 	  ]}`))
 	if err != nil {
 		t.Fatal(err)
@@ -31,7 +32,7 @@ func TestPlanOnALab(t *testing.T) {
 		t.Errorf("%s, with the outages %+v", report.Verdict(), report.Outages)
 	}
 	for _, want := range []string{`starved gateway-a1 at 0\.`, `cut c at 0\.`, `killed gateway-c1 at 1\.`, `moves: .*site_dead \d+`, `cells' longest wait`,
-		`longest write [0-9.]+ s`, `short of three copies to`} {
+		`longest write [0-9.]+ s`, `short of three copies to`, `wiped store-c1 at`, `events: [1-9]\d*, of which 0 out`} {
 		if !regexp.MustCompile(want).MatchString(steps) {
 			t.Errorf("the report lacks %s", want)
 		}

@@ -168,10 +168,12 @@ func (h *Host) StartNodes(context.Context) error {
 	return errors.Join(append(each(h.own, h.launch), h.startWatcher())...)
 }
 
+func (h *Host) dataDir(n Node) string { return filepath.Join(h.Data, n.Name) }
+
 func (h *Host) launch(n Node) error {
 	args := []string{string(n.Role), "--config", filepath.Join(h.Dir, config.FileName), "--name", n.Name}
 	if n.Role.KeepsData() {
-		args = append(args, "--data", filepath.Join(h.Data, n.Name))
+		args = append(args, "--data", h.dataDir(n))
 	}
 	return h.machine.Spawn(n.Name, exec.Command(h.Binary, args...))
 }
@@ -200,7 +202,7 @@ func (h *Host) Watch(ctx context.Context) error {
 
 // follow does the plan's steps to this host's nodes.
 func (h *Host) follow(ctx context.Context) error {
-	s := &stage{stopwatch: stopwatchAt(time.Unix(h.Start, 0)), nodes: h.own, machine: h.machine, launch: h.launch}
+	s := &stage{stopwatch: stopwatchAt(time.Unix(h.Start, 0)), nodes: h.own, machine: h.machine, launch: h.launch, dataDir: h.dataDir}
 	s.keep = func(n note) { h.keepSample(note{n.At + float64(h.Start), n.Text}) }
 	s.disturb = func(ctx context.Context, step Step) error { return h.cut(ctx, s, step) }
 	return s.follow(ctx, h.Plan.Steps)

@@ -23,6 +23,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/threads"
 	"github.com/ferrowise/cellgate/internal/tools/check"
+	"github.com/ferrowise/cellgate/internal/tools/consumer"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 )
 
@@ -44,8 +45,9 @@ var ErrBroken = errors.New("a promise was broken")
 
 // loaded is what a load host knows from its own record.
 type loaded struct {
-	Stats   load.Stats     `json:"stats"`
-	Figures *check.Summary `json:"figures"`
+	Stats   load.Stats      `json:"stats"`
+	Figures *check.Summary  `json:"figures"`
+	Events  consumer.Tailed `json:"events"`
 }
 
 // Run follows the plan from the agreed start. A load host then reports and checks.
@@ -156,7 +158,10 @@ func (h *Host) sendLoad(ctx context.Context, o load.Options, known check.Scenari
 	if err != nil {
 		return result, err
 	}
-	result.Stats, err = run.Wait()
+	result.Events, err = h.Plan.tailing(ctx, o.Target, h.client, len(h.Loaders)-h.Plan.ProbeHosts, func() (err error) {
+		result.Stats, err = run.Wait()
+		return err
+	})
 	if err != nil {
 		return result, err
 	}
@@ -280,6 +285,13 @@ func (h *Host) gatherFigures(ctx context.Context, r *report) (totals string, err
 			totals += line
 		}
 	}
+	if h.Plan.Consumer {
+		var events consumer.Tailed
+		for _, l := range all {
+			events.Add(l.Events)
+		}
+		totals += events.String() + "\n"
+	}
 	if probers := where(all, func(l loaded) bool { return l.Stats.Deaf >= time.Millisecond }); len(probers) > 0 {
 		totals += "longest that a load host did not look at its probes, ms: " + spread(probers, 0, func(l loaded) float64 { return 1000 * l.Stats.Deaf.Seconds() }) + "\n"
 	}
@@ -354,6 +366,9 @@ func (h *Host) checkShare(ctx context.Context, reading *check.Reading) (*check.S
 	err := readJSON(h.result(h.ofRun(phaseLoad)+".json"), &own)
 	if err != nil || own.Failure != "" {
 		return nil, fmt.Errorf("this host has no finished load with that start: %w", cmp.Or(err, errors.New(own.Failure)))
+	}
+	if err := own.Value.Events.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrBroken, err)
 	}
 	dir := filepath.Join(h.Work, "cells")
 	target, err := h.target()

@@ -148,7 +148,7 @@ func (r *Run) loadArguments(o load.Options, i int) []string {
 		"storm": o.Storm, "storm-from": o.StormFrom, "storm-until": o.StormUntil, "hang-up": o.HangUp,
 		"surge": o.Surge, "surge-from": o.SurgeFrom, "surge-until": o.SurgeUntil, "balance": o.LeastBusy,
 		"duration": o.Duration, "probe-every": o.ProbeEvery, "probe-after": o.ProbeAfter, "probers": o.Probers,
-		"connections": o.Connections, "http2": o.HTTP2,
+		"connections": o.Connections, "http2": o.HTTP2, "merchant": o.Merchant,
 	} {
 		args = append(args, fmt.Sprintf("--%s=%v", name, value))
 	}

@@ -27,6 +27,9 @@ type Plan struct {
 	Entries      int           `json:"entries"`
 	Days         int           `json:"days,omitempty"`
 	Gateways     int           `json:"gateways,omitempty"`
+	Standbys     int           `json:"standbys,omitempty"`
+	Merchant     float64       `json:"merchant_share,omitempty"`
+	Consumer     bool          `json:"consumer,omitempty"`
 	Rate         float64       `json:"rate"`
 	Workload     load.Workload `json:"workload,omitempty"`
 	Seconds      int           `json:"seconds"`
@@ -96,7 +99,7 @@ func (p Plan) validate() error {
 		return fmt.Errorf("a plan needs %q above zero", []string{"users", "entries", "rate", "seconds"}[lacking])
 	case p.Steps == nil:
 		return errors.New(`a plan needs "steps", which may be []`)
-	case min(p.Days, p.Gateways, p.ProbeHosts, p.SkewMillis, p.CheckSeconds) < 0:
+	case min(p.Days, p.Standbys, p.Gateways, p.ProbeHosts, p.SkewMillis, p.CheckSeconds) < 0:
 		return errors.New("a count or a time cannot be negative")
 	case min(p.Aims.OutageMillis, p.Aims.ReadP99Millis, p.Aims.WriteP99Millis, p.Aims.ServerCores, p.Aims.AnsweredPercent) < 0 || p.Aims.AnsweredPercent > 100:
 		return errors.New(`"aims" cannot be negative, nor "answered_percent" over 100`)
@@ -156,6 +159,9 @@ func (p Plan) fits(nodes []Node) error {
 		if (actions[s.Do] != nil || s.Do == "cut") && len(s.targets(nodes)) == 0 {
 			return fmt.Errorf(`step %d needs an "on" that matches the whole name of a node, such as %s`, i+1, nodes[0].Name)
 		}
+		if s.Do == "wipe" && slices.ContainsFunc(s.targets(nodes), func(n Node) bool { return n.Role != cell.RoleStore }) {
+			return fmt.Errorf(`step %d: "wipe" is only for stores`, i+1)
+		}
 		for _, site := range s.Lost {
 			if !slices.Contains(sitesOf(nodes), site) {
 				return fmt.Errorf(`step %d: "lost" has %q, which is not a site`, i+1, site)
@@ -178,7 +184,7 @@ func sitesOf(nodes []Node) (sites []string) {
 func (p Plan) traffic() load.Options {
 	probeEvery, _ := time.ParseDuration(cmp.Or(p.ProbeEvery, "100ms")) // validate has parsed it.
 	o := load.Options{
-		Users: p.Users, Rate: p.Rate, Workload: p.Workload, Duration: seconds(p.Seconds), HangUp: millis(p.HangUpMillis),
+		Users: p.Users, Rate: p.Rate, Workload: p.Workload, Merchant: p.Merchant, Duration: seconds(p.Seconds), HangUp: millis(p.HangUpMillis),
 		ProbeEvery: probeEvery, Probers: p.ProbeHosts, LeastBusy: p.Balance, HTTP2: p.HTTP2,
 	}
 	for _, s := range p.Steps {

@@ -54,6 +54,8 @@ type stage struct {
 	nodes   []Node
 	machine lab.Machine
 	launch  func(Node) error
+	// dataDir is a store's folder.
+	dataDir func(Node) string
 	// disturb does a step on the network, from its wait for the start to its repair.
 	disturb func(context.Context, Step) error
 	keep    func(note)
@@ -63,7 +65,7 @@ type action func(*stage, context.Context, Step, Node) error
 
 // actions has what each step does to each node that it names. The nil ones touch no node.
 var actions = map[string]action{
-	"freeze": (*stage).freeze, "kill": (*stage).kill, "restart": (*stage).restart, "starve": (*stage).starve,
+	"freeze": (*stage).freeze, "kill": (*stage).kill, "restart": (*stage).restart, "wipe": (*stage).wipe, "starve": (*stage).starve,
 	"yield": (*stage).yield, "kill-leader": (*stage).killLeader,
 	"cut": nil, "block-push": nil, "delay-push": nil, "outside": nil, "mark": nil,
 }
@@ -124,6 +126,18 @@ func (s *stage) restart(_ context.Context, _ Step, n Node) error {
 
 func (s *stage) kill(ctx context.Context, step Step, n Node) error {
 	return s.keepDown(ctx, step, n, "")
+}
+
+// wipe kills a store, and starts it on an empty disk.
+func (s *stage) wipe(ctx context.Context, step Step, n Node) error {
+	if err := s.machine.Kill(n.Name); err != nil {
+		return err
+	}
+	s.note("wiped %s", n.Name)
+	if err := errors.Join(os.RemoveAll(s.dataDir(n)), s.SleepUntil(ctx, seconds(step.Until))); err != nil {
+		return err
+	}
+	return s.launch(n)
 }
 
 func (s *stage) keepDown(ctx context.Context, step Step, n Node, why string) error {

@@ -45,7 +45,7 @@ func listHosts() (hosts []string, list string) {
 const loopbackPlan = `{
   "users": 1000, "entries": 2000, "gateways": 6, "rate": 100, "probe_every": "3s", "seconds": 16, "steady": [1, 4],
   "aims": {"outage_ms": 1, "answered_percent": 1, "read_p99_ms": 60000, "server_cores": 100000},
-  "skew_ms": 500, "balance": true, "round_trips_ms": [[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0]],
+  "skew_ms": 500, "consumer": true, "merchant_share": 0.1, "balance": true, "round_trips_ms": [[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0],[0,0,0,0,0]],
   "steps": [
     {"name": "a pretended cut", "do": "cut", "on": "c-store-1", "at": 1, "until": 2, "surge": 2},
     {"do": "kill-leader", "on": ".-controller", "at": 4, "until": 11},
@@ -101,7 +101,7 @@ func TestTrialOnManyHosts(t *testing.T) {
 		`cut 127\S+ at 0\.`, `froze e-\S+ at 0\.\d+, and 1 more`, `killed .-controller after it isolated cell`, `moves: .*store_dead \d+`,
 		`cells' longest wait: slowest`, `cell \d+: .* via [a-d]; .1\(\d+\)\+.1`, `write latency above floor: p50`, `check: PASS`,
 		`cell \d+: \S+ via [a-d] = `, `MISSED outage of site e`, `met +answered`, `met +server cores: [1-9]`, `survivors' p99 ms: read [1-9]`,
-		`first write of the [1-9]\d* cells that waited for a move: \d\S+/\S+/\d`, `(?m)^  time +\d`,
+		`first write of the [1-9]\d* cells that waited for a move: \d\S+/\S+/\d`, `(?m)^  time +\d`, `events: [1-9]\d*, of which 0 out`,
 	} {
 		if !regexp.MustCompile(want).MatchString(out) {
 			t.Errorf("the report lacks %s", want)
@@ -128,6 +128,9 @@ func TestAWrongTrialIsRefusedAndWritesNothing(t *testing.T) {
 		{`"users": 1000`, `"users": null`, `needs "users" above zero`},
 		{list, "# nothing", "no line of HOST SITE ROLE"},
 		{`"freeze"`, `"melt"`, "must be one of"},
+		{`"freeze"`, `"wipe"`, "only for stores"},
+		{`"balance": true`, `"standbys": 3`, "standbys"},
+		{`"merchant_share": 0.1`, `"merchant_share": 10`, "share must be"},
 		{`"until": 16`, `"until": 17`, "within the run"},
 		{`"c-store-1"`, `"c-store"`, "whole name"},
 		{`"c-store-1"`, `"("`, `"on"`},
