@@ -20,6 +20,8 @@ type App struct {
 
 	// Endpoints is the HTTP API. They are tried in order, so list the busiest first.
 	Endpoints []Endpoint
+	// FurtherScopes lists those that no endpoint does, and that only a Command.Scope asks for.
+	FurtherScopes []string
 	// Headers names, in canonical form, the headers that Request.Header can return
 	// beside Idempotency-Key. An endpoint refuses those that it does not take.
 	Headers []string

@@ -33,6 +33,9 @@ func (a App) Check() error {
 	for _, h := range a.Headers {
 		require(headerSyntax.MatchString(h), "header %q must be in canonical form, like If-Match", h)
 	}
+	for _, scope := range a.Scopes() {
+		require(nameSyntax.MatchString(scope), "the scope %q must be up to 32 lower-case letters, digits and dashes", scope)
+	}
 	for i, e := range a.Endpoints {
 		twin := func(o Endpoint) bool { return o.Name == e.Name || o.Method == e.Method && o.Path == e.Path }
 		require(!slices.ContainsFunc(a.Endpoints[:i], twin), "endpoint %q has the name, or the method and path, of another", e.Name)
@@ -42,9 +45,6 @@ func (a App) Check() error {
 		require(pathSyntax.MatchString(e.Path) && strings.Count(e.Path, "/") <= MaxPathSegments,
 			"the path %q must be like /v1/things/{id}, with at most %d slashes", e.Path, MaxPathSegments)
 		require(!e.Admin || e.Scopes == nil, "endpoint %q takes only the admin token, so it can have no Scopes", e.Name)
-		for _, scope := range e.Scopes {
-			require(nameSyntax.MatchString(scope), "the scope %q must be up to 32 lower-case letters, digits and dashes", scope)
-		}
 		require(!slices.ContainsFunc(ownPaths, e.covers), "the path %q would hide one of the gateway's own", e.Path)
 	}
 	for _, t := range a.Tables {

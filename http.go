@@ -16,7 +16,7 @@ const (
 )
 
 // MaxPathSegments bounds the slashes in an Endpoint.Path, and MaxHeaders the length of App.Headers.
-const MaxPathSegments, MaxHeaders = 7, 5
+const MaxPathSegments, MaxHeaders = 8, 5
 
 // MaxCommandBytes bounds a Command's Body. Past it, the request gets 413.
 const MaxCommandBytes = 1536 << 10
@@ -45,9 +45,10 @@ type Endpoint struct {
 	Render func(buf []byte, r Reply) (Response, error)
 }
 
-// Scopes lists, in order, the scopes that the application's endpoints name, and ScopeEvents if it has events.
+// Scopes lists, in order, the scopes that the application's endpoints name, its FurtherScopes, and ScopeEvents if it has events.
 func (a App) Scopes() []string {
-	scopes := a.scopesFrom(Read)
+	scopes := slices.Concat(a.scopesFrom(Read), a.FurtherScopes)
+	slices.Sort(scopes)
 	if at, listed := slices.BinarySearch(scopes, ScopeEvents); !listed && a.Schema.Events != nil {
 		return slices.Insert(scopes, at, ScopeEvents)
 	}
@@ -122,9 +123,11 @@ type Command struct {
 	// Urgent keeps gateways from shedding it in an overload, though a full queue still refuses it.
 	// It is for rare commands that end a doubt, such as a cancel.
 	Urgent bool
-	// Scope, if set, is one that a named token needs as well as one of the endpoint's, or it gets 403.
-	// A token can be given only a scope that some endpoint lists.
+	// Scope, if set, is one that a named token needs as well as one of the endpoint's, or it gets 403. It may be
+	// several, with spaces between, and all are then needed. A token can be given only one of App.Scopes.
 	Scope string
+	// Feature, if set, names what the request needs of V2. Before that it gets NotFinalized.
+	Feature string
 	// Await, if set, is a query whose result a Provisional response waits for. The Machine gives it
 	// an empty result for as long as the caller should wait. The home runs it again whenever a key
 	// changes that it read with Get, and a new home takes it over.

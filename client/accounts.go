@@ -7,8 +7,11 @@ import (
 
 // Account is an account's present state. Amounts are in minor units.
 type Account struct {
-	ID      string `json:"id"`
-	Balance int64  `json:"balance"`
+	ID string `json:"id"`
+	// Pocket is set if this is one of the account's pockets.
+	Pocket string `json:"pocket,omitempty"`
+	// Balance is negative only by credit or a forced debit.
+	Balance int64 `json:"balance"`
 	// Version is the number of entries in its ledger.
 	Version  uint64        `json:"version"`
 	Currency string        `json:"currency,omitempty"`
@@ -16,6 +19,10 @@ type Account struct {
 	// Held is the sum of its open holds, and Available the rest of its balance.
 	Held      int64 `json:"held"`
 	Available int64 `json:"available"`
+	// Spendable is Available and the CreditLimit.
+	Spendable   int64 `json:"spendable"`
+	CreditLimit int64 `json:"credit_limit,omitempty"`
+	DailyLimit  Limit `json:"daily_limit,omitzero"`
 }
 
 // AccountStatus says what an account may do.

@@ -50,6 +50,13 @@ type Config struct {
 
 // Client is safe for concurrent use. Share one, so that connections are reused.
 type Client struct {
+	*cluster
+	// pocket is set by InPocket.
+	pocket *string
+}
+
+// cluster is how a Client reaches one, and what it has learnt of it.
+type cluster struct {
 	config    Config
 	gateways  []gateway
 	turn      atomic.Uint64
@@ -66,7 +73,7 @@ func New(config Config) (*Client, error) {
 	if config.Token == "" || strings.ContainsFunc(config.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("cellgate: the token is empty, or has a space, line end or non-ASCII character in it")
 	}
-	c := &Client{config: config, gateways: make([]gateway, len(config.Gateways))}
+	c := &Client{cluster: &cluster{config: config, gateways: make([]gateway, len(config.Gateways))}}
 	for i, base := range config.Gateways {
 		u, err := url.Parse(base)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || strings.ContainsAny(base, "?#") {

@@ -51,6 +51,9 @@ const (
 	ErrHoldLimit          Code = "hold_limit"
 	ErrNotRefundable      Code = "not_refundable"
 	ErrOverRefund         Code = "over_refund"
+	ErrLimitExceeded      Code = "limit_exceeded"
+	ErrTooManyEntries     Code = "too_many_entries"
+	ErrPocketLimit        Code = "pocket_limit"
 	ErrRateLimited        Code = "rate_limited"
 	ErrNotFinalized       Code = "not_finalized"
 	ErrCursorWithdrawn    Code = "cursor_withdrawn"
@@ -61,7 +64,8 @@ const (
 func (c Code) recorded() bool {
 	switch c {
 	case ErrInsufficientFunds, ErrBalanceLimit, ErrPreconditionFailed, ErrKeyReused, ErrKeyCancelled,
-		ErrAccountFrozen, ErrAccountClosed, ErrAccountNotEmpty, ErrHoldNotOpen, ErrOverCapture, ErrHoldLimit, ErrNotRefundable, ErrOverRefund:
+		ErrAccountFrozen, ErrAccountClosed, ErrAccountNotEmpty, ErrHoldNotOpen, ErrOverCapture, ErrHoldLimit, ErrNotRefundable, ErrOverRefund,
+		ErrLimitExceeded, ErrTooManyEntries:
 		return true
 	}
 	return false

@@ -41,6 +41,16 @@ type Event struct {
 	Tenant       string `json:"tenant"`
 	Caller       string `json:"caller"`
 	Leg          int    `json:"leg"`
+	// Pocket is set if the event is of one. Each pocket counts its own versions.
+	Pocket             string `json:"pocket"`
+	CounterpartyPocket string `json:"counterparty_pocket"`
+	// Force and Partial are 0 or 1.
+	Force    int   `json:"force"`
+	Partial  int   `json:"partial"`
+	ToAmount int64 `json:"to_amount"`
+	// These are the whole policy after a "policy_set". A DailyLimit of -1 is none.
+	CreditLimit int64 `json:"credit_limit"`
+	DailyLimit  int64 `json:"daily_limit"`
 }
 
 // Cursor is a place in the events. It never expires, and is good at any gateway.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -20,7 +21,8 @@ const (
 // Hold is money that is set aside for a later payment.
 type Hold struct {
 	// Key is the idempotency key that made it, and is its name.
-	Key         string     `json:"key"`
+	Key string `json:"key"`
+	// Amount includes what has been Captured.
 	Amount      int64      `json:"amount"`
 	Captured    int64      `json:"captured"`
 	Status      HoldStatus `json:"status"`
@@ -33,11 +35,30 @@ type Hold struct {
 // PlaceHold sets money aside for a time, which is rounded up to whole seconds and is at most 31 days.
 // To pay from it, pass Capturing to Withdraw or Transfer.
 func (c *Client) PlaceHold(ctx context.Context, id string, amount int64, lasts time.Duration, options ...Option) (Hold, error) {
-	seconds := int64(lasts / time.Second)
-	if lasts%time.Second > 0 {
+	return do[Hold](ctx, c, keyedCall(id, "/holds", terms{Amount: &amount, Seconds: wholeSeconds(lasts)}, options))
+}
+
+func wholeSeconds(d time.Duration) *int64 {
+	seconds := int64(d / time.Second)
+	if d%time.Second > 0 {
 		seconds++
 	}
-	return do[Hold](ctx, c, keyedCall(id, "/holds", terms{Amount: &amount, Seconds: &seconds}, options))
+	return &seconds
+}
+
+// AdjustHold gives an open hold a new amount, which includes what has been captured, and has it last for a time from now.
+// A zero leaves that part as it is. It takes a key of its own.
+func (c *Client) AdjustHold(ctx context.Context, id, hold string, amount int64, lasts time.Duration, options ...Option) (Hold, error) {
+	var t terms
+	if amount != 0 {
+		t.Amount = &amount
+	}
+	if lasts != 0 {
+		t.Seconds = wholeSeconds(lasts)
+	}
+	w := keyedCall(id, "/holds/"+escape(hold)+"/adjust", t, options)
+	w.pathKey, w.invalid = escape(hold), cmp.Or(w.invalid, checkNames("hold", hold))
+	return do[Hold](ctx, c, w)
 }
 
 // Hold reads a hold as it is now. ErrHoldNotFound means only "not so far".

@@ -24,11 +24,13 @@ type KeyResult struct {
 	Hold    Hold     `json:"hold,omitzero"`
 	Account Account  `json:"account,omitzero"`
 	Payment *Payment `json:"payment,omitempty"`
+	// Pocket is the one that the write was sent to, or that a move left.
+	Pocket string `json:"pocket,omitempty"`
 	// Code says why the write was Declined.
 	Code Code `json:"code,omitempty"`
 }
 
-// LookUp returns the result of the payment, hold or change of status that an account
+// LookUp returns the result of the write that an account
 // made with a key. ErrKeyNotFound means only "not so far": the write may still be
 // on its way.
 func (c *Client) LookUp(ctx context.Context, id, key string) (KeyResult, error) {

@@ -23,6 +23,8 @@ const (
 	KindTransferOut    Kind = "transfer_out"
 	KindTransferIn     Kind = "transfer_in"
 	KindTransferReturn Kind = "transfer_return"
+	KindMoveOut        Kind = "move_out"
+	KindMoveIn         Kind = "move_in"
 )
 
 // Entry is one line of a ledger. It never changes.
@@ -37,9 +39,15 @@ type Entry struct {
 	Counterparty string    `json:"counterparty"`
 	Time         time.Time `json:"time"`
 	Reference    string    `json:"reference,omitempty"`
-	// Hold and Override are as a withdrawal or a transfer gave them.
+	// CounterpartyPocket is set if the other end of a transfer or a move is a pocket.
+	CounterpartyPocket string `json:"counterparty_pocket,omitempty"`
+	// ToAmount is on both entries of a move between currencies.
+	ToAmount int64 `json:"to_amount,omitempty"`
+	// Hold, Partial, Override and Force are as a withdrawal or a transfer gave them.
 	Hold     string `json:"hold,omitempty"`
 	Override bool   `json:"override,omitempty"`
+	Force    bool   `json:"force,omitempty"`
+	Partial  bool   `json:"partial,omitempty"`
 	// Fee is on the debit and the credit of a transfer that has one. The fee's own entries
 	// have FeeOf, the version of that credit in the payee's ledger.
 	Fee   Fee    `json:"fee,omitzero"`

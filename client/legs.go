@@ -22,7 +22,9 @@ const Failed Status = "failed"
 
 // Leg is one payee's part of a Payment.
 type Leg struct {
-	To     string `json:"to"`
+	To string `json:"to"`
+	// Pocket, if set, is the payee's that is paid.
+	Pocket string `json:"pocket,omitempty"`
 	Amount int64  `json:"amount"`
 	// Reference, if set, stands in the leg's entries in place of the payment's.
 	Reference string `json:"reference,omitempty"`
@@ -50,7 +52,7 @@ type Payment struct {
 	Legs      []LegStatus `json:"legs"`
 }
 
-// Pay returns the payment as it was accepted, which is Pending. It takes WithKey, IfVersion, WithReference and Capturing.
+// Pay returns the payment as it was accepted, which is Pending. It takes WithKey, IfVersion, WithReference, Capturing and LeavingRest.
 func (c *Client) Pay(ctx context.Context, from string, mode Mode, legs []Leg, options ...Option) (Payment, error) {
 	return do[Payment](ctx, c, legsCall(from, mode, legs, options))
 }
@@ -71,6 +73,9 @@ func legsCall(from string, mode Mode, legs []Leg, options []Option) call {
 		names := []string{"to", legs[i].To}
 		if legs[i].Reference != "" {
 			names = append(names, "reference", legs[i].Reference)
+		}
+		if legs[i].Pocket != "" {
+			names = append(names, "pocket", legs[i].Pocket)
 		}
 		if wrong := checkNames(names...); wrong != "" {
 			w.invalid = fmt.Sprintf("legs/%d/%s", i, wrong)

@@ -25,6 +25,18 @@ func WithReference(reference string) Option { return func(c *call) { c.terms.Ref
 // Capturing pays a withdrawal, a transfer or a payment out of the hold with this key, and frees the rest of that hold.
 func Capturing(hold string) Option { return func(c *call) { c.terms.Hold = &hold } }
 
+// LeavingRest has a capture leave the rest of its hold open, for further captures.
+func LeavingRest() Option { return func(c *call) { c.terms.Final = new(false) } }
+
+// WithForce has a withdrawal or a transfer made whatever is available, as for a chargeback. It needs the scope overdraw.
+func WithForce() Option { return func(c *call) { c.terms.Force = true } }
+
+// ToPocket has a transfer paid into one of its payee's pockets.
+func ToPocket(name string) Option { return func(c *call) { c.terms.Pocket = &name } }
+
+// ExchangedFor says what a move between two currencies credits. It needs the scope exchange.
+func ExchangedFor(amount int64) Option { return func(c *call) { c.terms.ToAmount = &amount } }
+
 // WithFee has the payee of a transfer pass part of it on to another account, as it arrives.
 func WithFee(to string, amount int64) Option { return func(c *call) { c.terms.Fee = &Fee{to, amount} } }
 
@@ -48,6 +60,12 @@ type terms struct {
 	Mode      Mode           `json:"mode,omitempty"`
 	Legs      []Leg          `json:"legs,omitempty"`
 	Override  bool           `json:"override,omitempty"`
+	Force     bool           `json:"force,omitempty"`
+	Final     *bool          `json:"final,omitempty"`
+	Pocket    *string        `json:"pocket,omitempty"`
+	From      *string        `json:"from,omitempty"`
+	ToAmount  *int64         `json:"to_amount,omitempty"`
+	PolicyChange
 }
 
 // Fee is the part of a transfer that its payee passes on.
@@ -68,7 +86,10 @@ func keyedCall(id, suffix string, t terms, options []Option) call {
 			names = append(names, field, *name)
 		}
 	}
-	add("to", t.To)
+	if t.From == nil {
+		add("to", t.To)
+	}
+	add("pocket", t.Pocket)
 	add("reference", t.Reference)
 	add("hold", t.Hold)
 	if t.Fee != nil {

@@ -21,6 +21,7 @@ const (
 type Transfer struct {
 	Key       string `json:"key"`
 	To        string `json:"to"`
+	Pocket    string `json:"pocket,omitempty"`
 	Amount    int64  `json:"amount"`
 	Status    Status `json:"status"`
 	Reference string `json:"reference,omitempty"`

@@ -77,6 +77,7 @@ type result[T any] struct {
 
 // do makes attempts until one is answered for good, or there is no more time.
 func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
+	w = w.inPocket(c.pocket)
 	if w.invalid != "" || ctx.Err() != nil {
 		return answer, w.unsent(ctx)
 	}

@@ -17,7 +17,7 @@ paths:
       - $ref: "#/components/parameters/IdAgain"
       - $ref: "#/components/parameters/Epoch"
       - $ref: "#/components/parameters/Timeout"
-    put:
+    put: &openAccount
       operationId: openAccount
       x-scopes: [pay, create-money]
       summary: Open an account with a balance of 0, unless it exists
@@ -38,18 +38,20 @@ paths:
         "401": {$ref: "#/components/responses/Refused"}
         "403": {$ref: "#/components/responses/Refused"}
         "408": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/NotFound"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "422": {$ref: "#/components/responses/Declined"}
         "413": {$ref: "#/components/responses/Refused"}
         "429": {$ref: "#/components/responses/TryLater"}
         "431": {$ref: "#/components/responses/Refused"}
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
-    get:
+    get: &getAccount
       operationId: getAccount
       x-scopes: [read]
       summary: Read a balance
-      responses:
+      responses: &read
         "200": {$ref: "#/components/responses/Account"}
         "404": {$ref: "#/components/responses/NotFound"}
         "400": {$ref: "#/components/responses/Refused"}
@@ -63,7 +65,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/entries:
-    get:
+    get: &listEntries
       operationId: listEntries
       x-scopes: [read]
       summary: Read a page of an account's ledger, newest first unless there is an after
@@ -104,7 +106,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/deposits:
-    post:
+    post: &deposit
       operationId: deposit
       x-scopes: [create-money]
       summary: Add money
@@ -143,7 +145,7 @@ paths:
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/accounts/{id}/withdrawals:
-    post:
+    post: &withdraw
       operationId: withdraw
       x-scopes: [pay]
       summary: Take money out
@@ -161,9 +163,11 @@ paths:
                 reference: {$ref: "#/components/schemas/Reference"}
                 hold: {$ref: "#/components/schemas/HoldKey"}
                 override: {$ref: "#/components/schemas/Override"}
+                force: {$ref: "#/components/schemas/Force"}
+                final: {$ref: "#/components/schemas/Final"}
       responses: *payment
   /v1/accounts/{id}/transfers:
-    post:
+    post: &transfer
       operationId: transfer
       x-scopes: [pay]
       summary: Send money to another account
@@ -190,11 +194,14 @@ paths:
                 reference: {$ref: "#/components/schemas/Reference"}
                 hold: {$ref: "#/components/schemas/HoldKey"}
                 override: {$ref: "#/components/schemas/Override"}
+                force: {$ref: "#/components/schemas/Force"}
+                final: {$ref: "#/components/schemas/Final"}
+                pocket: {$ref: "#/components/schemas/Pocket"}
                 fee: {$ref: "#/components/schemas/Fee"}
                 refund_of: {$ref: "#/components/schemas/RefundOf"}
       responses: *payment
   /v1/accounts/{id}/transfers/{key}:
-    get:
+    get: &getTransfer
       operationId: getTransfer
       x-scopes: [read, pay]
       summary: See how far a transfer has got
@@ -218,6 +225,7 @@ paths:
                 properties:
                   key: {$ref: "#/components/schemas/Name"}
                   to: {$ref: "#/components/schemas/Name"}
+                  pocket: {$ref: "#/components/schemas/Pocket"}
                   amount: {$ref: "#/components/schemas/Amount"}
                   status: {type: string, enum: [pending, completed, returned]}
                   reason: {$ref: "#/components/schemas/Reason"}
@@ -234,7 +242,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/payments:
-    post:
+    post: &pay
       operationId: pay
       x-scopes: [pay]
       summary: Pay several accounts under one key
@@ -267,11 +275,13 @@ paths:
                     required: [to, amount]
                     properties:
                       to: {$ref: "#/components/schemas/Name"}
+                      pocket: {$ref: "#/components/schemas/Pocket"}
                       amount: {$ref: "#/components/schemas/Amount"}
                       reference: {$ref: "#/components/schemas/Reference"}
                 mode: {$ref: "#/components/schemas/Mode"}
                 reference: {$ref: "#/components/schemas/Reference"}
                 hold: {$ref: "#/components/schemas/HoldKey"}
+                final: {$ref: "#/components/schemas/Final"}
       responses:
         "200": {$ref: "#/components/responses/Payment"}
         "404": {$ref: "#/components/responses/NotFound"}
@@ -289,7 +299,7 @@ paths:
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/accounts/{id}/payments/{key}:
-    get:
+    get: &getPayment
       operationId: getPayment
       x-scopes: [read, pay]
       summary: Read a payment as it is now
@@ -309,10 +319,10 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/keys/{key}:
-    get:
+    get: &getKey
       operationId: getKey
       x-scopes: [read, pay, create-money, manage]
-      summary: See what became of a payment, a hold or a change of status
+      summary: See what became of a write
       description: A 404 means only "not so far", since the write may still be on its way.
       parameters: *ofKey
       responses:
@@ -329,7 +339,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/keys/{key}/cancel:
-    post:
+    post: &cancelKey
       operationId: cancelKey
       x-scopes: [pay, create-money, manage]
       summary: Get a key's final result, and cancel the key if it has none
@@ -349,7 +359,7 @@ paths:
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/accounts/{id}/holds:
-    post:
+    post: &hold
       operationId: hold
       x-scopes: [pay]
       summary: Set money aside, until it is captured or released, or expires
@@ -367,7 +377,7 @@ paths:
                 amount: {$ref: "#/components/schemas/Amount"}
                 seconds: {type: integer, minimum: 1, maximum: 2678400}
                 reference: {$ref: "#/components/schemas/Reference"}
-      responses:
+      responses: &held
         "200": {$ref: "#/components/responses/Hold"}
         "404": {$ref: "#/components/responses/NotFound"}
         "412": {$ref: "#/components/responses/Declined"}
@@ -383,7 +393,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
-    get:
+    get: &listHolds
       operationId: listHolds
       x-scopes: [read, pay]
       summary: List an account's open holds, oldest first
@@ -406,7 +416,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/holds/{key}:
-    get:
+    get: &getHold
       operationId: getHold
       x-scopes: [read, pay]
       summary: Read a hold as it is now
@@ -425,7 +435,7 @@ paths:
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
   /v1/accounts/{id}/holds/{key}/release:
-    post:
+    post: &releaseHold
       operationId: releaseHold
       x-scopes: [pay]
       summary: End a hold if it is open, and get its final state
@@ -445,11 +455,11 @@ paths:
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/accounts/{id}/status:
-    post:
+    post: &setStatus
       operationId: setStatus
       x-scopes: [manage]
       summary: Freeze, reopen or close an account
-      description: Closing is final. It needs a balance of 0, and no pending transfer or fee from the account.
+      description: Closing is final. It needs a balance of 0, no hold, and no pending transfer or fee, in the account and in each pocket.
       parameters: *keyed
       requestBody:
         required: true
@@ -461,7 +471,7 @@ paths:
               required: [status]
               properties:
                 status: {$ref: "#/components/schemas/AccountStatus"}
-      responses:
+      responses: &changed
         "200": {$ref: "#/components/responses/Account"}
         "404": {$ref: "#/components/responses/NotFound"}
         "412": {$ref: "#/components/responses/Declined"}
@@ -478,7 +488,7 @@ paths:
         "503": {$ref: "#/components/responses/TryLater"}
         "504": {$ref: "#/components/responses/OutcomeUnknown"}
   /v1/accounts/{id}/statement:
-    get:
+    get: &getStatement
       operationId: getStatement
       x-scopes: [read]
       summary: Find the versions and balances at the ends of a period
@@ -503,6 +513,155 @@ paths:
         "431": {$ref: "#/components/responses/Refused"}
         "500": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/TryLater"}
+  /v1/accounts/{id}/holds/{key}/adjust:
+    post: &adjustHold
+      operationId: adjustHold
+      x-scopes: [pay]
+      summary: Change an open hold's amount, or its time, or both
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
+        - {name: key, in: path, required: true, description: The hold's key., schema: {$ref: "#/components/schemas/KeyText"}}
+        - $ref: "#/components/parameters/KeyAgain"
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IfMatch"
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                amount: {type: integer, format: int64, minimum: 1, maximum: 1000000000000000, description: "The new amount, which includes what has been captured."}
+                seconds: {type: integer, minimum: 1, maximum: 2678400, description: From now.}
+      responses: *held
+  /v1/accounts/{id}/policy:
+    post: &setPolicy
+      operationId: setPolicy
+      x-scopes: [manage]
+      summary: Set an account's credit, or its daily limit
+      description: A field that is left out stays as it is. For a credit_limit above 0, a named token also needs the scope overdraw.
+      parameters: *keyed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              minProperties: 1
+              properties:
+                credit_limit: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000}
+                daily_limit: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000, nullable: true, description: "null is no limit, and 0 allows nothing."}
+      responses: *changed
+  /v1/accounts/{id}/moves:
+    post:
+      operationId: move
+      x-scopes: [pay]
+      summary: Move money between two of an account's pockets, in one step
+      description: The answer is the debit.
+      parameters: *keyed
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [from, to, amount]
+              properties:
+                from: {type: string, description: "A pocket, or empty for the account itself."}
+                to: {type: string, description: Likewise.}
+                amount: {$ref: "#/components/schemas/Amount"}
+                to_amount: {$ref: "#/components/schemas/ToAmount"}
+                reference: {$ref: "#/components/schemas/Reference"}
+                override: {$ref: "#/components/schemas/Override"}
+      responses: *payment
+  /v1/accounts/{id}/pockets:
+    get:
+      operationId: listPockets
+      x-scopes: [read]
+      summary: Read an account and then all its pockets, at one instant
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdAgain"
+        - $ref: "#/components/parameters/Epoch"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        <<: *read
+        "200":
+          description: The account, and then its pockets by name.
+          headers: *served
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [pockets]
+                properties:
+                  pockets: {type: array, maxItems: 101, items: {$ref: "#/components/schemas/AccountState"}}
+  # Each request of an account also works beneath one of its pockets.
+  /v1/accounts/{id}/pockets/{name}:
+    parameters:
+      - $ref: "#/components/parameters/Id"
+      - $ref: "#/components/parameters/IdAgain"
+      - $ref: "#/components/parameters/PocketName"
+      - $ref: "#/components/parameters/Epoch"
+      - $ref: "#/components/parameters/Timeout"
+    put: {<<: *openAccount, operationId: openPocket}
+    get: {<<: *getAccount, operationId: getPocket}
+  /v1/accounts/{id}/pockets/{name}/entries:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    get: {<<: *listEntries, operationId: listEntriesInPocket}
+  /v1/accounts/{id}/pockets/{name}/deposits:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *deposit, operationId: depositInPocket}
+  /v1/accounts/{id}/pockets/{name}/withdrawals:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *withdraw, operationId: withdrawInPocket}
+  /v1/accounts/{id}/pockets/{name}/transfers:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *transfer, operationId: transferInPocket}
+  /v1/accounts/{id}/pockets/{name}/transfers/{key}:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    get: {<<: *getTransfer, operationId: getTransferInPocket}
+  /v1/accounts/{id}/pockets/{name}/payments:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *pay, operationId: payInPocket}
+  /v1/accounts/{id}/pockets/{name}/payments/{key}:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    get: {<<: *getPayment, operationId: getPaymentInPocket}
+  /v1/accounts/{id}/pockets/{name}/keys/{key}:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    get: {<<: *getKey, operationId: getKeyInPocket}
+  /v1/accounts/{id}/pockets/{name}/keys/{key}/cancel:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *cancelKey, operationId: cancelKeyInPocket}
+  /v1/accounts/{id}/pockets/{name}/holds:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *hold, operationId: holdInPocket}
+    get: {<<: *listHolds, operationId: listHoldsInPocket}
+  /v1/accounts/{id}/pockets/{name}/holds/{key}:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    get: {<<: *getHold, operationId: getHoldInPocket}
+  /v1/accounts/{id}/pockets/{name}/holds/{key}/release:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *releaseHold, operationId: releaseHoldInPocket}
+  /v1/accounts/{id}/pockets/{name}/status:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *setStatus, operationId: setStatusInPocket}
+  /v1/accounts/{id}/pockets/{name}/statement:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    get: {<<: *getStatement, operationId: getStatementInPocket}
+  /v1/accounts/{id}/pockets/{name}/holds/{key}/adjust:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *adjustHold, operationId: adjustHoldInPocket}
+  /v1/accounts/{id}/pockets/{name}/policy:
+    parameters: [{$ref: "#/components/parameters/PocketName"}]
+    post: {<<: *setPolicy, operationId: setPolicyInPocket}
   /v1/admin/currency:
     put:
       operationId: nameDefaultCurrency
@@ -731,6 +890,7 @@ components:
       description: The wallet token, or a named token that has one of the operation's x-scopes. A named token may be limited to some accounts and to a rate, and may expire. Every key in a request is one of the token's tenant.
     admin: {type: http, scheme: bearer}
   parameters:
+    PocketName: {name: name, in: path, required: true, schema: {$ref: "#/components/schemas/Pocket"}}
     Id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Name"}}
     IdAgain:
       name: Cellgate-Account
@@ -885,7 +1045,7 @@ components:
       description: currency_mismatch, stale_epoch, unknown_epoch or not_finalized. Not applied.
       content: *problem
     Declined:
-      description: One of the codes of a KeyResult, which is recorded under the key, or key_reused or key_cancelled.
+      description: One of the codes of a KeyResult, which is recorded under the key, or key_reused or key_cancelled. For a new pocket, pocket_limit or account_closed.
       headers: *recorded
       content: *problem
     TryLater:
@@ -906,6 +1066,11 @@ components:
     KeyText: {type: string, minLength: 1, maxLength: 128, description: A Name. Spaces and tabs at its ends are no part of it.}
     Amount: {type: integer, format: int64, minimum: 1, maximum: 1000000000000000, description: In minor units.}
     Balance: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    SignedBalance: {type: integer, format: int64, minimum: -9007199254740991, maximum: 9007199254740991, description: Negative only by credit or a forced debit.}
+    Pocket: {type: string, minLength: 1, maxLength: 128, description: "A Name with no slash, and not . or .."}
+    Force: {type: boolean, description: "If true, the debit is made whatever is available, and a named token also needs the scope overdraw."}
+    Final: {type: boolean, default: true, description: "If false, a capture leaves the rest of its hold open."}
+    ToAmount: {type: integer, format: int64, minimum: 1, maximum: 1000000000000000, description: "What a move credits, if and only if the currencies differ. A named token also needs the scope exchange."}
     Opening:
       type: object
       additionalProperties: false
@@ -917,7 +1082,7 @@ components:
     Tenant: {type: string, minLength: 1, description: "The tenant that owns the key, unless that is main."}
     Currency: {type: string, pattern: "^[A-Z0-9]{3,12}$"}
     Reference: {type: string, minLength: 1, maxLength: 128, description: "A Name of the caller's, which is copied to every entry that the payment causes."}
-    HoldKey: {type: string, minLength: 1, maxLength: 128, description: The key of the hold that is captured. The rest of it is freed.}
+    HoldKey: {type: string, minLength: 1, maxLength: 128, description: The key of the hold that is captured. The rest of it is freed unless final is false.}
     Override: {type: boolean, description: "If true, money may leave a frozen account, and a named token also needs the scope manage."}
     RefundOf: {type: integer, format: int64, minimum: 1, description: "The version of the transfer_in that is paid back, in the sender's own ledger."}
     Reason:
@@ -938,12 +1103,16 @@ components:
       required: [id, balance, version, currency, status, held, available]
       properties:
         id: {$ref: "#/components/schemas/Name"}
-        balance: {$ref: "#/components/schemas/Balance"}
+        pocket: {$ref: "#/components/schemas/Pocket"}
+        balance: {$ref: "#/components/schemas/SignedBalance"}
         version: {type: integer, format: int64, minimum: 0, description: The number of entries in its ledger.}
         currency: {type: string, description: "Empty for the default currency, until that is named."}
         status: {$ref: "#/components/schemas/AccountStatus"}
         held: {$ref: "#/components/schemas/Balance"}
-        available: {$ref: "#/components/schemas/Balance"}
+        available: {$ref: "#/components/schemas/SignedBalance"}
+        spendable: {type: integer, format: int64, description: Available and the credit. Only the replay of a write from before the upgrade lacks it.}
+        credit_limit: {$ref: "#/components/schemas/Amount"}
+        daily_limit: {$ref: "#/components/schemas/Balance"}
     HoldState:
       type: object
       required: [key, amount, captured, status, seconds_left]
@@ -978,6 +1147,7 @@ components:
             required: [to, amount, status]
             properties:
               to: {$ref: "#/components/schemas/Name"}
+              pocket: {$ref: "#/components/schemas/Pocket"}
               amount: {$ref: "#/components/schemas/Amount"}
               status: {type: string, enum: [pending, completed, returned, failed]}
               reason: {$ref: "#/components/schemas/Failure"}
@@ -987,17 +1157,21 @@ components:
       required: [version, balance]
       properties:
         version: {type: integer, format: int64, minimum: 0}
-        balance: {$ref: "#/components/schemas/Balance"}
+        balance: {$ref: "#/components/schemas/SignedBalance"}
     Entry:
       type: object
       required: [version, kind, amount, balance, key, counterparty, time]
       properties:
         version: {type: integer, format: int64, minimum: 1}
-        kind: {type: string, enum: [opening, deposit, withdrawal, transfer_out, transfer_in, transfer_return]}
+        kind: {type: string, enum: [opening, deposit, withdrawal, transfer_out, transfer_in, transfer_return, move_out, move_in]}
         amount: {type: integer, format: int64, description: Negative for money going out.}
-        balance: {$ref: "#/components/schemas/Balance"}
+        balance: {$ref: "#/components/schemas/SignedBalance"}
         key: {type: string, description: "The sender's key in all entries of a transfer and of its fee, and empty in an opening entry."}
-        counterparty: {type: string, description: "The other account of a transfer, or empty."}
+        counterparty: {type: string, description: "The other account of a transfer, its own in a move, or empty."}
+        counterparty_pocket: {$ref: "#/components/schemas/Pocket"}
+        to_amount: {$ref: "#/components/schemas/ToAmount"}
+        force: {$ref: "#/components/schemas/Force"}
+        partial: {type: boolean, description: A capture that was not final.}
         time: {type: string, format: date-time}
         reference: {$ref: "#/components/schemas/Reference"}
         hold: {$ref: "#/components/schemas/HoldKey"}
@@ -1012,11 +1186,11 @@ components:
     Event:
       type: object
       description: A row of the export's table activity. A column that does not apply is empty or 0.
-      required: [account, version, kind, amount, balance, key, counterparty, time, currency, reference, reason, hold, override, fee_to, fee_amount, fee_of, refund_of, hold_amount, hold_seconds, status_change, tenant, caller, leg]
+      required: [account, version, kind, amount, balance, key, counterparty, time, currency, reference, reason, hold, override, fee_to, fee_amount, fee_of, refund_of, hold_amount, hold_seconds, status_change, tenant, caller, leg, counterparty_pocket, force, partial, to_amount, pocket, credit_limit, daily_limit]
       properties:
         account: {$ref: "#/components/schemas/Name"}
         version: {type: integer, format: int64, description: "The entry's, or 0."}
-        kind: {type: string, description: "An Entry's, or hold_, payment_ or account_ and a status, or transfer_resent."}
+        kind: {type: string, description: "An Entry's, or hold_, payment_ or account_ and a status, or hold_adjusted, policy_set or transfer_resent."}
         amount: {type: integer, format: int64}
         balance: {type: integer, format: int64}
         key: {type: string}
@@ -1037,6 +1211,13 @@ components:
         tenant: {type: string}
         caller: {type: string}
         leg: {type: integer}
+        counterparty_pocket: {type: string}
+        force: {type: integer, enum: [0, 1]}
+        partial: {type: integer, enum: [0, 1]}
+        to_amount: {type: integer, format: int64}
+        pocket: {type: string, description: Each pocket counts its own versions.}
+        credit_limit: {type: integer, format: int64}
+        daily_limit: {type: integer, format: int64, description: "In a policy_set, -1 is no limit."}
     KeyResult:
       type: object
       required: [key, status]
@@ -1047,10 +1228,11 @@ components:
         hold: {$ref: "#/components/schemas/HoldState"}
         account: {$ref: "#/components/schemas/AccountState"}
         payment: {$ref: "#/components/schemas/PaymentState"}
+        pocket: {$ref: "#/components/schemas/Pocket"}
         code:
           type: string
           description: Why it was declined.
-          enum: [insufficient_funds, balance_limit, precondition_failed, account_frozen, account_closed, account_not_empty, hold_not_open, over_capture, hold_limit, not_refundable, over_refund]
+          enum: [insufficient_funds, balance_limit, precondition_failed, account_frozen, account_closed, account_not_empty, hold_not_open, over_capture, hold_limit, not_refundable, over_refund, limit_exceeded, too_many_entries]
     Problem:
       type: object
       required: [title, status, code, detail]
@@ -1090,6 +1272,9 @@ components:
             - hold_limit
             - not_refundable
             - over_refund
+            - limit_exceeded
+            - too_many_entries
+            - pocket_limit
             - key_reused
             - key_cancelled
             - overloaded

@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// account is all that most requests need to know of one.
+// account is all that most requests need to know of one, or of a pocket.
 type account struct {
 	// These repeat the newest entry's figures.
 	balance   int64
@@ -28,6 +28,12 @@ type account struct {
 	falls   falls
 	// paying is the part of held that its polls have, and promised the sum of its promises.
 	paying, promised int64
+
+	policy Policy
+	// policyChanges is like statusChanges.
+	policyChanges uint64
+	// mayOwe says that it has had credit or a forced debit, and so may have less than it holds.
+	mayOwe bool
 }
 
 func (a *account) codeHead(k *codec.Coder) {
@@ -35,17 +41,21 @@ func (a *account) codeHead(k *codec.Coder) {
 	codec.Uint(k, &a.version)
 }
 
-func (a *account) code(k *codec.Coder) {
+func (a *account) code(k *codec.Coder) { a.codeThen(k, false) }
+
+// codeThen writes all the optional parts if more follows.
+func (a *account) codeThen(k *codec.Coder, more bool) {
+	ruled := more || a.policyChanges != 0 || a.mayOwe
 	a.codeHead(k)
 	codec.Int(k, &a.unixMicro)
-	if k.More(*a != account{balance: a.balance, version: a.version, unixMicro: a.unixMicro}) {
+	if k.More(more || *a != account{balance: a.balance, version: a.version, unixMicro: a.unixMicro}) {
 		codec.String(k, &a.currency)
 		codec.Int(k, &a.held)
 		codec.Uint(k, &a.status)
 		codec.Uint(k, &a.statusChanges)
 		codec.Uint(k, &a.lastReturned)
 	}
-	polling := a.paying != 0 || a.promised != 0
+	polling := a.paying != 0 || a.promised != 0 || ruled
 	if k.More(a.inDoubt != 0 || a.falls != "" || polling) {
 		codec.Int(k, &a.inDoubt)
 	}
@@ -56,6 +66,11 @@ func (a *account) code(k *codec.Coder) {
 		codec.Int(k, &a.paying)
 		codec.Int(k, &a.promised)
 	}
+	if k.More(ruled) {
+		a.policy.code(k)
+		codec.Uint(k, &a.policyChanges)
+		codec.Bool(k, &a.mayOwe)
+	}
 }
 
 func (t *tables) account(id string) (a account, ok bool) {
@@ -65,9 +80,9 @@ func (t *tables) account(id string) (a account, ok bool) {
 
 func (t *tables) putAccount(id string, a *account) { t.Put(accountKey(t.Key, id), a.code) }
 
-// result describes the account, given the default currency.
-func (a *account) result(currency string) Result {
-	return Result{Balance: a.balance, Version: a.version, Held: a.held, Status: a.status, Currency: cmp.Or(a.currency, currency)}
+// shown describes the ledger with a name, given the default currency.
+func (a *account) shown(id, currency string) Ledger {
+	return Ledger{Pocket: pocketOf(id), Balance: a.balance, Version: a.version, Held: a.held, Status: a.status, Currency: cmp.Or(a.currency, currency), Policy: a.policy}
 }
 
 // open makes an empty account. The nonce has a record of its own, so that it is
@@ -76,32 +91,41 @@ func (m *Machine) open(c *Command, at cellgate.Stamp) Result {
 	t := &m.tables
 	nonce := c.Key
 	codeNonce := func(k *codec.Coder) { codec.String(k, &nonce) }
-	created := Result{Created: true, Currency: m.resolve(c.Currency)}
 	a, exists := t.account(c.Account)
 	if exists {
 		if c.Currency != "" && c.Currency != m.resolve(a.currency) {
 			return Result{Code: CurrencyMismatch}
 		}
 		if c.Key != "" && t.Get(nonceKey(t.Key, c.Account), codeNonce) && nonce == c.Key {
-			return created
+			first := account{currency: a.currency}
+			if c.Pocket != "" { // It may have been frozen from the start.
+				first.status = a.status
+			}
+			return first.created(c.Account, m.currency)
 		}
 		now, _ := t.holdings(c.Account, at)
-		return now.account.result(m.currency)
+		return Result{Ledger: now.account.shown(c.Account, m.currency)}
 	}
-	t.putAccount(c.Account, &account{currency: c.Currency})
+	a.currency = c.Currency
+	if c.Pocket != "" {
+		if code := t.addPocket(c.Account, &a); code != OK {
+			return Result{Code: code}
+		}
+	}
+	t.putAccount(c.Account, &a)
 	if c.Key != "" {
 		t.Put(nonceKey(t.Key, c.Account), codeNonce)
 	}
-	return created
+	return a.created(c.Account, m.currency)
 }
 
-// afford says whether amount may be added to an account. Held money cannot leave. Unsettled
-// debits and promises count toward the limit, so that their money always fits.
+func (a *account) created(id, currency string) Result {
+	return Result{Created: true, Ledger: a.shown(id, currency)}
+}
+
+// afford says whether an account has room for a credit. Unsettled debits and promises count toward the limit, so that their money always fits.
 func (m *Machine) afford(id string, a *account, amount int64) Code {
-	switch {
-	case a.balance-a.held+amount < 0:
-		return InsufficientFunds
-	case amount > 0 && m.outbox.OwedAbove(id, MaxBalance-a.balance-a.inDoubt-a.promised-amount):
+	if m.outbox.OwedAbove(id, MaxBalance-a.balance-a.inDoubt-a.promised-amount) {
 		return BalanceLimit
 	}
 	return OK

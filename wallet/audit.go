@@ -37,6 +37,8 @@ func newAuditor(regions cellgate.Regions, id cellgate.Cell, state kv.Reader) *au
 		outbox:   map[outbox.ID]message{},
 		awaited:  map[match]bool{},
 		statuses: map[string][]account{},
+		policies: map[string][]account{},
+		days:     map[string]*countedDay{},
 	}
 	a.tables.Reading(state)
 	return a
@@ -46,6 +48,9 @@ func (a *auditor) readAll(state kv.Reader) (Totals, error) {
 	a.readAccountsAndKeys()
 	a.checkStatuses()
 	a.readHolds(state)
+	a.checkPolicies()
+	a.checkPockets()
+	a.readDays()
 	a.readDoubts()
 	a.readPolls()
 	a.readHistory()
@@ -66,6 +71,9 @@ func (a *auditor) readAccountsAndKeys() {
 	t.ScanTable(tableKey, a.outcome)
 	for _, changes := range a.statuses {
 		slices.SortFunc(changes, func(x, y account) int { return cmp.Compare(x.statusChanges, y.statusChanges) })
+	}
+	for _, changes := range a.policies {
+		slices.SortFunc(changes, func(x, y account) int { return cmp.Compare(x.policyChanges, y.policyChanges) })
 	}
 }
 
@@ -93,12 +101,15 @@ type auditor struct {
 	// accounts and outbox hold the records that no entry has explained yet.
 	accounts map[string]account
 	outbox   map[outbox.ID]message
-	// statuses has an account as each change of its status left it.
-	statuses map[string][]account
+	// statuses has a ledger as each change of its status left it, and policies likewise.
+	statuses, policies map[string][]account
+	// pockets matches their rows with the lists of them, and days has what each daily limit has counted.
+	pockets match
+	days    map[string]*countedDay
 	// awaited has the entry that follows each of those, until it is read. It must not lie before a checkpoint.
 	awaited map[match]bool
 	// Each of these compares two tables that should tell of the same things.
-	keys, returns, refunds, holds, captures, timers, runs, payments match
+	keys, returns, refunds, holds, captures, timers, runs, payments, moves match
 }
 
 // match compares two sets of any size. It rises with a hash of each member of
@@ -117,16 +128,21 @@ func (a *auditor) account(key, value []byte) {
 	var acct account
 	a.tables.Decode(key, value, acct.code)
 	id := string(key[1:])
-	slot(a.Currencies, acct.currency).add(Sums{Accounts: 1, Balances: MoneyOf(acct.balance), OnHold: MoneyOf(acct.held)})
+	sums := Sums{Accounts: 1, Balances: MoneyOf(acct.balance), OnHold: MoneyOf(acct.held)}
+	if owner, pocket := SplitLedger(id); pocket != "" {
+		sums.Accounts = 0
+		a.pocket(owner, pocket, &acct)
+	}
+	slot(a.Currencies, acct.currency).add(sums)
 	if acct != (account{}) {
 		a.accounts[id] = acct
 	}
 	switch {
-	case a.regions.CellOf(id) != a.Cell:
-		a.Problem("account %q belongs to cell %d", id, a.regions.CellOf(id))
-	case acct.held > acct.balance:
+	case cellOf(a.regions, id) != a.Cell:
+		a.Problem("account %q belongs to cell %d", id, cellOf(a.regions, id))
+	case acct.held > acct.balance && !acct.mayOwe:
 		a.Problem("account %q holds more than its balance", id)
-	case acct.status == StatusClosed && acct.balance != 0:
+	case acct.status == StatusClosed && (acct.balance != 0 || acct.held != 0):
 		a.Problem("account %q is closed with money in it", id)
 	}
 }
@@ -169,21 +185,33 @@ func (a *auditor) Rejected(from cellgate.Cell, reason []byte) {
 func (a *auditor) outcome(key, value []byte) {
 	var o outcome
 	a.tables.Decode(key, value, o.code)
-	id, name := splitKey(key)
+	owner, name := splitKey(key)
+	id := ledgerName(string(owner), o.request.pocket)
 	switch {
 	case o.version != 0:
-		a.keys -= member(string(id), string(name), o.version)
+		a.keys -= member(id, string(name), o.version)
 	case o.applied(kindHold):
-		a.holds += member(string(id), string(name), uint64(o.request.amount))
+		a.holds += member(id, string(name), uint64(o.request.amount))
+	case o.applied(kindAdjust):
+		a.holds += member(id, o.request.Hold, uint64(o.adjustment.now.Amount)) - member(id, o.request.Hold, uint64(o.adjustment.was))
 	case o.isPayment():
-		a.notePayment(string(id), string(name), &o)
+		a.notePayment(id, string(name), &o)
 	case o.applied(kindStatus):
-		a.statuses[string(id)] = append(a.statuses[string(id)], o.account)
-		a.awaited[member(string(id), "", o.account.version+1)] = true
+		a.noteChange(a.statuses, id, o.account)
+		for _, other := range o.others {
+			a.noteChange(a.statuses, sibling(id, other.pocket), account{version: other.version, status: o.account.status, statusChanges: o.account.statusChanges})
+		}
+	case o.applied(kindPolicy):
+		a.noteChange(a.policies, id, o.account)
 	}
 	if o.returned {
-		a.returns -= member(string(id), string(name))
+		a.returns -= member(id, string(name))
 	}
+}
+
+func (a *auditor) noteChange(changes map[string][]account, id string, left account) {
+	changes[id] = append(changes[id], left)
+	a.awaited[member(id, "", left.version+1)] = true
 }
 
 // checkStatuses checks that each account's changes lead to its status.
@@ -195,7 +223,7 @@ func (a *auditor) checkStatuses() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.statuses)) {
 		last, sound := account{}, true
-		for _, next := range a.statuses[id] {
+		for _, next := range a.changesOfStatus(id) {
 			sound = sound && next.statusChanges == last.statusChanges+1 && next.version >= last.version && last.status != StatusClosed
 			last = next
 		}
@@ -227,6 +255,7 @@ func (a *auditor) finish() {
 		{a.holds, "not every hold is either open or ended once"},
 		{a.captures, "the captured holds do not match the ledgers"},
 		{a.payments, "the payments to several payees do not match the ledgers"},
+		{a.moves, "the two sides of moves do not match"},
 		{a.timers, "the timers do not match the open holds"},
 	} {
 		if pair.match != 0 {

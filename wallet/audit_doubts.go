@@ -24,7 +24,7 @@ func (a *auditor) readDoubts() {
 		debit := t.debitUnder(msg.from, msg.key)
 		debit.message = d.message
 		amount, rejections := -debit.Amount, d.appeals
-		sums, out := slot(a.Currencies, debit.currency), slot(a.Sent, a.regions.CellOf(debit.Counterparty))
+		sums, out := slot(a.Currencies, debit.currency), slot(a.Sent, cellOf(a.regions, debit.Counterparty))
 		if d.deadline != 0 {
 			rejections++
 			sums.InDoubt.note(amount)

@@ -22,7 +22,8 @@ func (a *auditor) readHolds(state kv.Reader) {
 		t.Decode(key, value, open.code)
 		id := string(key[1:])
 		for _, h := range open {
-			unexplained[id] -= h.amount
+			unexplained[id] -= h.rest()
+			a.captures -= member(id, h.key) * match(h.captured)
 			a.holds -= member(id, h.key, uint64(h.amount))
 			a.timers += member(id, h.key, uint64(h.deadline))
 		}
@@ -45,9 +46,7 @@ func (a *auditor) holdEnd(key, value []byte) {
 	a.tables.Decode(key, value, e.code)
 	id, name := splitKey(key)
 	a.holds -= member(string(id), string(name), uint64(e.amount))
-	if e.status == HoldCaptured {
-		a.captures -= member(string(id), string(name)) * match(e.captured)
-	}
+	a.captures -= member(string(id), string(name)) * match(e.captured)
 	switch {
 	case (e.status == HoldExpired) != (e.age >= e.deadline):
 		a.Problem("hold %q of account %q was %v at the age of %v, and its deadline was %v", name, id, e.status, e.age, e.deadline)

@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"math"
+
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv/record"
 )
@@ -15,6 +17,7 @@ type ledgerAudit struct {
 	newer Entry
 	// changes has those of the account's changes of status that came before newer.
 	changes []account
+	limits  limitAudit
 	// undone has the returns whose debits are still to come, and refunded what the newer
 	// entries have paid back of each credit. Both are by the older entry's version.
 	undone   map[uint64]Entry
@@ -71,7 +74,8 @@ func (a *auditor) refundRow(last refunds, key, value []byte) refunds {
 }
 
 func (g *ledgerAudit) begin(id string, newest *line) {
-	g.id, g.next, g.newer, g.changes = id, g.accounts[id], Entry{}, g.statuses[id]
+	g.id, g.next, g.newer, g.changes = id, g.accounts[id], Entry{}, g.changesOfStatus(id)
+	g.beginLimits()
 	if g.older != nil {
 		g.beginRun(newest)
 	} else {
@@ -80,6 +84,7 @@ func (g *ledgerAudit) begin(id string, newest *line) {
 }
 
 func (g *ledgerAudit) end() {
+	g.closeWindows(math.MinInt64)
 	if g.older != nil {
 		g.endRun()
 		return
@@ -100,17 +105,19 @@ func (g *ledgerAudit) check(l *line) {
 			g.Problem("entry %d of account %q %s", l.Version, g.id, otherwise)
 		}
 	}
-	outgoing := l.Kind == KindWithdrawal || l.Kind == KindTransferOut
+	outgoing := l.Kind == KindWithdrawal || l.Kind == KindTransferOut || l.Kind == KindMoveOut
 	require(l.Version == g.next.version && l.Balance == g.next.balance && g.next.mayFollow(l), "does not lead to what follows it")
-	require(l.Balance >= 0 && l.Balance <= MaxBalance && l.Amount != 0 && l.Amount < 0 == outgoing, "has an impossible amount or balance")
+	require((l.Balance >= 0 || g.next.mayOwe) && max(l.Balance, -l.Balance) <= MaxBalance && l.Amount != 0 && l.Amount < 0 == outgoing, "has an impossible amount or balance")
 	require(l.currency == g.next.currency, "is not in the account's currency")
 	require(g.statusAt(l.Version).allows(l.Override || l.Kind == KindTransferReturn || isPromised(l.Key)) == OK, "was made while the account was frozen or closed")
+	require(g.withinCredit(l), "is a debit that was neither covered nor forced")
+	require(g.noteSpend(l), "is not counted toward its daily limit as it was made")
 	require(g.feeFollows(l), "is not followed by exactly the fee that it bears")
 	require(g.noteReturn(l), "is not returned once, and as it was sent")
 	require(g.noteRefund(l), "is refunded by more than it credited, or to another than its payer")
 	g.next.balance, g.next.version, g.next.unixMicro = l.Balance-l.Amount, l.Version-1, l.UnixMicro
 	g.newer = l.Entry
-	if g.next.statusChanges != 0 {
+	if g.next.statusChanges != 0 || g.next.policyChanges != 0 {
 		delete(g.awaited, member(g.id, "", l.Version))
 	}
 }
@@ -176,7 +183,7 @@ func (g *ledgerAudit) noteRefund(l *line) bool {
 }
 
 func (g *ledgerAudit) count(l *line) {
-	sums, other := slot(g.Currencies, g.next.currency), g.regions.CellOf(l.Counterparty)
+	sums, other := slot(g.Currencies, g.next.currency), cellOf(g.regions, l.Counterparty)
 	sums.Entries++
 	switch l.Kind {
 	case KindOpening, KindDeposit:
@@ -185,6 +192,8 @@ func (g *ledgerAudit) count(l *line) {
 		sums.Out.note(-l.Amount)
 	case KindTransferOut:
 		g.debit(g.id, l, slot(g.Sent, other))
+	case KindMoveOut, KindMoveIn:
+		g.countMove(l, &sums.Sums)
 	case KindTransferIn:
 		slot(g.Received, other).Credited.note(l.Amount)
 	case KindTransferReturn:
@@ -195,7 +204,7 @@ func (g *ledgerAudit) count(l *line) {
 	}
 	if key, leg := SplitLeg(l.Key); leg != 0 {
 		g.countLeg(l, key, leg)
-	} else if l.Kind == KindDeposit || l.Kind == KindWithdrawal || l.Kind == KindTransferOut && l.FeeOf == 0 {
+	} else if l.Kind == KindDeposit || l.Kind == KindWithdrawal || l.Kind == KindMoveOut || l.Kind == KindTransferOut && l.FeeOf == 0 {
 		g.keys += member(g.id, l.Key, l.Version)
 	}
 	if l.Hold != "" {

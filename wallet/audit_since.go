@@ -19,14 +19,14 @@ const checkpointVersion = 3
 type Checkpoint struct {
 	Version int
 	// Totals leaves out what the hot tables add.
-	Totals   Totals
-	Matches  []match
-	Statuses map[string][][]byte
-	Awaited  map[match]bool
+	Totals             Totals
+	Matches            []match
+	Statuses, Policies map[string][][]byte
+	Awaited            map[match]bool
 }
 
 func (a *auditor) lastingMatches() []*match {
-	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs, &a.payments}
+	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs, &a.payments, &a.moves}
 }
 
 // NextCheckpoint is like AuditSince, and returns what that needs to go on after these rows. It returns nil if it
@@ -42,9 +42,9 @@ func NextCheckpoint(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpo
 	if err := a.err(); err != nil || len(a.Problems) > 0 || len(a.outbox) < unsettled {
 		return nil, err
 	}
-	c := &Checkpoint{Version: checkpointVersion, Totals: a.Totals, Awaited: a.awaited, Statuses: map[string][][]byte{}}
+	c := &Checkpoint{Version: checkpointVersion, Totals: a.Totals, Awaited: a.awaited, Statuses: a.encodeChanges(a.statuses), Policies: a.encodeChanges(a.policies)}
 	for _, sums := range a.Currencies {
-		sums.Sums = Sums{Entries: sums.Entries, In: sums.In, Out: sums.Out}
+		sums.Sums = Sums{Entries: sums.Entries, In: sums.In, Out: sums.Out, Bought: sums.Bought, Sold: sums.Sold}
 	}
 	for _, out := range a.Sent {
 		for _, q := range out.queues {
@@ -57,12 +57,30 @@ func NextCheckpoint(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpo
 	for _, m := range a.lastingMatches() {
 		c.Matches = append(c.Matches, *m)
 	}
-	for id, changes := range a.statuses {
+	return c, nil
+}
+
+func (a *auditor) encodeChanges(of map[string][]account) map[string][][]byte {
+	encoded := map[string][][]byte{}
+	for id, changes := range of {
 		for _, change := range changes {
-			c.Statuses[id] = append(c.Statuses[id], slices.Clone(a.tables.Encode(change.code)))
+			encoded[id] = append(encoded[id], slices.Clone(a.tables.Encode(change.code)))
 		}
 	}
-	return c, nil
+	return encoded
+}
+
+// decodeChanges reports whether it could read them all.
+func (a *auditor) decodeChanges(encoded map[string][][]byte, into map[string][]account) bool {
+	for id, changes := range encoded {
+		into[id] = make([]account, len(changes))
+		for i, change := range changes {
+			if !a.tables.Parse(change, into[id][i].code) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // AuditSince is like AuditIn, for a state whose scans leave out the rows of a Checkpoint, which may be nil. Its lookups see them.
@@ -73,11 +91,13 @@ func AuditSince(regions cellgate.Regions, id cellgate.Cell, earlier *Checkpoint,
 		return Totals{Cell: id, Problems: Problems{"the checkpoint is malformed or of another version"}}, nil
 	}
 	totals, err := a.readAll(state)
-	for id := range a.statuses {
-		delete(a.awaited, member(id, "", a.accounts[id].version+1))
+	for _, changes := range []map[string][]account{a.statuses, a.policies} {
+		for id := range changes {
+			delete(a.awaited, member(id, "", a.accounts[id].version+1))
+		}
 	}
 	if len(a.awaited) > 0 {
-		totals.Problems.add("a change of status comes after entries that should follow it")
+		totals.Problems.add("a change of status or policy comes after entries that should follow it")
 	}
 	return totals, err
 }
@@ -99,13 +119,8 @@ func resumeAudit(regions cellgate.Regions, id cellgate.Cell, c *Checkpoint, stat
 	for i, m := range matches {
 		*m = c.Matches[i]
 	}
-	for id, changes := range c.Statuses {
-		a.statuses[id] = make([]account, len(changes))
-		for i, change := range changes {
-			if !a.tables.Parse(change, a.statuses[id][i].code) {
-				return nil
-			}
-		}
+	if !a.decodeChanges(c.Statuses, a.statuses) || !a.decodeChanges(c.Policies, a.policies) {
+		return nil
 	}
 	return a
 }

@@ -23,13 +23,13 @@ func (c *Command) storeKeys() {
 }
 
 // fitVersion reports whether a write can run at a home's version. A gateway may hear of V2 a moment before the
-// home does, whose folder can until then hold nothing new. A tenant's write must come again, and any other loses its caller.
+// home does, whose folder can until then hold nothing new. A write that has a tenant or a Feature must come again, and any other loses its caller.
 func (c *Command) fitVersion(at cellgate.Stamp) bool {
 	if at.Version >= cellgate.V2 {
 		return true
 	}
 	c.Caller, c.Wait = "", false
-	return c.Tenant == "" && c.Op != OpPayment
+	return c.Tenant == "" && c.Feature() == ""
 }
 
 func checkStoredKey(stored string) error {

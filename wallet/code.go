@@ -43,6 +43,14 @@ const (
 	PaymentNotFound
 	// NotAgreed is only the reason why a payment has failed: a payee did not answer in time.
 	NotAgreed
+	// LimitExceeded declines a debit or a hold that would pass the daily limit.
+	LimitExceeded
+	// TooManyEntries declines a first daily limit, for a ledger with over MaxEarlierEntries in the last 24 hours.
+	TooManyEntries
+	PocketLimit
+	// ToAmountMissing refuses a move between currencies, and ToAmountSurplus one within a currency.
+	ToAmountMissing
+	ToAmountSurplus
 )
 
 // String gives the code's name in the HTTP API.
@@ -51,14 +59,15 @@ func (c Code) String() string {
 		"insufficient_funds", "balance_limit", "key_reused", "overloaded", "key_not_found", "precondition_failed", "key_cancelled",
 		"hold_not_found", "entry_not_found", "currency_mismatch", "account_frozen", "account_closed", "account_not_empty",
 		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable", "quarantined",
-		"payment_not_found", "not_agreed")
+		"payment_not_found", "not_agreed",
+		"limit_exceeded", "too_many_entries", "pocket_limit", "invalid_request", "invalid_request")
 }
 
 // Declined reports whether a write was turned down, and that recorded under its key.
 func (c Code) Declined() bool {
 	switch c {
 	case InsufficientFunds, BalanceLimit, PreconditionFailed, AccountFrozen, AccountClosed, AccountNotEmpty,
-		HoldNotOpen, OverCapture, HoldLimit, NotRefundable, OverRefund:
+		HoldNotOpen, OverCapture, HoldLimit, NotRefundable, OverRefund, LimitExceeded, TooManyEntries:
 		return true
 	}
 	return false
@@ -69,7 +78,7 @@ func (c Code) Declined() bool {
 // still in flight may yet take effect.
 func (c Code) Final() bool {
 	switch c {
-	case AccountNotFound, HoldNotFound, EntryNotFound, Overloaded, KeyUnused, Settling:
+	case AccountNotFound, HoldNotFound, EntryNotFound, Overloaded, KeyUnused, Settling, ToAmountMissing, ToAmountSurplus:
 		return false
 	}
 	return true
@@ -86,11 +95,13 @@ const (
 	KindTransferOut
 	KindTransferIn
 	KindTransferReturn
+	KindMoveOut
+	KindMoveIn
 )
 
 // String gives the kind's name in the HTTP API.
 func (k Kind) String() string {
-	return name(k, "opening", "deposit", "withdrawal", "transfer_out", "transfer_in", "transfer_return")
+	return name(k, "opening", "deposit", "withdrawal", "transfer_out", "transfer_in", "transfer_return", "move_out", "move_in")
 }
 
 // Status is how far a transfer has got.

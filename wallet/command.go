@@ -5,8 +5,9 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// wireVersion begins each result, and each command that has no caller. callerVersion begins the others.
-const wireVersion, callerVersion = 2, 3
+// wireVersion begins each result, and each command that has no caller. callerVersion begins the others,
+// but for those that name a pocket.
+const wireVersion, callerVersion, pocketVersion = 2, 3, 4
 
 // inquiryPrefix stands before the command in an Inquiry, and is never a version.
 const inquiryPrefix = "\x00"
@@ -19,11 +20,12 @@ func Inquiry(command []byte) []byte { return append([]byte(inquiryPrefix), comma
 type Op uint8
 
 // The operations, each with the fields of Command that it uses. Those in brackets are optional.
+// All but OpPockets and OpArrival that have an Account may also have a Pocket.
 const (
 	OpOpen           Op = iota + 1 // Account, [Key, Currency]
 	OpDeposit                      // Account, Key, Amount, [IfVersion, Reference]
-	OpWithdraw                     // as OpDeposit, and [Hold, Override]
-	OpTransfer                     // as OpWithdraw, and To, [Fee, RefundOf, Wait]
+	OpWithdraw                     // as OpDeposit, and [Hold, Partial, Override, Force]
+	OpTransfer                     // as OpWithdraw, and To, [ToPocket, Fee, RefundOf, Wait]
 	OpImport                       // Accounts, [Key]
 	OpAccount                      // Account
 	OpEntries                      // Account, Limit, [Before, After]
@@ -39,6 +41,10 @@ const (
 	OpNameCurrency                 // Currency
 	OpCurrency                     // [Wait]
 	OpArrival                      // Account (the payee), Watch, [Wait]
+	OpSetPolicy                    // Account, Key, Policy, [IfVersion]
+	OpAdjust                       // Account, Key, Hold, Amount or Seconds or both, [IfVersion]
+	OpMove                         // Account, Key, Amount, Pocket or ToPocket or both, [ToAmount, IfVersion, Reference, Override]
+	OpPockets                      // Account
 )
 
 // The operations on a Payment.
@@ -54,7 +60,7 @@ func (op Op) Writes() bool {
 
 // Keyed reports whether the operation takes effect once for each idempotency key.
 func (op Op) Keyed() bool {
-	return op >= OpDeposit && op <= OpTransfer || op == OpHold || op == OpSetStatus || op == OpPayment
+	return op >= OpDeposit && op <= OpTransfer || op == OpHold || op == OpSetStatus || op >= OpSetPolicy && op <= OpMove || op == OpPayment
 }
 
 // UsesKey reports whether the command's Key is a caller's, and so belongs to a tenant.
@@ -70,6 +76,8 @@ type Command struct {
 	// write makes. It is no part of what the key stands for. Both must be empty before cellgate.V2.
 	Tenant, Caller string
 	Account        string
+	// Pocket is one of Account's, and ToPocket one of To's, or in a move of Account's.
+	Pocket, ToPocket string
 	// Key is the idempotency key. For OpOpen and OpImport it is a nonce that the gateway
 	// makes for each HTTP request, so that its own resend gets the first result.
 	Key    string
@@ -82,6 +90,7 @@ type Command struct {
 	// Seconds is how long a hold lasts.
 	Seconds int64
 	Status  AccountStatus
+	Policy  PolicyChange
 	// Wait has a query give an empty result, which means "not yet", in place of one that says pending.
 	// In an OpTransfer or an OpPayment it says that the caller will wait. It is no part of what the key stands for, and must be unset before cellgate.V2.
 	Wait  bool
@@ -110,15 +119,41 @@ type Terms struct {
 	Hold string
 	// Override lets a debit leave a frozen account.
 	Override bool
-	Fee      Fee
+	// Force has a debit made whatever is available, and Partial has a capture leave the rest held.
+	Force, Partial bool
+	Fee            Fee
 	// RefundOf is the version of the credit that a transfer pays back, in the sender's own ledger.
 	RefundOf uint64
+	// ToAmount is what a move between currencies credits.
+	ToAmount int64
+}
+
+// The flags of stored Terms.
+const (
+	flagOverride uint8 = 1 << iota
+	flagForce
+	flagPartial
+	flagToAmount
+)
+
+func flagIf(set bool, flag uint8) uint8 {
+	if set {
+		return flag
+	}
+	return 0
 }
 
 func (t *Terms) codeTerms(k *codec.Coder) {
 	codec.String(k, &t.Reference)
 	codec.String(k, &t.Hold)
-	codec.Bool(k, &t.Override)
+	flags := flagIf(t.Override, flagOverride) | flagIf(t.Force, flagForce) | flagIf(t.Partial, flagPartial) | flagIf(t.ToAmount != 0, flagToAmount)
+	codec.Uint(k, &flags)
+	if k.Reading() {
+		t.Override, t.Force, t.Partial = flags&flagOverride != 0, flags&flagForce != 0, flags&flagPartial != 0
+	}
+	if flags&flagToAmount != 0 {
+		codec.Int(k, &t.ToAmount)
+	}
 	t.Fee.code(k)
 	codec.Uint(k, &t.RefundOf)
 }
@@ -180,9 +215,14 @@ func (c *Command) Decode(buf []byte) error {
 // Decode it allocates nothing: they point into command.
 func Subject(command []byte) (account, tenant, key []byte) {
 	k := codec.Skimmer(command)
-	if codeCommandVersion(&k, false) {
+	version := codeCommandVersion(&k, wireVersion)
+	if version >= callerVersion {
 		codec.Bytes(&k, &tenant)
 		codeCaller(&k, new(string))
+	}
+	if version >= pocketVersion {
+		codec.String(&k, new(string))
+		codec.String(&k, new(string))
 	}
 	codec.Uint(&k, new(Op))
 	codec.Bytes(&k, &account)
@@ -191,20 +231,27 @@ func Subject(command []byte) (account, tenant, key []byte) {
 }
 
 func (c *Command) code(k *codec.Coder) {
-	if codeCommandVersion(k, c.Tenant != "" || c.Caller != "") {
+	version := codeCommandVersion(k, c.version())
+	if version >= callerVersion {
 		codec.String(k, &c.Tenant)
 		codeCaller(k, &c.Caller)
+	}
+	if version >= pocketVersion {
+		codec.String(k, &c.Pocket)
+		codec.String(k, &c.ToPocket)
 	}
 	codec.Uint(k, &c.Op)
 	codec.String(k, &c.Account)
 	codec.String(k, &c.Key)
 	switch c.Op {
-	case OpDeposit, OpWithdraw:
+	case OpDeposit, OpWithdraw, OpMove:
 		codec.Int(k, &c.Amount)
 	case OpTransfer:
 		codec.Int(k, &c.Amount)
 		codec.String(k, &c.To)
-	case OpHold:
+	case OpSetPolicy:
+		c.Policy.code(k)
+	case OpHold, OpAdjust:
 		codec.Int(k, &c.Amount)
 		codec.Int(k, &c.Seconds)
 	case OpSetStatus:
@@ -250,17 +297,23 @@ func codeOpening(k *codec.Coder, o *Opening) {
 	codec.String(k, &o.Currency)
 }
 
-// codeCommandVersion reports whether a caller follows.
-func codeCommandVersion(k *codec.Coder, hasCaller bool) bool {
-	version := uint8(wireVersion)
-	if hasCaller {
-		version = callerVersion
+func (c *Command) version() uint8 {
+	switch {
+	case c.Pocket != "" || c.ToPocket != "":
+		return pocketVersion
+	case c.Tenant != "" || c.Caller != "":
+		return callerVersion
 	}
+	return wireVersion
+}
+
+// codeCommandVersion returns the version that it has written or read.
+func codeCommandVersion(k *codec.Coder, version uint8) uint8 {
 	codec.Uint(k, &version)
-	if version != wireVersion && version != callerVersion {
+	if version < wireVersion || version > pocketVersion {
 		k.Fail()
 	}
-	return version == callerVersion
+	return version
 }
 
 func codeVersion(k *codec.Coder) {

@@ -18,7 +18,7 @@ func (c *Command) Cost() uint32 {
 		return 1 + uint32(len(c.Accounts))
 	case c.Op == OpPayment:
 		return 10 + legReads*uint32(len(c.Payment.Legs))
-	case c.Op == OpStatement:
+	case c.Op == OpStatement || c.Op == OpPockets:
 		return statementReads
 	case c.Op.Writes():
 		return 10

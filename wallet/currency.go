@@ -177,7 +177,7 @@ func (m *Machine) nameMessage(msg *message, amongNotices bool, sendersDefault st
 
 func (m *Machine) currencyStatus() Result {
 	n := m.tables.naming()
-	r := Result{Currency: n.currency}
+	r := Result{Ledger: Ledger{Currency: n.currency}}
 	for id := n.notices; id.Index < n.notices.Index+cellgate.Cells-1; id.Index++ {
 		if m.outbox.Has(id) {
 			r.PendingCells++

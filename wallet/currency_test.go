@@ -71,7 +71,7 @@ func TestDefaultCurrencyIsNamedOnce(t *testing.T) {
 	for _, h := range homes {
 		first.deliver(h)
 	}
-	equal(t, first.do(Command{Op: OpCurrency, Wait: true}, OK), Result{Op: OpCurrency, Currency: "KES"})
+	equal(t, first.do(Command{Op: OpCurrency, Wait: true}, OK), Result{Op: OpCurrency, Ledger: Ledger{Currency: "KES"}})
 	b.failOver()
 	equal(t, b.do(Command{Op: OpOpen, Account: bob, Currency: "KES"}, OK).Currency, "KES")
 	books := balanced(homes...)
@@ -114,7 +114,7 @@ func TestATransferThatOutrunsTheDefaultCurrencysNameIsCredited(t *testing.T) {
 		a.do(transfer(ann, "k", bob, 10), OK)
 		a.deliver(closed)
 		equal(t, a.status(ann, "k"), Completed)
-		equal(t, closed.account(bob), Result{Op: OpAccount, Balance: 10, Version: 1, Currency: "KES"})
+		equal(t, closed.account(bob), Result{Op: OpAccount, Ledger: Ledger{Balance: 10, Version: 1, Currency: "KES"}})
 	}
 }
 
@@ -124,7 +124,7 @@ func TestANameThatMayYetBeLostIsNotPassedOn(t *testing.T) {
 	first.do(transfer(first.fund(0, 100), "k", bob, 10), OK)
 	first.start(nameCurrency("USD"))
 	b.receive(first, first.batch(b))
-	equal(t, b.account(bob), Result{Op: OpAccount, Balance: 10, Version: 1})
+	equal(t, b.account(bob), Result{Op: OpAccount, Ledger: Ledger{Balance: 10, Version: 1}})
 }
 
 // In both cases a force has taken the name from the naming cell.

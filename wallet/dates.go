@@ -34,10 +34,19 @@ func (f falls) versions() (versions []uint64) {
 
 // date sets the time of the account's newest entry, which is being made.
 func (a *account) date(at cellgate.Stamp) {
-	if at.TimeSettled && at.Version >= cellgate.V2 && a.unixMicro-at.UnixMicro > maxAhead.Microseconds() {
-		a.falls, a.unixMicro = a.falls+fallAt(a.version), at.UnixMicro
+	next := a.nextDate(at)
+	if next < a.unixMicro {
+		a.falls += fallAt(a.version)
 	}
-	a.unixMicro = max(a.unixMicro, at.UnixMicro)
+	a.unixMicro = next
+}
+
+// nextDate is the time that an entry would get now.
+func (a *account) nextDate(at cellgate.Stamp) int64 {
+	if at.TimeSettled && at.Version >= cellgate.V2 && a.unixMicro-at.UnixMicro > maxAhead.Microseconds() {
+		return at.UnixMicro
+	}
+	return max(a.unixMicro, at.UnixMicro)
 }
 
 // mayFollow reports whether the account's time may be that of the entry after l.

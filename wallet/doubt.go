@@ -169,7 +169,7 @@ func (m *Machine) judge(msg *message, at cellgate.Stamp) (_ rejection, later boo
 	if msg.round == 0 && isPromised(msg.key) { // Not even an operator may refuse it.
 		return rejection{amount: msg.amount, reason: m.credit(msg, at)}, false
 	} else if msg.round == 0 {
-		switch m.outbox.Refusable(msg.from, " to ", msg.to, " with key ", msg.key) {
+		switch m.outbox.Refusable(ownerOf(msg.from), " to ", ownerOf(msg.to), " with key ", msg.key) {
 		case kv.Postpone:
 			return rejection{}, true
 		case kv.Refuse:

@@ -102,7 +102,8 @@ func TestAuditCatchesEachBrokenRule(t *testing.T) {
 	end := func(status HoldStatus, captured int64) func(*home, string, string) {
 		return func(h *home, ann, _ string) {
 			holds, _ := h.tables.holdings(ann, h.at)
-			h.tables.endHold(&holds, 0, status, captured, h.at)
+			holds.open[0].captured, holds.account.held = captured, holds.account.held-captured
+			h.tables.endHold(&holds, 0, status, h.at)
 			h.tables.saveHolds(&holds)
 		}
 	}

@@ -42,8 +42,8 @@ func TestFeeMayGoToThePayer(t *testing.T) {
 		a.do(hold(ann, "h", 100, 9), OK)
 		equal(t, a.do(with(transfer(ann, "k", shop, 100), Terms{Hold: "h", Fee: Fee{ann, 100}}), OK).Entry.Balance, 0)
 		drain(a, b)
-		equal(t, a.account(ann), Result{Op: OpAccount, Balance: 100, Version: 3})
-		equal(t, b.account(shop), Result{Op: OpAccount, Version: 2})
+		equal(t, a.account(ann), Result{Op: OpAccount, Ledger: Ledger{Balance: 100, Version: 3}})
+		equal(t, b.account(shop), Result{Op: OpAccount, Ledger: Ledger{Version: 2}})
 	})
 }
 

@@ -27,10 +27,13 @@ func sampleCommands(ann string) []Command {
 		{Op: OpEntries, Account: ann, Limit: 5, Before: 9}, {Op: OpTransferStatus, Account: ann, Key: "k"},
 		{Op: OpKeyStatus, Account: ann, Key: "k"}, {Op: OpCancel, Account: ann, Key: "c"}, ifVersion(deposit(ann, "v", 1), 2),
 		hold(ann, "h", 5, 9), {Op: OpHolds, Account: ann}, {Op: OpHoldStatus, Account: ann, Key: "h"},
-		with(transfer(ann, "all", "bob", 2), Terms{"order", "h", true, Fee{"cy", 1}, 1}), release(ann, "h"), setStatus(ann, "s", StatusFrozen),
+		with(transfer(ann, "all", "bob", 2), Terms{Reference: "order", Hold: "h", Override: true, Fee: Fee{"cy", 1}, RefundOf: 1}), release(ann, "h"), setStatus(ann, "s", StatusFrozen),
 		{Op: OpStatement, Account: ann, From: 1, Until: 2}, {Op: OpEntries, Account: ann, Limit: 5, After: new(uint64(1))},
 		{Op: OpOpen, Account: ann, Currency: "KES"}, {Op: OpNameCurrency, Currency: "KES"}, {Op: OpCurrency},
 		payOut(ann, "p", ModeAll, leg("bob", 1), leg("cy", 2)), payOut(ann, "e", ModeEach, leg("bob", 1)), {Op: OpPaymentStatus, Account: ann, Key: "p"},
+		{Op: OpOpen, Account: ann, Pocket: "p"}, {Op: OpPockets, Account: ann}, {Op: OpMove, Account: ann, Key: "m", ToPocket: "p", Amount: 1},
+		{Op: OpSetPolicy, Account: ann, Key: "p", Policy: PolicyChange{Policy{5, 5, true}, true, true}},
+		with(withdraw(ann, "f", 9999), Terms{Force: true}), {Op: OpAdjust, Account: ann, Key: "a", Amount: 2, Terms: Terms{Hold: "h"}},
 	}
 }
 

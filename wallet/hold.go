@@ -17,12 +17,16 @@ import (
 // openHold is a hold that has not ended.
 type openHold struct {
 	key, reference string
-	amount         int64
+	// amount includes what has been captured so far.
+	amount, captured int64
 	// deadline is the cell's age at which it expires.
 	deadline time.Duration
 }
 
-// code leaves out the key.
+// rest is what it still sets aside.
+func (h *openHold) rest() int64 { return h.amount - h.captured }
+
+// code leaves out the key, and what is captured.
 func (h *openHold) code(k *codec.Coder) {
 	codec.String(k, &h.reference)
 	codec.Int(k, &h.amount)
@@ -32,7 +36,7 @@ func (h *openHold) code(k *codec.Coder) {
 // at describes the hold at an age.
 func (h *openHold) at(age time.Duration) Hold {
 	left := (max(h.deadline-age, 0) + time.Second - 1) / time.Second
-	return Hold{Key: h.key, Amount: h.amount, SecondsLeft: int64(left), Reference: h.reference}
+	return Hold{Key: h.key, Amount: h.amount, Captured: h.captured, SecondsLeft: int64(left), Reference: h.reference}
 }
 
 // openHolds is an account's, oldest first. They share a row, since a write cannot scan.
@@ -43,6 +47,11 @@ func (s *openHolds) code(k *codec.Coder) {
 		codec.String(k, &h.key)
 		h.code(k)
 	})
+	if k.More(slices.ContainsFunc(*s, func(h openHold) bool { return h.captured != 0 })) {
+		for i := range *s {
+			codec.Int(k, &(*s)[i].captured)
+		}
+	}
 }
 
 func (s openHolds) index(key string) int {
@@ -52,8 +61,7 @@ func (s openHolds) index(key string) int {
 // holdEnd is a hold that has ended.
 type holdEnd struct {
 	openHold
-	status   HoldStatus
-	captured int64
+	status HoldStatus
 	// age and unixMicro are those of the entry that ended it.
 	age       time.Duration
 	unixMicro int64
@@ -99,7 +107,7 @@ func (t *tables) holdings(id string, at cellgate.Stamp) (h holdings, exists bool
 	held := h.account.held
 	for i := len(h.open) - 1; i >= 0; i-- {
 		if h.open[i].deadline <= at.Age {
-			t.endHold(&h, i, HoldExpired, 0, at)
+			t.endHold(&h, i, HoldExpired, at)
 		}
 	}
 	if h.account.held != held {
@@ -109,10 +117,10 @@ func (t *tables) holdings(id string, at cellgate.Stamp) (h holdings, exists bool
 }
 
 // endHold ends the ith open hold. saveHolds must follow.
-func (t *tables) endHold(h *holdings, i int, status HoldStatus, captured int64, at cellgate.Stamp) {
-	end := holdEnd{h.open[i], status, captured, at.Age, at.UnixMicro, h.account.currency}
+func (t *tables) endHold(h *holdings, i int, status HoldStatus, at cellgate.Stamp) {
+	end := holdEnd{h.open[i], status, at.Age, at.UnixMicro, h.account.currency}
 	h.open = slices.Delete(h.open, i, i+1)
-	h.account.held -= end.amount
+	h.account.held -= end.rest()
 	t.Put(holdEndKey(t.Key, h.id, end.key), end.code)
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, end.deadline, timerName(h.id, end.key)))
 }
@@ -132,11 +140,11 @@ func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
 	if len(h.open) >= MaxHolds {
 		return Result{Code: HoldLimit}
 	}
-	if code := m.afford(c.Account, &h.account, -c.Amount); code != OK {
+	if code := m.mayHold(h, c.Amount, at); code != OK {
 		return Result{Code: code}
 	}
 	deadline := at.Age + time.Duration(c.Seconds)*time.Second
-	h.open = append(h.open, openHold{c.Key, c.Reference, c.Amount, deadline})
+	h.open = append(h.open, openHold{key: c.Key, reference: c.Reference, amount: c.Amount, deadline: deadline})
 	h.account.held += c.Amount
 	t.saveHolds(h)
 	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, deadline, timerName(c.Account, c.Key)))
@@ -145,24 +153,50 @@ func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
 	return t.firstResult(c, &o)
 }
 
-// capturable finds the open hold that a debit names, and says whether the debit may take it.
-func (t *tables) capturable(c *Command, h *holdings) (int, Code) {
-	i := h.open.index(c.Hold)
-	switch {
-	case i < 0 && t.madeHold(c.Account, c.Hold):
+// mayHold says whether a ledger may set a further amount aside.
+func (m *Machine) mayHold(h *holdings, amount int64, at cellgate.Stamp) Code {
+	code := m.mayDebit(h.id, &h.account, amount, at)
+	if code == OK && h.account.held+amount > MaxBalance { // Only credit can take it there.
+		return BalanceLimit
+	}
+	return code
+}
+
+// findHold finds the open hold that a command names.
+func (t *tables) findHold(c *Command, h *holdings) (int, Code) {
+	switch i := h.open.index(c.Hold); {
+	case i >= 0:
+		return i, OK
+	case t.madeHold(c.Account, c.Hold):
 		return i, HoldNotOpen
-	case i < 0:
+	default:
 		return i, HoldNotFound
-	case c.Amount > h.open[i].amount:
+	}
+}
+
+// capturable is findHold, and says whether an amount may be taken from that hold.
+func (t *tables) capturable(c *Command, h *holdings, amount int64) (int, Code) {
+	i, code := t.findHold(c, h)
+	if code == OK && amount > h.open[i].rest() {
 		return i, OverCapture
 	}
-	return i, OK
+	return i, code
+}
+
+// capture frees an amount of the ith open hold, for a debit that follows. The hold ends unless the capture is partial, and leaves some.
+func (t *tables) capture(h *holdings, i int, amount int64, partial bool, at cellgate.Stamp) {
+	h.open[i].captured += amount
+	h.account.held -= amount
+	if !partial || h.open[i].rest() == 0 {
+		t.endHold(h, i, HoldCaptured, at)
+	}
+	t.saveHolds(h)
 }
 
 // madeHold reports whether a key has ever made a hold.
 func (t *tables) madeHold(id, key string) bool {
 	o, _ := t.outcome(id, key)
-	return o.applied(kindHold)
+	return o.applied(kindHold) && o.request.pocket == pocketOf(id)
 }
 
 // release ends a hold if it is open, and says how it ended.
@@ -172,7 +206,7 @@ func (t *tables) release(c *Command, at cellgate.Stamp) Result {
 		return Result{Code: AccountNotFound}
 	}
 	if i := h.open.index(c.Key); i >= 0 {
-		t.endHold(&h, i, HoldReleased, 0, at)
+		t.endHold(&h, i, HoldReleased, at)
 		t.saveHolds(&h)
 	}
 	return t.endedHold(c)
@@ -228,11 +262,15 @@ func (t *tables) listHolds(c *Command, a *account, age time.Duration) (r Result)
 	return r
 }
 
-// Fire implements cellgate.TimedMachine. A timer is a doubt's, a poll's, a promise's, or else a hold's, which ends as its account is read.
+// Fire implements cellgate.TimedMachine. A timer is a day's, a doubt's, a poll's, a promise's, or else a hold's, which ends as its account is read.
 func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte) error {
 	t := &m.tables
 	t.Writing(tx)
 	id, key := splitTimerName(name)
+	if key == sweepKey {
+		t.sweep(id, at)
+		return t.Err()
+	}
 	m.endDoubt(id, key, sendBack, at)
 	m.expirePoll(id, key, at)
 	m.inquire(name, at)

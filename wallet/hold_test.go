@@ -18,7 +18,7 @@ func TestCaptureTakesHeldMoneyAndFreesTheRest(t *testing.T) {
 		ann, shop, card := a.fund(0, 100), b.fund(1, 0), Terms{Hold: "card"}
 		made := a.do(with(hold(ann, "card", 80, 60), Terms{Reference: "order"}), OK)
 		equal(t, made.Hold, Hold{Key: "card", Amount: 80, SecondsLeft: 60, Reference: "order"})
-		equal(t, a.account(ann), Result{Op: OpAccount, Balance: 100, Held: 80, Version: 1})
+		equal(t, a.account(ann), Result{Op: OpAccount, Ledger: Ledger{Balance: 100, Held: 80, Version: 1}})
 		a.do(withdraw(ann, "cash", 21), InsufficientFunds)
 		a.do(hold(ann, "second", 21, 60), InsufficientFunds)
 		a.do(with(transfer(ann, "too much", shop, 81), card), OverCapture)
@@ -30,7 +30,7 @@ func TestCaptureTakesHeldMoneyAndFreesTheRest(t *testing.T) {
 
 		a.failOver()
 		equal(t, a.do(with(transfer(ann, "capture", shop, 70), card), OK).Entry.Hold, "card")
-		equal(t, a.account(ann), Result{Op: OpAccount, Balance: 30, Version: 2})
+		equal(t, a.account(ann), Result{Op: OpAccount, Ledger: Ledger{Balance: 30, Version: 2}})
 		equal(t, a.do(with(transfer(ann, "capture", shop, 70), card), OK).Replayed, true)
 		a.do(transfer(ann, "capture", shop, 70), KeyReused)
 		a.do(with(withdraw(ann, "again", 10), card), HoldNotOpen)

@@ -9,6 +9,8 @@ import (
 const (
 	kindHold Kind = 64 + iota
 	kindStatus
+	kindPolicy
+	kindAdjust
 )
 
 // The kinds of a Payment, in the order of their modes.
@@ -22,22 +24,34 @@ type request struct {
 	to     string
 	Terms
 	seconds int64
+	policy  PolicyChange
+	// pocket is the ledger that it was sent to. An outcome has it even if it has an entry.
+	pocket string
 }
 
 func requestOf(c *Command) request {
+	r := request{amount: c.Amount, Terms: c.Terms, pocket: c.Pocket}
 	switch c.Op {
 	case OpDeposit:
-		return request{kind: KindDeposit, amount: c.Amount, Terms: c.Terms}
+		r.kind = KindDeposit
 	case OpWithdraw:
-		return request{kind: KindWithdrawal, amount: -c.Amount, Terms: c.Terms}
+		r.kind, r.amount = KindWithdrawal, -c.Amount
 	case OpHold:
-		return request{kind: kindHold, amount: c.Amount, Terms: c.Terms, seconds: c.Seconds}
+		r.kind, r.seconds = kindHold, c.Seconds
+	case OpAdjust:
+		r.kind, r.seconds = kindAdjust, c.Seconds
 	case OpPayment:
 		return paymentRequest(c)
 	case OpSetStatus:
-		return request{kind: kindStatus, status: c.Status}
+		r.kind, r.status = kindStatus, c.Status
+	case OpSetPolicy:
+		r.kind, r.policy = kindPolicy, c.Policy
+	case OpMove:
+		r.kind, r.amount, r.to = KindMoveOut, -c.Amount, c.To
+	default:
+		r.kind, r.amount, r.to = KindTransferOut, -c.Amount, c.To
 	}
-	return request{kind: KindTransferOut, amount: -c.Amount, to: c.To, Terms: c.Terms}
+	return r
 }
 
 // outcome is what became of an idempotency key. A payment that was applied points at its entry, which holds
@@ -51,49 +65,71 @@ type outcome struct {
 	decline Code
 	request request
 
-	// unixMicro and caller say when and for whom a hold or a change of status was applied, and account is as such a change left it.
+	// unixMicro and caller say when and for whom it was applied, and account is as a change of status or policy left it.
 	unixMicro int64
 	caller    string
 	account   account
 	// currency repeats the account's, as in a line.
 	currency string
+	// others is for a change of status, and adjustment for that of a hold.
+	others     []otherLedger
+	adjustment adjustment
 }
 
 func (o *outcome) code(k *codec.Coder) {
+	pocketed := o.request.pocket != "" || len(o.others) > 0
 	codec.Uint(k, &o.version)
 	if o.version != 0 {
 		codec.Bool(k, &o.returned)
-		return
+	} else {
+		o.codeWithoutEntry(k, pocketed)
 	}
+	if k.More(pocketed) {
+		codec.String(k, &o.request.pocket)
+		codec.Slice(k, &o.others, MaxPockets, codeOtherLedger)
+	}
+}
+
+// codeWithoutEntry writes all the optional parts if more follows.
+func (o *outcome) codeWithoutEntry(k *codec.Coder, more bool) {
 	r := &o.request
 	codec.Uint(k, &o.decline)
 	codeKindAndCaller(k, &r.kind, &o.caller)
 	codec.Int(k, &r.amount)
 	codec.String(k, &r.to)
-	if k.More(r.Terms != Terms{} || r.kind >= kindHold) {
+	if k.More(r.Terms != Terms{} || r.kind >= kindHold || more) {
 		r.codeTerms(k)
 		codec.Int(k, &r.seconds)
 		codec.Uint(k, &r.status)
+	}
+	if r.kind == kindPolicy {
+		r.policy.code(k)
 	}
 	if o.decline == OK {
 		codec.Int(k, &o.unixMicro)
 		codec.String(k, &o.currency)
 	}
-	if o.applied(kindStatus) {
-		o.account.code(k)
+	if o.applied(kindAdjust) {
+		o.adjustment.code(k)
+	}
+	if o.showsAccount() {
+		o.account.codeThen(k, more)
 	}
 }
 
-// applied reports whether the key has made a hold, or a change of status.
+// applied reports whether the key has made a write of a kind that has no entry.
 func (o *outcome) applied(kind Kind) bool { return o.decline == OK && o.request.kind == kind }
 
+func (o *outcome) showsAccount() bool { return o.applied(kindStatus) || o.applied(kindPolicy) }
+
 func (t *tables) outcome(id, key string) (o outcome, ok bool) {
-	ok = t.Get(outcomeKey(t.Key, id, key), o.code)
+	ok = t.Get(outcomeKey(t.Key, ownerOf(id), key), o.code)
 	return o, ok
 }
 
 func (t *tables) putOutcome(c *Command, o *outcome) {
-	t.Put(outcomeKey(t.Key, c.Account, c.Key), o.code)
+	o.request.pocket = c.Pocket
+	t.Put(outcomeKey(t.Key, ownerOf(c.Account), c.Key), o.code)
 }
 
 // once runs a write, unless its key has a result. Each write is judged in the same order: by
@@ -108,7 +144,7 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 		return Result{Code: AccountNotFound}
 	}
 	a := &holds.account
-	r := Result{Code: a.status.allows(c.Override || c.Op == OpSetStatus)}
+	r := Result{Code: a.status.allows(c.Override || c.Op == OpSetStatus || c.Op == OpSetPolicy)}
 	switch {
 	case c.IfVersion != nil && *c.IfVersion != a.version:
 		r.Code = PreconditionFailed
@@ -118,7 +154,13 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	case c.Op == OpPayment:
 		r = m.accept(c, &holds, at)
 	case c.Op == OpSetStatus:
-		r = m.setStatus(c, a, at)
+		r = m.setStatus(c, &holds, at)
+	case c.Op == OpSetPolicy:
+		r = m.setPolicy(c, a, at)
+	case c.Op == OpAdjust:
+		r = m.adjust(c, &holds, at)
+	case c.Op == OpMove:
+		r.Entry, r.Code = m.move(c, &holds, at)
 	default:
 		r.Entry, r.Code = m.pay(c, &holds, at)
 	}
@@ -144,7 +186,7 @@ func (t *tables) replay(c *Command, o *outcome) Result {
 	}
 	r, was := t.firstResult(c, o), o.request
 	if e := &r.Entry; o.version != 0 {
-		was = request{kind: e.Kind, amount: e.Amount, to: e.Counterparty, Terms: e.Terms}
+		was = request{kind: e.Kind, amount: e.Amount, to: e.Counterparty, Terms: e.Terms, pocket: was.pocket}
 	}
 	if was != requestOf(c) {
 		return Result{Code: KeyReused}
@@ -157,13 +199,17 @@ func (t *tables) replay(c *Command, o *outcome) Result {
 func (t *tables) firstResult(c *Command, o *outcome) Result {
 	switch {
 	case o.version != 0:
-		return Result{Entry: t.line(c.Account, o.version).Entry}
+		return Result{Entry: t.line(sibling(c.Account, o.request.pocket), o.version).Entry}
 	case o.applied(kindHold):
 		return Result{Hold: Hold{Key: c.Key, Amount: o.request.amount, SecondsLeft: o.request.seconds, Reference: o.request.Reference}}
 	case o.isPayment():
-		return t.payment(c.Account, c.Key, o).result()
-	case o.applied(kindStatus):
-		return o.account.result("")
+		return t.payment(sibling(c.Account, o.request.pocket), c.Key, o).result()
+	case o.applied(kindAdjust):
+		return Result{Hold: o.adjustment.now}
+	case o.showsAccount():
+		l := o.account.shown(sibling(c.Account, o.request.pocket), "")
+		l.SinceV2 = o.caller != ""
+		return Result{Ledger: l}
 	}
 	return Result{Code: o.decline}
 }
@@ -185,10 +231,10 @@ func (t *tables) keyStatus(c *Command) Result {
 		return Result{Code: KeyUnused}
 	}
 	r := t.firstResult(c, &o)
-	r.Code, r.Recorded = OK, r.Code
-	if o.applied(kindHold) {
+	r.Code, r.Recorded, r.Pocket = OK, r.Code, o.request.pocket
+	if o.applied(kindHold) || o.applied(kindAdjust) {
 		r.RecordedOp = OpHold
-	} else if o.applied(kindStatus) {
+	} else if o.showsAccount() {
 		r.RecordedOp = OpSetStatus
 	} else if o.isPayment() {
 		r.RecordedOp = OpPayment

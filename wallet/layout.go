@@ -13,11 +13,14 @@ import (
 // Any other change to the layout of a key or its value takes a new byte.
 type table = byte
 
-// The hot tables, which are bounded by the accounts and by what is open or pending, or was at a restore.
+// The hot tables, which are bounded by the accounts and by what is open or pending, or was at a restore, or counts toward a daily limit.
+// An id is a ledger's name, but in tableKey an account's.
 const (
 	tableAccount         table = 'a' // id -> account
 	tableCurrency        table = 'd' //    -> naming
 	tableHolds           table = 'h' // id -> its open holds
+	tablePockets         table = 'N' // an account's id -> the names of its pockets
+	tableDay             table = 'S' // id, 0, 0 -> dayHead; and id, 0, 1, 2, ... -> spend
 	tableDoubt           table = 'q' // id, 0, a transfer's key -> doubt
 	tableResent          table = 's' // id, 0, a transfer's key, 0, 1, 2, ... -> resending
 	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
@@ -92,8 +95,12 @@ func currencyKey(buf []byte) []byte              { return nameKey(buf, tableCurr
 
 func importKey(buf []byte, nonce string) []byte { return nameKey(buf, tableImport, nonce) }
 
-func outcomeKey[T text](buf []byte, id, key T) []byte {
-	return append(rowsKey(buf, tableKey, id), key...)
+func outcomeKey[T text](buf []byte, account, key T) []byte {
+	return append(rowsKey(buf, tableKey, account), key...)
+}
+
+func dayKey(buf []byte, id string, n uint64) []byte {
+	return record.Ascending.Append(rowsKey(buf, tableDay, id), n)
 }
 
 func holdEndKey(buf []byte, id, key string) []byte {

@@ -59,16 +59,20 @@ func (t *tables) scannedLine(key, value []byte) (l line) {
 	return l
 }
 
-// post gives l its version, balance and time, adds it to the ledger of account a, and saves a.
+// post gives l its version, balance and time, adds it to the ledger of account a, and saves a. Every debit passes through here.
 func (t *tables) post(id string, a *account, l *line, at cellgate.Stamp) {
 	a.enter(l, at)
 	t.putAccount(id, a)
 	t.Put(ledgerKey(t.Key, id, l.Version), l.code)
+	if a.policy.Limited && l.spends() {
+		t.count(id, at, l.Entry)
+	}
 }
 
 // enter is post in memory alone.
 func (a *account) enter(l *line, at cellgate.Stamp) {
 	a.balance, a.version = a.balance+l.Amount, a.version+1
+	a.mayOwe = a.mayOwe || l.Force
 	a.date(at)
 	l.Balance, l.Version, l.UnixMicro, l.currency = a.balance, a.version, a.unixMicro, a.currency
 }

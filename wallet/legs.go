@@ -43,7 +43,9 @@ type Payment struct {
 
 // Leg is one payee's part of a Payment.
 type Leg struct {
-	To     string
+	To string
+	// Pocket, if set, is the payee's that is paid.
+	Pocket string
 	Amount int64
 	// Reference, if set, stands in the leg's entries in place of the payment's.
 	Reference string
@@ -52,6 +54,8 @@ type Leg struct {
 	Status Status
 	Reason Code
 }
+
+func (l *Leg) ledger() string { return ledgerName(l.To, l.Pocket) }
 
 // Total adds up the legs. It is the Amount of the payment's Command.
 func (p *Payment) Total() (sum int64) {
@@ -68,6 +72,7 @@ func (p *Payment) codeRequest(k *codec.Coder) {
 		codec.String(k, &leg.To)
 		codec.Int(k, &leg.Amount)
 		codec.String(k, &leg.Reference)
+		codec.String(k, &leg.Pocket)
 	}
 }
 
@@ -96,7 +101,7 @@ func paymentRequest(c *Command) request {
 	w := codec.Writer(nil)
 	c.Payment.codeRequest(&w)
 	digest := sha256.Sum256(w.Buffer())
-	return request{kind: kindAll + Kind(c.Payment.Mode), amount: c.Amount, to: string(digest[:]), Terms: c.Terms}
+	return request{kind: kindAll + Kind(c.Payment.Mode), amount: c.Amount, to: string(digest[:]), Terms: c.Terms, pocket: c.Pocket}
 }
 
 var (
@@ -112,7 +117,7 @@ func (c *Command) validatePayment() error {
 	}
 	for i, leg := range p.Legs {
 		err := cmp.Or(field("to", cmp.Or(CheckName(leg.To), unless(leg.To != c.Account, errSelf))),
-			field("amount", CheckAmount(leg.Amount)), field("reference", optional(leg.Reference, CheckName)))
+			field("amount", CheckAmount(leg.Amount)), field("reference", optional(leg.Reference, CheckName)), field("pocket", optional(leg.Pocket, CheckPocket)))
 		if wrong, ok := errors.AsType[*FieldError](err); ok {
 			return field(fmt.Sprintf("legs/%d/%s", i, wrong.Field), wrong.Err)
 		}

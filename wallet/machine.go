@@ -97,7 +97,7 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 		*r = m.open(c, at)
 	case c.Op == OpCancel:
 		*r = t.cancel(c)
-		m.endDoubts(c.Account, c.Key, sendBack, at)
+		m.endDoubts(sibling(c.Account, r.Pocket), c.Key, sendBack, at)
 	case c.Op == OpRelease:
 		*r = t.release(c, at)
 	case c.Op == OpImport:
@@ -135,6 +135,8 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 	case c.Op == OpCurrency:
 		*r = m.currencyStatus()
 		pending = r.PendingCells > 0
+	case c.Op == OpPockets:
+		*r, overdue = m.listPockets(c.Account)
 	case c.Op == OpKeyStatus:
 		*r = t.keyStatus(c)
 	default:
@@ -169,7 +171,7 @@ func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command, a 
 	case c.Op == OpHolds:
 		return t.listHolds(c, a, age)
 	default:
-		return a.result(m.shownCurrency(a))
+		return Result{Ledger: a.shown(c.Account, m.shownCurrency(a))}
 	}
 }
 
@@ -192,6 +194,7 @@ func (m *Machine) admit(c *Command, r *Result, command []byte, write bool) bool 
 		detail = "the account belongs to another cell"
 	default:
 		c.storeKeys()
+		c.nameLedgers()
 		return true
 	}
 	*r = Result{Code: Invalid, Detail: detail}

@@ -19,7 +19,7 @@ func TestOpenIsCreatedOnlyForItsOwnResend(t *testing.T) {
 	equal(t, open("\x00first"), Result{Op: OpOpen, Created: true})
 	h.do(deposit(h.name(0), "k", 5), OK)
 	equal(t, open("\x00first"), Result{Op: OpOpen, Created: true})
-	equal(t, open("second"), Result{Op: OpOpen, Balance: 5, Version: 1})
+	equal(t, open("second"), Result{Op: OpOpen, Ledger: Ledger{Balance: 5, Version: 1}})
 	equal(t, open("").Created, false)
 }
 

@@ -66,11 +66,11 @@ func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
 	case m.isNotice():
 		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
 	case m.step == stepInquiry:
-		return outbox.Envelope{To: regions.CellOf(m.from), Exempt: true, Reported: true}
+		return outbox.Envelope{To: cellOf(regions, m.from), Exempt: true, Reported: true}
 	case m.step != stepCredit:
-		return outbox.Envelope{To: regions.CellOf(m.to), Recipient: m.to, Exempt: m.step == stepRelease, Reported: m.step == stepAsk}
+		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Exempt: m.step == stepRelease, Reported: m.step == stepAsk}
 	}
-	return outbox.Envelope{To: regions.CellOf(m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
+	return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
 }
 
 func describeMessage(regions cellgate.Regions, payload []byte) (outbox.Envelope, bool) {
@@ -92,9 +92,9 @@ func (m *message) valid(regions cellgate.Regions, from, to cellgate.Cell) bool {
 	if m.step == stepInquiry {
 		sender = m.to
 	}
-	return regions.CellOf(sender) == from && (m.feeOf == 0 || m.fee == Fee{}) && (m.step == stepCredit || m.step <= stepInquiry && isPromised(m.key)) &&
-		cmp.Or(CheckName(m.from), CheckName(m.to), checkStoredKey(m.key), CheckAmount(m.amount), optional(m.caller, CheckName),
-			optional(m.currency, CheckCurrency), optional(m.reference, CheckName), m.fee.validate(m.to, m.amount)) == nil
+	return cellOf(regions, sender) == from && (m.feeOf == 0 || m.fee == Fee{}) && (m.step == stepCredit || m.step <= stepInquiry && isPromised(m.key)) &&
+		cmp.Or(checkLedger(m.from), checkLedger(m.to), checkStoredKey(m.key), CheckAmount(m.amount), optional(m.caller, CheckName),
+			optional(m.currency, CheckCurrency), optional(m.reference, CheckName), m.fee.validate(ownerOf(m.to), m.amount)) == nil
 }
 
 // rejection is what a receiver keeps of a message that it sends back, and tells its sender.

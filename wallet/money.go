@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math/big"
 	"math/bits"
+
+	"github.com/ferrowise/cellgate/codec"
 )
 
 // Money is a sum of amounts. It has 128 bits, in two's complement, because 1,025
@@ -23,6 +25,11 @@ func (m Money) Add(o Money) Money {
 func (m Money) Sub(o Money) Money {
 	low, borrow := bits.Sub64(m.low, o.low, 0)
 	return Money{m.high - o.high - borrow, low}
+}
+
+func (m *Money) code(k *codec.Coder) {
+	codec.Uint(k, &m.high)
+	codec.Uint(k, &m.low)
 }
 
 func (m *Money) note(amount int64) { *m = m.Add(MoneyOf(amount)) }

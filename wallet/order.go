@@ -94,16 +94,16 @@ func (p *payment) result() Result {
 func (p *payment) debit(i int) Entry {
 	leg, terms := &p.Legs[i], p.outcome.request.Terms
 	terms.Reference = cmp.Or(leg.Reference, terms.Reference)
-	return Entry{Kind: KindTransferOut, Amount: -leg.Amount, Key: legKey(p.key, p.Mode, i), Counterparty: leg.To, Caller: p.outcome.caller, Terms: terms}
+	return Entry{Kind: KindTransferOut, Amount: -leg.Amount, Key: legKey(p.key, p.Mode, i), Counterparty: leg.ledger(), Caller: p.outcome.caller, Terms: terms}
 }
 
 // accept runs an OpPayment. It changes nothing unless it returns OK.
 func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	t := &m.tables
-	if code := m.covers(c, h); code != OK {
+	if code := m.covers(c, h, at); code != OK {
 		return Result{Code: code}
 	}
-	if slices.ContainsFunc(c.Payment.Legs, func(leg Leg) bool { return m.outbox.FullFor(m.regions.CellOf(leg.To), leg.To) }) {
+	if slices.ContainsFunc(c.Payment.Legs, func(leg Leg) bool { return m.outbox.FullFor(m.regions.CellOf(leg.To), leg.ledger()) }) {
 		return Result{Code: Overloaded}
 	}
 	p := &payment{id: c.Account, key: c.Key, order: order{Payment: *c.Payment},
@@ -121,20 +121,16 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 }
 
 // covers says whether an account can part with a payment's total, out of the hold if it names one.
-func (m *Machine) covers(c *Command, h *holdings) Code {
-	if c.Hold != "" {
-		_, code := m.tables.capturable(c, h)
-		return code
-	}
-	return m.afford(c.Account, &h.account, -c.Amount)
+func (m *Machine) covers(c *Command, h *holdings, at cellgate.Stamp) Code {
+	_, code := m.judgeDebit(c, h, c.Amount, at)
+	return code
 }
 
 // debitLegs pays a payment that the account covers.
 func (m *Machine) debitLegs(p *payment, h *holdings, at cellgate.Stamp) {
 	t, request := &m.tables, &p.outcome.request
 	if request.Hold != "" {
-		t.endHold(h, h.open.index(request.Hold), HoldCaptured, request.amount, at)
-		t.saveHolds(h)
+		t.capture(h, h.open.index(request.Hold), request.amount, request.Partial, at)
 	}
 	d := decision{amount: request.amount, legs: make([]legEnd, len(p.Legs))}
 	for i := range p.Legs {
@@ -185,6 +181,7 @@ func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
 		}
 		return Result{Code: PaymentNotFound}
 	}
+	id = sibling(id, o.request.pocket)
 	var d decision
 	polling := o.applied(kindAll) && t.Has(pollKey(t.Key, id, key))
 	if !polling {

@@ -9,29 +9,28 @@ import (
 // pay runs a deposit, a withdrawal or a transfer. It changes nothing unless it returns OK.
 func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Code) {
 	t, a, req := &m.tables, &holds.account, requestOf(c)
-	var holdCode, refundCode Code
 	var captured int
+	var code Code
+	if c.Op == OpDeposit {
+		code = m.afford(c.Account, a, c.Amount)
+	} else {
+		captured, code = m.judgeDebit(c, holds, c.Amount, at)
+	}
 	var refunds refunds
-	freed := *a // as it will be once its hold has ended
-	if c.Hold != "" {
-		captured, holdCode = t.capturable(c, holds)
-		if holdCode == OK {
-			freed.held -= holds.open[captured].amount
-		}
-	}
-	if c.RefundOf != 0 {
+	if c.RefundOf != 0 && (code == OK || c.Hold == "") { // A hold's faults come first, then a refund's, then the money's.
+		var refundCode Code
 		refunds, refundCode = t.refundable(c, a)
+		code = cmp.Or(refundCode, code)
 	}
-	if code := cmp.Or(holdCode, refundCode, m.afford(c.Account, &freed, req.amount)); code != OK {
+	if code != OK {
 		return Entry{}, code
 	}
-	if c.Op == OpTransfer && m.outbox.FullFor(m.regions.CellOf(c.To), c.To) {
+	if c.Op == OpTransfer && m.outbox.FullFor(cellOf(m.regions, c.To), c.To) {
 		return Entry{}, Overloaded
 	}
 
 	if c.Hold != "" {
-		t.endHold(holds, captured, HoldCaptured, c.Amount, at)
-		t.saveHolds(holds)
+		t.capture(holds, captured, c.Amount, c.Partial, at)
 	}
 	if c.RefundOf != 0 {
 		t.addRefund(refunds, c.Amount)

@@ -109,7 +109,7 @@ func (m *Machine) sendStep(msg *message, at cellgate.Stamp) outbox.ID {
 // polled reads the payment of a poll.
 func (t *tables) polled(id, key string) *payment {
 	var o outcome
-	t.Need(outcomeKey(t.Key, id, key), o.code)
+	t.Need(outcomeKey(t.Key, ownerOf(id), key), o.code)
 	return t.payment(id, key, &o)
 }
 
@@ -170,10 +170,10 @@ func (m *Machine) conclude(p *payment, v *poll, at cellgate.Stamp) {
 	if request.Hold != "" {
 		h, _ := t.holdings(p.id, at)
 		c := Command{Account: p.id, Amount: request.amount, Terms: request.Terms}
-		code := m.covers(&c, &h)
+		code := m.covers(&c, &h, at)
 		if code != OK && v.rewound(at) && h.account.status != StatusClosed { // The decision that was lost may have been in time.
-			c.Hold, request.Hold = "", ""
-			code = m.covers(&c, &h)
+			request.Hold, request.Partial = "", false
+			code = h.account.funds(request.amount)
 		}
 		if code != OK {
 			m.fail(p, v, code, noLeg, at)
@@ -200,7 +200,7 @@ func (m *Machine) fail(p *payment, v *poll, reason Code, leg int, at cellgate.St
 		}
 		if asked {
 			m.sendStep(&release, at)
-		} else if m.regions.CellOf(release.to) == m.id {
+		} else if cellOf(m.regions, release.to) == m.id {
 			m.dropPromise(&release, at)
 		}
 	}
@@ -212,11 +212,12 @@ func (m *Machine) answerInquiry(msg *message) (underWay, paid bool) {
 	m.credits.save(&m.tables)
 	key, number := SplitLeg(msg.key)
 	p := m.paymentStatus(msg.from, key, false).Payment
-	if p == nil || p.Mode != ModeAll || number > len(p.Legs) {
+	o, _ := m.tables.outcome(msg.from, key)
+	if p == nil || o.request.pocket != pocketOf(msg.from) || p.Mode != ModeAll || number > len(p.Legs) {
 		return false, false
 	}
 	leg := &p.Legs[number-1]
-	if leg.To != msg.to || leg.Amount != msg.amount { // A force has freed the key for another payment.
+	if leg.ledger() != msg.to || leg.Amount != msg.amount { // A force has freed the key for another payment.
 		return false, false
 	}
 	return leg.Status == Pending, leg.Status == Completed // [inquiry-waits]

@@ -66,7 +66,7 @@ func (m *Machine) promise(ask *message, at cellgate.Stamp) Code {
 // awaitCredit saves a promise that has no timer.
 func (m *Machine) awaitCredit(p *promise, at cellgate.Stamp) {
 	t := &m.tables
-	if m.regions.CellOf(p.credit.from) != m.id {
+	if cellOf(m.regions, p.credit.from) != m.id {
 		p.deadline = at.Age + promiseTime
 		t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, p.deadline, promiseTimer(&p.credit)))
 	}
@@ -122,7 +122,7 @@ func (m *Machine) receiveStep(msg *message, at cellgate.Stamp) outbox.Verdict {
 	var answer rejection
 	switch msg.step {
 	case stepAsk:
-		switch m.outbox.Refusable(msg.from, " to ", msg.to, " with key ", msg.key) {
+		switch m.outbox.Refusable(ownerOf(msg.from), " to ", ownerOf(msg.to), " with key ", msg.key) {
 		case kv.Postpone:
 			return outbox.Verdict{Later: true}
 		case kv.Refuse:

@@ -20,6 +20,7 @@ func (versions) Recount(state kv.Reader, counter []byte) ([]byte, error) {
 
 	var before Entry // What the entries so far, from the newest down, start from.
 	whole := true
+	var forced bool
 	scan(tableLedger, func(key, value []byte) {
 		l := t.scannedLine(key, value)
 		if a.version == 0 {
@@ -28,20 +29,25 @@ func (versions) Recount(state kv.Reader, counter []byte) ([]byte, error) {
 		if l.UnixMicro > before.UnixMicro {
 			a.falls = fallAt(l.Version+1) + a.falls
 		}
-		before.UnixMicro = l.UnixMicro
+		before.UnixMicro, forced = l.UnixMicro, forced || l.Force
 		whole = whole && l.Version == before.Version && l.Balance == before.Balance
 		before.Version, before.Balance, a.lastReturned = l.Version-1, l.Balance-l.Amount, max(a.lastReturned, l.debit)
 	})
-	scan(tableKey, func(key, value []byte) {
+	a.mayOwe = forced
+	owner, pocket := SplitLedger(id)
+	t.Scan(rowsKey(nil, tableKey, owner), append(nameKey(nil, tableKey, owner), 1), func(key, value []byte) {
 		var o outcome
 		if t.Decode(key, value, o.code) && o.applied(kindStatus) && o.account.statusChanges > a.statusChanges {
 			a.status, a.statusChanges = o.account.status, o.account.statusChanges
+		}
+		if o.applied(kindPolicy) && o.request.pocket == pocket && o.account.policyChanges > a.policyChanges {
+			a.policy, a.policyChanges, a.mayOwe = o.account.policy, o.account.policyChanges, a.mayOwe || o.account.mayOwe
 		}
 	})
 	var open openHolds
 	t.Get(holdsKey(t.Key, id), open.code)
 	for _, h := range open {
-		a.held += h.amount
+		a.held += h.rest()
 	}
 	scan(tablePoll, func(key, value []byte) {
 		var v poll

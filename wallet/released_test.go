@@ -53,7 +53,7 @@ func TestThirdReleasesKeysReplayAndItsTransfersSettle(t *testing.T) {
 	}
 	equal(t, a.do(transfer(ann, "declined", bob, 99999), InsufficientFunds).Replayed, true)
 	a.do(hold(ann, "cancelled", 1, 1), KeyCancelled)
-	equal(t, a.account(ann), Result{Op: OpAccount, Balance: 10_000 - 7 - 9 - 3 - 1100, Version: 1108})
+	equal(t, a.account(ann), Result{Op: OpAccount, Ledger: Ledger{Balance: 10_000 - 7 - 9 - 3 - 1100, Version: 1108}})
 
 	a.deliver(b)
 	for key, want := range map[string]Status{"completed": Completed, "credited": Completed, "returned": Returned, "rejected": Returned} {

@@ -12,7 +12,7 @@ type Entry struct {
 	Reason Code
 	// Amount is negative for money going out, and Balance is what it left.
 	Amount, Balance int64
-	// Key is empty in an opening entry, and Counterparty in all but transfers.
+	// Key is empty in an opening entry, and Counterparty in all but transfers and moves. That is a ledger's name: see SplitLedger.
 	// Every entry that a transfer causes has its Key, those of its fee too. It is a stored key, as Hold is, and may name a leg: see SplitLeg.
 	Key, Counterparty string
 	// Caller names the token whose request caused the entry. It is empty before cellgate.V2.
@@ -28,6 +28,7 @@ type Entry struct {
 
 // Transfer is the answer to OpTransferStatus.
 type Transfer struct {
+	// To is a ledger's name.
 	To string
 	// Amount is positive.
 	Amount int64
@@ -45,6 +46,37 @@ type Hold struct {
 	// SecondsLeft is rounded up, and is zero unless the hold is open.
 	SecondsLeft int64
 	Reference   string
+}
+
+// Ledger is an account, or one of its pockets, as it stands.
+type Ledger struct {
+	Pocket        string
+	Status        AccountStatus
+	Balance, Held int64
+	Version       uint64
+	Currency      string
+	Policy        Policy
+	// SinceV2 is set only in a recorded result. One from before is repeated as it was first given, with no Spendable.
+	SinceV2 bool
+}
+
+// Available is what is not held. It is negative if the ledger owes.
+func (l *Ledger) Available() int64 { return l.Balance - l.Held }
+
+// Spendable adds the credit.
+func (l *Ledger) Spendable() int64 { return min(l.Available()+l.Policy.CreditLimit, MaxBalance) }
+
+func (l *Ledger) code(k *codec.Coder) {
+	codec.Int(k, &l.Balance)
+	codec.Uint(k, &l.Version)
+	codec.Int(k, &l.Held)
+	codec.Uint(k, &l.Status)
+	codec.String(k, &l.Currency)
+	if k.More(l.Pocket != "" || l.Policy != Policy{} || l.SinceV2) {
+		codec.String(k, &l.Pocket)
+		l.Policy.code(k)
+		codec.Bool(k, &l.SinceV2)
+	}
 }
 
 // Boundary is where a ledger stood at some time.
@@ -76,21 +108,19 @@ type Result struct {
 	// Detail explains Invalid.
 	Detail string
 
-	// These answer OpOpen, OpAccount and OpSetStatus. Created says that this
+	// Ledger answers OpOpen, OpAccount, OpSetStatus and OpSetPolicy. Created says that this
 	// OpOpen, or one with the same nonce, made the account.
-	Created       bool
-	Status        AccountStatus
-	Balance, Held int64
-	Version       uint64
-	// Currency also answers OpNameCurrency and OpCurrency, with the number of
-	// cells that have yet to confirm it.
-	Currency     string
+	Ledger
+	Created bool
+	// Pockets answers OpPockets, with the account itself first.
+	Pockets []Ledger
+	// PendingCells, with the Currency, answers OpNameCurrency and OpCurrency. It counts the cells that have yet to confirm it.
 	PendingCells int
 	// Recorded answers OpKeyStatus and OpCancel: it is OK, a decline or KeyCancelled. With OK comes
-	// the write's first result. RecordedOp says if that is of an OpHold, an OpSetStatus or an OpPayment, and is zero for an entry.
+	// the write's first result. RecordedOp is OpHold if that is a hold, OpSetStatus if it is a Ledger, OpPayment for one, and zero for an entry. Pocket says whose it is.
 	Recorded   Code
 	RecordedOp Op
-	// Entry answers OpDeposit, OpWithdraw and OpTransfer.
+	// Entry answers OpDeposit, OpWithdraw, OpTransfer and OpMove.
 	Entry Entry
 	// Entries answers OpEntries.
 	Entries []Entry
@@ -100,7 +130,7 @@ type Result struct {
 	Transfer Transfer
 	// Watch may come with OpTransfer and OpTransferStatus.
 	Watch Watch
-	// Hold answers OpHold, OpRelease and OpHoldStatus. Holds answers OpHolds, oldest first.
+	// Hold answers OpHold, OpAdjust, OpRelease and OpHoldStatus. Holds answers OpHolds, oldest first.
 	Hold      Hold
 	Holds     []Hold
 	Statement Statement
@@ -164,20 +194,20 @@ func (r *Result) code(k *codec.Coder) {
 
 func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 	switch op {
-	case OpOpen, OpAccount, OpSetStatus:
+	case OpOpen, OpAccount, OpSetStatus, OpSetPolicy:
 		codec.Bool(k, &r.Created)
-		codec.Int(k, &r.Balance)
-		codec.Uint(k, &r.Version)
-		codec.Int(k, &r.Held)
-		codec.Uint(k, &r.Status)
-		codec.String(k, &r.Currency)
+		r.Ledger.code(k)
+	case OpPockets:
+		for item := range codec.Items(k, &r.Pockets, 1+MaxPockets) {
+			item.code(k)
+		}
 	case OpKeyStatus, OpCancel:
 		codec.Uint(k, &r.Recorded)
 		codec.Uint(k, &r.RecordedOp)
 		if r.RecordedOp != 0 && !r.RecordedOp.Keyed() {
 			k.Fail()
 		} else if r.Recorded == OK {
-			r.codeAnswer(k, r.RecordedOp)
+			r.codeRecorded(k)
 		}
 	case OpEntries:
 		if r.page != nil {
@@ -203,7 +233,7 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 		codec.Uint(k, &r.Transfer.Reason)
 		codec.String(k, &r.Transfer.Reference)
 		r.Watch.code(k)
-	case OpHold, OpRelease, OpHoldStatus:
+	case OpHold, OpAdjust, OpRelease, OpHoldStatus:
 		codeHold(k, &r.Hold)
 	case OpHolds:
 		for item := range codec.Items(k, &r.Holds, MaxHolds) {
@@ -223,6 +253,18 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 		}
 	default:
 		codeEntry(k, &r.Entry)
+	}
+}
+
+// codeRecorded codes a key's first result, and the pocket that it was in.
+func (r *Result) codeRecorded(k *codec.Coder) {
+	if r.RecordedOp == 0 {
+		codeEntryThen(k, &r.Entry, r.Pocket != "")
+	} else {
+		r.codeAnswer(k, r.RecordedOp)
+	}
+	if r.RecordedOp != OpSetStatus && k.More(r.Pocket != "") {
+		codec.String(k, &r.Pocket)
 	}
 }
 

@@ -11,22 +11,65 @@ import (
 var (
 	entryColumns = []string{"account", "version", "kind", "amount", "balance", "key", "counterparty", "time",
 		"currency", "reference", "reason", "hold", "override", "fee_to", "fee_amount", "fee_of", "refund_of"}
-	// callerColumns end a table, so that its other columns are where they have always been.
-	callerColumns = []string{"tenant", "caller", "leg"}
+	// laterColumns end a table, so that its other columns are where they have always been.
+	laterColumns = []string{"tenant", "caller", "leg", "counterparty_pocket", "force", "partial", "to_amount"}
+	// policyColumns has noLimit for a daily limit that is not set.
+	policyColumns = []string{"credit_limit", "daily_limit"}
 
-	fullEntries  = cellgate.Table{Name: "entries-full", Columns: slices.Concat(entryColumns, callerColumns), Row: entryRow, Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
-	fullAccounts = cellgate.Table{Name: "accounts-full", Columns: []string{"account", "balance", "version", "currency", "status", "held", "available"},
-		Row: accountRow, Prefix: string(tableAccount)}
+	fullEntries  = cellgate.Table{Name: "entries-full", Columns: slices.Concat(entryColumns, laterColumns), Row: ofAccounts(entryRow), Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
+	fullAccounts = cellgate.Table{Name: "accounts-full", Columns: slices.Concat([]string{"account", "balance", "version", "currency", "status", "held", "available", "spendable"}, policyColumns),
+		Row: ofAccounts(accountRow), Prefix: string(tableAccount)}
 )
+
+const noLimit int64 = -1
+
+func (p *Policy) row() []any {
+	if !p.Limited {
+		return []any{p.CreditLimit, noLimit}
+	}
+	return []any{p.CreditLimit, p.DailyLimit}
+}
 
 // Tables shows the state as rows. The first, which `cell lost` lists, has the writes that make no entry too.
 // A row cannot know the default currency's name, and leaves it empty.
 var Tables = []cellgate.Table{
-	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}, callerColumns), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
+	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}, laterColumns, []string{"pocket"}, policyColumns), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
 	through(fullEntries, "entries", "time"), fullEntries,
 	through(fullAccounts, "accounts", "version"), fullAccounts,
-	{Name: "in-flight", Columns: slices.Concat([]string{"account", "key", "counterparty", "amount", "currency", "reference", "fee_to", "fee_amount", "fee_of"}, callerColumns),
+	{Name: "in-flight", Columns: []string{"account", "key", "counterparty", "amount", "currency", "reference", "fee_to", "fee_amount", "fee_of", "tenant", "caller", "leg", "pocket", "counterparty_pocket"},
 		Row: flightRow, Prefix: string(tableOutbox), InFlight: true},
+	ofPockets(fullEntries, "pocket-entries", entryRow), ofPockets(fullAccounts, "pockets", accountRow),
+}
+
+type rowFunc = func(key, value []byte) ([]any, error)
+
+func pocketInKey(key []byte) string {
+	id, _ := splitKey(key)
+	return pocketOf(string(id))
+}
+
+// ofAccounts leaves out pockets, which a reader who knows only accounts would mistake for them.
+func ofAccounts(row rowFunc) rowFunc {
+	return func(key, value []byte) ([]any, error) {
+		if pocketInKey(key) != "" {
+			return nil, nil
+		}
+		return row(key, value)
+	}
+}
+
+// ofPockets makes a table of the rows that ofAccounts leaves out, each with its pocket after its account.
+func ofPockets(t cellgate.Table, name string, row rowFunc) cellgate.Table {
+	t.Name, t.Columns = name, slices.Insert(slices.Clone(t.Columns), 1, "pocket")
+	t.Row = func(key, value []byte) ([]any, error) {
+		values, err := row(key, value)
+		pocket := pocketInKey(key)
+		if values == nil || pocket == "" {
+			return nil, err
+		}
+		return slices.Insert(values, 1, any(pocket)), err
+	}
+	return t
 }
 
 // through makes a table of another's first columns.
@@ -49,30 +92,28 @@ func entryRow(key, value []byte) ([]any, error) {
 	return l.row(key, l.Kind.String()), t.Err()
 }
 
-// row gives the values of entryColumns, then any more, and then those of callerColumns.
+// row gives the values of entryColumns, then any more, and then those of laterColumns.
 func (l *line) row(key []byte, kind string, more ...any) []any {
 	var reason string
-	var override int64
 	if l.Reason != OK {
 		reason = l.Reason.String()
 	}
-	if l.Override {
-		override = 1
-	}
+	counterparty, theirPocket := SplitLedger(l.Counterparty)
 	id, _ := splitKey(key)
 	stored, leg := SplitLeg(l.Key)
 	tenant, ownKey := cellgate.SplitKey(stored)
 	_, hold := cellgate.SplitKey(l.Hold)
-	row := append(make([]any, 0, len(entryColumns)+len(more)+len(callerColumns)),
-		string(id), int64(l.Version), kind, l.Amount, l.Balance, ownKey, l.Counterparty, time.UnixMicro(l.UnixMicro).UTC(),
-		l.currency, l.Reference, reason, hold, override, l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf))
-	return append(append(row, more...), tenant, l.Caller, int64(leg))
+	row := append(make([]any, 0, len(entryColumns)+len(more)+len(laterColumns)+1+len(policyColumns)),
+		ownerOf(string(id)), int64(l.Version), kind, l.Amount, l.Balance, ownKey, counterparty, time.UnixMicro(l.UnixMicro).UTC(),
+		l.currency, l.Reference, reason, hold, int64(flagIf(l.Override, 1)), l.Fee.To, l.Fee.Amount, int64(l.FeeOf), int64(l.RefundOf))
+	return append(append(row, more...), tenant, l.Caller, int64(leg), theirPocket, int64(flagIf(l.Force, 1)), int64(flagIf(l.Partial, 1)), l.ToAmount)
 }
 
-// activityRow shows an entry, the making or the end of a hold, the beginning or the failure of a poll, a resending, or a change of status. Only an entry has an amount.
+// activityRow shows an entry, the making, adjusting or end of a hold, the beginning or the failure of a poll, a resending, or a change of status or policy. Only an entry has an amount.
 func activityRow(key, value []byte) (row []any, err error) {
 	var t tables
 	_, name := splitKey(key)
+	pocket, limits := pocketInKey(key), []any{int64(0), int64(0)}
 	switch key[0] {
 	case tableLedger:
 		l := t.scannedLine(key, value)
@@ -81,12 +122,19 @@ func activityRow(key, value []byte) (row []any, err error) {
 		var o outcome
 		t.Decode(key, value, o.code)
 		l := line{Entry: Entry{Key: string(name), Caller: o.caller, UnixMicro: o.unixMicro, Terms: o.request.Terms}, currency: o.currency}
-		if o.applied(kindHold) {
+		pocket = o.request.pocket
+		switch {
+		case o.applied(kindHold):
 			row = l.row(key, "hold_open", o.request.amount, o.request.seconds, int64(0))
-		} else if o.applied(kindAll) {
+		case o.applied(kindAll):
 			row = l.row(key, "payment_pending", o.request.amount, int64(0), int64(0))
-		} else if o.applied(kindStatus) {
-			row = l.row(key, "account_"+o.request.status.String(), int64(0), int64(0), int64(o.account.statusChanges))
+		case o.applied(kindAdjust):
+			l.Reference = o.adjustment.now.Reference
+			row = l.row(key, "hold_adjusted", o.adjustment.now.Amount, o.adjustment.now.SecondsLeft, int64(0))
+		case o.applied(kindStatus):
+			row, pocket = l.row(key, "account_"+o.request.status.String(), int64(0), int64(0), int64(o.account.statusChanges)), ""
+		case o.applied(kindPolicy):
+			row, limits = l.row(key, "policy_set", int64(0), int64(0), int64(o.account.policyChanges)), o.account.policy.row()
 		}
 	case tableDecision:
 		var d decision
@@ -105,7 +153,10 @@ func activityRow(key, value []byte) (row []any, err error) {
 		l := line{Entry: Entry{Key: string(name), UnixMicro: e.unixMicro, Terms: Terms{Reference: e.reference}}, currency: e.currency}
 		row = l.row(key, "hold_"+e.status.String(), e.amount, int64(0), int64(0))
 	}
-	return row, t.Err()
+	if row == nil {
+		return nil, t.Err()
+	}
+	return append(append(row, pocket), limits...), t.Err()
 }
 
 // isActivity reports whether a key of the tables that activityRow knows gives a row. A payment's key has none of its own.
@@ -118,10 +169,10 @@ func isActivity(key, value []byte) bool {
 	}
 	var t tables
 	var o outcome
-	return t.Decode(key, value, o.code) && (o.applied(kindHold) || o.applied(kindStatus) || o.applied(kindAll))
+	return t.Decode(key, value, o.code) && (o.applied(kindHold) || o.applied(kindAdjust) || o.applied(kindAll) || o.showsAccount())
 }
 
-// activityOmits reports an account that was opened with nothing, a decline or a cancel. The same log entry may open
+// activityOmits reports an account or a pocket that was opened with nothing, a decline or a cancel. The same log entry may open
 // another account with money, or end a hold.
 func activityOmits(key, value []byte) bool {
 	var t tables
@@ -129,7 +180,9 @@ func activityOmits(key, value []byte) bool {
 	case tableAccount:
 		var a account
 		t.Decode(key, value, a.code)
-		return a.version == 0 && a.statusChanges == 0
+		return a.version == 0 && a.statusChanges == 0 && a.policyChanges == 0
+	case tablePockets:
+		return true
 	case tableKey:
 		var o outcome
 		t.Decode(key, value, o.code)
@@ -147,7 +200,7 @@ func flightRow(key, value []byte) ([]any, error) {
 	}
 	stored, leg := SplitLeg(m.key)
 	tenant, ownKey := cellgate.SplitKey(stored)
-	return []any{m.from, ownKey, m.to, m.amount, m.currency, m.reference, m.fee.To, m.fee.Amount, int64(m.feeOf), tenant, m.caller, int64(leg)}, nil
+	return []any{ownerOf(m.from), ownKey, ownerOf(m.to), m.amount, m.currency, m.reference, m.fee.To, m.fee.Amount, int64(m.feeOf), tenant, m.caller, int64(leg), pocketOf(m.from), pocketOf(m.to)}, nil
 }
 
 func accountRow(key, value []byte) ([]any, error) {
@@ -157,5 +210,7 @@ func accountRow(key, value []byte) ([]any, error) {
 	var t tables
 	var a account
 	t.Decode(key, value, a.code)
-	return []any{string(key[1:]), a.balance, int64(a.version), a.currency, a.status.String(), a.held, a.balance - a.held}, t.Err()
+	id := string(key[1:])
+	l := a.shown(id, "")
+	return append([]any{ownerOf(id), l.Balance, int64(l.Version), l.Currency, l.Status.String(), l.Held, l.Available(), l.Spendable()}, l.Policy.row()...), t.Err()
 }

@@ -53,7 +53,7 @@ func TestSeedIsAHistoryThatTheAPICouldHaveMade(t *testing.T) {
 				continue
 			}
 			got := homes[cellgate.CellOf(id)].start(Command{Op: OpAccount, Account: id})
-			equal(t, got, Result{Op: OpAccount, Balance: spec.Balance(i), Version: spec.Version(i)})
+			equal(t, got, Result{Op: OpAccount, Ledger: Ledger{Balance: spec.Balance(i), Version: spec.Version(i)}})
 			equal(t, got.Balance >= SeedBalance, true)
 		}
 		equal(t, books.Entries, int64(entries))

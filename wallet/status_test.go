@@ -61,7 +61,7 @@ func TestAccountClosesOnlyWhenNothingCanComeBack(t *testing.T) {
 		a.do(cmd, AccountClosed)
 	}
 	equal(t, a.do(Command{Op: OpOpen, Account: ann}, OK).Status, StatusClosed)
-	equal(t, a.do(lookUp(ann, "close"), OK), Result{Op: OpKeyStatus, RecordedOp: OpSetStatus, Status: StatusClosed, Version: 2})
+	equal(t, a.do(lookUp(ann, "close"), OK), Result{Op: OpKeyStatus, RecordedOp: OpSetStatus, Ledger: Ledger{Status: StatusClosed, Version: 2}})
 	equal(t, a.do(release(ann, "h"), OK).Hold.Status, HoldCaptured)
 	balanced(a, b, c)
 }

@@ -39,14 +39,17 @@ type Sums struct {
 	OnHold Money `json:"on_hold"`
 	// InDoubt is the transfers that wait for a caller's word after a restore. They are in no balance.
 	InDoubt Money `json:"in_doubt,omitzero"`
-	// In is openings and deposits, and Out is withdrawals.
+	// In is openings, deposits and Bought, and Out is withdrawals and Sold.
 	In  Money `json:"in"`
 	Out Money `json:"out"`
+	// Bought and Sold are the two sides of moves between currencies.
+	Bought Money `json:"bought,omitzero"`
+	Sold   Money `json:"sold,omitzero"`
 }
 
 func (s *Sums) add(o Sums) {
 	*s = Sums{s.Accounts + o.Accounts, s.Entries + o.Entries, s.Balances.Add(o.Balances), s.OnHold.Add(o.OnHold), s.InDoubt.Add(o.InDoubt),
-		s.In.Add(o.In), s.Out.Add(o.Out)}
+		s.In.Add(o.In), s.Out.Add(o.Out), s.Bought.Add(o.Bought), s.Sold.Add(o.Sold)}
 }
 
 // CurrencyTotals sums up a cell's money of one currency.

@@ -100,7 +100,7 @@ func (t *tables) debitOf(msg *message) uint64 {
 		return t.debitOfLeg(msg.from, key, leg)
 	}
 	var o outcome
-	t.Need(outcomeKey(t.Key, msg.from, msg.key), o.code)
+	t.Need(outcomeKey(t.Key, ownerOf(msg.from), msg.key), o.code)
 	return o.version
 }
 
@@ -119,7 +119,7 @@ func coldRowOfReturn(s *record.State, payload []byte) []byte {
 		}
 		o.version = d.legs[leg-1].version
 	} else if msg.feeOf == 0 {
-		key := outcomeKey(nil, msg.from, msg.key)
+		key := outcomeKey(nil, ownerOf(msg.from), msg.key)
 		if value, err := s.Tx().Get(key); err != nil || !s.Parse(value, o.code) {
 			return key
 		}
@@ -138,14 +138,16 @@ func (m *Machine) transferStatus(c *Command) Result {
 	t := &m.tables
 	var debit line
 	o, _ := t.outcome(c.Account, c.Key)
+	id := c.Account
 	if o.version != 0 {
-		debit = t.line(c.Account, o.version)
+		id = sibling(id, o.request.pocket)
+		debit = t.line(id, o.version)
 	}
 	sent := Transfer{To: debit.Counterparty, Amount: -debit.Amount, Reference: debit.Reference, Status: Pending}
 	if debit.message != (outbox.ID{}) && m.outbox.Has(debit.message) {
 		return Result{Transfer: sent, Watch: m.watchOf(&debit)}
 	}
-	switch a, exists := t.account(c.Account); {
+	switch a, exists := t.account(id); {
 	case !exists:
 		return Result{Code: AccountNotFound}
 	case debit.Kind != KindTransferOut:
@@ -153,7 +155,7 @@ func (m *Machine) transferStatus(c *Command) Result {
 	case o.returned:
 		sent.Status = Returned
 	default:
-		sent.Status, sent.Reason = m.ending(c.Account, &a, c.Key, o.version)
+		sent.Status, sent.Reason = m.ending(id, &a, c.Key, o.version)
 	}
 	return Result{Transfer: sent}
 }

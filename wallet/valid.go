@@ -28,6 +28,10 @@ const (
 	// MaxHolds bounds an account's open holds, and MaxHoldSeconds how long one lasts.
 	MaxHolds       = 100
 	MaxHoldSeconds = 31 * 24 * 60 * 60
+	// MaxPockets bounds an account's pockets, all of which a change of status writes.
+	MaxPockets = 100
+	// MaxEarlierEntries bounds the entries that a new daily limit reads, in one write, to count the day so far.
+	MaxEarlierEntries = 4000
 
 	minCurrencyBytes, maxCurrencyBytes = 3, 12
 )
@@ -51,6 +55,10 @@ var (
 	errFeeAmount   = errors.New("must be an integer from 1 to the transfer's amount")
 	errFeePayee    = errors.New("must not be the transfer's payee")
 	errTerms       = errors.New("are not all taken by this operation")
+	errRequired    = errors.New("is required")
+	errPolicyLimit = errors.New("must be an integer from 0 to 10^15")
+	errSamePocket  = errors.New("must differ from from")
+	errNeedsHold   = errors.New("is only for a capture, which names a hold")
 	errOp          = errors.New("is not known")
 )
 
@@ -111,12 +119,24 @@ func (c *Command) ValidateIn(regions cellgate.Regions) error {
 	case OpCurrency:
 		return nil
 	}
-	return cmp.Or(field("id", CheckName(c.Account)), c.validateArguments())
+	return cmp.Or(field("id", CheckName(c.Account)), c.validatePockets(), c.validateArguments())
+}
+
+func (c *Command) validatePockets() error {
+	switch {
+	case c.Op == OpMove:
+		return cmp.Or(field("from", optional(c.Pocket, CheckPocket)), field("to", cmp.Or(optional(c.ToPocket, CheckPocket), unless(c.ToPocket != c.Pocket, errSamePocket))))
+	case c.Pocket == "" && c.ToPocket == "":
+		return nil
+	case c.Op == OpPockets || c.ToPocket != "" && c.Op != OpTransfer:
+		return field("pockets", errTerms)
+	}
+	return field("pocket", cmp.Or(optional(c.Pocket, CheckPocket), optional(c.ToPocket, CheckPocket)))
 }
 
 func (c *Command) validateArguments() error {
 	switch c.Op {
-	case OpAccount, OpHolds, OpArrival:
+	case OpAccount, OpHolds, OpArrival, OpPockets:
 		return nil
 	case OpOpen:
 		return cmp.Or(c.validateNonce(), field("currency", optional(c.Currency, CheckCurrency)))
@@ -134,10 +154,16 @@ func (c *Command) validateArguments() error {
 }
 
 func (c *Command) validateBody() error {
-	if c.Op == OpSetStatus {
+	switch c.Op {
+	case OpSetStatus:
 		return field("status", unless(c.Status <= StatusClosed, errStatus))
-	} else if c.Op == OpPayment {
+	case OpPayment:
 		return c.validatePayment()
+	case OpSetPolicy:
+		return c.Policy.validate()
+	case OpAdjust:
+		return cmp.Or(field("key", CheckName(c.Hold)), field("amount or seconds", unless(c.Amount != 0 || c.Seconds != 0, errRequired)),
+			field("amount", optional(c.Amount, CheckAmount)), field("seconds", optional(c.Seconds, checkSeconds)))
 	}
 	switch err := CheckAmount(c.Amount); {
 	case err != nil:
@@ -145,10 +171,12 @@ func (c *Command) validateBody() error {
 	case c.Op == OpTransfer:
 		return field("to", cmp.Or(CheckName(c.To), unless(c.To != c.Account, errSelf)))
 	case c.Op == OpHold:
-		return field("seconds", unless(c.Seconds >= 1 && c.Seconds <= MaxHoldSeconds, errSeconds))
+		return field("seconds", checkSeconds(c.Seconds))
 	}
 	return nil
 }
+
+func checkSeconds(n int64) error { return unless(n >= 1 && n <= MaxHoldSeconds, errSeconds) }
 
 func (c *Command) validateTerms() error {
 	if c.Terms == (Terms{}) {
@@ -157,16 +185,21 @@ func (c *Command) validateTerms() error {
 	var taken Terms
 	switch c.Op {
 	case OpTransfer:
-		taken = c.Terms
+		taken, taken.ToAmount = c.Terms, 0
 	case OpWithdraw:
-		taken = Terms{Reference: c.Reference, Hold: c.Hold, Override: c.Override}
+		taken = Terms{Reference: c.Reference, Hold: c.Hold, Override: c.Override, Force: c.Force, Partial: c.Partial}
+	case OpMove:
+		taken = Terms{Reference: c.Reference, Override: c.Override, ToAmount: c.ToAmount}
+	case OpAdjust:
+		taken = Terms{Hold: c.Hold}
 	case OpPayment:
-		taken = Terms{Reference: c.Reference, Hold: c.Hold}
+		taken = Terms{Reference: c.Reference, Hold: c.Hold, Partial: c.Partial}
 	case OpDeposit, OpHold:
 		taken = Terms{Reference: c.Reference}
 	}
 	return cmp.Or(field("terms", unless(c.Terms == taken, errTerms)), field("reference", optional(c.Reference, CheckName)),
-		field("hold", optional(c.Hold, CheckName)), c.Fee.validate(c.To, c.Amount))
+		field("hold", optional(c.Hold, CheckName)), field("final", unless(!c.Partial || c.Hold != "", errNeedsHold)),
+		field("to_amount", optional(c.ToAmount, CheckAmount)), c.Fee.validate(c.To, c.Amount))
 }
 
 func (f Fee) validate(payee string, amount int64) error {
@@ -198,9 +231,9 @@ func (c *Command) validateImport(regions cellgate.Regions) error {
 	return nil
 }
 
-// optional checks a value that is absent if it is empty.
-func optional(value string, check func(string) error) error {
-	if value == "" {
+// optional checks a value that is absent if it is empty or zero.
+func optional[T comparable](value T, check func(T) error) error {
+	if value == *new(T) {
 		return nil
 	}
 	return check(value)

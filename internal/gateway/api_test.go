@@ -57,7 +57,7 @@ func TestSpecListsTheRefusalsThatAnyRequestMayGet(t *testing.T) {
 func TestWallet(t *testing.T) {
 	r := newRig(t, Options{})
 	r.do(t, deposit, five, key).is(404, "account_not_found")
-	r.do(t, "PUT /v1/accounts/ada", "").is(201, `{"id":"ada","balance":0,"version":0,"currency":"","status":"open","held":0,"available":0}`).
+	r.do(t, "PUT /v1/accounts/ada", "").is(201, `{"id":"ada","balance":0,"version":0,"currency":"","status":"open","held":0,"available":0,"spendable":0}`).
 		has("Cellgate-Cell", strconv.Itoa(int(cell.Of("ada")))).has("Cellgate-Epoch", "5").has("Cellgate-Site", "b")
 	r.do(t, "PUT /v1/accounts/ada", "").is(200)
 	r.do(t, "GET /v1/accounts/ada/entries", "").is(200, `{"entries":[]}`)
@@ -74,7 +74,7 @@ func TestWallet(t *testing.T) {
 	r.do(t, "POST /v1/accounts/ada/transfers", `{"to":"bob","amount":3}`, "Idempotency-Key: t/é").is(200, `"counterparty":"bob"`)
 	r.do(t, "GET /v1/accounts/ada/transfers/t%2F%C3%A9", "").is(200, `{"key":"t/é","to":"bob","amount":3,"status":"pending"}`)
 	r.do(t, "GET /v1/accounts/ada/transfers/k", "").is(404, "transfer_not_found")
-	r.do(t, "GET /v1/accounts/ada", "").is(200, `{"id":"ada","balance":1,"version":3,"currency":"","status":"open","held":0,"available":1}`)
+	r.do(t, "GET /v1/accounts/ada", "").is(200, `{"id":"ada","balance":1,"version":3,"currency":"","status":"open","held":0,"available":1,"spendable":1}`)
 
 	for query, want := range map[string]int{"": 3, "limit=2": 2, "before=2": 1, "before=1": 0, "before=0": 0, "before=18446744073709551615": 3} {
 		if got := strings.Count(r.do(t, "GET /v1/accounts/ada/entries?"+query, "").is(200).body, "version"); got != want {

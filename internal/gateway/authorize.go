@@ -110,8 +110,22 @@ func (who identity) mayAsk(r *request, now time.Time) *problem {
 		return errOtherAccount
 	case r.caller.Tenant != "" && r.endpoint.Kind == cellgate.KeyedWrite && !r.callerTaken:
 		return errOneTenant
-	case r.command.Scope != "":
-		return who.meets(newNeed(r.endpoint.token, []string{r.command.Scope}), now)
+	}
+	for scope := range strings.FieldsSeq(r.command.Scope) {
+		if p := who.meets(newNeed(r.endpoint.token, []string{scope}), now); p != nil {
+			return p
+		}
 	}
 	return nil
+}
+
+// mayUse returns nil if the cluster had the feature that a command needs, when its caller was named.
+func mayUse(r *request, unheard bool) *problem {
+	switch {
+	case r.command.Feature == "" || r.caller.Name != "":
+		return nil
+	case unheard:
+		return errUnheard
+	}
+	return (*problem)(cellgate.NotFinalized(r.command.Feature))
 }

@@ -20,11 +20,16 @@ func TestANamedTokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
 		})
 	}
 	r.live.Store(cfg)
-	r.do(t, "PUT /v1/accounts/ada", "").is(201)
-	r.do(t, "POST /v1/accounts/ada/deposits", `{"amount":100}`, "Idempotency-Key: first").is(200)
-	r.do(t, "POST /v1/accounts/ada/transfers", `{"to":"bob","amount":10}`, "Idempotency-Key: sent").is(200)
-	r.do(t, "POST /v1/accounts/ada/holds", `{"amount":10,"seconds":9}`, "Idempotency-Key: held").is(200)
-	r.do(t, "POST /v1/accounts/ada/payments", `{"legs":[{"to":"bob","amount":1}]}`, "Idempotency-Key: paid").is(200)
+	r.do(t, "PUT /v1/accounts/cy", "").is(201)
+	r.do(t, "PUT /v1/accounts/cy/pockets/q", "").is(201)
+	const inPocket = "/v1/accounts/cy/pockets/p"
+	for _, path := range []string{"/v1/accounts/ada", inPocket} {
+		r.do(t, "PUT "+path, "").is(201)
+		r.do(t, "POST "+path+"/deposits", `{"amount":100}`, "Idempotency-Key: first").is(200)
+		r.do(t, "POST "+path+"/transfers", `{"to":"bob","amount":10}`, "Idempotency-Key: sent").is(200)
+		r.do(t, "POST "+path+"/holds", `{"amount":10,"seconds":900}`, "Idempotency-Key: held").is(200)
+		r.do(t, "POST "+path+"/payments", `{"legs":[{"to":"bob","amount":1}]}`, "Idempotency-Key: paid").is(200)
+	}
 
 	requests := []struct{ line, body, scopes string }{
 		{"GET /v1/accounts/ada", "", "read"},
@@ -41,12 +46,22 @@ func TestANamedTokenDoesOnlyWhatItsScopesAllow(t *testing.T) {
 		{"GET /v1/accounts/ada/payments/paid", "", "read pay"},
 		{"GET /v1/accounts/ada/holds", "", "read pay"},
 		{"GET /v1/accounts/ada/holds/held", "", "read pay"},
+		{"POST /v1/accounts/ada/holds/held/adjust", `{"amount":9}`, "pay"},
+		{"POST /v1/accounts/ada/policy", `{"daily_limit":9999}`, "manage"},
+		{"GET /v1/accounts/cy/pockets", "", "read"},
+		{"POST /v1/accounts/cy/moves", `{"from":"p","to":"q","amount":1}`, "pay"},
 		{"POST /v1/accounts/ada/holds/held/release", "", "pay"},
 		{"POST /v1/accounts/ada/status", `{"status":"open"}`, "manage"},
 		{"GET /v1/accounts/ada/statement" + period, "", "read"},
 		{"PUT /v1/admin/currency", `{"currency":"KES"}`, ""},
 		{"GET /v1/admin/currency", "", ""},
 		{"POST /v1/admin/import", `{"accounts":[{"id":"eve","balance":5}]}`, ""},
+	}
+	for _, req := range requests {
+		if line := strings.Replace(req.line, "/v1/accounts/ada", inPocket, 1); line != req.line {
+			req.line = line
+			requests = append(requests, req)
+		}
 	}
 	if len(requests) != len(service.App.Endpoints) {
 		t.Errorf("%d of the wallet's %d endpoints are tried", len(requests), len(service.App.Endpoints))

@@ -124,13 +124,14 @@ func TestATokenReachesOnlyItsAccountsAndMayPayAny(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/p%2F1", "", partner).is(201)
 	r.do(t, "POST /v1/accounts/p%2F1/deposits", five, key, partner).is(200)
 	r.do(t, "POST /v1/accounts/p%2F1/transfers", `{"to":"ada","amount":1}`, "Idempotency-Key: pay", partner).is(200)
-	bodies := map[string]string{"transfer": `{"to":"p/1","amount":1}`, "deposit": five, "withdrawal": five, "hold": `{"amount":1,"seconds":1}`, "status": `{"status":"frozen"}`}
+	bodies := map[string]string{"transfer": `{"to":"p/1","amount":1}`, "deposit": five, "withdrawal": five, "hold": `{"amount":1,"seconds":1}`, "status": `{"status":"frozen"}`,
+		"adjust": five, "policy": `{"daily_limit":5}`, "move": `{"from":"","to":"p","amount":5}`}
 	bodies["payment"] = `{"legs":[{"to":"p/1","amount":1}]}`
 	before := r.writesRun()
 	for _, e := range service.App.Endpoints {
 		for _, id := range []string{"ada", "p", "P%2F1", "xp%2F1"} {
 			target := strings.NewReplacer("{id}", id, "{key}", "k", "statement", "statement"+period).Replace(e.Path)
-			r.do(t, e.Method+" "+target, bodies[e.Name], key, partner).is(403, "forbidden")
+			r.do(t, e.Method+" "+target, bodies[strings.TrimPrefix(e.Name, "pocket_")], key, partner).is(403, "forbidden")
 		}
 	}
 	if r.writesRun() != before {

@@ -139,7 +139,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	}
 	x.awaits = r.command.Await
 	if p == nil && x.endpoint.needsCell() {
-		p = who.mayAsk(r, x.began)
+		p = cmp.Or(who.mayAsk(r, x.began), mayUse(r, unheard))
 	}
 	switch {
 	case p != nil || !x.endpoint.needsCell():

@@ -16,7 +16,7 @@ func TestHoldsStatusesAndStatements(t *testing.T) {
 	const hold = `{"key":"h","amount":80,"captured":0,"status":"open","seconds_left":60}`
 	r.do(t, "POST"+ada+"/holds", `{"amount":80,"seconds":60}`, "Idempotency-Key: h").is(200, hold)
 	r.do(t, "GET"+ada+"/holds", "").is(200, `{"holds":[`+hold+`]}`)
-	const frozen = `{"id":"ada","balance":100,"version":1,"currency":"KES","status":"frozen","held":80,"available":20}`
+	const frozen = `{"id":"ada","balance":100,"version":1,"currency":"KES","status":"frozen","held":80,"available":20,"spendable":20}`
 	r.do(t, "POST"+ada+"/status", `{"status":"frozen"}`, "Idempotency-Key: s").is(200, frozen)
 	r.do(t, "POST"+ada+"/withdrawals", `{"amount":1,"override":false}`, "Idempotency-Key: w").is(422, "account_frozen")
 	r.do(t, "POST"+ada+"/withdrawals", `{"amount":1}`, "Idempotency-Key: w").is(422, "account_frozen").has("Idempotent-Replayed", "true")

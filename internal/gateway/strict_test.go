@@ -24,9 +24,9 @@ func withQuery(line, query string) string {
 
 // sample is a valid request to an endpoint.
 func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
-	line = e.Method + " " + strings.NewReplacer("{id}", "ada", "{key}", "k").Replace(e.Path)
-	switch e.Name {
-	case "deposit", "withdrawal":
+	line = e.Method + " " + strings.NewReplacer("{id}", "ada", "{key}", "k", "{name}", "p").Replace(e.Path)
+	switch strings.TrimPrefix(e.Name, "pocket_") {
+	case "deposit", "withdrawal", "adjust":
 		body = five
 	case "transfer":
 		body = `{"to":"bob","amount":5}`
@@ -36,6 +36,10 @@ func (r *rig) sample(e *endpoint) (line, body string, headers []string) {
 		body = `{"accounts":[{"id":"ada","balance":5}]}`
 	case "hold":
 		body = `{"amount":5,"seconds":5}`
+	case "policy":
+		body = `{"daily_limit":5}`
+	case "move":
+		body = `{"from":"","to":"p","amount":5}`
 	case "status":
 		body = `{"status":"open"}`
 	case "name_currency":

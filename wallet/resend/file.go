@@ -134,6 +134,9 @@ func (l *Log) add(place string, value jsontext.Value) error {
 	if err != nil || c == nil {
 		return err
 	}
+	if feature := c.Feature(); feature != "" {
+		return fmt.Errorf("%s cannot be sent again by this command: take the line out, and send it yourself", feature)
+	}
 	c.Tenant, err = l.tenantOf(in.Token)
 	if err != nil {
 		return err

@@ -108,5 +108,9 @@ func describeBook(currency string, b *wallet.Book) []string {
 	if b.InDoubt != (wallet.Money{}) {
 		held += fmt.Sprintf(` + %v in doubt: see "Sending lost writes again" in docs/backup.md`, b.InDoubt)
 	}
-	return []string{held, fmt.Sprintf("Owed\t%v%s = %v paid in - %v paid out", b.In.Sub(b.Out), currency, b.In, b.Out)}
+	owed := fmt.Sprintf("Owed\t%v%s = %v paid in - %v paid out", b.In.Sub(b.Out), currency, b.In.Sub(b.Bought), b.Out.Sub(b.Sold))
+	if b.Bought != (wallet.Money{}) || b.Sold != (wallet.Money{}) {
+		owed += fmt.Sprintf(" + %v bought - %v sold in exchanges", b.Bought, b.Sold)
+	}
+	return []string{held, owed}
 }

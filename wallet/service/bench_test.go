@@ -51,9 +51,9 @@ func BenchmarkParseAndRender(b *testing.B) {
 	for name, op := range map[string]wallet.Op{"balance": wallet.OpAccount, "page": wallet.OpEntries, "transfer": wallet.OpTransfer} {
 		b.Run(name, func(b *testing.B) {
 			r, buf := &plainRequest{b, []byte(`{"to":"bob","amount":2500}`)}, make([]byte, 0, 8<<10)
-			result := run(op, parse(op, r).Body)
+			result := run(op, parse(op, false, r).Body)
 			for b.Loop() {
-				if answer, _ := render(buf, cellgate.Reply{Command: parse(op, r).Body, Result: result}); answer.Body == nil {
+				if answer, _ := render(buf, cellgate.Reply{Command: parse(op, false, r).Body, Result: result}); answer.Body == nil {
 					b.Fatal(answer.Problem, err)
 				}
 			}

@@ -51,9 +51,12 @@ func withdrawalBody(r cellgate.Request, cmd *wallet.Command) {
 		Reference optional[string] `json:"reference,omitzero"`
 		Hold      optional[string] `json:"hold,omitzero"`
 		Override  optional[*bool]  `json:"override,omitzero"`
+		Force     optional[*bool]  `json:"force,omitzero"`
+		Final     optional[*bool]  `json:"final,omitzero"`
 	}
 	r.JSON(&body)
 	cmd.Amount, cmd.Terms = body.Amount, debitTerms(r, &body.Reference, &body.Hold, &body.Override)
+	cmd.Force, cmd.Partial = is(true, r, &body.Force, "force"), is(false, r, &body.Final, "final")
 }
 
 func transferBody(r cellgate.Request, cmd *wallet.Command) {
@@ -65,10 +68,15 @@ func transferBody(r cellgate.Request, cmd *wallet.Command) {
 		Override  optional[*bool]   `json:"override,omitzero"`
 		Fee       optional[feeBody] `json:"fee,omitzero"`
 		RefundOf  optional[int64]   `json:"refund_of,omitzero"`
+		Force     optional[*bool]   `json:"force,omitzero"`
+		Final     optional[*bool]   `json:"final,omitzero"`
+		Pocket    optional[*string] `json:"pocket,omitzero"`
 	}
 	r.JSON(&body)
 	cmd.To, cmd.Amount, cmd.Terms = body.To, body.Amount, debitTerms(r, &body.Reference, &body.Hold, &body.Override)
 	cmd.Fee, cmd.RefundOf = wallet.Fee(body.Fee.take(r, "fee")), uint64(body.RefundOf.take(r, "refund_of"))
+	cmd.Force, cmd.Partial = is(true, r, &body.Force, "force"), is(false, r, &body.Final, "final")
+	cmd.ToPocket = pocketIn(r, &body.Pocket, "pocket")
 	if body.RefundOf.value < 0 {
 		r.Fail("refund_of must be the version of an entry, which counts from 1")
 	}
@@ -76,8 +84,21 @@ func transferBody(r cellgate.Request, cmd *wallet.Command) {
 
 func debitTerms(r cellgate.Request, reference, hold *optional[string], override *optional[*bool]) wallet.Terms {
 	hold.value = keyOf(hold.value)
-	overrides := override.take(r, "override")
-	return wallet.Terms{Reference: reference.take(r, "reference"), Hold: hold.take(r, "hold"), Override: overrides != nil && *overrides}
+	return wallet.Terms{Reference: reference.take(r, "reference"), Hold: hold.take(r, "hold"), Override: is(true, r, override, "override")}
+}
+
+// pocketIn takes a payee's pocket, which may be "" for the account itself, as in a move.
+func pocketIn(r cellgate.Request, pocket *optional[*string], name string) string {
+	if given := pocket.take(r, name); given != nil {
+		return *given
+	}
+	return ""
+}
+
+// is reports whether a flag is present, and has this value.
+func is(value bool, r cellgate.Request, flag *optional[*bool], name string) bool {
+	given := flag.take(r, name)
+	return given != nil && *given == value
 }
 
 func holdBody(r cellgate.Request, cmd *wallet.Command) {
@@ -88,6 +109,48 @@ func holdBody(r cellgate.Request, cmd *wallet.Command) {
 	}
 	r.JSON(&body)
 	cmd.Amount, cmd.Seconds, cmd.Reference = body.Amount, body.Seconds, body.Reference.take(r, "reference")
+}
+
+func adjustBody(r cellgate.Request, cmd *wallet.Command) {
+	var body struct {
+		Amount  optional[int64] `json:"amount,omitzero"`
+		Seconds optional[int64] `json:"seconds,omitzero"`
+	}
+	r.JSON(&body)
+	cmd.Hold, cmd.Amount, cmd.Seconds = keyOf(r.Path("key")), body.Amount.take(r, "amount"), body.Seconds.take(r, "seconds")
+}
+
+// moveBody wants both ends named, since "" is one of them.
+func moveBody(r cellgate.Request, cmd *wallet.Command) {
+	var body struct {
+		From      *string          `json:"from"`
+		To        *string          `json:"to"`
+		Amount    int64            `json:"amount"`
+		ToAmount  optional[int64]  `json:"to_amount,omitzero"`
+		Reference optional[string] `json:"reference,omitzero"`
+		Override  optional[*bool]  `json:"override,omitzero"`
+	}
+	r.JSON(&body)
+	if body.From == nil || body.To == nil {
+		r.Fail(`from and to are required; "" is the account itself`)
+		return
+	}
+	cmd.Pocket, cmd.ToPocket, cmd.Amount = *body.From, *body.To, body.Amount
+	cmd.Terms = wallet.Terms{ToAmount: body.ToAmount.take(r, "to_amount"), Reference: body.Reference.take(r, "reference"), Override: is(true, r, &body.Override, "override")}
+}
+
+// policyBody takes a null for no limit, and no credit.
+func policyBody(r cellgate.Request, cmd *wallet.Command) {
+	var body struct {
+		CreditLimit optional[int64]  `json:"credit_limit,omitzero"`
+		DailyLimit  optional[*int64] `json:"daily_limit,omitzero"`
+	}
+	r.JSON(&body)
+	p := &cmd.Policy
+	p.CreditLimit, p.SetsCredit, p.SetsDaily = body.CreditLimit.value, body.CreditLimit.present, body.DailyLimit.present
+	if limit := body.DailyLimit.value; limit != nil {
+		p.DailyLimit, p.Limited = *limit, true
+	}
 }
 
 // statusBody leaves a status past the last if the body names none.

@@ -27,12 +27,18 @@ var commands = sync.Pool{New: func() any { return new(wallet.Command) }}
 var oneCell = cellgate.Regions{{Cells: 1}}
 
 // parse makes a valid command, or fails the request.
-func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
+func parse(op wallet.Op, inPocket bool, r cellgate.Request) cellgate.Command {
 	cmd := commands.Get().(*wallet.Command)
 	defer commands.Put(cmd)
 	*cmd = wallet.Command{Op: op}
 	if !forAdmin(op) {
 		cmd.Account = r.Path("id")
+	}
+	if inPocket {
+		cmd.Pocket = r.Path("name")
+		if cmd.Pocket == "" {
+			r.Fail("the pocket's name must not be empty")
+		}
 	}
 	// A command has only what it needs of its caller, so that the others' equal requests have equal bodies.
 	caller := r.Caller()
@@ -58,6 +64,12 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 		cmd.Wait = await != nil
 	case wallet.OpHold:
 		holdBody(r, keyed(r, cmd))
+	case wallet.OpAdjust:
+		adjustBody(r, keyed(r, cmd))
+	case wallet.OpMove:
+		moveBody(r, keyed(r, cmd))
+	case wallet.OpSetPolicy:
+		policyBody(r, keyed(r, cmd))
 	case wallet.OpSetStatus:
 		statusBody(r, keyed(r, cmd))
 	case wallet.OpTransferStatus, wallet.OpKeyStatus, wallet.OpCancel, wallet.OpHoldStatus, wallet.OpRelease, wallet.OpPaymentStatus:
@@ -84,12 +96,9 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Tenant)+len(cmd.Caller)+len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
 	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
-	command.AtStandby = op.AtStandby()
+	command.AtStandby, command.Scope, command.Feature = op.AtStandby(), furtherScopes(cmd), cmd.Feature()
 	if op == wallet.OpTransfer {
 		command.Payee = cmd.To
-	}
-	if cmd.Override {
-		command.Scope = scopeManage
 	}
 	if op == wallet.OpImport {
 		command.Check = new(*cmd).ValidateIn // cmd goes back to the pool.
@@ -98,6 +107,20 @@ func parse(op wallet.Op, r cellgate.Request) cellgate.Command {
 		}
 	}
 	return command
+}
+
+// furtherScopes returns those that a command needs beside its endpoint's.
+func furtherScopes(cmd *wallet.Command) (scopes string) {
+	if cmd.Override {
+		scopes += " " + scopeManage
+	}
+	if cmd.Force || cmd.Policy.CreditLimit > 0 {
+		scopes += " " + scopeOverdraw
+	}
+	if cmd.ToAmount != 0 {
+		scopes += " " + scopeExchange
+	}
+	return scopes
 }
 
 // nonce names one HTTP request, through all of the gateway's attempts at it.

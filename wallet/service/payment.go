@@ -11,13 +11,15 @@ import (
 func paymentBody(r cellgate.Request, cmd *wallet.Command) {
 	var body struct {
 		Legs []struct {
-			To        string           `json:"to"`
-			Amount    int64            `json:"amount"`
-			Reference optional[string] `json:"reference,omitzero"`
+			To        string            `json:"to"`
+			Amount    int64             `json:"amount"`
+			Reference optional[string]  `json:"reference,omitzero"`
+			Pocket    optional[*string] `json:"pocket,omitzero"`
 		} `json:"legs"`
 		Mode      optional[string] `json:"mode,omitzero"`
 		Reference optional[string] `json:"reference,omitzero"`
 		Hold      optional[string] `json:"hold,omitzero"`
+		Final     optional[*bool]  `json:"final,omitzero"`
 	}
 	r.JSON(&body)
 	p := &wallet.Payment{Legs: make([]wallet.Leg, len(body.Legs))}
@@ -29,8 +31,12 @@ func paymentBody(r cellgate.Request, cmd *wallet.Command) {
 		if leg.Reference.present {
 			p.Legs[i].Reference = leg.Reference.take(r, fmt.Sprintf("legs/%d/reference", i))
 		}
+		if leg.Pocket.present {
+			p.Legs[i].Pocket = pocketIn(r, &leg.Pocket, fmt.Sprintf("legs/%d/pocket", i))
+		}
 	}
 	cmd.Payment, cmd.Amount, cmd.Terms = p, p.Total(), debitTerms(r, &body.Reference, &body.Hold, new(optional[*bool]))
+	cmd.Partial = is(false, r, &body.Final, "final")
 }
 
 // awaitPayment has a pending payment's answer wait, and then shows how it has ended.
@@ -49,6 +55,6 @@ func renderPayment(b jsonText, key []byte, p *wallet.Payment) jsonText {
 }
 
 func renderLeg(b jsonText, leg *wallet.Leg) jsonText {
-	return b.text(`{"to":`, leg.To).number(`,"amount":`, leg.Amount).text(`,"status":`, leg.Status.String()).
+	return b.text(`{"to":`, leg.To).optionalText(`,"pocket":`, leg.Pocket).number(`,"amount":`, leg.Amount).text(`,"status":`, leg.Status.String()).
 		reason(leg.Reason).optionalText(`,"reference":`, leg.Reference).raw("}")
 }

@@ -29,6 +29,11 @@ var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.HoldLimit:          problem(422, wallet.HoldLimit, "the account has 100 open holds"),
 	wallet.NotRefundable:      problem(422, wallet.NotRefundable, "the entry in refund_of is not a transfer_in from this recipient"),
 	wallet.OverRefund:         problem(422, wallet.OverRefund, "the refunds of the entry would together pass its amount"),
+	wallet.LimitExceeded:      problem(422, wallet.LimitExceeded, "the open holds and the debits of the last 24 hours would pass the daily limit"),
+	wallet.TooManyEntries:     problem(422, wallet.TooManyEntries, "a first daily limit counts the last 24 hours, and those have over 4,000 entries; try again later, with a new key"),
+	wallet.PocketLimit:        problem(422, wallet.PocketLimit, "the account has 100 pockets"),
+	wallet.ToAmountMissing:    cellgate.Invalid("to_amount is required, since the two currencies differ"),
+	wallet.ToAmountSurplus:    cellgate.Invalid("to_amount is only for a move between two currencies"),
 	wallet.Settling:           problem(503, wallet.Settling, "the account's cell has yet to hear how its last transfers ended, and the request was not applied"),
 	wallet.Overloaded:         cellgate.Overloaded,
 }

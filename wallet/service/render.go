@@ -123,18 +123,21 @@ func list[T any](b jsonText, items []T, item func(jsonText, *T) jsonText) jsonTe
 func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
 	account, _, key := wallet.Subject(command)
 	switch r.Op {
-	case wallet.OpOpen, wallet.OpAccount, wallet.OpSetStatus:
-		return renderAccount(b, account, r)
+	case wallet.OpOpen, wallet.OpAccount, wallet.OpSetStatus, wallet.OpSetPolicy:
+		return renderAccount(b, account, &r.Ledger, r.Op != wallet.OpSetStatus || r.SinceV2)
+	case wallet.OpPockets:
+		return list(b.raw(`{"pockets":`), r.Pockets, func(b jsonText, l *wallet.Ledger) jsonText { return renderAccount(b, account, l, true) }).raw("}")
 	case wallet.OpEntries:
 		return list(b.raw(`{"entries":`), r.Entries, renderEntry).raw("}")
 	case wallet.OpTransferStatus:
-		return b.name(`{"key":`, key).text(`,"to":`, r.Transfer.To).number(`,"amount":`, r.Transfer.Amount).
+		to, pocket := wallet.SplitLedger(r.Transfer.To)
+		return b.name(`{"key":`, key).text(`,"to":`, to).optionalText(`,"pocket":`, pocket).number(`,"amount":`, r.Transfer.Amount).
 			text(`,"status":`, r.Transfer.Status.String()).reason(r.Transfer.Reason).optionalText(`,"reference":`, r.Transfer.Reference).raw("}")
 	case wallet.OpKeyStatus, wallet.OpCancel:
-		return renderRecorded(b.name(`{"key":`, key), account, key, r).raw("}")
+		return renderRecorded(b.name(`{"key":`, key), account, key, r).optionalText(`,"pocket":`, r.Pocket).raw("}")
 	case wallet.OpPayment, wallet.OpPaymentStatus:
 		return renderPayment(b, key, r.Payment)
-	case wallet.OpHold, wallet.OpRelease, wallet.OpHoldStatus:
+	case wallet.OpHold, wallet.OpAdjust, wallet.OpRelease, wallet.OpHoldStatus:
 		return renderHold(b, &r.Hold)
 	case wallet.OpHolds:
 		return list(b.raw(`{"holds":`), r.Holds, renderHold).raw("}")
@@ -151,10 +154,18 @@ func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
 	}
 }
 
-func renderAccount(b jsonText, id []byte, r *wallet.Result) jsonText {
-	return b.name(`{"id":`, id).number(`,"balance":`, r.Balance).number(`,"version":`, int64(r.Version)).
-		text(`,"currency":`, r.Currency).text(`,"status":`, r.Status.String()).
-		number(`,"held":`, r.Held).number(`,"available":`, r.Balance-r.Held).raw("}")
+func renderAccount(b jsonText, id []byte, l *wallet.Ledger, spendable bool) jsonText {
+	b = b.name(`{"id":`, id).optionalText(`,"pocket":`, l.Pocket).number(`,"balance":`, l.Balance).number(`,"version":`, int64(l.Version)).
+		text(`,"currency":`, l.Currency).text(`,"status":`, l.Status.String()).
+		number(`,"held":`, l.Held).number(`,"available":`, l.Available())
+	if spendable {
+		b = b.number(`,"spendable":`, l.Spendable())
+	}
+	b = b.optionalNumber(`,"credit_limit":`, uint64(l.Policy.CreditLimit))
+	if l.Policy.Limited {
+		b = b.number(`,"daily_limit":`, l.Policy.DailyLimit)
+	}
+	return b.raw("}")
 }
 
 func renderRecorded(b jsonText, account, key []byte, r *wallet.Result) jsonText {
@@ -168,7 +179,7 @@ func renderRecorded(b jsonText, account, key []byte, r *wallet.Result) jsonText 
 	case r.RecordedOp == wallet.OpPayment:
 		return renderPayment(b.raw(`,"status":"applied","payment":`), key, r.Payment)
 	case r.RecordedOp == wallet.OpSetStatus:
-		return renderAccount(b.raw(`,"status":"applied","account":`), account, r)
+		return renderAccount(b.raw(`,"status":"applied","account":`), account, &r.Ledger, r.SinceV2)
 	}
 	return renderEntry(b.raw(`,"status":"applied","entry":`), &r.Entry)
 }
@@ -176,9 +187,10 @@ func renderRecorded(b jsonText, account, key []byte, r *wallet.Result) jsonText 
 func renderEntry(b jsonText, e *wallet.Entry) jsonText {
 	stored, leg := wallet.SplitLeg(e.Key)
 	tenant, key := cellgate.SplitKey(stored)
+	counterparty, pocket := wallet.SplitLedger(e.Counterparty)
 	b = b.number(`{"version":`, int64(e.Version)).text(`,"kind":`, e.Kind.String()).
 		number(`,"amount":`, e.Amount).number(`,"balance":`, e.Balance).
-		text(`,"key":`, key).text(`,"counterparty":`, e.Counterparty).raw(`,"time":"`)
+		text(`,"key":`, key).text(`,"counterparty":`, counterparty).optionalText(`,"counterparty_pocket":`, pocket).raw(`,"time":"`)
 	b = append(time.UnixMicro(e.UnixMicro).UTC().AppendFormat(b, time.RFC3339Nano), '"')
 	if e.Detailed() {
 		b = renderTerms(b, &e.Terms).optionalNumber(`,"fee_of":`, e.FeeOf).reason(e.Reason)
@@ -188,9 +200,16 @@ func renderEntry(b jsonText, e *wallet.Entry) jsonText {
 
 func renderTerms(b jsonText, t *wallet.Terms) jsonText {
 	_, hold := cellgate.SplitKey(t.Hold)
-	b = b.optionalText(`,"reference":`, t.Reference).optionalText(`,"hold":`, hold).optionalNumber(`,"refund_of":`, t.RefundOf)
+	b = b.optionalText(`,"reference":`, t.Reference).optionalText(`,"hold":`, hold).optionalNumber(`,"refund_of":`, t.RefundOf).
+		optionalNumber(`,"to_amount":`, uint64(t.ToAmount))
 	if t.Override {
 		b = b.raw(`,"override":true`)
+	}
+	if t.Force {
+		b = b.raw(`,"force":true`)
+	}
+	if t.Partial {
+		b = b.raw(`,"partial":true`)
 	}
 	if t.Fee != (wallet.Fee{}) {
 		b = b.text(`,"fee":{"to":`, t.Fee.To).number(`,"amount":`, t.Fee.Amount).raw("}")

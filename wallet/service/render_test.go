@@ -30,7 +30,7 @@ func TestANamingSucceedsOnlyOnceItsNameIsTaken(t *testing.T) {
 			Await:   (&wallet.Command{Op: wallet.OpCurrency, Wait: true}).Encode(nil),
 		}
 		if name != "" {
-			reply.Awaited = (&wallet.Result{Op: wallet.OpCurrency, Currency: name}).Encode(nil)
+			reply.Awaited = (&wallet.Result{Op: wallet.OpCurrency, Ledger: wallet.Ledger{Currency: name}}).Encode(nil)
 		}
 		got, err := render(nil, reply)
 		if err != nil || got.Problem != want || !got.Provisional {

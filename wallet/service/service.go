@@ -4,6 +4,7 @@ package service
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
@@ -16,6 +17,9 @@ const (
 	scopePay         = "pay"
 	scopeCreateMoney = "create-money"
 	scopeManage      = "manage"
+	// These allow nothing by themselves: see furtherScopes.
+	scopeOverdraw = "overdraw"
+	scopeExchange = "exchange"
 )
 
 // App is the wallet. docs/openapi.yaml describes its endpoints.
@@ -26,7 +30,7 @@ var App = cellgate.Regional(cellgate.App{
 	},
 	Schema:      wallet.Schema,
 	AccessHints: wallet.AccessHints,
-	Endpoints: []cellgate.Endpoint{
+	Endpoints: endpoints([]route{
 		endpoint("account", "GET", "/v1/accounts/{id}", wallet.OpAccount, scopeRead),
 		endpoint("transfer", "POST", "/v1/accounts/{id}/transfers", wallet.OpTransfer, scopePay),
 		endpoint("entries", "GET", "/v1/accounts/{id}/entries", wallet.OpEntries, scopeRead),
@@ -44,17 +48,22 @@ var App = cellgate.Regional(cellgate.App{
 		endpoint("payment_status", "GET", "/v1/accounts/{id}/payments/{key}", wallet.OpPaymentStatus, scopeRead, scopePay),
 		endpoint("statement", "GET", "/v1/accounts/{id}/statement", wallet.OpStatement, scopeRead),
 		endpoint("status", "POST", "/v1/accounts/{id}/status", wallet.OpSetStatus, scopeManage),
+		endpoint("adjust", "POST", "/v1/accounts/{id}/holds/{key}/adjust", wallet.OpAdjust, scopePay),
+		endpoint("policy", "POST", "/v1/accounts/{id}/policy", wallet.OpSetPolicy, scopeManage),
+		endpoint("pockets", "GET", "/v1/accounts/{id}/pockets", wallet.OpPockets, scopeRead),
+		endpoint("move", "POST", "/v1/accounts/{id}/moves", wallet.OpMove, scopePay),
 		endpoint("import", "POST", "/v1/admin/import", wallet.OpImport),
 		endpoint("name_currency", "PUT", "/v1/admin/currency", wallet.OpNameCurrency),
 		endpoint("currency", "GET", "/v1/admin/currency", wallet.OpCurrency),
-	},
-	Headers:  []string{headerIfMatch, headerWait},
-	Final:    wallet.Lasting,
-	Inquiry:  wallet.Inquiry,
-	Describe: describeCommand,
-	CheckID:  wallet.CheckName,
-	Tables:   wallet.Tables,
-	Audit:    &cellgate.Audit{Summarize: summarize, Checkpoint: checkpoint, SummarizeSince: summarizeSince, Reconcile: reconcile},
+	}),
+	FurtherScopes: []string{scopeOverdraw, scopeExchange},
+	Headers:       []string{headerIfMatch, headerWait},
+	Final:         wallet.Lasting,
+	Inquiry:       wallet.Inquiry,
+	Describe:      describeCommand,
+	CheckID:       wallet.CheckName,
+	Tables:        wallet.Tables,
+	Audit:         &cellgate.Audit{Summarize: summarize, Checkpoint: checkpoint, SummarizeSince: summarizeSince, Reconcile: reconcile},
 })
 
 // endpointNames has each operation's, once App is made.
@@ -72,7 +81,29 @@ func describeCommand(body []byte) (operation, subject string) {
 	return endpointNames[c.Op], subject
 }
 
-func endpoint(name, method, path string, op wallet.Op, scopes ...string) cellgate.Endpoint {
+// route is an endpoint with its operation.
+type route struct {
+	cellgate.Endpoint
+	op wallet.Op
+}
+
+const accountPath = "/v1/accounts/{id}"
+
+// endpoints lists the routes, and then again those of an account that work beneath a pocket.
+func endpoints(routes []route) []cellgate.Endpoint {
+	var own, beneath []cellgate.Endpoint
+	for _, rt := range routes {
+		own = append(own, rt.Endpoint)
+		if rest, ok := strings.CutPrefix(rt.Path, accountPath); ok && rt.op != wallet.OpPockets && rt.op != wallet.OpMove {
+			rt.Name, rt.Path = "pocket_"+rt.Name, accountPath+"/pockets/{name}"+rest
+			rt.Parse = func(r cellgate.Request) cellgate.Command { return parse(rt.op, true, r) }
+			beneath = append(beneath, rt.Endpoint)
+		}
+	}
+	return append(own, beneath...)
+}
+
+func endpoint(name, method, path string, op wallet.Op, scopes ...string) route {
 	endpointNames[op] = name
 	kind := cellgate.Read
 	if op.Keyed() {
@@ -80,11 +111,11 @@ func endpoint(name, method, path string, op wallet.Op, scopes ...string) cellgat
 	} else if op.Writes() {
 		kind = cellgate.Write
 	}
-	return cellgate.Endpoint{
+	return route{cellgate.Endpoint{
 		Name: name, Method: method, Path: path, Kind: kind, Admin: forAdmin(op), Scopes: scopes,
-		Parse:  func(r cellgate.Request) cellgate.Command { return parse(op, r) },
+		Parse:  func(r cellgate.Request) cellgate.Command { return parse(op, false, r) },
 		Render: render,
-	}
+	}, op}
 }
 
 // forAdmin reports whether an operation is an operator's, and so names no account.

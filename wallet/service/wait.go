@@ -46,6 +46,7 @@ func renderWatched(answer *cellgate.Response, r *wallet.Result, reply cellgate.R
 }
 
 func askPayee(payee string, w wallet.Watch, wait bool) *cellgate.Question {
+	payee, _ = wallet.SplitLedger(payee)
 	return &cellgate.Question{ID: payee, Body: (&wallet.Command{Op: wallet.OpArrival, Account: payee, Watch: w, Wait: wait}).Encode(nil)}
 }
 
