@@ -58,6 +58,35 @@ The old code moved nothing before the return. The check passed in all six new ru
 - The wanted placement is left alone during an operator's moves, a stop or an evacuation.
 - None of this has run on many machines, and the rule for a full machine has run only in the tests' model.
 
+## The store that was never relieved
+
+In [the second run at full size](where-the-time-goes.md#again-with-events-fair-shares-and-the-quarantine), a4 shed for 18 s and its host stayed 85% busy for two minutes. Its four partners were under 70%, and refused nothing. The count of unsettled cells shows that the wanted placement never changed for it.
+
+**The planner's loads were stale, and wrong.** A cell's load is its answers, over 20 s in which nothing moves or is copied. The cluster came to rest 38 s before the load, so its second window ended 2 to 3 s into the load, and was believed.
+a4 had then loaded a fifth of its accounts, and was queueing nearly everything. The leader's samples give its cells 0.2 to 0.4 of the median store's work in those seconds. Even at the least capacity, 0.375, it seemed no fuller than the rest, so each step of relief found nothing to move.
+The next window ended 140 s later, after the run, and balance then moved a4's cells at once. The estimates themselves were not recorded, so this is inferred. The tests' model does the same when given such a window.
+
+**Relief put that window off.** It was meant to copy nothing, but two of the planner's moves in a row could change a spare. One such copy, from the slow c1, stopped all measuring for 24 s, and two more did so after the return.
+
+**c1 waited for accounts.** Its ten moves were planned 4 s into the load, and nine waited 10 to 19 s. Its partners' memory shows them loading for just that long: loading gives way to callers.
+
+| Option | Verdict |
+|---|---|
+| Believe no window in which a store sheds | Estimates can be stale for other reasons, and a hot cell's store would never be measured |
+| Count all cells alike in relief | A store with a few heavy cells would seem idle in the same way |
+| Drop the least capacity | A full store takes one step, which would still do nothing |
+| **The verdict overrules the estimates** | Before each step the store's cells are scaled up, until it is as full as the median. The next window replaces that |
+
+Relief now keeps a cell's three stores, and does not wait for accounts: a failover does not either, and a new home loads its own first.
+
+| In the model, 25 stores | Before | After |
+|---|---|---|
+| Its cells were measured at a tenth, and it sheds | Sheds to the end; no move | At most 3 s |
+| The same, and its machine is only full | No move | A quarter of its homes leave, or more |
+| No store has loaded its accounts | Sheds to the end; no move | 3 s |
+
+We first suspected the aggregators, since a4 beats through them and the stores that were relieved do not. A lab relieved such a store as quickly as any.
+
 ## A starved store with the last copy
 
 With [quiet cells served](bugs/quiet-cell-shed.md#the-store-names-them), we looked for the gap of 34 s on processes. One store of five was moved beside busy loops, under a fivefold storm of transfers. Each row is one run of 35 or 45 s.

@@ -89,7 +89,7 @@ e6b53d57 ran the main job and then the transfers, once each, on new machines of 
 | Waiting for the disk | 1; 1; 1 | 0 |
 | Idle | 47; 60; 50 | 59; 66; 64 |
 
-The means are the first run's, so **what stands in the way is the tail.** c1 was relieved of ten roles, but that took from 4 to 23 s. **a4 was never relieved,** though its host stayed 85% busy while the median was under 50, and it refused requests in two spells of a few seconds. So the quicker relief, which passes in the model, does not cure this on real machines. Why it passed a4 over is not known.
+The means are the first run's, so **what stands in the way is the tail.** c1 was relieved of ten roles, but that took from 4 to 23 s. **a4 was never relieved,** though its host stayed 85% busy while the median was under 50, and it refused requests in two spells of a few seconds. So the quicker relief, which passes in the model, does not cure this on real machines. [The planner took a4 for a store with little to do](overtaxed-stores.md#the-store-that-was-never-relieved).
 
 | 600,000 transfers a second | 08273480 | e6b53d57 |
 |---|---|---|

@@ -221,3 +221,49 @@ func TestAStoreThatFallsBehindIsRelievedThoughMostMachinesAreBusy(t *testing.T) 
 		t.Errorf("it shed for %d s, though its %d partners had room", o.shedding, len(partners)-1)
 	}
 }
+
+// Load is measured by the answers given. A store that could give few, in the last window that was
+// measured, must not pass for one with little to do. Moves and copies can put off the next for minutes.
+func TestAStoreIsRelievedThoughItsCellsWereMeasuredAsQuiet(t *testing.T) {
+	long.Test(t)
+	for name, share := range map[string]float64{"shedding": 0.3, "full": 0.45} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHosts(t, "stores=5", 0.4)
+			victim, rates := h.named("a4"), h.rates
+			homes := func() (n int) {
+				for _, r := range h.state.Records() {
+					if r.Home.Store == victim.ID {
+						n++
+					}
+				}
+				return n
+			}
+			for _, r := range h.state.Records() {
+				if r.HasStore(victim.ID) {
+					h.rates[r.Cell] /= 10
+				}
+			}
+			h.lines("machine 75 a4", "run 20s") // It is too busy to be given more.
+			h.rates, h.share["a4"] = rates, share
+			had, copies := homes(), h.copies
+			if o := h.pass(10); o.shedding > 3 || homes() > had*3/4 || h.copies > copies {
+				t.Errorf("it shed for %d s, and is home to %d cells of %d; %d were copied", o.shedding, homes(), had, h.copies-copies)
+			}
+		})
+	}
+}
+
+// Stores that have restarted under load take minutes to load the accounts of the cells that they follow.
+func TestReliefDoesNotWaitForAccountsToBeLoaded(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	h := newHosts(t, "stores=5", 0.4)
+	for _, s := range h.stores {
+		s.cold = true
+	}
+	h.share["a1"] = 0.3
+	if o := h.pass(12); o.shedding > 3 {
+		t.Errorf("it shed for %d s, beside stores that had room", o.shedding)
+	}
+}

@@ -16,6 +16,9 @@ type Estimate struct {
 	samples float64
 }
 
+// Scale corrects the mean, until the next sample replaces it.
+func (e *Estimate) Scale(by float64) { *e = Estimate{Mean: by * e.Mean} }
+
 // Add takes a sample.
 func (e *Estimate) Add(sample float64) {
 	if math.Abs(sample-e.Mean) > jump*e.Mean {

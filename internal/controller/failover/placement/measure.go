@@ -56,16 +56,24 @@ func (l *loads) of(id cell.ID) [3]float64 {
 
 func (l *loads) capacity(store cell.NodeID) float64 { return l.capacities[store].Value() }
 
+// carried adds up each store's load.
+func (l *loads) carried(records []cell.Record) map[cell.NodeID]float64 {
+	carried := make(map[cell.NodeID]float64)
+	for _, r := range records {
+		for role, id := range place.Of(r).Stores() {
+			carried[id] += l.cells[r.Cell][role].Mean
+		}
+	}
+	return carried
+}
+
 // lower bounds a store's capacity, until measurements say otherwise.
 func (l *loads) lower(store cell.NodeID, most float64) {
-	if l.capacity(store) <= most {
-		return
-	}
 	if l.capacities == nil {
 		l.capacities = make(map[cell.NodeID]place.Level)
 	}
 	var level place.Level
-	level.Set(max(most, leastCapacity))
+	level.Set(most)
 	l.capacities[store] = level
 }
 
@@ -155,12 +163,7 @@ func (d *Round) weighCells() bool {
 // unless the store's callers are already waiting.
 func (d *Round) weighCapacities() {
 	l := &d.loads
-	carried := make(map[cell.NodeID]float64)
-	for _, r := range d.Records {
-		for role, id := range place.Of(r).Stores() {
-			carried[id] += l.cells[r.Cell][role].Mean
-		}
-	}
+	carried := l.carried(d.Records)
 	found := make(map[cell.NodeID]float64)
 	var all, cores []float64
 	for _, s := range d.Stores {

@@ -153,7 +153,7 @@ func (d *Round) memberObstacle(r cell.Record, s, home, standby *facts.Store, cau
 	case !current:
 		return obstacle{kind: behind, store: s}
 	case cause == meta.CauseLeaving || s.ID == r.Home.Store:
-	case !d.insisting && d.isCold(r, s, cause):
+	case !d.insisting && d.isCold(r, s, cause) && !d.relievedBy(r, home, standby):
 		return obstacle{kind: cold, store: s, soft: true}
 	case s.ID == r.Spare:
 		return cmp.Or(d.barred(s), d.untrusted(home, standby))

@@ -40,18 +40,49 @@ func (d *Round) lowerCapacities() (lowered bool) {
 			if d.health.Of(s).Has(health.Strained) {
 				most = d.loads.capacity(s.ID) / 2
 			}
-			d.loads.lower(s.ID, most)
+			most = max(most, leastCapacity)
+			if most < d.loads.capacity(s.ID) {
+				d.countAsFull(s.ID)
+				d.loads.lower(s.ID, most)
+			}
 			lowered = true
 		}
 	}
 	return lowered
 }
 
+// countAsFull raises the load of the cells that a store is home to, until it is as full as the median store. A lower capacity
+// then always takes work from it. The estimates may be minutes old, and have only the answers that it managed to give.
+func (d *Round) countAsFull(store cell.NodeID) {
+	carried := d.loads.carried(d.Records)
+	var fullness []float64
+	for _, s := range d.Stores {
+		fullness = append(fullness, carried[s.ID]/d.loads.capacity(s.ID))
+	}
+	var homed []cell.ID
+	var asHome float64
+	for _, r := range d.Records {
+		if r.Home.Store == store {
+			homed, asHome = append(homed, r.Cell), asHome+d.loads.cells[r.Cell][0].Mean
+		}
+	}
+	lacks := place.Median(fullness)*d.loads.capacity(store) - carried[store]
+	if lacks <= 0 || asHome == 0 {
+		return
+	}
+	for _, id := range homed {
+		for role := range d.loads.cells[id] {
+			d.loads.cells[id][role].Scale(1 + lacks/asHome)
+		}
+	}
+}
+
 // unburden is balance, by only those swaps of roles that take work from an overtaxed store to stores with room.
 func (d *Round) unburden(p *place.Planner, from *place.Table) {
 	allowed, hot := p.Allows, d.hotAnswers()
 	p.Allows = func(id cell.ID, to place.Placement) bool {
-		return d.lightens(from[id], to) && d.readyFor(from[id], to) && d.answers(&d.Records[id]) < hot && allowed(id, to)
+		sameStores := to.Spare == from[id].Spare || from[id].Has(to.Spare)
+		return sameStores && d.lightens(from[id], to) && d.readyFor(from[id], to) && d.answers(&d.Records[id]) < hot && allowed(id, to)
 	}
 	p.Balance(interimMoves)
 }
@@ -75,6 +106,13 @@ func (d *Round) lightens(from, to place.Placement) bool {
 		return false
 	}
 	return d.overtaxed(from.Home) && to.Home != from.Home && to.Has(from.Home) || d.overtaxed(from.Standby) && to.Spare == from.Standby
+}
+
+// relievedBy reports whether a next pair would give a cell's overtaxed store a lesser role. Its callers are then
+// better served by a store with room, even one that has yet to load the cell's accounts.
+func (d *Round) relievedBy(r cell.Record, home, standby *facts.Store) bool {
+	return d.overtaxed(r.Home.Store) && home.ID != r.Home.Store ||
+		d.overtaxed(r.Standby.Store) && home.ID != r.Standby.Store && standby.ID != r.Standby.Store
 }
 
 // readyFor reports whether a next pair is up, and those of it that gain work have room.
