@@ -1,4 +1,4 @@
-// Package commerce is the workload that uses all of the wallet: currencies, holds, fees, refunds,
+// Package commerce is the workload that uses all of the wallet: currencies, holds, fees, refunds, several payees,
 // freezing and closing, waiting and statements. Package judge, beneath it, has the rules.
 //
 // It knows the wallet only by its HTTP API, and has no clock or socket. So the load generator and
@@ -28,6 +28,8 @@ const (
 	Deposit       Op = "deposit"
 	Withdraw      Op = "withdraw"
 	Transfer      Op = "transfer"
+	Pay           Op = "pay"
+	ReadPayment   Op = "read payment"
 	PlaceHold     Op = "place hold"
 	SetStatus     Op = "set status"
 	Release       Op = "release"
@@ -47,6 +49,8 @@ var routes = map[Op]struct{ method, path string }{
 	Deposit:       {http.MethodPost, "/deposits"},
 	Withdraw:      {http.MethodPost, "/withdrawals"},
 	Transfer:      {http.MethodPost, "/transfers"},
+	Pay:           {http.MethodPost, "/payments"},
+	ReadPayment:   {http.MethodGet, "/payments/{key}"},
 	PlaceHold:     {http.MethodPost, "/holds"},
 	SetStatus:     {http.MethodPost, "/status"},
 	Release:       {http.MethodPost, "/holds/{key}/release"},
@@ -64,7 +68,7 @@ var routes = map[Op]struct{ method, path string }{
 func (op Op) Pays() bool { return op == Deposit || op == Withdraw || op == Transfer }
 
 // Keyed reports whether the request has an idempotency key of its own.
-func (op Op) Keyed() bool { return op.Pays() || op == PlaceHold || op == SetStatus }
+func (op Op) Keyed() bool { return op.Pays() || op == Pay || op == PlaceHold || op == SetStatus }
 
 // Request is what a client asks, the same in each of its attempts.
 type Request struct {
@@ -96,6 +100,9 @@ type Body struct {
 	Fee       client.Fee           `json:"fee,omitzero"`
 	RefundOf  uint64               `json:"refund_of,omitzero"`
 	Override  bool                 `json:"override,omitzero"`
+	Mode      client.Mode          `json:"mode,omitzero"`
+	// Legs is a pointer so that bodies can be compared.
+	Legs *[]client.Leg `json:"legs,omitzero"`
 }
 
 // Message is a request in HTTP's terms. Its Pattern has {id} and {key} in place of the names.
@@ -191,7 +198,8 @@ func ParseRecord(data []byte) (*Record, error) {
 	}
 	foreign := func(c Call) bool {
 		return routes[c.Op].method == "" || !slices.Contains(r.Accounts, c.Account) ||
-			c.Op == Transfer && !slices.Contains(r.Accounts, c.To) || c.Fee.Amount > 0 && !slices.Contains(r.Accounts, c.Fee.To)
+			c.Op == Transfer && !slices.Contains(r.Accounts, c.To) || c.Fee.Amount > 0 && !slices.Contains(r.Accounts, c.Fee.To) ||
+			(c.Op == Pay) != (len(c.AllLegs()) > 0) || slices.ContainsFunc(c.AllLegs(), func(l client.Leg) bool { return !slices.Contains(r.Accounts, l.To) })
 	}
 	if len(r.Accounts) != MarketSize || slices.ContainsFunc(r.Calls, foreign) {
 		return nil, errors.New("it is damaged")

@@ -21,6 +21,7 @@ var kinds = []struct {
 	{9, (*Market).deposit},
 	{3, (*Market).withdraw},
 	{14, (*Market).transfer},
+	{8, (*Market).pay},
 	{9, (*Market).placeHold},
 	{6, (*Market).capture},
 	{7, (*Market).askAboutHold},
@@ -47,7 +48,7 @@ func (m *Market) write(t *trader, op Op, body Body) Request {
 	if op == Withdraw || op == Transfer {
 		r.Override = m.chance(0.05) || t.Status == client.AccountFrozen && m.chance(0.4)
 	}
-	r.Wait = op == Transfer && m.chance(0.4)
+	r.Wait = (op == Transfer || op == Pay) && m.chance(0.4)
 	m.writes = append(m.writes, r)
 	return r
 }
@@ -203,10 +204,12 @@ func (m *Market) askAgain(t *trader) Request {
 	switch op := pick(m, r.Op, r.Op, r.Op, LookUp, Cancel); {
 	case r.Op == Transfer && m.chance(0.4):
 		return Request{Op: ReadTransfer, Account: r.Account, Key: r.Key}
+	case r.Op == Pay && m.chance(0.4):
+		return Request{Op: ReadPayment, Account: r.Account, Key: r.Key}
 	case op != r.Op:
 		return Request{Op: op, Account: r.Account, Key: r.Key}
 	}
-	r.Wait = r.Op == Transfer && m.chance(0.5) // It is no part of the request.
+	r.Wait = (r.Op == Transfer || r.Op == Pay) && m.chance(0.5) // It is no part of the request.
 	return r
 }
 
@@ -220,6 +223,8 @@ func (m *Market) edit(t *trader) Request {
 		switch field := m.random.IntN(8); {
 		case r.Op == SetStatus:
 			r.Status = pick(m, client.AccountOpen, client.AccountFrozen)
+		case r.Op == Pay:
+			m.editPayment(&r)
 		case field == 0:
 			r.Amount++
 		case field == 1:

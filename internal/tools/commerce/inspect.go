@@ -69,7 +69,7 @@ func (in *Inspection) readKeys(r *Record) {
 		}
 		writes[c.Key] = c
 		questions = append(questions, Request{Op: LookUp, Account: c.Account, Key: c.Key})
-		if op, more := map[Op]Op{Transfer: ReadTransfer, PlaceHold: ReadHold}[c.Op]; more {
+		if op, more := map[Op]Op{Transfer: ReadTransfer, PlaceHold: ReadHold, Pay: ReadPayment}[c.Op]; more {
 			questions = append(questions, Request{Op: op, Account: c.Account, Key: c.Key})
 		}
 	}

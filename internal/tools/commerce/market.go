@@ -85,7 +85,7 @@ func (m *Market) Next() (r Request) {
 // Add records an attempt, once it has ended.
 func (m *Market) Add(c Call) {
 	m.Calls = append(m.Calls, c)
-	t := m.traders[slices.Index(m.Accounts, c.Account)]
+	t := m.trader(c.Account)
 	switch {
 	case c.Answer.Failed() || c.Answer.Transfer == client.Pending:
 		if c.Op == Open || c.Op.Keyed() && m.chance(0.8) {
@@ -96,10 +96,12 @@ func (m *Market) Add(c Call) {
 		if c.Op.Keyed() && !c.Edited {
 			m.decided = append(m.decided, c.Request)
 		}
-		switch c.Answer.Transfer {
-		case client.Completed:
+		switch {
+		case c.Op == Pay:
+			m.followPayment(&c)
+		case c.Answer.Transfer == client.Completed:
 			m.due = append(m.due, Request{Op: ReadAccount, Account: c.To}, Request{Op: ReadTransfer, Account: c.Account, Key: c.Key})
-		case client.Returned:
+		case c.Answer.Transfer == client.Returned:
 			m.due = append(m.due, Request{Op: ReadAccount, Account: c.Account})
 		}
 	case c.Op == PlaceHold && !c.Edited:
@@ -143,6 +145,8 @@ func (t *trader) learn(c *Call) {
 func (t *trader) forget(hold string) {
 	t.holds = slices.DeleteFunc(t.holds, func(h Request) bool { return h.Key == hold })
 }
+
+func (m *Market) trader(id string) *trader { return m.traders[slices.Index(m.Accounts, id)] }
 
 // anyTrader favours those that are not closed.
 func (m *Market) anyTrader() *trader {

@@ -43,12 +43,14 @@ type cutCell struct {
 	state kv.Memory
 	rest  []*entry
 	meta  replica.Meta
+	at    cell.Mark
 }
 
 // advance reads on to the cell's mark of a cut, and reports whether it has one.
 func (c *cutCell) advance(b *books, cut uint64) bool {
 	for ; c.meta.Cut < cut && len(c.rest) > 0; c.rest = c.rest[1:] {
 		b.must(c.state.Apply(c.rest[0].changes))
+		c.at = c.rest[0].Mark
 		if meta := replica.MetaIn(c.rest[0].changes); meta.Cut > 0 {
 			c.meta = meta
 		}
@@ -79,6 +81,7 @@ func (w *world) checkCut(cut uint64, cells []*cutCell) {
 		w.books.must(err)
 		m, err := wallet.Open(cell.ID(id), c.state)
 		w.books.must(err)
+		t.At = c.at
 		totals, inFlight = append(totals, t), inFlight || m.Pending() > 0
 	}
 	if sum := wallet.Reconcile(totals); len(sum.Problems) > 0 || sum.Skewed > 0 {

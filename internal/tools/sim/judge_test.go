@@ -69,6 +69,7 @@ func TestEachRuleCatchesAFalseAnswer(t *testing.T) {
 		{judge.CompletedSeen, commerce.ReadTransfer, `"returned"`, `"completed"`},
 		{judge.StatementsJoin, commerce.ReadStatement, `"opening":(\{.*?\}),"closing":\{.*?\}`, `"opening":$1,"closing":$1`},
 		{judge.ArrivesOnce, "", `"reason":"\w+"`, `"reason":"account_closed"`},
+		{judge.AllOrNone, commerce.ReadPayment, `"failed","reason":"\w+"`, `"failed","reason":"not_agreed"`},
 		{judge.OneResult, commerce.LookUp, `"insufficient_funds"`, `"over_refund"`},
 		{judge.TrueLedger, commerce.ReadAccount, `"balance":\d+,"version":\d+`, `"balance":0,"version":0`},
 		{judge.WellFormed, commerce.ReadHolds, `\}$`, ``},

@@ -212,6 +212,7 @@ func (w *world) closeBooks() {
 	for id, state := range w.books.states {
 		t, err := wallet.AuditIn(w.regions, cell.ID(id), state)
 		w.books.must(err)
+		t.At = w.histories[id].tip().Mark
 		totals = append(totals, t)
 		if len(t.Problems) > 0 {
 			w.fail("money", "cell %d: %v", id, t.Problems)

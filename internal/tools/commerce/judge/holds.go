@@ -15,7 +15,7 @@ const (
 	calmLateness = 2 * time.Second
 )
 
-// hold is one that was placed. Its span is the time for which it was open.
+// hold is one that was placed, or the money of a payment that polls its payees. Its span is the time for which it was open.
 type hold struct {
 	*write
 	span
@@ -60,13 +60,13 @@ func (a *account) seeCapture(w *write) {
 	switch h := a.hold(w.Hold); {
 	case h != nil && w.result.Code == client.ErrHoldNotOpen:
 		h.ended.notAfter(w.at.until)
-	case w.line == nil:
-	case h == nil || w.Amount > h.Amount || h.capture != nil:
+	case w.debit() == nil:
+	case h == nil || w.Total() > h.Amount || h.capture != nil:
 		a.violate(HoldEndsOnce, "%s captures a hold that was missing, smaller or captured already", w)
 	default:
-		h.end, h.capture, h.ended.place = client.HoldCaptured, w, w.line.at.place
-		h.ended.notBefore(w.line.at.from)
-		h.ended.notAfter(w.line.at.until)
+		h.end, h.capture, h.ended.place = client.HoldCaptured, w, w.debit().at.place
+		h.ended.notBefore(w.debit().at.from)
+		h.ended.notAfter(w.debit().at.until)
 	}
 }
 
@@ -89,7 +89,7 @@ func (a *account) seeHold(c *commerce.Call, seen client.Hold) {
 	}
 	var captured int64
 	if h.capture != nil && !open {
-		captured = h.capture.Amount
+		captured = h.capture.Total()
 	}
 	switch {
 	case seen.Captured != captured || open && c.Op == commerce.Release || !open && (c.Op == commerce.ReadHolds || h.end != "" && h.end != seen.Status):
@@ -159,7 +159,10 @@ func (a *account) checkEnd(h *hold) {
 func (a *account) held(m moment, covers func(span, moment) bool) (sum int64, count int) {
 	for _, h := range a.holds {
 		if covers(h.span, m) {
-			sum, count = sum+h.Amount, count+1
+			sum += h.Total()
+			if h.Op == commerce.PlaceHold {
+				count++
+			}
 		}
 	}
 	return sum, count
@@ -170,9 +173,9 @@ func (a *account) mayHold(m moment, sum int64) bool {
 	reachable := big.NewInt(1) // Bit n says that some of those in doubt add up to n.
 	for _, h := range a.holds {
 		if h.surelyCovers(m) {
-			sum -= h.Amount
+			sum -= h.Total()
 		} else if h.mayCover(m) {
-			reachable.Or(reachable, new(big.Int).Lsh(reachable, uint(h.Amount)))
+			reachable.Or(reachable, new(big.Int).Lsh(reachable, uint(h.Total())))
 		}
 	}
 	return sum >= 0 && reachable.Bit(int(sum)) == 1
@@ -193,7 +196,7 @@ func (a *account) checkHeld() {
 	}
 	for _, h := range a.holds {
 		held, count := a.held(h.began, span.surelyCovers)
-		if count >= maxOpenHolds || !a.atSomeVersion(h.began, func(version int) bool { return held+h.Amount <= a.balance(version) }) {
+		if count >= maxOpenHolds && h.Op == commerce.PlaceHold || !a.atSomeVersion(h.began, func(version int) bool { return held+h.Total() <= a.balance(version) }) {
 			a.violate(HeldAddsUp, "there was no room for %s beside %d holds of %d in all", h, count, held)
 		}
 	}

@@ -40,6 +40,8 @@ const (
 	StatementsJoin Rule = "statements_join"
 	// ArrivesOnce: a transfer or a fee is credited once, or returned once for a true reason.
 	ArrivesOnce Rule = "arrives_once"
+	// AllOrNone: a payment's legs are debited together. In the mode all, each is credited, or it fails for a true reason and makes no entry.
+	AllOrNone Rule = "all_or_none"
 	// OneResult: a key has one result, the ledger agrees with it, and another request under it is refused.
 	OneResult Rule = "one_result"
 	// TrueRefusal: a refusal's cause held at some moment of the request, and no cause that comes before it did throughout.
@@ -100,6 +102,8 @@ type account struct {
 	statuses []statusChange
 	// sent has the transfers and fees that it was debited for.
 	sent []*leg
+	// promises has the times for which it may have agreed to take a leg.
+	promises []span
 }
 
 // Market judges a record, given an inspection after its last call.
@@ -116,9 +120,9 @@ func Market(record *commerce.Record, final *commerce.Inspection, options Options
 	// Each step may rest on what the earlier ones found in any account.
 	for _, step := range []func(*account){
 		(*account).readLedger, (*account).readResults, (*account).readViews, (*account).matchEntries,
-		(*account).dateEntries, (*account).dateSettlements, (*account).dateStatuses, (*account).dateHolds,
+		(*account).dateEntries, (*account).dateSettlements, (*account).datePayments, (*account).dateStatuses, (*account).dateHolds, (*account).datePolls,
 		(*account).checkStatus, (*account).checkHeld, (*account).checkRefunds, (*account).checkArrivals,
-		(*account).checkStatements, (*account).checkRefusals,
+		(*account).checkPayments, (*account).checkStatements, (*account).checkRefusals,
 	} {
 		for _, a := range m.accounts {
 			step(a)
@@ -137,7 +141,7 @@ func (m *market) take(c *commerce.Call) {
 	a.calls = append(a.calls, c)
 	if c.Op.Keyed() && !c.Edited && m.byKey[c.Key] == nil {
 		w := &write{Request: c.Request, at: between(never, never)}
-		if w.Op == commerce.Transfer {
+		if w.Op == commerce.Transfer || w.Op == commerce.Pay {
 			m.addLegs(w)
 		}
 		m.byKey[c.Key], a.writes = w, append(a.writes, w)

@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
@@ -18,8 +19,11 @@ type write struct {
 	// line or hold is what it made, if anything.
 	line *line
 	hold *hold
-	// legs has a transfer's payment, and then its fee, if it has one.
+	// legs has a transfer's payment, and then its fee, if it has one, or else a payment's.
 	legs []*leg
+	// decided is when a payment was debited, or failed. failure is the answer that says so.
+	decided moment
+	failure *client.Payment
 }
 
 // result is what is recorded under a key, as a lookup gives it.
@@ -74,7 +78,7 @@ func (a *account) readResults() {
 func (a *account) tell(w *write, c *commerce.Call, r result) {
 	if w.told == nil {
 		w.result, w.told = r, c
-	} else if r != w.result {
+	} else if !reflect.DeepEqual(r, w.result) {
 		a.violate(OneResult, "%s differs from %s", describe(c), describe(w.told))
 	}
 	w.at.notAfter(c.Received)
@@ -91,6 +95,12 @@ func (a *account) resultIn(c *commerce.Call) (r result, told bool) {
 		r.Status, told = client.Cancelled, true
 	case !c.Answer.OK():
 		r.Status, r.Code, told = client.Declined, code, isDecline(code)
+	case c.Op == commerce.Pay:
+		r.Payment = new(client.Payment)
+		told = a.decode(c, r.Payment)
+		if c.Wait {
+			r.Payment = accepted(r.Payment)
+		}
 	case c.Op == commerce.PlaceHold:
 		told = a.decode(c, &r.Hold)
 	case c.Op == commerce.SetStatus:

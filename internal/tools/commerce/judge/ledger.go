@@ -63,7 +63,7 @@ func (a *account) readLedger() {
 func (a *account) matchEntries() {
 	for _, l := range a.entries() {
 		w := a.byKey[l.Key]
-		if w == nil || l.Reference != w.Reference || !a.matchOwn(l, w) && !a.matchLeg(l, w) {
+		if w == nil || !a.match(l, w) {
 			a.violate(TrueLedger, "nobody asked for %s", l)
 			continue
 		}
@@ -74,6 +74,13 @@ func (a *account) matchEntries() {
 			a.violate(OneResult, "%s has the result %+v, but the entry %v", w, w.result, w.line)
 		}
 	}
+}
+
+func (a *account) match(l *line, w *write) bool {
+	if w.Op == commerce.Pay {
+		return a.matchPaymentLeg(l, w)
+	}
+	return l.Leg == 0 && l.Reference == w.Reference && (a.matchOwn(l, w) || a.matchLeg(l, w.legs))
 }
 
 // matchOwn takes an entry that a write makes in its own account.
@@ -95,7 +102,7 @@ func (a *account) matchOwn(l *line, w *write) bool {
 	}
 	w.line = l
 	l.at.notAfter(w.at.until)
-	return w.Op != commerce.Transfer || a.matchLeg(l, w)
+	return w.Op != commerce.Transfer || a.matchLeg(l, w.legs)
 }
 
 // versions returns the lowest and the highest version that the account can have had at a moment.

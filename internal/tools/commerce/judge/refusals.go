@@ -13,6 +13,7 @@ var refusals = map[client.Code]int{
 	client.ErrAccountNotFound:    http.StatusNotFound,
 	client.ErrKeyNotFound:        http.StatusNotFound,
 	client.ErrTransferNotFound:   http.StatusNotFound,
+	client.ErrPaymentNotFound:    http.StatusNotFound,
 	client.ErrHoldNotFound:       http.StatusNotFound,
 	client.ErrEntryNotFound:      http.StatusNotFound,
 	client.ErrCurrencyMismatch:   http.StatusConflict,
@@ -65,6 +66,8 @@ func (a *account) fair(r *commerce.Request, code client.Code, at moment) bool {
 		return r.Op == commerce.LookUp && (w == nil || !w.moment().before(at))
 	case client.ErrTransferNotFound:
 		return r.Op == commerce.ReadTransfer && (w == nil || !w.applied() || !w.moment().before(at))
+	case client.ErrPaymentNotFound:
+		return r.Op == commerce.ReadPayment && (w == nil || !w.applied() || !w.moment().before(at))
 	case client.ErrAccountNotFound:
 		return true // It has dated the account's opening.
 	case client.ErrCurrencyMismatch:
@@ -96,7 +99,7 @@ func (a *account) hasCause(r *commerce.Request, code client.Code, at moment) boo
 	case client.ErrHoldNotOpen:
 		return h != nil && !at.before(h.ended)
 	case client.ErrOverCapture:
-		return h != nil && r.Amount > h.Amount
+		return h != nil && r.Total() > h.Amount
 	case client.ErrHoldLimit:
 		return r.Op == commerce.PlaceHold && holds >= maxOpenHolds
 	case client.ErrEntryNotFound:
@@ -106,7 +109,7 @@ func (a *account) hasCause(r *commerce.Request, code client.Code, at moment) boo
 	case client.ErrOverRefund:
 		return credit != nil && a.atSomeVersion(at, func(version int) bool { return a.refunded(credit, version)+r.Amount > credit.Amount })
 	case client.ErrInsufficientFunds:
-		return r.Op != commerce.Deposit && r.Hold == "" && a.atSomeVersion(at, func(version int) bool { return a.balance(version)-held < r.Amount })
+		return r.Op != commerce.Deposit && r.Hold == "" && a.atSomeVersion(at, func(version int) bool { return a.balance(version)-held < r.Total() })
 	case client.ErrAccountNotEmpty:
 		return r.Status == client.AccountClosed && (a.busy(at, span.mayCover) || a.atSomeVersion(at, func(version int) bool { return a.balance(version) > 0 }))
 	}

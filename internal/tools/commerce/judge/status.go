@@ -52,7 +52,7 @@ func (a *account) checkStatus() {
 		}
 	}
 	for _, l := range a.entries() {
-		if a.closedBefore(l.at) || l.Kind == client.KindTransferIn && !a.mayBe(l.at, client.AccountOpen) {
+		if a.closedBefore(l.at) || l.Kind == client.KindTransferIn && !a.mayBe(a.judgedAt(l), client.AccountOpen) {
 			a.violate(StatusObeyed, "%s was made while the account was frozen or closed", l)
 		}
 	}
@@ -69,8 +69,9 @@ func (a *account) checkStatus() {
 	}
 }
 
-// busy reports whether an open hold, or a pending transfer or fee, covers a moment.
+// busy reports whether an open hold, a pending transfer or fee, or a promise covers a moment.
 func (a *account) busy(m moment, covers func(span, moment) bool) bool {
 	return slices.ContainsFunc(a.holds, func(h *hold) bool { return covers(h.span, m) }) ||
-		slices.ContainsFunc(a.sent, func(g *leg) bool { return covers(g.span, m) })
+		slices.ContainsFunc(a.sent, func(g *leg) bool { return covers(g.span, m) }) ||
+		slices.ContainsFunc(a.promises, func(s span) bool { return covers(s, m) })
 }

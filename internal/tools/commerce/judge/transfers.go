@@ -5,7 +5,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
 )
 
-// leg is money on its way between two accounts: a transfer, or its fee.
+// leg is money on its way between two accounts: a transfer, its fee, or a payment's leg.
 type leg struct {
 	from, to *account
 	amount   int64
@@ -16,17 +16,23 @@ type leg struct {
 	span
 }
 
-// addLegs gives a transfer the legs that it may come to have.
+// addLegs gives a transfer or a payment the legs that it may come to have.
 func (m *market) addLegs(w *write) {
-	w.legs = []*leg{{from: m.byID[w.Account], to: m.byID[w.To], amount: w.Amount}}
+	asked := w.AllLegs()
+	if w.Op == commerce.Transfer {
+		asked = []client.Leg{{To: w.To, Amount: w.Amount}}
+	}
+	for _, l := range asked {
+		w.legs = append(w.legs, &leg{from: m.byID[w.Account], to: m.byID[l.To], amount: l.Amount})
+	}
 	if w.Fee.Amount > 0 {
 		w.legs = append(w.legs, &leg{from: m.byID[w.To], to: m.byID[w.Fee.To], amount: w.Fee.Amount, isFee: true})
 	}
 }
 
-// matchLeg takes an entry that is one end of a write's leg.
-func (a *account) matchLeg(l *line, w *write) bool {
-	for _, g := range w.legs {
+// matchLeg takes an entry that is one end of one of the legs.
+func (a *account) matchLeg(l *line, legs []*leg) bool {
+	for _, g := range legs {
 		var end **line
 		switch sender := a == g.from && l.Counterparty == g.to.id; {
 		case sender && l.Kind == client.KindTransferOut && l.Amount == -g.amount:
@@ -144,10 +150,9 @@ func (a *account) checkFee(credit *line, fee *leg) {
 	}
 }
 
-// checkReturn demands that the reason held while the money was on its way.
-func (a *account) checkReturn(g *leg) {
-	onItsWay, isTrue := between(g.debit.at.from, g.returned.at.until), false
-	switch g.returned.Reason {
+// mayRefuse reports whether the payee can have had a reason to, at some time while the leg was on its way.
+func (g *leg) mayRefuse(reason client.Code, onItsWay moment) (isTrue bool) {
+	switch reason {
 	case client.ErrAccountNotFound:
 		lowest, _ := g.to.versions(onItsWay)
 		isTrue = lowest == absent
@@ -158,7 +163,12 @@ func (a *account) checkReturn(g *leg) {
 	case client.ErrCurrencyMismatch:
 		isTrue = g.to.ledger != nil && g.from.currency != g.to.currency
 	}
-	if !isTrue {
+	return isTrue
+}
+
+// checkReturn demands that the reason held while the money was on its way.
+func (a *account) checkReturn(g *leg) {
+	if onItsWay := between(g.debit.at.from, g.returned.at.until); !g.mayRefuse(g.returned.Reason, onItsWay) {
 		a.violate(ArrivesOnce, "the reason of %s did not hold %s", g.returned, onItsWay)
 	}
 	a.Counts["returned "+string(g.returned.Reason)]++
