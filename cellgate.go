@@ -42,6 +42,8 @@ type App struct {
 	// Tables describes the state for people and other systems. `cell lost` lists the
 	// rows of the first one, which should have a row for each write.
 	Tables []Table
+	// Reports are further tables for `export`, whose rows are worked out from many keys.
+	Reports []Report
 	// Audit lets `verify` check the application's own rules, beside comparing copies.
 	Audit *Audit
 

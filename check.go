@@ -51,6 +51,9 @@ func (a App) Check() error {
 		require(t.Name != "" && len(t.Columns) > 0 && t.Row != nil, "table %q needs a Name, Columns and Row", t.Name)
 		require(!t.InFlight || t.Prefix != "", "table %q is InFlight, and so needs a Prefix", t.Name)
 	}
+	for _, r := range a.Reports {
+		require(r.Name != "" && len(r.Columns) > 0 && r.Tables != "" && r.New != nil, "report %q needs a Name, Columns, Tables and New", r.Name)
+	}
 	if e := a.Schema.Events; e != nil {
 		used := e.Tables + a.Schema.AppendOnly + a.Schema.Numbered
 		require(len(a.Tables) > 0 && e.Tables != "" && a.Tables[0].NewestFirst == e.NewestFirst, "Events needs Tables, and the NewestFirst of the application's first table")

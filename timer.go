@@ -59,6 +59,8 @@ func Overdue(state interface {
 type Timer struct {
 	Due  time.Duration
 	Name []byte
+	// Unset, in Unfired, has Fire called though no such timer is set. That is for work which waits until a query needs it.
+	Unset bool
 }
 
 // Unfired is the error by which QueryAt, or an Execute that has changed nothing, has due timers fired ahead of their turn. It is

@@ -28,6 +28,7 @@ const (
 	ErrAccountNotFound    Code = "account_not_found"
 	ErrTransferNotFound   Code = "transfer_not_found"
 	ErrPaymentNotFound    Code = "payment_not_found"
+	ErrNotIndexed         Code = "not_indexed"
 	ErrNotAgreed          Code = "not_agreed"
 	ErrKeyNotFound        Code = "key_not_found"
 	ErrTooLarge           Code = "too_large"

@@ -70,6 +70,8 @@ type Page struct {
 	Limit int
 	// Before, if not zero, selects the versions below it.
 	Before uint64
+	// Reference, if set, selects the entries that have it.
+	Reference string
 }
 
 // Entries reads one page of a ledger, newest first.
@@ -77,6 +79,9 @@ func (c *Client) Entries(ctx context.Context, id string, page Page) ([]Entry, er
 	query := url.Values{}
 	if page.Before != 0 {
 		query.Set("before", strconv.FormatUint(page.Before, 10))
+	}
+	if page.Reference != "" {
+		query.Set("reference", page.Reference)
 	}
 	return c.page(ctx, id, page.Limit, query)
 }

@@ -76,6 +76,7 @@ paths:
         - $ref: "#/components/parameters/Timeout"
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 20}}
         - {name: after, in: query, description: "Only versions above this one, oldest first.", schema: {type: integer, format: int64, minimum: 0}}
+        - {name: reference, in: query, description: "Only entries with this reference. It gets 503 not_indexed while the account's entries from before the upgrade are being indexed.", schema: {$ref: "#/components/schemas/Name"}}
         - {name: before, in: query, description: Only versions below this one., schema: {type: integer, format: int64, minimum: 0}}
       responses:
         "200":
@@ -1283,5 +1284,6 @@ components:
             - quarantined
             - cell_unavailable
             - history_unavailable
+            - not_indexed
             - not_ready
             - outcome_unknown

@@ -53,6 +53,7 @@ func (a *auditor) readAll(state kv.Reader) (Totals, error) {
 	a.readDays()
 	a.readDoubts()
 	a.readPolls()
+	a.readBackfills()
 	a.readHistory()
 	a.finish()
 	a.shortenLists()
@@ -80,6 +81,7 @@ func (a *auditor) readAccountsAndKeys() {
 func (a *auditor) readHistory() {
 	a.tables.ScanTable(tableHoldEnd, a.holdEnd)
 	a.readPayments()
+	a.readReferences()
 	a.readLedgers()
 }
 
@@ -109,7 +111,7 @@ type auditor struct {
 	// awaited has the entry that follows each of those, until it is read. It must not lie before a checkpoint.
 	awaited map[match]bool
 	// Each of these compares two tables that should tell of the same things.
-	keys, returns, refunds, holds, captures, timers, runs, payments, moves match
+	keys, returns, refunds, holds, captures, timers, runs, references, payments, moves match
 }
 
 // match compares two sets of any size. It rises with a hash of each member of
@@ -256,6 +258,7 @@ func (a *auditor) finish() {
 		{a.captures, "the captured holds do not match the ledgers"},
 		{a.payments, "the payments to several payees do not match the ledgers"},
 		{a.moves, "the two sides of moves do not match"},
+		{a.references, "the index of references does not match the ledgers"},
 		{a.timers, "the timers do not match the open holds"},
 	} {
 		if pair.match != 0 {

@@ -185,6 +185,7 @@ func (g *ledgerAudit) noteRefund(l *line) bool {
 func (g *ledgerAudit) count(l *line) {
 	sums, other := slot(g.Currencies, g.next.currency), cellOf(g.regions, l.Counterparty)
 	sums.Entries++
+	g.countReference(l)
 	switch l.Kind {
 	case KindOpening, KindDeposit:
 		sums.In.note(l.Amount)

@@ -26,7 +26,7 @@ type Checkpoint struct {
 }
 
 func (a *auditor) lastingMatches() []*match {
-	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs, &a.payments, &a.moves}
+	return []*match{&a.keys, &a.returns, &a.refunds, &a.holds, &a.captures, &a.runs, &a.payments, &a.references, &a.moves}
 }
 
 // NextCheckpoint is like AuditSince, and returns what that needs to go on after these rows. It returns nil if it

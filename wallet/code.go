@@ -51,6 +51,8 @@ const (
 	// ToAmountMissing refuses a move between currencies, and ToAmountSurplus one within a currency.
 	ToAmountMissing
 	ToAmountSurplus
+	// NotIndexed refuses a search until the ledger's entries from before cellgate.V2 are indexed.
+	NotIndexed
 )
 
 // String gives the code's name in the HTTP API.
@@ -60,7 +62,7 @@ func (c Code) String() string {
 		"hold_not_found", "entry_not_found", "currency_mismatch", "account_frozen", "account_closed", "account_not_empty",
 		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable", "quarantined",
 		"payment_not_found", "not_agreed",
-		"limit_exceeded", "too_many_entries", "pocket_limit", "invalid_request", "invalid_request")
+		"limit_exceeded", "too_many_entries", "pocket_limit", "invalid_request", "invalid_request", "not_indexed")
 }
 
 // Declined reports whether a write was turned down, and that recorded under its key.

@@ -47,10 +47,11 @@ const (
 	OpPockets                      // Account
 )
 
-// The operations on a Payment.
+// The operations on a Payment, and the search by reference.
 const (
 	OpPayment       Op = iota + 30 // Account, Key, Payment, Amount (its Total), [IfVersion, Reference, Hold, Wait]
 	OpPaymentStatus                // Account, Key, [Wait]
+	OpSearch                       // as OpEntries, and Reference
 )
 
 // Writes reports whether the operation goes through the log.
@@ -271,6 +272,9 @@ func (c *Command) code(k *codec.Coder) {
 	case OpArrival:
 		codec.Bool(k, &c.Wait)
 		c.Watch.code(k)
+	case OpSearch:
+		codec.String(k, &c.Reference)
+		fallthrough
 	case OpEntries:
 		codec.Int(k, &c.Limit)
 		codec.Uint(k, &c.Before)

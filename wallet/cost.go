@@ -5,6 +5,8 @@ const (
 	entriesPerRead = 4
 	// statementReads is for two searches by halves, of a ledger with a thousand entries.
 	statementReads = 20
+	// searchReads is for a scan, which seeks in each segment.
+	searchReads = 100
 	// legReads is less than a transfer's, since legs share a request, a key and a log entry.
 	legReads = 2
 )
@@ -14,6 +16,8 @@ func (c *Command) Cost() uint32 {
 	switch {
 	case c.Op == OpEntries:
 		return 1 + uint32(c.Limit)/entriesPerRead
+	case c.Op == OpSearch:
+		return searchReads + uint32(c.Limit)
 	case c.Op == OpImport:
 		return 1 + uint32(len(c.Accounts))
 	case c.Op == OpPayment:

@@ -33,7 +33,7 @@ func (c *credits) save(t *tables) {
 	}
 	t.putAccount(c.id, &c.account)
 	for i := range c.lines {
-		t.Put(ledgerKey(t.Key, c.id, c.lines[i].Version), c.lines[i].code)
+		t.putLine(c.id, &c.lines[i])
 	}
 	clear(c.lines)
 	c.lines = c.lines[:0]

@@ -5,6 +5,8 @@ func (c *Command) Feature() string {
 	switch {
 	case c.Op == OpPayment || c.Op == OpPaymentStatus:
 		return "a payment to several payees"
+	case c.Op == OpSearch:
+		return "a search by reference"
 	case c.Op == OpSetPolicy:
 		return "a policy"
 	case c.Op == OpAdjust:

@@ -1,8 +1,11 @@
 package wallet
 
 import (
+	"errors"
 	"maps"
 	"testing"
+
+	"github.com/ferrowise/cellgate"
 )
 
 // busyPair returns two cells with a message on its way from a to b.
@@ -30,7 +33,7 @@ func sampleCommands(ann string) []Command {
 		with(transfer(ann, "all", "bob", 2), Terms{Reference: "order", Hold: "h", Override: true, Fee: Fee{"cy", 1}, RefundOf: 1}), release(ann, "h"), setStatus(ann, "s", StatusFrozen),
 		{Op: OpStatement, Account: ann, From: 1, Until: 2}, {Op: OpEntries, Account: ann, Limit: 5, After: new(uint64(1))},
 		{Op: OpOpen, Account: ann, Currency: "KES"}, {Op: OpNameCurrency, Currency: "KES"}, {Op: OpCurrency},
-		payOut(ann, "p", ModeAll, leg("bob", 1), leg("cy", 2)), payOut(ann, "e", ModeEach, leg("bob", 1)), {Op: OpPaymentStatus, Account: ann, Key: "p"},
+		payOut(ann, "p", ModeAll, leg("bob", 1), leg("cy", 2)), payOut(ann, "e", ModeEach, leg("bob", 1)), {Op: OpPaymentStatus, Account: ann, Key: "p"}, searchFor(ann, "order", 5),
 		{Op: OpOpen, Account: ann, Pocket: "p"}, {Op: OpPockets, Account: ann}, {Op: OpMove, Account: ann, Key: "m", ToPocket: "p", Amount: 1},
 		{Op: OpSetPolicy, Account: ann, Key: "p", Policy: PolicyChange{Policy{5, 5, true}, true, true}},
 		with(withdraw(ann, "f", 9999), Terms{Force: true}), {Op: OpAdjust, Account: ann, Key: "a", Amount: 2, Terms: Terms{Hold: "h"}},
@@ -46,6 +49,9 @@ func FuzzCommand(f *testing.F) {
 		h := a.fork(t)
 		var c Command
 		if result, err := h.Query(h.applied, command); len(result) > 0 || err != nil || c.Decode(command) != nil || !c.Wait {
+			if _, stands := errors.AsType[cellgate.Unfired](err); stands {
+				err = nil
+			}
 			h.result(result, err)
 		}
 		if h.result(h.Execute(h.end, h.stamp(), command)).Code == Invalid {

@@ -267,7 +267,10 @@ func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte
 	t := &m.tables
 	t.Writing(tx)
 	id, key := splitTimerName(name)
-	if key == sweepKey {
+	if key == backfillKey {
+		t.backfill(id, at)
+		return t.Err()
+	} else if key == sweepKey {
 		t.sweep(id, at)
 		return t.Err()
 	}

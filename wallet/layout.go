@@ -27,6 +27,7 @@ const (
 	tableRejectedThrough table = 'j' // a payer's cell, a lane -> an id above which none of its watched messages has been rejected
 	tablePoll            table = 'W' // id, 0, a payment's key -> poll
 	tablePromise         table = 'V' // id, 0, a payer's id, 0, a leg's key, 0, its amount -> promise
+	tableBackfill        table = 'I' // id -> backfill
 	tableProgress        table = '{' // Cellgate's, for events
 	tableLink            table = 'b' // This and the rest are the outbox's.
 	tableCursor          table = 'c'
@@ -38,24 +39,25 @@ const (
 
 // The append-only tables. An account id holds no control character, so a zero byte ends it. A caller's key is as cellgate.StoredKey gives it.
 const (
-	tableImport   table = 'i' // the nonce of an OpImport             -> how many accounts it opened
-	tableKey      table = 'k' // id, 0, idempotency key               -> outcome
-	tableLedger   table = 'l' // id, 0, inverted version              -> line
-	tableNonce    table = 'n' // id                                   -> the nonce of the OpOpen that made it
-	tableReturn   table = 't' // id, 0, a debit's version             -> the Code for why it came back
-	tableRefunded table = 'u' // id, 0, a credit's version, 1, 2, ... -> how much of it is now refunded
-	tableHoldEnd  table = 'x' // id, 0, a hold's key                  -> holdEnd
-	tableOrder    table = 'L' // id, 0, a payment's key               -> order
-	tableDecision table = 'O' // id, 0, a payment's key               -> decision
-	tablePaid     table = 'K' // as in tablePromise, once it is paid  -> 1
-	tableEvents   table = 'z' // Cellgate's index of events
-	tableEarlier  table = 'e' // This and the next are the outbox's.
-	tableRejected table = 'r' // Its values are rejections.
+	tableImport    table = 'i' // the nonce of an OpImport             -> how many accounts it opened
+	tableKey       table = 'k' // id, 0, idempotency key               -> outcome
+	tableLedger    table = 'l' // id, 0, inverted version              -> line
+	tableNonce     table = 'n' // id                                   -> the nonce of the OpOpen that made it
+	tableReturn    table = 't' // id, 0, a debit's version             -> the Code for why it came back
+	tableRefunded  table = 'u' // id, 0, a credit's version, 1, 2, ... -> how much of it is now refunded
+	tableHoldEnd   table = 'x' // id, 0, a hold's key                  -> holdEnd
+	tableOrder     table = 'L' // id, 0, a payment's key               -> order
+	tableDecision  table = 'O' // id, 0, a payment's key               -> decision
+	tablePaid      table = 'K' // as in tablePromise, once it is paid  -> 1
+	tableReference table = 'R' // id, 0, reference, 0, inverted version -> 1 or 2
+	tableEvents    table = 'z' // Cellgate's index of events
+	tableEarlier   table = 'e' // This and the next are the outbox's.
+	tableRejected  table = 'r' // Its values are rejections.
 )
 
 // Schema lists the append-only tables.
 var Schema = kv.Schema{
-	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected, tableOrder, tableDecision, tablePaid}),
+	AppendOnly: string([]table{tableImport, tableKey, tableNonce, tableReturn, tableRefunded, tableHoldEnd, tableEarlier, tableRejected, tableOrder, tableDecision, tablePaid, tableReference}),
 	Numbered:   string(tableLedger),
 	Counters:   versions{},
 	Events: &kv.Events{
@@ -135,6 +137,11 @@ func promiseKey(buf []byte, t table, m *message) []byte {
 // No entry has version 0, so that key ends an account's ledger.
 func ledgerKey(buf []byte, id string, version uint64) []byte {
 	return record.Descending.Append(rowsKey(buf, tableLedger, id), version)
+}
+
+// referenceKey sorts as ledgerKey does.
+func referenceKey(buf []byte, id, reference string, version uint64) []byte {
+	return record.Descending.Append(append(append(rowsKey(buf, tableReference, id), reference...), 0), version)
 }
 
 func returnKey(buf []byte, id string, debit uint64) []byte {

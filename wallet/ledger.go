@@ -19,6 +19,8 @@ type line struct {
 	currency string
 	// debit is the version of the entry that a return undoes. It is zero if that debit's outcome has the flag instead.
 	debit uint64
+	// indexed is not stored. It says that a new line is to get a row of tableReference.
+	indexed bool
 }
 
 func (l *line) code(k *codec.Coder) {
@@ -63,7 +65,7 @@ func (t *tables) scannedLine(key, value []byte) (l line) {
 func (t *tables) post(id string, a *account, l *line, at cellgate.Stamp) {
 	a.enter(l, at)
 	t.putAccount(id, a)
-	t.Put(ledgerKey(t.Key, id, l.Version), l.code)
+	t.putLine(id, l)
 	if a.policy.Limited && l.spends() {
 		t.count(id, at, l.Entry)
 	}
@@ -75,6 +77,7 @@ func (a *account) enter(l *line, at cellgate.Stamp) {
 	a.mayOwe = a.mayOwe || l.Force
 	a.date(at)
 	l.Balance, l.Version, l.UnixMicro, l.currency = a.balance, a.version, a.unixMicro, a.currency
+	l.indexed = l.Reference != "" && at.Version >= cellgate.V2
 }
 
 // entries reads a page of a ledger.

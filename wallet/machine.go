@@ -141,10 +141,16 @@ func (m *Machine) QueryAt(state kv.Reader, age time.Duration, query []byte) ([]b
 		*r = t.keyStatus(c)
 	default:
 		a, exists := t.account(c.Account)
-		if c.Op != OpEntries && c.Op != OpStatement { // A ledger shows no holds.
+		if c.Op == OpSearch {
+			overdue = t.unindexed(c.Account, &a)
+		} else if c.Op != OpEntries && c.Op != OpStatement { // A ledger shows no holds.
 			overdue = t.overdue(c.Account, &a)
 		}
-		*r = m.readAccount(state, age, c, &a, exists)
+		if c.Op == OpSearch && overdue != nil {
+			r.Code = NotIndexed
+		} else {
+			*r = m.readAccount(state, age, c, &a, exists)
+		}
 	}
 	if pending && c.Wait {
 		return nil, t.Err()
@@ -164,6 +170,8 @@ func (m *Machine) readAccount(state kv.Reader, age time.Duration, c *Command, a 
 		return Result{Code: AccountNotFound}
 	case c.Op == OpEntries:
 		return m.entries(state, c, a)
+	case c.Op == OpSearch:
+		return t.search(state, c, a)
 	case c.Op == OpStatement:
 		return Result{Statement: t.statement(c.Account, a, c.From, c.Until)}
 	case c.Op == OpHoldStatus:

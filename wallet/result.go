@@ -122,7 +122,7 @@ type Result struct {
 	RecordedOp Op
 	// Entry answers OpDeposit, OpWithdraw, OpTransfer and OpMove.
 	Entry Entry
-	// Entries answers OpEntries.
+	// Entries answers OpEntries and OpSearch.
 	Entries []Entry
 	// page, if it is set, has them already encoded.
 	page [][]byte
@@ -209,7 +209,7 @@ func (r *Result) codeAnswer(k *codec.Coder, op Op) {
 		} else if r.Recorded == OK {
 			r.codeRecorded(k)
 		}
-	case OpEntries:
+	case OpEntries, OpSearch:
 		if r.page != nil {
 			for item := range codec.Items(k, &r.page, MaxPage) {
 				codec.Rest(k, item)

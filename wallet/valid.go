@@ -142,6 +142,8 @@ func (c *Command) validateArguments() error {
 		return cmp.Or(c.validateNonce(), field("currency", optional(c.Currency, CheckCurrency)))
 	case OpEntries:
 		return field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit))
+	case OpSearch:
+		return cmp.Or(field("limit", unless(c.Limit >= 1 && c.Limit <= MaxPage, errLimit)), field("reference", CheckName(c.Reference)))
 	case OpStatement:
 		return field("until", unless(c.From <= c.Until, errPeriod))
 	case OpTransferStatus, OpKeyStatus, OpCancel, OpRelease, OpHoldStatus, OpPaymentStatus:

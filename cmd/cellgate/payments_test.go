@@ -45,13 +45,14 @@ func TestThePaymentRecipesWorkAndOutliveARestore(t *testing.T) {
 		`"status":"open","seconds_left":604800`, `"balance":3200.*} completed$`, `"captured":1800,"status":"captured"`,
 		`"reference":"order 7".*} completed$`, `"balance":2170.*"refund_of":2,"caller":"wallet"} completed$`,
 		`^{"key":"cart-9","status":"completed",.*} completed$`, `"wages-1","status":"completed"`, `"status":"completed"},.*"status":"returned","reason":"account_not_found"}\]`,
+		`^{"entries":\[{"version":2,"kind":"transfer_in","amount":10,[^{]*"key":"cart-9"[^{]*"leg":2,[^{]*$`,
 		`^{"entries":\[{"version":1,.*"version":4,"kind":"transfer_in","amount":600`,
 		`"status":"frozen"`, `"amount":-2800.*"override":true`, `"status":"closed"`)
 	script(t, l, prelude+`call POST shop/holds week '{"amount":70,"seconds":604800}'; call POST shop/holds brief '{"amount":100,"seconds":8}'`, `"open"`, `"open"`)
 	o.types("backup stop", 0, "")
 	noError(t, l.Down())
 
-	for table, row := range map[string]string{"accounts-full": `"ann",0,8,"KES","closed",0,0`, "activity": `"ann",0,"hold_captured",0,0,"auth-1"`} {
+	for table, row := range map[string]string{"totals": `"KES",2200,170,0,2200`, "accounts-full": `"ann",0,8,"KES","closed",0,0`, "activity": `"ann",0,"hold_captured",0,0,"auth-1"`} {
 		out, err := exec.CommandContext(t.Context(), labtest.Binary(t), "export", table, "--from", archive).CombinedOutput()
 		if err != nil || !strings.Contains(string(out), row) {
 			t.Errorf("%s lacks %s: %v\n%s", table, row, err, out)

@@ -25,6 +25,7 @@ type exportRun struct {
 	format, into string
 	keyFile      string
 	table        cellgate.Table
+	report       *cellgate.Report
 	// cursor is the value of --follow. If that was given none, it is the argument at cursorAt, which is otherwise -1.
 	cursor   string
 	cursorAt int
@@ -37,6 +38,9 @@ func exportCommand(app cellgate.App) *cobra.Command {
 	r := &exportRun{app: app, cursorAt: -1}
 	for _, table := range app.Tables {
 		r.names = append(r.names, table.Name)
+	}
+	for _, report := range app.Reports {
+		r.names = append(r.names, report.Name)
 	}
 	cmd := &cobra.Command{
 		Use:   "export " + strings.Join(r.names, "|") + " --from URL",
@@ -97,8 +101,13 @@ func (r *exportRun) parse(cmd *cobra.Command, args []string) error {
 		return Usage(errors.New("--into takes the name of a folder, and needs --follow"))
 	case follows && (r.cursor == "" && r.into == "" || flags.Changed("at")):
 		return Usage(errors.New("--follow needs --into FOLDER, or the name of a file for its place, and cannot go with --at"))
+	case i < len(r.app.Tables):
+		r.table = r.app.Tables[i]
+	case follows:
+		return Usage(fmt.Errorf("%s sums up one cut, and cannot go with --follow", r.names[i]))
+	default:
+		r.report = &r.app.Reports[i-len(r.app.Tables)]
 	}
-	r.table = r.app.Tables[i]
 	return nil
 }
 
@@ -124,7 +133,9 @@ func (r *exportRun) run(cmd *cobra.Command) error {
 		return export.Follow(cmd.Context(), r.cursor)
 	}
 	m, err := a.Newest(cmd.Context(), at)
-	if err == nil {
+	if err == nil && r.report != nil {
+		err = export.Report(cmd.Context(), m, *r.report, r.app.Schema)
+	} else if err == nil {
 		err = export.At(cmd.Context(), m)
 	}
 	if err == nil {

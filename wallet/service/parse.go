@@ -96,7 +96,7 @@ func parse(op wallet.Op, inPocket bool, r cellgate.Request) cellgate.Command {
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Tenant)+len(cmd.Caller)+len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
 	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
-	command.AtStandby, command.Scope, command.Feature = op.AtStandby(), furtherScopes(cmd), cmd.Feature()
+	command.AtStandby, command.Scope, command.Feature = cmd.Op.AtStandby(), furtherScopes(cmd), cmd.Feature()
 	if op == wallet.OpTransfer {
 		command.Payee = cmd.To
 	}
@@ -179,6 +179,9 @@ func page(r cellgate.Request, cmd *wallet.Command) {
 	}
 	if after, ok := r.QueryNumber("after"); ok {
 		cmd.After = new(after)
+	}
+	if reference, ok := r.Query("reference"); ok {
+		cmd.Op, cmd.Reference = wallet.OpSearch, string(reference)
 	}
 }
 

@@ -35,6 +35,7 @@ var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.ToAmountMissing:    cellgate.Invalid("to_amount is required, since the two currencies differ"),
 	wallet.ToAmountSurplus:    cellgate.Invalid("to_amount is only for a move between two currencies"),
 	wallet.Settling:           problem(503, wallet.Settling, "the account's cell has yet to hear how its last transfers ended, and the request was not applied"),
+	wallet.NotIndexed:         problem(503, wallet.NotIndexed, "the account's entries from before the upgrade are being indexed; ask again"),
 	wallet.Overloaded:         cellgate.Overloaded,
 }
 

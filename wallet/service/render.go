@@ -127,7 +127,7 @@ func renderResult(b jsonText, command []byte, r *wallet.Result) jsonText {
 		return renderAccount(b, account, &r.Ledger, r.Op != wallet.OpSetStatus || r.SinceV2)
 	case wallet.OpPockets:
 		return list(b.raw(`{"pockets":`), r.Pockets, func(b jsonText, l *wallet.Ledger) jsonText { return renderAccount(b, account, l, true) }).raw("}")
-	case wallet.OpEntries:
+	case wallet.OpEntries, wallet.OpSearch:
 		return list(b.raw(`{"entries":`), r.Entries, renderEntry).raw("}")
 	case wallet.OpTransferStatus:
 		to, pocket := wallet.SplitLedger(r.Transfer.To)

@@ -63,6 +63,7 @@ var App = cellgate.Regional(cellgate.App{
 	Describe:      describeCommand,
 	CheckID:       wallet.CheckName,
 	Tables:        wallet.Tables,
+	Reports:       []cellgate.Report{wallet.TotalsReport},
 	Audit:         &cellgate.Audit{Summarize: summarize, Checkpoint: checkpoint, SummarizeSince: summarizeSince, Reconcile: reconcile},
 })
 
@@ -77,6 +78,9 @@ func describeCommand(body []byte) (operation, subject string) {
 	subject = "of " + strconv.Quote(c.Account)
 	if c.Key != "" {
 		subject += " with key " + strconv.Quote(c.Key)
+	}
+	if c.Op == wallet.OpSearch {
+		return "search", subject
 	}
 	return endpointNames[c.Op], subject
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -95,6 +96,21 @@ func (rs Regions) String() string {
 		parts = append(parts, fmt.Sprint(r.Name, "=", r.Cells))
 	}
 	return strings.Join(parts, ",")
+}
+
+// ParseRegions undoes String.
+func ParseRegions(text string) (Regions, error) {
+	var named []Region
+	left := Count
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ',' }) {
+		name, number, _ := strings.Cut(part, "=")
+		cells, err := strconv.Atoi(number)
+		if err != nil || cells < 1 || cells >= left {
+			return nil, fmt.Errorf("%q is not a list of regions", text)
+		}
+		named, left = append(named, Region{Name: name, Cells: cells}), left-cells
+	}
+	return NewRegions(named...), nil
 }
 
 // Locality says where a region's cells belong. An empty set stands for every site.

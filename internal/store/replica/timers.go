@@ -249,7 +249,7 @@ func (h *home) maybeRecordAge(clock timer.Clock) error {
 // fireInTurn has a search pass a timer that fails. That is sound only because all before it have been tried.
 // It reports whether the search is to wait for this one's cold rows instead.
 func (h *home) fireInTurn(s *search, t dueTimer) (waits bool, _ error) {
-	undone, missed, err := h.fire(t)
+	undone, missed, err := h.fire(t, false)
 	if !undone || missed && h.timers.patient(h.now) {
 		return missed, err
 	}
@@ -260,7 +260,7 @@ func (h *home) fireInTurn(s *search, t dueTimer) (waits bool, _ error) {
 	return false, nil
 }
 
-func (h *home) fire(t dueTimer) (undone, missed bool, _ error) {
+func (h *home) fire(t dueTimer, evenIfUnset bool) (undone, missed bool, _ error) {
 	if h.barred(quarantine.Timer, uint64(t.due), t.name) != nil {
 		return true, false, nil
 	}
@@ -269,7 +269,7 @@ func (h *home) fire(t dueTimer) (undone, missed bool, _ error) {
 	if err != nil {
 		return false, false, err
 	}
-	if set { // An earlier timer may have cancelled it.
+	if set || evenIfUnset { // An earlier timer may have cancelled it.
 		err = h.timers.machine.Fire(&h.tx, at, t.due, t.name)
 	}
 	if miss := h.undoIfMissed(err); miss != nil {

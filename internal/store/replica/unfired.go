@@ -53,7 +53,7 @@ func (h *home) fireOutOfTurn(timers cellgate.Unfired) {
 		if h.deposed() || !h.mayFire() || t.Due > h.age() {
 			continue
 		}
-		if _, _, err := h.fire(dueTimer{t.Due, t.Name}); err != nil {
+		if _, _, err := h.fire(dueTimer{t.Due, t.Name}, t.Unset); err != nil {
 			h.discard(timerError(err))
 		}
 		if h.turnTime() >= end {

@@ -37,6 +37,7 @@ const (
 	LookUp        Op = "look up"
 	ReadAccount   Op = "read account"
 	ReadEntries   Op = "read entries"
+	Search        Op = "search"
 	ReadStatement Op = "read statement"
 	ReadTransfer  Op = "read transfer"
 	ReadHold      Op = "read hold"
@@ -58,6 +59,7 @@ var routes = map[Op]struct{ method, path string }{
 	LookUp:        {http.MethodGet, "/keys/{key}"},
 	ReadAccount:   {http.MethodGet, ""},
 	ReadEntries:   {http.MethodGet, "/entries"},
+	Search:        {http.MethodGet, "/entries"},
 	ReadStatement: {http.MethodGet, "/statement"},
 	ReadTransfer:  {http.MethodGet, "/transfers/{key}"},
 	ReadHold:      {http.MethodGet, "/holds/{key}"},
@@ -86,6 +88,8 @@ type Request struct {
 	Limit int       `json:"limit,omitzero"`
 	From  time.Time `json:"from,omitzero"`
 	Until time.Time `json:"until,omitzero"`
+	// Sought is the reference of a search, which has a page too.
+	Sought string `json:"sought,omitzero"`
 }
 
 // Body is a request's JSON.
@@ -118,8 +122,11 @@ func (r *Request) Message() Message {
 	route := routes[r.Op]
 	m := Message{Method: route.method, Pattern: "/v1/accounts/{id}" + route.path, Header: http.Header{}}
 	switch r.Op {
-	case ReadEntries:
+	case ReadEntries, Search:
 		m.Query = url.Values{"after": {strconv.FormatUint(r.After, 10)}, "limit": {strconv.Itoa(r.Limit)}}
+		if r.Op == Search {
+			m.Query.Set("reference", r.Sought)
+		}
 	case ReadStatement:
 		m.Query = url.Values{"from": {r.From.Format(time.RFC3339Nano)}, "until": {r.Until.Format(time.RFC3339Nano)}}
 	}
@@ -172,7 +179,8 @@ func (a *Answer) Unknown() bool {
 
 // Failed reports whether the answer says nothing of the account, so that the request should be repeated.
 func (a *Answer) Failed() bool {
-	return a.Unknown() || a.Unsent || a.Code == client.ErrOverloaded || a.Code == client.ErrCellUnavailable || a.Code == client.ErrHistoryUnavailable
+	return a.Unknown() || a.Unsent || a.Code == client.ErrOverloaded || a.Code == client.ErrCellUnavailable || a.Code == client.ErrHistoryUnavailable ||
+		a.Code == client.ErrNotIndexed
 }
 
 // Call is one attempt at a request. Whatever the wallet did for it lies between its two times,

@@ -1,6 +1,7 @@
 package commerce
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -31,6 +32,7 @@ var kinds = []struct {
 	{2, (*Market).open},
 	{12, (*Market).readAccount},
 	{8, (*Market).readEntries},
+	{4, (*Market).search},
 	{4, (*Market).readStatement},
 	{9, (*Market).askAgain},
 	{2, (*Market).edit},
@@ -178,6 +180,17 @@ func (m *Market) readEntries(t *trader) Request {
 		return Request{Op: ReadEntries, Account: t.id, After: m.random.Uint64N(t.read + 1), Limit: int(m.upTo(5))}
 	}
 	return Request{Op: ReadEntries, Account: t.id, After: t.read, Limit: 20}
+}
+
+// search looks for a recent write's reference, at its payer or its payee, or else for the one that many legs share.
+func (m *Market) search(t *trader) Request {
+	r := Request{Op: Search, Account: t.id, Sought: sharedReference, After: pick(m, 0, m.random.Uint64N(t.Version+1)), Limit: int(m.upTo(5))}
+	if len(m.decided) > 0 {
+		if w := pick(m, last(m.decided, 10)...); w.Reference != "" {
+			r.Account, r.Sought, r.After = pick(m, w.Account, cmp.Or(w.To, w.Account)), w.Reference, 0
+		}
+	}
+	return r
 }
 
 // readStatement asks for a period, and then for the next. Their ends lie on entries' times, or just beside them.

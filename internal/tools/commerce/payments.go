@@ -2,6 +2,9 @@ package commerce
 
 import "github.com/ferrowise/cellgate/client"
 
+// sharedReference is that of many legs.
+const sharedReference = "share"
+
 // AllLegs returns a payment's legs, or nil.
 func (b *Body) AllLegs() []client.Leg {
 	if b.Legs == nil {
@@ -34,7 +37,7 @@ func (m *Market) pay(t *trader) Request {
 	}
 	var legs []client.Leg
 	for left := m.upTo(4); total > 0; left-- {
-		leg := client.Leg{To: m.payee(t, t.id), Amount: max(total/left, 1), Reference: pick(m, "", "", "", "share")}
+		leg := client.Leg{To: m.payee(t, t.id), Amount: max(total/left, 1), Reference: pick(m, "", "", "", sharedReference)}
 		legs, total = append(legs, leg), total-leg.Amount
 	}
 	if payee := m.trader(pick(m, legs...).To); m.chance(0.2) {

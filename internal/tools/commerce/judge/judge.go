@@ -122,7 +122,7 @@ func Market(record *commerce.Record, final *commerce.Inspection, options Options
 		(*account).readLedger, (*account).readResults, (*account).readViews, (*account).matchEntries,
 		(*account).dateEntries, (*account).dateSettlements, (*account).datePayments, (*account).dateStatuses, (*account).dateHolds, (*account).datePolls,
 		(*account).checkStatus, (*account).checkHeld, (*account).checkRefunds, (*account).checkArrivals,
-		(*account).checkPayments, (*account).checkStatements, (*account).checkRefusals,
+		(*account).checkPayments, (*account).checkSearches, (*account).checkStatements, (*account).checkRefusals,
 	} {
 		for _, a := range m.accounts {
 			step(a)

@@ -100,6 +100,23 @@ func (a *account) checkPage(c *commerce.Call, p page) (lowest, highest int, ok b
 	return lowest, highest, true
 }
 
+func (a *account) checkSearches() {
+	answered(a, func(c *commerce.Call, p page) {
+		want := func(newest int) (found []client.Entry) {
+			for _, l := range a.ledger[:newest+1] {
+				if l.Reference == c.Sought && l.Version > c.After && len(found) < c.Limit {
+					found = append(found, l.Entry)
+				}
+			}
+			return found
+		}
+		if !a.atSomeVersion(during(c), func(version int) bool { return slices.Equal(p.Entries, want(version)) }) {
+			a.violate(TrueLedger, "%s is not what the ledger has with that reference", describe(c))
+		}
+		a.Counts["entries found"] += len(p.Entries)
+	}, commerce.Search)
+}
+
 func (a *account) checkStatements() {
 	answered(a, func(c *commerce.Call, s client.Statement) {
 		want := func(newest int) client.Statement {
