@@ -7,13 +7,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// Only the leader writes manifests, so one that alone cannot use the archive must hand its lead on. While no cut
-// comes, every member tries the place, so that the election can prefer one that finds the archive there.
+// Only the keeper writes manifests, so one that alone cannot use the archive must be replaced. While no cut
+// comes, every member tries the place, so that the leader can name one that finds the archive there.
 
 const (
 	// A member tries the place once no cut has come for tryAfter, and is shut out if that has not worked for shutOutAfter.
 	tryAfter, shutOutAfter = 2 * cutEvery, 6 * cutEvery
-	// Only a leader writes, and reads the log. So one that failed at that is not tried again for refusalLife.
+	// Only a keeper writes, and reads the log. So one that failed at that is not tried again for refusalLife.
 	refusalLife = 10 * time.Minute
 )
 
@@ -21,7 +21,7 @@ const (
 type access struct {
 	// workedAt is when it last had no cause for doubt.
 	workedAt time.Time
-	// refusedAt is when its last write failed, and failedAt its last round of work as leader. Each is zero if that worked.
+	// refusedAt is when its last write failed, and failedAt its last round of work as keeper. Each is zero if that worked.
 	refusedAt, failedAt time.Time
 }
 
@@ -29,11 +29,13 @@ type access struct {
 func (c *Coordinator) ShutOut() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.progress != nil && time.Since(c.progress.access.workedAt) > shutOutAfter
+	return c.progress != nil && c.progress.shutOut()
 }
 
-// awaitsLeader reports whether no cut comes, though most stores can upload.
-func (p *progress) awaitsLeader() bool {
+func (p *progress) shutOut() bool { return time.Since(p.access.workedAt) > shutOutAfter }
+
+// awaitsKeeper reports whether no cut comes, though most stores can upload.
+func (p *progress) awaitsKeeper() bool {
 	majority := 0
 	for store, f := range p.failures {
 		switch {
@@ -47,16 +49,16 @@ func (p *progress) awaitsLeader() bool {
 	return majority > 0 && time.Since(p.newsAt) > tryAfter
 }
 
-// seemsToWork reports whether a member has no cause to doubt its way to the archive. Another leader's cut says nothing of
-// one that has failed. A storage that throttles does answer, and a new leader would only add to its load by reading all again.
-func (p *progress) seemsToWork(leading bool) bool {
-	if p.failedAsLeader() {
-		return leading && !p.awaitsLeader()
+// seemsToWork reports whether a member has no cause to doubt its way to the archive. Another keeper's cut says nothing of
+// one that has failed. A storage that throttles does answer, and a new keeper would only add to its load by reading all again.
+func (p *progress) seemsToWork(keeps bool) bool {
+	if p.failedAsKeeper() {
+		return keeps && !p.awaitsKeeper()
 	}
-	return !p.awaitsLeader() || p.throttled()
+	return !p.awaitsKeeper() || p.throttled()
 }
 
-func (p *progress) failedAsLeader() bool {
+func (p *progress) failedAsKeeper() bool {
 	return min(time.Since(p.access.refusedAt), time.Since(p.access.failedAt)) < refusalLife
 }
 
@@ -65,7 +67,7 @@ func (c *Coordinator) tryAccess(ctx context.Context) {
 	for clock.Sleep(ctx, cutEvery) {
 		c.mu.Lock()
 		p := c.progress
-		due := p != nil && p.awaitsLeader() && !p.failedAsLeader()
+		due := p != nil && p.awaitsKeeper() && !p.failedAsKeeper()
 		c.mu.Unlock()
 		if !due {
 			continue
@@ -81,7 +83,7 @@ func (c *Coordinator) tryAccess(ctx context.Context) {
 	}
 }
 
-// noteWrite takes the outcome of a leader's write, and returns it.
+// noteWrite takes the outcome of a keeper's write, and returns it.
 func (c *Coordinator) noteWrite(p *progress, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

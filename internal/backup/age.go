@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// Neither the times in a cut nor its number tell what it lacks: any wall clock may be wrong, and a leader may announce a number
+// Neither the times in a cut nor its number tell what it lacks: any wall clock may be wrong, and a keeper may announce a number
 // that homes have already marked. So each order carries a probe, a reading of the member's own monotonic clock. A home answers
 // it with a head that has all that the cell had acknowledged by then. Any cut that the head has not marked comes after that
 // head, and so holds the cell's writes from before the probe. A message that is late or lost can only make a cut look older.

@@ -16,11 +16,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// A report is only a store's word, about its own view of the place. The leader writes a
+// A report is only a store's word, about its own view of the place. The keeper writes a
 // manifest once it has found all that the cut needs there itself. A cell that fails the
 // check has its snapshots spoilt, so that its home takes one which needs none of the old objects.
 
-// tenure is what a member has done in one archive since it last became leader.
+// tenure is what a member has done in one archive since it last became keeper.
 // Coordinator.mu guards it. The pointers are set once, or replaced, and what they point to does not change.
 type tenure struct {
 	// resign ends over, and with it the tenure's reading. So does leaving the place.
@@ -96,7 +96,7 @@ func textOf(err error) string {
 	return err.Error()
 }
 
-// writeManifest writes that of the cut which has passed its check, if this member leads. It checks the next meanwhile, since each takes several calls.
+// writeManifest writes that of the cut which has passed its check, if this member is the keeper. It checks the next meanwhile, since each takes several calls.
 func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Confirm) error {
 	a, err := p.open(ctx)
 	if err == nil {
@@ -174,13 +174,14 @@ func (c *Coordinator) publish(ctx context.Context, p *progress, t *tenure, a *ar
 		return err
 	}
 	if m.Finalized && now.written == nil && m.Before != "" {
-		// The last leader may have left its last cut with no link. A pointer that cannot move stops no cut, and pack tells of it.
+		// The last keeper may have left its last cut with no link. A pointer that cannot move stops no cut, and pack tells of it.
 		_ = a.PointTo(ctx, m)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t.end, t.earlier, t.sound, t.written = m.Cut, t.recent(), m, m
 	p.tellOf(m)
+	c.gossipLocked(p)
 	return nil
 }
 

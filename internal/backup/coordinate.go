@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -35,6 +34,7 @@ type Cluster struct {
 	Version version.Version
 	// History is that of the members' log. It changes when most of them restart.
 	History uint64
+	Self    cell.NodeID
 	// Leader is zero if none is known, and Leading says that it is this member.
 	Leader  cell.NodeID
 	Leading bool
@@ -45,11 +45,8 @@ type Cluster struct {
 	Terms [cell.Count]cell.Epoch
 }
 
-// Confirm returns what a member knows, once a majority has confirmed that it led after the call began.
-type Confirm func(context.Context) (Cluster, error)
-
 // Coordinator does a member's part. Each member hears all that the stores report, so any
-// can go on as leader. Only the setting is in Raft: the rest is in the archive and the cells.
+// can go on as keeper. Only the setting is in Raft: the rest is in the archive and the cells.
 type Coordinator struct {
 	// Keys may be set before Run.
 	Keys archive.Keys
@@ -60,6 +57,9 @@ type Coordinator struct {
 	wall func() time.Time
 	// manifestDue wakes the goroutine that writes manifests.
 	manifestDue chan struct{}
+	// questions has the keepers' that this member has yet to answer, and awaited a channel for the answer to each of its own.
+	questions chan askedBy
+	awaited   sync.Map
 
 	mu      sync.Mutex
 	cluster Cluster
@@ -88,16 +88,19 @@ type progress struct {
 	// newsAt is when the cut in that last changed, and newest is the highest that it has been.
 	newsAt time.Time
 	newest uint64
-	// tenure is nil unless this member leads.
+	// tenure is nil unless this member is the keeper.
 	tenure *tenure
 	// failures has each store's, and at zero this member's own.
 	failures map[cell.NodeID]failure
 	access   access
+	keeping
 }
 
 func newProgress(id, url string, keys archive.Keys) *progress {
 	now := time.Now()
-	return &progress{place: newPlace(id, url, keys), run: rand.Uint64(), began: now, newsAt: now, failures: map[cell.NodeID]failure{}, access: access{workedAt: now}}
+	p := &progress{place: newPlace(id, url, keys), run: rand.Uint64(), began: now, newsAt: now, access: access{workedAt: now}}
+	p.failures, p.members = map[cell.NodeID]failure{}, map[cell.NodeID]gossip{}
+	return p
 }
 
 func (p *progress) hear(news msg.BackupNews) {
@@ -120,25 +123,27 @@ type failure struct {
 
 // NewCoordinator returns a Coordinator, which Run sets going.
 func NewCoordinator(send func(msg.Addr, msg.Message), wall func() time.Time, log *slog.Logger) *Coordinator {
-	return &Coordinator{log: log, send: send, wall: wall, manifestDue: make(chan struct{}, 1)}
+	return &Coordinator{log: log, send: send, wall: wall, manifestDue: make(chan struct{}, 1), questions: make(chan askedBy, maxQuestions)}
 }
 
 // Run works until ctx ends. look must fail only then.
-func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), confirm Confirm) {
+func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), asLeader Confirm) {
 	var wg sync.WaitGroup
+	confirm := func(ctx context.Context) (Cluster, error) { return c.confirm(ctx, asLeader) }
+	wg.Go(func() { c.answerKeepers(ctx, asLeader) })
 	// The next cut has a pace of its own, so that it does not queue behind the reading of a whole archive.
 	share := min(max(threads.Most/2, 1), maxPaceThreads)
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
 	wg.Go(func() { c.tryAccess(ctx) })
 	upkeep := archive.Paced(ctx, share)
-	wg.Go(func() { c.whileLeading(upkeep, c.audit) })
-	wg.Go(func() { c.whileLeading(upkeep, c.watchSegments) })
-	wg.Go(func() { c.whileLeading(upkeep, c.listKept) })
-	wg.Go(func() { c.whileLeading(upkeep, c.surveyKept) })
-	wg.Go(func() { c.whileLeading(upkeep, c.probeUnread) })
-	wg.Go(func() { c.whileLeading(upkeep, c.pack) })
+	wg.Go(func() { c.whileKeeping(upkeep, c.audit) })
+	wg.Go(func() { c.whileKeeping(upkeep, c.watchSegments) })
+	wg.Go(func() { c.whileKeeping(upkeep, c.listKept) })
+	wg.Go(func() { c.whileKeeping(upkeep, c.surveyKept) })
+	wg.Go(func() { c.whileKeeping(upkeep, c.probeUnread) })
+	wg.Go(func() { c.whileKeeping(upkeep, c.pack) })
 	wg.Go(func() {
-		c.whileLeading(upkeep, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
+		c.whileKeeping(upkeep, func(ctx context.Context, p *progress, t *tenure) { c.expire(ctx, p, t, confirm) })
 	})
 	for clock.Sleep(ctx, lookEvery) {
 		if cluster, err := look(); err == nil {
@@ -166,21 +171,28 @@ func (c *Coordinator) tick(cluster Cluster) {
 		c.progress = newProgress(cluster.Archive, cluster.URL, c.Keys)
 	}
 	p := c.progress
-	if p.seemsToWork(cluster.Leading) {
+	if cluster.Version < version.V2 {
+		p.keeper = cluster.Leader
+	} else if cluster.Leading {
+		p.nameKeeper(&cluster)
+	}
+	keeps := p.keeps(&cluster)
+	if p.seemsToWork(keeps) {
 		p.access.workedAt = time.Now()
 	}
-	if !cluster.Leading && p.tenure != nil {
+	if !keeps && p.tenure != nil {
 		p.tenure.resign()
 		p.tenure = nil
-	} else if cluster.Leading && p.tenure == nil {
+	} else if keeps && p.tenure == nil {
 		p.tenure = new(tenure)
 		p.tenure.over, p.tenure.resign = context.WithCancel(p.left)
 	}
+	c.gossipLocked(p)
 	if !p.loaded {
 		wake(c.manifestDue)
 		return
 	}
-	if !cluster.Leading || time.Now().Before(c.cutDue) {
+	if !keeps || time.Now().Before(c.cutDue) {
 		return
 	}
 	c.cut++
@@ -188,17 +200,17 @@ func (c *Coordinator) tick(cluster Cluster) {
 		c.cutDue = time.Now()
 	}
 	c.cutDue = c.cutDue.Add(cutEvery)
-	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news, Probes: []msg.Probe{p.probe()}}
+	o := &msg.BackupOrder{Archive: p.id, URL: p.url, Cut: c.cut, News: p.news, Probes: withProbes(p.leaderProbe, []msg.Probe{p.probe()})}
 	for id := range p.cells {
 		o.Spoilt = p.cells[id].appendSpoilt(o.Spoilt)
 	}
 	for _, member := range cluster.Members {
 		c.send(msg.To(member), o)
 	}
-	c.passOnLocked(c.cut, nil)
+	c.passOnLocked(c.cut, o.Probes)
 }
 
-// passOnLocked tells every store of a cut. All members do, since a home may not hear the leader.
+// passOnLocked tells every store of a cut. All members do, since a home may not hear the keeper.
 func (c *Coordinator) passOnLocked(cut uint64, probes []msg.Probe) {
 	probes = withProbes(probes, []msg.Probe{c.progress.probe()})
 	for _, store := range c.cluster.Stores {
@@ -214,7 +226,7 @@ func (c *Coordinator) passOnLocked(cut uint64, probes []msg.Probe) {
 	}
 }
 
-// HearOrder takes the leader's announcement.
+// HearOrder takes the keeper's announcement.
 func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -223,7 +235,7 @@ func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 	if p == nil || !p.loaded || !p.is(o.Archive, o.URL) {
 		return
 	}
-	if p.tenure == nil {
+	if p.tenure == nil && c.cluster.Version < version.V2 {
 		p.hear(o.News)
 	}
 	for id := 0; id < cell.Count && o.Spoilt != nil; id++ {
@@ -236,12 +248,19 @@ func (c *Coordinator) HearOrder(o *msg.BackupOrder) {
 	c.passOnLocked(o.Cut, o.Probes)
 }
 
-// HearReport takes a store's report, and passes it on, since the leader may not hear that store.
+// HearReport takes a store's report, and passes it on, since the keeper or the leader may not hear that store.
 func (c *Coordinator) HearReport(from cell.NodeID, r *msg.BackupReport) {
 	relay := &msg.BackupRelay{Store: from, Report: *r}
 	c.HearRelay(relay)
-	if _, cluster := c.current(); cluster.On && cluster.Leader != 0 && !cluster.Leading {
-		c.send(msg.To(cluster.Leader), relay)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.progress == nil {
+		return
+	}
+	for _, member := range c.cluster.Members {
+		if g := c.progress.members[member]; slices.Contains([]cell.NodeID{c.cluster.Leader, g.Leader, g.Keeper}, member) {
+			c.send(msg.To(member), relay)
+		}
 	}
 }
 
@@ -340,13 +359,13 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 			s.Delays = append(s.Delays, name(id)+": "+f.delay)
 		}
 	}
-	if t := p.tenure; t != nil {
-		s.Audited, s.ExpiryFailure, s.Kept = t.auditedFor.Equal(setting.Since), cmp.Or(t.expiryFailure, t.packFailure), t.kept.describe()
-		s.Checking = !t.checking.IsZero() && time.Since(t.checking) > assignedFor
-		s.Throttled = p.throttled()
-		if t.auditFailure != "" && p.failures[0].text == "" {
-			s.Failures = append(s.Failures, name(0)+": "+t.auditFailure)
-		}
+	if p.keeper != 0 {
+		s.Keeper = name(p.keeper)
+	}
+	f := p.findings()
+	s.Audited, s.ExpiryFailure, s.Kept, s.Checking, s.Throttled = f.AuditedFor.Equal(setting.Since), f.ExpiryFailure, f.Kept, f.Checking, f.Throttled
+	if f.Failure != "" && (p.tenure == nil || p.failures[0].text == "") {
+		s.Failures = append(s.Failures, s.Keeper+": "+f.Failure)
 	}
 	return s
 }

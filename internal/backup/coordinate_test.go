@@ -70,19 +70,19 @@ func TestALeadersReadingEndsWithItsTenure(t *testing.T) {
 		c.tick(cluster)
 		c.progress.tenure.sound = new(archive.Manifest)
 		readings := make(chan context.Context, 1)
-		go c.whileLeading(t.Context(), func(ctx context.Context, _ *progress, _ *tenure) {
+		go c.whileKeeping(t.Context(), func(ctx context.Context, _ *progress, _ *tenure) {
 			readings <- ctx
 			<-ctx.Done()
 		})
 		reading := <-readings
 		c.tick(cluster)
 		synctest.Wait()
-		whileLeading := reading.Err()
+		whileKeeping := reading.Err()
 		cluster.Leading = false
 		c.tick(cluster)
 		synctest.Wait()
-		if whileLeading != nil || reading.Err() == nil {
-			t.Errorf("the reading has %v while it leads, and %v afterwards", whileLeading, reading.Err())
+		if whileKeeping != nil || reading.Err() == nil {
+			t.Errorf("the reading has %v while it leads, and %v afterwards", whileKeeping, reading.Err())
 		}
 	})
 }

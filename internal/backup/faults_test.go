@@ -179,7 +179,9 @@ func TestMovedArchiveOwesNothingToTheOldPlace(t *testing.T) {
 		time.Sleep(lookEvery + time.Millisecond)
 		clear(w.announced)
 		for _, url := range []string{old, ""} { // A report that does not tell its place is found out.
-			w.members[0].HearReport(cell.FirstStore, &msg.BackupReport{Archive: w.archive.ID, URL: url, Heads: late[:busyCells]})
+			for _, member := range w.members {
+				member.HearReport(cell.FirstStore, &msg.BackupReport{Archive: w.archive.ID, URL: url, Heads: late[:busyCells]})
+			}
 		}
 		w.run(10 * time.Second)
 		w.healthy()

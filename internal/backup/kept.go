@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// The audit mends the newest cut. Nothing mends an older one, but the leader tells which are lost.
+// The audit mends the newest cut. Nothing mends an older one, but the keeper tells which are lost.
 // Reading them all can take hours, so another goroutine lists their objects meanwhile.
 
 // kept is what a tenure has found of the cuts within the retention.
@@ -118,7 +118,7 @@ func (c *Coordinator) survey(ctx context.Context, p *progress, t *tenure, invent
 	return found, err
 }
 
-// noteLossLocked tells of an older cut's fault. The archive keeps this word, so the next leader shows it before it has looked itself.
+// noteLossLocked tells of an older cut's fault. The archive keeps this word, so the next keeper shows it before it has looked itself.
 func (c *Coordinator) noteLossLocked(p *progress, fault error) {
 	if !p.damagedUnder(c.cluster.Backup) {
 		p.noteDamage(fault, c.cluster.Backup)

@@ -10,13 +10,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// packAll has the leader skip enough numbers for all the cuts so far to be packed.
+// packAll has the keeper skip enough numbers for all the cuts so far to be packed.
 func (w *world) packAll() {
 	w.Helper()
-	leader := w.members[w.leader]
-	leader.mu.Lock()
-	leader.cut += 2 * archive.LooseCuts
-	leader.mu.Unlock()
+	keeper := w.members[w.keeper()]
+	keeper.mu.Lock()
+	keeper.cut += 2 * archive.LooseCuts
+	keeper.mu.Unlock()
 	w.run(packEvery + listEvery)
 	if s := w.status(); len(w.objects("packs/*/*/*")) != 2 || s.Damage != "" || s.Kept.Loss() != "" || s.Kept.Failure != "" || s.ExpiryFailure != "" {
 		w.Fatalf("the packs are %q, and the status is %+v", w.objects("packs/*/*/*"), s)

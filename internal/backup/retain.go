@@ -32,6 +32,12 @@ func (c *Coordinator) NoteStart(setting failover.Backup, history uint64) {
 	c.started = startOf(setting, history)
 }
 
+// wasStarted reports whether an operator is known to have given the present setting, in the present history.
+func (c *Coordinator) wasStarted(p *progress) bool {
+	s := startOf(c.cluster.Backup, c.cluster.History)
+	return s == c.started || s == p.started
+}
+
 // recorded is what the archive is told of a setting. consent says that an operator gave it in history.
 type recorded struct {
 	archive.Retention
@@ -43,7 +49,7 @@ type recorded struct {
 func (c *Coordinator) recordSetting(ctx context.Context, p *progress, a *archive.Archive) error {
 	c.mu.Lock()
 	t, history := p.tenure, c.cluster.History
-	r := recorded{archive.Retention{Period: c.cluster.Retain, Since: c.cluster.Since}, history, c.started == startOf(c.cluster.Backup, history)}
+	r := recorded{archive.Retention{Period: c.cluster.Retain, Since: c.cluster.Since}, history, c.wasStarted(p)}
 	done := p != c.progress || t == nil || t.recorded == r
 	c.mu.Unlock()
 	if done {
@@ -66,9 +72,7 @@ func (c *Coordinator) recordSetting(ctx context.Context, p *progress, a *archive
 	return nil
 }
 
-var errUnconfirmed = errors.New("the leader or the setting has changed")
-
-// expire removes old objects. A member that was frozen may think that it leads, under a setting that
+// expire removes old objects. A member that was frozen may think that it is the keeper, under a setting that
 // has been replaced. So it picks them first, and then has both confirmed before each removal.
 func (c *Coordinator) expire(ctx context.Context, p *progress, t *tenure, confirm Confirm) {
 	var expirer *archive.Expirer

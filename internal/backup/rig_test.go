@@ -51,7 +51,7 @@ func newCluster(t *testing.T, options lab.Options) *cluster {
 	return c
 }
 
-func command(ctx context.Context, t *testing.T, args ...string) *exec.Cmd {
+func command(ctx context.Context, t testing.TB, args ...string) *exec.Cmd {
 	return exec.CommandContext(ctx, labtest.Binary(t), args...)
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/backup/archive/s3test"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -143,6 +144,8 @@ func TestBackupStaysFreshWhileTheReadingFillsTheStorage(t *testing.T) {
 
 func TestBackupGoesOnWhileTheLeaderCannotUseTheArchive(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.version = version.V1 })
+		w.run(time.Second)
 		p, _ := w.members[w.leader].current()
 		w.unmount(p.place)
 		w.staysFresh()
@@ -166,19 +169,19 @@ func TestAnOutageOfTheWholeArchiveShutsNoMemberOut(t *testing.T) {
 }
 
 // No member can write the link to a new cut, where a file has replaced their folder, though each can read the label.
-func TestRefusedWritesMoveTheLeadButNotRoundAndRound(t *testing.T) {
+func TestRefusedWritesMoveTheKeeperButNotRoundAndRound(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
 		links := filepath.Join(w.folder, w.archive.ID, "announced-after")
 		synctest.Wait()
 		must(0, errors.Join(os.RemoveAll(links), os.WriteFile(links, nil, 0o600)))
-		var leaders []int
+		var keepers []int
 		for range 60 {
 			w.run(time.Second)
-			leaders = append(leaders, w.leader)
+			keepers = append(keepers, w.keeper())
 		}
-		leaders = slices.Compact(leaders)
-		if len(leaders) < 2 || len(leaders) > worldMembers {
-			w.Error("the leaders were", leaders)
+		keepers = slices.Compact(keepers)
+		if len(keepers) < 2 || len(keepers) > worldMembers {
+			w.Error("the keepers were", keepers)
 		}
 		must(0, os.Remove(links))
 		w.run(10 * time.Second)
@@ -186,14 +189,13 @@ func TestRefusedWritesMoveTheLeadButNotRoundAndRound(t *testing.T) {
 	})
 }
 
-func TestBackupGoesOnWhileTheLeaderCanReadOnlyTheLabel(t *testing.T) {
+func TestBackupGoesOnWhileTheKeeperCanReadOnlyTheLabel(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
-		p, _ := w.members[1].current()
+		p, _ := w.members[w.keeper()].current()
 		w.unmount(p.place)
 		own := w.folder + ".mount"
 		must(0, errors.Join(os.Mkdir(own, 0o700), os.Link(filepath.Join(w.folder, "label"), filepath.Join(own, "label"))))
 		must(0, os.Symlink(w.archive.ID, filepath.Join(own, w.archive.ID))) // It leads to itself.
-		w.change(func() { w.leader = 1 })
 		w.staysFresh()
 	})
 }

@@ -13,7 +13,7 @@ import (
 
 // A closed cell commits no mark. Its state is a sound part of a cut all the same, if no other cell took
 // a message from a later state before marking that cut. Its home rules that out for itself, in a standstill.
-// The leader rules it out for any later home: once it has all the other parts, it confirms that there has been none.
+// The keeper rules it out for any later home: once it has all the other parts, it has the leader confirm that there has been none.
 
 // standstillAfter is how long a cell may go without a mark before its home is asked. It outlasts a usual move.
 const standstillAfter = 2 * cutEvery

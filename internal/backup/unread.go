@@ -10,7 +10,7 @@ import (
 )
 
 // An object that the storage refuses, as in a cold class or on a bad sector, is neither missing nor damaged, and ends
-// each check that meets it. A check may take hours to get there again, so the leader asks for that object alone.
+// each check that meets it. A check may take hours to get there again, so the keeper asks for that object alone.
 
 // unreadPatience is how long a refusal must last before it counts.
 const unreadPatience = 20 * time.Second

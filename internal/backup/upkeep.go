@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// The leader lists what the newest cut needs each listEvery. It reads all of that as often too,
+	// The keeper lists what the newest cut needs each listEvery. It reads all of that as often too,
 	// but rests for auditRest times as long as the reading took.
 	listEvery, auditRest = 20 * time.Second, 100
 	// packEvery is about the time in which bundles fill a subfolder.
 	packEvery = time.Minute
 )
 
-// whileLeading runs work for each tenure that has a sound cut. The work's context ends with its tenure.
-func (c *Coordinator) whileLeading(ctx context.Context, work func(context.Context, *progress, *tenure)) {
+// whileKeeping runs work for each tenure that has a sound cut. The work's context ends with its tenure.
+func (c *Coordinator) whileKeeping(ctx context.Context, work func(context.Context, *progress, *tenure)) {
 	for clock.Sleep(ctx, lookEvery) {
 		c.mu.Lock()
 		var t *tenure
@@ -112,7 +112,7 @@ func (c *Coordinator) condemnUnlessReplaced(p *progress, t *tenure, m *archive.M
 	}
 }
 
-// pack joins old objects and trims the links, so that the archive has few enough to list. That loses nothing, and so needs no confirmed leader.
+// pack joins old objects and trims the links, so that the archive has few enough to list. That loses nothing, and so needs no confirmation.
 func (c *Coordinator) pack(ctx context.Context, p *progress, t *tenure) {
 	for clock.Sleep(ctx, packEvery) {
 		now, _, ok := c.during(p, t)

@@ -1,7 +1,7 @@
 // Package backup keeps a cluster's archive current, and fills a cluster or a file from
 // one. It works for any application.
 //
-// The controller's leader announces cuts, and writes a manifest once it has found every
+// One member, the keeper, announces cuts, and writes a manifest once it has found every
 // cell's mark of one in the archive (Coordinator). Each home uploads its cells' committed log
 // and snapshots (Uploader). Nothing is queued for the archive: an upload reads the
 // store's own log, and if that has been trimmed meanwhile a snapshot takes its place.

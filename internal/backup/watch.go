@@ -18,7 +18,7 @@ func (c *Coordinator) watchSegments(ctx context.Context, p *progress, t *tenure)
 	}
 	watch := a.NewSegmentWatch()
 	var wg sync.WaitGroup
-	wg.Go(func() { // The cuts of earlier leaders may need segments that the newest does not.
+	wg.Go(func() { // The cuts of earlier keepers may need segments that the newest does not.
 		for clock.Sleep(ctx, archive.LookAgain) {
 			if now, _, ok := c.during(p, t); !ok || now.kept.inventory != nil && watch.AddKept(ctx, now.kept.inventory) == nil {
 				return

@@ -52,7 +52,7 @@ type world struct {
 	fitAt time.Time
 	// believes has what a member that is out of touch still takes to be so.
 	believes map[int]Cluster
-	// deaf has the stores that the leader does not hear.
+	// deaf has the stores that only one member hears, which does not lead, nor keep the backup at first.
 	deaf map[cell.NodeID]bool
 	// closed has the cells that take no entries, and homeless those of them whose homes have restarted.
 	closed, homeless [cell.Count]bool
@@ -60,6 +60,8 @@ type world struct {
 	heard map[cell.NodeID]uint64
 	// asConfirmed, if set, changes what a leader learns when a majority confirms it.
 	asConfirmed func(*Cluster)
+	// cutOff is a member that no message reaches or leaves.
+	cutOff cell.NodeID
 	// lagging is a store whose reports come five seconds late.
 	lagging cell.NodeID
 	// frozen has the members that hear nothing until a channel is closed.
@@ -155,7 +157,7 @@ func (w *world) look(i int) Cluster {
 	if c, ok := w.believes[i]; ok {
 		return c
 	}
-	c := Cluster{Backup: w.setting, Version: w.version, History: w.history, Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
+	c := Cluster{Backup: w.setting, Version: w.version, History: w.history, Self: cell.Member(cell.Site(i)), Leader: cell.Member(cell.Site(w.leader)), Leading: i == w.leader, Homes: w.homes}
 	for id, home := range w.homes {
 		c.Standbys[id] = cell.FirstStore + (home-cell.FirstStore+1)%worldStores
 	}
@@ -196,8 +198,12 @@ func (w *world) deliver(from, to cell.NodeID, m msg.Message) {
 		return
 	}
 	w.mu.Lock()
-	members, uploaders, lost := w.members, w.uploaders, w.deaf[from] && to == cell.Member(cell.Site(w.leader))
+	members, uploaders, lost := w.members, w.uploaders, w.deaf[from] && to != cell.Member(cell.Site((w.leader+2)%worldMembers))
+	apart := from == w.cutOff || to == w.cutOff
 	w.mu.Unlock()
+	if apart {
+		return
+	}
 	if to >= cell.FirstStore {
 		uploaders[to-cell.FirstStore].Hear(m.(*msg.BackupOrder))
 	}
@@ -212,6 +218,10 @@ func (w *world) deliver(from, to cell.NodeID, m msg.Message) {
 			c.HearReport(from, m)
 		case *msg.BackupRelay:
 			c.HearRelay(m)
+		case *msg.BackupGossip:
+			c.HearGossip(from, m)
+		case *msg.BackupConfirm:
+			c.HearConfirm(from, m)
 		}
 	}
 }
@@ -225,7 +235,7 @@ func (w *world) depose() {
 	})
 }
 
-// elect replaces a leader that has been shut out for 2 s while another member was not, as the members' election does.
+// elect replaces a leader that has been shut out for 2 s while another member was not, as the members' election does before version 2.
 func (w *world) elect() {
 	w.mu.Lock()
 	members, leader := w.members, w.leader
@@ -233,7 +243,7 @@ func (w *world) elect() {
 	heir := slices.IndexFunc(members[:], func(c *Coordinator) bool { return !c.ShutOut() })
 	outdone := heir >= 0 && members[leader].ShutOut()
 	w.change(func() {
-		if !outdone {
+		if !outdone || w.version >= version.V2 {
 			w.fitAt = time.Now()
 		} else if time.Since(w.fitAt) >= 2*time.Second {
 			w.leader = heir
@@ -250,6 +260,14 @@ func (w *world) failOver(id cell.ID, lose int) {
 		h.trimmed, h.cut = min(h.trimmed, cell.Position(kept)), must(replica.ReadMeta(h.state())).Cut
 		h.add(nil)
 		w.homes[id] = cell.FirstStore + (w.homes[id]-cell.FirstStore+1)%worldStores
+	})
+}
+
+// keeper returns the member that the leader has named.
+func (w *world) keeper() int {
+	return slices.IndexFunc(w.members[:], func(c *Coordinator) bool {
+		_, cluster := c.current()
+		return fmt.Sprint(cluster.Self) == w.status().Keeper
 	})
 }
 

@@ -186,7 +186,7 @@ func (c *console) startBackup(ctx context.Context, a *archive.Archive, setting f
 
 var errUnusable = errors.New("the place does not work")
 
-// awaitCut waits for a cut that holds the writes so far, in an archive that the leader has read and found sound.
+// awaitCut waits for a cut that holds the writes so far, in an archive that the keeper has read and found sound.
 func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began time.Time) error {
 	var said string
 	var watch admin.CutWatch
@@ -262,6 +262,9 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 			return
 		}
 		fmt.Fprintf(w, "backup\ton, to %s\nretained\t%v\n", b.URL, time.Duration(b.RetainSeconds)*time.Second)
+		if b.Keeper != "" {
+			fmt.Fprintf(w, "keeper\t%s\n", b.Keeper)
+		}
 		if b.Cut == 0 {
 			fmt.Fprintln(w, "newest cut\tnone yet")
 		} else {

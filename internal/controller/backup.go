@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/member"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
@@ -19,7 +20,7 @@ func (c *controller) runBackup(ctx context.Context) {
 	look := func() (backup.Cluster, error) {
 		shutOut := c.backup.ShutOut()
 		return inLoop(ctx, c, func(now time.Duration) backup.Cluster {
-			c.member.SetHampered(shutOut)
+			c.member.SetHampered(shutOut && c.member.Version() < version.V2) // From then on the leader is not the keeper.
 			return c.describeForBackup(now)
 		})
 	}
@@ -48,7 +49,7 @@ func (c *controller) confirmBackup(ctx context.Context) (backup.Cluster, error) 
 
 func (c *controller) describeForBackup(time.Duration) backup.Cluster {
 	state, raft, self := c.member.State(), c.member.Raft(), c.node.Self.ID
-	cluster := backup.Cluster{Backup: state.Backup(), Version: c.member.Version(), History: raft.History, Leader: raft.Leader}
+	cluster := backup.Cluster{Backup: state.Backup(), Version: c.member.Version(), History: raft.History, Self: self, Leader: raft.Leader}
 	cluster.Leading = cluster.Leader == self
 	if cluster.Archive == "" {
 		return cluster

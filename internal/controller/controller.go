@@ -169,6 +169,10 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 			c.backup.HearReport(from.Node, m)
 		case *msg.BackupRelay:
 			c.backup.HearRelay(m)
+		case *msg.BackupGossip:
+			c.backup.HearGossip(from.Node, m)
+		case *msg.BackupConfirm:
+			c.backup.HearConfirm(from.Node, m)
 		default:
 			select {
 			case queue <- envelope{from, m}:

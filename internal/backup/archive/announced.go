@@ -86,7 +86,7 @@ func (a *Archive) followLinks(ctx context.Context, pointer, known string) (strin
 	return name, nil
 }
 
-// Announced returns the cut that was written last, or zero. Only the first call lists. After a change of leader there may be a newer one.
+// Announced returns the cut that was written last, or zero. Only the first call lists. After a change of keeper there may be a newer one.
 func (a *Archive) Announced(ctx context.Context) (uint64, error) {
 	name, err := a.getPointer(ctx, a.announced())
 	if err != nil || name == "" {

@@ -3,7 +3,7 @@
 //
 // Objects are written once. A cell's home writes snapshots of its state, and bundles
 // with the next piece of each of its cells' logs; a piece names the bundle with the one
-// before it. The controller's leader then writes a manifest, which names the last bundle
+// before it. The backup's keeper then writes a manifest, which names the last bundle
 // and the snapshots of every cell, once it has found them there (Checker). A cut can be
 // restored once it has a manifest, until it expires (Expirer).
 //
@@ -25,7 +25,7 @@
 //	ID/announced-after/…  the name of the manifest that follows a recent one; see announced.go
 //	ID/retained           the latest retention's name
 //	ID/damage             the latest loss that was found, and when
-//	ID/consent            the history of the members' log whose leaders may remove cuts; see consent.go
+//	ID/consent            the history of the members' log whose keepers may remove cuts; see consent.go
 //	ID/expired            the highest cut that was removed, so that a longer retention takes none for lost
 //	ID/pins/…             the segments that a restored cluster borrows, which do not expire; see pins.go
 //	ID/pinned             the pins' names

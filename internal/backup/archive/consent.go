@@ -10,14 +10,14 @@ import (
 
 // When most members restart, they found a new history of their log, and cannot tell their folders from older copies.
 // Their setting may be one that an operator has ended since, in a way that never reached the archive. So the archive
-// names the history in which an operator last started the backup here, and only a leader of that one may remove cuts.
+// names the history in which an operator last started the backup here, and only a keeper of that one may remove cuts.
 
 var errNoConsent = errors.New("most members have restarted since `backup start`, and their folders may hold a setting that was ended or changed later: " +
 	"if the backup's place and retention are right, run `backup start` again")
 
 func (a *Archive) consentName() string { return a.ID + "/consent" }
 
-// PutConsent lets the leaders of a history remove cuts, and no others.
+// PutConsent lets the keepers of a history remove cuts, and no others.
 func (a *Archive) PutConsent(ctx context.Context, history uint64) error {
 	return a.putCoded(ctx, a.consentName(), func(c *codec.Coder) { codec.Uint(c, &history) })
 }
@@ -37,7 +37,7 @@ func (a *Archive) PutFirstConsent(ctx context.Context, history uint64) error {
 	return a.PutConsent(ctx, history)
 }
 
-// CheckConsent fails unless the leaders of a history may remove cuts.
+// CheckConsent fails unless the keepers of a history may remove cuts.
 func (a *Archive) CheckConsent(ctx context.Context, history uint64) error {
 	var given uint64
 	err := a.getCoded(ctx, a.consentName(), func(c *codec.Coder) { codec.Uint(c, &given) })

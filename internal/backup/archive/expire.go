@@ -19,7 +19,7 @@ const (
 	removeAtOnce = 1000
 	// maxGrace is how long a cut outlasts its retention, so that a restore which began in time can end.
 	maxGrace = time.Hour
-	// minDatedGap is less than any leader leaves between two cuts. Dates that are closer come from a clock that has stuck.
+	// minDatedGap is less than any keeper leaves between two cuts. Dates that are closer come from a clock that has stuck.
 	minDatedGap = 100 * time.Millisecond
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
-// CutEvery is the time that a cut's number stands for. Leaders raise the number no faster than that, by
+// CutEvery is the time that a cut's number stands for. Keepers raise the number no faster than that, by
 // their monotonic clocks, so it is a clock that no jump can set, and that stands still while the backup is off.
 const CutEvery = time.Second
 

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 )
 
-// Each store adds a bundle each second, and the leader a manifest. Kept singly, they would soon be too
+// Each store adds a bundle each second, and the keeper a manifest. Kept singly, they would soon be too
 // many to list. So the old objects of each subfolder move into packs, and keep their names.
 // An object that is in no pack is loose. This file has the layout of one pack:
 //

@@ -19,7 +19,7 @@ const (
 )
 
 // Pack moves the bundles and manifests that are over LooseCuts older than a cut into packs. It removes only objects that it has
-// just read back from a pack, and no pack is ever written twice. So it may be cut short, or run by two leaders at once.
+// just read back from a pack, and no pack is ever written twice. So it may be cut short, or run by two keepers at once.
 func (a *Archive) Pack(ctx context.Context, newest uint64) error {
 	if newest <= LooseCuts {
 		return nil

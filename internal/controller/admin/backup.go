@@ -20,6 +20,8 @@ type Backup struct {
 	URL           string  `json:"url"`
 	Archive       string  `json:"archive"`
 	RetainSeconds float64 `json:"retain_seconds"`
+	// Keeper is the member that announces the cuts, and checks, packs and expires the archive.
+	Keeper string `json:"keeper,omitempty"`
 	// Since is when that setting was made.
 	Since time.Time `json:"since,omitzero"`
 	// Cut is the newest that can be restored, or zero. It holds every write that was acknowledged before Time.
@@ -32,11 +34,11 @@ type Backup struct {
 	Behind           []int `json:"cells_behind"`
 	WithoutSnapshot  int   `json:"cells_without_snapshot"`
 	AwaitingSnapshot []int `json:"cells_awaiting_snapshot,omitempty"`
-	// Audited says that the leader has read all that a cut needs, as it does again and again.
+	// Audited says that the keeper has read all that a cut needs, as it does again and again.
 	Audited bool `json:"audited"`
 	// Checking says that it has been reading what the next cut needs for some seconds.
 	Checking bool `json:"checking,omitempty"`
-	// Throttled says that the storage has just asked the leader to slow down.
+	// Throttled says that the storage has just asked the keeper to slow down.
 	Throttled bool `json:"throttled,omitempty"`
 	// Damage is the last missing or damaged object that was found within the retention, and since the backup was started.
 	// Cuts from before DamagedAt may need it. Cut is zero until new snapshots have replaced it.
@@ -103,9 +105,9 @@ func (s *Status) BackupDelay() string {
 	case len(b.Behind) > 0:
 		return fmt.Sprintf("%d cells are behind, such as cell %d on %s, and any one holds back every cut", len(b.Behind), b.Behind[0], s.Cells[b.Behind[0]].HomeStore)
 	case b.Checking:
-		return "the leader is reading what the stores have uploaded for the next cut"
+		return "the keeper is reading what the stores have uploaded for the next cut"
 	case b.On && !b.Audited && s.FromLeader():
-		return "the leader has yet to check the archive"
+		return "the keeper has yet to check the archive"
 	}
 	return ""
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// KeptCuts is what the leader found when it last read the backup's cuts within the retention.
+// KeptCuts is what the keeper found when it last read the backup's cuts within the retention.
 type KeptCuts struct {
 	// CheckedAt is when it ended, or zero until then. It read so many Cuts, the oldest of From and the newest of To.
 	CheckedAt time.Time `json:"checked_at,omitzero"`
@@ -17,7 +17,7 @@ type KeptCuts struct {
 	LostFrom time.Time `json:"lost_from,omitzero"`
 	LostTo   time.Time `json:"lost_to,omitzero"`
 	Why      string    `json:"why,omitempty"`
-	// Shrunk is a folder of the archive that has since listed fewer objects, while the leader finds out what that means.
+	// Shrunk is a folder of the archive that has since listed fewer objects, while the keeper finds out what that means.
 	Shrunk string `json:"shrunk,omitempty"`
 	// Unreadable is the error of an object or a folder that the storage has refused for some time, and still does.
 	Unreadable string `json:"unreadable,omitempty"`
@@ -48,7 +48,7 @@ func (k *KeptCuts) Loss() string {
 	case k.Unreadable != "":
 		return "no cut that needs this can be restored while it cannot be read: " + k.Unreadable
 	case k.Shrunk != "":
-		return fmt.Sprintf("objects have gone from the archive's folder %s, and the leader is finding out which cuts need them", k.Shrunk)
+		return fmt.Sprintf("objects have gone from the archive's folder %s, and the keeper is finding out which cuts need them", k.Shrunk)
 	}
 	return ""
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// BackupOrder announces a cut. The leader sends it to the members, and each member to
+// BackupOrder announces a cut. The backup's keeper sends it to the members, and each member to
 // every store. None is sent in a cluster that has no backup.
 type BackupOrder struct {
 	// Archive is the id of the archive at URL. An empty URL stops the backup.
@@ -17,9 +17,9 @@ type BackupOrder struct {
 	Heads []Head
 	// Spoilt names those of their snapshots from which no restore can go on. The cells need new ones.
 	Spoilt []string
-	// News is for the members, any of which may be the next leader.
+	// News is for the members, before version 2. They then have it from a BackupGossip.
 	News BackupNews
-	// Probes has the leader's, and that of the member which passes the order on.
+	// Probes has the keeper's, the leader's, and that of the member which passes the order on.
 	Probes []Probe
 }
 
@@ -33,7 +33,7 @@ type Probe struct {
 // MaxProbes leaves room for two runs of each member.
 const MaxProbes = 2 * cell.Members
 
-// BackupNews is what the leader has found in the archive.
+// BackupNews is what the keeper has found in the archive.
 type BackupNews struct {
 	// Cut is the newest that can be restored, or zero. It holds the writes from before UnixMicro.
 	Cut       uint64
@@ -72,7 +72,7 @@ type Standstill struct {
 	UnixMicro    int64
 }
 
-// BackupRelay is a store's report from a member to the leader, which may not hear that store.
+// BackupRelay is a store's report from a member to the keeper and the leader, which may not hear that store.
 type BackupRelay struct {
 	Store  cell.NodeID
 	Report BackupReport
@@ -189,11 +189,15 @@ func (m *BackupOrder) code(c *codec.Coder) {
 	codec.Uint(c, &m.Cut)
 	codec.Slice(c, &m.Heads, cell.Count, CodeHead)
 	codec.Slice(c, &m.Spoilt, 2*cell.Count, codec.String)
-	codec.Uint(c, &m.News.Cut)
-	codec.Int(c, &m.News.UnixMicro)
-	codec.String(c, &m.News.Damage)
-	codec.Int(c, &m.News.DamagedUnixMicro)
+	m.News.code(c)
 	codec.Slice(c, &m.Probes, MaxProbes, codeProbe)
+}
+
+func (n *BackupNews) code(c *codec.Coder) {
+	codec.Uint(c, &n.Cut)
+	codec.Int(c, &n.UnixMicro)
+	codec.String(c, &n.Damage)
+	codec.Int(c, &n.DamagedUnixMicro)
 }
 
 func codeProbe(c *codec.Coder, p *Probe) {

@@ -100,6 +100,8 @@ const (
 	kindSegmentPart
 	kindRunaways
 	kindQuarantine
+	kindBackupGossip
+	kindBackupConfirm
 )
 
 // senders is a set of roles. A router has a gateway's rights on a connection that it has dialled.
@@ -163,6 +165,8 @@ var kinds = [...]struct {
 	kindBackupOrder:   {func() Message { return new(BackupOrder) }, byController, LaneMain},
 	kindBackupReport:  {func() Message { return new(BackupReport) }, byStore, LaneMain},
 	kindBackupRelay:   {func() Message { return new(BackupRelay) }, byController, LaneMain},
+	kindBackupGossip:  {func() Message { return new(BackupGossip) }, byController, LaneMain},
+	kindBackupConfirm: {func() Message { return new(BackupConfirm) }, byController, LaneMain},
 	kindRestore:       {func() Message { return new(Restore) }, byController, LaneBulk},
 	kindRunaways:      {func() Message { return new(Runaways) }, byStore, LaneMain},
 	kindQuarantine:    {func() Message { return new(Quarantine) }, byController, LaneMain},
