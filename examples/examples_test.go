@@ -97,6 +97,7 @@ func TestOnALab(t *testing.T) {
 	l := labtest.Up(t, lab.Options{})
 	info := must(l.Info())
 	t.Run("alerts name real metrics", func(t *testing.T) { testMetrics(t, info) })
+	t.Run("dashboard", func(t *testing.T) { testDashboard(t, info) })
 	t.Run("haproxy", func(t *testing.T) { testHAProxy(t, l, info) })
 	t.Run("logs hold no secrets", func(t *testing.T) { testLogs(t, l, info) })
 }
