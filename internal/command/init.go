@@ -108,6 +108,7 @@ func initCommand(app cellgate.App) *cobra.Command {
 	flags.StringVar(&out, "out", "", "the `folder` to write, or to update")
 	flags.BoolVar(&changes.RenewCerts, "renew-certs", false, "give every node a new certificate, from the newest CA")
 	flags.BoolVar(&changes.NewCA, "new-ca", false, "make a new CA, trusted beside the old; then renew the certificates")
+	flags.StringVar(&changes.CA, "ca", "", "use the CA whose certificate and ECDSA key are in this `file`, for a new cluster or with --new-ca")
 	flags.BoolVar(&changes.RetireCA, "retire-ca", false, "trust only the newest CA, once the certificates are renewed")
 	flags.StringSliceVar(&changes.Revoke, "revoke", nil, "refuse every certificate that this `node` has had, and give it a new one; a host's gateways share theirs")
 	flags.StringSliceVar(&rotate, "rotate-token", nil, "make a new token of this `name` (wallet, admin or a named one); the old stays valid")

@@ -81,7 +81,7 @@ func releasedCluster(t *testing.T) *Cluster {
 	write(t, filepath.Join(dir, FileName), string(must(os.ReadFile("testdata/cluster-v1.yaml"))))
 	c := must(Load(filepath.Join(dir, FileName)))
 	p := &Plan{Cluster: c, old: c, path: filepath.Join(dir, FileName)}
-	authority, _, err := p.addAuthority(nil)
+	authority, _, err := p.addAuthority(nil, "")
 	must(p, err)
 	for _, n := range c.Nodes {
 		path, id := c.CertFile(n), c.Identity(n)

@@ -20,6 +20,8 @@ type Changes struct {
 	RetireTokens []TokenKind
 	// NewCA makes a new authority, which is trusted beside the old.
 	NewCA bool
+	// CA is the file of the operator's own authority, to use in place of a first or a new one.
+	CA string
 	// RenewCerts has the newest authority issue every node a new certificate.
 	RenewCerts bool
 	// RetireCA leaves only the newest authority trusted.

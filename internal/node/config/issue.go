@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -55,8 +56,11 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 		trusted   pki.Bundle
 		err       error
 	)
+	if ch.CA != "" && !ch.NewCA && !p.isFirst() {
+		return errors.New("--ca gives a running cluster another CA, and so goes with --new-ca")
+	}
 	if p.isFirst() {
-		authority, trusted, err = p.addAuthority(nil)
+		authority, trusted, err = p.addAuthority(nil, ch.CA)
 	} else {
 		authority, trusted, err = p.Cluster.readAuthority()
 	}
@@ -103,7 +107,7 @@ func (p *Plan) planCertificates(publicNames []string, ch Changes) error {
 	}
 	if ch.NewCA && !p.isFirst() {
 		var next pki.Pair
-		next, trusted, err = p.addAuthority(trusted)
+		next, trusted, err = p.addAuthority(trusted, ch.CA)
 		if err != nil {
 			return err
 		}
@@ -144,9 +148,15 @@ func (c *Cluster) readAuthority() (pki.Pair, pki.Bundle, error) {
 
 // addAuthority has a new authority trusted before it can sign anything, so a
 // crash between the two writes leaves a cluster that works.
-func (p *Plan) addAuthority(trusted pki.Bundle) (pki.Pair, pki.Bundle, error) {
+func (p *Plan) addAuthority(trusted pki.Bundle, own string) (pki.Pair, pki.Bundle, error) {
 	c := p.Cluster
 	authority, err := pki.NewAuthority(c.ID)
+	if own != "" {
+		authority, err = pki.ReadAuthority(own, trusted)
+	}
+	if err == nil && slices.Contains(c.Withdrawn, hashOfCA(authority.Cert)) {
+		err = fmt.Errorf("%s holds a CA that was retired", own)
+	}
 	if err != nil {
 		return pki.Pair{}, nil, err
 	}

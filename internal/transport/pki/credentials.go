@@ -45,7 +45,11 @@ func Load(bundle Bundle, pairPath string, want Identity, holders Holders) (*Cred
 	if _, err := c.Verify([]*x509.Certificate{pair.Cert}); err != nil {
 		return nil, fmt.Errorf("%s is not valid under the CAs that the cluster trusts: %w", pairPath, err)
 	}
-	c.AuthorityExpiry = bundle.Issuer(pair.Cert).NotAfter
+	issuer := bundle.Issuer(pair.Cert)
+	c.AuthorityExpiry = issuer.NotAfter
+	if !bytes.Equal(issuer.RawIssuer, issuer.RawSubject) { // An HTTPS client may trust only the root above it.
+		c.Certificate.Certificate = append(c.Certificate.Certificate, issuer.Raw)
+	}
 	return c, nil
 }
 

@@ -3,6 +3,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -144,6 +145,31 @@ func ReadPair(path string) (Pair, error) {
 		return Pair{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return Pair{pair.Leaf, pair.PrivateKey}, nil
+}
+
+// ReadAuthority reads an operator's own authority, which is to be trusted beside some others.
+func ReadAuthority(path string, others Bundle) (Pair, error) {
+	p, err := ReadPair(path)
+	if err != nil {
+		return Pair{}, err
+	}
+	if _, ok := p.Key.(*ecdsa.PrivateKey); !ok {
+		return Pair{}, fmt.Errorf("%s: the CA's key must be an ECDSA key, though a root above it may have any", path)
+	}
+	if slices.ContainsFunc(others, func(ca *x509.Certificate) bool { return bytes.Equal(ca.RawSubject, p.Cert.RawSubject) }) {
+		return Pair{}, fmt.Errorf("%s: the cluster has a CA called %q already, and tells its CAs apart by name", path, p.Cert.Subject)
+	}
+	// A trial finds whatever would make nodes refuse its certificates: its dates, usages or limits on names, or its not being a CA.
+	trial, err := p.Issue(Identity{"trial", cell.RoleStore, "trial"}, 0, []string{"localhost", "127.0.0.1"})
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth, x509.ExtKeyUsageServerAuth} {
+		if err == nil {
+			_, err = trial.Cert.Verify(x509.VerifyOptions{Roots: Bundle{p.Cert}.Pool(), KeyUsages: []x509.ExtKeyUsage{usage}})
+		}
+	}
+	if err != nil {
+		return Pair{}, fmt.Errorf("%s cannot issue certificates for both ends of a connection: %w", path, err)
+	}
+	return p, nil
 }
 
 // Bundle lists the authorities that are trusted, oldest first.
