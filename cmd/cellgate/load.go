@@ -54,6 +54,7 @@ func loadCommand() *cobra.Command {
 	flags.DurationVar(&options.SurgeFrom, "surge-from", 0, "begin the surge this long after the start")
 	flags.DurationVar(&options.SurgeUntil, "surge-until", 0, "end the surge this long after the start; 0 means never")
 	flags.BoolVar(&options.LeastBusy, "balance", false, "send each request to the less busy of two gateways of a site, as a balancer would")
+	flags.BoolVar(&options.Balanced, "readyz", false, "send nothing to a gateway whose /readyz fails, as a balancer would")
 	flags.BoolVar(&options.ProbeAll, "probe-all", false, "probe every cell from this client, not its share; give it to one client in each site")
 	flags.IntVar(&options.Probers, "probers", 0, "have the last `N` clients send every probe and nothing else, so that no storm can delay one")
 	flags.IntVar(&options.Connections, "connections", 0, fmt.Sprintf("the most connections to open (default %d), or with --http2 streams (default %d)", load.DefaultConnections, load.DefaultStreams))

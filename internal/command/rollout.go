@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/event"
 	"github.com/ferrowise/cellgate/internal/rollout"
 )
@@ -63,7 +64,7 @@ func rolloutCommand() *cobra.Command {
 			o.Canary = cells
 		}
 		began, cfg := time.Now(), c.config
-		o.Cluster, o.Nodes = c.Client, slices.Concat(cfg.Members(), cfg.Stores(), cfg.Routers(), cfg.Gateways())
+		o.Cluster, o.Nodes = &admin.Session{Client: c.Client}, slices.Concat(cfg.Members(), cfg.Stores(), cfg.Routers(), cfg.Gateways())
 		o.By, o.Record = cmp.Or(o.By, whoAsks()), cmp.Or(o.Record, filepath.Join(filepath.Dir(c.configPath), "rollout.json"))
 		o.Say = func(line string) { fmt.Fprintln(c.progress, time.Now().Format(time.TimeOnly), line) }
 		switch err := rollout.Run(ctx, o); {

@@ -81,10 +81,15 @@ func (t *traffic) sample(now, wall time.Time, cfg *config.Cluster, connected fun
 			sums[site].Add(report)
 		}
 	}
-	sites := map[string]admin.Flow{}
+	sites, failed := map[string]admin.Flow{}, map[cell.ID]float64{}
 	var top msg.Top
 	for site, sum := range sums {
 		top.Add(sum.Top, 1)
+		for id, n := range sum.FailedByCell {
+			if n > 0 {
+				failed[cell.ID(id)] += float64(n) / sum.Span.Seconds()
+			}
+		}
 		if sum.Health.Processes > 0 {
 			sites[topology.SiteNames[site]] = admin.Flow{
 				Answered: float64(sum.Answered) / sum.Span.Seconds(), Failed: float64(sum.Failed) / sum.Span.Seconds(), SlowestMillis: sum.Slowest.Milliseconds(),
@@ -100,7 +105,7 @@ func (t *traffic) sample(now, wall time.Time, cfg *config.Cluster, connected fun
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.sampled, t.tops = now, append(t.tops[max(len(t.tops)+1-topSamples, 0):], top)
-	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: wall, Sites: sites, Silent: silent})
+	t.sums, t.samples = sums, append(t.samples[max(len(t.samples)+1-maxSamples, 0):], admin.Sample{Time: wall, Sites: sites, Silent: silent, FailedByCell: failed})
 }
 
 func (t *traffic) bySite() (sums cell.BySite[msg.Traffic]) {

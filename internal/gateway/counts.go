@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
 
@@ -22,6 +24,7 @@ type counts struct {
 	// These count the requests for cells since the last report to the controller.
 	answered, failed uint64
 	slowest          time.Duration
+	failedByCell     []uint64
 }
 
 type histogram struct {
@@ -36,7 +39,8 @@ func (h *histogram) add(other *histogram) {
 	}
 }
 
-func (c *counts) count(e *endpoint, p *problem, took time.Duration) {
+func (c *counts) count(x *exchange, p *problem, took time.Duration) {
+	e := x.endpoint
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if p == nil {
@@ -54,8 +58,20 @@ func (c *counts) count(e *endpoint, p *problem, took time.Duration) {
 	times.sum += took.Seconds()
 	c.answered, c.slowest = c.answered+1, max(c.slowest, took)
 	if p != nil && p != errRate && (p.Status == http.StatusTooManyRequests || p.Status >= http.StatusInternalServerError) {
-		c.failed++
+		c.countFailure(&x.request)
 	}
+}
+
+// countFailure takes a request that has no body for one that failed before its cell was known.
+func (c *counts) countFailure(r *route.Request) {
+	c.failed++
+	if r.Body == nil {
+		return
+	}
+	if c.failedByCell == nil {
+		c.failedByCell = make([]uint64, cell.Count)
+	}
+	c.failedByCell[r.Cell]++
 }
 
 // countUnparsed counts requests that were refused before their endpoint was known.
@@ -80,5 +96,6 @@ func (c *counts) moveTraffic(report *msg.Traffic) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	report.Answered, report.Failed, report.Slowest = report.Answered+c.answered, report.Failed+c.failed, max(report.Slowest, c.slowest)
-	c.answered, c.failed, c.slowest = 0, 0, 0
+	report.AddFailures(c.failedByCell, 1)
+	c.answered, c.failed, c.slowest, c.failedByCell = 0, 0, 0, nil
 }

@@ -54,7 +54,7 @@ func (m *meters) count(x *exchange, p *problem, took time.Duration) {
 	name := "none"
 	if x.endpoint != nil {
 		name = x.endpoint.Name
-		x.driver.core.counts.count(x.endpoint, p, took)
+		x.driver.core.counts.count(x, p, took)
 	}
 	if p != nil {
 		m.problems.WithLabelValues(name, m.label(p.Code)).Inc()

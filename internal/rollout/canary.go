@@ -58,6 +58,9 @@ func (r *rollout) chooseCanary(ctx context.Context, s *admin.Status) error {
 			return err
 		}
 	}
+	if len(next.Cells) == 0 {
+		next.Cells = ordinaryHomes(s, r.named(next.Stores))
+	}
 	r.Trial = next
 	return nil
 }
@@ -74,41 +77,30 @@ func ordinaryHomes(s *admin.Status, w wave) (ids []int) {
 	return ids
 }
 
-// confine returns once holds would keep the other cells from coming back to the canary.
+// confine keeps cells from coming back to the canary. It holds the whole site, which is quick, and keepHolds
+// narrows that to single cells while the store catches up.
 func (r *rollout) confine(ctx context.Context, w wave) error {
-	// The status tells where an evacuated site's cells belong only once it is restored, so a wider hold covers that moment.
-	if r.Evacuated != "" {
-		err := r.insist(ctx, r.holdRequest(failover.Request{Site: r.Evacuated}))
-		if err := cmp.Or(err, r.insist(ctx, failover.Request{Op: failover.OpRestore, Site: r.Evacuated})); err != nil {
-			return err
-		}
-	}
-	err := r.await(ctx, func(s *admin.Status) (string, error) {
-		if len(r.Trial.Cells) == 0 {
-			r.Trial.Cells = ordinaryHomes(s, w)
-		}
-		r.Trial.Confined = true
-		return "", r.save()
-	})
-	if err != nil {
+	r.Trial.Confined = true
+	if err := r.save(); err != nil {
 		return err
 	}
-	r.say("Keeping %s to the canary cells %v.", w, r.Trial.Cells)
-	// Placing the holds takes seconds, in which another node may have failed.
-	for range 2 {
-		err = cmp.Or(err, r.await(ctx, func(s *admin.Status) (string, error) { return r.needed(s, w), nil }))
+	err := r.ask(ctx, holdRequest(failover.Request{Site: w[0].SiteName}))
+	if err != nil || r.Evacuated == "" {
+		return err
+	}
+	if err := r.ask(ctx, failover.Request{Op: failover.OpRestore, Site: r.Evacuated}); err != nil {
+		return err
+	}
+	r.Evacuated = ""
+	s, err := r.Cluster.Status(ctx)
+	if err == nil && len(r.Trial.Cells) == 0 { // While it was evacuated, no cell belonged there.
+		r.Trial.Cells = ordinaryHomes(s, w)
 	}
 	return err
 }
 
 // tryCanary gives the restarted store the canary cells, and bakes them.
 func (r *rollout) tryCanary(ctx context.Context, t *trial) error {
-	if r.Evacuated != "" {
-		if err := r.insist(ctx, failover.Request{Op: failover.OpRelease, Site: r.Evacuated}); err != nil {
-			return err
-		}
-		r.Evacuated = ""
-	}
 	whole := t.part
 	t.part = float64(len(r.Trial.Cells)) / cell.Count
 	err := t.until(ctx, func(s *admin.Status) (waiting string) {
@@ -124,7 +116,7 @@ func (r *rollout) tryCanary(ctx context.Context, t *trial) error {
 	if err != nil {
 		return err
 	}
-	r.say("The canary cells are on the new program. Watching them for %v.", r.Bake)
+	r.say("The canary cells %v are on the new program. Watching them for %v.", r.Trial.Cells, r.Bake)
 	if err := t.watch(ctx, r.Bake); err != nil {
 		return err
 	}

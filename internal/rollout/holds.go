@@ -87,21 +87,31 @@ func (r *rollout) keepHolds(ctx context.Context, s *admin.Status) error {
 	}
 	for _, id := range wanted {
 		if h, held := own[id]; !held || time.Until(h.Expires) < holdFor/2 {
-			if err := r.ask(ctx, r.holdRequest(failover.Request{Cell: &id})); err != nil {
+			if err := r.ask(ctx, holdRequest(failover.Request{Cell: &id})); err != nil {
 				return err
 			}
 		}
 		delete(own, id)
 	}
-	for id := range own {
-		if err := r.ask(ctx, failover.Request{Op: failover.OpRelease, Cell: &id}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return r.release(ctx, s, own)
 }
 
-func (r *rollout) holdRequest(scope failover.Request) failover.Request {
+// release ends some holds of cells, and any that the rollout has on a site.
+func (r *rollout) release(ctx context.Context, s *admin.Status, cells map[cell.ID]admin.Hold) (err error) {
+	for id := range cells {
+		if err == nil {
+			err = r.ask(ctx, failover.Request{Op: failover.OpRelease, Cell: &id})
+		}
+	}
+	for _, h := range s.Holds {
+		if site, ok := strings.CutPrefix(h.Scope, "site "); ok && h.Who == r.Owner && err == nil {
+			err = r.ask(ctx, failover.Request{Op: failover.OpRelease, Site: site})
+		}
+	}
+	return err
+}
+
+func holdRequest(scope failover.Request) failover.Request {
 	scope.Op, scope.For, scope.Reason = failover.OpHold, holdFor, "a rollout is under way"
 	return scope
 }
@@ -160,10 +170,13 @@ func (r *rollout) leave(ctx context.Context) error {
 		return nil // Whatever ended the rollout has said so.
 	}
 	own, _ := r.heldCells(s)
-	for id := range own {
-		if err := r.ask(ctx, failover.Request{Op: failover.OpRelease, Cell: &id}); err != nil {
-			return fmt.Errorf("a hold is left, which `cellgate release` ends: %w", err)
-		}
+	if len(own) > 1 && len(own) == len(s.Holds) {
+		err = r.ask(ctx, failover.Request{Op: failover.OpRelease})
+	} else {
+		err = r.release(ctx, s, own)
+	}
+	if err != nil {
+		return fmt.Errorf("holds are left, which `cellgate release` ends: %w", err)
 	}
 	if r.finished && r.Pinned > 0 {
 		r.unpin(ctx, s)

@@ -31,8 +31,8 @@ type record struct {
 	Command string          `json:"command"`
 	Steps   map[string]step `json:"steps"`
 	Trial   canary          `json:"canary"`
-	// Usual is the share of requests that failed before it began.
-	Usual float64 `json:"usual_failed_share"`
+	// Usual has the shares of requests that failed before it began.
+	Usual byCell `json:"usual"`
 	// Failure says why it has stopped, and Suspects names the nodes that showed it.
 	Failure  string   `json:"failure,omitempty"`
 	Suspects []string `json:"suspects,omitempty"`
@@ -72,7 +72,7 @@ func openRecord(path, by string) (*record, error) {
 }
 
 func (r *record) save() error {
-	text, err := json.MarshalIndent(r, "", " ")
+	text, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}

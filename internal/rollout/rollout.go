@@ -79,6 +79,8 @@ type rollout struct {
 	*record
 	// downSince has the stores that are down.
 	downSince map[string]time.Time
+	// changes counts those that it has asked for.
+	changes int
 }
 
 // Run carries a rollout out, or goes on with the one in the Record.
@@ -160,7 +162,7 @@ func (r *rollout) begin(ctx context.Context) error {
 	if err := r.chooseCanary(ctx, s); err != nil {
 		return err
 	}
-	r.Command, r.Failure, r.Steps, r.Usual = r.Run, "", map[string]step{}, usualShare(flows(traffic))
+	r.Command, r.Failure, r.Steps, r.Usual = r.Run, "", map[string]step{}, usualShares(traffic.Samples)
 	return r.save()
 }
 
@@ -197,14 +199,15 @@ func (r *rollout) restart(ctx context.Context, w wave, isCanary bool) (*trial, e
 		var before *admin.Status
 		err := r.await(ctx, func(s *admin.Status) (string, error) {
 			before = s
-			if inDoubt {
-				return r.needed(s, w), nil
+			waiting := r.needed(s, w)
+			if !inDoubt {
+				waiting = r.unsafe(s)
 			}
-			return r.unsafe(s), nil
+			if waiting == "" && isCanary {
+				waiting = obstacle(r.confine(ctx, w))
+			}
+			return waiting, nil
 		})
-		if err == nil && isCanary {
-			err = r.confine(ctx, w)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -259,10 +262,7 @@ func (r *rollout) execute(ctx context.Context, command string, w wave) (done wav
 func (r *rollout) await(ctx context.Context, check func(*admin.Status) (waiting string, err error)) error {
 	for explainAt := time.Now().Add(explainAfter); ; {
 		var waiting string
-		s, err := r.Cluster.Status(ctx)
-		if err == nil && s.FromLeader() {
-			err = r.keepHolds(ctx, s)
-		}
+		s, err := r.look(ctx)
 		switch {
 		case admin.HasCode(err, admin.CodeUnauthorized):
 			return err
@@ -286,21 +286,38 @@ func (r *rollout) await(ctx context.Context, check func(*admin.Status) (waiting 
 	}
 }
 
+// look returns a status from after any changes to the holds, which can take seconds.
+func (r *rollout) look(ctx context.Context) (*admin.Status, error) {
+	s, err := r.Cluster.Status(ctx)
+	if err != nil || !s.FromLeader() {
+		return s, err
+	}
+	before := r.changes
+	if err := r.keepHolds(ctx, s); err != nil || r.changes == before {
+		return s, err
+	}
+	return r.Cluster.Status(ctx)
+}
+
 // ask makes one change.
 func (r *rollout) ask(ctx context.Context, req failover.Request) error {
 	req.By = r.Owner
+	r.changes++
 	_, err := r.Cluster.Change(ctx, admin.Change{Request: req})
 	return err
 }
 
 // insist asks for a change until it is made. It must be one that can be made twice.
 func (r *rollout) insist(ctx context.Context, req failover.Request) error {
-	return r.await(ctx, func(*admin.Status) (string, error) {
-		if err := r.ask(ctx, req); err != nil {
-			return fmt.Sprintf("%s: %v", req.Op, err), nil
-		}
-		return "", nil
-	})
+	return r.await(ctx, func(*admin.Status) (string, error) { return obstacle(r.ask(ctx, req)), nil })
+}
+
+// obstacle turns an error into something to wait for.
+func obstacle(err error) string {
+	if err == nil {
+		return ""
+	}
+	return err.Error()
 }
 
 func (r *rollout) say(format string, args ...any) { r.Say(fmt.Sprintf(format, args...)) }

@@ -18,6 +18,11 @@ const strainMillis = 200
 
 // unsafe says why no further wave may restart.
 func (r *rollout) unsafe(s *admin.Status) string {
+	for _, h := range s.Holds {
+		if h.Who != r.Owner {
+			return fmt.Sprintf("%s holds %s (%s)", h.Who, h.Scope, h.Reason)
+		}
+	}
 	return cmp.Or(unsafeToRestart(s), r.gatewaysMissing(s, func(string) bool { return true }))
 }
 
@@ -27,10 +32,7 @@ func unsafeToRestart(s *admin.Status) string {
 	if strained(s, nil) == "" {
 		view.FailedShare = 0
 	}
-	if err := view.SafeToRestart(); err != nil {
-		return err.Error()
-	}
-	return ""
+	return obstacle(view.SafeToRestart())
 }
 
 // needed says why a wave cannot be done without, whatever state it is in itself.

@@ -5,7 +5,10 @@ import (
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
+
+// This file decides whether too many requests fail.
 
 const (
 	// usualSeconds is how much of the time before a rollout its waves are compared with.
@@ -16,71 +19,101 @@ const (
 	toleratedShare = 0.01
 	// doubtSeconds is how long a wave is watched after an unusual failure.
 	doubtSeconds = 10
+	// roundingError is above what is left of a second's failures when its cells' are taken away.
+	roundingError = 0.5
+	// noCell indexes the failures that no gateway has put down to a cell, as none on b12e7723 does.
+	noCell = cell.Count
 )
 
-// flows adds up the sites of each sample.
-func flows(t *admin.Traffic) []admin.Flow {
-	sums := make([]admin.Flow, len(t.Samples))
-	for i, sample := range t.Samples {
-		for _, flow := range sample.Sites {
-			sums[i].Answered += flow.Answered
-			sums[i].Failed += flow.Failed
-		}
+// byCell has a figure for each cell, and one for noCell.
+type byCell [cell.Count + 1]float64
+
+// split adds up a sample's sites.
+func split(s admin.Sample) (answered float64, failed byCell) {
+	for _, flow := range s.Sites {
+		answered, failed[noCell] = answered+flow.Answered, failed[noCell]+flow.Failed
 	}
-	return sums
+	for id, n := range s.FailedByCell {
+		failed[id], failed[noCell] = n, max(failed[noCell]-n, 0)
+	}
+	return answered, failed
 }
 
-func last(seconds []admin.Flow, n int) []admin.Flow { return seconds[max(len(seconds)-n, 0):] }
+func last[T any](seconds []T, n int) []T { return seconds[max(len(seconds)-n, 0):] }
 
-func total(seconds []admin.Flow) (sum admin.Flow) {
-	for _, flow := range seconds {
-		sum.Answered += flow.Answered
-		sum.Failed += flow.Failed
+// usualShares gives each cell's recent failures as a share of all requests. Its worst seconds are
+// cut down, or an outage would pass for usual.
+func usualShares(samples []admin.Sample) (usual byCell) {
+	var all float64
+	var columns [len(usual)][]float64
+	for _, s := range last(samples, usualSeconds) {
+		answered, failed := split(s)
+		all += answered
+		for id, n := range failed {
+			columns[id] = append(columns[id], n)
+		}
+	}
+	for id, column := range columns {
+		slices.Sort(column)
+		for _, n := range column {
+			usual[id] += min(n, max(1, 2*column[len(column)/2])) / max(all, 1)
+		}
+	}
+	return usual
+}
+
+// tally is the traffic of a second or more. answered counts all the cluster's requests, failed those
+// that failed on the new program, and expected as many as would have on the old.
+type tally struct{ answered, failed, expected float64 }
+
+// weigh compares the cells that depend on the new program with how they did before, and with the rest now.
+func weigh(s admin.Sample, usual *byCell, exposed []bool) tally {
+	answered, failed := split(s)
+	t := tally{answered, failed[noCell], usual[noCell] * answered}
+	var rest []float64
+	for id, is := range exposed {
+		if is {
+			t.failed, t.expected = t.failed+failed[id], t.expected+usual[id]*answered
+		} else {
+			rest = append(rest, failed[id]-usual[id]*answered)
+		}
+	}
+	// One cell of the rest may have a hot account, which is no excuse.
+	slices.Sort(rest)
+	if len(rest) > 1 {
+		var excess float64
+		for _, n := range rest[:len(rest)-1] {
+			excess += n
+		}
+		t.expected += max(excess, 0) * float64(len(exposed)-len(rest)) / float64(len(rest))
+	}
+	return t
+}
+
+func total(seconds []tally) (sum tally) {
+	for _, t := range seconds {
+		sum = tally{sum.answered + t.answered, sum.failed + t.failed, sum.expected + t.expected}
 	}
 	return sum
 }
 
-// usualShare is the share of requests that have lately failed. The worst seconds are cut down, or an outage would pass for usual.
-func usualShare(seconds []admin.Flow) float64 {
-	seconds = slices.Clone(last(seconds, usualSeconds))
-	if len(seconds) == 0 {
-		return 0
-	}
-	slices.SortFunc(seconds, func(a, b admin.Flow) int { return int(math.Round(a.Failed) - math.Round(b.Failed)) })
-	most := max(1, 2*seconds[len(seconds)/2].Failed)
-	for i := range seconds {
-		seconds[i].Failed = min(seconds[i].Failed, most)
-	}
-	sum := total(seconds)
-	return sum.Failed / max(sum.Answered, 1)
+// tooMany allows twice the expected failures, and three standard deviations more, to a wave that has a part of the requests.
+func (t tally) tooMany(part float64) bool {
+	return t.failed > 2*t.expected+3*math.Sqrt(t.expected)+toleratedShare*part*t.answered
 }
 
-// yardstick says how many failures are too many for a wave that has a part of the cluster's requests.
-type yardstick struct{ usual, part float64 }
-
-// exceeded allows twice the usual failures, and three standard deviations more.
-func (y yardstick) exceeded(sum admin.Flow) bool {
-	expected := y.usual * sum.Answered
-	return sum.Failed > 2*expected+3*math.Sqrt(expected)+toleratedShare*y.part*sum.Answered
-}
-
-// condemns looks at the last few seconds, and then at more. It returns the stretch in which too many requests failed.
-func (y yardstick) condemns(seconds []admin.Flow) (admin.Flow, bool) {
+// condemned looks at the last few seconds, and then at more. It returns the stretch in which too many requests failed.
+func condemned(seconds []tally, part float64) (tally, bool) {
 	for _, n := range [...]int{failingSeconds, 3 * failingSeconds, usualSeconds} {
 		stretch, failing := last(seconds, n), 0
-		for _, flow := range stretch {
-			if flow.Failed > 2*y.usual*flow.Answered {
+		for _, t := range stretch {
+			if t.failed > 2*t.expected+roundingError {
 				failing++
 			}
 		}
-		if failing >= failingSeconds && y.exceeded(total(stretch)) {
-			return total(stretch), true
+		if sum := total(stretch); failing >= failingSeconds && sum.tooMany(part) {
+			return sum, true
 		}
 	}
-	return admin.Flow{}, false
-}
-
-// doubts reports whether too many requests have just failed, though not yet for long enough to condemn.
-func (y yardstick) doubts(seconds []admin.Flow) bool {
-	return y.exceeded(total(last(seconds, doubtSeconds)))
+	return tally{}, false
 }

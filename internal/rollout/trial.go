@@ -1,7 +1,6 @@
 package rollout
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -20,6 +19,8 @@ const (
 	aftermath = 5 * time.Second
 	// A wave that has had fewer than enoughRequests is watched for up to maxOvertime more.
 	enoughRequests, maxOvertime = 100, 20 * time.Second
+	// allGateways stands for them among the nodes' names, since the status only counts them.
+	allGateways = "the gateways"
 	// watching is what a trial waits for while nothing is wrong.
 	watching = "watching"
 )
@@ -31,18 +32,20 @@ var programFindings = []string{"messages_stalled", "timers_failing"}
 // against the new program, unless the cluster has a fault elsewhere: that stops the trial's clocks.
 type trial struct {
 	*rollout
-	yardstick
-	wave   wave
+	wave wave
+	// part is roughly the share of the requests that the wave has.
+	part   float64
 	before *admin.Status
 	began  time.Time
 	// lookedAt is the time of the last look, and faultAt that of the last one to find a fault.
 	lookedAt, faultAt time.Time
 	// served is for how long the wave has been up since it was last absent, and away the reverse.
 	served, away time.Duration
-	// up has the nodes that were up at the last look, and fell those that have gone down once. The gateways count as one.
-	up, fell map[string]bool
+	// up has the nodes that were up at the last look, and falls how often each has gone down.
+	up    map[string]bool
+	falls map[string]int
 	// seconds has the traffic since the last fault, up to the time sampled. answered counts on through faults.
-	seconds  []admin.Flow
+	seconds  []tally
 	sampled  time.Time
 	answered float64
 }
@@ -50,8 +53,8 @@ type trial struct {
 func (r *rollout) newTrial(w wave, before *admin.Status) *trial {
 	peers := wave(r.Nodes).without(func(n config.Node) bool { return n.Role != w[0].Role })
 	return &trial{
-		rollout: r, yardstick: yardstick{r.Usual, float64(len(w)) / float64(len(peers))}, wave: w, before: before,
-		began: time.Now(), lookedAt: time.Now(), up: map[string]bool{}, fell: map[string]bool{},
+		rollout: r, part: float64(len(w)) / float64(len(peers)), wave: w, before: before,
+		began: time.Now(), lookedAt: time.Now(), up: map[string]bool{}, falls: map[string]int{},
 	}
 }
 
@@ -73,6 +76,7 @@ func (t *trial) judge(ctx context.Context, s *admin.Status) (waiting string, err
 	if err := t.quarantined(s); err != nil {
 		return "", err
 	}
+	unsampled := t.sample(ctx, s)
 	if time.Since(t.began) < t.wave.lag() {
 		return watching, nil
 	}
@@ -93,15 +97,15 @@ func (t *trial) judge(ctx context.Context, s *admin.Status) (waiting string, err
 	default:
 		t.served, t.away = 0, t.away+passed
 	}
-	if err := t.sample(ctx, s); err != nil {
-		return err.Error(), nil
+	if unsampled != nil {
+		return unsampled.Error(), nil
 	}
 	if time.Since(t.faultAt) < aftermath {
 		return absent, nil
 	}
-	if sum, bad := t.condemns(t.seconds); bad {
-		return "", &failure{fmt.Sprintf("since the restart of %s, %.0f of %.0f requests have failed, where %.0f would be usual",
-			t.wave, sum.Failed, sum.Answered, t.usual*sum.Answered), t.wave}
+	if sum, bad := condemned(t.seconds, t.part); bad {
+		return "", &failure{fmt.Sprintf("since the restart of %s, %.0f requests have failed where %.0f were expected to",
+			t.wave, sum.failed, sum.expected), t.wave}
 	}
 	for _, f := range s.Findings {
 		if slices.Contains(programFindings, f.Code) && !finds(t.before, f.Code) {
@@ -125,21 +129,39 @@ func finds(s *admin.Status, code string) bool {
 // sample takes the seconds of traffic that have passed since the last look.
 func (t *trial) sample(ctx context.Context, s *admin.Status) error {
 	traffic, err := t.Cluster.Traffic(ctx, s.Member, t.sampled)
-	switch {
-	case err != nil:
+	if err != nil {
 		return err
-	case t.sampled.IsZero():
-		t.sampled = traffic.Now
-	case len(traffic.Samples) > 0:
-		t.sampled = traffic.Samples[len(traffic.Samples)-1].Time
-		fresh := flows(traffic)
-		t.answered += total(fresh).Answered
+	}
+	if t.sampled.IsZero() {
+		t.sampled, traffic.Samples = traffic.Now, nil
+	}
+	exposed := make([]bool, len(s.Cells))
+	for id, c := range s.Cells {
+		exposed[id] = t.exposes(c)
+	}
+	for _, sample := range traffic.Samples {
+		second := weigh(sample, &t.Usual, exposed)
+		t.sampled, t.answered = sample.Time, t.answered+second.answered
 		if time.Since(t.faultAt) >= aftermath {
-			t.seconds = last(append(t.seconds, fresh...), usualSeconds)
+			t.seconds = last(append(t.seconds, second), usualSeconds)
 		}
 	}
 	return nil
 }
+
+// exposes reports whether a cell's failures count against the wave.
+func (t *trial) exposes(c admin.Cell) bool {
+	switch {
+	case !t.wave.is(cell.RoleStore):
+		return true
+	case t.Trial.Confined:
+		return t.wave.has(c.HomeStore)
+	}
+	return slices.ContainsFunc(c.MemberStores(), func(store string) bool { return t.Steps[store] != "" })
+}
+
+// inDoubt reports whether too many requests have just failed, though not yet for long enough to condemn the wave.
+func (t *trial) inDoubt() bool { return total(last(t.seconds, doubtSeconds)).tooMany(t.part) }
 
 // quarantined fails if a call has run away in the new program.
 func (t *trial) quarantined(s *admin.Status) error {
@@ -157,27 +179,38 @@ func (t *trial) quarantined(s *admin.Status) error {
 	return nil
 }
 
-// crashed fails if a node on the new program goes down for a second time. Once may be its machine's fault.
+// crashed fails if a node on the new program has gone down twice more than any on the old. Once may be its machine's fault.
 func (t *trial) crashed(s *admin.Status) error {
 	if !s.FromLeader() {
 		return nil
 	}
-	fallsAgain := func(name string, up bool) bool {
-		falls := t.up[name] && !up
-		again := falls && t.fell[name]
-		t.up[name], t.fell[name] = up, t.fell[name] || falls
-		return again
+	note := func(name string, up bool) {
+		if t.up[name] && !up {
+			t.falls[name]++
+		}
+		t.up[name] = up
 	}
 	reachable := len(s.Links) == 0 && !slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return !site.Alive })
+	tooMany, worst := 2, ""
 	for _, n := range t.Nodes {
 		// Gateways and routers also go unheard, or cease to be ready, for others' faults.
-		telling := n.Role.KeepsData() && reachable || n.Role == cell.RoleRouter && t.fault(s, wave{n}) == ""
-		if t.Steps[n.Name] != "" && telling && fallsAgain(n.Name, isUp(s, n)) {
-			return &failure{n.Name + " has gone down twice on the new program", t.blamed(n.Name)}
+		if n.Role.KeepsData() && reachable || n.Role == cell.RoleRouter && t.fault(s, wave{n}) == "" {
+			note(n.Name, isUp(s, n))
+		}
+		if t.Steps[n.Name] == "" {
+			tooMany = max(tooMany, t.falls[n.Name]+2)
+		} else if t.falls[n.Name] > t.falls[worst] {
+			worst = n.Name
 		}
 	}
-	if t.wave.is(cell.RoleGateway) && t.fault(s, t.wave) == "" && fallsAgain("gateways", t.absent(s, t.wave) == "") {
-		return &failure{"gateways have gone down twice since the restart of " + t.wave.String(), t.wave}
+	if t.falls[worst] >= tooMany {
+		return &failure{fmt.Sprintf("%s has gone down %d times on the new program", worst, t.falls[worst]), t.blamed(worst)}
+	}
+	if t.wave.is(cell.RoleGateway) && t.fault(s, t.wave) == "" {
+		note(allGateways, t.absent(s, t.wave) == "")
+	}
+	if t.falls[allGateways] >= tooMany {
+		return &failure{fmt.Sprintf("gateways have gone down %d times since the restart of %s", t.falls[allGateways], t.wave), t.wave}
 	}
 	return nil
 }
@@ -198,7 +231,7 @@ func (t *trial) watch(ctx context.Context, least time.Duration) error {
 	t.served, t.answered = 0, 0
 	err := t.until(ctx, func(*admin.Status) string {
 		few := t.answered > 0 && t.answered*t.part < enoughRequests && t.served < least+maxOvertime
-		if t.served < max(least, reportLag) || few || t.doubts(t.seconds) {
+		if t.served < max(least, reportLag) || few || t.inDoubt() {
 			return watching
 		}
 		return ""
@@ -211,15 +244,12 @@ func (t *trial) watch(ctx context.Context, least time.Duration) error {
 
 // finish returns once the wave has its cells back, has done well with them, and the next may go.
 func (t *trial) finish(ctx context.Context) error {
-	hurried, settledAt := false, time.Time{}
+	hurried := false
 	return t.until(ctx, func(s *admin.Status) string {
 		hurried = hurried || t.hurry(ctx, s, t.wave)
 		unsafe := t.unsafe(s)
-		if unsafe != "" || settledAt.IsZero() {
-			settledAt = time.Now()
-		}
-		if t.doubts(t.seconds) || t.wave.is(cell.RoleGateway) && time.Since(settledAt) < beatLag {
-			return cmp.Or(unsafe, watching)
+		if unsafe == "" && t.inDoubt() {
+			return watching
 		}
 		return unsafe
 	})

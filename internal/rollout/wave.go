@@ -81,7 +81,7 @@ func (r *rollout) waves() (waves []wave) {
 	waves = append(waves, take(func(n config.Node) bool { return slices.Contains(r.Trial.Stores, n.Name) }))
 	waves = slices.AppendSeq(waves, slices.Chunk(ofRole(cell.RoleController), 1))
 	stores := groupBy(ofRole(cell.RoleStore), siteOf)
-	slices.SortStableFunc(stores, func(a, b wave) int { return len(a) - len(b) })
+	slices.SortStableFunc(stores, byLength)
 	waves = append(waves, stores...)
 	waves = append(waves, growing(take(func(n config.Node) bool { return n.Role == cell.RoleRouter && !n.HostRouter }))...)
 	waves = append(waves, growing(ofRole(cell.RoleRouter))...)
@@ -108,6 +108,8 @@ func growing(nodes wave) (waves []wave) {
 }
 
 func siteOf(n config.Node) string { return n.SiteName }
+
+func byLength(a, b wave) int { return len(a) - len(b) }
 
 func groupBy(nodes wave, key func(config.Node) string) (groups []wave) {
 	index := map[string]int{}

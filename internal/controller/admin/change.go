@@ -112,7 +112,7 @@ func (c *Client) LeaderStatus(ctx context.Context) (*Status, error) {
 func retrying[T any](ctx context.Context, try func() (*T, error)) (*T, error) {
 	for attempt := 1; ; attempt++ {
 		answer, err := try()
-		if attempt == changeAttempts || !HasCode(err, CodeNotLeader) && !HasCode(err, CodeOvertaken) {
+		if attempt == changeAttempts || !mayRetry(err) {
 			return answer, err
 		}
 		if !clock.Sleep(ctx, changePause) {
@@ -120,6 +120,8 @@ func retrying[T any](ctx context.Context, try func() (*T, error)) (*T, error) {
 		}
 	}
 }
+
+func mayRetry(err error) bool { return HasCode(err, CodeNotLeader) || HasCode(err, CodeOvertaken) }
 
 func (c *Client) tryLeaderStatus(ctx context.Context) (*Status, error) {
 	s, err := c.Status(ctx)
@@ -134,10 +136,14 @@ func (c *Client) tryChange(ctx context.Context, change Change) (*Outcome, error)
 	if err != nil {
 		return nil, err
 	}
+	return c.changeAt(ctx, s.Leader, change)
+}
+
+func (c *Client) changeAt(ctx context.Context, leader string, change Change) (*Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, CommitTimeout+askTimeout)
 	defer cancel()
 	outcome := new(Outcome)
-	err = c.call(ctx, s.Leader, http.MethodPost, "/v1/changes", change, outcome)
+	err := c.call(ctx, leader, http.MethodPost, "/v1/changes", change, outcome)
 	if _, answered := errors.AsType[*Problem](err); err != nil && !answered && !change.DryRun {
 		err = &Problem{Status: http.StatusGatewayTimeout, Code: CodeUnknown, Detail: "the change may or may not have been made: " + err.Error()}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // Traffic is the answer to GET /v1/traffic: a sample for each of the last 300
@@ -26,6 +27,8 @@ type Sample struct {
 	Sites map[string]Flow `json:"sites"`
 	// Silent names the sites that are left out although they have gateways.
 	Silent []string `json:"silent,omitempty"`
+	// FailedByCell has the failures of all sites that their gateways have put down to a cell.
+	FailedByCell map[cell.ID]float64 `json:"failed_by_cell,omitempty"`
 }
 
 // Flow is requests a second. Failed are those answered with 429, or from 500 up.

@@ -40,6 +40,8 @@ type Traffic struct {
 	Tallies []Tally
 	// Top estimates who made the most requests in the last Span.
 	Top Top
+	// FailedByCell is indexed by cell, and has those of Failed that were for one. It is empty if none was.
+	FailedByCell []uint64
 }
 
 // RouterHealth is what a router says of itself.
@@ -65,9 +67,23 @@ func (m *Traffic) Add(o Traffic) {
 	m.Failed += uint64(float64(o.Failed) * scale)
 	m.Routers = append(m.Routers, o.Routers[:min(len(o.Routers), maxRouters-len(m.Routers))]...)
 	m.Top.Add(o.Top, scale)
+	m.AddFailures(o.FailedByCell, scale)
 	for _, t := range o.Tallies {
 		m.Tallies = AddTally(m.Tallies, t)
 	}
+}
+
+// AddFailures adds to FailedByCell.
+func (m *Traffic) AddFailures(byCell []uint64, scale float64) {
+	if len(byCell) == 0 {
+		return
+	}
+	sum := make([]uint64, cell.Count) // Copies of a Traffic share the old one.
+	copy(sum, m.FailedByCell)
+	for id, n := range byCell {
+		sum[id] += uint64(float64(n) * scale)
+	}
+	m.FailedByCell = sum
 }
 
 func (*Verify) kind() kind   { return kindVerify }
@@ -98,6 +114,7 @@ func (m *Traffic) code(c *codec.Coder) {
 	codec.Uint(c, &m.Site)
 	codec.Slice(c, &m.Tallies, MaxTallies, CodeTally)
 	codec.Struct(c, &m.Top, codeTop)
+	codec.Slice(c, &m.FailedByCell, cell.Count, codec.Uint)
 }
 
 // Aged returns the report as it is after it has been kept for a time.
