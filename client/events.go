@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// Event is a row of the export's table "activity": an entry of a ledger, or a new status of a hold, a payment or an account.
+// Event is a row of the export's table "activity-full": an entry of a ledger, or a new status of a hold, a payment or an account.
 // Those have a Kind such as "hold_open" or "account_frozen", and no Version, Amount or Balance.
 type Event struct {
 	Account      string    `json:"account"`

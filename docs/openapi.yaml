@@ -1186,7 +1186,7 @@ components:
         caller: {type: string, description: "The name of the token whose request caused the entry. Entries from before the cluster had tenants lack it."}
     Event:
       type: object
-      description: A row of the export's table activity. A column that does not apply is empty or 0.
+      description: A row of the export's table activity-full. A column that does not apply is empty or 0.
       required: [account, version, kind, amount, balance, key, counterparty, time, currency, reference, reason, hold, override, fee_to, fee_amount, fee_of, refund_of, hold_amount, hold_seconds, status_change, tenant, caller, leg, counterparty_pocket, force, partial, to_amount, pocket, credit_limit, daily_limit]
       properties:
         account: {$ref: "#/components/schemas/Name"}

@@ -207,7 +207,7 @@ func TestTablesKeepTheirColumnsAndOthersHaveTheRest(t *testing.T) {
 			t.Errorf("no row has %v", want)
 		}
 	}
-	equal(t, Tables[0].Name, "activity")
+	equal(t, Tables[0].Name, "activity-full")
 }
 
 func TestActivityOwnsUpToTheWritesThatItOmits(t *testing.T) {

@@ -150,7 +150,8 @@ func TestAPocketsRowsAreOnlyInEventsAndItsOwnTables(t *testing.T) {
 			return true
 		}))
 	}
-	equal(t, got["activity"], []string{"/p/hold_adjusted", "/p/policy_set", "/p/hold_open", "//move_out", "//opening", "/p/move_in", "/p/hold_released"})
+	equal(t, got["activity"], []string{"//move_out", "//opening"})
+	equal(t, got["activity-full"], []string{"/p/hold_adjusted", "/p/policy_set", "/p/hold_open", "//move_out", "//opening", "/p/move_in", "/p/hold_released"})
 	equal(t, [][]string{got["entries"], got["accounts"], got["pocket-entries"], got["pockets"]}, [][]string{{"/move_out", "/opening"}, {""}, {"/p/move_in"}, {"/p"}})
 }
 

@@ -16,6 +16,8 @@ var (
 	// policyColumns has noLimit for a daily limit that is not set.
 	policyColumns = []string{"credit_limit", "daily_limit"}
 
+	fullActivity = cellgate.Table{Name: "activity-full", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}, laterColumns, []string{"pocket"}, policyColumns),
+		Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true}
 	fullEntries  = cellgate.Table{Name: "entries-full", Columns: slices.Concat(entryColumns, laterColumns), Row: ofAccounts(entryRow), Prefix: string(tableLedger), NewestFirst: true, AppendOnly: true}
 	fullAccounts = cellgate.Table{Name: "accounts-full", Columns: slices.Concat([]string{"account", "balance", "version", "currency", "status", "held", "available", "spendable"}, policyColumns),
 		Row: ofAccounts(accountRow), Prefix: string(tableAccount)}
@@ -30,10 +32,10 @@ func (p *Policy) row() []any {
 	return []any{p.CreditLimit, p.DailyLimit}
 }
 
-// Tables shows the state as rows. The first, which `cell lost` lists, has the writes that make no entry too.
+// Tables shows the state as rows. The first, which gives the events and which `cell lost` lists, has the writes that make no entry too.
 // A row cannot know the default currency's name, and leaves it empty.
 var Tables = []cellgate.Table{
-	{Name: "activity", Columns: slices.Concat(entryColumns, []string{"hold_amount", "hold_seconds", "status_change"}, laterColumns, []string{"pocket"}, policyColumns), Row: activityRow, Omits: activityOmits, NewestFirst: true, AppendOnly: true},
+	fullActivity, withoutPockets(fullActivity, "activity"),
 	through(fullEntries, "entries", "time"), fullEntries,
 	through(fullAccounts, "accounts", "version"), fullAccounts,
 	{Name: "in-flight", Columns: []string{"account", "key", "counterparty", "amount", "currency", "reference", "fee_to", "fee_amount", "fee_of", "tenant", "caller", "leg", "pocket", "counterparty_pocket"},
@@ -56,6 +58,19 @@ func ofAccounts(row rowFunc) rowFunc {
 		}
 		return row(key, value)
 	}
+}
+
+// withoutPockets is like ofAccounts, for a table that has the column pocket.
+func withoutPockets(t cellgate.Table, name string) cellgate.Table {
+	row, pocket := t.Row, slices.Index(t.Columns, "pocket")
+	t.Name, t.Row = name, func(key, value []byte) ([]any, error) {
+		values, err := row(key, value)
+		if values == nil || values[pocket] != "" {
+			return nil, err
+		}
+		return values, err
+	}
+	return t
 }
 
 // ofPockets makes a table of the rows that ofAccounts leaves out, each with its pocket after its account.

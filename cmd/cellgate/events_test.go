@@ -70,7 +70,7 @@ func TestEventsAreTheExportsRowsAndARestoreWithdrawsTheLostOnes(t *testing.T) {
 	script(t, l, "{\n"+recipes.String()+"} > /dev/null; echo done", "done")
 	o.types("backup stop", 0, "")
 	kept, atCut := rowsAfter(t, c, client.Start)
-	out, err := exec.CommandContext(t.Context(), labtest.Binary(t), "export", "activity", "--format", "jsonl", "--from", archive).Output()
+	out, err := exec.CommandContext(t.Context(), labtest.Binary(t), "export", "activity-full", "--format", "jsonl", "--from", archive).Output()
 	noError(t, err)
 	if exported := slices.Sorted(strings.SplitSeq(strings.TrimSpace(string(out)), "\n")); !slices.Equal(kept, exported) || len(kept) < 10 {
 		t.Fatalf("the events are\n%s\nand the export has\n%s", strings.Join(kept, "\n"), strings.Join(exported, "\n"))

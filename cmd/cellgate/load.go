@@ -114,7 +114,7 @@ func addTraffic(cmd *cobra.Command, o *load.Options) {
 	flags := cmd.Flags()
 	flags.IntVar(&o.Users, "users", 1_000_000, "the number of accounts")
 	flags.Float64Var(&o.Rate, "rate", 20_000, "requests a second, in all")
-	flags.StringVar((*string)(&o.Workload), "workload", string(load.Reference), "reference, peers (70% reads, 30% deposits), transfers, hot (one account, closed loop), payee or payer (transfers to or from one account, beside its cell-mates), regional (users like eu:user-0, at their home sites) or commerce (every feature)")
+	flags.StringVar((*string)(&o.Workload), "workload", string(load.Reference), "reference, peers (70% reads, 30% deposits), transfers, hot (one account, closed loop), payee or payer (transfers to or from one account, beside its cell-mates), regional (users like eu:user-0, at their home sites), commerce (holds, fees, refunds, payments) or cards (limits, pockets)")
 	flags.IntVar(&o.Callers, "callers", 4096, "the hot workload's callers, in all")
 	flags.Float64Var(&o.Storm, "storm", 0, "hang up on a slow answer and retry at once, offering up to this `multiple` of the new requests")
 	flags.DurationVar(&o.HangUp, "hang-up", load.DefaultHangUp, "how long a storm's callers wait for an answer")

@@ -43,6 +43,9 @@ func TestThePaymentRecipesWorkAndOutliveARestore(t *testing.T) {
 	script(t, l, recipes,
 		`"ann".*"KES"`, `"shop"`, `"platform"`, `"balance":5000`, `"KES","pending_cells":0`,
 		`"status":"open","seconds_left":604800`, `"balance":3200.*} completed$`, `"captured":1800,"status":"captured"`,
+		`"guest"`, `"balance":1000`, `"amount":600`, `"partial":true`, `"amount":800,"captured":400,"status":"open","seconds_left":172800`,
+		`"spendable":700,"credit_limit":500,"daily_limit":1000`, `"limit_exceeded"`, `"balance":-300.*"force":true`,
+		`"pocket":"usd"`, `"balance":20`, `"move_out".*"to_amount":1300`, `"guest","balance":1000.*"held":400.*"usd","balance":10,`,
 		`"reference":"order 7".*} completed$`, `"balance":2170.*"refund_of":2,"caller":"wallet"} completed$`,
 		`^{"key":"cart-9","status":"completed",.*} completed$`, `"wages-1","status":"completed"`, `"status":"completed"},.*"status":"returned","reason":"account_not_found"}\]`,
 		`^{"entries":\[{"version":2,"kind":"transfer_in","amount":10,[^{]*"key":"cart-9"[^{]*"leg":2,[^{]*$`,
@@ -52,7 +55,8 @@ func TestThePaymentRecipesWorkAndOutliveARestore(t *testing.T) {
 	o.types("backup stop", 0, "")
 	noError(t, l.Down())
 
-	for table, row := range map[string]string{"totals": `"KES",2200,170,0,2200`, "accounts-full": `"ann",0,8,"KES","closed",0,0`, "activity": `"ann",0,"hold_captured",0,0,"auth-1"`} {
+	for table, row := range map[string]string{"totals": `"KES",3200,570,0,3200`, "accounts-full": `"ann",0,8,"KES","closed",0,0`, "activity": `"ann",0,"hold_captured",0,0,"auth-1"`,
+		"pockets": `"guest","usd",10,2,"USD"`, "pocket-entries": `"guest","usd",2,"move_out",-10`} {
 		out, err := exec.CommandContext(t.Context(), labtest.Binary(t), "export", table, "--from", archive).CombinedOutput()
 		if err != nil || !strings.Contains(string(out), row) {
 			t.Errorf("%s lacks %s: %v\n%s", table, row, err, out)
@@ -68,7 +72,8 @@ func TestThePaymentRecipesWorkAndOutliveARestore(t *testing.T) {
 		call POST shop/transfers more '{"to":"ann","amount":401,"refund_of":2}'
 		call POST shop/transfers rest '{"to":"ann","amount":400,"refund_of":2}' "$wait"
 		call GET shop/transfers/rest
-		call PUT new`,
-		`"expired"`, `"held":70,"available":2090`, `"over_refund"`, `} returned$`, `"reason":"account_closed"`, `"currency":"KES"`)
-	o.retypes("verify", 0, `Owed +2200 KES = 5000 paid in - 2800 paid out`)
+		call PUT new
+		call POST guest/withdrawals again '{"amount":1}'`,
+		`"expired"`, `"held":70,"available":2090`, `"over_refund"`, `} returned$`, `"reason":"account_closed"`, `"currency":"KES"`, `"limit_exceeded"`)
+	o.retypes("verify", 0, `Owed +3200 KES = 6000 paid in - 4100 paid out \+ 1300 bought - 0 sold`)
 }

@@ -42,6 +42,12 @@ const (
 	ReadTransfer  Op = "read transfer"
 	ReadHold      Op = "read hold"
 	ReadHolds     Op = "read holds"
+
+	// These are only in a card market.
+	Adjust      Op = "adjust"
+	SetPolicy   Op = "set policy"
+	Move        Op = "move"
+	ReadPockets Op = "read pockets"
 )
 
 // routes has each request's method, and its path beneath the account.
@@ -64,18 +70,26 @@ var routes = map[Op]struct{ method, path string }{
 	ReadTransfer:  {http.MethodGet, "/transfers/{key}"},
 	ReadHold:      {http.MethodGet, "/holds/{key}"},
 	ReadHolds:     {http.MethodGet, "/holds"},
+	Adjust:        {http.MethodPost, "/holds/{key}/adjust"},
+	SetPolicy:     {http.MethodPost, "/policy"},
+	Move:          {http.MethodPost, "/moves"},
+	ReadPockets:   {http.MethodGet, "/pockets"},
 }
 
 // Pays reports whether the request can add an entry to its account.
 func (op Op) Pays() bool { return op == Deposit || op == Withdraw || op == Transfer }
 
 // Keyed reports whether the request has an idempotency key of its own.
-func (op Op) Keyed() bool { return op.Pays() || op == Pay || op == PlaceHold || op == SetStatus }
+func (op Op) Keyed() bool {
+	return op.Pays() || op == Pay || op == PlaceHold || op == SetStatus || op == Adjust || op == SetPolicy || op == Move
+}
 
 // Request is what a client asks, the same in each of its attempts.
 type Request struct {
 	Op      Op     `json:"op"`
 	Account string `json:"account"`
+	// InPocket is the pocket in its path, or the one that a move leaves.
+	InPocket string `json:"in_pocket,omitzero"`
 	// Key is the request's idempotency key, or the key in its path.
 	Key string `json:"key,omitzero"`
 	Body
@@ -106,10 +120,17 @@ type Body struct {
 	Override  bool                 `json:"override,omitzero"`
 	Mode      client.Mode          `json:"mode,omitzero"`
 	// Legs is a pointer so that bodies can be compared.
-	Legs *[]client.Leg `json:"legs,omitzero"`
+	Legs     *[]client.Leg `json:"legs,omitzero"`
+	Force    bool          `json:"force,omitzero"`
+	Final    *bool         `json:"final,omitzero"`
+	Pocket   string        `json:"pocket,omitzero"`
+	ToAmount int64         `json:"to_amount,omitzero"`
+	// A DailyLimit of NoLimit is sent as null, which a record could not tell from none.
+	CreditLimit *int64 `json:"credit_limit,omitzero"`
+	DailyLimit  *int64 `json:"daily_limit,omitzero"`
 }
 
-// Message is a request in HTTP's terms. Its Pattern has {id} and {key} in place of the names.
+// Message is a request in HTTP's terms. Its Pattern has {id}, {name} and {key} in place of the names.
 type Message struct {
 	Method, Pattern string
 	Query           url.Values
@@ -121,6 +142,9 @@ type Message struct {
 func (r *Request) Message() Message {
 	route := routes[r.Op]
 	m := Message{Method: route.method, Pattern: "/v1/accounts/{id}" + route.path, Header: http.Header{}}
+	if r.InPocket != "" && r.Op != Move {
+		m.Pattern = "/v1/accounts/{id}/pockets/{name}" + route.path
+	}
 	switch r.Op {
 	case ReadEntries, Search:
 		m.Query = url.Values{"after": {strconv.FormatUint(r.After, 10)}, "limit": {strconv.Itoa(r.Limit)}}
@@ -140,14 +164,55 @@ func (r *Request) Message() Message {
 		m.Header.Set("Cellgate-Wait", "settled")
 	}
 	if r.Body != (Body{}) {
-		m.Body, _ = json.Marshal(r.Body) // Strings and numbers cannot fail.
+		m.Body, _ = json.Marshal(r.sentBody()) // Strings and numbers cannot fail.
 	}
 	return m
 }
 
+func (r *Request) sentBody() any {
+	switch r.Op {
+	case Adjust:
+		return Body{Amount: r.Amount, Seconds: r.Seconds}
+	case SetPolicy:
+		return r.Policy()
+	case Move:
+		return struct {
+			Body
+			From string `json:"from"`
+			To   string `json:"to"`
+		}{r.Body, r.InPocket, r.To}
+	}
+	return r.Body
+}
+
+// NoLimit is the DailyLimit that removes one.
+const NoLimit = -1
+
+// Policy returns the change that a SetPolicy asks for.
+func (b *Body) Policy() client.PolicyChange {
+	c := client.PolicyChange{CreditLimit: b.CreditLimit}
+	if b.DailyLimit != nil {
+		c.DailyLimit = &client.Limit{Amount: max(*b.DailyLimit, 0), Set: *b.DailyLimit != NoLimit}
+	}
+	return c
+}
+
+// Name returns what stands in the request's path for id, name or key.
+func (r *Request) Name(part string) string {
+	switch {
+	case part == "id":
+		return r.Account
+	case part == "name":
+		return r.InPocket
+	case r.Op == Adjust:
+		return r.Hold
+	}
+	return r.Key
+}
+
 // Target returns the path and the query of the request's message.
 func (r *Request) Target(m Message) string {
-	path := strings.NewReplacer("{id}", url.PathEscape(r.Account), "{key}", url.PathEscape(r.Key)).Replace(m.Pattern)
+	path := strings.NewReplacer("{id}", url.PathEscape(r.Account), "{name}", url.PathEscape(r.InPocket), "{key}", url.PathEscape(r.Name("key"))).Replace(m.Pattern)
 	return strings.TrimSuffix(path+"?"+m.Query.Encode(), "?")
 }
 
@@ -196,6 +261,8 @@ type Call struct {
 type Record struct {
 	Accounts []string `json:"accounts"`
 	Calls    []Call   `json:"calls"`
+	// Cards says that it is a card market's.
+	Cards bool `json:"cards,omitzero"`
 }
 
 // ParseRecord reads a Record's JSON.
@@ -205,7 +272,8 @@ func ParseRecord(data []byte) (*Record, error) {
 		return nil, err
 	}
 	foreign := func(c Call) bool {
-		return routes[c.Op].method == "" || !slices.Contains(r.Accounts, c.Account) ||
+		return routes[c.Op].method == "" || !slices.Contains(CardPockets[:], c.InPocket) || c.Op == Move && !slices.Contains(CardPockets[:], c.To) ||
+			!slices.Contains(r.Accounts, c.Account) ||
 			c.Op == Transfer && !slices.Contains(r.Accounts, c.To) || c.Fee.Amount > 0 && !slices.Contains(r.Accounts, c.Fee.To) ||
 			(c.Op == Pay) != (len(c.AllLegs()) > 0) || slices.ContainsFunc(c.AllLegs(), func(l client.Leg) bool { return !slices.Contains(r.Accounts, l.To) })
 	}

@@ -32,8 +32,10 @@ func (r *Record) Inspect(ask Ask) (*Inspection, error) {
 	in := &Inspection{ask: ask, AtRest: true}
 	var accounts, pages []Request
 	for _, id := range r.Accounts {
-		accounts = append(accounts, Request{Op: ReadAccount, Account: id})
-		pages = append(pages, Request{Op: ReadEntries, Account: id, Limit: maxPage})
+		for _, pocket := range r.pockets() {
+			accounts = append(accounts, Request{Op: ReadAccount, Account: id, InPocket: pocket})
+			pages = append(pages, Request{Op: ReadEntries, Account: id, InPocket: pocket, Limit: maxPage})
+		}
 	}
 	first := in.round(accounts)
 	in.readKeys(r)
@@ -41,6 +43,13 @@ func (r *Record) Inspect(ask Ask) (*Inspection, error) {
 	same := func(a, b Call) bool { return a.Answer.Text == b.Answer.Text }
 	in.AtRest = slices.EqualFunc(first, in.round(accounts), same) && in.AtRest
 	return in, in.err
+}
+
+func (r *Record) pockets() []string {
+	if r.Cards {
+		return CardPockets[:]
+	}
+	return CardPockets[:1]
 }
 
 func (in *Inspection) round(requests []Request) []Call {
@@ -59,7 +68,9 @@ func (in *Inspection) round(requests []Request) []Call {
 func (in *Inspection) readKeys(r *Record) {
 	var questions []Request
 	for _, id := range r.Accounts {
-		questions = append(questions, Request{Op: ReadHolds, Account: id})
+		for _, pocket := range r.pockets() {
+			questions = append(questions, Request{Op: ReadHolds, Account: id, InPocket: pocket})
+		}
 	}
 	writes := map[string]*Call{}
 	for i := range r.Calls {
@@ -70,7 +81,7 @@ func (in *Inspection) readKeys(r *Record) {
 		writes[c.Key] = c
 		questions = append(questions, Request{Op: LookUp, Account: c.Account, Key: c.Key})
 		if op, more := map[Op]Op{Transfer: ReadTransfer, PlaceHold: ReadHold, Pay: ReadPayment}[c.Op]; more {
-			questions = append(questions, Request{Op: op, Account: c.Account, Key: c.Key})
+			questions = append(questions, Request{Op: op, Account: c.Account, InPocket: c.InPocket, Key: c.Key})
 		}
 	}
 	for _, c := range in.round(questions) {

@@ -18,6 +18,8 @@ type Market struct {
 	Record
 	random  *rand.Rand
 	traders []*trader
+	// holders takes their place in a card market.
+	holders []*cardholder
 	// mix has each kind of request as often as it should be drawn.
 	mix []func(*Market, *trader) Request
 	// due has the requests that come before any new one is drawn, and later those to send or repeat soon.
@@ -72,6 +74,8 @@ func NewMarket(accounts []string, random *rand.Rand) *Market {
 // Next draws a request.
 func (m *Market) Next() (r Request) {
 	switch {
+	case m.Cards:
+		r = m.nextOfCards()
 	case len(m.due) > 0:
 		r, m.due = m.due[0], m.due[1:]
 	case len(m.later) > 0 && m.chance(0.3):
@@ -85,6 +89,10 @@ func (m *Market) Next() (r Request) {
 // Add records an attempt, once it has ended.
 func (m *Market) Add(c Call) {
 	m.Calls = append(m.Calls, c)
+	if m.Cards {
+		m.addOfCards(&c)
+		return
+	}
 	t := m.trader(c.Account)
 	switch {
 	case c.Answer.Failed() || c.Answer.Transfer == client.Pending:

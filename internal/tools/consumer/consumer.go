@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -27,7 +26,7 @@ type Consumer struct {
 	regions cell.Regions
 	cursor  client.Cursor
 	// ledgers has a hash of each entry that it has been given, by account. others has the events that are no entries.
-	ledgers map[string][]uint64
+	ledgers map[ledgerID][]uint64
 	others  map[client.Event]bool
 	// rereading has the cells in which a withdrawn cursor has taken it back.
 	rereading cell.Set
@@ -39,9 +38,19 @@ type Consumer struct {
 	Events, Withdrawals int
 }
 
+// ledgerID names an account, or one of its pockets.
+type ledgerID struct{ account, pocket string }
+
+func (id ledgerID) reader(via *client.Client) *client.Client {
+	if id.pocket == "" {
+		return via
+	}
+	return via.InPocket(id.pocket)
+}
+
 // New returns one that has read nothing.
 func New(regions cell.Regions) *Consumer {
-	return &Consumer{regions: regions, cursor: client.Start, ledgers: map[string][]uint64{}, others: map[client.Event]bool{}}
+	return &Consumer{regions: regions, cursor: client.Start, ledgers: map[ledgerID][]uint64{}, others: map[client.Event]bool{}}
 }
 
 func hashOf(kind client.Kind, amount, balance int64, key, counterparty string, at time.Time) uint64 {
@@ -64,16 +73,17 @@ func (c *Consumer) take(page client.EventPage[client.Event]) {
 		if c.Observe != nil {
 			c.Observe(&page.Events[i])
 		}
-		ledger, again := c.ledgers[e.Account], c.rereading.Has(c.regions.CellOf(e.Account))
+		id := ledgerID{e.Account, e.Pocket}
+		ledger, again := c.ledgers[id], c.rereading.Has(c.regions.CellOf(e.Account))
 		switch next := uint64(len(ledger)) + 1; {
 		case e.Version == 0 && c.others[e] && !again:
 			c.fault("the event %+v came twice", e)
 		case e.Version == 0:
 			c.others[e] = true
 		case e.Version > next || e.Version < next && !again:
-			c.fault("version %d of %s came after %d", e.Version, e.Account, next-1)
+			c.fault("version %d of %s came after %d", e.Version, id, next-1)
 		default:
-			c.ledgers[e.Account] = append(ledger[:e.Version-1], hashOf(e.Kind, e.Amount, e.Balance, e.Key, e.Counterparty, e.Time))
+			c.ledgers[id] = append(ledger[:e.Version-1], hashOf(e.Kind, e.Amount, e.Balance, e.Key, e.Counterparty, e.Time))
 		}
 	}
 	c.cursor, c.Events = page.Cursor, c.Events+len(page.Events)
@@ -134,9 +144,12 @@ func (c *Consumer) CatchUp(ctx context.Context, via *client.Client) error {
 
 // Compare reads the ledgers of the accounts that it has heard of and of some more, catches up, and says what differs. Writes may go on meanwhile.
 func (c *Consumer) Compare(ctx context.Context, via *client.Client, more []string) error {
-	before := map[string]int{}
-	for _, id := range slices.AppendSeq(more, maps.Keys(c.ledgers)) {
-		before[id] = len(c.ledgers[id])
+	before := map[ledgerID]int{}
+	for _, account := range more {
+		before[ledgerID{account: account}] = 0
+	}
+	for id, ledger := range c.ledgers {
+		before[id] = len(ledger)
 	}
 	ledgers, err := readLedgers(ctx, via, before)
 	if err == nil {
@@ -149,7 +162,7 @@ func (c *Consumer) Compare(ctx context.Context, via *client.Client, more []strin
 		switch got := c.ledgers[id]; {
 		case len(got) < len(ledger):
 			c.fault("%s has %d entries, and only %d came", id, len(ledger), len(got))
-		case before[id] > len(ledger) && !c.rereading.Has(c.regions.CellOf(id)):
+		case before[id] > len(ledger) && !c.rereading.Has(c.regions.CellOf(id.account)):
 			c.fault("%d entries of %s came, and it has only %d", before[id], id, len(ledger))
 		case !slices.Equal(got[:len(ledger)], ledger):
 			c.fault("the entries of %s that came differ from its ledger", id)
@@ -158,15 +171,15 @@ func (c *Consumer) Compare(ctx context.Context, via *client.Client, more []strin
 	return errors.Join(c.faults...)
 }
 
-func readLedgers(ctx context.Context, via *client.Client, accounts map[string]int) (map[string][]uint64, error) {
+func readLedgers(ctx context.Context, via *client.Client, accounts map[ledgerID]int) (map[ledgerID][]uint64, error) {
 	var mu sync.Mutex
-	ledgers := map[string][]uint64{}
+	ledgers := map[ledgerID][]uint64{}
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(readers)
 	for id := range accounts {
 		all.Go(func() error {
 			var ledger []uint64
-			for e, err := range via.History(ctx, id) {
+			for e, err := range id.reader(via).History(ctx, id.account) {
 				if errors.Is(err, client.ErrAccountNotFound) {
 					break
 				} else if err != nil {

@@ -50,3 +50,35 @@ func (r *run) shopWithTheClient() {
 	period, err := c.Statement(ctx, "shop", began, began.Add(time.Hour))
 	r.demand(period == client.Statement{Closing: client.Boundary{Version: 4, Balance: 970}}, "the statement is %+v, %v", period, err)
 }
+
+func TestCards(t *testing.T) {
+	d := commerceDrills[1]
+	d.prepare = (*run).payByCardWithTheClient
+	pass(t, d)
+}
+
+func (r *run) payByCardWithTheClient() {
+	c, err := client.New(client.Config{Gateways: []string{r.node(gateway("a")).URL}, Token: r.info.Token})
+	r.must(err)
+	defer c.Close()
+	ctx, usd := r.ctx, c.InPocket("US $")
+	done := func(_ any, err error) { r.must(err) }
+	for _, id := range []string{"ann", "hotel"} {
+		done(c.OpenIn(ctx, id, "KES"))
+		done(usd.OpenIn(ctx, id, "USD"))
+	}
+	done(c.Withdraw(ctx, "ann", 1, client.WithForce()))
+	done(c.SetPolicy(ctx, "ann", client.PolicyChange{CreditLimit: new(int64(2000)), DailyLimit: new(client.LimitOf(1300))}))
+	_, err = c.Move(ctx, "ann", "", "US $", 1300, client.ExchangedFor(10))
+	r.demand(errors.Is(err, client.ErrLimitExceeded), "a move past the limit gave %v", err)
+	done(c.SetPolicy(ctx, "ann", client.PolicyChange{DailyLimit: new(client.Limit)}))
+	done(c.Move(ctx, "ann", "", "US $", 1300, client.ExchangedFor(10)))
+
+	hold, err := usd.PlaceHold(ctx, "ann", 5, time.Hour)
+	r.must(err)
+	done(usd.AdjustHold(ctx, "ann", hold.Key, 9, 0))
+	_, status, err := usd.TransferAndWait(ctx, "ann", "hotel", 4, client.Capturing(hold.Key), client.LeavingRest(), client.ToPocket("US $"))
+	r.demand(status == client.Completed, "the capture is %q, %v", status, err)
+	all, err := c.Pockets(ctx, "ann")
+	r.demand(len(all) == 2 && all[0].Balance == -1301 && all[0].Spendable == 699 && all[1].Balance == 6 && all[1].Held == 5, "the pockets are %+v, %v", all, err)
+}

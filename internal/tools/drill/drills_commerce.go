@@ -16,18 +16,12 @@ var commerceDrills = []Drill{
 		Name: "commerce", Set: CI, Summary: "holds, fees, refunds and freezes go on while a site is cut off and returns, and another is killed and returns",
 		consumes: true,
 		traffic:  useCommerce, afterCheck: (*run).auditCommerce,
-		script: func(r *run) {
-			// Each phase outlasts the short holds, so some expire in it and others across its ends.
-			const phase = 3500 * time.Millisecond
-			for _, lose := range []func(){func() { r.cut("c") }, func() { r.kill("a") }} {
-				r.sleep(phase)
-				lose()
-				r.resumes()
-				r.sleep(phase)
-				r.repair()
-				r.whole()
-			}
-		},
+		script: (*run).loseTwoSitesInTurn,
+	},
+	{
+		Name: "cards", Set: CI, Summary: "limits, forced debits, pockets and adjusted holds go on under the same faults, while history goes cold",
+		consumes: true, historyLocal: time.Second,
+		traffic: func(o *load.Options) { o.Workload = load.Cards }, afterCheck: (*run).auditCards, script: (*run).loseTwoSitesInTurn,
 	},
 	{
 		Name: "random-commerce", Set: All, Summary: "the same traffic under the faults of the drill random",
@@ -35,12 +29,33 @@ var commerceDrills = []Drill{
 	},
 }
 
-// auditCommerce demands that each feature was used, and that the stores' own audit agrees with the checker.
+func (r *run) loseTwoSitesInTurn() {
+	// Each phase outlasts the short holds, so some expire in it and others across its ends.
+	const phase = 3500 * time.Millisecond
+	for _, lose := range []func(){func() { r.cut("c") }, func() { r.kill("a") }} {
+		r.sleep(phase)
+		lose()
+		r.resumes()
+		r.sleep(phase)
+		r.repair()
+		r.whole()
+	}
+}
+
+func (r *run) auditCards(report *check.Report) {
+	r.auditMarkets(report, "adjust applied", "move applied", "set policy applied", "transfer limit_exceeded", "transfer_in", "transfer_return")
+}
+
 func (r *run) auditCommerce(report *check.Report) {
-	for _, outcome := range []string{
+	r.auditMarkets(report,
 		"holds captured", "holds released", "holds expired", "fees", "refunds", "statements", "wait completed",
 		"returned account_frozen", "returned currency_mismatch",
-	} {
+	)
+}
+
+// auditMarkets demands that each feature was used, and that the stores' own audit agrees with the checker.
+func (r *run) auditMarkets(report *check.Report, outcomes ...string) {
+	for _, outcome := range outcomes {
 		r.demand(report.Books.Outcomes[outcome] > 0, "the load had no %s", outcome)
 	}
 	result := r.verify()

@@ -74,7 +74,11 @@ func (m *markets) newTrade(name string, seed uint64) *trade {
 	for i := range accounts {
 		accounts[i] = fmt.Sprintf("market-%s-%c", name, 'a'+i)
 	}
-	return &trade{markets: m, market: commerce.NewMarket(accounts, rand.New(rand.NewPCG(seed, 0))), tries: map[string]uint32{}}
+	begin := commerce.NewMarket
+	if m.opts.Workload == Cards {
+		begin = commerce.NewCardMarket
+	}
+	return &trade{markets: m, market: begin(accounts, rand.New(rand.NewPCG(seed, 0))), tries: map[string]uint32{}}
 }
 
 func (t *trade) sendNext(due time.Duration) {

@@ -47,9 +47,13 @@ const (
 	Regional Workload = "regional"
 	// Commerce uses every feature of the wallet, on accounts that it opens. It is for finding bugs, and not for measuring.
 	Commerce Workload = "commerce"
+	// Cards is like it, for policies, forced debits, pockets and adjusted holds.
+	Cards Workload = "cards"
 )
 
-var workloads = []Workload{Reference, Peers, Transfers, Hot, Payee, Payer, Regional, Commerce}
+var workloads = []Workload{Reference, Peers, Transfers, Hot, Payee, Payer, Regional, Commerce, Cards}
+
+func (w Workload) hasMarkets() bool { return w == Commerce || w == Cards }
 
 // DefaultConnections leaves room for the record's files in a process that may open 20,000.
 const DefaultConnections = 16_000
@@ -139,8 +143,8 @@ func (o Options) Validate() error {
 		return fmt.Errorf("unknown workload %q: use one of %v", o.Workload, workloads)
 	case o.Workload.SinglesOut() && o.Users < leastUsersBesideHot:
 		return fmt.Errorf("the %s workload needs at least %d users", o.Workload, leastUsersBesideHot)
-	case o.Workload == Commerce && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
-		return errors.New("the commerce workload has no storm, surge or balancing")
+	case o.Workload.hasMarkets() && (o.Storm != 0 || o.Surge != 0 || o.LeastBusy):
+		return errors.New("the commerce and cards workloads have no storm, surge or balancing")
 	case !(o.Merchant >= 0 && o.Merchant <= 1) || o.Merchant > 0 && o.Workload != Reference && o.Workload != Transfers:
 		return errors.New("the merchant's share must be from 0 to 1, and needs the reference or transfers workload")
 	case o.Users < 2:

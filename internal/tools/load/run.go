@@ -95,7 +95,7 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 		r.setStart(time.Now())
 	}
 	r.running.Go(l.run)
-	if r.opts.Workload == Commerce {
+	if r.opts.Workload.hasMarkets() {
 		r.running.Go(r.runMarkets)
 	}
 	return r, nil
@@ -129,7 +129,7 @@ func readClocks() (own time.Time, shared time.Duration) {
 
 // rate is the traffic that the loop sends. Markets send their own.
 func (r *Run) rate() float64 {
-	if r.opts.Workload == Commerce {
+	if r.opts.Workload.hasMarkets() {
 		return 0
 	}
 	return r.share()

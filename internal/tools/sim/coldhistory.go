@@ -28,7 +28,9 @@ type places struct {
 	outages int
 }
 
-func isCold(seed uint64) bool { return seed/LargeSites == ColdHistory/LargeSites }
+func isCold(seed uint64) bool {
+	return seed/LargeSites == ColdHistory/LargeSites || hasCards(seed) && seed%3 == 1
+}
 
 func (w *world) maybeGoCold(s *scenario, seed uint64) {
 	if !isCold(seed) {

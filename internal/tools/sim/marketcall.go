@@ -45,7 +45,8 @@ func (t *trade) send(g *gatewayHost, r commerce.Request, done func(commerce.Call
 	}
 	t.calls = append(t.calls, c)
 	kind := c.endpoint.Kind
-	c.submit(route.Request{Cell: c.command.Cell, Write: kind != cellgate.Read, Keyed: kind == cellgate.KeyedWrite, Body: c.command.Body})
+	c.submit(route.Request{Cell: c.command.Cell, Write: kind != cellgate.Read, Keyed: kind == cellgate.KeyedWrite, Body: c.command.Body,
+		AtStandby: t.Cards && c.command.AtStandby})
 }
 
 // withSeededNonce replaces the nonce that the endpoint drew, whose length would change the run.
@@ -119,12 +120,7 @@ type httpRequest struct {
 	message commerce.Message
 }
 
-func (r httpRequest) Path(name string) string {
-	if name == "key" {
-		return r.request.Key
-	}
-	return r.request.Account
-}
+func (r httpRequest) Path(name string) string { return r.request.Name(name) }
 
 func (r httpRequest) Query(name string) ([]byte, bool) {
 	return []byte(r.message.Query.Get(name)), r.message.Query.Has(name)

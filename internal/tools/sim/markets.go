@@ -13,6 +13,12 @@ import (
 // One in four has routers, and one in three has its backup's cuts audited.
 const WithMarkets = 41 * LargeSites
 
+// Seeds from WithCards on run a card market instead. One in three has cold history, and one in three may have any mode.
+// After a force only the wallet's own audit is asked.
+const WithCards = 53 * LargeSites
+
+func hasCards(seed uint64) bool { return seed/LargeSites == WithCards/LargeSites }
+
 // calmTrade is long enough for a hold of a second to expire late.
 const calmTrade = 5 * time.Second
 
@@ -30,7 +36,7 @@ type trade struct {
 }
 
 func hasMarket(seed uint64) bool {
-	return seed/LargeSites == WithMarkets/LargeSites || isCold(seed) && seed%2 == 0
+	return seed/LargeSites == WithMarkets/LargeSites || isCold(seed) && seed%2 == 0 || hasCards(seed)
 }
 
 // maybeTrade keeps a market's run to the faults that may undo no answer.
@@ -38,7 +44,7 @@ func (s *scenario) maybeTrade(seed uint64) {
 	if !hasMarket(seed) {
 		return
 	}
-	if s.mode != modeRecover {
+	if s.mode != modeRecover && (!hasCards(seed) || seed%3 != 2) {
 		s.mode = modeSafe
 	}
 	s.withRouters, s.storesPerSite, s.faultTime = seed%4 == 0, 1+int(seed/4%2), s.faultTime+5*time.Second
@@ -54,7 +60,11 @@ func (w *world) startMarket(seed uint64) {
 			accounts = append(accounts, name)
 		}
 	}
-	w.trade.Market = commerce.NewMarket(accounts, w.rand)
+	if hasCards(seed) {
+		w.trade.Market = commerce.NewCardMarket(accounts, w.rand)
+	} else {
+		w.trade.Market = commerce.NewMarket(accounts, w.rand)
+	}
 	w.repeat(pick(w, 20*time.Millisecond, 50*time.Millisecond, 120*time.Millisecond), func() bool {
 		if !w.clients.stopped {
 			w.trade.send(pick(w, w.gateways...), w.trade.Next(), w.trade.Add)
@@ -79,6 +89,9 @@ func (w *world) judgeMarket() {
 		return
 	}
 	w.await("the market's last answers", func() bool { return len(t.calls) == 0 })
+	if w.books.lossy {
+		return
+	}
 	for limit := w.now + judge.RestTime; t.final == nil || !t.final.AtRest && w.now < limit; {
 		w.runFor(commerce.ShortHold * time.Second)
 		t.final, _ = t.Inspect(w.askMarket) // That fails the run, and returns no error.

@@ -13,6 +13,11 @@ func TestMarkets(t *testing.T) {
 	runSeeds(t, sim.WithMarkets+*first, *seeds/3)
 }
 
+func TestCards(t *testing.T) {
+	long.Test(t)
+	runSeeds(t, sim.WithCards+*first, *seeds/6)
+}
+
 func TestAMarketsSeedRepeats(t *testing.T) {
 	long.Test(t)
 	a, b := sim.Run(sim.WithMarkets+1, sim.Trace{}), sim.Run(sim.WithMarkets+1, sim.Trace{})

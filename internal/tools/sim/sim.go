@@ -24,7 +24,7 @@
 //   - TestUpgrades does so for two clusters that an earlier release founded.
 //   - TestRegions and TestChangingSites draw regions, and add and remove sites.
 //   - TestWrongRows spoils rows in memory and on disk.
-//   - TestMarkets adds the commerce workload.
+//   - TestMarkets and TestCards add the commerce workload.
 //   - TestColdHistory has history go cold, to places that fail.
 //   - TestConsumers adds readers of events to several of these kinds.
 //   - TestSales adds bursts of transfers to several, so that payees get lanes.

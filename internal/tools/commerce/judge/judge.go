@@ -48,6 +48,8 @@ const (
 	TrueRefusal Rule = "true_refusal"
 	// TrueLedger: a ledger adds up, has only what clients asked for, and matches every read in the order of time.
 	TrueLedger Rule = "true_ledger"
+	// OneOrder: in a card market, some order of an account's requests, each within its own time, gives all their answers.
+	OneOrder Rule = "one_order"
 	// WellFormed: an answer is one that the API gives to a valid request.
 	WellFormed Rule = "well_formed"
 )
@@ -116,6 +118,10 @@ func Market(record *commerce.Record, final *commerce.Inspection, options Options
 	calls := slices.Concat(record.Calls, final.Calls)
 	for i := range calls {
 		m.take(&calls[i])
+	}
+	if record.Cards {
+		m.judgeCards()
+		return m.Verdict
 	}
 	// Each step may rest on what the earlier ones found in any account.
 	for _, step := range []func(*account){

@@ -101,12 +101,15 @@ func (a *account) resultIn(c *commerce.Call) (r result, told bool) {
 		if c.Wait {
 			r.Payment = accepted(r.Payment)
 		}
-	case c.Op == commerce.PlaceHold:
+	case c.Op == commerce.PlaceHold || c.Op == commerce.Adjust:
 		told = a.decode(c, &r.Hold)
-	case c.Op == commerce.SetStatus:
+	case c.Op == commerce.SetStatus || c.Op == commerce.SetPolicy:
 		told = a.decode(c, &r.Account)
 	default:
 		told = a.decode(c, &r.Entry)
+	}
+	if c.Op.Keyed() && r.Status == client.Applied {
+		r.Pocket = c.InPocket
 	}
 	return r, told
 }

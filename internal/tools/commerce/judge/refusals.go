@@ -28,6 +28,7 @@ var refusals = map[client.Code]int{
 	client.ErrOverCapture:        http.StatusUnprocessableEntity,
 	client.ErrHoldLimit:          http.StatusUnprocessableEntity,
 	client.ErrNotRefundable:      http.StatusUnprocessableEntity,
+	client.ErrLimitExceeded:      http.StatusUnprocessableEntity,
 	client.ErrOverRefund:         http.StatusUnprocessableEntity,
 }
 

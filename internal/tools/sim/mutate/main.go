@@ -33,7 +33,7 @@ var directed = []string{
 
 const (
 	// families matches TestSeeds, and the simulator's other tests that reach code which it does not, or only rarely.
-	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|ColdHistory|Consumers|Runaways|Regions|Two(Standbys|Members).*|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*|APlanOnTwoOldDisks.*)$"
+	families = "^Test(Seeds|Routers|Cuts|UnfinishedPlans|DamagedFills|WrongRows|Forces|OldPairs|RestoredMembers|LostPromotions|Incarnations|Upgrades|Markets|Cards|ColdHistory|Consumers|Runaways|Regions|Two(Standbys|Members).*|A(Restarted)?Log.*|ACellOutlasts.*|ALeap.*|APlanOnTwoOldDisks.*)$"
 	// longLogs matches those that must send more log in time than smaller limits allow.
 	longLogs = "^TestA(LogThatStandbysSkipped|LogFillsTheGap|RestartedLogSourceThatIsFarAhead)"
 )
