@@ -23,8 +23,11 @@ func (s *State) Apply(entries []cell.Entry, last cell.Mark) error {
 	b := batches.Get().(*batch)
 	b.state = s
 	size, grown, err := s.applyBatch(b, entries, last)
-	*b = batch{rows: b.rows[:0], stamps: b.stamps[:0]}
-	batches.Put(b)
+	if cap(b.rows) <= maxKeptRows {
+		clear(b.rows)
+		*b = batch{rows: b.rows[:0], stamps: b.stamps[:0]}
+		batches.Put(b)
+	}
 	if grown > 0 {
 		s.folder.charge(size, grown)
 	}
@@ -53,6 +56,7 @@ func (s *State) applyBatch(b *batch, entries []cell.Entry, last cell.Mark) (size
 func (s *State) buffer(b *batch, last cell.Mark) (size, grown int64, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.mu.active.prefetchSlots(b.rows) // They arrive while the index waits for its own.
 	if err := s.mu.index.apply(b.rows, &s.digests); err != nil {
 		return 0, 0, err
 	}
@@ -92,8 +96,8 @@ func (s *State) Digests() integrity.Digests {
 // batch holds the changes of one Apply until all its entries have been checked. It implements integrity.Rows.
 type batch struct {
 	state *State
-	// rows has the changes in their stored form, and stamps the Point.Stamp after each entry.
-	rows   kv.Changes
+	// rows point into the entries, and stamps has the Point.Stamp after each.
+	rows   []change
 	stamps []byte
 	// cuts has the ends of periods, and before them any better cut than the buffer's. Until they are buffered, their places are in rows.
 	cuts []*cut
@@ -109,6 +113,9 @@ type batch struct {
 	before     *integrity.Digests
 	readFailed bool
 }
+
+// maxKeptRows bounds a batch that is used again.
+const maxKeptRows = 1 << 14
 
 var batches = sync.Pool{New: func() any { return new(batch) }}
 
@@ -143,7 +150,7 @@ func (b *batch) gather(entries []cell.Entry, last cell.Mark) error {
 }
 
 func (b *batch) Change(key, value []byte, hash uint64) {
-	b.rows = addRow(b.rows, key, value, hash)
+	b.rows = append(b.rows, change{key: key, value: value, checksum: uint32(hash), hash: hashOf(key)})
 	if key[0] >= kv.FirstKeyByte || !period.IsKey(key) {
 		return
 	}
@@ -167,10 +174,12 @@ func (b *batch) Get(key []byte) ([]byte, error) {
 	if b.latest == nil {
 		b.latest = make(map[string][]byte)
 	}
-	_ = b.rows[b.mapped:].Each(func(key, stored []byte) { b.latest[string(key)] = stored }) // Change wrote them.
+	for _, c := range b.rows[b.mapped:] {
+		b.latest[string(c.key)] = c.value
+	}
 	b.mapped = len(b.rows)
-	if stored, changed := b.latest[string(key)]; changed {
-		return openRow(key, stored)
+	if value, changed := b.latest[string(key)]; changed {
+		return value, nil
 	}
 	b.state.localOnly = true // A cold row is not replaced, and no entry may wait for a place.
 	value, err := b.state.Get(key)

@@ -28,8 +28,8 @@ func queueBuffer(messages int) (*buffer, map[string][]byte) {
 		if n == messages-300 {
 			group = append(group, pair{numberedKey('n', 1), value})
 		}
-		b.putAll(group)
 		for _, p := range group {
+			b.add([]change{changeOf(p)}, nil)
 			rows[string(p.key)] = p.value
 		}
 	}

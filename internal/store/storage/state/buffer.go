@@ -19,8 +19,7 @@ const (
 	paritySlots = 64
 	// groupChanges is how many changes have their slots fetched from memory together.
 	groupChanges = 32
-	// prefetchBytes of a page are fetched before changes are copied there.
-	prefetchBytes      = 4 << 10
+	// typicalChangeBytes is what is fetched of a page for each.
 	typicalChangeBytes = 48
 	// leadShift places a key's first byte in its hash.
 	leadShift = 24
@@ -50,6 +49,36 @@ func (p pair) sum() uint32 {
 		return uint32(maphash.Bytes(hashSeed, p.key))
 	}
 	return checksumOf(p.value)
+}
+
+// change is a row on its way into a buffer. An empty value is a delete, and has no checksum.
+type change struct {
+	key, value []byte
+	checksum   uint32
+	// hash is hashOf the key. id is for the index of checksums, which sets it.
+	hash uint32
+	id   keyID
+}
+
+// changeOf takes a pair apart.
+func changeOf(p pair) change {
+	return change{key: p.key, value: p.value[:max(len(p.value)-integrity.ChecksumBytes, 0)], checksum: checksumOf(p.value), hash: hashOf(p.key)}
+}
+
+// storedBytes is the length of its value in the stored form.
+func (c *change) storedBytes() int {
+	if len(c.value) == 0 {
+		return 0
+	}
+	return len(c.value) + integrity.ChecksumBytes
+}
+
+// sum is that of the pair which it becomes.
+func (c *change) sum() uint32 {
+	if len(c.value) == 0 {
+		return pair{key: c.key}.sum()
+	}
+	return c.checksum
 }
 
 // buffer holds changes that are not yet in a table. It is a hash table and not a
@@ -86,8 +115,8 @@ func (b *buffer) read(slot uint64) pair {
 	return pair{key, value}
 }
 
-func (b *buffer) write(p pair) (at uint32) {
-	last, size := len(b.pages)-1, len(p.key)+len(p.value)+2*binary.MaxVarintLen32
+func (b *buffer) write(c *change) (at uint32) {
+	last, size := len(b.pages)-1, len(c.key)+c.storedBytes()+2*binary.MaxVarintLen32
 	if last < 0 || len(b.pages[last])+size > pageBytes {
 		if last >= 0 {
 			b.closePage()
@@ -98,7 +127,7 @@ func (b *buffer) write(p pair) (at uint32) {
 		last++
 	}
 	at = uint32(last<<pageBits | len(b.pages[last]))
-	b.pages[last] = b.pages[last].Add(p.key, p.value)
+	b.pages[last] = addRow(b.pages[last], c.key, c.value, uint64(c.checksum))
 	return at
 }
 
@@ -157,22 +186,39 @@ func (b *buffer) checkSearch(hash uint32) error {
 
 var errBuffer = fmt.Errorf("%w: its write buffer does not hold what was put there", integrity.ErrWrong)
 
-// add takes the changes of some entries, and the stamp after each entry.
-func (b *buffer) add(rows kv.Changes, stamps []byte) {
+// add takes the changes of some entries, and the stamp after each entry. A slot is seldom in the processor's cache, nor is
+// the change that it leads to. So it fetches them a group at a time, which makes the waits for memory overlap.
+func (b *buffer) add(rows []change, stamps []byte) {
 	b.trail.stamps = append(b.trail.stamps, stamps...)
 	b.bytes += int64(len(stamps))
-	if len(b.pages) > 0 {
-		page := b.pages[len(b.pages)-1]
-		prefetch.Bytes(page[len(page):min(cap(page), len(page)+min(len(rows), prefetchBytes))])
-	}
 	for len(rows) > 0 {
-		var group [groupChanges]pair
-		n := 0
-		for ; n < len(group) && len(rows) > 0; n++ {
-			group[n].key, group[n].value, rows = rows.Cut()
+		group := rows[:min(len(rows), groupChanges)]
+		rows = rows[len(group):]
+		for 3*(b.keys+len(group)) > 2*len(b.table) {
+			b.grow()
 		}
-		b.putAll(group[:n])
+		b.prefetchSlots(rows)
+		for i := range group {
+			b.prefetchChange(group[i].hash)
+		}
+		for i := range group {
+			b.put(&group[i])
+		}
 	}
+}
+
+// prefetchSlots fetches the slots of the first group of rows, and the memory that they will fill.
+func (b *buffer) prefetchSlots(rows []change) {
+	if b == nil || b.keys == 0 {
+		return
+	}
+	rows = rows[:min(len(rows), groupChanges)]
+	for i := range rows {
+		prefetch.Value(b.firstSlot(rows[i].hash))
+		prefetch.Value(&b.parities[int(rows[i].hash)&(len(b.table)-1)/paritySlots])
+	}
+	page := b.pages[len(b.pages)-1]
+	prefetch.Bytes(page[len(page):min(cap(page), len(page)+len(rows)*typicalChangeBytes)])
 }
 
 // each visits the changes to some tables, in no order.
@@ -188,28 +234,6 @@ func (b *buffer) each(wanted func(table byte) bool, visit func(key, stored []byt
 // firstSlot is where the search for a hash begins. The table must not be empty.
 func (b *buffer) firstSlot(hash uint32) *uint64 { return &b.table[int(hash)&(len(b.table)-1)] }
 
-// putAll takes up to groupChanges. A slot is seldom in the processor's cache, nor is the change that
-// it leads to. So it fetches them all first, which makes the waits for memory overlap.
-func (b *buffer) putAll(group []pair) {
-	for 3*(b.keys+len(group)) > 2*len(b.table) {
-		b.grow()
-	}
-	var hashes [groupChanges]uint32
-	for i, p := range group {
-		hashes[i] = hashOf(p.key)
-	}
-	for _, hash := range hashes[:len(group)] {
-		prefetch.Value(b.firstSlot(hash))
-		prefetch.Value(&b.parities[int(hash)&(len(b.table)-1)/paritySlots])
-	}
-	for _, hash := range hashes[:len(group)] {
-		b.prefetchChange(hash)
-	}
-	for i, p := range group {
-		b.put(p, hashes[i])
-	}
-}
-
 // prefetchChange fetches the first change with a hash, and reports whether there is one.
 func (b *buffer) prefetchChange(hash uint32) bool {
 	mask := uint32(len(b.table) - 1)
@@ -224,9 +248,9 @@ func (b *buffer) prefetchChange(hash uint32) bool {
 	return false
 }
 
-func (b *buffer) put(p pair, hash uint32) {
-	i := b.slot(p.key, hash)
-	b.sum += p.sum()
+func (b *buffer) put(c *change) {
+	i := b.slot(c.key, c.hash)
+	b.sum += c.sum()
 	if b.table[i] == 0 {
 		b.keys++
 	} else {
@@ -234,12 +258,14 @@ func (b *buffer) put(p pair, hash uint32) {
 		b.sum -= old.sum()
 		if addressOf(b.table[i]) < b.fixed {
 			b.superseded, b.bytes = append(b.superseded, b.table[i]), b.bytes+slotBytes
-		} else if len(old.value) == len(p.value) {
-			copy(old.value, p.value) // So a hot account's balance does not fill the buffer.
+		} else if len(old.value) == c.storedBytes() { // So a hot account's balance does not fill the buffer.
+			if n := copy(old.value, c.value); n > 0 {
+				byteOrder.PutUint32(old.value[n:], c.checksum)
+			}
 			return
 		}
 	}
-	b.setSlot(i, uint64(hash)<<32|uint64(b.write(p)+1))
+	b.setSlot(i, uint64(c.hash)<<32|uint64(b.write(c)+1))
 }
 
 func (b *buffer) grow() {

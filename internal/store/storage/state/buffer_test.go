@@ -14,6 +14,12 @@ import (
 
 // Two buffers, one over the other, must read like one map, whatever
 // the sizes of the values.
+func changesOf(key, value []byte) []change {
+	var b batch
+	b.Change(key, value, integrity.Hash(key, value))
+	return b.rows
+}
+
 func TestBuffersReadLikeAMap(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	key := func() []byte {
@@ -33,7 +39,7 @@ func TestBuffersReadLikeAMap(t *testing.T) {
 				size = pageBytes - 2 + size
 			}
 			k, value := key(), slices.Repeat([]byte{byte(round)}, size)
-			s.mu.active.add(addRow(nil, k, value, integrity.Hash(k, value)), nil)
+			s.mu.active.add(changesOf(k, value), nil)
 			if err := model.Apply(kv.Changes(nil).Add(k, value)); err != nil {
 				t.Fatal(err)
 			}
@@ -53,7 +59,7 @@ func TestALargeBufferIsScannedInParts(t *testing.T) {
 	s.mu.active, s.mu.frozen = new(buffer), new(buffer)
 	for i := range 30 * firstScanKeys {
 		p := pair{fmt.Appendf(nil, "k%d", i*7919%100003), []byte("v")}
-		[]*buffer{s.mu.active, s.mu.frozen}[i%2].add(addRow(nil, p.key, p.value, integrity.Hash(p.key, p.value)), nil)
+		[]*buffer{s.mu.active, s.mu.frozen}[i%2].add(changesOf(p.key, p.value), nil)
 		model.Put(p.key, p.value)
 	}
 	from, to := []byte("k1"), []byte("l")

@@ -133,7 +133,7 @@ func (m *image) put(i int, p pair) bool {
 // repack returns a new image with the changes made.
 func (m *image) repack(changes kv.Changes) *image {
 	var changed buffer
-	changed.add(changes, nil)
+	_ = changes.Each(func(key, value []byte) { changed.add([]change{changeOf(pair{key, value})}, nil) })
 	pairs, keys := make(kv.Changes, 0, m.used+len(changes)), 0
 	keep := func(key, value []byte) {
 		if len(value) > 0 {

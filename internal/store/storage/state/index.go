@@ -7,7 +7,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/sys/prefetch"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // A row's own checksum cannot show that it is stale, that it should have been deleted, or that it is
@@ -42,14 +41,17 @@ func (x *checksumIndex) has(table byte) bool { return x != nil && x.tables[table
 
 // put takes a row in its stored form, or a delete.
 func (x *checksumIndex) put(key, stored []byte) {
-	t := &x.tables[lead(key)]
+	x.tables[lead(key)].change(x.idOf(key), len(stored) > 0, checksumOf(stored))
+}
+
+func (t *indexedTable) change(id keyID, exists bool, checksum uint32) {
 	if t.slots == nil {
 		t.tableIndex = newTableIndex()
 	}
-	if len(stored) == 0 {
-		t.remove(x.idOf(key))
+	if exists {
+		t.put(id, checksum)
 	} else {
-		t.put(x.idOf(key), checksumOf(stored))
+		t.remove(id)
 	}
 }
 
@@ -67,17 +69,20 @@ func (x *checksumIndex) prefetch(key []byte) {
 }
 
 // apply takes changes, after which the state has these digests.
-func (x *checksumIndex) apply(rows kv.Changes, digests *integrity.Digests) error {
-	_ = rows.Each(func(key, _ []byte) { x.prefetch(key) }) // They have been parsed before.
+func (x *checksumIndex) apply(rows []change, digests *integrity.Digests) error {
 	changed := make([]byte, 0, 16)
-	for x != nil && len(rows) > 0 {
-		var key, stored []byte
-		key, stored, rows = rows.Cut()
-		if x.has(key[0]) {
-			x.put(key, stored)
-			if !slices.Contains(changed, key[0]) {
-				changed = append(changed, key[0])
+	for i := range rows {
+		if c := &rows[i]; x.has(c.key[0]) {
+			c.id = x.idOf(c.key)
+			x.tables[c.key[0]].prefetch(c.id)
+			if !slices.Contains(changed, c.key[0]) {
+				changed = append(changed, c.key[0])
 			}
+		}
+	}
+	for i := range rows {
+		if c := &rows[i]; x.has(c.key[0]) {
+			x.tables[c.key[0]].change(c.id, len(c.value) > 0, c.checksum)
 		}
 	}
 	return x.compare(changed, digests)

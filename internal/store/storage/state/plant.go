@@ -73,7 +73,7 @@ func (s *State) plantInMemory(p pair) {
 			s.mu.active = s.newBufferLocked()
 		}
 		b, sum := s.mu.active, s.mu.active.sum
-		b.putAll([]pair{p})
+		b.add([]change{changeOf(p)}, nil)
 		b.sum = sum
 		s.folder.buffered.Add(b.bytes - s.buffered.Swap(b.bytes))
 	}

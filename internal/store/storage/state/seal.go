@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // partBytes is the size of the rows in each segment of a seeded or migrated state. They all have its whole range of positions.
@@ -117,7 +116,7 @@ type cut struct {
 }
 
 // addAround is like add. It notes where the cuts among the rows fall.
-func (b *buffer) addAround(rows kv.Changes, stamps []byte, cuts []*cut) {
+func (b *buffer) addAround(rows []change, stamps []byte, cuts []*cut) {
 	added := 0
 	for _, c := range cuts {
 		b.add(rows[added:c.at], nil)

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 )
 
 // accountNames are the shapes of key that sort differently.
@@ -23,7 +21,7 @@ func transfersBuffer(name func(uint64) string, size int64) *buffer {
 	rng, b := rand.New(rand.NewPCG(1, 2)), new(buffer)
 	put := func(valueBytes int, format string, args ...any) {
 		key, value := fmt.Appendf(nil, format, args...), make([]byte, valueBytes)
-		b.add(addRow(nil, key, value, integrity.Hash(key, value)), nil)
+		b.add(changesOf(key, value), nil)
 	}
 	for n := uint32(0); b.bytes < size; n++ {
 		account, number := name(rng.Uint64N(1_600_000)), []byte{byte(n >> 16), byte(n >> 8), byte(n)}
