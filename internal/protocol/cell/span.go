@@ -20,24 +20,26 @@ func (s Span) Last() Mark {
 }
 
 // At returns the mark at p, if p is from Beneath to Last.
-func (s Span) At(p Position) (Mark, bool) {
-	if p < s.Beneath.Position || p > s.Last().Position {
-		return Mark{}, false
-	}
-	if p == s.Beneath.Position {
-		return s.Beneath, true
-	}
-	i := len(s.Ends) - 1
-	for i > 0 && s.Ends[i-1].Position >= p {
-		i--
-	}
-	return Mark{s.Ends[i].Epoch, p}, true
-}
+func (s Span) At(p Position) (Mark, bool) { return markAt(s.Beneath, s.Ends, p) }
 
 // Contains reports whether m is one of the marks from Beneath to Last.
 func (s Span) Contains(m Mark) bool {
-	at, ok := s.At(m.Position)
+	at, ok := markAt(s.Beneath, s.Ends, m.Position)
 	return ok && at == m
+}
+
+// markAt takes a span in parts, which stay in registers. A store calls it some fifty times for each transfer.
+func markAt(beneath Mark, ends []Mark, p Position) (Mark, bool) {
+	i := len(ends) - 1
+	if p == beneath.Position {
+		return beneath, true
+	} else if p < beneath.Position || i < 0 || p > ends[i].Position {
+		return Mark{}, false
+	}
+	for i > 0 && ends[i-1].Position >= p {
+		i--
+	}
+	return Mark{ends[i].Epoch, p}, true
 }
 
 // Match returns the highest mark that both spans contain.

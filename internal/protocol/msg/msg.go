@@ -186,31 +186,31 @@ func LaneOf(m Message) Lane {
 
 // Encode appends m to buf.
 func Encode(buf []byte, m Message) []byte {
-	c := run(m, codec.WireWriter(append(buf, byte(m.kind()))))
+	c := codec.WireWriter(append(buf, byte(m.kind())))
+	run(m, &c)
 	return c.Buffer()
 }
 
 // run has a coder read or write m. A call through the interface would allocate it, so the commonest kinds are named.
-func run(m Message, c codec.Coder) codec.Coder {
+func run(m Message, c *codec.Coder) {
 	switch m := m.(type) {
 	case *Request:
-		m.code(&c)
+		m.code(c)
 	case *Reply:
-		m.code(&c)
+		m.code(c)
 	case *Append:
-		m.code(&c)
+		m.code(c)
 	case *Ack:
-		m.code(&c)
+		m.code(c)
 	case *OutboxBatch:
-		m.code(&c)
+		m.code(c)
 	case *OutboxAck:
-		m.code(&c)
+		m.code(c)
 	default:
-		onHeap := c
+		onHeap := *c
 		m.code(&onHeap)
-		return onHeap
+		*c = onHeap
 	}
-	return c
 }
 
 // Decode reads one message, which keeps pointers into buf. Any input gives
@@ -223,7 +223,8 @@ func Decode(buf []byte) (Message, error) {
 		return nil, ErrUnknownKind
 	}
 	m := kinds[buf[0]].make()
-	c := run(m, codec.WireReader(buf[1:]))
+	c := codec.WireReader(buf[1:])
+	run(m, &c)
 	if err := c.Done(); err != nil {
 		return nil, err
 	}

@@ -35,7 +35,8 @@ func (s *Scratch) Decode(buf []byte) (Message, error) {
 	default:
 		return Decode(buf)
 	}
-	c := run(m, codec.WireReader(buf[1:]))
+	c := codec.WireReader(buf[1:])
+	run(m, &c)
 	if err := c.Done(); err != nil {
 		return nil, err
 	}

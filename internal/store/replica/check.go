@@ -98,13 +98,11 @@ func (f *follower) accept(above cell.Position, entries []cell.Entry, checked cel
 	if f.refuses() {
 		return nil, nil // It has all beneath that entry already.
 	}
-	if i := slices.IndexFunc(entries, isGarbled); i >= 0 {
-		entries, f.garbled = entries[:i], above+cell.Position(i)+1
-	}
 	if !f.checks() || !slices.ContainsFunc(entries, f.mustCheck) || above < f.applied.Position {
-		return entries, nil // In the last case it has diverged, and is about to find that out.
+		return f.beforeGarbled(above, entries), nil // In the last case it has diverged, and is about to find that out.
 	}
 	if !f.canCheck() {
+		entries = f.beforeGarbled(above, entries)
 		return entries[:min(cell.Position(len(entries)), max(checked, above)-above)], nil // [checked-first]
 	}
 	if err := f.moveTo(f.Copy, f.disk, above); err != nil {
@@ -118,7 +116,9 @@ func (f *follower) accept(above cell.Position, entries []cell.Entry, checked cel
 		} else {
 			err = f.advance(entries[i : i+1])
 		}
-		if miss := historyMissIn(err); miss != nil {
+		if (err != nil || r.Key != nil) && isGarbled(e) { // Any entry that passes has had its checksum checked.
+			return f.beforeGarbled(above, entries), nil
+		} else if miss := historyMissIn(err); miss != nil {
 			f.fetchFor(&f.fetching, miss, 1) // Its home sends the rest again.
 			return entries[:i], nil
 		} else if err != nil {
@@ -128,6 +128,14 @@ func (f *follower) accept(above cell.Position, entries []cell.Entry, checked cel
 		}
 	}
 	return entries, nil
+}
+
+// beforeGarbled returns the entries before the first that fails its checksum, and notes that one for the next Ack.
+func (f *follower) beforeGarbled(above cell.Position, entries []cell.Entry) []cell.Entry {
+	if i := slices.IndexFunc(entries, isGarbled); i >= 0 {
+		entries, f.garbled = entries[:i], above+cell.Position(i)+1
+	}
+	return entries
 }
 
 func isGarbled(e cell.Entry) bool { return integrity.CheckEntry(e) != nil }

@@ -13,7 +13,7 @@ import (
 )
 
 // typicalChangesBytes fits the changes and the digest of most writes, and typicalReadsBytes their reads.
-const typicalChangesBytes, typicalReadsBytes = 256, 96
+const typicalChangesBytes, typicalReadsBytes = 384, 96
 
 // Once an entry's reads pass fewReadsBytes, it is worth an index to find one.
 const fewReadsBytes = 2 << 10
