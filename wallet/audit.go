@@ -188,7 +188,7 @@ func (a *auditor) outcome(key, value []byte) {
 	var o outcome
 	a.tables.Decode(key, value, o.code)
 	owner, name := splitKey(key)
-	id := ledgerName(string(owner), o.request.pocket)
+	id := LedgerName(string(owner), o.request.pocket)
 	switch {
 	case o.version != 0:
 		a.keys -= member(id, string(name), o.version)

@@ -123,3 +123,30 @@ func BenchmarkSeedFullSizeCell(b *testing.B) {
 	}
 	tx.report(b)
 }
+
+// BenchmarkLimitedWithdrawal has each debit let the oldest of the day drop out.
+func BenchmarkLimitedWithdrawal(b *testing.B) {
+	for _, debits := range []int64{10, 100_000} {
+		b.Run(fmt.Sprint(debits, " a day"), func(b *testing.B) {
+			h := newHome(b, 1)
+			ann := h.fund(0, MaxAmount)
+			h.do(daily(ann, "limit", MaxAmount), OK)
+			n, calls := 0, 0
+			debit := func() {
+				n, h.at.UnixMicro = n+1, h.at.UnixMicro+dayMicros/debits
+				c := withdraw(ann, strconv.Itoa(n), 1)
+				if _, err := h.Execute(countingTx{h.end, &calls}, h.stamp(), c.Encode(nil)); err != nil {
+					b.Fatal(err)
+				}
+			}
+			for range debits {
+				debit()
+			}
+			calls = 0
+			for b.Loop() {
+				debit()
+			}
+			b.ReportMetric(float64(calls)/float64(b.N), "rows/op")
+		})
+	}
+}

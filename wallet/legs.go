@@ -55,7 +55,7 @@ type Leg struct {
 	Reason Code
 }
 
-func (l *Leg) ledger() string { return ledgerName(l.To, l.Pocket) }
+func (l *Leg) ledger() string { return LedgerName(l.To, l.Pocket) }
 
 // Total adds up the legs. It is the Amount of the payment's Command.
 func (p *Payment) Total() (sum int64) {

@@ -202,7 +202,7 @@ func (m *Machine) admit(c *Command, r *Result, command []byte, write bool) bool 
 		detail = "the account belongs to another cell"
 	default:
 		c.storeKeys()
-		c.nameLedgers()
+		c.NameLedgers()
 		return true
 	}
 	*r = Result{Code: Invalid, Detail: detail}

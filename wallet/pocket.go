@@ -18,8 +18,8 @@ import (
 // pocketStart comes before the pocket in a ledger's name. It is a control character, which neither part may have.
 const pocketStart = "\x1e"
 
-// ledgerName is the account's id if the pocket is "", which stands for the account itself.
-func ledgerName(account, pocket string) string {
+// LedgerName joins an account and a pocket. It is the account's id if the pocket is "", which stands for the account itself.
+func LedgerName(account, pocket string) string {
 	if pocket == "" {
 		return account
 	}
@@ -45,7 +45,7 @@ func pocketOf(ledger string) string {
 }
 
 // sibling names another ledger of the same account.
-func sibling(ledger, pocket string) string { return ledgerName(ownerOf(ledger), pocket) }
+func sibling(ledger, pocket string) string { return LedgerName(ownerOf(ledger), pocket) }
 
 func cellOf(regions cellgate.Regions, ledger string) cellgate.Cell {
 	return regions.CellOf(ownerOf(ledger))
@@ -66,12 +66,12 @@ func checkLedger(name string) error {
 	return cmp.Or(CheckName(account), CheckPocket(pocket))
 }
 
-// nameLedgers has a valid command's Account and To name ledgers.
-func (c *Command) nameLedgers() {
+// NameLedgers has a valid command's Account and To name ledgers.
+func (c *Command) NameLedgers() {
 	if c.Op == OpMove {
 		c.To = c.Account
 	}
-	c.Account, c.To = ledgerName(c.Account, c.Pocket), ledgerName(c.To, c.ToPocket)
+	c.Account, c.To = LedgerName(c.Account, c.Pocket), LedgerName(c.To, c.ToPocket)
 }
 
 // pocketNames is an account's, in order. None is ever removed.
@@ -88,7 +88,7 @@ func (t *tables) pocketNames(account string) (p pocketNames) {
 func (t *tables) ledgers(account string) []string {
 	names := []string{account}
 	for _, pocket := range t.pocketNames(account) {
-		names = append(names, ledgerName(account, pocket))
+		names = append(names, LedgerName(account, pocket))
 	}
 	return names
 }

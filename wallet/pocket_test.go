@@ -105,7 +105,7 @@ func TestPocketsShareTheStatus(t *testing.T) {
 	a.do(openPocket(ann, "q", ""), AccountClosed)
 	balanced(a, b)
 	for _, pocket := range []string{"", "p", "late"} {
-		key := accountKey(nil, ledgerName(ann, pocket))
+		key := accountKey(nil, LedgerName(ann, pocket))
 		got, err := versions{}.Recount(a.applied, key)
 		must(t, err)
 		equal(t, got, a.applied[string(key)])

@@ -214,11 +214,11 @@ func TestTheAuditFindsBrokenPoliciesAndPockets(t *testing.T) {
 		"lead to its policy":         func(a *home, ann string) { edit(a, ann, func(x *account) { x.policy.CreditLimit++ }) },
 		"lost some of the debits":    func(a *home, ann string) { a.tables.Delete(dayKey(nil, ann, 2)) },
 		"not counted toward":         func(a *home, ann string) { a.tables.Put(dayKey(nil, ann, 2), (&spend{3, 1 << 50, MoneyOf(1)}).code) },
-		"another status":             func(a *home, ann string) { edit(a, ledgerName(ann, "p"), func(x *account) { x.status = StatusFrozen }) },
+		"another status":             func(a *home, ann string) { edit(a, LedgerName(ann, "p"), func(x *account) { x.status = StatusFrozen }) },
 		"lists of pockets":           func(a *home, ann string) { a.tables.Delete(nameKey(nil, tablePockets, ann)) },
 		"two sides of moves": func(a *home, ann string) {
-			pocket, _ := a.tables.account(ledgerName(ann, "p"))
-			a.tables.post(ledgerName(ann, "p"), &pocket, &line{Entry: Entry{Kind: KindMoveIn, Amount: 5, Key: "m", Counterparty: ann}}, a.stamp())
+			pocket, _ := a.tables.account(LedgerName(ann, "p"))
+			a.tables.post(LedgerName(ann, "p"), &pocket, &line{Entry: Entry{Kind: KindMoveIn, Amount: 5, Key: "m", Counterparty: ann}}, a.stamp())
 		},
 	} {
 		a := newHome(t, 1)

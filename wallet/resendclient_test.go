@@ -47,7 +47,7 @@ func init() {
 			return c
 		}})
 		for _, f := range report.Findings {
-			findings = append(findings, wallet.Finding{Kind: string(f.Kind), Account: f.Account, Detail: f.Detail, Amount: f.Amount})
+			findings = append(findings, wallet.Finding{Kind: string(f.Kind), Account: f.Account, Pocket: f.Pocket, Detail: f.Detail, Amount: f.Amount})
 		}
 		return findings, report.Sent + report.Cancelled, err
 	}

@@ -13,8 +13,8 @@ import (
 
 // Finding is what these tests need of one of package resend's.
 type Finding struct {
-	Kind, Account, Detail string
-	Amount                int64
+	Kind, Account, Pocket, Detail string
+	Amount                        int64
 }
 
 // Resend runs package resend on a file, against a cluster that answers one command at a time, or is out of reach if it gives nil.

@@ -29,12 +29,12 @@ func codeOtherLedger(k *codec.Coder, o *otherLedger) {
 
 // setStatus changes the status of an account that is not closed, in all its ledgers.
 func (m *Machine) setStatus(c *Command, own *holdings, at cellgate.Stamp) Result {
-	t, all := &m.tables, []*holdings{own}
+	t, all := &m.tables, []holdings{*own}
 	var others []otherLedger
 	for _, id := range t.ledgers(ownerOf(own.id)) {
 		if id != own.id {
 			h, _ := t.holdings(id, at)
-			all, others = append(all, &h), append(others, otherLedger{pocketOf(id), h.account.version})
+			all, others = append(all, h), append(others, otherLedger{pocketOf(id), h.account.version})
 		}
 	}
 	if c.Status == StatusClosed {
@@ -42,16 +42,17 @@ func (m *Machine) setStatus(c *Command, own *holdings, at cellgate.Stamp) Result
 			return Result{Code: code}
 		}
 	}
-	for _, h := range all {
+	for i := range all {
+		h := &all[i]
 		h.account.status = c.Status
 		h.account.statusChanges++
 		t.putAccount(h.id, &h.account)
 	}
-	return m.recordChange(c, &own.account, others, at)
+	return m.recordChange(c, &all[0].account, others, at)
 }
 
 // allClosable prefers a decline, which is sure, to a refusal.
-func (m *Machine) allClosable(all []*holdings, at cellgate.Stamp) (worst Code) {
+func (m *Machine) allClosable(all []holdings, at cellgate.Stamp) (worst Code) {
 	for _, h := range all {
 		if code := m.closable(h.id, &h.account, at); code != OK && worst != AccountNotEmpty {
 			worst = code

@@ -202,6 +202,9 @@ func (r *resendRun) print(w io.Writer) {
 		fmt.Fprintln(w, "KIND\tACCOUNT\tTENANT\tKEY\tDETAIL")
 	}
 	for _, f := range r.Findings {
+		if f.Pocket != "" {
+			f.Detail = fmt.Sprintf("in the pocket %q, %s", f.Pocket, f.Detail)
+		}
 		fmt.Fprintf(w, "%s\t%q\t%s\t%q\t%s\n", f.Kind, f.Account, cmp.Or(f.Tenant, cellgate.MainTenant), f.Key, f.Detail)
 	}
 	fmt.Fprintf(w, "this run sent %d requests again and cancelled %d keys; differences: %d\n", r.Sent, r.Cancelled, len(r.Findings))

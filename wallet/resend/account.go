@@ -3,6 +3,7 @@ package resend
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,15 +12,19 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
-// account is one that the files name.
+// account is one that the files name, or a pocket.
 type account struct {
 	*run
 	id string
+	// owner has its status, and is itself unless it is a pocket.
+	owner *account
 	// missed says that its absence has been reported.
 	exists, missed bool
 	// version is that of its last entry before the run.
 	version uint64
-	// queue has its answered payments that are still to be made, in order.
+	// adjustments has the answered ones of its holds, in the order of the files.
+	adjustments []*request
+	// queue has its answered payments and policies that are still to be made, in order.
 	queue []*request
 	// holds and lastStatus are to be repeated at the end.
 	holds      []*request
@@ -56,7 +61,7 @@ func (a *account) tally(s *series, result client.KeyResult) {
 // read finds what earlier runs have written.
 func (a *account) read(ctx context.Context, s *series) error {
 	for {
-		result, err := a.bank.LookUp(ctx, a.id, s.nextKey())
+		result, err := a.bank.lookUp(ctx, a.id, s.nextKey())
 		if err != nil {
 			return ignore(err, client.ErrKeyNotFound)
 		}
@@ -67,7 +72,7 @@ func (a *account) read(ctx context.Context, s *series) error {
 // extend makes the next write of a series.
 func (a *account) extend(ctx context.Context, s *series, c wallet.Command) error {
 	c.Account, c.Key = a.id, s.nextKey()
-	result, err := write(ctx, a.bank, c)
+	result, err := a.bank.write(ctx, c)
 	if err != nil {
 		return err
 	}
@@ -79,12 +84,17 @@ func (a *account) extend(ctx context.Context, s *series, c wallet.Command) error
 }
 
 func (a *account) survey(ctx context.Context) error {
-	now, err := a.bank.Account(ctx, a.id)
+	now, err := a.bank.account(ctx, a.id)
 	if err != nil {
 		return ignore(err, client.ErrAccountNotFound)
 	}
 	a.exists, a.version = true, now.Version
 	a.thaws.name, a.freezes.name, a.advances.name, a.repayments.name = "thaw", "freeze", "advance", "repay"
+	if a.owner != a {
+		own := fmt.Sprintf("-%.8x", sha256.Sum256([]byte(a.id))) // Pockets share their keys.
+		a.advances.name, a.repayments.name = a.advances.name+own, a.repayments.name+own
+		return a.read(ctx, &a.advances)
+	}
 	err = cmp.Or(a.read(ctx, &a.thaws), a.read(ctx, &a.advances))
 	if err == nil && a.thaws.count > 0 {
 		err = a.read(ctx, &a.freezes)
@@ -94,17 +104,21 @@ func (a *account) survey(ctx context.Context) error {
 
 // ready returns the account, which it first reopens if that is wanted and it is frozen. It stays open until the run's end.
 func (a *account) ready(ctx context.Context, thaw bool) (client.Account, error) {
-	now, err := a.bank.Account(ctx, a.id)
+	now, err := a.bank.account(ctx, a.id)
 	if err != nil || !thaw || now.Status != client.AccountFrozen {
 		return now, err
 	}
+	now.Status = client.AccountOpen
+	return now, a.owner.thaw(ctx)
+}
+
+func (a *account) thaw(ctx context.Context) error {
 	a.changing.Lock()
 	defer a.changing.Unlock()
-	now.Status = client.AccountOpen
 	if a.thaws.count > a.freezes.count { // Another payer has just done so.
-		return now, nil
+		return nil
 	}
-	return now, a.extend(ctx, &a.thaws, wallet.Command{Op: wallet.OpSetStatus, Status: wallet.StatusOpen})
+	return a.extend(ctx, &a.thaws, wallet.Command{Op: wallet.OpSetStatus, Status: wallet.StatusOpen})
 }
 
 func (a *account) refreeze(ctx context.Context) error {
@@ -121,10 +135,10 @@ func (a *account) refreeze(ctx context.Context) error {
 func (a *account) covers(ctx context.Context, amount int64, insist bool) (bool, error) {
 	for { // The advance's key may turn out to have one of another run's, which has been spent.
 		now, err := a.ready(ctx, false)
-		if covered := now.Available >= amount || now.Status == client.AccountClosed; err != nil || covered || !insist {
+		if covered := now.Spendable >= amount || now.Status == client.AccountClosed; err != nil || covered || !insist {
 			return covered, err
 		}
-		if err := a.advance(ctx, amount-now.Available); err != nil {
+		if err := a.advance(ctx, amount-now.Spendable); err != nil {
 			return false, err
 		}
 	}
@@ -152,6 +166,34 @@ func (a *account) finish(ctx context.Context) error {
 		if err := a.placeHold(ctx, r); err != nil {
 			return r.blame(err)
 		}
+	}
+	for _, r := range a.adjustments {
+		done, err := a.adjust(ctx, r, false)
+		if err != nil {
+			return r.blame(err)
+		} else if !done {
+			a.note(r, Lost, "the hold is not raised again, since the account does not cover it")
+		}
+	}
+	return nil
+}
+
+// noteStatus keeps the last of an account's changes. Versions tell only between those that were sent to one ledger.
+func (a *account) noteStatus(r *request) {
+	switch last := a.lastStatus; {
+	case last == nil || last.Account != r.Account:
+	case r.fate == unanswered:
+		r.version = last.version
+	case r.version < last.version:
+		return
+	}
+	a.lastStatus = r
+}
+
+// finishStatus follows the finish of all the account's pockets.
+func (a *account) finishStatus(ctx context.Context) error {
+	if !a.exists {
+		return nil
 	}
 	if err := a.refreeze(ctx); err != nil {
 		return err
@@ -195,8 +237,9 @@ func (a *account) repay(ctx context.Context) error {
 		return nil
 	}
 	now, err := a.ready(ctx, false)
-	if amount := min(owed(), now.Available, wallet.MaxAmount); err == nil && amount > 0 {
-		err = a.extend(ctx, &a.repayments, wallet.Command{Op: wallet.OpWithdraw, Amount: amount, Terms: wallet.Terms{Reference: a.advanceReference(), Override: true}})
+	if amount := min(owed(), now.Spendable, wallet.MaxAmount); err == nil && amount > 0 {
+		terms := wallet.Terms{Reference: a.advanceReference(), Override: true, Force: now.DailyLimit.Set}
+		err = a.extend(ctx, &a.repayments, wallet.Command{Op: wallet.OpWithdraw, Amount: amount, Terms: terms})
 	}
 	if err == nil && owed() > 0 {
 		a.add(Finding{Kind: Advanced, Account: a.id, Amount: owed(), Detail: fmt.Sprintf("it had spent %d for which the files show no source", owed())})
@@ -225,4 +268,24 @@ func (a *account) placeHold(ctx context.Context, r *request) error {
 		}
 	}
 	return a.send(ctx, r, r.Command)
+}
+
+// adjust repeats an adjustment if its hold is open and has not been captured past it. It reports false if the account does not cover it yet.
+func (a *account) adjust(ctx context.Context, r *request, insist bool) (done bool, _ error) {
+	if r.now.Status != "" {
+		return true, nil
+	}
+	now, err := a.teller(r.token).hold(ctx, a.id, r.Hold)
+	if err != nil || now.Status != client.HoldOpen || r.Amount != 0 && r.Amount <= now.Captured {
+		return true, ignore(err, client.ErrHoldNotFound)
+	}
+	if r.Amount > now.Amount {
+		if covered, err := a.covers(ctx, r.Amount-now.Amount, insist); err != nil || !covered {
+			return false, err
+		}
+	}
+	if _, err := a.ready(ctx, true); err != nil {
+		return false, err
+	}
+	return true, a.send(ctx, r, r.Command)
 }

@@ -23,7 +23,7 @@ func ownKey(of keyID, correction string) string {
 	return fmt.Sprintf("%s%x-%s", ownPrefix, sum[:16], correction)
 }
 
-func (r *request) id() keyID { return keyID{r.Account, r.Tenant, r.Key} }
+func (r *request) id() keyID { return keyID{ownerOf(r.Account), r.Tenant, r.Key} }
 
 func (r *request) debited() bool { return r.now.Entry.Kind == client.KindTransferOut }
 
@@ -51,9 +51,9 @@ type ending struct {
 }
 
 // settle waits for the end of the transfer that made a debit, and of its fee. nudge, if set, is called while it is pending.
-func (x *run) settle(ctx context.Context, payer *client.Client, from string, debit client.Entry, nudge func() error) (e ending, _ error) {
+func (x *run) settle(ctx context.Context, payer teller, from string, debit client.Entry, nudge func() error) (e ending, _ error) {
 	err := await(ctx, "the transfer", func() (bool, error) {
-		t, err := payer.TransferStatus(ctx, from, debit.Key)
+		t, err := payer.transferStatus(ctx, from, debit.Key)
 		e.transfer, e.reason = string(t.Status), t.Reason
 		if err == nil && t.Status == client.Pending && nudge != nil {
 			err = nudge()
@@ -93,10 +93,10 @@ func (x *run) endFlights(ctx context.Context) error {
 		if !r.debited() {
 			return nil
 		}
-		payer, e := x.Client(r.token), r.now.Entry
+		payer, e := x.teller(r.token), r.now.Entry
 		_, err := x.settle(ctx, payer, r.Account, e, func() (err error) {
 			if r.ended == returned || r.Op == 0 && r.ended == "" {
-				_, err = payer.Cancel(ctx, r.Account, r.Key)
+				_, err = payer.cancel(ctx, r.Account, r.Key)
 				return err
 			}
 			if r.ended == completed {
@@ -104,8 +104,8 @@ func (x *run) endFlights(ctx context.Context) error {
 					return err
 				}
 			}
-			_, err = write(ctx, payer, wallet.Command{Op: wallet.OpTransfer, Account: r.Account, Key: r.Key, To: e.Counterparty, Amount: -e.Amount,
-				Terms: wallet.Terms{Reference: e.Reference, Hold: e.Hold, Override: e.Override, Fee: wallet.Fee(e.Fee), RefundOf: e.RefundOf}})
+			_, err = payer.write(ctx, wallet.Command{Op: wallet.OpTransfer, Account: r.Account, Key: r.Key, To: e.Counterparty, Amount: -e.Amount,
+				Terms: wallet.Terms{Reference: e.Reference, Hold: e.Hold, Override: e.Override, Force: e.Force, Partial: e.Partial, Fee: wallet.Fee(e.Fee), RefundOf: e.RefundOf}})
 			return err
 		})
 		return err
@@ -114,12 +114,12 @@ func (x *run) endFlights(ctx context.Context) error {
 		return err
 	}
 	return each(ctx, x.fees, func(ctx context.Context, f flight) error {
-		page, err := x.bank.Entries(ctx, f.Account, client.Page{Limit: 1, Before: f.FeeOf + 1})
+		page, err := x.bank.entries(ctx, f.Account, client.Page{Limit: 1, Before: f.FeeOf + 1})
 		if err != nil || len(page) == 0 || page[0].Version != f.FeeOf || page[0].Key != f.Key {
 			return fmt.Errorf("the fee in flight from %q with the key %q is not of the cut that was restored: %w", f.Account, f.Key, errors.Join(err, errNoCredit))
 		}
 		ended, err := x.settleFee(ctx, f.Account, f.To, page[0])
-		if r := x.byKey[keyID{page[0].Counterparty, f.Tenant, f.Key}]; err == nil && (r == nil || r.feeEnded == "" && !r.inFlight) {
+		if r := x.byKey[keyID{ownerOf(page[0].Counterparty), f.Tenant, f.Key}]; err == nil && (r == nil || r.feeEnded == "" && !r.inFlight) {
 			x.add(Finding{Kind: Unknown, Account: page[0].Counterparty, Tenant: f.Tenant, Key: f.Key, Detail: "the fee was in flight, and is now " + ended})
 		}
 		return err
@@ -137,7 +137,7 @@ func (x *run) conclude(ctx context.Context, r *request) error {
 		return nil
 	}
 	debit := r.now.Entry
-	now, err := x.settle(ctx, x.Client(r.token), r.Account, debit, nil)
+	now, err := x.settle(ctx, x.teller(r.token), r.Account, debit, nil)
 	if err != nil {
 		return err
 	}
@@ -199,8 +199,8 @@ func (x *run) substitute(ctx context.Context, r *request, insist bool) (done boo
 	}
 	own := wallet.Command{Account: r.Account, Key: ownKey(r.id(), again)}
 	return x.makeOwn(ctx, r, why, own, func() (wallet.Command, bool, error) {
-		if r.Hold != "" { // The wallet token cannot capture another tenant's hold.
-			if _, err := x.Client(r.token).Release(ctx, r.Account, r.Hold); ignore(err, client.ErrHoldNotFound) != nil {
+		if r.Hold != "" && !r.Partial { // The wallet token cannot capture another tenant's hold.
+			if _, err := x.teller(r.token).release(ctx, r.Account, r.Hold); ignore(err, client.ErrHoldNotFound) != nil {
 				return own, false, err
 			}
 		}
@@ -212,13 +212,19 @@ func (x *run) substitute(ctx context.Context, r *request, insist bool) (done boo
 
 // makeOwn makes the payment that prepare gives, unless own's key has a result. It waits for the end, and reports it.
 func (x *run) makeOwn(ctx context.Context, r *request, why string, own wallet.Command, prepare func() (wallet.Command, bool, error)) (done bool, _ error) {
-	result, err := x.bank.LookUp(ctx, own.Account, own.Key)
+	result, err := x.bank.lookUp(ctx, own.Account, own.Key)
 	if errors.Is(err, client.ErrKeyNotFound) {
 		c, ready, unready := prepare()
 		if unready != nil || !ready {
 			return false, unready
 		}
-		result, err = write(ctx, x.bank, c)
+		payer, unread := x.bank.account(ctx, c.Account)
+		if unread != nil {
+			return false, unread
+		}
+		// It is covered, and no daily limit may stop it.
+		c.Force = c.Force || payer.DailyLimit.Set && (c.Op == wallet.OpWithdraw || c.Op == wallet.OpTransfer)
+		result, err = x.bank.write(ctx, c)
 	}
 	if err != nil {
 		return false, err

@@ -60,6 +60,7 @@ type answer struct {
 // flight is a row of the table in-flight.
 type flight struct {
 	Account string `json:"account"`
+	Pocket  string `json:"pocket"`
 	Key     string `json:"key"`
 	To      string `json:"counterparty"`
 	FeeOf   uint64 `json:"fee_of"`
@@ -134,9 +135,10 @@ func (l *Log) add(place string, value jsontext.Value) error {
 	if err != nil || c == nil {
 		return err
 	}
-	if feature := c.Feature(); feature != "" {
-		return fmt.Errorf("%s cannot be sent again by this command: take the line out, and send it yourself", feature)
+	if c.Op == wallet.OpPayment || c.Op == wallet.OpPaymentStatus {
+		return fmt.Errorf("%s cannot be sent again by this command: take the line out, and send it yourself", c.Feature())
 	}
+	c.NameLedgers()
 	c.Tenant, err = l.tenantOf(in.Token)
 	if err != nil {
 		return err

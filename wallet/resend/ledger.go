@@ -18,7 +18,7 @@ type creditID struct {
 
 // ledger is the newest part of an account's, read as far back as anyone has needed.
 type ledger struct {
-	bank *client.Client
+	bank teller
 	id   string
 
 	mu sync.Mutex
@@ -51,7 +51,7 @@ func (l *ledger) search(ctx context.Context, since time.Time, found func() bool)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for more := l.newest > 0; more; {
-		page, err := l.bank.EntriesAfter(ctx, l.id, l.newest, wallet.MaxPage)
+		page, err := l.bank.entriesAfter(ctx, l.id, l.newest)
 		if err != nil {
 			return false, err
 		}
@@ -59,7 +59,7 @@ func (l *ledger) search(ctx context.Context, since time.Time, found func() bool)
 		more = len(page) == wallet.MaxPage
 	}
 	for more := true; more && !found() && (l.newest == 0 || l.oldest > 1 && !l.began.Before(since)); {
-		page, err := l.bank.Entries(ctx, l.id, client.Page{Limit: wallet.MaxPage, Before: l.oldest})
+		page, err := l.bank.entries(ctx, l.id, client.Page{Limit: wallet.MaxPage, Before: l.oldest})
 		if err != nil {
 			return false, ignore(err, client.ErrAccountNotFound)
 		}

@@ -56,7 +56,7 @@ type request struct {
 }
 
 func (r *request) isPayment() bool {
-	return r.Op == wallet.OpDeposit || r.Op == wallet.OpWithdraw || r.Op == wallet.OpTransfer
+	return r.Op == wallet.OpDeposit || r.Op == wallet.OpWithdraw || r.Op == wallet.OpTransfer || r.Op == wallet.OpMove
 }
 
 type keyID struct{ account, tenant, key string }
@@ -122,7 +122,7 @@ func (l *Log) tenantOf(token string) (tenant string, err error) {
 
 // about returns the record of a key, which a line has named.
 func (l *Log) about(from *request, key string) *request {
-	id := keyID{from.Account, from.Tenant, key}
+	id := keyID{ownerOf(from.Account), from.Tenant, key}
 	if l.byKey[id] == nil {
 		if l.byKey == nil {
 			l.byKey = map[keyID]*request{}
@@ -140,6 +140,7 @@ func (l *Log) addFlight(place string, row flight) error {
 	if err := cmp.Or(wallet.CheckName(row.Account), wallet.CheckName(row.To), wallet.CheckName(row.Key)); err != nil {
 		return fmt.Errorf("account, counterparty and key %w", err)
 	}
+	row.Account = wallet.LedgerName(row.Account, row.Pocket)
 	if row.FeeOf != 0 {
 		l.fees = append(l.fees, row)
 		return nil
@@ -221,7 +222,7 @@ func (r *request) noteWrite(attempt *request, in *line, got *answer) error {
 	if r.answered && attempt.fate == applied && (r.Op != attempt.Op || r.Amount != attempt.Amount || r.To != attempt.To) {
 		return fmt.Errorf("%s has another answered request for this account, tenant and key", r.place)
 	}
-	if got.Amount != 0 && attempt.fate == applied && max(got.Amount, -got.Amount) != attempt.Amount {
+	if got.Amount != 0 && attempt.Amount != 0 && attempt.fate == applied && max(got.Amount, -got.Amount) != attempt.Amount {
 		return fmt.Errorf("the body has the amount %d, and the answer %d", attempt.Amount, got.Amount)
 	}
 	r.answered = r.answered || attempt.fate == applied
@@ -229,7 +230,7 @@ func (r *request) noteWrite(attempt *request, in *line, got *answer) error {
 	if r.Op == 0 || attempt.fate > unanswered {
 		r.Command, r.place, r.token = attempt.Command, attempt.place, attempt.token
 	}
-	if attempt.fate == applied && attempt.Op != wallet.OpHold && attempt.Op != wallet.OpSetStatus && got.Version == 0 {
+	if attempt.fate == applied && attempt.isPayment() && got.Version == 0 {
 		return errors.New("an answered payment needs its answer's version, which puts an account's payments in order")
 	}
 	if text := unquoted(in.Credit); len(text) > 0 {
@@ -290,7 +291,7 @@ func (l *Log) infer() {
 		if r.feeEnded != "" && r.ended == "" { // A fee is sent only as its transfer completes.
 			r.fate, r.ended = applied, completed
 		}
-		if r.isPayment() && r.fate == applied && r.Hold != "" {
+		if r.isPayment() && r.fate == applied && r.Hold != "" && !r.Partial {
 			hold := l.about(r, r.Hold)
 			hold.fate, hold.ended = applied, captured
 			if r.ended == returned { // The capture is not made again, so nothing else would free the money.
@@ -305,7 +306,7 @@ func (l *Log) infer() {
 		case r.Tenant == "":
 			r.token = walletToken
 		default:
-			r.token = cmp.Or(l.Payer(r.Tenant, r.Account), r.token)
+			r.token = cmp.Or(l.Payer(r.Tenant, ownerOf(r.Account)), r.token)
 		}
 		switch {
 		case r.releasing && r.ended == "":

@@ -24,7 +24,7 @@ func (r *request) parties(own bool) (ids []string) {
 	if own {
 		ids = append(ids, r.Account)
 	}
-	if r.To != "" && r.ended == completed {
+	if r.To != "" && (r.ended == completed || r.Op == wallet.OpMove) {
 		ids = append(ids, r.To)
 	}
 	if r.Fee.To != "" && r.feeEnded == completed {
@@ -34,11 +34,13 @@ func (r *request) parties(own bool) (ids []string) {
 }
 
 // taken reports whether a payment's key has any result but that payment.
-func (r *request) taken() bool { return r.now.Status != "" && !r.made(r.now.Entry) }
+func (r *request) taken() bool {
+	return r.now.Status != "" && (!r.made(r.now.Entry) || r.now.Pocket != r.Pocket)
+}
 
 // made reports whether an entry is one that the payment would make.
 func (r *request) made(e client.Entry) bool {
-	kind := map[wallet.Op]client.Kind{wallet.OpDeposit: client.KindDeposit, wallet.OpWithdraw: client.KindWithdrawal, wallet.OpTransfer: client.KindTransferOut}[r.Op]
+	kind := map[wallet.Op]client.Kind{wallet.OpDeposit: client.KindDeposit, wallet.OpWithdraw: client.KindWithdrawal, wallet.OpTransfer: client.KindTransferOut, wallet.OpMove: client.KindMoveOut}[r.Op]
 	return e.Kind == kind && max(e.Amount, -e.Amount) == r.Amount && e.Counterparty == r.To
 }
 
@@ -49,17 +51,14 @@ func (x *run) pay(ctx context.Context) error {
 	waiting := map[*account]bool{}
 	for _, r := range x.keyed {
 		switch a := x.accounts[r.Account]; {
-		case r.owed() && (r.now.Status == "" || r.taken()):
+		case r.owed() && (r.now.Status == "" || r.taken()), r.Op == wallet.OpSetPolicy && r.fate == applied && r.now.Status == "":
 			a.queue, waiting[a] = append(a.queue, r), true
 		case r.isPayment() && r.fate == unanswered && r.now.Status == "":
 			doubtful = append(doubtful, r)
 		}
 	}
 	for a := range waiting {
-		// A payment whose answer was lost, and whose ending is known, has no version.
-		slices.SortStableFunc(a.queue, func(r, s *request) int {
-			return cmp.Compare(cmp.Or(r.version, math.MaxUint64), cmp.Or(s.version, math.MaxUint64))
-		})
+		slices.SortStableFunc(a.queue, func(r, s *request) int { return cmp.Compare(r.turn(), s.turn()) })
 	}
 	for due := slices.Collect(maps.Keys(waiting)); len(waiting) > 0; {
 		var made []*request
@@ -90,6 +89,15 @@ func (x *run) pay(ctx context.Context) error {
 		due = x.stirred(made, waiting)
 	}
 	return x.tryAll(ctx, doubtful)
+}
+
+// turn orders an account's queue. A policy follows the entry whose version it showed, so each payment meets the one that it did.
+// A payment whose answer was lost, and whose ending is known, has no version.
+func (r *request) turn() uint64 {
+	if r.Op == wallet.OpSetPolicy {
+		return 2*r.version + 1
+	}
+	return cmp.Or(2*r.version, math.MaxUint64)
 }
 
 // stirred returns the waiting accounts whose money some payments may have changed. It drops those that wait no longer.
@@ -127,6 +135,9 @@ func (x *run) round(ctx context.Context, accounts []*account) (made []*request, 
 
 // repeat makes an answered payment, or reports false if it must wait. With insist it does not wait.
 func (x *run) repeat(ctx context.Context, r *request, insist bool) (done bool, err error) {
+	if r.Op == wallet.OpSetPolicy {
+		return true, x.send(ctx, r, r.Command)
+	}
 	if r.now.Status == "" {
 		c, ready, err := x.prepare(ctx, r, r.Hold, insist)
 		if err != nil || !ready {
@@ -153,7 +164,7 @@ func (x *run) prepare(ctx context.Context, r *request, hold string, insist bool)
 		return c, false, err
 	}
 	c.Hold, ready, err = x.capturable(ctx, r, hold, insist)
-	if err == nil && ready && c.Op != wallet.OpDeposit && c.Hold == "" {
+	if err == nil && ready && c.Op != wallet.OpDeposit && c.Hold == "" && !c.Force {
 		ready, err = a.covers(ctx, c.Amount, insist)
 	}
 	for _, id := range r.parties(!c.Override) {
@@ -170,8 +181,8 @@ func (x *run) capturable(ctx context.Context, r *request, key string, insist boo
 	if key == "" {
 		return "", true, nil
 	}
-	payer, a := x.Client(r.token), x.accounts[r.Account]
-	least, hold := int64(captureSeconds), x.byKey[keyID{r.Account, r.Tenant, key}]
+	payer, a := x.teller(r.token), x.accounts[r.Account]
+	least, hold := int64(captureSeconds), x.byKey[keyID{ownerOf(r.Account), r.Tenant, key}]
 	if hold != nil && hold.Op == wallet.OpHold {
 		least = min(least, hold.Seconds/2)
 		if hold.now.Status == "" {
@@ -186,14 +197,22 @@ func (x *run) capturable(ctx context.Context, r *request, key string, insist boo
 			}
 		}
 	}
-	now, err := payer.Hold(ctx, r.Account, key)
+	for _, adjustment := range a.adjustments { // All can come first, since no hold is ever lowered below its captures.
+		if adjustment.Hold != key || adjustment.Tenant != r.Tenant {
+			continue
+		}
+		if done, err := a.adjust(ctx, adjustment, insist); err != nil || !done {
+			return "", false, err
+		}
+	}
+	now, err := payer.hold(ctx, r.Account, key)
 	switch {
 	case err != nil || now.Status != client.HoldOpen:
 		return "", true, ignore(err, client.ErrHoldNotFound)
 	case now.SecondsLeft >= least:
 		return key, true, nil
 	case r.fate == applied:
-		_, err = payer.Release(ctx, r.Account, key)
+		_, err = payer.release(ctx, r.Account, key)
 	}
 	return "", true, err
 }
@@ -252,7 +271,7 @@ func (x *run) refundOf(ctx context.Context, r *request) (version uint64, arrived
 	var credit client.Entry
 	if r.credit == nil {
 		// Only an entry of the cut is sure to have kept its version. Any later one is dated after every answer.
-		page, err := x.bank.Entries(ctx, r.Account, client.Page{Limit: 1, Before: r.RefundOf + 1})
+		page, err := x.bank.entries(ctx, r.Account, client.Page{Limit: 1, Before: r.RefundOf + 1})
 		if err != nil || len(page) == 0 || page[0].Version != r.RefundOf || page[0].Time.After(cmp.Or(r.time, x.latest)) ||
 			page[0].Kind != client.KindTransferIn || page[0].Counterparty != r.To {
 			return 0, true, err
@@ -262,7 +281,7 @@ func (x *run) refundOf(ctx context.Context, r *request) (version uint64, arrived
 		credit = *r.credit
 	}
 	id := creditID{r.To, credit.Tenant, credit.Key, credit.FeeOf != 0}
-	credit, err = book.find(ctx, credit.Time, id, creditID{r.To, "", ownKey(keyID{r.To, id.tenant, id.key}, again), id.fee})
+	credit, err = book.find(ctx, credit.Time, id, creditID{r.To, "", ownKey(keyID{ownerOf(r.To), id.tenant, id.key}, again), id.fee})
 	if errors.Is(err, errNoCredit) {
 		return 0, false, nil
 	}

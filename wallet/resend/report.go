@@ -40,6 +40,7 @@ var kinds = []Kind{Lost, Advanced, Corrected, Altered, Unknown}
 type Finding struct {
 	Kind    Kind   `json:"kind"`
 	Account string `json:"account"`
+	Pocket  string `json:"pocket,omitempty"`
 	// Tenant is empty for the main one.
 	Tenant string `json:"tenant,omitempty"`
 	Key    string `json:"key,omitempty"`
@@ -62,13 +63,15 @@ func (r *Report) Unresolved() (n int) {
 
 func (r *Report) sort() {
 	slices.SortFunc(r.Findings, func(a, b Finding) int {
-		return cmp.Or(slices.Index(kinds, a.Kind)-slices.Index(kinds, b.Kind), cmp.Compare(a.Account, b.Account),
+		return cmp.Or(slices.Index(kinds, a.Kind)-slices.Index(kinds, b.Kind), cmp.Compare(a.Account, b.Account), cmp.Compare(a.Pocket, b.Pocket),
 			cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Detail, b.Detail))
 	})
 	r.Findings = slices.Compact(r.Findings)
 }
 
+// add takes a finding whose Account names a ledger.
 func (x *run) add(f Finding) {
+	f.Account, f.Pocket = wallet.SplitLedger(f.Account)
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.report.Findings = append(x.report.Findings, f)

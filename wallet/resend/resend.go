@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -46,7 +45,7 @@ type run struct {
 	*Log
 	Target
 	// bank has the wallet token, which reads accounts and makes the corrections.
-	bank     *client.Client
+	bank     teller
 	accounts map[string]*account
 
 	// correcting has corrections take turns, since two that share an account could count on the same money.
@@ -58,10 +57,12 @@ type run struct {
 	ledgers map[string]*ledger
 }
 
+func (x *run) teller(token string) teller { return teller{x.Client(token)} }
+
 // Send repeats the requests. After an error the Report is incomplete, and Send can be called again with the same files.
 func (l *Log) Send(ctx context.Context, t Target) (*Report, error) {
 	l.infer()
-	x := &run{Log: l, Target: t, bank: t.Client(walletToken), accounts: map[string]*account{}, ledgers: map[string]*ledger{}}
+	x := &run{Log: l, Target: t, bank: teller{t.Client(walletToken)}, accounts: map[string]*account{}, ledgers: map[string]*ledger{}}
 	var err error
 	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.endFlights, x.correctCut, x.pay, x.finish} {
 		err = step(ctx)
@@ -106,7 +107,7 @@ func (x *run) eachAccount(ctx context.Context, work func(*account, context.Conte
 
 // open repeats the namings, imports and openings. An account is as its first one left it, so those that are known to have made it go first.
 func (x *run) open(ctx context.Context) error {
-	var turns [6][]*request
+	var turns [9][]*request
 	for _, r := range x.setup {
 		turn := 5
 		switch {
@@ -120,6 +121,9 @@ func (x *run) open(ctx context.Context) error {
 			turn = 3
 		case r.Currency != "":
 			turn = 4
+		}
+		if r.Pocket != "" { // They follow their accounts, in the same order.
+			turn = map[int]int{2: 6, 4: 7, 5: 8}[turn]
 		}
 		turns[turn] = append(turns[turn], r)
 	}
@@ -139,10 +143,8 @@ func (x *run) setUp(ctx context.Context, r *request) (err error) {
 			pending, err := c.NameCurrency(ctx, r.Currency)
 			return pending == 0, err
 		})
-	case r.Op == wallet.OpOpen && r.Currency == "":
-		_, err = c.Open(ctx, r.Account)
 	case r.Op == wallet.OpOpen:
-		_, err = c.OpenIn(ctx, r.Account, r.Currency)
+		_, err = teller{c}.open(ctx, r.Account, r.Currency)
 	case len(r.Accounts) > 0:
 		var batch []client.Opening
 		for _, o := range r.Accounts {
@@ -155,7 +157,7 @@ func (x *run) setUp(ctx context.Context, r *request) (err error) {
 		}
 	}
 	if r.fate != applied {
-		return ignore(err, client.ErrCurrencyMismatch)
+		return ignore(err, client.ErrCurrencyMismatch, client.ErrAccountNotFound, client.ErrAccountClosed, client.ErrPocketLimit)
 	}
 	return err
 }
@@ -171,7 +173,10 @@ func ignore(err error, harmless ...error) error {
 // since its currency cannot be guessed, and whatever relied on the payment would get an advance.
 func (x *run) survey(ctx context.Context) error {
 	err := eachRequest(ctx, x.keyed, func(ctx context.Context, r *request) (err error) {
-		r.now, err = x.Client(r.token).LookUp(ctx, r.Account, r.Key)
+		r.now, err = x.teller(r.token).lookUp(ctx, r.Account, r.Key)
+		if r.Op == 0 && r.now.Status == client.Applied { // Its line may have asked beneath any pocket.
+			r.Account = wallet.LedgerName(ownerOf(r.Account), r.now.Pocket)
+		}
 		return ignore(err, client.ErrKeyNotFound)
 	})
 	if err != nil {
@@ -179,9 +184,12 @@ func (x *run) survey(ctx context.Context) error {
 	}
 	for _, r := range x.keyed {
 		for _, id := range []string{r.Account, r.To, r.Fee.To, r.now.Entry.Counterparty, r.now.Entry.Fee.To} {
-			if id != "" && x.accounts[id] == nil {
-				x.accounts[id] = &account{run: x, id: id}
+			if id != "" {
+				x.addAccount(id)
 			}
+		}
+		if r.Op == wallet.OpAdjust && r.fate == applied {
+			x.accounts[r.Account].adjustments = append(x.accounts[r.Account].adjustments, r)
 		}
 	}
 	if err := x.eachAccount(ctx, (*account).survey); err != nil {
@@ -201,6 +209,15 @@ func (x *run) survey(ctx context.Context) error {
 	return eachRequest(ctx, x.keyed, x.refuseDouble)
 }
 
+func (x *run) addAccount(id string) *account {
+	if x.accounts[id] == nil {
+		a := &account{run: x, id: id}
+		x.accounts[id] = a
+		a.owner = x.addAccount(ownerOf(id))
+	}
+	return x.accounts[id]
+}
+
 // refuseDouble stops at an answered payment that the ledger has already, but otherwise than its line says. Sending it would pay twice.
 func (x *run) refuseDouble(ctx context.Context, r *request) error {
 	switch e := r.now.Entry; {
@@ -211,13 +228,13 @@ func (x *run) refuseDouble(ctx context.Context, r *request) error {
 	case r.now.Status != "" || r.version == 0 || r.version > x.accounts[r.Account].version:
 		return nil
 	}
-	page, err := x.bank.Entries(ctx, r.Account, client.Page{Limit: 1, Before: r.version + 1})
+	page, err := x.bank.entries(ctx, r.Account, client.Page{Limit: 1, Before: r.version + 1})
 	if err != nil || len(page) == 0 {
 		return err
 	}
 	// An earlier run may have given that version to another tenant's line with the same key.
 	e := page[0]
-	if other := x.byKey[keyID{r.Account, e.Tenant, e.Key}]; e.Key == r.Key && r.made(e) && (other == nil || other.Op == 0 || other.version == r.version) {
+	if other := x.byKey[keyID{ownerOf(r.Account), e.Tenant, e.Key}]; e.Key == r.Key && r.made(e) && (other == nil || other.Op == 0 || other.version == r.version) {
 		return fmt.Errorf("the ledger has this payment at version %d in tenant %s, but token %q is in tenant %s here, where it would miss its keys; if they are two payments, add the other's line",
 			e.Version, cmp.Or(e.Tenant, cellgate.MainTenant), r.token, cmp.Or(r.Tenant, cellgate.MainTenant))
 	}
@@ -232,13 +249,14 @@ func (x *run) free(ctx context.Context) error {
 			if err := x.cancel(ctx, r); err != nil || r.now.Hold.Key == "" {
 				return err
 			}
-			_, err := x.Client(r.token).Release(ctx, r.Account, r.Key)
+			_, err := x.teller(r.token).release(ctx, r.Account, r.Key)
 			return err
-		case r.fate == declined || r.ended == returned:
+		// Nobody knows where one of the last two came among the payments, which it could now decline.
+		case r.fate == declined || r.ended == returned, r.fate == unanswered && (r.Op == wallet.OpSetPolicy || r.Op == wallet.OpAdjust):
 			return x.cancel(ctx, r)
 		case r.Op == wallet.OpSetStatus && r.Status == wallet.StatusOpen && r.fate == applied && r.now.Status == "":
 			// An earlier run's thaw ends first, or its freeze would undo this.
-			if err := x.accounts[r.Account].refreeze(ctx); err != nil {
+			if err := x.accounts[r.Account].owner.refreeze(ctx); err != nil {
 				return err
 			}
 			return x.send(ctx, r, r.Command)
@@ -252,7 +270,7 @@ func (x *run) cancel(ctx context.Context, r *request) (err error) {
 	if r.now.Status != "" {
 		return nil
 	}
-	r.now, err = x.Client(r.token).Cancel(ctx, r.Account, r.Key)
+	r.now, err = x.teller(r.token).cancel(ctx, r.Account, r.Key)
 	x.count(&x.report.Cancelled, err)
 	return err
 }
@@ -262,45 +280,9 @@ func (x *run) send(ctx context.Context, r *request, c wallet.Command) (err error
 	if r.now.Status != "" {
 		return nil
 	}
-	r.now, err = write(ctx, x.Client(r.token), c)
+	r.now, err = x.teller(r.token).write(ctx, c)
 	x.count(&x.report.Sent, err)
 	return err
-}
-
-// write makes a keyed write, and returns what its key then has: a decline is no error.
-func write(ctx context.Context, to *client.Client, c wallet.Command) (result client.KeyResult, err error) {
-	options := []client.Option{client.WithKey(c.Key)}
-	for _, o := range []struct {
-		wanted bool
-		option client.Option
-	}{
-		{c.Reference != "", client.WithReference(c.Reference)}, {c.Hold != "", client.Capturing(c.Hold)}, {c.Override, client.WithOverride()},
-		{c.Fee != wallet.Fee{}, client.WithFee(c.Fee.To, c.Fee.Amount)}, {c.RefundOf != 0, client.RefundOf(c.RefundOf)},
-	} {
-		if o.wanted {
-			options = append(options, o.option)
-		}
-	}
-	result = client.KeyResult{Key: c.Key, Status: client.Applied}
-	switch c.Op {
-	case wallet.OpDeposit:
-		result.Entry, err = to.Deposit(ctx, c.Account, c.Amount, options...)
-	case wallet.OpWithdraw:
-		result.Entry, err = to.Withdraw(ctx, c.Account, c.Amount, options...)
-	case wallet.OpTransfer:
-		result.Entry, err = to.Transfer(ctx, c.Account, c.To, c.Amount, options...)
-	case wallet.OpHold:
-		result.Hold, err = to.PlaceHold(ctx, c.Account, c.Amount, time.Duration(c.Seconds)*time.Second, options...)
-	default:
-		result.Account, err = to.SetStatus(ctx, c.Account, client.AccountStatus(c.Status.String()), options...)
-	}
-	if refusal, ok := errors.AsType[*client.Error](err); ok && !refusal.Unknown && refusal.Status == http.StatusUnprocessableEntity {
-		return to.LookUp(ctx, c.Account, c.Key)
-	}
-	if err != nil {
-		return client.KeyResult{}, err
-	}
-	return result, nil
 }
 
 // finish takes the advances back, and leaves each account with the holds and the status that it had.
@@ -311,14 +293,14 @@ func (x *run) finish(ctx context.Context) error {
 		case r.fate == declined:
 		case r.Op == wallet.OpHold && r.ended == "":
 			a.holds = append(a.holds, r)
-		case r.Op == wallet.OpSetStatus && (a.lastStatus == nil || r.fate == unanswered || r.version >= a.lastStatus.version):
-			if a.lastStatus != nil && r.fate == unanswered {
-				r.version = a.lastStatus.version
-			}
-			a.lastStatus = r
+		case r.Op == wallet.OpSetStatus:
+			a.owner.noteStatus(r)
 		}
 	}
 	err := x.eachAccount(ctx, (*account).finish)
+	if err == nil {
+		err = x.eachAccount(ctx, (*account).finishStatus)
+	}
 	for _, r := range x.keyed {
 		if err == nil {
 			x.review(r)
