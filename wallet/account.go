@@ -45,21 +45,25 @@ func (a *account) code(k *codec.Coder) { a.codeThen(k, false) }
 
 // codeThen writes all the optional parts if more follows.
 func (a *account) codeThen(k *codec.Coder, more bool) {
+	// Each optional part is present if a later one is.
 	ruled := more || a.policyChanges != 0 || a.mayOwe
+	polling := a.paying != 0 || a.promised != 0 || ruled
+	fallen := a.falls != "" || polling
+	doubting := a.inDoubt != 0 || fallen
 	a.codeHead(k)
 	codec.Int(k, &a.unixMicro)
-	if k.More(more || *a != account{balance: a.balance, version: a.version, unixMicro: a.unixMicro}) {
-		codec.String(k, &a.currency)
-		codec.Int(k, &a.held)
-		codec.Uint(k, &a.status)
-		codec.Uint(k, &a.statusChanges)
-		codec.Uint(k, &a.lastReturned)
+	if !k.More(a.currency != "" || a.held != 0 || a.status != StatusOpen || a.statusChanges != 0 || a.lastReturned != 0 || doubting) {
+		return
 	}
-	polling := a.paying != 0 || a.promised != 0 || ruled
-	if k.More(a.inDoubt != 0 || a.falls != "" || polling) {
+	codec.String(k, &a.currency)
+	codec.Int(k, &a.held)
+	codec.Uint(k, &a.status)
+	codec.Uint(k, &a.statusChanges)
+	codec.Uint(k, &a.lastReturned)
+	if k.More(doubting) {
 		codec.Int(k, &a.inDoubt)
 	}
-	if k.More(a.falls != "" || polling) {
+	if k.More(fallen) {
 		codec.String(k, (*string)(&a.falls))
 	}
 	if k.More(polling) {

@@ -32,10 +32,6 @@ type request struct {
 func requestOf(c *Command) request {
 	r := request{amount: c.Amount, Terms: c.Terms, pocket: c.Pocket}
 	switch c.Op {
-	case OpDeposit:
-		r.kind = KindDeposit
-	case OpWithdraw:
-		r.kind, r.amount = KindWithdrawal, -c.Amount
 	case OpHold:
 		r.kind, r.seconds = kindHold, c.Seconds
 	case OpAdjust:
@@ -46,10 +42,9 @@ func requestOf(c *Command) request {
 		r.kind, r.status = kindStatus, c.Status
 	case OpSetPolicy:
 		r.kind, r.policy = kindPolicy, c.Policy
-	case OpMove:
-		r.kind, r.amount, r.to = KindMoveOut, -c.Amount, c.To
 	default:
-		r.kind, r.amount, r.to = KindTransferOut, -c.Amount, c.To
+		r.kind, r.amount = c.entry()
+		r.to = c.To
 	}
 	return r
 }
@@ -136,7 +131,8 @@ func (t *tables) putOutcome(c *Command, o *outcome) {
 // its key, the account's existence, IfVersion, the account's status, and then by its own rules.
 func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 	t := &m.tables
-	if o, used := t.outcome(c.Account, c.Key); used {
+	var o outcome
+	if t.Get(outcomeKey(t.Key, ownerOf(c.Account), c.Key), o.code) { // t.outcome would copy it.
 		return m.repeat(c, &o, at)
 	}
 	holds, exists := t.holdings(c.Account, at)

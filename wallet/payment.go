@@ -8,7 +8,7 @@ import (
 
 // pay runs a deposit, a withdrawal or a transfer. It changes nothing unless it returns OK.
 func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Code) {
-	t, a, req := &m.tables, &holds.account, requestOf(c)
+	t, a := &m.tables, &holds.account
 	var captured int
 	var code Code
 	if c.Op == OpDeposit {
@@ -35,7 +35,9 @@ func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Co
 	if c.RefundOf != 0 {
 		t.addRefund(refunds, c.Amount)
 	}
-	l := line{Entry: Entry{Kind: req.kind, Amount: req.amount, Key: c.Key, Counterparty: req.to, Caller: c.Caller, Terms: c.Terms}}
+	var l line
+	l.Kind, l.Amount = c.entry()
+	l.Key, l.Counterparty, l.Caller, l.Terms = c.Key, c.To, c.Caller, c.Terms
 	if c.Op == OpTransfer {
 		m.send(c.Account, a, &l, watches(c, a), at)
 	} else {
@@ -43,4 +45,17 @@ func (m *Machine) pay(c *Command, holds *holdings, at cellgate.Stamp) (Entry, Co
 	}
 	t.putOutcome(c, &outcome{version: l.Version})
 	return l.Entry, OK
+}
+
+// entry returns the kind and the amount of the entry that a deposit, a withdrawal, a move or a transfer makes.
+func (c *Command) entry() (Kind, int64) {
+	switch c.Op {
+	case OpDeposit:
+		return KindDeposit, c.Amount
+	case OpWithdraw:
+		return KindWithdrawal, -c.Amount
+	case OpMove:
+		return KindMoveOut, -c.Amount
+	}
+	return KindTransferOut, -c.Amount
 }
