@@ -125,6 +125,8 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Import checks the whole file first, and does not guess](wallet-import.md)
 - [The import is told what to expect, and looks for no totals](import-expectations.md)
 - [Holds, fees, refunds and freezing: the corners and the cost](payments.md)
+- [The daily limit counts by running totals](daily-limit.md)
+- [A pocket is a ledger with a longer name](pockets.md)
 - [Naming the default currency](default-currency.md)
 - [A final answer about a key, without paying](key-cancel.md)
 - [An answer that waits for a settlement](waiting.md)

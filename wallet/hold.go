@@ -267,16 +267,16 @@ func (m *Machine) Fire(tx kv.Tx, at cellgate.Stamp, _ time.Duration, name []byte
 	t := &m.tables
 	t.Writing(tx)
 	id, key := splitTimerName(name)
-	if key == backfillKey {
+	switch key {
+	case backfillKey:
 		t.backfill(id, at)
-		return t.Err()
-	} else if key == sweepKey {
+	case sweepKey:
 		t.sweep(id, at)
-		return t.Err()
+	default:
+		m.endDoubt(id, key, sendBack, at)
+		m.expirePoll(id, key, at)
+		m.inquire(name, at)
+		t.holdings(id, at)
 	}
-	m.endDoubt(id, key, sendBack, at)
-	m.expirePoll(id, key, at)
-	m.inquire(name, at)
-	t.holdings(id, at)
 	return t.Err()
 }

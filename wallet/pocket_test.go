@@ -181,3 +181,27 @@ func TestAPaymentObeysPoliciesAndReachesPockets(t *testing.T) {
 		})
 	}
 }
+
+func TestAPocketsTransferInDoubtIsSentAgainOrRecalled(t *testing.T) {
+	for _, again := range []bool{true, false} {
+		m := newMarket(t)
+		ann, bob := m.homes[0].fund(0, 0), m.homes[1].fund(0, 0)
+		pay := forced(toPocket(inPocket(transfer(ann, "pay", bob, 100), "p"), "q"))
+		m.mustCall(openPocket(ann, "p", ""))
+		m.mustCall(pay)
+		m = m.restored()
+		m.settle()
+		equal(t, balanced(m.homes...).InDoubt, MoneyOf(100))
+		m.mustCall(openPocket(bob, "q", ""))
+		want := []int64{0, -100, 0, 100}
+		if again {
+			m.mustCall(pay)
+		} else {
+			m.mustCall(cancelOf(pay))
+			want = []int64{0, 0, 0, 0}
+		}
+		m.settle()
+		equal(t, slices.Concat(m.homes[0].balances(ann), m.homes[1].balances(bob)), want)
+		equal(t, balanced(m.homes...).InDoubt, Money{})
+	}
+}

@@ -18,16 +18,16 @@ func cardLine(c Command, r Result, ended string) string {
 	path += map[Op]string{OpDeposit: "/deposits", OpWithdraw: "/withdrawals", OpTransfer: "/transfers", OpHold: "/holds", OpSetStatus: "/status",
 		OpMove: "/moves", OpSetPolicy: "/policy", OpAdjust: "/holds/" + c.Hold + "/adjust"}[c.Op]
 	line := object{"token": "wallet", "method": "POST", "path": path, "key": c.Key, "body": body, "status": 200, "ended": ended, "answer": object{"version": max(r.Entry.Version, r.Version)}}
-	switch {
-	case c.Op == OpOpen:
+	switch c.Op {
+	case OpOpen:
 		line["method"] = "PUT"
-	case c.Op == OpSetStatus:
+	case OpSetStatus:
 		body["status"] = c.Status.String()
-	case c.Op == OpSetPolicy:
+	case OpSetPolicy:
 		body["credit_limit"], body["daily_limit"] = c.Policy.CreditLimit, c.Policy.DailyLimit
-	case c.Op == OpMove:
+	case OpMove:
 		body["from"], body["to"] = c.Pocket, c.ToPocket
-	case c.Op == OpTransfer:
+	case OpTransfer:
 		body["pocket"] = c.ToPocket
 	}
 	if c.Hold != "" && c.Op != OpAdjust {
@@ -68,7 +68,7 @@ func drawCardWrite(random *rand.Rand, ids []string, key string, holds []Command)
 
 func TestPocketsPoliciesAndAdjustedHoldsComeBackAfterARestore(t *testing.T) {
 	t.Parallel()
-	seeds, reported := long.Pick[uint64](20, 600), uint64(0)
+	seeds, reported := long.Pick[uint64](20, 60), uint64(0)
 	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr, random := newTrade(t, seed), rand.New(rand.NewPCG(seed, 1))

@@ -1,0 +1,41 @@
+# A pocket is a ledger with a longer name
+
+**The problem.** A user's two accounts landed in different cells. During moves between them, 84 of 351 reads of both added up to 0 in place of 1,000.
+
+## Options
+
+- **Ids that share a cell by a tag,** as in `{ann}/usd`. That would move stored accounts whose ids look so.
+- **Balances within the account's row.** Each payment would rewrite them all, and holds, refunds, statements and pages would each need a second form.
+- **A ledger named account, 0x1e, pocket.** Chosen. No id can have that byte. The machine joins the names as it admits a command, as it does a tenant and a key, and every table, timer and message then works unchanged.
+
+Keys stay under the account, and each says which ledger it was used on. The status is copied to every pocket, so that a credit still reads one row; the price is a limit of 100 pockets, which a freeze writes together.
+A frozen account may open a pocket: that request has no key, so a refusal that a thaw could undo would not speak for its other attempts.
+
+On a lab, 1,366 reads from all five sites during 60 moves each added up to 1,000.
+
+## What readers of the release see
+
+`activity` first had the pockets' rows, with a further column. A reader that knows an entry by account and version would have taken them for duplicates. So they are in `activity-full`, which gives the events, and in two tables of their own.
+`in-flight` does have them, since a restore must list every transfer, and its rows are known by key. The account's own side of a move has to be in its ledger, so such a reader meets two new kinds once moves are used.
+The replay of a change of status from before version 2 has no `spendable`, and so keeps its bytes.
+
+## The cost to a plain transfer
+
+`BenchmarkTransfer` with the wallet token covers both cells' calls of the wallet, and nothing of the store. It was run alternately on a shared machine.
+
+| | Bytes written | Allocations | Best and median of eight |
+|---|---|---|---|
+| Before payments to several payees | 271 | 16 | 7.09 and 7.39 µs |
+| With those (58785800) | 271 | 16 | 7.21 and 7.62 µs |
+| With search, policies and pockets too (b81d7338) | 271 | 16 | 7.36 and 7.94 µs |
+
+No row, message or command of a plain transfer has changed. The wallet's part takes 0.15 to 0.3 µs more for the last step, where runs of one program differ by 2 µs. The profile has it spread over larger structures and the search for 0x1e.
+The first version (ed8819f9) cost 0.3 to 0.8 µs and an allocation: a change of status kept a pointer to the account, which so went to the heap in every write. An account's JSON has grown by `spendable`, and each event by seven columns.
+
+## After a restore
+
+A cut from the middle of the `cards` workload had 17 transfers in flight. Restored, it gave the same total in each currency in `verify` as `export totals` had.
+
+`resend` treats a pocket as one more account. A policy goes between the payments where its answer's version puts it. A hold has no version, and goes as late as it can, when a forced debit or a lower limit may have left no room.
+The first version then lost its captures too: 9 of 600 random histories ended with a wrong balance. A payment that is made under a key of `resend`'s own is now forced past a daily limit, and all 600 end right, but for reported advances.
+55 of them still report something, such as a hold that was not placed again. Those histories change limits and force debits far more often than real ones.
