@@ -100,6 +100,12 @@ func (t *tills) pay(b *testing.B, rate int, span time.Duration) []time.Duration 
 		})
 	}
 	calls.Wait()
+	t.checkBalances(b)
+	slices.Sort(took)
+	return took
+}
+
+func (t *tills) checkBalances(b *testing.B) {
 	t.each(b, func(i int) error {
 		a, err := t.Account(b.Context(), t.ids[i])
 		if err == nil && a.Balance != t.balances[i] {
@@ -107,6 +113,4 @@ func (t *tills) pay(b *testing.B, rate int, span time.Duration) []time.Duration 
 		}
 		return err
 	})
-	slices.Sort(took)
-	return took
 }
