@@ -182,18 +182,14 @@ func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
 		return Result{Code: PaymentNotFound}
 	}
 	id = sibling(id, o.request.pocket)
-	var d decision
-	polling := o.applied(kindAll) && t.Has(pollKey(t.Key, id, key))
-	if !polling {
-		t.Need(decisionKey(t.Key, id, key), d.code)
-	}
-	if onlyEnd && (polling || slices.ContainsFunc(d.legs, m.isUnsettled)) {
+	d, decided := t.decision(id, key) // The poll's row changes with each answer.
+	if onlyEnd && (!decided || slices.ContainsFunc(d.legs, m.isUnsettled)) {
 		return Result{Payment: new(Payment)}
 	}
 	p := t.payment(id, key, &o)
-	if !polling && len(d.legs) != len(p.Legs) {
+	if decided && len(d.legs) != len(p.Legs) {
 		t.Fail(decisionKey(t.Key, id, key), record.ErrMalformed)
-	} else if !polling {
+	} else if decided {
 		m.showDecision(p, &d)
 	}
 	return p.result()

@@ -19,7 +19,7 @@ const maxAwaitedBytes = 4 << 20
 
 // promptRuns is how often a read is run before a change of its keys leaves it for the next pulse. So a thousand
 // waits on a busy key do not run a thousand times for each write.
-const promptRuns = 4
+const promptRuns = 8
 
 // awaitedRead is a read that had no result when it was last run.
 type awaitedRead struct {
