@@ -130,6 +130,8 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Naming the default currency](default-currency.md)
 - [A final answer about a key, without paying](key-cancel.md)
 - [An answer that waits for a settlement](waiting.md)
+- [Payments to several payees, through a force](several-payees.md)
+- [A search by reference, and the totals of a cut](search-and-totals.md)
 - [A wait at the payee's cell, and an earlier hedge](waiting-at-the-payee.md)
 - [Timers by a cell's age](timers.md)
 - [An interface for applications](applications.md)

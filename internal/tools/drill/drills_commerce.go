@@ -48,7 +48,7 @@ func (r *run) auditCards(report *check.Report) {
 
 func (r *run) auditCommerce(report *check.Report) {
 	r.auditMarkets(report,
-		"holds captured", "holds released", "holds expired", "fees", "refunds", "statements", "wait completed",
+		"holds captured", "holds released", "holds expired", "fees", "refunds", "statements", "wait completed", "paid all", "paid each", "failed account_frozen", "entries found",
 		"returned account_frozen", "returned currency_mismatch",
 	)
 }

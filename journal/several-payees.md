@@ -1,0 +1,59 @@
+# Payments to several payees
+
+**The problem.** A checkout for three sellers, a fee and tax took eleven requests through an escrow account. One seller was frozen midway, the buyer had paid 10,000, and the refund was declined. A payroll was 5,000 requests with no status of its own.
+
+## A leg is a transfer
+
+| Option | Verdict |
+|---|---|
+| One debit for the total, and messages with a leg's number | One entry for a payroll. But returns, doubts, the audit's pairing of debits with messages and `in-flight` all go by a debit for each message, and a payer could not search for one payee's wage |
+| A field `leg` in entries and messages | Doubts, rulings and their timers are all named by a key, and each would need the number too |
+| **A leg's stored key is its payment's, the mode and a number** | Chosen, as for tenants. No entry or credit changes its format, and a leg in flight at a restore is in doubt like any transfer |
+
+A key's row has a digest of the legs, so a declined payroll stores 32 bytes of them. A row for each leg's key would have spared `debitOf` a case, and cost 1,000 lookups in the index of keys. One `decision` row has the legs' versions and messages instead, so a cold payment's status reads no entry.
+
+## All or none
+
+The payer's cell holds the money, asks each payee for a promise, and decides alone. An ask is accepted or rejected as any message is, so the answer is the acknowledgement and needs no message of its own.
+
+The money is a part of `held`, and not a hold. As a hold it would have been listed, could have been released, and would have limited a payer to 100 payments at a time.
+A caller's own hold is captured only at the decision. Capturing it at the start is simpler, but a card's authorisation would then be lost with a failed checkout.
+
+`completed` waits for the last credit's acknowledgement, so that it means what it does for a transfer. `failed` does not wait for the releases, since a stuck payee would hold it up. So a payee's close can be declined for a moment after `failed`.
+
+### A force and a restore
+
+A cut is consistent, so after a restore the protocol simply goes on. A force takes one cell back, and `spec/payment` has these rules for it. Its 648,364 states pass, and each rule's removal fails.
+
+| The force takes | What would go wrong | Rule |
+|---|---|---|
+| The decision to pay, after some credits | The payer pays again | The payee keeps a row for each leg that it has taken |
+| The same | The payer times out, and some stay paid | A poll from before a force or a restore never gives up |
+| The decision to fail, after some releases | The old answers still say yes, but a payee has closed since | Such a poll asks once more |
+| The whole payment, or a payee's release | The promise blocks a close for ever | After 30 s the payee asks the payer |
+| A payee's credit, and not its promise | That leg is never paid | The answer says so, and the payee credits it from the promise |
+
+A promise that merely expired would be simpler than the inquiry, and unsound: the payer may be stuck just after deciding to pay. The row for a leg is named by the key, and not by the entry that began the payment. So a caller who repeats a payment that a force took whole pays only those who lack their legs.
+
+Nothing can help if the payer's cell loses the whole payment and nobody repeats it, or a payee's loses both promise and credit. Those are lost writes, as half a transfer is. A payee that lost its promise and then closed returns the leg, and `verify` says that the payment is half made.
+A poll from before a force whose hold has ended pays from the balance, and fails if that is short.
+
+`TestNoForceLeavesAPaymentHalfMade` runs the model's steps on the real machine. In a lab, a force that lost three entries with the decision left both payees paid once, and the payer debited once.
+
+**What it cost `verify`.** A receiver that was read later than its sender had to have credited something since. An ask credits nothing, so that check of skewed states is gone. States of one moment are checked as before.
+
+## Measured
+
+`BenchmarkPayees`, with the whole lab and its callers on three cores of a busy machine. Medians, in ms.
+
+| | Checkouts, 20/s | 200/s | A payroll of 5,000 |
+|---|---|---|---|
+| At first, one run | 560 | 577 | 480 |
+| The wait reads the decision and not the poll, and eight of its runs are prompt, not four | RESULTS |
+
+**The checkout misses its aim of 450 ms, which is under this protocol's floor.** It takes the caller's round trip, three commits at the payer, and twice the slowest of five round trips with a commit. With the lab's placement and round trips and no other cost, that is 480 ms at the median.
+
+| Option | Floor | Why not |
+|---|---|---|
+| Say `completed` at the decision | 290 | A seller's next read could miss the money, and its withdrawal be declined for good |
+| Wait at all payees, as a transfer does at one | about 390 | A gateway puts one question at a time, and each status would have to ask them all too. With the 70 ms that the lab adds it would still be near the aim |
