@@ -21,6 +21,9 @@ A caller's own hold is captured only at the decision. Capturing it at the start 
 
 `completed` waits for the last credit's acknowledgement, so that it means what it does for a transfer. `failed` does not wait for the releases, since a stuck payee would hold it up. So a payee's close can be declined for a moment after `failed`.
 
+**A decision must fit one log entry.** I had estimated 4 MB for the largest, and a test that counts as a store does found 11, of 7 allowed: 1,000 legs with the longest names, all but one to the payer's cell-mates. Each acknowledgement would then have failed until the poll's time was up.
+Promises are now named by a digest, and a payment with hundreds of such legs gets 413. Any 1,000 legs to other cells fit, in 5.2 MB.
+
 ### A force and a restore
 
 A cut is consistent, so after a restore the protocol simply goes on. A force takes one cell back, and `spec/payment` has these rules for it. Its 648,364 states pass, and each rule's removal fails.
@@ -49,7 +52,7 @@ A poll from before a force whose hold has ended pays from the balance, and fails
 | | Checkouts, 20/s | 200/s | A payroll of 5,000 |
 |---|---|---|---|
 | At first, one run | 560 | 577 | 480 |
-| The wait reads the decision and not the poll, and eight of its runs are prompt, not four | RESULTS |
+| The wait reads the decision and not the poll, and eight of its runs are prompt, not four; three runs | 542 to 552 | 550 to 564 | 476 to 499 |
 
 **The checkout misses its aim of 450 ms, which is under this protocol's floor.** It takes the caller's round trip, three commits at the payer, and twice the slowest of five round trips with a commit. With the lab's placement and round trips and no other cost, that is 480 ms at the median.
 

@@ -53,6 +53,8 @@ const (
 	ToAmountSurplus
 	// NotIndexed refuses a search until the ledger's entries from before cellgate.V2 are indexed.
 	NotIndexed
+	// TooLarge refuses a payment with hundreds of long names among the payer's cell-mates.
+	TooLarge
 )
 
 // String gives the code's name in the HTTP API.
@@ -62,7 +64,7 @@ func (c Code) String() string {
 		"hold_not_found", "entry_not_found", "currency_mismatch", "account_frozen", "account_closed", "account_not_empty",
 		"hold_not_open", "over_capture", "hold_limit", "not_refundable", "over_refund", "cell_unavailable", "quarantined",
 		"payment_not_found", "not_agreed",
-		"limit_exceeded", "too_many_entries", "pocket_limit", "invalid_request", "invalid_request", "not_indexed")
+		"limit_exceeded", "too_many_entries", "pocket_limit", "invalid_request", "invalid_request", "not_indexed", "too_large")
 }
 
 // Declined reports whether a write was turned down, and that recorded under its key.
@@ -80,7 +82,7 @@ func (c Code) Declined() bool {
 // still in flight may yet take effect.
 func (c Code) Final() bool {
 	switch c {
-	case AccountNotFound, HoldNotFound, EntryNotFound, Overloaded, KeyUnused, Settling, ToAmountMissing, ToAmountSurplus:
+	case AccountNotFound, HoldNotFound, EntryNotFound, Overloaded, KeyUnused, Settling, TooLarge, ToAmountMissing, ToAmountSurplus:
 		return false
 	}
 	return true

@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"crypto/sha256"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/kv"
@@ -26,7 +27,7 @@ const (
 	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
 	tableRejectedThrough table = 'j' // a payer's cell, a lane -> an id above which none of its watched messages has been rejected
 	tablePoll            table = 'W' // id, 0, a payment's key -> poll
-	tablePromise         table = 'V' // id, 0, a payer's id, 0, a leg's key, 0, its amount -> promise
+	tablePromise         table = 'V' // id, 0, a digest of a leg -> promise
 	tableBackfill        table = 'I' // id -> backfill
 	tableProgress        table = '{' // Cellgate's, for events
 	tableLink            table = 'b' // This and the rest are the outbox's.
@@ -127,10 +128,11 @@ func decisionKey(buf []byte, id, key string) []byte {
 	return append(rowsKey(buf, tableDecision, id), key...)
 }
 
-// promiseKey has the amount, since a force can free a key for another payment.
+// promiseKey names a leg by a digest, since a row of tablePaid is kept for ever. That has the amount, since a force can free a key for another payment.
 func promiseKey(buf []byte, t table, m *message) []byte {
-	buf = append(append(append(append(rowsKey(buf, t, m.to), m.from...), 0), m.key...), 0)
-	return record.Ascending.Append(buf, uint64(m.amount))
+	buf = append(append(append(append(buf[:0], m.from...), 0), m.key...), 0)
+	digest := sha256.Sum256(record.Ascending.Append(buf, uint64(m.amount)))
+	return append(rowsKey(buf, t, m.to), digest[:16]...)
 }
 
 // ledgerKey sorts newer entries first, so that any page is one forward scan.

@@ -100,6 +100,9 @@ func (p *payment) debit(i int) Entry {
 // accept runs an OpPayment. It changes nothing unless it returns OK.
 func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	t := &m.tables
+	if !m.fits(c) {
+		return Result{Code: TooLarge}
+	}
 	if code := m.covers(c, h, at); code != OK {
 		return Result{Code: code}
 	}
@@ -118,6 +121,22 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	p.Version = a.version
 	t.Put(orderKey(t.Key, p.id, p.key), p.order.code)
 	return p.result()
+}
+
+// fits reports whether a payment's debits are sure to fit one log entry. A decision that did not would fail in each
+// acknowledgement, and hold up all messages from that cell. Each leg repeats its names in several rows, and one within
+// the cell is credited in the same entry. Any payment fits that has none of those.
+func (m *Machine) fits(c *Command) bool {
+	const mostNames, localFactor = 10*MaxNameBytes + 3, 4
+	shared, weight := len(c.Account)+len(c.Key)+len(c.Caller)+len(c.Hold), 0
+	for _, leg := range c.Payment.Legs {
+		names := shared + len(leg.To) + len(leg.Pocket) + len(cmp.Or(leg.Reference, c.Reference))
+		if m.regions.CellOf(leg.To) == m.id {
+			names *= localFactor
+		}
+		weight += names
+	}
+	return weight <= MaxLegs*mostNames
 }
 
 // covers says whether an account can part with a payment's total, out of the hold if it names one.

@@ -36,6 +36,7 @@ var declines = map[wallet.Code]*cellgate.Problem{
 	wallet.ToAmountSurplus:    cellgate.Invalid("to_amount is only for a move between two currencies"),
 	wallet.Settling:           problem(503, wallet.Settling, "the account's cell has yet to hear how its last transfers ended, and the request was not applied"),
 	wallet.NotIndexed:         problem(503, wallet.NotIndexed, "the account's entries from before the upgrade are being indexed; ask again"),
+	wallet.TooLarge:           problem(413, wallet.TooLarge, "too many legs with long names are in the payer's own cell; split the payment"),
 	wallet.Overloaded:         cellgate.Overloaded,
 }
 
