@@ -43,6 +43,8 @@ A poll from before a force whose hold has ended pays from the balance, and fails
 
 `TestNoForceLeavesAPaymentHalfMade` runs the model's steps on the real machine. In a lab, a force that lost three entries with the decision left both payees paid once, and the payer debited once.
 
+`resend` repeats a payment whole, and corrects each leg that then ends otherwise by a transfer of its own. An `all` that was pending at the cut is decided anew, and is in no row of `in-flight`, since it has moved no money.
+
 **What it cost `verify`.** A receiver that was read later than its sender had to have credited something since. An ask credits nothing, so that check of skewed states is gone. States of one moment are checked as before.
 
 ## Measured

@@ -65,7 +65,7 @@ func largestPayment(a, b *home, remote int, short string) Command {
 	}
 	admitted := c
 	admitted.storeKeys()
-	admitted.nameLedgers()
+	admitted.NameLedgers()
 	for !a.fits(&admitted) {
 		c.Payment.Legs = c.Payment.Legs[:len(c.Payment.Legs)-1]
 	}

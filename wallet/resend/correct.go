@@ -90,7 +90,10 @@ func (x *run) settleFee(ctx context.Context, payee, to string, credit client.Ent
 // to have been returned or its request is not in the files. Those are recalled.
 func (x *run) endFlights(ctx context.Context) error {
 	err := eachRequest(ctx, x.keyed, func(ctx context.Context, r *request) error {
-		if !r.debited() {
+		if r.now.Payment != nil {
+			_, err := x.settlePayment(ctx, r, true)
+			return err
+		} else if !r.debited() {
 			return nil
 		}
 		payer, e := x.teller(r.token), r.now.Entry
@@ -133,7 +136,9 @@ func (x *run) correctCut(ctx context.Context) error {
 
 // conclude waits for a request's transfer to end, and corrects that if it is known to have ended otherwise.
 func (x *run) conclude(ctx context.Context, r *request) error {
-	if !r.debited() || r.Op != 0 && r.taken() {
+	if r.now.Status != "" && (r.Op == wallet.OpPayment || r.Op == 0 && r.now.Payment != nil) {
+		return x.concludePayment(ctx, r)
+	} else if !r.debited() || r.Op != 0 && r.taken() {
 		return nil
 	}
 	debit := r.now.Entry

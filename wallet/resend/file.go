@@ -52,9 +52,13 @@ type answer struct {
 	Time      time.Time        `json:"time"`
 	Tenant    string           `json:"tenant"`
 	Conflicts []client.Opening `json:"conflicts"`
+	Legs      []struct {
+		Status string `json:"status"`
+	} `json:"legs"`
 	// A lookup or a cancel has one of these.
 	Entry   *answer `json:"entry"`
 	Account *answer `json:"account"`
+	Payment *answer `json:"payment"`
 }
 
 // flight is a row of the table in-flight.
@@ -134,9 +138,6 @@ func (l *Log) add(place string, value jsontext.Value) error {
 	c, err := in.command()
 	if err != nil || c == nil {
 		return err
-	}
-	if c.Op == wallet.OpPayment || c.Op == wallet.OpPaymentStatus {
-		return fmt.Errorf("%s cannot be sent again by this command: take the line out, and send it yourself", c.Feature())
 	}
 	c.NameLedgers()
 	c.Tenant, err = l.tenantOf(in.Token)

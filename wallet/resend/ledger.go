@@ -79,7 +79,7 @@ func (l *ledger) take(page []client.Entry) {
 			l.refunds[e.RefundOf] -= e.Amount
 		}
 		if e.Kind == client.KindTransferIn {
-			l.credits[creditID{e.Counterparty, e.Tenant, e.Key, e.FeeOf != 0}] = client.Entry{Version: e.Version, Amount: e.Amount, Time: e.Time}
+			l.credits[creditID{e.Counterparty, e.Tenant, creditKey(&e), e.FeeOf != 0}] = client.Entry{Version: e.Version, Amount: e.Amount, Time: e.Time}
 		}
 		if e.FeeOf != 0 && e.Kind == client.KindTransferIn {
 			l.fees[feeID{e.Counterparty, e.FeeOf}] = true

@@ -42,6 +42,8 @@ type request struct {
 	time    time.Time
 	// ended is how a transfer or a hold did, and feeEnded how the fee did. Each is empty if that is not known.
 	ended, feeEnded string
+	// legsEnded has the endings of a payment's legs, by their index.
+	legsEnded map[int]string
 	// credit is the entry that a refund names, or nil.
 	credit *client.Entry
 	// created says that an opening made its account. The others say that a cancel or a release was sent, and not answered.
@@ -56,8 +58,11 @@ type request struct {
 }
 
 func (r *request) isPayment() bool {
-	return r.Op == wallet.OpDeposit || r.Op == wallet.OpWithdraw || r.Op == wallet.OpTransfer || r.Op == wallet.OpMove
+	return r.Op == wallet.OpDeposit || r.Op == wallet.OpWithdraw || r.Op == wallet.OpTransfer || r.Op == wallet.OpMove || r.Op == wallet.OpPayment
 }
+
+// polls reports whether it is a payment of all legs or none, which makes no entry as it is accepted.
+func (r *request) polls() bool { return r.Op == wallet.OpPayment && r.Payment.Mode == wallet.ModeAll }
 
 type keyID struct{ account, tenant, key string }
 
@@ -186,10 +191,12 @@ func (l *Log) note(attempt *request, in *line, got *answer) error {
 		r.cancelling, r.releasing = r.cancelling || op == wallet.OpCancel, r.releasing || op == wallet.OpRelease
 	case status == "":
 		return errors.New("a lookup, a cancel or a release needs its answer's status")
+	case op == wallet.OpPaymentStatus:
+		return cmp.Or(r.noteFate(applied, got), r.notePayment(got))
 	case op != wallet.OpKeyStatus && op != wallet.OpCancel:
 		return cmp.Or(r.noteFate(applied, &answer{}), noteEnding(&r.ended, "the answer's status", status, slices.Concat(transferEndings, holdEndings)))
 	case status == string(client.Applied):
-		return r.noteFate(applied, cmp.Or(got.Entry, got.Account, &answer{}))
+		return r.noteFate(applied, cmp.Or(got.Entry, got.Account, got.Payment, &answer{}))
 	default:
 		return r.noteFate(declined, got)
 	}
@@ -230,7 +237,7 @@ func (r *request) noteWrite(attempt *request, in *line, got *answer) error {
 	if r.Op == 0 || attempt.fate > unanswered {
 		r.Command, r.place, r.token = attempt.Command, attempt.place, attempt.token
 	}
-	if attempt.fate == applied && attempt.isPayment() && got.Version == 0 {
+	if attempt.fate == applied && attempt.isPayment() && got.Version == 0 && !attempt.polls() {
 		return errors.New("an answered payment needs its answer's version, which puts an account's payments in order")
 	}
 	if text := unquoted(in.Credit); len(text) > 0 {
@@ -245,12 +252,19 @@ func (r *request) noteWrite(attempt *request, in *line, got *answer) error {
 		endings = transferEndings
 	case wallet.OpHold:
 		endings = holdEndings
+	case wallet.OpPayment:
+		endings = paymentEndings
 	}
 	if attempt.Fee != (wallet.Fee{}) {
 		feeEndings = transferEndings
 	}
 	if err := cmp.Or(noteEnding(&r.ended, "ended", in.Ended, endings), noteEnding(&r.feeEnded, "fee_ended", in.FeeEnded, feeEndings)); err != nil {
 		return err
+	}
+	if attempt.Op == wallet.OpPayment && attempt.fate == applied {
+		if err := r.notePayment(got); err != nil {
+			return err
+		}
 	}
 	if in.Ended != "" { // Only what was applied has an ending.
 		return cmp.Or(r.noteFate(attempt.fate, got), r.noteFate(applied, got))
@@ -291,7 +305,7 @@ func (l *Log) infer() {
 		if r.feeEnded != "" && r.ended == "" { // A fee is sent only as its transfer completes.
 			r.fate, r.ended = applied, completed
 		}
-		if r.isPayment() && r.fate == applied && r.Hold != "" && !r.Partial {
+		if r.isPayment() && r.fate == applied && r.Hold != "" && !r.Partial && r.ended != failed {
 			hold := l.about(r, r.Hold)
 			hold.fate, hold.ended = applied, captured
 			if r.ended == returned { // The capture is not made again, so nothing else would free the money.

@@ -17,7 +17,9 @@ import (
 const captureSeconds = 60
 
 // owed reports whether a payment moved money in the lost cluster, as far as its caller knows.
-func (r *request) owed() bool { return r.isPayment() && r.fate == applied && r.ended != returned }
+func (r *request) owed() bool {
+	return r.isPayment() && r.fate == applied && r.ended != returned && r.ended != failed
+}
 
 // parties lists the accounts that are known to have taken a request's money, and perhaps its own.
 func (r *request) parties(own bool) (ids []string) {
@@ -30,16 +32,25 @@ func (r *request) parties(own bool) (ids []string) {
 	if r.Fee.To != "" && r.feeEnded == completed {
 		ids = append(ids, r.Fee.To)
 	}
-	return ids
+	return append(ids, r.payees(true)...)
 }
+
+// touches lists the accounts whose money a request may change. Some ids may be empty.
+func (r *request) touches() []string { return append(r.payees(false), r.Account, r.To, r.Fee.To) }
 
 // taken reports whether a payment's key has any result but that payment.
 func (r *request) taken() bool {
+	if r.Op == wallet.OpPayment {
+		return r.now.Status != "" && (!r.hasOwnPayment() || r.now.Pocket != r.Pocket)
+	}
 	return r.now.Status != "" && (!r.made(r.now.Entry) || r.now.Pocket != r.Pocket)
 }
 
 // made reports whether an entry is one that the payment would make.
 func (r *request) made(e client.Entry) bool {
+	if r.Op == wallet.OpPayment {
+		return e.Leg != 0 && e.Kind != client.KindTransferIn
+	}
 	kind := map[wallet.Op]client.Kind{wallet.OpDeposit: client.KindDeposit, wallet.OpWithdraw: client.KindWithdrawal, wallet.OpTransfer: client.KindTransferOut, wallet.OpMove: client.KindMoveOut}[r.Op]
 	return e.Kind == kind && max(e.Amount, -e.Amount) == r.Amount && e.Counterparty == r.To
 }
@@ -65,7 +76,7 @@ func (x *run) pay(ctx context.Context) error {
 		var err error
 		helps := func(r *request) bool {
 			from := waiting[x.accounts[r.Account]]
-			return r.Op == wallet.OpDeposit && from || !from && (waiting[x.accounts[r.To]] || waiting[x.accounts[r.Fee.To]])
+			return r.Op == wallet.OpDeposit && from || !from && slices.ContainsFunc(r.touches(), func(id string) bool { return waiting[x.accounts[id]] })
 		}
 		if len(due) > 0 {
 			made, err = x.round(ctx, due)
@@ -94,7 +105,7 @@ func (x *run) pay(ctx context.Context) error {
 // turn orders an account's queue. A policy follows the entry whose version it showed, so each payment meets the one that it did.
 // A payment whose answer was lost, and whose ending is known, has no version.
 func (r *request) turn() uint64 {
-	if r.Op == wallet.OpSetPolicy {
+	if r.Op == wallet.OpSetPolicy || r.polls() && r.version != 0 {
 		return 2*r.version + 1
 	}
 	return cmp.Or(2*r.version, math.MaxUint64)
@@ -104,7 +115,7 @@ func (r *request) turn() uint64 {
 func (x *run) stirred(made []*request, waiting map[*account]bool) []*account {
 	due := map[*account]bool{}
 	for _, r := range made {
-		for _, id := range []string{r.Account, r.To, r.Fee.To} {
+		for _, id := range r.touches() {
 			if a := x.accounts[id]; waiting[a] && len(a.queue) == 0 {
 				delete(waiting, a)
 			} else if waiting[a] {
@@ -147,7 +158,7 @@ func (x *run) repeat(ctx context.Context, r *request, insist bool) (done bool, e
 			return false, err
 		}
 	}
-	if r.taken() {
+	if r.taken() && r.Op != wallet.OpPayment { // That one's legs are corrected as it is concluded.
 		return x.substitute(ctx, r, insist)
 	}
 	return true, nil
@@ -280,7 +291,7 @@ func (x *run) refundOf(ctx context.Context, r *request) (version uint64, arrived
 	} else {
 		credit = *r.credit
 	}
-	id := creditID{r.To, credit.Tenant, credit.Key, credit.FeeOf != 0}
+	id := creditID{r.To, credit.Tenant, creditKey(&credit), credit.FeeOf != 0}
 	credit, err = book.find(ctx, credit.Time, id, creditID{r.To, "", ownKey(keyID{ownerOf(r.To), id.tenant, id.key}, again), id.fee})
 	if errors.Is(err, errNoCredit) {
 		return 0, false, nil

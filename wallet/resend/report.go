@@ -108,7 +108,7 @@ func (x *run) review(r *request) {
 	case r.fate == applied && !r.isPayment() && r.ended == "" && now.Status != client.Applied:
 		x.note(r, Lost, "the request had been applied, and is now %s", result)
 	}
-	if !r.isPayment() || now.Status == "" || r.taken() {
+	if !r.isPayment() || now.Status == "" || r.taken() || r.Op == wallet.OpPayment {
 		return
 	}
 	if e.Hold != r.Hold {

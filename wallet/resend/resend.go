@@ -183,7 +183,7 @@ func (x *run) survey(ctx context.Context) error {
 		return err
 	}
 	for _, r := range x.keyed {
-		for _, id := range []string{r.Account, r.To, r.Fee.To, r.now.Entry.Counterparty, r.now.Entry.Fee.To} {
+		for _, id := range append(r.touches(), r.now.Entry.Counterparty, r.now.Entry.Fee.To) {
 			if id != "" {
 				x.addAccount(id)
 			}
@@ -223,6 +223,8 @@ func (x *run) refuseDouble(ctx context.Context, r *request) error {
 	switch e := r.now.Entry; {
 	case !r.owed():
 		return nil
+	case r.taken() && r.now.Payment != nil:
+		return fmt.Errorf("this key has already made another payment, of %d to several payees: correct the line, or remove it", r.now.Payment.Amount)
 	case r.taken() && e.Version != 0:
 		return fmt.Errorf("this key has already made another payment, a %s of %d at version %d: correct the line, or remove it", e.Kind, e.Amount, e.Version)
 	case r.now.Status != "" || r.version == 0 || r.version > x.accounts[r.Account].version:
@@ -252,7 +254,7 @@ func (x *run) free(ctx context.Context) error {
 			_, err := x.teller(r.token).release(ctx, r.Account, r.Key)
 			return err
 		// Nobody knows where one of the last two came among the payments, which it could now decline.
-		case r.fate == declined || r.ended == returned, r.fate == unanswered && (r.Op == wallet.OpSetPolicy || r.Op == wallet.OpAdjust):
+		case r.fate == declined || r.ended == returned || r.ended == failed, r.fate == unanswered && (r.Op == wallet.OpSetPolicy || r.Op == wallet.OpAdjust):
 			return x.cancel(ctx, r)
 		case r.Op == wallet.OpSetStatus && r.Status == wallet.StatusOpen && r.fate == applied && r.now.Status == "":
 			// An earlier run's thaw ends first, or its freeze would undo this.

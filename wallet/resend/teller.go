@@ -133,6 +133,10 @@ func (t teller) write(ctx context.Context, c wallet.Command) (result client.KeyR
 		result.Entry, err = to.Withdraw(ctx, id, c.Amount, options...)
 	case wallet.OpTransfer:
 		result.Entry, err = to.Transfer(ctx, id, payee, c.Amount, options...)
+	case wallet.OpPayment:
+		mode, legs := asked(&c)
+		result.Payment = new(client.Payment)
+		*result.Payment, err = to.Pay(ctx, id, mode, legs, options...)
 	case wallet.OpMove:
 		result.Entry, err = to.Move(ctx, id, pocket, toPocket, c.Amount, options...)
 	case wallet.OpHold:
