@@ -75,7 +75,7 @@ func (o *outcome) isPayment() bool { return o.applied(kindAll) || o.applied(kind
 
 func (t *tables) payment(id, key string, o *outcome) *payment {
 	p := &payment{id: id, key: key, outcome: *o}
-	t.Need(orderKey(t.Key, id, key), p.order.code)
+	t.Need(orderKey(t.Key, id, key), p.code)
 	return p
 }
 
@@ -119,7 +119,7 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	}
 	a, _ := t.account(p.id)
 	p.Version = a.version
-	t.Put(orderKey(t.Key, p.id, p.key), p.order.code)
+	t.Put(orderKey(t.Key, p.id, p.key), p.code)
 	return p.result()
 }
 
