@@ -84,7 +84,7 @@ func New(config Config) (*Client, error) {
 	c.config.RetryFor = cmp.Or(config.RetryFor, defaultRetryFor)
 	c.config.AttemptTimeout = cmp.Or(config.AttemptTimeout, defaultAttemptTimeout)
 	if config.Transport == nil {
-		c.config.Transport = newTransport(c.config)
+		c.config.Transport = NewTransport(c.config)
 	}
 	return c, nil
 }

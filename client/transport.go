@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -37,7 +38,9 @@ type plainHost struct {
 	passed atomic.Bool
 }
 
-func newTransport(config Config) *transport {
+// NewTransport returns the transport that a client with this configuration would use, for a
+// [Config.Transport] that wraps it to trace or count attempts. It has a method CloseIdleConnections.
+func NewTransport(config Config) http.RoundTripper {
 	dialer := newDialer()
 	with := func(plainHTTP2 bool) *http.Transport {
 		var protocols http.Protocols
@@ -48,8 +51,8 @@ func newTransport(config Config) *transport {
 			Protocols:           &protocols,
 			HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
 			DialContext:         dialer,
-			TLSClientConfig:     config.TLS.Clone(),    // net/http changes it.
-			TLSHandshakeTimeout: config.AttemptTimeout, // A handshake outlives the request that began it.
+			TLSClientConfig:     config.TLS.Clone(),                                   // net/http changes it.
+			TLSHandshakeTimeout: cmp.Or(config.AttemptTimeout, defaultAttemptTimeout), // A handshake outlives the request that began it.
 			MaxIdleConnsPerHost: maxIdleConns,
 			IdleConnTimeout:     time.Minute,
 		}

@@ -12,7 +12,7 @@ import (
 func rootCommand() *cobra.Command {
 	root := command.Root(service.App)
 	root.Use, root.Short, root.Example = "cellgate", "A wallet service that survives the loss of a site", "  cellgate demo"
-	command.Add(root, command.GroupTry, demoCommand(), drillCommand(), benchCommand(), trialCommand(), loadCommand(), checkCommand())
+	command.Add(root, command.GroupTry, demoCommand(), drillCommand(), soakCommand(), benchCommand(), trialCommand(), loadCommand(), checkCommand())
 	command.Add(root, command.GroupChange, importCommand(), resendCommand())
 	command.Add(root, command.GroupData, relayCommand())
 	lab, _, _ := root.Find([]string{"lab"})

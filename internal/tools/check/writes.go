@@ -21,12 +21,19 @@ type write struct {
 	// cancel is the first cancel that may have taken effect, and known the first
 	// answer of any kind to arrive with the key's result.
 	cancel, known *history.Attempt
+	// original says that an answer so far was not marked as a replay.
+	original bool
 	// entry and refund are what the ledger has under the key.
 	entry, refund *history.Entry
 }
 
+// mayAnswer reports whether an attempt that was sent after the result's is rightly marked, or not, as a replay.
+// Only one that overlaps it, as the Go client's hedge does, can have been applied first.
+func (w *write) mayAnswer(at *history.Attempt) bool {
+	return at.Replayed || !w.original && at.Sent < w.result.Received
+}
+
 // gatherWrites groups the attempts by key, and checks that their answers agree.
-// A write's attempts never overlap, so the order sent is the order answered.
 func (a *account) gatherWrites() (writes map[history.Key]*write) {
 	for i, at := range a.attempts {
 		if writes == nil && !at.Op.Reads() {
@@ -53,9 +60,10 @@ func (a *account) gatherWrites() (writes map[history.Key]*write) {
 		case !at.Code.Decided():
 		case w.result == nil:
 			w.result, w.known = at, at
-		case at.Code != w.result.Code || at.Digest != w.result.Digest || !at.Replayed && at.Code != history.KeyCancelled:
+		case at.Code != w.result.Code || at.Digest != w.result.Digest || at.Code != history.KeyCancelled && !w.mayAnswer(at):
 			a.violate(SameResult, "%s (replayed: %t) does not replay %s", a.describe(at), at.Replayed, a.describe(w.result))
 		}
+		w.original = w.original || at.Code.Decided() && !at.Replayed
 	}
 	return writes
 }

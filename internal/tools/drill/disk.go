@@ -6,20 +6,18 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/check"
+	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
 const (
 	smallDiskBytes = 256 << 20
-	syncCalls      = "fsync,fdatasync"
 	// longestStall outlasts any drill, so only mend ends a stall.
 	longestStall = 10 * time.Minute
 )
@@ -89,15 +87,17 @@ func flipByte(path string, share float64) error {
 
 // stallDisk makes a node's syncs hang, while the rest of it runs.
 func (r *run) stallDisk(name string) {
-	r.tamper(name, syncCalls, fmt.Sprint("delay_enter=", longestStall.Microseconds()), "stall the disk of %s")
+	r.tamper(name, lab.SyncCalls, lab.Delay(longestStall), "stall the disk of %s")
 }
 
 // slowDisk adds a time to each of a node's syncs.
 func (r *run) slowDisk(name string, by time.Duration) {
-	r.tamper(name, syncCalls, fmt.Sprint("delay_enter=", by.Microseconds()), "slow each sync of %s by "+by.String())
+	r.tamper(name, lab.SyncCalls, lab.Delay(by), "slow each sync of %s by "+by.String())
 }
 
-func (r *run) failSyncs(name string) { r.tamper(name, syncCalls, "error=EIO", "fail every sync of %s") }
+func (r *run) failSyncs(name string) {
+	r.tamper(name, lab.SyncCalls, "error=EIO", "fail every sync of %s")
+}
 
 // failReads fails a node's reads of its tables and its log.
 func (r *run) failReads(name string) {
@@ -112,39 +112,17 @@ func (r *run) takeFolder(name string) {
 	r.fault(func() error { return os.Rename(n.DataDir, n.DataDir+".gone") }, "take the folder of %s away", name)
 }
 
-// tamper attaches strace to a node, to change what some system calls do.
+// tamper changes what some of a node's system calls do.
 func (r *run) tamper(name, calls, injection, account string) {
-	pid := r.pids()[name]
-	r.demand(pid != 0, "%s is down", name)
-	var complaint bytes.Buffer
-	strace := exec.CommandContext(r.ctx, "strace", "-f", "-qq", "-o", os.DevNull,
-		"-e", "trace="+calls, "-e", "inject="+calls+":"+injection, "-p", strconv.Itoa(pid))
-	strace.Stderr = &complaint
-	if err := strace.Start(); err != nil {
-		r.skip("tampering with system calls needs Linux and strace: %v", err)
-	}
-	ended := make(chan struct{})
-	go func() {
-		defer close(ended)
-		_ = strace.Wait() // Its status is the signal that ended it.
-	}()
-	detach := func() {
-		_ = strace.Process.Signal(syscall.SIGTERM) // It ends by itself if the node does.
-		<-ended
-	}
-	r.atEnd(detach)
-	r.node(name).mend = detach
+	r.demand(r.pids()[name] != 0, "%s is down", name)
 	r.fault(func() error {
-		for !traced(pid) && r.pids()[name] == pid {
-			select {
-			case <-ended:
-				if r.pids()[name] == pid && complaint.Len() > 0 {
-					r.skip("strace may not attach to a node here: %s", bytes.TrimSpace(complaint.Bytes()))
-				}
-				return nil
-			case <-time.After(watchEvery):
-			}
+		mend, err := r.lab.Tamper(r.ctx, name, calls, injection)
+		if errors.Is(err, lab.ErrCannotTamper) {
+			r.skip("%v", err)
 		}
+		r.must(err)
+		r.atEnd(mend)
+		r.node(name).mend = mend
 		return nil
 	}, account, name)
 }

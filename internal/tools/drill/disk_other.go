@@ -4,7 +4,6 @@ package drill
 
 import "errors"
 
-func traced(int) bool              { return false }
 func limitFiles(int, uint64) error { return errors.ErrUnsupported }
 func mountSmall(string, int) error { return errors.ErrUnsupported }
 func unmount(string) error         { return errors.ErrUnsupported }

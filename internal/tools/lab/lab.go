@@ -5,6 +5,7 @@
 // acts and exits, so any process may drive a lab that another one started.
 //
 //	lab.json       sizes and ports
+//	launch.json    how the last Up started nodes
 //	cluster.yaml   the configuration for tools, with direct addresses
 //	site-*.yaml    the nodes' configurations, which lead through the proxies
 //	wan.json       the network's routes, delays and faults
@@ -40,10 +41,9 @@ type Lab struct {
 	// Tokens are the named ones that UpdateKeys gives the lab. Its folder does not keep the list.
 	Tokens []config.TokenSpec
 
-	dir      string // absolute
-	tethered bool
-	// storeFlags is Options.StoreFlags.
-	storeFlags []string
+	dir       string // absolute
+	tethered  bool
+	launching launching
 	manifest
 }
 
@@ -58,7 +58,7 @@ func Open(dir string) (*Lab, error) {
 	if err := l.readManifest(); err != nil {
 		return nil, err
 	}
-	return l, nil
+	return l, l.readLaunching()
 }
 
 // Dir is the lab's folder, as an absolute path.

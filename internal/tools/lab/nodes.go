@@ -108,12 +108,13 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 		}
 		args := []string{string(n.Role), "--config", l.path(viewOf(n).file()), "--name", n.Name}
 		if n.Role == cell.RoleStore {
-			args = append(args, l.storeFlags...)
+			args = append(args, l.launching.StoreFlags...)
 		}
 		cmd := l.command(l.threads(n.Role), args...)
 		if _, err := os.Stat(l.ownProgram(n)); err == nil {
 			cmd.Path = l.ownProgram(n)
 		}
+		cmd = l.confine(cmd)
 		if os.Getenv("GOMEMLIMIT") == "" {
 			cmd.Env = append(cmd.Env, fmt.Sprint("GOMEMLIMIT=", node.HeapBytes(min(nodeMemoryBytes, node.MemoryBytes()))))
 		}

@@ -25,6 +25,17 @@ func frozen(pid int) bool {
 	return true
 }
 
+// traced reports whether a tracer has attached to every thread of a process.
+func traced(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid))
+	for _, path := range threads {
+		if status, _ := os.ReadFile(path); bytes.Contains(status, []byte("TracerPid:\t0\n")) {
+			return false
+		}
+	}
+	return len(threads) > 0
+}
+
 // parent runs functions on a thread that lasts as long as the process. Linux
 // sends the death signal when the thread that forked ends, and Go may end any
 // other thread.

@@ -8,5 +8,7 @@ import "os/exec"
 // suspends it within the call that sends the signal.
 func frozen(int) bool { return true }
 
+func traced(int) bool { return false }
+
 // startTethered just starts the command: only Linux has a death signal.
 func startTethered(cmd *exec.Cmd) error { return cmd.Start() }

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/commerce"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 )
@@ -51,11 +50,6 @@ func (r *Run) runMarkets() {
 		})
 	}
 	all.Wait()
-}
-
-// await sleeps until a request is due, and reports whether the run still goes on.
-func (m *markets) await(due time.Duration) bool {
-	return (m.opts.Duration == 0 || due < m.opts.Duration) && clock.Sleep(m.stopping, due-m.Elapsed()) && m.stopping.Err() == nil
 }
 
 // trade is one market's traffic.

@@ -119,6 +119,9 @@ type Options struct {
 	LeastBusy bool
 	// HTTP2 sends requests as streams of a few connections, and a hang-up as a reset.
 	HTTP2 bool
+	// Called, if set, has the Go client send the Reference workload, with its own retries and at several times
+	// the cost. It is told of each call, from many goroutines.
+	Called func(Call)
 	// Connections bounds this process's connections, or with HTTP2 its streams. Zero means DefaultConnections or DefaultStreams.
 	Connections int
 }
@@ -147,6 +150,8 @@ func (o Options) Validate() error {
 		return errors.New("the commerce and cards workloads have no storm, surge or balancing")
 	case !(o.Merchant >= 0 && o.Merchant <= 1) || o.Merchant > 0 && o.Workload != Reference && o.Workload != Transfers:
 		return errors.New("the merchant's share must be from 0 to 1, and needs the reference or transfers workload")
+	case o.Called != nil && (o.Workload != Reference || o.Regions != nil || o.Storm != 0 || o.ProbeEvery != 0):
+		return errors.New("the Go client sends only the reference workload, with no regions, storm or probes")
 	case o.Users < 2:
 		return errors.New("there must be at least 2 users")
 	case !(o.Rate >= 0 && o.Rate <= maxRate):

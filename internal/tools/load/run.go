@@ -81,6 +81,9 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 	if err != nil {
 		return nil, err
 	}
+	if opts.Called != nil {
+		return r.startGoClient(ctx)
+	}
 	l, err := newLoop(r, home)
 	if err != nil {
 		return nil, errors.Join(err, r.out.Close(r.client))
@@ -98,6 +101,19 @@ func Start(ctx context.Context, opts Options) (*Run, error) {
 	if r.opts.Workload.hasMarkets() {
 		r.running.Go(r.runMarkets)
 	}
+	return r, nil
+}
+
+func (r *Run) startGoClient(ctx context.Context) (*Run, error) {
+	c, err := newGoClient(r)
+	if err != nil {
+		return nil, errors.Join(err, r.out.Close(r.client))
+	}
+	r.stopping, r.stop = context.WithCancel(ctx)
+	if r.opts.Start.IsZero() {
+		r.setStart(time.Now())
+	}
+	r.running.Go(c.run)
 	return r, nil
 }
 

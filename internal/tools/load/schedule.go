@@ -69,8 +69,7 @@ func (l *loop) sendTraffic(now time.Duration) time.Duration {
 		}
 		l.dispatch(l.pick(l.gatewaysFor(j.Account)), &j, now)
 		l.worked()
-		gap := l.requests.random.ExpFloat64() * float64(time.Second) / (l.rate() * l.opts.multiple(l.trafficDue))
-		l.trafficDue = l.within(l.trafficDue + time.Duration(min(gap+0.5, float64(never/2))))
+		l.trafficDue = l.within(l.trafficDue + l.requests.gap(l.rate()*l.opts.multiple(l.trafficDue)))
 	}
 	return l.trafficDue
 }

@@ -155,6 +155,11 @@ func (g *generator) maybeOddity(j *job) {
 	}
 }
 
+// gap draws the time until the next request, at a rate.
+func (g *generator) gap(rate float64) time.Duration {
+	return time.Duration(min(g.random.ExpFloat64()*float64(time.Second)/rate+0.5, float64(never/2)))
+}
+
 func (g *generator) newKey() history.Key {
 	g.keys++
 	return history.NewKey(g.opts.Client, g.keys)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"net/http/httputil"
 	"slices"
 	"strconv"
@@ -46,6 +47,15 @@ type Response struct {
 	wire []byte
 	// scanner is reused for each answer.
 	scanner *scanner
+}
+
+// ResponseOf returns an answer that net/http has read.
+func ResponseOf(from *http.Response, body []byte) *Response {
+	r := &Response{Status: from.StatusCode, Cell: -1, Body: body}
+	for name, values := range from.Header {
+		header(r, strings.ToLower(name), values[0], new(framing))
+	}
+	return r
 }
 
 // read adds to r.wire until that is a whole answer. It never reads again to see

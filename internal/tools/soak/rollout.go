@@ -1,0 +1,5 @@
+package soak
+
+import "context"
+
+func (s *soak) rollOut(context.Context) error { return nil }
