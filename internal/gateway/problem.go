@@ -35,7 +35,7 @@ var (
 	errLongHeader   = &problem{431, "too_large", "the request line and headers must be at most 16 KiB"}
 	errInternal     = &problem{500, "internal_error", "the gateway failed, and the request was not applied"}
 	errHalted       = &problem{503, "not_ready", "one of this gateway's loops is halted"}
-	errNotReady     = &problem{503, "not_ready", "this gateway is stopping, or can reach too few homes"}
+	errNotReady     = &problem{503, "not_ready", "this gateway is stopping, can reach too few homes, or is at a site with slow links"}
 	errUnknown      = &problem{504, "outcome_unknown", "the write may have been applied, or may yet be; send it again with the same key"}
 )
 

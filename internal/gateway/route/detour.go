@@ -89,6 +89,9 @@ func (u *uplink) watchPath(l *link) {
 
 func (u *uplink) hearPong(from msg.Addr, m *msg.Pong) {
 	u.path(from).Hear(u.now, m)
+	if s, direct := u.way.(*stores); direct {
+		s.noteTrip(from, u.now-m.Sent)
+	}
 	u.echo.Excuse(u.now, u.path(from))
 	u.sendKept(from)
 	u.decideRace()

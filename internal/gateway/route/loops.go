@@ -67,7 +67,7 @@ func (u *uplink) follow(now time.Duration, first *uplink) {
 
 func (s *stores) follow(w way) {
 	first := w.(*stores)
-	s.sources, s.sites, s.watch, s.warmBy = first.sources, first.sites, first.watch, first.warmBy
+	s.sources, s.sites, s.watch, s.remoteness, s.warmBy = first.sources, first.sites, first.watch, first.remoteness, first.warmBy
 }
 
 func (r *routers) follow(w way) {

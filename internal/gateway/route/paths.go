@@ -33,6 +33,7 @@ type stores struct {
 	// detourOver has, for each site, the place in ring of the one through which it was last tried.
 	detourOver cell.BySite[int]
 	watch      watch
+	remoteness remoteness
 	// warmBy is when the node is ready even without its connections, or never while it is out of reach.
 	warmBy time.Duration
 }
@@ -80,6 +81,7 @@ func (s *stores) pulse() {
 	s.chooseSources()
 	s.confirm()
 	s.checkSites()
+	s.weighRemoteness()
 	s.refreshForSenders()
 }
 

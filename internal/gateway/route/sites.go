@@ -101,7 +101,7 @@ func (s *stores) reach() msg.Reach {
 	switch {
 	case s.cutOff():
 		return msg.CutOff
-	case s.now < s.warmBy:
+	case s.now < s.warmBy || s.remoteness.remote:
 		return msg.Unready
 	}
 	return msg.Ready
