@@ -39,6 +39,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Two changes to the backup that are not built](backup-next.md) | A keeper that is not Raft's leader, and partial cuts beside a lost cell. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 | [Rollouts](rollout.md) | How a canary is confined with changes that every release knows, and where a restart's time went. |
+| [An hour of ordinary faults](soak.md) | What makes an answer late, and what each fix gained. |
 | [One version for the cluster](cluster-version.md) | How new formats wait for an operator, and why the version travels with the incarnation. |
 | [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
 
@@ -49,6 +50,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [Pushing routes without slowing the controller](controller-routes.md)
 - [Hearing 160 stores for the price of 15](aggregated-beats.md)
 - [Failing over while a partial fault lasts](lasting-faults.md)
+- [Readiness at a slow site](slow-site-readiness.md)
 - [A pair that limps](late-paths.md)
 - [Slow stores](slow-stores.md)
 - [Overtaxed stores](overtaxed-stores.md)

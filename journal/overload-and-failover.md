@@ -61,4 +61,4 @@ We first lowered the bound on every delay of a pair. A slow disk then lost its c
 ### Still open
 
 - **Loss of 5%** delays under a third of the answers, so no path is proven late. It needs a measure of the tail.
-- **A gateway at a slow site stays ready.** With 500 ms and 5% loss it failed 8 to 28% of its writes, and passed 225 of 228 checks. Its share of failures is no signal: overload or closed cells would take out every gateway at once, and one with no traffic has none. It should time its calls to other sites.
+- **A gateway at a slow site stayed ready.** That is [mended](slow-site-readiness.md).

@@ -235,6 +235,8 @@ func (c *labCommands) limit() *cobra.Command {
 	cmd.Flags().IntVar(&limit.PacketBytes, "packet-bytes", 0, "a write of more `bytes` is lost, and holds up its connection")
 	cmd.Flags().IntVar(&limit.Kbit, "kbit", 0, "the `rate` of each link, in kbit/s")
 	cmd.Flags().Float64Var(&limit.DeadPercent, "dead", 0, "the `percent` of connections that carry nothing")
+	cmd.Flags().DurationVar(&limit.Delay, "delay", 0, "add this `time` to each round trip")
+	cmd.Flags().Float64Var(&limit.LossPercent, "loss", 0, "the `percent` of packets that are lost")
 	cmd.Flags().BoolVar(&limit.Inward, "inward", false, "limit only what goes to the site")
 	return c.onLab(cmd, cobra.ExactArgs(1), func(l *lab.Lab, args []string) error { return l.Limit(args[0], limit) })
 }

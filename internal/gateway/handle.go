@@ -183,7 +183,7 @@ func (x *exchange) respond(p *problem) {
 		p.write(a)
 	}
 	a.header(headerGatewaySite, g.self.SiteName)
-	if p == errFull || p == errSurplus || a.status >= http.StatusServiceUnavailable && (g.draining.Load() || !x.driver.Ready()) {
+	if p == errFull || p == errSurplus || (p == errOverloaded || a.status >= http.StatusServiceUnavailable) && (g.draining.Load() || !x.driver.Ready()) {
 		a.header(headerReady, "false")
 	}
 	now := time.Now()

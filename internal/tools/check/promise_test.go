@@ -40,6 +40,14 @@ func (w *world) ask(op h.Op, write *h.Attempt, code h.Code) *h.Attempt {
 	return a
 }
 
+// hedged returns a deposit that a second attempt overlaps, whose answer is not marked as a replay.
+func (w *world) hedged() *h.Attempt {
+	first := w.deposit(alice)
+	hedge := w.again(first)
+	hedge.Sent, hedge.Replayed = first.Received-1, false
+	return first
+}
+
 func TestCleanRecordPasses(t *testing.T) {
 	r := cleanWorld().check(t)
 	if !r.Passed() || r.Books.Transfers != 2 || r.Books.Returns != 1 || r.Books.Growth != 20 || r.Failed != 3 {
@@ -79,6 +87,12 @@ var breaches = []struct {
 	}, promises{check.WritesInOrder}},
 	{"replay differs", func(w *world) { w.again(w.deposit(alice)).Digest++ }, promises{check.SameResult}},
 	{"replay not marked", func(w *world) { w.again(w.deposit(alice)).Replayed = false }, promises{check.SameResult}},
+	{"a hedge is applied first", func(w *world) { w.hedged().Replayed = true }, nil},
+	{"neither of a write and its hedge is marked", func(w *world) { w.hedged() }, promises{check.SameResult}},
+	{"a replay comes before the first result", func(w *world) {
+		first := w.deposit(alice)
+		first.Replayed, w.again(first).Replayed = true, false
+	}, promises{check.SameResult}},
 	{"decline changes", func(w *world) {
 		w.again(w.withdraw(1e9, h.InsufficientFunds)).Code = h.BalanceLimit
 	}, promises{check.SameResult}},

@@ -1,11 +1,14 @@
 package drill
 
 import (
+	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/check"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 )
 
@@ -50,6 +53,30 @@ var lastingDrills = []Drill{
 		Name: "dead-connections", Set: All, Summary: "half the connections of the leader's site carry nothing, and then a store dies",
 		script: limitLeader(lab.Limit{DeadPercent: 50}),
 	},
+	{
+		Name: "slow-site", Set: All, Summary: "one site's links gain 500 ms and lose 5% of packets, and only its gateway fails /readyz",
+		script: (*run).slowSite,
+	},
+}
+
+func (r *run) slowSite() {
+	site := r.busiest(r.leader().Site)
+	slow := r.node(gateway(site))
+	ready := func(via *node) bool { return r.call(http.MethodGet, via.URL+"/readyz", "", "").ok() }
+	r.outlast([]string{site}, func() { r.limit(site, lab.Limit{Delay: 500 * time.Millisecond, LossPercent: 5}) })
+	r.await(check.Bound, slow.Name+" to fail /readyz", func() error {
+		if ready(slow) {
+			return errors.New("it passes")
+		}
+		return nil
+	})
+	r.say("%s fails /readyz", slow.Name)
+	for until := r.now() + check.Bound; r.now() < until; r.sleep(pollEvery) {
+		r.demand(!ready(slow), "%s passes /readyz again", slow.Name)
+		for _, via := range r.working(cell.RoleGateway) {
+			r.demand(ready(via), "%s is at a sound site, and fails /readyz", via.Name)
+		}
+	}
 }
 
 func limitLeader(limit lab.Limit) func(*run) {

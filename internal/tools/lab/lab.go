@@ -5,7 +5,6 @@
 // acts and exits, so any process may drive a lab that another one started.
 //
 //	lab.json       sizes and ports
-//	launch.json    how the last Up started nodes
 //	cluster.yaml   the configuration for tools, with direct addresses
 //	site-*.yaml    the nodes' configurations, which lead through the proxies
 //	wan.json       the network's routes, delays and faults
@@ -41,9 +40,11 @@ type Lab struct {
 	// Tokens are the named ones that UpdateKeys gives the lab. Its folder does not keep the list.
 	Tokens []config.TokenSpec
 
-	dir       string // absolute
-	tethered  bool
-	launching launching
+	dir      string // absolute
+	tethered bool
+	// storeFlags and cores are as in Options.
+	storeFlags []string
+	cores      string
 	manifest
 }
 
@@ -58,7 +59,7 @@ func Open(dir string) (*Lab, error) {
 	if err := l.readManifest(); err != nil {
 		return nil, err
 	}
-	return l, l.readLaunching()
+	return l, nil
 }
 
 // Dir is the lab's folder, as an absolute path.

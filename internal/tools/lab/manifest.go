@@ -69,7 +69,7 @@ type Options struct {
 	// Tethered ends the processes that this Lab starts when the calling process
 	// ends, even by SIGKILL. It works only on Linux, so call Down as well.
 	Tethered bool
-	// StoreFlags go to each store that starts before the next Up.
+	// StoreFlags go to each store that this Lab starts. The lab's folder does not keep them.
 	StoreFlags []string
 	// Cores, a list for Linux's taskset, likewise confines each node. The proxies stay on the caller's cores.
 	Cores string

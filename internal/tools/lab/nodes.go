@@ -108,7 +108,7 @@ func (l *Lab) launch(ctx context.Context, nodes []Node) ([]Node, error) {
 		}
 		args := []string{string(n.Role), "--config", l.path(viewOf(n).file()), "--name", n.Name}
 		if n.Role == cell.RoleStore {
-			args = append(args, l.launching.StoreFlags...)
+			args = append(args, l.storeFlags...)
 		}
 		cmd := l.command(l.threads(n.Role), args...)
 		if _, err := os.Stat(l.ownProgram(n)); err == nil {
@@ -134,6 +134,16 @@ func (l *Lab) command(threads int, args ...string) *exec.Cmd {
 	cmd.Dir = l.dir
 	cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", threads))
 	return cmd
+}
+
+// confine has a node's command run on the nodes' cores. taskset becomes the node, so the pid is the same.
+func (l *Lab) confine(cmd *exec.Cmd) *exec.Cmd {
+	if l.cores == "" {
+		return cmd
+	}
+	confined := exec.Command("taskset", append([]string{"--cpu-list", l.cores, cmd.Path}, cmd.Args[1:]...)...)
+	confined.Dir, confined.Env = cmd.Dir, cmd.Env
+	return confined
 }
 
 // threads shares the machine's cores out. A Go process spins on each core that

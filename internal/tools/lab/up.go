@@ -70,7 +70,7 @@ func reserve(dir string, options Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Lab{dir: abs, tethered: options.Tethered, launching: launching{options.StoreFlags, options.Cores}}, os.MkdirAll(abs, folderMode)
+	return &Lab{dir: abs, tethered: options.Tethered, storeFlags: options.StoreFlags, cores: options.Cores}, os.MkdirAll(abs, folderMode)
 }
 
 // start runs every process, and returns when each has opened its port.
@@ -130,9 +130,6 @@ func (l *Lab) prepare(options Options, ports claims) error {
 		return err
 	}
 	if err := writeFile(l.manifestPath(), &l.manifest); err != nil {
-		return err
-	}
-	if err := writeFile(l.path(launchFile), &l.launching); err != nil {
 		return err
 	}
 	return l.configure(config.Changes{})

@@ -19,7 +19,7 @@ type move struct {
 	cause failover.Cause
 }
 
-// Blamed is a fault, with the late requests that ended after its start and before the next one's.
+// Blamed is a fault, with the late requests that it is blamed for.
 type Blamed struct {
 	Fault
 	Late   int64    `json:"late"`
@@ -39,15 +39,26 @@ type Cause struct {
 }
 
 func (r *Result) blame(late []load.Call, moves [cell.Count][]move) {
+	slices.SortStableFunc(r.Faults, func(a, b Blamed) int { return cmp.Compare(a.At, b.At) })
 	r.Faults = slices.Insert(r.Faults, 0, Blamed{Fault: Fault{Kind: "before", Target: "any fault"}})
 	for _, c := range late {
-		next := sort.Search(len(r.Faults), func(i int) bool { return r.Faults[i].At > c.Ended })
-		r.Faults[next-1].add(c, met(c)+", "+cellDid(c, moves[c.Cell]))
+		r.culprit(c).add(c, met(c)+", "+cellDid(c, moves[c.Cell]))
 	}
 	for _, f := range r.Faults {
 		slices.SortStableFunc(f.Causes, func(a, b *Cause) int { return cmp.Compare(b.Late, a.Late) })
 	}
 	r.Unprovoked, r.Faults = r.Faults[0], r.Faults[1:]
+}
+
+// culprit returns the latest fault that was in force during a call, or else the latest before it.
+func (r *Result) culprit(c load.Call) *Blamed {
+	begun := r.Faults[:sort.Search(len(r.Faults), func(i int) bool { return r.Faults[i].At > c.Ended })]
+	for i := len(begun) - 1; i > 0; i-- {
+		if f := &begun[i]; f.At+f.Length >= c.Due {
+			return f
+		}
+	}
+	return &begun[len(begun)-1]
 }
 
 func (b *Blamed) add(c load.Call, what string) {
@@ -96,10 +107,13 @@ func met(c load.Call) string {
 // cellDid names the reason why a call's cell was closed during the call, if it was.
 func cellDid(c load.Call, moves []move) string {
 	did := "cell in place"
+	var why failover.Cause
 	for i, m := range moves {
-		closed := m.state != cell.Serving && m.state != cell.Open
-		if closed && m.at <= c.Ended && (i+1 == len(moves) || moves[i+1].at >= c.Due) {
-			did = "cell moved for " + string(m.cause)
+		if m.state == cell.Isolated || m.state == cell.CatchingUp && (i == 0 || moves[i-1].state != cell.Isolated) {
+			why = m.cause // The later steps only say how the move went on.
+		}
+		if !m.state.Active() && m.at <= c.Ended && (i+1 == len(moves) || moves[i+1].at >= c.Due) {
+			did = "cell moved for " + string(why)
 		}
 	}
 	return did

@@ -28,9 +28,11 @@ const (
 	Cut Kind = "cut"
 	// Restart is SIGTERM, and a start as soon as the node has exited.
 	Restart Kind = "restart"
+	// rolled is a Restart that the rollout makes.
+	rolled Kind = "rollout"
 )
 
-// Kinds lists them all.
+// Kinds lists those that can be drawn.
 var Kinds = []Kind{Crash, Pause, SlowDisk, Cut, Restart}
 
 const (
@@ -128,10 +130,16 @@ func (s *soak) inflictAll(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%v: %w", f, err)
 		}
-		f.Length = s.Elapsed() - f.At
-		s.result.Faults = append(s.result.Faults, Blamed{Fault: f})
+		s.ended(f)
 	}
 	return nil
+}
+
+func (s *soak) ended(f Fault) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f.Length = s.Elapsed() - f.At
+	s.result.Faults = append(s.result.Faults, Blamed{Fault: f})
 }
 
 // inflict puts a fault in force, until end is called.

@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,9 @@ import (
 
 // marks are the times above which requests are counted, to show how near the Limit they come.
 var marks = [...]time.Duration{Limit / 4, Limit / 2, Limit * 3 / 4}
+
+// shownCauses is how many of a fault's the report has room for.
+const shownCauses = 4
 
 // Result is what a soak found.
 type Result struct {
@@ -29,6 +33,8 @@ type Result struct {
 	// Unprovoked has the late requests from before the first fault.
 	Unprovoked Blamed   `json:"unprovoked"`
 	Faults     []Blamed `json:"faults"`
+	// Rollout is nil if there was none.
+	Rollout *Rollout `json:"rollout,omitempty"`
 	// Levels is empty if the soak was too short to tell.
 	Levels       []Level       `json:"levels"`
 	PrintedBytes int64         `json:"printed_bytes"`
@@ -61,6 +67,9 @@ func (r *Result) Verdict() error {
 	if allowed := r.Requests * lateInMillion / 1e6; r.Late > allowed {
 		missed = append(missed, fmt.Errorf("%d requests were late, and %d may be", r.Late, allowed))
 	}
+	if r.Rollout != nil && r.Rollout.Failure != "" {
+		missed = append(missed, fmt.Errorf("the rollout did not finish: %s", r.Rollout.Failure))
+	}
 	for _, l := range r.Levels {
 		if l.Grew {
 			missed = append(missed, fmt.Errorf("a %s's use grew from %.0f to %.0f (%s)", l.Role, l.Quarters[1], l.Quarters[3], l.Resource))
@@ -76,15 +85,23 @@ func (r *Result) Print(w io.Writer) {
 	}
 	for _, f := range slices.Insert(slices.Clone(r.Faults), 0, r.Unprovoked) {
 		at, name := fmt.Sprintf("%.0f", f.At.Seconds()), f.Fault.String()
-		for _, c := range f.Causes {
+		rest := f.Late
+		for _, c := range f.Causes[:min(len(f.Causes), shownCauses)] {
+			rest -= c.Late
 			fmt.Fprintf(w, "%s\t%s\t%d\t%.1f to %.1f\t%.1f\t%s\n", at, name, c.Late,
 				(c.From - f.At).Seconds(), (c.Until - f.At).Seconds(), (c.Slowest.Ended - c.Slowest.Due).Seconds(), c.What)
 			at, name = "", ""
+		}
+		if rest > 0 {
+			fmt.Fprintf(w, "\t\t%d\t\t\tother causes, which --json lists\n", rest)
 		}
 	}
 	r.printKinds(w)
 	r.printLevels(w)
 	fmt.Fprintf(w, "\nrequests: %d, at %.0f a second for %v, with the seed %d\n", r.Requests, r.Rate, r.Duration, r.Seed)
+	if o := r.Rollout; o != nil {
+		fmt.Fprintf(w, "rollout: %d restarts in %.0f s, from %.0f s on; %s\n", o.Restarted, o.Took.Seconds(), o.At.Seconds(), cmp.Or(o.Failure, "finished"))
+	}
 	fmt.Fprintf(w, "answered within %v: %.5f%% (%d late, of which %d unanswered)\n",
 		Limit, 100-100*float64(r.Late)/float64(max(r.Requests, 1)), r.Late, r.Unanswered)
 	for i, mark := range marks {
@@ -100,7 +117,7 @@ func (r *Result) printKinds(w io.Writer) {
 	if len(r.Faults) > 0 {
 		fmt.Fprintln(w, "\nKIND\tFAULTS\tWITH LATE REQUESTS\tLATE")
 	}
-	for _, kind := range Kinds {
+	for _, kind := range append(slices.Clone(Kinds), rolled) {
 		var faults, harmful, late int64
 		for _, f := range r.Faults {
 			if f.Kind == kind {

@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,10 +67,10 @@ type soak struct {
 	Options
 	*scenario.Run
 	result *Result
-	// rolling says that a rollout runs, and so that a node may rightly be down.
-	rolling atomic.Bool
+	// restarting is held for reading while the rollout has a node down.
+	restarting sync.RWMutex
 
-	mu sync.Mutex // Guards the result's counts, and late.
+	mu sync.Mutex // Guards the result's counts and faults, and late.
 	// late has the calls that missed the Limit.
 	late []load.Call
 }
@@ -130,8 +129,12 @@ func isLate(c load.Call) bool { return !c.Answered || c.Ended-c.Due > Limit }
 
 // nobodyCrashed is called while no fault is in force.
 func (s *soak) nobodyCrashed() error {
+	if !s.restarting.TryLock() {
+		return nil // The next look will do.
+	}
+	defer s.restarting.Unlock()
 	for _, n := range s.Info.Nodes {
-		if !s.rolling.Load() && s.Lab.Machine().PID(n.Name) == 0 && !s.rolling.Load() {
+		if s.Lab.Machine().PID(n.Name) == 0 {
 			return fmt.Errorf("%s has exited by itself: see %s", n.Name, n.Log)
 		}
 	}

@@ -61,6 +61,9 @@ type Limits struct {
 	// DeadShare of the connections carry nothing, as when one of several parallel
 	// links has failed. Each new connection draws its lot.
 	DeadShare float64 `json:"dead_share,omitempty"`
+	// Delay and Loss add to the network's.
+	Delay time.Duration `json:"delay,omitempty"`
+	Loss  float64       `json:"loss,omitempty"`
 }
 
 // path is what one direction of a route does to traffic.
@@ -75,13 +78,15 @@ func (s *Spec) path(from, to cell.Site) path {
 	if from == to {
 		return path{}
 	}
+	limits := s.Faults.Limits[from][to]
+	delay := s.Delay[from][to] + limits.Delay
 	return path{
-		delay:     s.Delay[from][to],
-		roundTrip: s.Delay[from][to] + s.Delay[to][from],
+		delay:     delay,
+		roundTrip: delay + s.Delay[to][from] + s.Faults.Limits[to][from].Delay,
 		jitter:    s.Faults.Jitter / 2,
-		loss:      s.Faults.Loss,
+		loss:      1 - (1-s.Faults.Loss)*(1-limits.Loss),
 		cut:       s.Faults.Cut[from][to],
-		Limits:    s.Faults.Limits[from][to],
+		Limits:    limits,
 	}
 }
 
