@@ -61,6 +61,7 @@ type cluster struct {
 	gateways  []gateway
 	turn      atomic.Uint64
 	geography geography
+	hedges    hedgeBudget
 	// stayedAt is the gateway that last gave events, or nil.
 	stayedAt atomic.Pointer[gateway]
 }

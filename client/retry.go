@@ -81,6 +81,7 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 	if w.invalid != "" || ctx.Err() != nil {
 		return answer, w.unsent(ctx)
 	}
+	c.hedges.earn()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // That ends the attempts that have been outrun.
 	a := attempts[T]{
@@ -145,7 +146,7 @@ func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
 			if first.lasts() {
 				silence.Reset(quietTime)
 			} else if last == nil || last.retry {
-				a.hedge(ctx)
+				a.hedge(ctx, first.quiet && len(a.tried) == 1)
 				silence.Reset(hedgeAfter << (len(a.inFlight) - 1))
 			}
 		case r := <-a.ended:
@@ -180,28 +181,31 @@ type patience struct {
 	spent time.Duration
 	// heard is the gateway's count of answers, a quietTime ago.
 	heard uint64
+	// quiet says that it has answered no call since the look before.
+	quiet bool
 }
 
 // lasts is called after each quietTime. Once it has reported false, it always does.
 func (p *patience) lasts() bool {
 	before := p.heard
 	p.spent, p.heard = p.spent+quietTime, p.gateway.answers.Load()
-	if p.spent >= hedgeSoonest && p.heard == before && !p.waits {
+	p.quiet = p.heard == before
+	if p.spent >= hedgeSoonest && p.quiet && !p.waits {
 		p.spent = hedgeAfter
 	}
 	return p.spent < hedgeAfter
 }
 
 // hedge adds an attempt at another site. Those in flight go on, since a sound gateway
-// is also silent while it holds a request through a failover.
-func (a *attempts[T]) hedge(ctx context.Context) {
+// is also silent while it holds a request through a failover. Only a call's first way out of a quiet gateway is free of the budget.
+func (a *attempts[T]) hedge(ctx context.Context, free bool) {
 	if a.bulk || len(a.inFlight) == maxInFlight || time.Now().After(a.giveUp) {
 		return
 	}
 	if latest := a.tried[len(a.tried)-1]; latest.answers.Load() == a.heard {
 		latest.avoid() // It has answered no other call either.
 	}
-	if g := a.client.elsewhere(a.inFlight); g != nil {
+	if g := a.client.elsewhere(a.inFlight); g != nil && (free || a.client.hedges.spend()) {
 		a.begin(ctx, g)
 	}
 }

@@ -43,10 +43,12 @@ func (s *sites) RoundTrip(r *http.Request) (*http.Response, error) {
 	return w.Result(), nil
 }
 
-func (s *sites) set(answer func(gateway string) (int, string)) {
+// set returns the gateways that have been called since the last.
+func (s *sites) set(answer func(gateway string) (int, string)) (called []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.answer, s.hosts, s.keys = answer, nil, map[string]bool{}
+	called, s.answer, s.hosts, s.keys = s.hosts, answer, nil, map[string]bool{}
+	return called
 }
 
 // knownSites returns a client that has heard from every gateway, and will next use a1.
@@ -168,5 +170,35 @@ func TestSilenceEverywhereIsNotMultiplied(t *testing.T) {
 		if len(s.hosts) > maxInFlight {
 			t.Errorf("it went to %v", s.hosts)
 		}
+	})
+}
+
+func TestASlowClusterIsNotSentEachCallThreeTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const calls = 10_000
+		c, s := knownSites(t)
+		s.set(func(string) (int, string) { time.Sleep(3 * time.Second); return 200, "" })
+		var all sync.WaitGroup
+		for i := range 2 * calls {
+			if i == calls {
+				s.set(s.answer) // By now the gateways answer, however late, and the count begins.
+			}
+			all.Go(func() { _, _ = c.Account(t.Context(), "ann") })
+			time.Sleep(time.Millisecond)
+		}
+		if sent := len(s.set(func(gateway string) (int, string) { return map[byte]int{'b': 200}[gateway[0]], "" })); sent > calls+calls/callsPerHedge+mostHedges {
+			t.Errorf("%d calls made %d attempts", calls, sent)
+		}
+		// The budget is spent, and a site that is lost is still left.
+		time.Sleep(3 * time.Second)
+		c.hedges.debt.Store(2 * mostHedges * callsPerHedge)
+		for range 4 {
+			began := time.Now()
+			if _, err := c.Account(t.Context(), "ann"); err != nil || time.Since(began) > 3*hedgeAfter {
+				t.Errorf("%v after %v", err, time.Since(began))
+			}
+		}
+		all.Wait()
+		time.Sleep(3 * time.Second)
 	})
 }

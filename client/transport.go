@@ -21,6 +21,8 @@ const (
 	pingAfter, pingTimeout = 2 * time.Second, avoidFor - 2*time.Second
 	// plainOffer is the connection option that a gateway repeats if it would take HTTP/2 without TLS.
 	plainOffer = "cellgate-h2c"
+	// recheckAfter is how long an offer that has proved false is ignored.
+	recheckAfter = time.Second
 )
 
 // transport uses HTTP/2 wherever the next hop speaks it. With TLS the handshake tells. Without,
@@ -34,8 +36,8 @@ type transport struct {
 }
 
 type plainHost struct {
-	trial  sync.Once
-	passed atomic.Bool
+	// speaks says that it is sent HTTP/2. checking is set during a check of that, and for a while after one that says no.
+	speaks, checking atomic.Bool
 }
 
 // NewTransport returns the transport that a client with this configuration would use, for a
@@ -79,32 +81,48 @@ func (t *transport) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	known, _ := t.plain.LoadOrStore(req.URL.Host, new(plainHost))
 	host := known.(*plainHost)
-	if host.passed.Load() {
+	if host.speaks.Load() {
 		resp, err := t.queueOf(req.URL.Host).roundTrip(t.plainHTTP2, req)
 		if err != nil && req.Context().Err() == nil {
-			t.plain.CompareAndDelete(req.URL.Host, host) // Another server may have taken the address.
+			t.maybeCheck(req.URL.Host, host) // Another server may have taken the address.
 		}
 		return resp, err
 	}
 	req.Header.Set("Connection", plainOffer)
 	resp, err := t.usual.RoundTrip(req)
 	if err == nil && resp.Header.Get("Connection") == plainOffer {
-		host.trial.Do(func() { go t.tryPlainHTTP2(req.URL.Host, host) })
+		t.maybeCheck(req.URL.Host, host)
 	}
 	return resp, err
 }
 
-// tryPlainHTTP2 risks a health check, and not a payment, on a proxy that does pass the offer on.
-func (t *transport) tryPlainHTTP2(address string, host *plainHost) {
+// maybeCheck finds out whether a host speaks HTTP/2. It risks a health check, and not a payment, on a proxy that does pass
+// the offer on. A host that answers in neither protocol keeps the one that it had: a gateway that is down or
+// full must not be met with a connection for each call.
+func (t *transport) maybeCheck(address string, host *plainHost) {
+	if host.checking.Swap(true) {
+		return
+	}
+	go func() {
+		defer host.checking.Store(false)
+		if answers(t.plainHTTP2, address) {
+			host.speaks.Store(true)
+		} else if answers(t.usual, address) {
+			host.speaks.Store(false)
+			time.Sleep(recheckAfter)
+		}
+	}()
+}
+
+func answers(by http.RoundTripper, address string) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), defaultAttemptTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+address+"/healthz", nil)
 	if err != nil {
-		return
+		return false
 	}
-	if resp, err := t.plainHTTP2.RoundTrip(req); err == nil {
-		host.passed.Store(resp.Body.Close() == nil)
-	}
+	resp, err := by.RoundTrip(req)
+	return err == nil && resp.Body.Close() == nil
 }
 
 func (t *transport) CloseIdleConnections() {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/load"
 	"github.com/ferrowise/cellgate/internal/tools/scenario"
@@ -25,7 +26,8 @@ const (
 	// lateInMillion is how many requests may miss the Limit: 99.999% must not.
 	lateInMillion = 10
 	// maxKept bounds the late calls that are kept for blaming. The rest are only counted.
-	maxKept = 1_000_000
+	maxKept        = 1_000_000
+	settlePatience = 5 * time.Minute
 )
 
 // Options describe a soak.
@@ -104,7 +106,20 @@ func (s *soak) run(ctx context.Context) error {
 	}
 	s.result.blame(s.late, watched.moves(began))
 	s.result.Levels, s.result.PrintedBytes = levels(watched.samples), s.printedBytes()
-	return s.nobodyCrashed()
+	if err := s.nobodyCrashed(); err != nil {
+		return err
+	}
+	return s.settle(ctx)
+}
+
+// settle waits for the credits that the last faults have held up, which the checker would take for lost.
+func (s *soak) settle(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, settlePatience)
+	defer cancel()
+	s.Await(ctx, s.Elapsed()+settlePatience, time.Second/4, func(status *admin.Status) bool {
+		return !slices.ContainsFunc(status.Cells, func(c admin.Cell) bool { return !c.State.Active() })
+	})
+	return s.AwaitTransfers(ctx)
 }
 
 func (s *soak) say(format string, args ...any) {
