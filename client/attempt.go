@@ -14,6 +14,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/transport/dial"
 )
 
 const (
@@ -39,7 +41,7 @@ func (c *Client) attempt(ctx context.Context, g *gateway, w call, answer any) *f
 	// net/http resends by itself when a kept connection breaks. Only the count
 	// of connections shows that what it returns was not the only try.
 	var conns atomic.Int32
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { conns.Add(1) }})
+	ctx = dial.OnConn(ctx, func(httptrace.GotConnInfo) { conns.Add(1) })
 	req, err := c.request(ctx, g, w)
 	if err != nil {
 		return &failure{Error: Error{Err: err}}

@@ -6,6 +6,8 @@ import (
 	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
+
+	"github.com/ferrowise/cellgate/internal/transport/dial"
 )
 
 // connQueue has a host's calls take their connections one at a time. Otherwise net/http would dial
@@ -42,14 +44,14 @@ func (q *connQueue) roundTrip(next http.RoundTripper, req *http.Request) (*http.
 		endTurn()
 	}
 	var connected atomic.Bool
-	trace := &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+	traced := dial.OnConn(ctx, func(got httptrace.GotConnInfo) {
 		if secure, ok := got.Conn.(*tls.Conn); ok && !got.Reused {
 			q.unshared.Store(secure.ConnectionState().NegotiatedProtocol != "h2")
 		}
 		connected.Store(true)
 		endTurn()
-	}}
-	resp, err := next.RoundTrip(req.WithContext(httptrace.WithClientTrace(ctx, trace)))
+	})
+	resp, err := next.RoundTrip(req.WithContext(traced))
 	if err != nil && !connected.Load() && ctx.Err() == nil {
 		q.failure.Store(&err)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
+	"github.com/ferrowise/cellgate/internal/transport/dial"
 )
 
 // Call is one request as a caller of the Go client saw it. Times are on the record's clock.
@@ -179,8 +180,8 @@ func (c *goClient) RoundTrip(request *http.Request) (*http.Response, error) {
 // exchange fills in the attempt's answer.
 func (c *goClient) exchange(request *http.Request, a *history.Attempt) (*http.Response, error) {
 	var conns atomic.Int32
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { conns.Add(1) }}
-	response, err := c.transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
+	traced := dial.OnConn(request.Context(), func(httptrace.GotConnInfo) { conns.Add(1) })
+	response, err := c.transport.RoundTrip(request.WithContext(traced))
 	var body []byte
 	if err == nil {
 		body, err = io.ReadAll(response.Body)
