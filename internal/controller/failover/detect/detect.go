@@ -113,6 +113,8 @@ func (m *member) takeView(now time.Duration, v *View) bool {
 type store struct {
 	cell.Node
 	stream
+	// boot is that of its latest beat.
+	boot             cell.BootID
 	aggregated, dead bool
 }
 
@@ -151,9 +153,13 @@ func (d *Detector) SetTopology(t *cell.Topology) {
 }
 
 // HearStore notes a beat that came straight from a store, or from an aggregator in its site.
-func (d *Detector) HearStore(now time.Duration, id cell.NodeID) {
+func (d *Detector) HearStore(now time.Duration, id cell.NodeID, boot cell.BootID) {
 	if s := d.byID[id]; s != nil {
 		d.advance(now)
+		if boot != s.boot {
+			// The time that it took to restart is no gap in its beats, and must not delay the verdict on its next crash.
+			s.boot, s.last = boot, d.attentive
+		}
 		d.hear(&s.stream, maxStorePatience)
 		d.hearSite(s.Site)
 	}

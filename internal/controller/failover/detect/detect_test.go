@@ -121,6 +121,20 @@ func TestLoneStoreGetsLonger(t *testing.T) {
 	}
 }
 
+func TestARestartDoesNotDelayTheNextVerdict(t *testing.T) {
+	n := newNetwork(calm, 4)
+	n.run(time.Second)
+	store := n.processes[celltest.Sites]
+	store.stalledUntil = n.now + 1800*ms
+	n.run(time.Second)
+	store.boot++
+	n.run(5 * time.Second)
+	store.stopped = true
+	if took := n.until(time.Minute, func() bool { return n.deadAt(1) != nil }); took > 800*ms {
+		t.Errorf("the verdict took %v", took)
+	}
+}
+
 func TestLastProcessOfASiteIsALoneStore(t *testing.T) {
 	n := newNetwork(calm, 5)
 	n.run(time.Second)

@@ -49,6 +49,7 @@ type network struct {
 
 type process struct {
 	cell.Node
+	boot         cell.BootID
 	stopped      bool
 	stalledUntil time.Duration
 	// arrives is when its latest packet to each member does.
@@ -160,7 +161,7 @@ func (n *network) startStore(p *process, t *cell.Topology) {
 		p.gathered = nil
 		n.broadcast(p, func(to cell.Site, at time.Duration) {
 			for _, id := range stores {
-				n.detectors[to].HearStore(at, id)
+				n.detectors[to].HearStore(at, id, n.processes[celltest.Sites+int(id-cell.FirstStore)].boot)
 			}
 		})
 	})

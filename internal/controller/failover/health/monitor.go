@@ -65,7 +65,7 @@ func (m *Monitor) store(id cell.NodeID) *store {
 
 // HearDirect notes a beat that no other member relayed.
 func (m *Monitor) HearDirect(now time.Duration, from cell.NodeID, beat *msg.Beat) {
-	m.detector.HearStore(now, from)
+	m.detector.HearStore(now, from, beat.Boot)
 	if s := m.byID[from]; s != nil && beat.Whole {
 		s.directAt = now
 	}
