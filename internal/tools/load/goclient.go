@@ -20,7 +20,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/history"
 	"github.com/ferrowise/cellgate/internal/tools/load/caller"
-	"github.com/ferrowise/cellgate/internal/transport/dial"
+	dialing "github.com/ferrowise/cellgate/internal/transport/dial"
 )
 
 // Call is one request as a caller of the Go client saw it. Times are on the record's clock.
@@ -180,7 +180,7 @@ func (c *goClient) RoundTrip(request *http.Request) (*http.Response, error) {
 // exchange fills in the attempt's answer.
 func (c *goClient) exchange(request *http.Request, a *history.Attempt) (*http.Response, error) {
 	var conns atomic.Int32
-	traced := dial.OnConn(request.Context(), func(httptrace.GotConnInfo) { conns.Add(1) })
+	traced := dialing.OnConn(request.Context(), func(httptrace.GotConnInfo) { conns.Add(1) })
 	response, err := c.transport.RoundTrip(request.WithContext(traced))
 	var body []byte
 	if err == nil {
