@@ -42,9 +42,10 @@ type Lab struct {
 
 	dir      string // absolute
 	tethered bool
-	// storeFlags and cores are as in Options.
-	storeFlags []string
-	cores      string
+	// storeFlags, cores and storeThreads are as in Options.
+	storeFlags   []string
+	cores        string
+	storeThreads int
 	manifest
 }
 

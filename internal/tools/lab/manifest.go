@@ -73,6 +73,8 @@ type Options struct {
 	StoreFlags []string
 	// Cores, a list for Linux's taskset, likewise confines each node. The proxies stay on the caller's cores.
 	Cores string
+	// StoreThreads, unless zero, is likewise each store's GOMAXPROCS. The default is its share of the machine.
+	StoreThreads int
 	// Progress, if set, is told of each step.
 	Progress func(step string)
 }

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -159,7 +160,7 @@ func (l *Lab) threads(role cell.Role) int {
 	case cell.RoleRouter:
 		return 1 // One loop does its work.
 	case cell.RoleStore:
-		return max(minStoreThreads, cores/(l.Sites*l.Stores))
+		return cmp.Or(l.storeThreads, max(minStoreThreads, cores/(l.Sites*l.Stores)))
 	default:
 		return max(1, cores/(l.Sites*l.Gateways))
 	}

@@ -83,7 +83,7 @@ func (l *Lab) SetRegion(ctx context.Context, region config.Region) error {
 
 func (l *Lab) changeSites(ctx context.Context, edit func(next *Lab) error) error {
 	return l.locked(func() error {
-		next := &Lab{dir: l.dir, tethered: l.tethered, storeFlags: l.storeFlags, cores: l.cores}
+		next := &Lab{dir: l.dir, tethered: l.tethered, storeFlags: l.storeFlags, cores: l.cores, storeThreads: l.storeThreads}
 		if err := cmp.Or(next.readManifest(), edit(next)); err != nil {
 			return err
 		}

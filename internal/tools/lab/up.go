@@ -70,7 +70,8 @@ func reserve(dir string, options Options) (*Lab, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Lab{dir: abs, tethered: options.Tethered, storeFlags: options.StoreFlags, cores: options.Cores}, os.MkdirAll(abs, folderMode)
+	l := &Lab{dir: abs, tethered: options.Tethered, storeFlags: options.StoreFlags, cores: options.Cores, storeThreads: options.StoreThreads}
+	return l, os.MkdirAll(abs, folderMode)
 }
 
 // start runs every process, and returns when each has opened its port.

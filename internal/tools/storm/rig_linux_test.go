@@ -23,9 +23,6 @@ import (
 
 const users, leastCores = 50_000, 4
 
-// clients share each load, since one has a single loop, which makes at most 35,000 attempts a second.
-const clients = 3
-
 // settleTime is how long transfers may still be under way after a load.
 const settleTime = 30 * time.Second
 
@@ -37,6 +34,11 @@ type rig struct {
 	slow, fast unix.CPUSet
 	// traffic has what all of its loads share.
 	traffic load.Options
+	// clients share each load, since one has a single loop, which makes at most 35,000 attempts a second.
+	clients int
+	// flood is far more requests a second than the lab can serve, from so many callers.
+	flood   float64
+	callers int
 }
 
 func (r *rig) must(err error) {
@@ -47,21 +49,21 @@ func (r *rig) must(err error) {
 }
 
 func newRig(b testing.TB, s shape) *rig {
-	r := &rig{b: b}
+	r := &rig{b: b, clients: 3, flood: 50_000, callers: 3000}
 	r.must(unix.SchedGetaffinity(0, &r.fast))
 	all := r.fast
 	if all.Count() < leastCores {
 		b.Skipf("needs %d cores", leastCores)
 	}
-	first := 0
-	for !all.IsSet(first) {
-		first++
-	}
-	r.slow.Set(first)
-	r.fast.Clear(first)
+	r.slow = r.takeCore()
 	options := lab.Options{Stores: 1, Gateways: 1, Binary: *program, Tethered: true}
 	if *program == "" {
 		options.Binary = labtest.Binary(b)
+	}
+	var ownCores []unix.CPUSet
+	if s.ownCores {
+		ownCores = r.setCoresAside()
+		options.Sites, options.StoreThreads = len(ownCores), 1
 	}
 	if s.routers {
 		options.Routers, options.GatewaysPerHost = 1, 1
@@ -78,7 +80,11 @@ func newRig(b testing.TB, s shape) *rig {
 	b.Cleanup(func() { r.must(r.Close()) })
 	r.traffic = load.Options{Target: r.Info.Target(), Workload: s.workload, HTTP2: *http2, Connections: connections(b)}
 	for _, n := range r.Info.Nodes {
-		if s.slow(n) {
+		switch {
+		case s.ownCores && isStore(n):
+			r.pin(n.PID, ownCores[0])
+			ownCores = ownCores[1:]
+		case !s.ownCores && s.slow(n):
 			r.pin(n.PID, r.slow)
 		}
 	}
@@ -86,6 +92,17 @@ func newRig(b testing.TB, s shape) *rig {
 		r.startBusyLoop()
 	}
 	return r
+}
+
+// takeCore takes one of the fast cores.
+func (r *rig) takeCore() (taken unix.CPUSet) {
+	first := 0
+	for !r.fast.IsSet(first) {
+		first++
+	}
+	taken.Set(first)
+	r.fast.Clear(first)
+	return taken
 }
 
 // connections is enough for every caller of a surge to wait out its patience, if the process may open as many.
@@ -141,12 +158,12 @@ func (r *rig) cut(site string) {
 // run sends a load, and calls during before each of its samples.
 func (r *rig) run(o load.Options, during func(at time.Duration)) (samples timeline) {
 	var err error
-	o.Users, o.Clients, o.Start, o.Connections = r.Users, clients, time.Now().Add(time.Second), o.Connections/clients
+	o.Users, o.Clients, o.Start, o.Connections = r.Users, r.clients, time.Now().Add(time.Second), o.Connections/r.clients
 	o.Dir, err = os.MkdirTemp(r.Lab.Dir(), "record-")
 	r.must(err)
-	runs := make([]*load.Run, clients)
+	runs := make([]*load.Run, r.clients)
 	var started errgroup.Group
-	for i := 1; i < clients; i++ {
+	for i := 1; i < r.clients; i++ {
 		own := o
 		own.Client = i
 		started.Go(func() (err error) {
@@ -178,7 +195,7 @@ func (r *rig) run(o load.Options, during func(at time.Duration)) (samples timeli
 func (r *rig) capacity() float64 {
 	const from, until = 3 * time.Second, 9 * time.Second
 	o := r.traffic
-	o.Rate, o.Connections, o.Duration = 50_000, 3000, until
+	o.Rate, o.Connections, o.Duration = r.flood, r.callers, until
 	samples := r.run(o, func(time.Duration) {})
 	if samples.at(until).Dropped == 0 {
 		r.b.Fatal("the slow core is not the bottleneck: add busy loops")

@@ -37,6 +37,8 @@ type shape struct {
 	busyLoops int
 	// host, unless zero, gives each site a host of so many HTTPS gateways, with their router.
 	host int
+	// ownCores gives the lab three stores, each with a core to itself. Nothing is then slow.
+	ownCores bool
 }
 
 func isStore(n lab.Node) bool { return n.Role == cell.RoleStore }
