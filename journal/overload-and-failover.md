@@ -60,5 +60,20 @@ We first lowered the bound on every delay of a pair. A slow disk then lost its c
 
 ### Still open
 
-- **Loss of 5%** delays under a third of the answers, so no path is proven late. It needs a measure of the tail.
+- **Loss of 5%** delays under a third of the answers, so no path is proven late. [Two measures of the tail](#measuring-the-tail) were tried, and neither was kept.
 - **A gateway at a slow site stayed ready.** That is [mended](slow-site-readiness.md).
+
+### Measuring the tail
+
+An answer counted as held up if it took 100 ms longer than was usual on its path. These are the shares of such answers in labs of five stores, which ran together on four cores for 35 to 40 s each.
+
+| Who counts | The paths of a site with 5% loss: 2,000 requests/s; 50 | The other paths | Every path at 2% loss and 20 ms of jitter |
+|---|---|---|---|
+| The leader, from the round trips in beats | 1.2 to 2.0%; 0.5 to 1.0 | 0.0 | 0.0 to 0.6 |
+| The home, over each follower's last 32 answers | 2.2 to 12%; 1.2 to 8.6 | 0.0 to 0.1 | 0.1 to 8.4 |
+
+A beat has only the latest round trip, and the last answer of a burst that a loss held back is the least late. So the leader sees next to nothing, and one pause of 300 ms would show as much.
+The home's count tells the site apart, but needs a field in the beat. By argument, one pause also keeps it as high for 32 answers, which outlasts the 5 s in which a path is given up. And loss everywhere gives the longest paths as much, 11 times the lower quartile.
+The next thing to try is for the home to say only whether an answer was held up in the last second, and for the leader to ask that of a third of 20 s, while most paths have none.
+
+In two of the eight runs with that loss, 13 and 24 cells failed over as `link_cut`, and began to go back within 2 s.
