@@ -110,6 +110,7 @@ The folder [bugs](bugs) has an entry for each bug.
 ## Overload
 
 - [A full gateway, and the callers of a lost site](gateway-overload.md)
+- [What each rule of admission earns, and storms with a core for each store](what-each-rule-earns.md)
 - [The admission tests restored, and what still fails](overload-limits.md)
 - [Surviving a retry storm](scale-storm.md)
 - [Admission by windows](admission.md)

@@ -22,7 +22,7 @@ func BenchmarkOwnCores(b *testing.B) {
 		b.Run(string(workload), func(b *testing.B) {
 			r := newRig(b, shape{workload: workload, ownCores: true})
 			r.traffic.HTTP2, r.traffic.Connections = true, 0
-			r.clients, r.flood, r.callers = 8, 200_000, 24_000
+			r.clients, r.flood, r.callers = 8, 200_000, 8000
 			capacity := r.capacity()
 			for _, usual := range []float64{0.85, 0.7, 0.5} {
 				got := r.send(storm{usual: usual, peak: 2, lasts: window, hangUp: second / 2}, capacity)
