@@ -40,4 +40,4 @@ Callers hang up after 0.5 s without declaring it, and try three times. The surge
 In the first miss 1,123 attempts failed after the 3 s, and the machine's cores waited 75 s for their host in that run of 83 s. In the second 41,890 failed, with 9 s of such waits. Neither was traced.
 
 **The capacity is understated.** It is what 8,000 patient callers get, and the surges were served 85 to 180% of that, with a median near 120. So these runs show little about loads above 70% of what a store can do.
-With the reference mix the callers were short of cores, and sent up to 385,000 attempts late. HTTP/1.1, where each hang-up costs a connection, was not run.
+With the reference mix the callers were short of cores, and sent up to 385,000 attempts late. In one run with a single core for all but the stores, two storms of transfers did not end: [the gateways need room too](bugs/storm-sustains-itself.md#still-open). HTTP/1.1, where each hang-up costs a connection, was not run.

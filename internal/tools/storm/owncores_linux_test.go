@@ -2,6 +2,7 @@ package storm_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 
@@ -16,8 +17,12 @@ func (r *rig) setCoresAside() []unix.CPUSet {
 }
 
 // BenchmarkOwnCores times the end of storms where each store has the least machine that the manual allows. Its callers
-// hang up after 0.5 s, and do not say so beforehand. It needs 16 cores.
+// hang up after 0.5 s, and do not say so beforehand.
 func BenchmarkOwnCores(b *testing.B) {
+	const cores = 16
+	if runtime.NumCPU() < cores {
+		b.Skipf("needs %d cores, or the gateways and callers fill theirs", cores)
+	}
 	for _, workload := range []load.Workload{load.Transfers, load.Reference} {
 		b.Run(string(workload), func(b *testing.B) {
 			r := newRig(b, shape{workload: workload, ownCores: true})
