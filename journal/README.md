@@ -36,7 +36,8 @@ The folder [bugs](bugs) has an entry for each bug.
 | [What may delete a cut](backup-expiry.md) | Why expiry counts in cuts' numbers, and waits for an operator after a founding. |
 | [A restore that serves first](restore-first.md) | Keeping segments as volumes, so that a cell can inherit its history and fetch it later. |
 | [Pins](pins.md) | Keeping an old cluster from expiring what a restored one borrows. |
-| [Two changes to the backup that are not built](backup-next.md) | A keeper that is not Raft's leader, and partial cuts beside a lost cell. |
+| [The backup's keeper](backup-keeper.md) | Taking the archive's work out of Raft's leader. |
+| [Partial cuts](partial-cuts.md) | Keeping the other cells' writes restorable beside a lost one. |
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 | [Rollouts](rollout.md) | How a canary is confined with changes that every release knows, and where a restart's time went. |
 | [An hour of ordinary faults](soak.md) | What makes an answer late, and what each fix gained. |

@@ -38,6 +38,8 @@ type tenure struct {
 	earlier []*archive.Manifest
 	// checked has passed its check, and is written next.
 	checked *archive.Manifest
+	// partial is the last partial cut that this tenure wrote.
+	partial *archive.Manifest
 	// checking is when the check of the next cut began, or zero.
 	checking time.Time
 	// recorded is the setting that this tenure has put in the archive.
@@ -46,9 +48,9 @@ type tenure struct {
 	damage archive.Damage
 
 	// auditedFor is the start of the backup after which an audit has found a cut sound.
-	auditedFor                               time.Time
-	auditFailure, expiryFailure, packFailure string
-	kept                                     kept
+	auditedFor                                               time.Time
+	auditFailure, partialFailure, expiryFailure, packFailure string
+	kept                                                     kept
 }
 
 // recent returns the sound cuts that no retention can have let expire, newest first.
@@ -131,7 +133,7 @@ func (c *Coordinator) writeManifest(ctx context.Context, p *progress, confirm Co
 		writing.Go(func() error { return c.publish(ctx, p, t, a, checked) })
 	}
 	passed := false
-	if next != nil && next.Cut > end && standstillsHold(ctx, next, confirm) {
+	if next != nil && next.Cut > end && len(confirmed(ctx, next.Standstills, confirm)) == len(next.Standstills) {
 		passed, err = c.judge(ctx, p, t, next, sound)
 	}
 	err = cmp.Or(writing.Wait(), err)

@@ -134,6 +134,9 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), asL
 	// The next cut has a pace of its own, so that it does not queue behind the reading of a whole archive.
 	share := min(max(threads.Most/2, 1), maxPaceThreads)
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
+	wg.Go(func() {
+		c.whileKeeping(archive.Paced(ctx, share), func(ctx context.Context, p *progress, t *tenure) { c.writePartials(ctx, p, t, confirm) })
+	})
 	wg.Go(func() { c.tryAccess(ctx) })
 	upkeep := archive.Paced(ctx, share)
 	wg.Go(func() { c.whileKeeping(upkeep, c.audit) })
@@ -364,6 +367,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	}
 	f := p.findings()
 	s.Audited, s.ExpiryFailure, s.Kept, s.Checking, s.Throttled = f.AuditedFor.Equal(setting.Since), f.ExpiryFailure, f.Kept, f.Checking, f.Throttled
+	s.Partial = f.Partial
 	if f.Failure != "" && (p.tenure == nil || p.failures[0].text == "") {
 		s.Failures = append(s.Failures, s.Keeper+": "+f.Failure)
 	}

@@ -4,7 +4,12 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -21,6 +26,82 @@ func (c *cluster) losePair(id cell.ID) (stores []string) {
 	}
 	c.run("release")
 	return stores
+}
+
+// The pair is lost under load, so some of its cells' transfers are in other cells and not in the archive.
+func TestWritesBesideALostPairAreRestoredFromAPartialCut(t *testing.T) {
+	long.Test(t)
+	t.Parallel()
+	ctx, options := t.Context(), lab.Options{DelayScale: lab.NoDelay, Stores: 1, Gateways: 1}
+	url, c := "file://"+filepath.Join(t.TempDir(), "archive"), newCluster(t, options)
+	c.openAccounts()
+	c.run("backup", "start", "--to", url)
+	stop := c.transferAtRandom(8)
+	c.awaitCut()
+	c.run("hold", "--failover", "--reason", "a test")
+	c.losePair(0)
+	stop()
+	var lost []int
+	await(t, "a partial cut of all but the stuck cells", func() bool {
+		s, err := c.Status(ctx)
+		if err != nil || s.Backup.Partial == nil {
+			return false
+		}
+		lost = s.Backup.Partial.Lost
+		return !slices.ContainsFunc(lost, func(id int) bool { return !s.Cells[id].Stuck })
+	})
+	var inLost, elsewhere []string
+	for i := range accounts {
+		if slices.Contains(lost, int(cell.Of(account(i)))) {
+			inLost = append(inLost, account(i))
+		} else {
+			elsewhere = append(elsewhere, account(i))
+		}
+	}
+	late := must(c.wallet.Deposit(ctx, elsewhere[0], 7))
+	await(t, "the deposit to be in one", func() bool {
+		out, _ := try(t, "export", "entries", "--from", url, "--partial")
+		return strings.Contains(out, late.Key)
+	})
+	c.destroy()
+	if strings.Contains(must(try(t, "export", "entries", "--from", url)), late.Key) {
+		t.Fatal("a sound cut has the deposit")
+	}
+
+	c = newCluster(t, options)
+	if out := c.run("restore", "--from", url, "--partial"); !strings.Contains(out, fmt.Sprint(lost)) {
+		t.Error(out)
+	}
+	if again := must(c.wallet.Deposit(ctx, elsewhere[0], 7, client.WithKey(late.Key))); !again.Time.Equal(late.Time) {
+		t.Errorf("%+v is replayed as %+v", late, again)
+	}
+	// No new transfer of a lost cell may be taken for one that its payee has had, nor one to it be held up.
+	var all errgroup.Group
+	for i, id := range inLost {
+		for _, pair := range [][2]string{{id, elsewhere[i]}, {elsewhere[i], id}} {
+			all.Go(func() error {
+				debit, err := c.wallet.Transfer(ctx, pair[0], pair[1], 1)
+				if err == nil {
+					c.checkLanded(pair[1], debit.Key)
+				}
+				return err
+			})
+		}
+	}
+	must(0, all.Wait())
+	out, _ := c.try("verify")
+	t.Log(out)
+}
+
+func (c *cluster) checkLanded(payee, key string) {
+	for limit := time.Now().Add(time.Minute); time.Now().Before(limit); time.Sleep(100 * time.Millisecond) {
+		for e, err := range c.wallet.History(c.t.Context(), payee) {
+			if err == nil && e.Key == key {
+				return
+			}
+		}
+	}
+	c.t.Errorf("%s has not had %s", payee, key)
 }
 
 // A force may have revived entries anywhere before it, so only the cell's start is known to be shared.

@@ -130,6 +130,7 @@ type findings struct {
 	Checking, Throttled    bool
 	Failure, ExpiryFailure string
 	Kept                   admin.KeptCuts
+	Partial                *admin.PartialCut
 }
 
 // findings returns this member's own if it is the keeper, and otherwise the keeper's last.
@@ -139,8 +140,12 @@ func (p *progress) findings() (f findings) {
 		_ = json.Unmarshal(p.members[p.keeper].Findings, &f) // With none, nothing has been found.
 		return f
 	}
-	f = findings{AuditedFor: t.auditedFor, Throttled: p.throttled(), Failure: t.auditFailure, ExpiryFailure: cmp.Or(t.expiryFailure, t.packFailure), Kept: t.kept.describe()}
+	f = findings{AuditedFor: t.auditedFor, Throttled: p.throttled(), Failure: cmp.Or(t.auditFailure, t.partialFailure), ExpiryFailure: cmp.Or(t.expiryFailure, t.packFailure), Kept: t.kept.describe()}
 	f.Checking = !t.checking.IsZero() && time.Since(t.checking) > assignedFor
+	if m := t.partial; m != nil && m.Cut > t.sound.Cut {
+		f.Partial = &admin.PartialCut{Cut: m.Cut, Lost: m.LostCells()}
+		_, f.Partial.Time = m.Times()
+	}
 	if own := p.failures[0]; own.text != "" && time.Since(own.at) < failureLife {
 		f.Failure = own.text
 	}

@@ -54,7 +54,10 @@ func BenchmarkALeaderBesideTheBackup(b *testing.B) {
 	cpu := cpuOf(leader.PID)
 	for ; reading.Err() == nil; time.Sleep(2 * time.Millisecond) {
 		began := time.Now()
-		answer := must(http.Get(strings.TrimSuffix(leader.MetricsURL, "/metrics") + "/readyz")) // It takes a turn of the leader's loop.
+		answer, err := http.Get(strings.TrimSuffix(leader.MetricsURL, "/metrics") + "/readyz") // It takes a turn of the leader's loop.
+		if err != nil {
+			b.Fatal(err)
+		}
 		must(io.Copy(io.Discard, answer.Body))
 		must(0, answer.Body.Close())
 		delays = append(delays, time.Since(began))

@@ -46,6 +46,9 @@ func (e *extension) restart(view View, generation uint64) {
 	if !view.Provisional() {
 		h.Digest = view.Digest()
 	}
+	if meta, err := replica.ReadMeta(view); err == nil { // A copy that cannot be read gives no snapshot either.
+		h.Origin = meta.Origin
+	}
 	e.piece, e.restarted = archive.Piece{}, true
 }
 

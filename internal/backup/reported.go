@@ -36,10 +36,9 @@ func (r *reported) appendSpoilt(names []string) []string {
 	return names
 }
 
-// gather is archive.ManifestOf for what has been reported and is not spoilt.
-func (p *progress) gather() (m *archive.Manifest, lacking []cell.ID) {
-	heads := make([]msg.Head, cell.Count)
-	var standstills []msg.Standstill
+// reported returns the heads less what is spoilt, and the standstills that are at them.
+func (p *progress) reported() (heads []msg.Head, standstills []msg.Standstill) {
+	heads = make([]msg.Head, cell.Count)
 	for id := range heads {
 		r := &p.cells[id]
 		heads[id] = without(r.head, r.spoilt)
@@ -47,6 +46,11 @@ func (p *progress) gather() (m *archive.Manifest, lacking []cell.ID) {
 			standstills = append(standstills, r.standstill)
 		}
 	}
+	return heads, standstills
+}
+
+func (p *progress) gather() (m *archive.Manifest, lacking []cell.ID) {
+	heads, standstills := p.reported()
 	return archive.ManifestOf(heads, standstills...)
 }
 

@@ -43,6 +43,8 @@ type Restore struct {
 	Archive *archive.Archive
 	// At, unless zero, is the time after which no write is restored.
 	At time.Time
+	// Partial takes the newest partial cut, in place of the newest sound one. At must be zero.
+	Partial bool
 	// Whole has the cells load all their history, and inherit none. The cluster then needs the archive no more once
 	// it serves, but that takes as much longer as the history is larger. See journal/restore-first.md.
 	Whole bool
@@ -114,6 +116,9 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	}
 	// With one epoch for all, a cell that a force takes back to before this can learn its own from any other.
 	latest := slices.MaxFunc(origins[:], cell.Mark.Compare).Epoch
+	if m.Partial() {
+		latest = replica.OriginPastUnseen(latest)
+	}
 	for id := range origins {
 		origins[id].Epoch = latest
 	}
@@ -140,7 +145,9 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 		err = r.awaitIndexed(ctx)
 	}
 	if err == nil {
-		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error { return r.open(ctx, id, origins[id], forcedBranches[id]) })
+		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error {
+			return r.open(ctx, msg.Restore{Cell: id, Origin: origins[id], ForcedBranch: forcedBranches[id], Lost: slices.Contains(m.Lost, id)})
+		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s", err, unfinished)
@@ -274,8 +281,11 @@ func (l *loader) send(ctx context.Context) error {
 	return err
 }
 
-func (r *Restore) open(ctx context.Context, id cell.ID, origin cell.Mark, forcedBranch uint32) error {
-	err := r.step(ctx, &msg.Restore{Cell: id, Step: msg.RestoreOpen, Loaded: r.cells[id].Loaded, Origin: origin, ForcedBranch: forcedBranch})
+// open takes a step that says how the cell is to go on.
+func (r *Restore) open(ctx context.Context, step msg.Restore) error {
+	id := step.Cell
+	step.Step, step.Loaded = msg.RestoreOpen, r.cells[id].Loaded
+	err := r.step(ctx, &step)
 	if err == nil && !r.finished(id) {
 		err = fmt.Errorf("another restore is writing to cell %d", id)
 	}

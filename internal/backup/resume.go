@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
@@ -32,21 +33,33 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 		return nil, err
 	}
 	begun, unfinished := r.begun()
+	resumes := strings.HasPrefix(begun, r.Archive.ID+"/")
+	number, partial := strings.CutSuffix(cutIn(begun), partialSuffix)
+	cut, _ := strconv.ParseUint(number, 10, 64) // An earlier run printed it.
 	switch {
 	case !r.At.IsZero():
 		m, err = r.Archive.Newest(ctx, r.At)
-	case strings.HasPrefix(begun, r.Archive.ID+"/"):
-		cut, _ := strconv.ParseUint(cutIn(begun), 10, 64) // An earlier run printed it.
+	case resumes && partial:
+		m, err = r.Archive.NumberedPartial(ctx, cut)
+	case r.Partial:
+		m, err = r.Archive.NewestOfAll(ctx)
+	case resumes:
 		m, err = r.Archive.Numbered(ctx, cut)
 	case unfinished && begun == "":
 		err = errors.New("a restore was interrupted as it began on another cut, and the cells do not say which; give --at")
 	default:
 		m, err = r.Archive.Newest(ctx, r.At)
+		if err == nil {
+			r.tellOfPartial(ctx, m)
+		}
 	}
 	if err != nil {
 		return nil, err
 	}
 	r.source = fmt.Sprint(r.Archive.ID, "/", m.Cut)
+	if m.Partial() {
+		r.source += partialSuffix
+	}
 	if begun != r.source { // An earlier release named no snapshots.
 		r.source += "/" + snapshotsOf(m)
 	}
@@ -54,6 +67,18 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 		return nil, refuseData("from a restore of cut "+cutIn(r.cells[i].Source), "nothing was changed")
 	}
 	return m, nil
+}
+
+// partialSuffix follows the number of such a cut in a source, since a sound one may have the same.
+const partialSuffix = "-partial"
+
+// tellOfPartial takes the newest sound cut. That is restored whatever becomes of this look.
+func (r *Restore) tellOfPartial(ctx context.Context, sound *archive.Manifest) {
+	if m, err := r.Archive.NewestPartial(ctx, sound.Cut); err == nil && m != nil {
+		_, at := sound.Times()
+		_, later := m.Times()
+		r.Note(fmt.Sprintf("this is the last sound cut; a partial one is %v later, but lacks the last writes of %d cells: see --partial", later.Sub(at).Round(time.Second), len(m.Lost)))
+	}
 }
 
 // refuseOtherSource fails if another restore has gone too far to be undone.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 )
@@ -68,14 +67,14 @@ func (u *Uploader) standstill(ctx context.Context, h *msg.Head) (_ msg.Standstil
 	return s, meta.At.UnixMicro, err == nil && view.Applied() == applied && meta.Cut < cut && !meta.Closed && !disowns(view, h)
 }
 
-// standstillsHold reports whether each of a cut's standstills is by a home that had still not been replaced when this call began.
-func standstillsHold(ctx context.Context, m *archive.Manifest, confirm Confirm) bool {
-	if len(m.Standstills) == 0 {
-		return true
+// confirmed returns the standstills whose homes had still not been replaced when this call began.
+func confirmed(ctx context.Context, all []msg.Standstill, confirm Confirm) []msg.Standstill {
+	if len(all) == 0 {
+		return nil
 	}
 	cluster, err := confirm(ctx)
-	return err == nil && !slices.ContainsFunc(m.Standstills, func(s msg.Standstill) bool {
+	return slices.DeleteFunc(slices.Clone(all), func(s msg.Standstill) bool {
 		term := cluster.Terms[s.Cell]
-		return term == 0 || term > s.Last.Epoch
+		return err != nil || term == 0 || term > s.Last.Epoch
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/replica"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -118,17 +118,15 @@ func TestNoCutIsCalledFreshWhileAClosedCellHasNoHome(t *testing.T) {
 
 // It asks for no fresh cut, only that the other cells' writes can be had from the archive meanwhile.
 func TestAClosedCellWithNoHomeHoldsBackNoOtherCellsWrites(t *testing.T) {
-	if knownbug.Shows(t, `lacks the other cells' writes`) {
-		return
-	}
 	inWorld(t, time.Hour, func(w *world) {
 		w.change(func() { w.closed[busyCells], w.homeless[busyCells] = true, true })
 		w.run(5 * time.Second)
 		var written cell.Mark
 		w.change(func() { written = w.cells[0].Applied() })
 		w.run(5 * time.Second)
-		if m := must(w.archive.Newest(w.Context(), time.Time{})); m.Heads[0].Last.Less(written) {
-			w.Errorf("the newest cut, %d, lacks the other cells' writes of 5 s ago", m.Cut)
+		m := must(w.archive.NewestOfAll(w.Context()))
+		if err := w.restoreCut(m); err != nil || m.Heads[0].Last.Less(written) || !slices.Equal(m.Lost, []cell.ID{busyCells}) {
+			w.Errorf("the newest cut, %d, lacks the other cells' writes of 5 s ago, or has lost %v: %v", m.Cut, m.Lost, err)
 		}
 	})
 }

@@ -416,7 +416,7 @@ func (u *Uploader) extend(ctx context.Context, e *extension, applied cell.Mark, 
 			h.Last = cell.Mark{Epoch: entry.Epoch, Position: h.Last.Position + 1}
 			h.LogBytes += uint64(len(entry.Changes)) + entryBytes
 			if meta := replica.MetaIn(entry.Changes); meta.Cut > h.Cut {
-				h.Cut, h.UnixMicro = meta.Cut, meta.At.UnixMicro
+				h.Cut, h.UnixMicro, h.Origin = meta.Cut, meta.At.UnixMicro, meta.Origin
 			}
 		}
 		e.piece.Entries = append(e.piece.Entries, entries...)

@@ -313,11 +313,16 @@ func (w *world) checkClaim(s *admin.Backup) {
 
 // restore reads a cut as a restore does, and compares each cell with what it was at its mark.
 func (w *world) restore(cut uint64) error {
-	ctx := w.Context()
-	m, err := w.archive.Numbered(ctx, cut)
+	m, err := w.archive.Numbered(w.Context(), cut)
 	if err != nil {
 		return err
 	}
+	return w.restoreCut(m)
+}
+
+// restoreCut demands of a lost cell only that it is as it was at the end of its archived log.
+func (w *world) restoreCut(m *archive.Manifest) error {
+	ctx, cut := w.Context(), m.Cut
 	reader := must(w.archive.Read(m))
 	defer reader.Close()
 	for id := range cell.Count {
@@ -332,6 +337,10 @@ func (w *world) restore(cut uint64) error {
 		}
 		w.mu.Lock()
 		state, want := appState(restored), w.marked[id][end.Mark]
+		if slices.Contains(m.Lost, cell.ID(id)) {
+			kept := history{entries: w.cells[id].entries[:m.Heads[id].Last.Position]}
+			want = markedState{cut: cut, state: appState(kept.state())}
+		}
 		w.mu.Unlock()
 		if _, latest := m.Times(); cut <= want.after || cut > want.cut || !maps.Equal(state, want.state) || end.Meta.At.UnixMicro > latest.UnixMicro() {
 			return fmt.Errorf("cell %d is restored to %+v with %v, but had %+v", id, end, state, want)

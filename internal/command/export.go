@@ -132,7 +132,7 @@ func (r *exportRun) run(cmd *cobra.Command) error {
 	case r.cursor != "":
 		return export.Follow(cmd.Context(), r.cursor)
 	}
-	m, err := a.Newest(cmd.Context(), at)
+	m, err := r.from.cut(cmd.Context(), a, at)
 	if err == nil && r.report != nil {
 		err = export.Report(cmd.Context(), m, *r.report, r.app.Schema)
 	} else if err == nil {

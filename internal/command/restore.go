@@ -23,12 +23,16 @@ import (
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
 // source is an archive and a time in it, as flags give them.
-type source struct{ url, at string }
+type source struct {
+	url, at string
+	partial bool
+}
 
 func addSource(cmd *cobra.Command) *source {
 	s := new(source)
 	cmd.Flags().StringVar(&s.url, "from", "", "the archive's `URL`: file:///FOLDER or s3://BUCKET/PREFIX")
 	cmd.Flags().StringVar(&s.at, "at", "", "take the newest cut with no write after this `time`, such as 2027-01-31T09:30:00Z")
+	cmd.Flags().BoolVar(&s.partial, "partial", false, "take the newest partial cut, which lacks the last writes of some cells, and can have half of a transfer")
 	cmd.Args = cobra.NoArgs
 	return s
 }
@@ -40,6 +44,9 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App, keys archive.Keys) (
 	}
 	if _, err := keys.Ring(); err != nil {
 		return nil, at, err
+	}
+	if s.partial && (cmd.Flags().Changed("at") || cmd.Flags().Changed("follow")) {
+		return nil, at, Usage(errors.New("--partial goes with neither --at nor --follow"))
 	}
 	if cmd.Flags().Changed("at") {
 		at, err = time.Parse(time.RFC3339, strings.Replace(s.at, " ", "T", 1))
@@ -59,6 +66,14 @@ func (s *source) open(cmd *cobra.Command, app cellgate.App, keys archive.Keys) (
 	return a, at, nil
 }
 
+// cut returns the one that the flags select.
+func (s *source) cut(ctx context.Context, a *archive.Archive, at time.Time) (*archive.Manifest, error) {
+	if s.partial {
+		return a.NewestOfAll(ctx)
+	}
+	return a.Newest(ctx, at)
+}
+
 // cutTaken describes the cut that was restored or exported.
 type cutTaken struct {
 	Cut uint64 `json:"cut"`
@@ -66,14 +81,20 @@ type cutTaken struct {
 	Earliest     time.Time `json:"earliest,omitzero"`
 	Acknowledged time.Time `json:"acknowledged_before"`
 	Latest       time.Time `json:"latest"`
+	// Lost lists the cells whose last writes a partial cut lacks.
+	Lost []int `json:"lost_cells,omitempty"`
 }
 
 func describeCut(m *archive.Manifest) cutTaken {
 	acknowledged, latest := m.Times()
-	return cutTaken{m.Cut, m.WholeBefore(), acknowledged, latest}
+	return cutTaken{m.Cut, m.WholeBefore(), acknowledged, latest, m.LostCells()}
 }
 
 func (c cutTaken) String() string {
+	if len(c.Lost) > 0 {
+		return fmt.Sprintf("the partial cut %d, with the writes acknowledged before %s and none after %s; the cells %v end early, as after a force",
+			c.Cut, c.Acknowledged.Format(timeLayout), c.Latest.Format(timeLayout), c.Lost)
+	}
 	if c.Earliest.IsZero() {
 		return fmt.Sprintf("cut %d, with the writes acknowledged before %s and none after %s (a cell has been closed since the backup began)",
 			c.Cut, c.Acknowledged.Format(timeLayout), c.Latest.Format(timeLayout))
@@ -114,7 +135,7 @@ Afterwards, start a backup to a new place.`,
 		bar := progressbar.NewOptions64(1, progressbar.OptionSetDescription("restoring"), progressbar.OptionShowBytes(true),
 			progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
 			progressbar.OptionThrottle(100*time.Millisecond), progressbar.OptionClearOnFinish())
-		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Whole: *whole, Unpinned: *unpinned, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
+		restore := backup.Restore{Cluster: c.Client, Archive: a, At: at, Partial: from.partial, Whole: *whole, Unpinned: *unpinned, MemoryBytes: node.MemoryBytes(), Progress: func(done, total int64) {
 			if bar.GetMax64() != total+1 {
 				bar.ChangeMax64(total + 1) // It is not full until the cells are open.
 			}

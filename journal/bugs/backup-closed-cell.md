@@ -68,7 +68,7 @@ A cut's age says that it has every write acknowledged before then, so in both ru
 `TestCutsGoOnWhileAClosedCellHasNoHome` demands an age under 3 s with no copy to vouch for the cell, so no truthful design passes it. It could be met only where a verified standby still runs.
 
 What would help in every case is a force at the time of the restore: the leader keeps one more manifest, with the lost cells at the end of their archived logs, and an operator may choose that over the last sound cut.
-It would lose those cells' last second or two, where today a second disaster during the wait loses all later writes of every cell. It needs the listing of lost writes that `cell force` has, and origins above any epoch that the lost cells may have reached. Not built.
+It would lose those cells' last second or two, where today a second disaster during the wait loses all later writes of every cell. It needs the listing of lost writes that `cell force` has, and origins above any epoch that the lost cells may have reached. That was [built later](../partial-cuts.md).
 
 ## The log during a restore
 

@@ -18,6 +18,7 @@
 //	ID/segments/N/CELL/…  a segment's keys or a volume, in parts of 16 MiB, kept while any kept snapshot lists it
 //	ID/log/…              a bundle
 //	ID/cuts/…             a manifest; newer ones sort first
+//	ID/partial/…          the manifest of a cut that lacks some cells' last writes; see partial.go
 //	ID/packs/…            the old bundles or manifests of one subfolder, joined; see pack.go
 //	ID/packed/…           the names of a subfolder's packs, so that no short listing can hide one
 //	ID/retention/…        nothing; its name has a retention and when it was set

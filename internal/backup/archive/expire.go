@@ -105,6 +105,9 @@ func (e *Expirer) Expire(ctx context.Context, r Retention, newest *Manifest, con
 			return err
 		}
 	}
+	if err := e.removeBeneath(ctx, a.partials(), a.partialsOf(oldest), remove); err != nil {
+		return err
+	}
 	for id, seq := range needed.floors {
 		if err := e.removeBeneath(ctx, a.snapshots(cell.ID(id)), a.snapshotsFrom(cell.ID(id), seq), remove); err != nil {
 			return err

@@ -41,6 +41,8 @@ type Manifest struct {
 	Earliest, Latest int64
 	// Before names the last manifest that its writer knew of, if any, so that the loss of that one shows.
 	Before string
+	// Lost lists the cells that make the cut a partial one.
+	Lost []cell.ID
 	// Finalized is set by a writer whose cluster is past version.V1. It is not read back.
 	Finalized bool
 
@@ -155,6 +157,7 @@ func (m *Manifest) code(c *codec.Coder) {
 	codec.Int(c, &m.Latest)
 	codec.Slice(c, &m.Standstills, cell.Count, msg.CodeStandstill)
 	codec.String(c, &m.Before)
+	codec.Slice(c, &m.Lost, cell.Count, codec.Uint)
 }
 
 func (a *Archive) manifests() string { return a.ID + "/cuts/" }
@@ -164,6 +167,9 @@ func (a *Archive) manifestsOf(cut uint64) string { return a.manifests() + number
 
 func (a *Archive) manifestName(m *Manifest) string {
 	_, latest := m.Times()
+	if m.Partial() {
+		return fmt.Sprint(a.partialsOf(m.Cut), "-", latest.UnixMicro())
+	}
 	return a.manifestAt(m.Cut, latest.UnixMicro())
 }
 

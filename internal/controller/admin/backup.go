@@ -27,6 +27,8 @@ type Backup struct {
 	// Cut is the newest that can be restored, or zero. It holds every write that was acknowledged before Time.
 	Cut  uint64    `json:"cut"`
 	Time time.Time `json:"time,omitzero"`
+	// Partial is set while a later cut holds all but the last writes of some cells.
+	Partial *PartialCut `json:"partial,omitempty"`
 	// AgeSeconds bounds the time whose writes it lacks. With no cut it counts from the start of the backup.
 	AgeSeconds float64     `json:"age_seconds"`
 	Clock      BackupClock `json:"clock,omitzero"`
@@ -51,6 +53,13 @@ type Backup struct {
 	ExpiryFailure string   `json:"expiry_failure,omitempty"`
 	// Delays has what holds up stores' uploads and is not known to be the archive's fault, such as their own load.
 	Delays []string `json:"delays,omitempty"`
+}
+
+// PartialCut is one that only `restore --partial` takes. It has no write from after Time.
+type PartialCut struct {
+	Cut  uint64    `json:"cut"`
+	Time time.Time `json:"time"`
+	Lost []int     `json:"lost_cells"`
 }
 
 // BackupClock places a status, and its cut, on the monotonic clock of one run of a member.

@@ -100,6 +100,8 @@ type Head struct {
 	Generation uint64
 	// Forced is the epoch of the cell's latest force, as the store knew it once it had applied Last. It is zero before the cluster's version 2.
 	Forced cell.Epoch
+	// Origin is that of the cell's replica.Meta.
+	Origin cell.Mark
 }
 
 // Snapshot describes a cell's whole state in the archive.
@@ -176,6 +178,8 @@ type Restore struct {
 	Origin  cell.Mark
 	// ForcedBranch, in a RestoreOpen of a cell that had been forced, names the branch of its events since then.
 	ForcedBranch uint32
+	// Lost, in a RestoreOpen, says that the cell lacks entries of which others may have heard.
+	Lost bool
 }
 
 func (*BackupOrder) kind() kind  { return kindBackupOrder }
@@ -246,6 +250,7 @@ func CodeHead(c *codec.Coder, h *Head) {
 	codec.Uint(c, &h.Digest)
 	codec.Uint(c, &h.Generation)
 	codec.Uint(c, &h.Forced)
+	cell.CodeMark(c, &h.Origin)
 }
 
 func codeSnapshot(c *codec.Coder, s *Snapshot) {
@@ -270,4 +275,5 @@ func (m *Restore) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Changes)
 	cell.CodeMark(c, &m.Origin)
 	codec.Uint(c, &m.ForcedBranch)
+	codec.Bool(c, &m.Lost)
 }

@@ -90,3 +90,10 @@ func (m *Meta) raiseOrigin(value []byte) error {
 	m.Origin.Epoch = max(m.Origin.Epoch, least)
 	return r.Done()
 }
+
+// unseenEpochs is what 65,536 leaps add.
+const unseenEpochs = msg.LeapSpan << 16
+
+// OriginPastUnseen takes the latest epoch in a partial cut. A lost cell may have sent messages in later ones, of which the
+// archive knows nothing. The result is above those, even if a force has raised that cell's origin as hearOrigin does.
+func OriginPastUnseen(latest cell.Epoch) cell.Epoch { return latest + latest/32 + unseenEpochs }

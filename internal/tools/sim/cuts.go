@@ -70,6 +70,9 @@ func (w *world) checkCuts() {
 	}
 	for cut := uint64(1); !slices.ContainsFunc(cells, func(c *cutCell) bool { return !c.advance(&w.books, cut) }); cut++ {
 		w.checkCut(cut, cells)
+		if cut%partialEvery == 0 {
+			w.checkPartial(cut, cells)
+		}
 	}
 }
 
