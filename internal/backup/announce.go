@@ -44,6 +44,8 @@ type tenure struct {
 	checking time.Time
 	// recorded is the setting that this tenure has put in the archive.
 	recorded recorded
+	// pins has those that its expiry last met.
+	pins []string
 	// damage is the note in the archive.
 	damage archive.Damage
 

@@ -367,7 +367,7 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 	}
 	f := p.findings()
 	s.Audited, s.ExpiryFailure, s.Kept, s.Checking, s.Throttled = f.AuditedFor.Equal(setting.Since), f.ExpiryFailure, f.Kept, f.Checking, f.Throttled
-	s.Partial = f.Partial
+	s.Partial, s.Pins = f.Partial, f.Pins
 	if f.Failure != "" && (p.tenure == nil || p.failures[0].text == "") {
 		s.Failures = append(s.Failures, s.Keeper+": "+f.Failure)
 	}

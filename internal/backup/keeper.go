@@ -131,6 +131,7 @@ type findings struct {
 	Failure, ExpiryFailure string
 	Kept                   admin.KeptCuts
 	Partial                *admin.PartialCut
+	Pins                   []string
 }
 
 // findings returns this member's own if it is the keeper, and otherwise the keeper's last.
@@ -141,7 +142,7 @@ func (p *progress) findings() (f findings) {
 		return f
 	}
 	f = findings{AuditedFor: t.auditedFor, Throttled: p.throttled(), Failure: cmp.Or(t.auditFailure, t.partialFailure), ExpiryFailure: cmp.Or(t.expiryFailure, t.packFailure), Kept: t.kept.describe()}
-	f.Checking = !t.checking.IsZero() && time.Since(t.checking) > assignedFor
+	f.Pins, f.Checking = t.pins, !t.checking.IsZero() && time.Since(t.checking) > assignedFor
 	if m := t.partial; m != nil && m.Cut > t.sound.Cut {
 		f.Partial = &admin.PartialCut{Cut: m.Cut, Lost: m.LostCells()}
 		_, f.Partial.Time = m.Times()

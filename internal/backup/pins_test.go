@@ -16,6 +16,8 @@ type borrowed struct {
 	cut, newest *archive.Manifest
 	folders     []string
 	objects     []string
+	// met has the pins that the last expiry told of.
+	met []string
 }
 
 func (b *bench) outliveACut() *borrowed {
@@ -46,7 +48,9 @@ func (b *borrowed) moveOn() {
 func (b *borrowed) expire(confirm func() error) error {
 	retention := archive.Retention{Period: 10 * time.Second, Since: time.Now()}
 	must(0, b.archive.PutRetention(b.Context(), retention))
-	return b.archive.NewExpirer().Expire(b.Context(), retention, b.newest, confirm)
+	expirer := b.archive.NewExpirer()
+	defer func() { b.met = expirer.Pins }()
+	return expirer.Expire(b.Context(), retention, b.newest, confirm)
 }
 
 func (b *borrowed) whole() bool {
@@ -91,8 +95,8 @@ func TestAPinHoldsUntilItIsRemovedEvenIfItIsDamaged(t *testing.T) {
 			must(0, b.archive.Pin(ctx, name, old.cut, old.folders))
 		}
 		must(0, b.archive.Unpin(ctx, "second"))
-		if must(0, old.expire(confirm)); !old.whole() {
-			t.Error("one restore's pin has gone with another's")
+		if must(0, old.expire(confirm)); !old.whole() || !slices.Equal(old.met, []string{"first"}) {
+			t.Error("one restore's pin has gone with another's, or the pins are", old.met)
 		}
 		harm(filepath.Join(b.folder, b.archive.ID, "pins/first"), true)
 		if old.moveOn(); old.expire(confirm) == nil || !old.whole() {

@@ -99,6 +99,9 @@ func (c *Coordinator) expire(ctx context.Context, p *progress, t *tenure, confir
 			})
 		}
 		c.mu.Lock()
+		if expirer != nil {
+			t.pins = expirer.Pins
+		}
 		if !errors.Is(err, errUnconfirmed) && t.recorded == now.recorded {
 			t.expiryFailure = textOf(err)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -279,6 +280,9 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 		printKept(w, &b.Kept)
 		if b.Damage != "" {
 			fmt.Fprintf(w, "damage\tfound at %s, and earlier cuts may need it: %s\n", b.DamagedAt.Format(timeLayout), b.Damage)
+		}
+		if len(b.Pins) > 0 {
+			fmt.Fprintf(w, "pinned\thistory that restores have borrowed, until `backup unpin`: %s\n", strings.Join(b.Pins, ", "))
 		}
 		if b.ExpiryFailure != "" {
 			fmt.Fprintf(w, "not expiring\t%s\n", b.ExpiryFailure)

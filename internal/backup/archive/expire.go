@@ -26,6 +26,9 @@ const (
 // Expirer removes what no kept cut needs. It reads every kept manifest to know that, and
 // remembers them by folder, so that each is read about once. It is for one goroutine.
 type Expirer struct {
+	// Pins names those that it met when it last had segments to remove.
+	Pins []string
+
 	archive *Archive
 	seed    maphash.Seed
 	// folders is by a hash of the names of a folder's kept manifests.
@@ -290,10 +293,14 @@ func (e *Expirer) removeSegments(ctx context.Context, f *floors, listed map[uint
 		}
 		return true
 	})
-	if err != nil || len(names) == 0 {
+	e.Pins = nil
+	if err == nil && len(names) > 0 {
+		e.Pins, err = e.archive.Pins(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	pinned, err := e.archive.pinnedFolders(ctx)
+	pinned, err := e.archive.pinnedFolders(ctx, e.Pins)
 	names = slices.DeleteFunc(names, func(name string) bool { return pinned[path.Dir(name)] })
 	for some := range slices.Chunk(names, removeAtOnce) {
 		if err == nil {

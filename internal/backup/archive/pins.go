@@ -102,10 +102,9 @@ func (a *Archive) Unpin(ctx context.Context, name string) error {
 	return a.remove(ctx, []string{a.pins() + name})
 }
 
-// pinnedFolders returns those of the segments that any pin lists. It fails if one cannot be read.
-func (a *Archive) pinnedFolders(ctx context.Context) (map[string]bool, error) {
-	names, err := a.Pins(ctx)
-	pinned := map[string]bool{}
+// pinnedFolders returns those of the segments that some pins list. It fails if one cannot be read.
+func (a *Archive) pinnedFolders(ctx context.Context, names []string) (pinned map[string]bool, err error) {
+	pinned = map[string]bool{}
 	for i := 0; i < len(names) && err == nil; i++ {
 		var folders []string
 		err = a.getCoded(ctx, a.pins()+names[i], codeNames(&folders))

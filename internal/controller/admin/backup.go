@@ -51,6 +51,8 @@ type Backup struct {
 	// Failures has the errors that nodes meet in the archive, and ExpiryFailure that of removing old objects.
 	Failures      []string `json:"failures"`
 	ExpiryFailure string   `json:"expiry_failure,omitempty"`
+	// Pins names those of restores that kept history from the last expiry.
+	Pins []string `json:"pins,omitempty"`
 	// Delays has what holds up stores' uploads and is not known to be the archive's fault, such as their own load.
 	Delays []string `json:"delays,omitempty"`
 }
