@@ -21,7 +21,9 @@ const maxPayments, maxEpoch = 3, 3
 // id names a message by the entry that sent it.
 type id struct{ epoch, position int8 }
 
-func (a id) less(b id) bool { return a.epoch < b.epoch || a.epoch == b.epoch && a.position < b.position }
+func (a id) less(b id) bool {
+	return a.epoch < b.epoch || a.epoch == b.epoch && a.position < b.position
+}
 
 // counts is the state of the other two cells. The second has credited so many, the last with cursor, and has paid so many on.
 type counts struct {
