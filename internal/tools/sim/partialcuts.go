@@ -50,7 +50,8 @@ func (w *world) checkPartial(cut uint64, cells []*cutCell) {
 			}
 			before := balance()
 			r := run(wallet.Command{Op: wallet.OpTransfer, Account: from, To: to, Amount: 1}, "pay")
-			if w.drain(restored); balance() != before+1 {
+			w.drain(restored)
+			if balance() != before+1 {
 				w.fail("torn-cut", "after a restore of cut %d without the end of cell %d, a transfer of 1 from %s (%v) brings %s %d", cut, lost, from, r.Code, to, balance()-before)
 			}
 		}
@@ -110,7 +111,8 @@ func (w *world) drain(cells []*restoredCell) {
 
 func (w *world) carry(from cell.ID, sender *restoredCell, to cell.ID, receiver *restoredCell, lane cellgate.Lane) {
 	batch, _, err := sender.LaneBatch(sender.state, to, lane, sender.at.Mark.Position, math.MaxInt32)
-	if w.books.must(err); len(batch) == 0 {
+	w.books.must(err)
+	if len(batch) == 0 {
 		return
 	}
 	ack, err := receiver.Receive(receiver.state, receiver.next(), from, slices.Clone(batch))
