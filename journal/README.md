@@ -30,6 +30,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [What a request costs a store](store-costs.md) | Where its time goes, what each change saved, and how cells are dealt to workers. |
 | [A store's costs, again](store-costs-second-pass.md) | Why cold caches keep a store above 20 µs, and how low rates came in under PostgreSQL. |
 | [A store's costs, at full size](store-costs-third-pass.md) | Why a write now runs once, what this round's features cost, and why a transfer's cost was not halved. |
+| [What fewer rows would save](store-costs-fourth-pass.md) | The most that each redesign of a transfer could gain, a method that can see 1%, and what costs latency. |
 | [Between rounds](between-rounds.md) | Why a write waits for three rounds and not five, and why a move no longer shortens them. |
 | [Backups: a cut, an archive, and a restore through the log](backup.md) | One consistent state of 256 cells that never stop. |
 | [The leader's reading of the backup](backup-reading.md) | Keeping up with a million requests a second over a long link. |
