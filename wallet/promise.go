@@ -160,10 +160,12 @@ func (m *Machine) stepAccepted(at cellgate.Stamp, payload []byte) {
 
 // stepRejected follows the settling of any other message that carries no money. Its rejection is nil if it was passed over.
 func (m *Machine) stepRejected(msg *message, r *rejection, at cellgate.Stamp) {
-	if msg.step == stepAsk {
+	switch msg.step {
+	case stepAsk:
 		m.countAnswer(msg, cmp.Or(orZero(r).reason, NotAgreed), at)
-	} else if msg.step == stepInquiry {
+	case stepInquiry:
 		m.endInquiry(msg, r, at)
+	case stepCredit, stepRelease: // An inquiry ends a promise whose release was passed over.
 	}
 }
 
