@@ -41,7 +41,8 @@ func rolloutCommand() *cobra.Command {
     --undo 'ssh $CELLGATE_HOST "v1/install.sh && systemctl restart cellgate-$CELLGATE_ROLE@$CELLGATE_NODE"'`,
 		Args: cobra.NoArgs,
 	}
-	o, flags := rollout.Options{Execute: rollout.Shell}, cmd.Flags()
+	o, flags := rollout.Options{}, cmd.Flags()
+	o.Execute = o.Shell
 	flags.StringVar(&o.Run, "run", "", "the `command` that restarts a node on the new program (required)")
 	flags.StringVar(&o.Undo, "undo", "", "the `command` that restarts a node on the old one")
 	canary := flags.String("canary", "", "the `cells` that go first, as numbers and ranges such as 17,40-43 (default four of one store's)")

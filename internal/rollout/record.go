@@ -8,7 +8,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/sys/filelock"
 )
@@ -31,6 +34,8 @@ type record struct {
 	Command string          `json:"command"`
 	Steps   map[string]step `json:"steps"`
 	Trial   canary          `json:"canary"`
+	// Earlier names the nodes that have had another command, in a rollout that this one took over.
+	Earlier []string `json:"earlier,omitempty"`
 	// Usual has the shares of requests that failed before it began.
 	Usual byCell `json:"usual"`
 	// Failure says why it has stopped, and Suspects names the nodes that showed it.
@@ -55,15 +60,16 @@ func openRecord(path, by string) (*record, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; give --record a path that can be written", err)
 	}
-	r := &record{Owner: fmt.Sprintf("%s%s by %s", ownerPrefix, rand.Text()[:6], by), Steps: map[string]step{}, path: path, lock: lock}
+	r := &record{path: path, lock: lock}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
+		r.Owner, r.Steps = fmt.Sprintf("%s%s by %s", ownerPrefix, rand.Text()[:6], by), map[string]step{}
 		err = r.save()
 	} else if err == nil {
 		err = json.Unmarshal(text, r)
 	}
-	if err == nil && r.Steps == nil {
-		err = errors.New("it has no steps")
+	if err == nil && (!strings.HasPrefix(r.Owner, ownerPrefix) || r.Steps == nil || slices.ContainsFunc(r.Trial.Cells, func(id int) bool { return id < 0 || id >= cell.Count })) {
+		err = errors.New("no rollout has written it")
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("the record %s: %w", path, err), lock.Close())

@@ -93,6 +93,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	r.awaitCommands(ctx)
 	err = r.claim(ctx)
 	if err == nil {
 		err = r.carryOut(ctx)
@@ -134,6 +135,7 @@ func (r *rollout) carryOut(ctx context.Context) error {
 // unfinished rollout of another command has left.
 func (r *rollout) begin(ctx context.Context) error {
 	for name, step := range r.Steps {
+		r.Earlier = append(r.Earlier, name)
 		if step != passed && !slices.Contains(r.Suspects, name) && r.Failure == "" {
 			r.Suspects = append(r.Suspects, name)
 		}
@@ -264,7 +266,7 @@ func (r *rollout) await(ctx context.Context, check func(*admin.Status) (waiting 
 		var waiting string
 		s, err := r.look(ctx)
 		switch {
-		case admin.HasCode(err, admin.CodeUnauthorized):
+		case admin.HasCode(err, admin.CodeUnauthorized), admin.HasCode(err, admin.CodeInvalid):
 			return err
 		case err != nil:
 			waiting = err.Error()
@@ -277,7 +279,8 @@ func (r *rollout) await(ctx context.Context, check func(*admin.Status) (waiting 
 		if waiting == watching {
 			explainAt = time.Now().Add(explainAfter)
 		} else if time.Now().After(explainAt) {
-			r.say("Waiting: %s", strings.ReplaceAll(waiting, "\n", "; "))
+			gravest, _, _ := strings.Cut(waiting, "\n")
+			r.say("Waiting: %s", gravest)
 			explainAt = time.Now().Add(explainEvery)
 		}
 		if !clock.Sleep(ctx, lookEvery) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
 // onModel runs a test on a cluster with two stores and two gateways at each site.
@@ -134,9 +136,9 @@ func TestARolloutGoesOnAfterItIsKilledAtAnyStep(t *testing.T) {
 	for program, end := range map[string]struct{ complaint, program string }{goodProgram: {"", goodProgram}, failsWrites: {"has been undone", oldProgram}} {
 		t.Run(program, func(t *testing.T) {
 			t.Parallel()
-			for n, killed := 1, true; killed && !t.Failed(); n += 1 + n/25*2 {
+			for n, killed := 1, true; killed && !t.Failed(); n += long.Pick(3+n/2, 1+n/30) {
 				synctest.Test(t, func(t *testing.T) {
-					m := newModel(t, 4, 1)
+					m := newModel(t, 8, 1)
 					o := m.options(program, oldProgram)
 					o.Canary = []cell.ID{5, 6}
 					killed = m.killAt(n, o)
@@ -279,15 +281,49 @@ func TestWavesOfALargeCluster(t *testing.T) {
 }
 
 func TestShell(t *testing.T) {
+	o := Options{Record: filepath.Join(t.TempDir(), "record")}
 	n := config.Node{Name: "a-store-1", Role: cell.RoleStore, SiteName: "a", Address: "host.example:7100"}
-	err := Shell(t.Context(), `seq 9999; echo "$CELLGATE_NODE $CELLGATE_HOST $CELLGATE_ROLE $CELLGATE_SITE" >&2; exit 7`, n)
+	err := o.Shell(t.Context(), `seq 9999; echo "$CELLGATE_NODE $CELLGATE_HOST $CELLGATE_ROLE $CELLGATE_SITE" >&2; exit 7`, n)
 	if text := fmt.Sprint(err); !strings.HasPrefix(text, "exit status 7\n") || !strings.HasSuffix(text, "9999\na-store-1 host.example store a") || len(text) > 2*quotedBytes {
 		t.Errorf("a failed command gave %v", err)
 	}
 	tooLong := errors.New("too long")
 	ctx, cancel := context.WithTimeoutCause(t.Context(), 50*time.Millisecond, tooLong)
 	defer cancel()
-	if err := Shell(ctx, "sleep 600 | cat", n); !errors.Is(err, tooLong) {
+	if err := o.Shell(ctx, "sleep 600 | cat", n); !errors.Is(err, tooLong) {
 		t.Errorf("a command that hangs gave %v", err)
 	}
+}
+
+func TestARolloutWaitsForTheCommandsOfOneThatWasKilled(t *testing.T) {
+	dir := t.TempDir()
+	r := rollout{Options: Options{Record: filepath.Join(dir, "record"), Timeout: time.Hour}}
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(dir, name))
+		return err == nil
+	}
+	// What it leaves running stands for a node, and ends with the folder.
+	command := fmt.Sprintf(`cd %q; touch began; while [ -e began ]; do sleep 0.1; done & sleep 0.3; touch ended`, dir)
+	ended := make(chan error, 1)
+	go func() { ended <- r.Shell(t.Context(), command, config.Node{}) }()
+	for !exists("began") && len(ended) == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	r.awaitCommands(t.Context())
+	if !exists("ended") {
+		t.Error("it has not waited")
+	}
+	if err := <-ended; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnUndoCoversTheRolloutThatWasTakenOver(t *testing.T) {
+	onModel(t, func(m *model) {
+		o := m.options(failsAtGateways, "")
+		m.ends(o, "there is no --undo")
+		o.Run, o.Undo = failsWrites, oldProgram
+		m.ends(o, "has been undone")
+		m.isAllOn(oldProgram, o)
+	})
 }

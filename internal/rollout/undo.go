@@ -16,6 +16,10 @@ import (
 
 // undo takes every node that has had the command back to the old program. It always returns an error, which says how things stand.
 func (r *rollout) undo(ctx context.Context) error {
+	for _, name := range r.Earlier {
+		r.Steps[name] = cmp.Or(r.Steps[name], passed)
+	}
+	r.Earlier = nil
 	err := r.save()
 	if err == nil && r.Undo == "" {
 		err = errors.New("there is no --undo")
