@@ -7,3 +7,62 @@ An operator's trial of b12e7723 gave a build whose main write panics all 52 of a
 ## Where the time went
 
 One store of an idle lab of five, by the findings of `status`: 1.0 s to hand its cells over, 0.1 s to start, 3 s of probation, **27 s of failback** (102 cells at 4 a second), and 1.1 s for `--safe-to-restart` to have fresh word.
+
+So the time was the failback's pace, which is set for moves that nobody waits for. `site restore` now also asks for the cells that a restart has displaced, which then move at an operator's 10 a second. The rollout sends it once the store has caught up.
+The cost is that those moves no longer give way to callers. A leader on b12e7723 takes the request and changes nothing, so the members go second, and only the canary returns at the old pace.
+
+Not waiting for the failback at all would be quicker. But the next store's shutdown would then hand the last one a hundred cold cells at once, and a program would never be judged as a home.
+
+## Confining the canary
+
+The first upgrade begins under the old controller, and nothing new may be written before `finalize`. So the rollout is a client, and asks only for changes that b12e7723 knows.
+
+| Design | Why not, or why |
+|---|---|
+| A rollout as state in Raft | It cannot be written at version 1, which is where it is first needed. |
+| Members first, with a new meaning for some hold | The controller would run the new program before any cell had, and going back to the release would need a second design. |
+| Evacuate the site, and move the canary cells in | A move to an evacuated site is refused. |
+| One hold on all cells | It has no exceptions, and stops every repair. |
+| Move each other cell away, and back | It pins them, and loses the operators' own pins. |
+| **A hold on each cell that would go back** | Chosen. The store hands its cells over as it stops, and only the canary cells fail back. One cell can be let go when it needs a new spare. |
+
+A hundred holds first took 12 s, and 20 s under load, as the client asked all five members for their status before each. Now it asks only the leader, and one hold of the site covers the restart while the others are placed. The canary cells are on the new program after 8 s, where they were after 22.
+
+With two standbys a held cell stays on two sites. So only the canary's 52 homes are held, and not its 153 cells, at the price that it is a standby of the rest.
+
+Holds expire, so a store that is known to be bad and cannot be undone has its site evacuated.
+
+## One at a time, and going on
+
+A lock on the record refuses a second run on the same machine, and ends with the process. Other machines see a hold: the rollout always has one, and moves it to a cell that has no need to move. A lease would have filled the operators' record with renewals, and made a rerun wait.
+Commands outlive a killed rollout, so they share a second lock, which the next run waits for.
+
+## What counts as worse
+
+The first version compared the cluster's share of failures with that of the minute before. It caught the bad build, but four cells' writes are 0.3% of the requests, and in the model one hot account's refusals hid them. Gateways now report failures by cell.
+Those on b12e7723 do not, so that one upgrade has the cruder test. Stores' own counts were no use: an appkit panic is a stored result, which a store takes for an answer.
+
+Requests must fail in five different seconds, and a node must go down twice more than any on the old program. Seconds in which anything else is down or strained do not count.
+
+## Results
+
+One run each, on a lab of five sites with one store and one gateway, and 20,000 accounts. The nodes and the generator shared three cores of a busy machine, on which the generator kept time up to about 20,000 requests/s. The load followed `/readyz`, except in the first row.
+
+| Run | Requests/s | Took | Failed |
+|---|---|---|---|
+| The same program, no baking | 12,000 | 148 s | 136 of 1,872,059, all at a stopped gateway that the load still used |
+| The same, while the machine was busier and a third of the requests left late | 12,000 | 191 s | 0 of 2,385,463 |
+| From b12e7723, no baking | 6,000 | 172 s | 0 of 1,078,830 |
+| Two standbys, beside two other labs | 300 | 230 s | 0 of 72,268 |
+| Every write panics, from b12e7723, with four named canary cells | 300 | stopped after 29 s | 22 |
+| The same from this program, with two standbys | 300 | stopped after 27 s | 12 |
+
+A store takes 18 s: 1 to stop, 5 for its probation and to load its accounts, and 12 for the moves. A member takes 2 s, and a wave of gateways 7, of which 2 are the drain and 4 the age of their reports.
+A lab with regions on three sites, two stores to a site and routers went through a kill in mid-command, a SIGTERM, two refused rollouts and another store's death in 4 minutes, and one node had the command twice.
+
+## Left
+
+- 25 stores and 2,000 gateways make 22 waves, but no cluster of that size has run them.
+- A program that is slower, or answers wrongly, passes. So does any that no request reaches.
+- A store on the new program that is up and never catches up makes the rollout wait, and not undo.
+- The first gateway serves every cell, so a bug there touches its share of all callers.

@@ -90,8 +90,13 @@ func TestAProgramWhoseWritesPanicMeetsOnlyTheCanaryCells(t *testing.T) {
 	}
 	client := must(admin.NewClient(must(l.Config())))
 	defer client.Close()
-	if holds := must(client.LeaderStatus(t.Context())).Holds; len(holds) > 0 {
-		t.Errorf("holds are left: %v", holds)
+	leader := must(client.LeaderStatus(t.Context()))
+	if len(leader.Holds) > 0 {
+		t.Errorf("holds are left: %v", leader.Holds)
+	}
+	traffic := must(client.Traffic(t.Context(), leader.Member, time.Time{}))
+	if !slices.ContainsFunc(traffic.Samples, func(s admin.Sample) bool { return s.FailedByCell[5]+s.FailedByCell[6] > 0 }) {
+		t.Errorf("no failure was put down to a canary cell:\n%s", out)
 	}
 	for deadline := time.Now().Add(time.Minute); !write(accounts[5]) || !write(accounts[6]); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(deadline) {
