@@ -144,8 +144,9 @@ func (r *rollout) confinedCells(s *admin.Status) (ids []cell.ID) {
 func (r *rollout) idleCell(s *admin.Status, own map[cell.ID]admin.Hold, others map[cell.ID]bool) cell.ID {
 	merit := func(c admin.Cell) (n int) {
 		_, held := own[c.Cell]
+		whole := !slices.ContainsFunc(c.MemberStores(), func(name string) bool { return !storeOf(s, name).Alive })
 		free := !others[c.Cell] && !slices.Contains(r.Trial.Cells, int(c.Cell))
-		for _, good := range [...]bool{free, c.Settled && c.Protected && !c.OnTwoSites, held} {
+		for _, good := range [...]bool{free, whole && c.Settled && c.Protected && !c.OnTwoSites, held} {
 			n *= 2
 			if good {
 				n++

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
@@ -24,6 +25,23 @@ func afterCut(t *testing.T) (*script, *puppet) {
 	s := &script{t: t}
 	s.lines("new stores=1", "watch", "run 3s", "cut a", "run 2s", "heal")
 	return s, s.named("a1")
+}
+
+func TestRestoringASiteHurriesItsFailback(t *testing.T) {
+	const within = 18 * time.Second // 103 cells take 26 s at a failback's pace, and 11 at an operator's.
+	for _, asked := range []bool{false, true} {
+		s, a1 := afterCut(t)
+		s.run(time.Second)
+		if asked {
+			if err := s.try(failover.Request{Op: failover.OpRestore, Site: s.topology.SiteName(a1.Site)}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.run(within)
+		if back := s.pairsOf(a1); (back == 103) != asked {
+			t.Errorf("asked: %v; %d cells are back after %v", asked, back, within)
+		}
+	}
 }
 
 func TestAStoresOwnQueueIsNotTakenForALateLink(t *testing.T) {
