@@ -42,6 +42,7 @@ The folder [bugs](bugs) has an entry for each bug.
 | [Packs in the archive](archive-packs.md) | Few enough objects to list within a minute. |
 | [Rollouts](rollout.md) | How a canary is confined with changes that every release knows, and where a restart's time went. |
 | [An hour of ordinary faults](soak.md) | What makes an answer late, and what each fix gained. |
+| [The roster in Raft](roster.md) | How `apply` orders changes and nodes pass them on, and which rules had to stay. |
 | [One version for the cluster](cluster-version.md) | How new formats wait for an operator, and why the version travels with the incarnation. |
 | [The testers' reproductions, run again](reproductions.md) | Which old scripts pass, which are outdated, and which miss. |
 

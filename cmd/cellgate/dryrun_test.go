@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/command"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/lab/labtest"
 )
@@ -25,7 +26,8 @@ var (
 		"cell move 17 --home e": 0, "site evacuate c": 0, "site restore c": 0, "rebalance": 0, "hold --reason x": 0, "release": 0, "stop": 0,
 		"store add store-a1": 0, "store drain store-a1": 0, "store retire store-a1": 3, "site add a": 0, "site drain a": 0, "site retire a": 3,
 		"cell force 17": 3, "cell force --all": 3, "cell sign-off --all --reason x": 3, "cell sign-off 17 --reason x": 3, "recover": 3, "found": 3, "backup stop": 0,
-		"quarantine retry 1": 3, "quarantine drop 1": 3,
+		"apply LAB/own.yaml --rotate-token wallet": 0,
+		"quarantine retry 1":                       3, "quarantine drop 1": 3,
 	}
 	localDryRuns = map[string]int{
 		"cell accept 17 --name HOME --dir LAB": 1, "cell discard 17 --name HOME --dir LAB": 0, "import LAB/accounts.csv": 0,
@@ -69,6 +71,14 @@ func TestNoDryRunChangesAnything(t *testing.T) {
 			t.Errorf("%s exited with %d: %s", line, got, &out)
 		}
 	}
+	cfg, err := l.Config()
+	check(err)
+	own := "sites:\n"
+	for _, site := range sitesOf(cfg).Sites {
+		host := func(h config.Host) string { return fmt.Sprintf("{host: %s, name: %s}", h.Host, h.Name) }
+		own += fmt.Sprintf("- {name: %s, controller: %s, stores: [%s], gateways: [%s]}\n", site.Name, host(site.Controller), host(site.Stores[0]), host(site.Gateways[0]))
+	}
+	check(os.WriteFile(filepath.Join(l.Dir(), "own.yaml"), []byte(own), 0o600))
 	// Running members write of their own accord, but whatever they commit for an operator is an event.
 	for line, code := range askedDryRuns {
 		run(line+" --dry-run --by rehearsal --dir LAB", code)
@@ -76,6 +86,10 @@ func TestNoDryRunChangesAnything(t *testing.T) {
 	run("hold --reason x --by earnest --dir LAB", 0)
 	if events := o.types("events", 0, "earnest"); strings.Contains(events, "rehearsal") {
 		t.Errorf("a dry run was committed:\n%s", events)
+	}
+
+	if now, err := l.Config(); err != nil || now.Revision != cfg.Revision {
+		t.Errorf("a dry run has changed the folder: %v", err)
 	}
 
 	info, err := l.Info()

@@ -37,58 +37,43 @@ const initHelp = `Write a cluster's configuration, certificates and tokens, from
 There are five controllers in all, and at most two in a site. So of three sites, two
 have "controllers: [HOST, HOST]", and of seven, two have none.
 
-To change the cluster, edit the file and run init again on the same folder. It
-keeps the cluster's id, CA and tokens, and each node's name, id and ports. A
-machine that is no longer in the file loses its rights. A store is dropped only
-if --remove-store names it, or the running controller has it as retired. One run
-adds or removes at most one site, and moves at most one controller.
+A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/. No node
+needs secrets/.
 
-A machine needs cluster.yaml, ca.crt and its own nodes' files from certs/.
-Running nodes pick up new copies by themselves. No node needs secrets/.`
+Once the cluster runs, change it with apply. Run again on the same folder, init makes the
+same changes but only writes them there. That is for a cluster that is stopped, or whose
+upgrade from b12e7723 is not finalized.`
 
-const copyAdvice = `Copy ca.crt and each new certificate to their machines first, and then %s to every machine.
-A node follows all the changes only once it has that file: status names those that lack revision %d.
+const copyAdvice = `Copy ca.crt and each new certificate to their machines first. Then run apply on this folder, or
+if the cluster is stopped or its upgrade is not finalized, copy %s to every machine. status names the nodes that lack revision %d.
 `
 
 func initCommand(app cellgate.App) *cobra.Command {
 	var (
 		out            string
-		changes        config.Changes
-		rotate, retire []string
+		changes        func() config.Changes
 		asJSON, dryRun bool
 	)
 	cmd := &cobra.Command{
 		Use:   "init SITES.yaml --out DIR",
-		Short: "Make or update a cluster's configuration, certificates and tokens",
+		Short: "Make a cluster's configuration, certificates and tokens",
 		Long:  initHelp,
 		Example: `  cellgate init sites.yaml --out prod
-  cellgate init sites.yaml --out prod --dry-run
-  cellgate init sites.yaml --out prod --remove-store a-store-2
-  cellgate init sites.yaml --out prod --renew-certs
-  cellgate init sites.yaml --out prod --revoke a-store-1
-  cellgate init sites.yaml --out prod --rotate-token wallet
-  cellgate init sites.yaml --out prod --retire-token wallet`,
+  cellgate init sites.yaml --out prod --dry-run`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) != 1 || out == "" {
 				return exitError{exitUsage, errors.New("init needs one file of sites, and --out DIR")}
 			}
-			spec, err := config.LoadSpec(args[0])
+			spec, err := loadSpec(cmd, app, args[0])
 			if err != nil {
 				return err
 			}
-			spec.Application, spec.WritingScopes = application(cmd), app.WritingScopes()
-			if err := cmp.Or(spec.CheckScopes(app.Scopes()), checkRegions(cmd, len(spec.Regions) > 0)); err != nil {
-				return err
-			}
-			changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
-			plan, err := admin.PlanInit(cmd.Context(), spec, out, changes)
+			plan, err := admin.PlanInit(cmd.Context(), spec, out, changes())
 			if err == nil && !dryRun {
 				_, err = plan.Apply()
 			}
 			if err == nil && !dryRun {
-				if failure := plan.BeginPlaces(cmd.Context()); failure != nil {
-					cmd.PrintErrf("Warning: %v\nWhere a new folder of history is mounted, make the empty file .cellgate-history in it.\n", failure)
-				}
+				beginPlaces(cmd, plan)
 			}
 			switch {
 			case errors.Is(err, admin.ErrTooSoon):
@@ -106,6 +91,19 @@ func initCommand(app cellgate.App) *cobra.Command {
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "", "the `folder` to write, or to update")
+	changes = addPlanFlags(cmd)
+	flags.BoolVar(&dryRun, "dry-run", false, "say what would change, and write nothing")
+	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")
+	return cmd
+}
+
+// addPlanFlags gives init or apply the flags for what a file of sites does not say.
+func addPlanFlags(cmd *cobra.Command) func() config.Changes {
+	var (
+		changes        config.Changes
+		rotate, retire []string
+	)
+	flags := cmd.Flags()
 	flags.BoolVar(&changes.RenewCerts, "renew-certs", false, "give every node a new certificate, from the newest CA")
 	flags.BoolVar(&changes.NewCA, "new-ca", false, "make a new CA, trusted beside the old; then renew the certificates")
 	flags.StringVar(&changes.CA, "ca", "", "use the CA whose certificate and ECDSA key are in this `file`, for a new cluster or with --new-ca")
@@ -115,10 +113,26 @@ func initCommand(app cellgate.App) *cobra.Command {
 	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `name` valid")
 	flags.StringSliceVar(&changes.RemoveStores, "remove-store", nil, "let this `store`, which the file of sites no longer has, leave the cluster")
 	flags.StringSliceVar(&changes.RestoreStores, "restore-store", nil, "undo the removal of this `store`, which the file of sites has again")
-	flags.BoolVar(&changes.Unchecked, "unchecked", false, "change sites or members, or remove a store, though too few members answer; revoke several stopped members; or replace all the places of history; every machine that may run again must have had the last change")
-	flags.BoolVar(&dryRun, "dry-run", false, "say what would change, and write nothing")
-	flags.BoolVar(&asJSON, "json", false, "print each process and its certificate as JSON")
-	return cmd
+	flags.BoolVar(&changes.Unchecked, "unchecked", false, "go ahead though too few members answer, or they are in doubt; revoke several stopped members; or replace all the places of history; every machine that may run again must have had the last change")
+	return func() config.Changes {
+		changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)
+		return changes
+	}
+}
+
+func loadSpec(cmd *cobra.Command, app cellgate.App, path string) (*config.Spec, error) {
+	spec, err := config.LoadSpec(path)
+	if err != nil {
+		return nil, err
+	}
+	spec.Application, spec.WritingScopes = application(cmd), app.WritingScopes()
+	return spec, cmp.Or(spec.CheckScopes(app.Scopes()), checkRegions(cmd, len(spec.Regions) > 0))
+}
+
+func beginPlaces(cmd *cobra.Command, plan *config.Plan) {
+	if failure := plan.BeginPlaces(cmd.Context()); failure != nil {
+		cmd.PrintErrf("Warning: %v\nWhere a new folder of history is mounted, make the empty file .cellgate-history in it.\n", failure)
+	}
 }
 
 func tokenKinds(names []string) (kinds []config.TokenKind) {

@@ -60,7 +60,7 @@ func Root(app cellgate.App) *cobra.Command {
 	}
 	Add(root, GroupTry, labCommand())
 	Add(root, GroupLook, statusCommand(), cellCommand(app), locateCommand(app), eventsCommand(), topCommand(), capacityCommand(), verifyCommand(app))
-	Add(root, GroupChange, siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand(), quarantineCommand(), rolloutCommand(), upgradeCommand())
+	Add(root, GroupChange, applyCommand(app), siteCommand(), rebalanceCommand(), holdCommand(), releaseCommand(), stopCommand(), recoverCommand(), quarantineCommand(), rolloutCommand(), upgradeCommand())
 	Add(root, GroupData, backupCommand(app), restoreCommand(app), exportCommand(app))
 	Add(root, GroupNodes, initCommand(app), foundCommand(), controllerCommand(), storeCommand(app), routerCommand(), gatewayCommand(app), versionCommand())
 	return root

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -84,6 +85,7 @@ func runAsNode(cmd *cobra.Command, role cell.Role, run func(context.Context, *no
 		ctx, stop := context.WithCancelCause(cmd.Context())
 		defer stop(nil)
 		options.Removed, options.Up, options.Application = stop, tellSystemd, application(cmd)
+		options.CacheDir = os.Getenv("CACHE_DIRECTORY") // As systemd sets it.
 		n, err := node.Start(ctx, path, name, role, options)
 		if err != nil {
 			return false, err

@@ -90,6 +90,9 @@ no next one.`,
 			if err := c.awaitVersion(ctx, max(u.Version, u.Next)); err != nil {
 				return err
 			}
+			if err := c.signRoster(ctx, cmp.Or(req.By, whoAsks())); err != nil {
+				outcome.Warnings = append(outcome.Warnings, "nodes pass no configuration or revocation on until you run apply on the folder that init wrote: "+err.Error())
+			}
 		}
 		return c.show(outcome, func(w io.Writer) {
 			if u.Next == 0 {

@@ -53,6 +53,8 @@ func (c *controller) routes() *http.ServeMux {
 		"GET /v1/top":                     c.getTop,
 		"GET /v1/locate":                  c.getLocate,
 		"GET /v1/members":                 c.getMembers,
+		"GET /v1/roster":                  c.getRoster,
+		"POST /v1/roster":                 c.postRoster,
 		"POST /v1/changes":                c.postChange,
 		"POST /v1/verify":                 c.postCheckFolder,
 		"POST /v1/stores/{store}/verify":  c.postVerify,
@@ -217,16 +219,23 @@ func (c *controller) getTableMap(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func (c *controller) postChange(w http.ResponseWriter, r *http.Request) error {
-	var change admin.Change
-	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxChangeBytes))
+func readChange(w http.ResponseWriter, r *http.Request, maxBytes int64, change any) error {
+	body := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxBytes))
 	// A misspelt dry_run or if_epoch must not be taken for its absence.
 	body.DisallowUnknownFields()
-	if err := body.Decode(&change); err != nil {
+	if err := body.Decode(change); err != nil {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body is not a change: "+err.Error())
 	}
 	if _, err := body.Token(); !errors.Is(err, io.EOF) {
 		return problem(http.StatusBadRequest, admin.CodeInvalid, "the body goes on after the change")
+	}
+	return nil
+}
+
+func (c *controller) postChange(w http.ResponseWriter, r *http.Request) error {
+	var change admin.Change
+	if err := readChange(w, r, maxChangeBytes, &change); err != nil {
+		return err
 	}
 	outcome, err := c.change(r.Context(), change)
 	if !change.DryRun {

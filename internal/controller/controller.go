@@ -53,6 +53,7 @@ type controller struct {
 	traffic traffic
 	health  healthReports
 	backup  *backup.Coordinator
+	rosters rosters
 	// announced is the sum of the epochs that announce last logged.
 	announced uint64
 	// These are when the loop last read the beats, and last let time pass.
@@ -76,6 +77,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 		fromGateways: make(chan envelope, maxQueuedMessages),
 		pushes:       make(chan push, maxQueuedPushes),
 		calls:        make(chan func(time.Duration)),
+		rosters:      rosters{committed: make(chan []byte, 1)},
 		stopped:      make(chan struct{}),
 	}
 	defer func() { err = errors.Join(err, c.disk.Close()) }()
@@ -127,6 +129,7 @@ func Run(ctx context.Context, n *node.Node) (err error) {
 	group.Go(func() error { return c.loop(ctx) })
 	group.Go(func() error { return c.serveAdmin(ctx, listener) })
 	group.Go(func() error { c.fanOut(ctx); return nil })
+	group.Go(func() error { c.learnRosters(ctx); return nil })
 	group.Go(func() error { c.narrate(ctx); return nil })
 	group.Go(func() error { c.runBackup(ctx); return nil })
 	group.Go(func() error { c.witnessFoundings(ctx); return nil })

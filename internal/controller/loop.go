@@ -73,6 +73,7 @@ func (c *controller) look() {
 	if t := c.node.Config().Topology(); t != c.member.Topology() {
 		c.member.SetTopology(clock.Now(), t)
 	}
+	c.exchangeRosters()
 	c.member.Tick(clock.Now())
 }
 

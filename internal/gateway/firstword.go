@@ -14,8 +14,8 @@ var errOldConfig = refusals[route.Unavailable].because("this gateway had started
 
 // receiver returns the handler of the gateway's messages.
 //
-// A gateway keeps nothing on disk, so it may start on an old file, and hold requests with tokens that have
-// been withdrawn. The cluster's revocations come before its first message. If they are news, what is held
+// A gateway may start on an old configuration, and hold requests with tokens that have
+// been withdrawn. The cluster's roster comes before its first message. If that is news, what is held
 // is refused. None of it has been sent, since no route is known.
 func (g *gateway) receiver() wire.Handler {
 	var first sync.Once

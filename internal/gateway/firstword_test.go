@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -69,7 +71,11 @@ func TestAGatewayThatStartsOnAnOldFileServesNoRetiredToken(t *testing.T) {
 
 	cluster := newFakeCluster(cfg.Topology())
 	for _, store := range cfg.Stores() {
-		peers := wire.New(start(path, store.Name, cell.RoleStore))
+		n := start(path, store.Name, cell.RoleStore)
+		if err := errors.Join(n.Join(7), n.Advance(version.V2)); err != nil {
+			t.Fatal(err)
+		}
+		peers := wire.New(n)
 		err := peers.Serve(func(from msg.Addr, batch []msg.Message) {
 			for _, m := range batch {
 				peers.Send(from, cluster.answer(m))

@@ -2,11 +2,13 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,14 +17,16 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
-// FollowedFile is the file in a data folder with the newest configuration that its node has followed.
-// With it a node that restarts refuses the same files as one that has been running.
+// FollowedFile is the file in a data folder with the newest configuration that its node has had.
+// With it a node that restarts needs no peer to be where it was. A gateway or a router has no data
+// folder, and keeps the same in a cache once its cluster.yaml is behind.
 const FollowedFile = "followed.json"
 
 // followed is the content of FollowedFile.
 type followed struct {
-	// Config is the text of a cluster.yaml, and Revocations the lists that the node heeds, which may be newer.
-	Config      string   `json:"config"`
+	// Config is the text of a cluster.yaml.
+	Config string `json:"config"`
+	// Revocations has what other revisions have withdrawn. Each is a line that is ignored, and then config.Withdrawals in JSON.
 	Revocations []string `json:"revocations"`
 	Sum         string   `json:"sha256"`
 }
@@ -31,38 +35,65 @@ func (f followed) sum() string {
 	return fmt.Sprintf("%x", sha256.Sum256([]byte(f.Config+strings.Join(f.Revocations, ""))))
 }
 
-// saveLocked brings FollowedFile up to date. If it cannot, the next poll tries again.
-func (n *Node) saveLocked() {
-	now := n.current.Load()
-	if !n.Self.Role.KeepsData() || now == n.reloads.saved {
-		return
+func (n *Node) followedPath(file *config.Cluster, cacheDir string) string {
+	if n.Self.Role.KeepsData() {
+		return filepath.Join(n.Self.DataDir, FollowedFile)
 	}
-	text, err := n.sources.file.Encode(n.path)
+	return filepath.Join(cmp.Or(cacheDir, filepath.Join(file.KeyDir, "followed")), url.PathEscape(file.ID+"."+n.Self.Name)+".json")
+}
+
+// saveLocked brings FollowedFile up to date, and returns the configuration that it has.
+// It is content with a failure that loses nothing, as the node's own file is as new.
+func (n *Node) saveLocked() (*config.Cluster, error) {
+	n.sources.mu.Lock()
+	newest, foreign := n.sources.newest, n.sources.foreign
+	n.sources.mu.Unlock()
+	needed := !n.reloads.file.Follows(newest) || foreign.TakeFrom(newest)
+	if !needed && !n.Self.Role.KeepsData() {
+		n.reloads.unsaved = false
+		return newest, nil
+	}
+	err := n.writeFollowed(newest, foreign)
+	n.reloads.unsaved = err != nil
+	if err != nil && !needed {
+		n.Log.Error("cannot keep the configuration in the data folder", "error", err)
+	} else if err != nil {
+		return newest, fmt.Errorf("cannot save revision %d, which a restart would forget: mend that, or copy %s to this machine: %w", newest.Revision, config.FileName, err)
+	}
+	return newest, nil
+}
+
+func (n *Node) writeFollowed(newest *config.Cluster, foreign config.Withdrawals) error {
+	text, err := newest.Encode(n.path)
+	if err != nil {
+		return err
+	}
 	f := followed{Config: string(text)}
-	for _, list := range now.lists {
-		f.Revocations = append(f.Revocations, string(list.Bytes()))
+	if len(foreign.Withdrawn)+len(foreign.Revoked) > 0 {
+		text, _ = json.Marshal(foreign) // It holds only numbers and text.
+		f.Revocations = []string{"\n" + string(text)}
 	}
 	f.Sum = f.sum()
 	text, _ = json.Marshal(f) // It holds only text.
-	path := filepath.Join(n.Self.DataDir, FollowedFile)
-	if err == nil {
-		err = n.UseFile(FollowedFile, func() error {
-			if was, _ := os.ReadFile(path); bytes.Equal(was, text) { // What cannot be read is replaced.
-				return nil
-			}
-			return atomicfile.Write(path, text, 0o600)
-		})
+	path := n.reloads.followedPath
+	write := func() error {
+		if was, _ := os.ReadFile(path); bytes.Equal(was, text) { // What cannot be read is replaced.
+			return nil
+		}
+		return atomicfile.Write(path, text, 0o600)
 	}
-	if err != nil {
-		n.Log.Error("cannot keep the configuration in the data folder", "error", err)
-		return
+	if n.Self.Role.KeepsData() {
+		return n.UseFile(FollowedFile, write)
 	}
-	n.reloads.saved = now
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return write()
 }
 
 // recall fills in the sources from FollowedFile, if there is one.
-func (n *Node) recall(dir string) error {
-	text, err := os.ReadFile(filepath.Join(dir, FollowedFile))
+func (n *Node) recall() error {
+	text, err := os.ReadFile(n.reloads.followedPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -73,29 +104,47 @@ func (n *Node) recall(dir string) error {
 	if json.Unmarshal(text, &f) != nil || f.Sum != f.sum() {
 		return errors.New("it is damaged")
 	}
-	n.sources.file, err = config.Parse(n.path, []byte(f.Config))
+	n.sources.newest, err = config.Parse(n.path, []byte(f.Config))
 	for _, encoded := range f.Revocations {
-		list, listErr := config.ParseRevocationList([]byte(encoded))
-		n.sources.add(list)
-		err = errors.Join(err, listErr)
+		var w config.Withdrawals
+		_, list, _ := strings.Cut(encoded, "\n")
+		err = errors.Join(err, json.Unmarshal([]byte(list), &w))
+		n.sources.foreign = n.sources.foreign.Plus(w)
 	}
 	return err
 }
 
-// begin chooses what a starting node runs on: its file, unless a running node would refuse that.
-func (n *Node) begin(file *config.Cluster, dir string) {
-	s := &n.sources
-	if dir != "" {
-		// As on an empty disk, the first peer passes on what has been withdrawn.
-		if err := n.recall(dir); err != nil {
-			n.Log.Error("cannot read the last configuration from the data folder", "file", FollowedFile, "error", err)
-		}
+// begin chooses what a starting node runs on: its file, or what it had followed if a running node would keep to that.
+func (n *Node) begin(file *config.Cluster, cacheDir string) error {
+	s, r := &n.sources, &n.reloads
+	r.file, r.followedPath = file, n.followedPath(file, cacheDir)
+	// As on an empty disk, the first peer passes on the roster.
+	if err := n.recall(); err != nil {
+		n.Log.Error("cannot read the last configuration that the node followed", "file", r.followedPath, "error", err)
 	}
-	if s.file != nil {
-		s.ignored = s.checkNext(file)
+	s.newest = cmp.Or(s.newest, file)
+	s.ignored = s.admit(file)
+	self, err := findSelf(s.newest, n.describe(s.newest), n.Self.Name, n.Self.Role)
+	if err != nil {
+		return err
 	}
-	if s.ignored == nil {
-		s.file = file
-		s.add(file.RevocationList())
+	credentials, err := s.newest.OnMachine(file, false).Credentials(self)
+	if err != nil {
+		return err
 	}
+	_, err = file.Roster(credentials.Trusted)
+	r.edited = err != nil && s.ignored == nil
+	signed, _ := s.newest.Roster(credentials.Trusted) // One that is not signed is not passed on.
+	s.keep(signed)
+	s.inUse = inUse{from: s.newest, config: s.newest.OnMachine(file, r.edited), credentials: credentials}
+	n.configured, _ = s.inUse.config.Named(n.Self.Name)
+	return nil
+}
+
+// describe says, for a person to read, where a configuration is from.
+func (n *Node) describe(c *config.Cluster) string {
+	if c == n.reloads.file {
+		return n.path
+	}
+	return fmt.Sprintf("revision %d of the configuration", c.Revision)
 }

@@ -133,7 +133,7 @@ func (n *Node) Outsiders() (earlier, later []string) {
 func (n *Node) forgetDeparted() error {
 	return n.restamp(func(s incarnation.Stamp) incarnation.Stamp {
 		return s.Without(func(id cell.NodeID) bool {
-			return slices.ContainsFunc(n.sources.file.Retired, func(r config.Retired) bool { return r.ID == id })
+			return slices.ContainsFunc(n.sources.inUse.config.Retired, func(r config.Retired) bool { return r.ID == id })
 		})
 	})
 }

@@ -31,6 +31,8 @@ type Options struct {
 	// Application names the program's, which must be the cluster's. Empty means the wallet.
 	Application string
 	DataDir     string
+	// CacheDir is where a gateway or a router keeps a roster that is newer than its file. The default is followed/ beside that.
+	CacheDir string
 	// Listen, HTTPListen and Metrics are addresses to listen on.
 	Listen, HTTPListen, Metrics string
 	// Log receives JSON lines. The default is standard error.
@@ -132,21 +134,14 @@ func (n *Node) open(ctx context.Context, file *config.Cluster, o Options) (err e
 		n.wg.Go(func() { n.keepMending(ctx) })
 	}
 	n.membership.set(stamp.Incarnation)
-	n.begin(file, dir)
-	cfg := n.sources.file
-	n.configured, err = findSelf(cfg, n.path, n.Self.Name, n.Self.Role)
-	if err != nil {
+	if err := n.begin(file, o.CacheDir); err != nil {
 		return err
 	}
-	n.sources.credentials, err = cfg.Credentials(n.configured)
-	if err != nil {
-		return err
-	}
-	n.Self, n.plainHTTP = n.configured, cfg.PlainHTTP
+	n.Self, n.plainHTTP = n.configured, n.sources.newest.PlainHTTP
 	n.Self.DataDir = cmp.Or(dir, n.Self.DataDir)
 	n.Self.Listen, n.Self.HTTPListen = cmp.Or(o.Listen, n.Self.Listen), cmp.Or(o.HTTPListen, n.Self.HTTPListen)
-	n.publishLocked() // No other goroutine has the node yet.
-	n.saveLocked()
+	n.publishLocked()     // No other goroutine has the node yet.
+	_, _ = n.saveLocked() // It has nothing that is not on a disk already.
 	n.registerMetrics()
 	return n.serveMetrics(ctx, cmp.Or(o.Metrics, n.Self.MetricsListenAddress()))
 }

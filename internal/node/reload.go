@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -29,66 +30,84 @@ var ErrRenumbered = errors.New("this node has a new id in the configuration, and
 // reloads is the state of a node's reloading.
 type reloads struct {
 	removed func(cause error)
-	// learned wakes the goroutine that reloads, when a peer has passed on a newer revocation list.
+	// learned wakes the goroutine that reloads, when a peer has passed on a newer roster.
 	learned chan struct{}
+	// learning has a roster parsed once, though every peer passes it on at the same time. It is taken before sources.mu.
+	learning sync.Mutex
 
 	// mu keeps a slow reload from replacing the result of a later one. It is taken before sources.mu.
 	mu sync.Mutex
+	// file is the last cluster.yaml that the node could use, and edited says that the CA has not signed it.
+	file   *config.Cluster
+	edited bool
+	// followedPath is where FollowedFile is.
+	followedPath string
 	// unreadable says that the last reload could not read a file, which may be mended with no write to it.
-	unreadable bool
-	// saved is the settings whose sources the data folder has.
-	saved *settings
+	// unsaved says that it could not write FollowedFile.
+	unreadable, unsaved bool
 }
 
-// Reload reads the node's files again. If they are wrong the node carries on with what it had,
-// less what they revoke. The error, which is logged, says why they are not wholly in use.
+// Reload reads the node's files again, and follows the newest configuration that it has. If it cannot, it carries
+// on with what it had, less what that one revokes. The error, which is logged, says why.
 func (n *Node) Reload() error {
 	n.reloads.mu.Lock()
 	defer n.reloads.mu.Unlock()
-	cfg, credentials, err := n.readNext()
-	_, n.reloads.unreadable = errors.AsType[*fs.PathError](err)
-	if err != nil {
-		n.ignore(err)
-	} else {
-		n.follow(cfg, credentials, n.storesInUse(cfg))
-		n.Log.Info("configuration reloaded", "revision", cfg.Revision, "stores", len(cfg.Topology().Stores()),
-			"certificate_expiry", credentials.Certificate.Leaf.NotAfter)
+	fileErr := n.readFileLocked()
+	newest, saveErr := n.saveLocked()
+	var next *inUse
+	var err error
+	switch {
+	// The controller takes the word of a member or a store that it has a revision to hold through a restart [savesFirst].
+	case saveErr != nil && n.Self.Role.KeepsData():
+	case fileErr == nil || newest != n.sources.inUse.from:
+		next, err = n.prepareLocked(newest)
 	}
-	if n.Self.Role == cell.RoleGateway && n.Config().Drains(n.Credentials().Certificate.Leaf) {
-		err = ErrRemoved
-		n.ignore(err)
+	_, n.reloads.unreadable = errors.AsType[*fs.PathError](errors.Join(err, fileErr))
+	n.endReload(next, cmp.Or(err, fileErr, saveErr))
+	if next != nil {
+		n.Log.Info("configuration reloaded", "revision", newest.Revision, "stores", len(newest.Topology().Stores()),
+			"certificate_expiry", next.credentials.Certificate.Leaf.NotAfter)
 	}
 	if (errors.Is(err, ErrRemoved) || errors.Is(err, ErrRenumbered)) && n.reloads.removed != nil {
 		n.reloads.removed(err)
 	}
-	n.saveLocked()
 	return n.failure()
 }
 
-func (n *Node) readNext() (*config.Cluster, *pki.Credentials, error) {
-	cfg, err := config.Load(n.path)
+func (n *Node) readFileLocked() error {
+	file, err := config.Load(n.path)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	if err := n.admit(cfg); err != nil {
-		return nil, nil, err
+	signed, _ := file.Roster(n.Credentials().Trusted) // One that is not signed is followed, but not passed on.
+	if err := n.admitFile(file, signed); err != nil {
+		return err
 	}
+	n.reloads.file, n.reloads.edited = file, signed == nil
+	return nil
+}
+
+// prepareLocked reads what the node needs to run on a configuration.
+func (n *Node) prepareLocked(newest *config.Cluster) (*inUse, error) {
+	cfg := newest.OnMachine(n.reloads.file, n.reloads.edited)
 	// A file of version 1 may only have been cut short.
 	if _, listed := cfg.Named(n.Self.Name); !listed && cfg.Complete && !n.Self.Role.KeepsData() {
-		return nil, nil, ErrRemoved
+		return nil, ErrRemoved
 	}
-	self, err := findSelf(cfg, n.path, n.Self.Name, n.Self.Role)
+	self, err := findSelf(cfg, n.describe(newest), n.Self.Name, n.Self.Role)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	credentials, err := cfg.Credentials(self)
-	if errors.Is(err, pki.ErrRevoked) && self.Host() != n.Self.Host() && !n.Self.Role.KeepsData() {
-		err = ErrRemoved // Its name has passed to another machine.
+	switch {
+	case errors.Is(err, pki.ErrRevoked) && self.Host() != n.Self.Host() && !n.Self.Role.KeepsData():
+		return nil, ErrRemoved // Its name has passed to another machine.
+	case err != nil:
+		return nil, err
+	case self.Role == cell.RoleRouter && self.ID != n.Self.ID:
+		return nil, ErrRenumbered
 	}
-	if err == nil && self.Role == cell.RoleRouter && self.ID != n.Self.ID {
-		err = ErrRenumbered
-	}
-	return cfg, credentials, err
+	return &inUse{newest, cfg, credentials, n.storesInUse(cfg)}, nil
 }
 
 // watch reloads on SIGHUP, and when a file changes, until ctx ends.
@@ -107,8 +126,7 @@ func (n *Node) watch(ctx context.Context, seen fileStamps) {
 			case <-hangups:
 				asked = true
 			case <-n.reloads.learned:
-				// Its next certificate may be on the disk already.
-				asked = n.Credentials().Recheck(n.Credentials().Certificate.Leaf) != nil
+				asked = true
 			case <-poll.C:
 			}
 			// Stamps are taken first, so a write during the reload causes another.
@@ -120,7 +138,7 @@ func (n *Node) watch(ctx context.Context, seen fileStamps) {
 	})
 }
 
-// tend does what needs no new file, and reports whether one is to be read again.
+// tend does what needs no new file, and reports whether a reload is to be tried again.
 func (n *Node) tend() (retry bool) {
 	n.reloads.mu.Lock()
 	defer n.reloads.mu.Unlock()
@@ -128,8 +146,7 @@ func (n *Node) tend() (retry bool) {
 	if err := n.forgetDeparted(); err != nil {
 		n.Log.Error("cannot forget a store that has left the configuration", "error", err)
 	}
-	n.saveLocked()
-	return n.reloads.unreadable
+	return n.reloads.unreadable || n.reloads.unsaved
 }
 
 // fileStamp changes when a file is written, replaced or given other rights. It is zero if the file

@@ -87,7 +87,7 @@ func TestAnOlderFileBringsNothingBack(t *testing.T) {
 	must(t, err)
 	n := start(t, path, "a-gateway-1", cell.RoleGateway, Options{})
 	must(t, os.WriteFile(path, old, 0o600))
-	if err := n.Reload(); err == nil || n.Config().Accepts(config.WalletToken, []byte(token)) {
+	if err := n.Reload(); err != nil || n.Config().Accepts(config.WalletToken, []byte(token)) {
 		t.Errorf("the retired token is back, and the error is %v", err)
 	}
 }

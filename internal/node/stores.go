@@ -42,14 +42,14 @@ func (n *Node) storesInUse(next *config.Cluster) []config.Node {
 	return kept
 }
 
-// followRoutes lets go of the stores that are now empty. The caller holds reloads.mu, so the file stays the same.
+// followRoutes lets go of the stores that are now empty. The caller holds reloads.mu, so its configuration stays the same.
 func (n *Node) followRoutes() {
 	s := &n.sources
-	stores := n.storesInUse(s.file)
+	stores := n.storesInUse(s.inUse.config)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !slices.Equal(storeNames(stores), storeNames(s.stores)) {
-		s.stores = stores
+	if !slices.Equal(storeNames(stores), storeNames(s.inUse.stores)) {
+		s.inUse.stores = stores
 		n.publishLocked()
 	}
 }
@@ -63,5 +63,5 @@ func storeNames(stores []config.Node) (names []string) {
 }
 
 func errStoresInUse(stores []config.Node) error {
-	return fmt.Errorf("it drops stores that hold cells (%s): drain or retire them, or run init with --restore-store", strings.Join(storeNames(stores), ", "))
+	return fmt.Errorf("it drops stores that hold cells (%s): drain or retire them, or bring them back with --restore-store", strings.Join(storeNames(stores), ", "))
 }

@@ -18,7 +18,7 @@ func TestTheLastGatewaysDoNotDrainOnOneMembersWord(t *testing.T) {
 	if err != nil {
 		return // To refuse the change is as good.
 	}
-	must(t, n.LearnRevocations(cell.Member(0), next.RevocationList().Bytes()))
+	must(t, n.LearnRoster(x.roster(next)))
 	if n.Config().Drains(n.Credentials().Certificate.Leaf) {
 		t.Error("no gateway is left")
 	}

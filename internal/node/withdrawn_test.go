@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/long"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 func eventually(t *testing.T, what string, done func() bool) {
@@ -69,6 +70,14 @@ func (x *theft) withdraw(changes config.Changes) *config.Cluster {
 	return x.init(x.folder, changes)
 }
 
+func (x *theft) roster(cfg *config.Cluster) []byte {
+	trusted, err := pki.ReadBundle(cfg.CAFile())
+	must(x.T, err)
+	roster, err := cfg.Roster(trusted)
+	must(x.T, err)
+	return roster.Bytes()
+}
+
 func (x *theft) put(from, to string, names ...string) {
 	for _, name := range names {
 		text, err := os.ReadFile(filepath.Join(from, name))
@@ -119,8 +128,8 @@ func TestARestartOnAnOlderFileBringsNothingBack(t *testing.T) {
 			must(x.T, n.Reload())
 		},
 		"a peer told it": func(x *theft, n *Node, next *config.Cluster, machine string) {
-			must(x.T, n.LearnRevocations(cell.Member(0), next.RevocationList().Bytes()))
-			eventually(x.T, "the list to be kept", func() bool {
+			must(x.T, n.LearnRoster(x.roster(next)))
+			eventually(x.T, "the roster to be kept", func() bool {
 				text, _ := os.ReadFile(filepath.Join(n.Self.DataDir, FollowedFile))
 				return bytes.Contains(text, []byte(next.RevisionID()))
 			})
@@ -132,39 +141,15 @@ func TestARestartOnAnOlderFileBringsNothingBack(t *testing.T) {
 			n, err := Start(t.Context(), fileIn(machine), "a-store-1", cell.RoleStore, Options{Log: io.Discard})
 			must(t, err)
 			tell(x, n, x.withdraw(config.Changes{}), machine)
-			revision := n.Config().Revision
 			must(t, n.Close())
 
 			x.put(x.old, machine, config.FileName)
 			n = start(t, fileIn(machine), "a-store-1", cell.RoleStore, Options{})
 			x.expectRefused("after the restart", n)
-			if n.Config().Revision != revision || (n.ReloadFailure() != "") != (revision > 1) {
-				t.Errorf("it runs on revision %d after %d, and reports %q", n.Config().Revision, revision, n.ReloadFailure())
+			if n.Config().Revision != 2 || n.ReloadFailure() != "" || n.Roster().Revision != 2 {
+				t.Errorf("it runs on revision %d, and reports %q", n.Config().Revision, n.ReloadFailure())
 			}
 		})
-	}
-}
-
-func TestOnlyTheCAsOwnRevocationsAreHeeded(t *testing.T) {
-	x := newTheft(t)
-	n := start(t, fileIn(x.old), "a-store-1", cell.RoleStore, Options{})
-	fork := x.init(copyOf(t, x.folder), config.Changes{Revoke: []string{"a-controller"}})
-	list := x.withdraw(config.Changes{}).RevocationList().Bytes()
-	before := n.Config()
-	for _, bad := range [][]byte{nil, list[:len(list)/2], bytes.Replace(list, []byte("b-gateway-1"), []byte("c-gateway-1"), 1)} {
-		if n.LearnRevocations(cell.Member(0), bad) == nil || n.Config() != before {
-			t.Errorf("it took %q", bad)
-		}
-	}
-	must(t, n.LearnRevocations(cell.Member(0), list))
-	x.expectRefused("once it was told", n)
-	if n.Config().Revision != 1 {
-		t.Error("the store claims a revision that it lacks")
-	}
-	x.put(x.folder, x.old, config.FileName)
-	must(t, n.Reload())
-	if n.LearnRevocations(cell.Member(0), fork.RevocationList().Bytes()) == nil {
-		t.Error("the store took a list that forks from its file")
 	}
 }
 
@@ -173,12 +158,12 @@ func TestANodeThatMissedTwoNewCAsHeedsTheirRevocations(t *testing.T) {
 	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
 	x.init(x.folder, config.Changes{NewCA: true})
 	x.init(x.folder, config.Changes{NewCA: true})
-	must(t, n.LearnRevocations(cell.Member(0), x.withdraw(config.Changes{}).RevocationList().Bytes()))
+	must(t, n.LearnRoster(x.roster(x.withdraw(config.Changes{}))))
 	x.expectRefused("once it was told", n)
 
 	stranger := newTheft(t)
 	stranger.init(stranger.folder, config.Changes{NewCA: true})
-	if n.LearnRevocations(cell.Member(0), stranger.withdraw(config.Changes{}).RevocationList().Bytes()) == nil {
+	if n.LearnRoster(x.roster(stranger.withdraw(config.Changes{}))) == nil {
 		t.Error("it took a list that another cluster's CA has endorsed")
 	}
 }
@@ -193,7 +178,7 @@ func TestWhatVersion2WithdrewIsRefusedToo(t *testing.T) {
 		must(t, cfg.Save(fileIn(dir)))
 	}
 	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{})
-	must(t, n.LearnRevocations(cell.Member(0), x.init(x.folder, config.Changes{}).RevocationList().Bytes()))
+	must(t, n.LearnRoster(x.roster(x.init(x.folder, config.Changes{}))))
 	x.expectRefused("once it was told", n)
 }
 
@@ -272,7 +257,7 @@ func TestAGatewayWhoseHostHasLeftIsToldToStop(t *testing.T) {
 			x.spec.Sites[0].Gateways[0] = next
 			cfg := x.init(x.folder, config.Changes{})
 			if told {
-				must(t, n.LearnRevocations(cell.Member(0), cfg.RevocationList().Bytes()))
+				must(t, n.LearnRoster(x.roster(cfg)))
 			} else {
 				x.put(x.folder, x.old, config.FileName)
 				_ = n.Reload()
@@ -298,41 +283,5 @@ func TestAnOldKeyInTheFolderIsNeverTakenForTheNewestCA(t *testing.T) {
 	}
 	if _, err := n.Credentials().Verify(x.key); err == nil {
 		t.Error("after the remedy, a certificate of the first CA is let in")
-	}
-}
-
-func TestALaterListMarksTheTopologyAsSuperseded(t *testing.T) {
-	for name, test := range map[string]struct {
-		added  []config.Host
-		revoke []string
-	}{
-		"a store is added":          {added: []config.Host{{Host: "new-store"}}},
-		"a store has a new machine": {revoke: []string{"a-store-1"}},
-	} {
-		x := newTheft(t)
-		old := x.init(x.old, config.Changes{})
-		x.spec.Sites[0].Stores = append(x.spec.Sites[0].Stores, test.added...)
-		x.init(x.folder, config.Changes{Revoke: test.revoke})
-		later := x.withdraw(config.Changes{})
-		if !old.Restrict(later.RevocationList()).Topology().Superseded {
-			t.Errorf("%s, and a member would not know that its list of stores may be short", name)
-		}
-		if old.Topology().Superseded || later.Restrict(old.RevocationList()).Topology().Superseded {
-			t.Error("a topology is marked without a later list")
-		}
-	}
-}
-
-func TestARolloutOfNoNewStoreHoldsUpNoFounding(t *testing.T) {
-	x := newTheft(t)
-	old := x.init(x.old, config.Changes{})
-	x.withdraw(config.Changes{})
-	x.spec.Sites[0].Gateways = append(x.spec.Sites[0].Gateways, config.Host{Host: "new-gateway"})
-	later := x.init(x.folder, config.Changes{})
-	if old.Restrict(later.RevocationList()).Topology().Superseded {
-		t.Error("members would leap only with every store")
-	}
-	if through := old.Restrict(later.RevocationList()).Topology().NoNewStoreThrough; through != later.Revision {
-		t.Errorf("members would wait for the file if a store had one after revision %d, want %d", through, later.Revision)
 	}
 }

@@ -32,7 +32,7 @@ type router struct {
 	shards *shard.Set[*core]
 	// reports has the senders' latest word on their traffic.
 	reports node.Reports
-	// informed says that a next hop has spoken, and so has passed on the cluster's revocations.
+	// informed says that a next hop has spoken, and so has passed on the cluster's roster.
 	informed atomic.Bool
 }
 

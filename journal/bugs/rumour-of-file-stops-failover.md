@@ -29,4 +29,4 @@ Members now pass over the revisions that a signed list shows to have the mark. A
 
 A file with a new store has reached no member, and a store is silent. Or it reached them all, the new store paired with the silent one, and the members went back to old folders and files. They hear the same in both runs, and `spec/founding/newstore.go` loses writes if they leap in the second.
 
-Members could fetch the file from the node that has it. That was not built: only the list of revocations is signed, so any gateway could then name the cluster's stores. `status` says to copy the file. `TestAFileThatNoMemberEverHadHoldsUpNoFounding` is expected to fail.
+Members could fetch the file from the node that has it, if the whole were signed. [They now do](../roster.md), and the mark has gone. `TestAFileThatNoMemberEverHadHoldsUpNoFounding` passes, on real processes.

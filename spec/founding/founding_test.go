@@ -291,3 +291,27 @@ func TestAnUpgradeJoinsNeitherSideThroughALostLogOrACommonKin(t *testing.T) {
 	checkSearch(t, upgrade{}, upgradeCase{lax, lostLogs, true}.steps, upgrade.sound, false)
 	checkSearch(t, upgrade{}, upgradeCase{every, missedRestart, true}.steps, upgrade.sound, true)
 }
+
+func TestNoAppliedRosterIsUndone(t *testing.T) {
+	every := rosterRules{true, true, true, true, true, true, true}
+	for name, weaken := range map[string]func(*rosterRules){
+		"every rule":                        func(*rosterRules) {},
+		"the later of two proposals stands": func(r *rosterRules) { r.compareAndSet = false },
+		"nodes follow a proposal":           func(r *rosterRules) { r.awaitsCommit = false },
+		"a seed's roster is kept":           func(r *rosterRules) { r.seedIsDropped = false },
+		"no store need report":              func(r *rosterRules) { r.awaitsStores = false },
+		"only the members' roster is asked": func(r *rosterRules) { r.asksStores = false },
+		"one site is enough":                func(r *rosterRules) { r.twoSites = false },
+		"a store speaks before it saves":    func(r *rosterRules) { r.savesFirst = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			rules := every
+			weaken(&rules)
+			if rules == every {
+				long.Test(t)
+			}
+			checkSearch(t, rules.first(), rules.steps, ledger.sound, rules == every)
+		})
+	}
+}

@@ -144,11 +144,19 @@ func (c *Client) changeAt(ctx context.Context, leader string, change Change) (*O
 	defer cancel()
 	outcome := new(Outcome)
 	err := c.call(ctx, leader, http.MethodPost, "/v1/changes", change, outcome)
-	if _, answered := errors.AsType[*Problem](err); err != nil && !answered && !change.DryRun {
-		err = &Problem{Status: http.StatusGatewayTimeout, Code: CodeUnknown, Detail: "the change may or may not have been made: " + err.Error()}
+	if !change.DryRun {
+		err = unknownUnlessAnswered(err)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return outcome, nil
+}
+
+// unknownUnlessAnswered takes the error of a call that asked for a change.
+func unknownUnlessAnswered(err error) error {
+	if _, answered := errors.AsType[*Problem](err); err != nil && !answered {
+		return &Problem{Status: http.StatusGatewayTimeout, Code: CodeUnknown, Detail: "the change may or may not have been made: " + err.Error()}
+	}
+	return err
 }

@@ -49,12 +49,13 @@ func (p *Problem) Error() string { return p.Detail }
 // The codes of a Problem, besides those of a failover.Refusal. Only after
 // CodeUnknown may a change have been made.
 const (
-	CodeInvalid      = "invalid_request"
-	CodeUnauthorized = "unauthorized"
-	CodeOvertaken    = "overtaken"
-	CodeNotLeader    = "not_leader"
-	CodeOverloaded   = "overloaded"
-	CodeUnknown      = "outcome_unknown"
+	CodeInvalid       = "invalid_request"
+	CodeUnauthorized  = "unauthorized"
+	CodeOvertaken     = "overtaken"
+	CodeWrongRevision = "wrong_revision"
+	CodeNotLeader     = "not_leader"
+	CodeOverloaded    = "overloaded"
+	CodeUnknown       = "outcome_unknown"
 )
 
 // HasCode reports whether err is a Problem with this code.

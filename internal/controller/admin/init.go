@@ -17,15 +17,43 @@ import (
 // store may go, and refuses a folder that is older than what a member runs on, or a step that comes too soon. With no status
 // to go by it refuses such steps, and leaves it to the nodes to refuse a file from an old folder.
 func PlanInit(ctx context.Context, spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
+	return ask(ctx, dir).plan(spec, dir, changes)
+}
+
+// answer is what the members have told the holder of a folder.
+type answer struct {
+	// folder is nil if there is no configuration to ask by, and status if failure is set.
+	folder  *config.Cluster
+	status  *Status
+	failure error
+}
+
+func ask(ctx context.Context, dir string) answer {
+	folder, status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
+	return answer{folder, status, err}
+}
+
+// ErrOldFolder marks the refusal of a folder that lacks a change which the cluster has had.
+var ErrOldFolder = errors.New("an old copy of the cluster's folder")
+
+func (a answer) checkFolder(dir string) error {
+	if err := checkFolderIsNewest(a.folder, a.status, a.failure); err != nil {
+		return fmt.Errorf("%s is %w, and nothing was written: %w", dir, ErrOldFolder, err)
+	}
+	return nil
+}
+
+func (a answer) plan(spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
+	// An old folder can make a right file of sites look wrong.
+	if err := a.checkFolder(dir); err != nil {
+		return nil, err
+	}
 	plan, refusal := config.NewPlan(spec, dir, changes)
 	missing, ok := errors.AsType[*config.MissingStores](refusal)
 	if !ok && refusal != nil {
 		return nil, refusal
 	}
-	folder, status, err := statusOf(ctx, filepath.Join(dir, config.FileName))
-	if err := checkFolderIsNewest(folder, status, err); err != nil {
-		return nil, fmt.Errorf("%s is an old copy of the cluster's folder, and nothing was written: %w", dir, err)
-	}
+	folder, status, err := a.folder, a.status, a.failure
 	switch {
 	case err != nil && ok:
 		return nil, fmt.Errorf("%w\n(no member of the controller answered to say which stores are retired)", refusal)
@@ -67,7 +95,7 @@ func checkWithoutStatus(plan *config.Plan, changes config.Changes, failure error
 	}
 	switch {
 	case HasCode(failure, CodeUnauthorized):
-		return errors.New(cannot + "they do not take this folder's admin token: copy its " + config.FileName + " to them first")
+		return errors.New(cannot + "they do not take this folder's admin token: copy its " + config.FileName + " to one of them first")
 	case changes.Unchecked:
 		return nil
 	}

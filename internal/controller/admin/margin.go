@@ -15,7 +15,7 @@ func noMemberToSpare(s *Status) string {
 		return ""
 	}
 	return "only three members take part. If one of them stops or even restarts, cells go on serving, but none can fail over " +
-		"until a fourth runs: bring one back, or move one to a site that is up with `cellgate init`"
+		"until a fourth runs: bring one back, or move one to a site that is up with `cellgate apply SITES.yaml`"
 }
 
 func noThirdSite(s *Status) string {

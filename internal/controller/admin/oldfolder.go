@@ -25,7 +25,7 @@ func checkFolderIsNewest(folder *config.Cluster, status *Status, failure error) 
 	for _, m := range members {
 		if !folder.ComesFrom(m.Revision, m.ID) {
 			return fmt.Errorf("its revision %d does not come from the revision %d that %s runs on. "+
-				"Use the newest copy, or put that member's %s in this one", folder.Revision, m.Revision, m.Member, config.FileName)
+				"Use the newest copy, or bring this one up to date with apply's --fetch", folder.Revision, m.Revision, m.Member)
 		}
 	}
 	return nil

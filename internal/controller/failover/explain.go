@@ -151,7 +151,7 @@ func (d *round) explainNoSecondSite(id cell.ID) wait.Wait {
 	}
 	if d.Topology.Locality(id).Sites != 0 {
 		return wait.For(wait.NoSecondSite, "no store is up at a second site of "+d.placement.DescribeRegion(id)+", and no copy may be placed elsewhere",
-			"bring up a store at another of those sites, or give the region another with `cellgate init`")
+			"bring up a store at another of those sites, or give the region another with `cellgate apply SITES.yaml`")
 	}
 	return wait.For(wait.NoSecondSite, "no store at a second site is up", "bring up a store at another site")
 }

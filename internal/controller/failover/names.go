@@ -20,6 +20,7 @@ type (
 	Hold      = meta.Hold
 	Backup    = meta.Backup
 	GivenUp   = meta.GivenUp
+	Roster    = meta.Roster
 	Placement = place.Placement
 )
 
@@ -45,6 +46,9 @@ func NewState() *State { return meta.NewState() }
 
 // Readable reports whether State.Apply could read a command.
 func Readable(command []byte) bool { return meta.Readable(command) }
+
+// PlainText reports whether an operator's name or reason is fit for an event.
+func PlainText(s string) bool { return operator.PlainText(s) }
 
 // ErrOvertaken is the error of an operator's command that came too late to have an effect.
 var ErrOvertaken = meta.ErrOvertaken

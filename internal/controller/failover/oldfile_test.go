@@ -11,7 +11,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -378,20 +377,6 @@ func TestMembersThatHaveHeardOfALaterFileLeapOnlyWithEveryStore(t *testing.T) {
 	c.runUntilNo("unconfirmed", func(r cell.Record) bool { return !hasLeapt(r) })
 }
 
-func TestAFileThatNoMemberEverHadHoldsUpNoFounding(t *testing.T) {
-	if knownbug.Shows(t, `have not leapt`) {
-		return
-	}
-	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
-	c.runUntilNo("not serving", notServing)
-	c.topology.Superseded, c.stores[0].down = true, true
-	c.restartController(c.state.Snapshot())
-	c.run(8 * time.Second)
-	if !c.anyRecord(hasLeapt) {
-		t.Error("the members have not leapt, though they kept their folders and their files")
-	}
-}
-
 // afterTwoSitesReturn loses sites c and b, and lets a go on with a new store or not. Then a is lost, and
 // the first two return, beside members on backups.
 func afterTwoSitesReturn(t *testing.T, newStore bool) *script {
@@ -415,17 +400,16 @@ func afterTwoSitesReturn(t *testing.T, newStore bool) *script {
 	return c
 }
 
-func TestAStoresLaterFileHoldsUpALeapOnlyIfItMayListANewStore(t *testing.T) {
+func TestAStoresLaterFileHoldsUpALeapUntilTheMembersHaveIt(t *testing.T) {
 	t.Parallel()
-	for unproven := range uint64(2) {
+	for ahead := range uint64(2) {
 		c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
 		c.runUntilNo("not serving", notServing)
 		file := *c.topology
-		c.stores[1].revision = file.Revision + 2
-		file.NoNewStoreThrough = c.stores[1].revision - unproven
+		c.stores[1].revision = file.Revision + ahead
 		c.restoreMembers(c.state.Snapshot(), &file)
-		if c.run(5 * time.Second); c.anyRecord(hasLeapt) != (unproven == 0) {
-			t.Errorf("%d revisions may list a new store, and the members have leapt: %t", unproven, c.anyRecord(hasLeapt))
+		if c.run(5 * time.Second); c.anyRecord(hasLeapt) != (ahead == 0) {
+			t.Errorf("a store is %d revisions ahead, and the members have leapt: %t", ahead, c.anyRecord(hasLeapt))
 		}
 	}
 }

@@ -83,10 +83,12 @@ type Member struct {
 	upgradeTerm uint64
 	// versionTerm is the last in which it proposed a version that the log had lost.
 	versionTerm uint64
-	doubt       doubt
-	vouchers    vouchers
-	pending     []pendingChange
-	listed      listing
+	// adopted is the last roster that it proposed unasked.
+	adopted  adoption
+	doubt    doubt
+	vouchers vouchers
+	pending  []pendingChange
+	listed   listing
 
 	stores, gateways audience
 	census           census

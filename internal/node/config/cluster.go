@@ -72,11 +72,11 @@ type Cluster struct {
 	// Superseded has those of Authorities whose certificates have all been renewed under a later one.
 	Superseded []Hash `yaml:"superseded_sha256,omitempty"`
 	// Endorsements has the certificate of each CA but the oldest, signed by the one before it. With
-	// them a node that has not been given a new CA can still check what that one revokes.
+	// them a node that has not been given a new CA can still check what that one signs.
 	Endorsements []Endorsement `yaml:"endorsements,omitempty"`
 	// Withdrawn has the hash of each token and CA that was once valid, and can never be again.
 	Withdrawn []Hash `yaml:"withdrawn_sha256,omitempty"`
-	// Signature is the CA's, over the configuration's RevocationList, in base64.
+	// Signature is the CA's, over the rest of the file, in base64; see Roster.
 	Signature string `yaml:"signature,omitempty"`
 	// Ports is what Init counted from. While it is unchanged, nodes keep theirs.
 	Ports Ports `yaml:"ports,flow,omitempty"`

@@ -79,7 +79,7 @@ func (c *Cluster) mapPaths(change func(string) string) {
 }
 
 const (
-	fileHeader = "# Written by `cellgate init`. Change the file of sites and run it again.\n"
+	fileHeader = "# Written by cellgate. To change it, edit the file of sites and run `cellgate apply`.\n"
 	// lastLine has no line end, so that the file needs every one of its bytes.
 	lastLine = "complete: true"
 )

@@ -10,62 +10,24 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// noNewStoreMark ends the id of a revision that neither adds a store nor gives one another machine.
-// Members learn of it from the signed RevocationList, which has the ids, and whose fields cannot change.
-const noNewStoreMark = "-0"
+func newRevisionID() string { return strings.ToLower(rand.Text()[:10]) }
 
-func (c *Cluster) newRevisionID(old *Cluster) string {
-	id := strings.ToLower(rand.Text()[:10])
-	for _, store := range c.Stores() {
-		if _, listed := old.Node(store.ID); !listed || c.shutsOut(old, store) {
-			return id
-		}
-	}
-	return id + noNewStoreMark
-}
-
-// mayAddStoresAfter reports whether any revision after this one lacks the mark, as all of an earlier release do.
-func (l lineage) mayAddStoresAfter(revision uint64) bool {
-	for later := revision + 1; later <= l.Revision; later++ {
-		if !strings.HasSuffix(l.idAt(later), noNewStoreMark) {
-			return true
-		}
-	}
-	return false
-}
-
-// lineage is a configuration's revision, and the ids of the revisions that led to it.
-type lineage struct {
-	Revision uint64
-	History  []string
-}
-
-func (c *Cluster) lineage() lineage { return lineage{c.Revision, c.History} }
-
-// idAt returns the id of a revision, or "" for one from before version 3.
-func (l lineage) idAt(revision uint64) string {
-	if back := l.Revision - revision; back < uint64(len(l.History)) {
-		return l.History[len(l.History)-1-int(back)]
+// idAt returns the id of a revision that the configuration has come through, or "" for one from before version 3.
+func (c *Cluster) idAt(revision uint64) string {
+	if back := c.Revision - revision; back < uint64(len(c.History)) {
+		return c.History[len(c.History)-1-int(back)]
 	}
 	return ""
 }
 
-// follows reports whether l is the earlier one, or was made from it by any number of steps.
-func (l lineage) follows(earlier lineage) bool {
-	return l.shares(earlier, earlier.Revision)
+// Follows reports whether c is of the same revision as another, or was made from it by any number of steps.
+func (c *Cluster) Follows(earlier *Cluster) bool {
+	return c.ID == earlier.ID && c.Revision >= earlier.Revision && c.idAt(earlier.Revision) == earlier.RevisionID()
 }
-
-// shares reports whether l has come through the same revision of this number as another.
-func (l lineage) shares(other lineage, revision uint64) bool {
-	return l.Revision >= revision && l.idAt(revision) == other.idAt(revision)
-}
-
-// beforeIDs returns the last revision from before version 3, or 0.
-func (l lineage) beforeIDs() uint64 { return l.Revision - uint64(len(l.History)) }
 
 // ErrForked is the error for a configuration that is neither older nor newer than another.
-var ErrForked = errors.New("init made it from an old copy of the cluster's folder: " +
-	"put the " + FileName + " that the cluster runs on in that folder, and run init again")
+var ErrForked = errors.New("it was made from an old copy of the cluster's folder: " +
+	"bring that up to date with apply's --fetch, and make the change again")
 
 // CheckSuccessor refuses a configuration that does not come from c, that changes what an id
 // means, or that would bring back a token, a certificate or a CA.
@@ -73,9 +35,7 @@ func (c *Cluster) CheckSuccessor(next *Cluster) error {
 	switch {
 	case c.ID != next.ID:
 		return errors.New("it belongs to another cluster")
-	case next.Revision < c.Revision:
-		return fmt.Errorf("it is revision %d, and this node has had revision %d", next.Revision, c.Revision)
-	case !next.lineage().follows(c.lineage()):
+	case !next.Follows(c):
 		return fmt.Errorf("it does not come from the revision %d that this node has had: %w", c.Revision, ErrForked)
 	case next.bringsBack(c):
 		return fmt.Errorf("it takes a token, a certificate or a CA that revision %d refuses", c.Revision)
@@ -112,8 +72,8 @@ func (c *Cluster) withdraw(were, are []Hash) {
 
 // ComesFrom reports whether this is the revision with that number and id, or was made from it.
 func (c *Cluster) ComesFrom(revision uint64, id string) bool {
-	return c.Revision >= revision && (id == "" || c.lineage().idAt(revision) == id)
+	return c.Revision >= revision && (id == "" || c.idAt(revision) == id)
 }
 
 // RevisionID tells this revision from another of the same number. It is empty before version 3.
-func (c *Cluster) RevisionID() string { return c.lineage().idAt(c.Revision) }
+func (c *Cluster) RevisionID() string { return c.idAt(c.Revision) }

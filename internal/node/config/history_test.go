@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -97,9 +98,9 @@ func TestAFileOfVersion3IsRead(t *testing.T) {
 		len(released.Stores()) != 10 || released.holders()[released.Identity(named(t, released, "b-controller"))] != 1 {
 		t.Fatalf("it was misread: %+v", released)
 	}
-	// Its signature is over the list's encoding, which must therefore stay the same.
+	// Its signature is over a part of it, so no node may take the rest from a peer.
 	authority, _ := pem.Decode(must(os.ReadFile("testdata/ca-v3.crt")))
-	if err := released.RevocationList().Verify(must(x509.ParseCertificates(authority.Bytes))); err != nil {
-		t.Error(err)
+	if _, err := released.Roster(must(x509.ParseCertificates(authority.Bytes))); !errors.Is(err, ErrUnsigned) {
+		t.Errorf("as a roster it gave %v", err)
 	}
 }

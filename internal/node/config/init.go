@@ -32,6 +32,8 @@ type Changes struct {
 	RemoveStores []string
 	// RestoreStores names removed stores that come back, with their ids.
 	RestoreStores []string
+	// Sign makes a new revision even if nothing else changes, unless the CA has signed the present one as it is.
+	Sign bool
 	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so,
 	// that the processes of the members in Revoke have ended, and that no place which leaves has history that is only there.
 	Unchecked bool
@@ -58,7 +60,7 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{path: filepath.Join(dir, FileName)}
+	p := &Plan{path: filepath.Join(dir, FileName), revokes: len(changes.Revoke) > 0}
 	p.old, err = loadOrBegin(p.path, spec.Application)
 	if err != nil {
 		return nil, err
@@ -97,28 +99,28 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := p.checkTenants(spec); err != nil {
 		return nil, spec.source.locate(err)
 	}
-	return p, p.planConfiguration()
+	return p, p.planConfiguration(changes.Sign && !p.old.isSigned())
 }
 
 // planConfiguration gives the configuration a new revision if anything that
-// nodes read has changed.
-func (p *Plan) planConfiguration() error {
+// nodes read has changed, or if it is to be signed again.
+func (p *Plan) planConfiguration(again bool) error {
 	before, err := p.old.Encode(p.path)
 	if err != nil {
 		return err
 	}
 	c := p.Cluster
-	c.Version = Version
+	c.Version, c.Complete = Version, true
 	if err := c.check(); err != nil {
 		return err
 	}
 	c.index()
 	after, err := c.Encode(p.path)
-	if err != nil || bytes.Equal(before, after) && len(p.authorities)+len(p.certificates) == 0 {
+	if err != nil || bytes.Equal(before, after) && len(p.authorities)+len(p.certificates) == 0 && !again {
 		return err
 	}
 	c.withdraw(p.old.tokenHashes(), c.tokenHashes())
-	c.Revision, c.History = c.Revision+1, append(c.History, c.newRevisionID(p.old))
+	c.Revision, c.History = c.Revision+1, append(c.History, newRevisionID())
 	if err := c.sign(p.signer); err != nil {
 		return err
 	}
@@ -143,7 +145,7 @@ func loadOrBegin(path, application string) (*Cluster, error) {
 	}
 	c = &Cluster{Version: Version, ID: newClusterID(application), KeyDir: filepath.Dir(path)}
 	if _, err := os.Stat(c.authorityFile()); err == nil {
-		return nil, fmt.Errorf("%s is missing, but %s belongs to a cluster: copy the file back from any of its nodes, "+
+		return nil, fmt.Errorf("%s is missing, but %s belongs to a cluster: copy the file back from any of its nodes and run apply with --fetch, "+
 			"or use an empty folder for a new cluster", path, c.authorityFile())
 	}
 	return c, nil

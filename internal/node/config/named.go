@@ -29,21 +29,26 @@ type NamedToken struct {
 	Name   TokenKind `yaml:"name"`
 	Scopes []string  `yaml:"scopes,flow"`
 	Hashes []Hash    `yaml:"sha256"`
-	// Narrowed is the last revision that took a right away. It tells a fork that has
-	// withdrawn a right from one that only lacks it.
+	// Narrowed means nothing. Files that b12e7723 wrote may have it.
 	Narrowed uint64 `yaml:"narrowed_in,omitempty"`
 
-	// These are left out unless they are used, since b12e7723 refuses a file that has them, and its
-	// signature of a RevocationList covers the JSON. So Tenant is empty for the main one.
-	Tenant   string    `yaml:"tenant,omitempty" json:",omitempty"`
-	Accounts []string  `yaml:"accounts,flow,omitempty" json:",omitempty"`
-	Expires  time.Time `yaml:"expires,omitempty" json:",omitzero"`
-	Rate     int       `yaml:"rate,omitempty" json:",omitempty"`
+	// These are left out unless they are used, since b12e7723 refuses a file that has them. So Tenant is empty for the main one.
+	Tenant   string    `yaml:"tenant,omitempty"`
+	Accounts []string  `yaml:"accounts,flow,omitempty"`
+	Expires  time.Time `yaml:"expires,omitempty"`
+	Rate     int       `yaml:"rate,omitempty"`
 }
 
 func (c *Cluster) namedToken(name TokenKind) *NamedToken {
 	if i := slices.IndexFunc(c.NamedTokens, func(t NamedToken) bool { return t.Name == name }); i >= 0 {
 		return &c.NamedTokens[i]
+	}
+	return nil
+}
+
+func tokenWith(tokens []NamedToken, h Hash) *NamedToken {
+	if i := slices.IndexFunc(tokens, func(t NamedToken) bool { return slices.Contains(t.Hashes, h) }); i >= 0 {
+		return &tokens[i]
 	}
 	return nil
 }
@@ -96,10 +101,7 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 			next.Rate = *t.Rate
 		}
 		if was := p.old.namedToken(t.Name); was != nil {
-			next.Hashes, next.Narrowed = slices.Clone(was.Hashes), was.Narrowed
-			if !next.covers(was) {
-				next.Narrowed = p.old.Revision + 1
-			}
+			next.Hashes = slices.Clone(was.Hashes)
 		}
 		c.NamedTokens = append(c.NamedTokens, next)
 	}

@@ -31,6 +31,8 @@ type Plan struct {
 	path        string
 	old         *Cluster
 	movesMember bool
+	// revokes says that a node is revoked by name.
+	revokes bool
 	// signer is the CA that was the newest before this run, which every node trusts already.
 	signer pki.Pair
 	// The files to write. Those of authorities depend on their order.
@@ -53,42 +55,66 @@ func (p *Plan) isFirst() bool { return len(p.old.Nodes) == 0 }
 // cluster.yaml never names a certificate, or a kind's first token, that is not there. A later
 // token's file follows it, or the next run would take the token for an overwritten one. So does a
 // later CA's key, which replaces the only one that could endorse it.
-func (p *Plan) batches() [][]file {
-	return append(slices.Collect(slices.Chunk(p.authorities, 1)), p.certificates, p.firstTokens, p.configuration, p.nextKey, p.tokens)
+func (p *Plan) batches() [][]file { return slices.Concat(p.earlyBatches(), p.lateBatches()) }
+
+// earlyBatches change nothing until the configuration follows.
+func (p *Plan) earlyBatches() [][]file {
+	return append(slices.Collect(slices.Chunk(p.authorities, 1)), p.certificates, p.firstTokens)
 }
+
+func (p *Plan) lateBatches() [][]file { return [][]file{p.configuration, p.nextKey, p.tokens} }
 
 // Apply writes the files, and returns the configuration.
 func (p *Plan) Apply() (*Cluster, error) {
-	dir := p.Cluster.KeyDir
-	if err := errors.Join(os.MkdirAll(filepath.Join(dir, certsDir), 0o755), os.MkdirAll(filepath.Join(dir, secretsDir), 0o700)); err != nil {
-		return nil, err
-	}
 	unlock, err := p.lock()
 	if err != nil {
 		return nil, err
 	}
 	defer unlock()
-	for _, path := range p.endedTokens {
+	return p.finish(p.batches())
+}
+
+// finish deletes the files of tokens that have ended, writes the last batches, and returns the configuration.
+func (p *Plan) finish(batches [][]file) (*Cluster, error) {
+	if err := remove(p.endedTokens); err != nil {
+		return nil, err
+	}
+	if err := writeBatches(batches); err != nil {
+		return nil, err
+	}
+	return Load(p.path)
+}
+
+func remove(paths []string) error {
+	for _, path := range paths {
 		if err := os.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
+			return err
 		}
 	}
-	for _, batch := range p.batches() {
+	return nil
+}
+
+func writeBatches(batches [][]file) error {
+	for _, batch := range batches {
 		var group errgroup.Group
 		group.SetLimit(parallelWrites)
 		for _, f := range batch {
 			group.Go(func() error { return atomicfile.Write(f.path, f.text, f.mode) })
 		}
 		if err := group.Wait(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return Load(p.path)
+	return nil
 }
 
 // lock keeps other runs from writing, and fails if one has written since this plan was made: its changes would be undone.
 func (p *Plan) lock() (unlock func(), err error) {
-	folder, err := filelock.Await(filepath.Join(p.Cluster.KeyDir, secretsDir))
+	dir := p.Cluster.KeyDir
+	if err := errors.Join(os.MkdirAll(filepath.Join(dir, certsDir), 0o755), os.MkdirAll(filepath.Join(dir, secretsDir), 0o700)); err != nil {
+		return nil, err
+	}
+	folder, err := filelock.Await(filepath.Join(dir, secretsDir))
 	if err != nil {
 		return nil, err
 	}
@@ -98,20 +124,25 @@ func (p *Plan) lock() (unlock func(), err error) {
 	return func() { _ = folder.Close() }, nil
 }
 
+// ErrOvertaken is the error of a plan whose folder has changed since it was made.
+var ErrOvertaken = errors.New("this one wrote nothing: run it again")
+
 func (p *Plan) checkCurrent() error {
 	now, err := Load(p.path)
 	switch {
 	case p.isFirst() && errors.Is(err, fs.ErrNotExist):
 		return nil
-	case err == nil && (now.ID != p.old.ID || now.Revision != p.old.Revision):
-		return fmt.Errorf("another run has changed %s meanwhile, so this one wrote nothing: run it again", p.path)
+	case err == nil && (now.ID != p.old.ID || now.Revision != p.old.Revision || now.RevisionID() != p.old.RevisionID()):
+		return fmt.Errorf("another run has changed %s meanwhile, so %w", p.path, ErrOvertaken)
 	}
 	return err
 }
 
 // Files lists the paths that Apply writes.
-func (p *Plan) Files() (paths []string) {
-	for _, f := range slices.Concat(p.batches()...) {
+func (p *Plan) Files() []string { return pathsOf(slices.Concat(p.batches()...)) }
+
+func pathsOf(files []file) (paths []string) {
+	for _, f := range files {
 		paths = append(paths, f.path)
 	}
 	return paths

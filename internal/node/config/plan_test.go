@@ -23,7 +23,7 @@ func TestAnInterruptedNewCALeavesRevocationsThatEveryNodeBelieves(t *testing.T) 
 		}
 		must(Init(spec, dir, newCA))
 		later := must(Init(spec, dir, Changes{Revoke: []string{"a-store-1"}}))
-		if err := later.RevocationList().Verify(trusted); err != nil {
+		if _, err := later.Roster(trusted); err != nil {
 			t.Errorf("after %d of %d files: %v", written, all, err)
 		}
 	}

@@ -49,33 +49,6 @@ func (t *NamedToken) prefixes() []string {
 	return t.Accounts
 }
 
-// only returns a copy that is for one of the token's secrets.
-func (t *NamedToken) only(h Hash) NamedToken {
-	one := *t
-	one.Scopes, one.Hashes, one.Narrowed = slices.Clone(t.Scopes), []Hash{h}, 0
-	return one
-}
-
-// narrowTo leaves t the rights that another has too.
-func (t *NamedToken) narrowTo(other *NamedToken) {
-	t.Scopes = slices.DeleteFunc(t.Scopes, func(scope string) bool { return !slices.Contains(other.Scopes, scope) })
-	if t.Expires.IsZero() || other.Expired(t.Expires) {
-		t.Expires = other.Expires
-	}
-	if other.Rate > 0 {
-		t.Rate = min(cmp.Or(t.Rate, maxRate), other.Rate)
-	}
-	if len(t.Accounts)+len(other.Accounts) == 0 {
-		return
-	}
-	both := slices.DeleteFunc(slices.Concat(t.Accounts, other.Accounts), func(prefix string) bool { return !t.Reaches(prefix) || !other.Reaches(prefix) })
-	if len(both) == 0 { // An empty list would reach every id.
-		t.Scopes = nil
-	} else {
-		t.Accounts = sortedSet(both)
-	}
-}
-
 func (t *NamedToken) describeRights() string {
 	text := fmt.Sprint(t.Scopes)
 	if len(t.Accounts) > 0 {

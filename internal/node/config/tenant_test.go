@@ -3,10 +3,8 @@ package config
 import (
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-	"time"
 )
 
 // initTokens runs Init for an application in which the scope pay writes.
@@ -61,47 +59,32 @@ func TestATokenStaysInTheTenantThatItMustName(t *testing.T) {
 	must(initTokens(t, dir, "{name: renamed, scopes: [pay], tenant: shop}", Changes{}))
 }
 
-// b12e7723 refuses a key that it does not know, and checks the signature against its own encoding of the list.
+// b12e7723 refuses a key that it does not know.
 func TestATokenOfTheMainTenantAddsNothingThatTheReleaseLacks(t *testing.T) {
 	dir := t.TempDir()
-	c := must(initTokens(t, dir, "{name: shop, scopes: [pay], tenant: main}", Changes{}))
-	text := strings.ToLower(string(must(os.ReadFile(filepath.Join(dir, FileName)))) + string(c.RevocationList().Bytes()))
-	for _, key := range []string{"tenant", "accounts", "expires", "rate:", `"rate"`} {
+	must(initTokens(t, dir, "{name: shop, scopes: [pay], tenant: main}", Changes{}))
+	text := strings.ToLower(string(must(os.ReadFile(filepath.Join(dir, FileName)))))
+	for _, key := range []string{"tenant:", "accounts:", "expires:", "rate:"} {
 		if strings.Contains(text, key) {
-			t.Errorf("the file or the list has %q", key)
+			t.Errorf("the file has %q", key)
 		}
 	}
 }
 
-func TestANodeThatLacksTheFileNarrowsATokenAllTheSame(t *testing.T) {
-	dir := t.TempDir()
-	run := func(limits string) *Cluster {
-		must(initTokens(t, dir, "{name: shop, scopes: [pay], tenant: shop, "+limits+"}", Changes{}))
-		return must(Load(filepath.Join(dir, FileName)))
-	}
-	old := run("accounts: [a, b-1, 007], expires: 2031-01-01")
-	left := func(limits string, takes bool) *NamedToken {
-		t.Helper()
-		list := must(ParseRevocationList(run(limits).RevocationList().Bytes()))
-		if list.TakesFrom(old) != takes {
-			t.Errorf("%q takes something: %v, want %v", limits, !takes, takes)
+func TestAChangeThatNarrowsATokenCountsAsAWithdrawal(t *testing.T) {
+	dir, token := t.TempDir(), func(limits string) string { return "{name: shop, tenant: shop, " + limits + "}" }
+	old := must(initTokens(t, dir, token("scopes: [pay, read], accounts: [a, b-1], expires: 2031-01-01"), Changes{}))
+	for limits, narrows := range map[string]bool{
+		"scopes: [pay, read]": false,
+		"scopes: [pay, read], accounts: [a, b], expires: 2032-01-01": false,
+		"scopes: [pay]": true,
+		"scopes: [pay, read], accounts: [a-1, b]":  true,
+		"scopes: [pay, read], rate: 5":             true,
+		"scopes: [pay, read], expires: 2030-01-01": true,
+	} {
+		next := must(initTokens(t, dir, token(limits), Changes{}))
+		if got := (&Plan{Cluster: next, old: old}).Withdraws(); got != narrows {
+			t.Errorf("%q withdraws something: %t", limits, got)
 		}
-		return &old.Restrict(list).NamedTokens[0]
-	}
-	if got := left("", false); !slices.Equal(got.Accounts, []string{"007", "a", "b-1"}) || got.Expires.Year() != 2031 || got.Tenant != "shop" {
-		t.Errorf("a list has widened the token to %+v", got)
-	}
-	if got := left("accounts: [a-1, b, c]", true); !slices.Equal(got.Accounts, []string{"a-1", "b-1"}) {
-		t.Errorf("got the prefixes %q", got.Accounts)
-	}
-	if got := left("accounts: [z]", true); len(got.Scopes) > 0 {
-		t.Errorf("with no prefix left, the token is %+v", got)
-	}
-	if got := left("rate: 5", true); got.Rate != 5 {
-		t.Errorf("got the rate %d", got.Rate)
-	}
-	ends := time.Date(2030, 1, 1, 7, 0, 0, 0, time.UTC)
-	if got := left("expires: 2030-01-01T09:00:00+02:00", true); !got.Expired(ends) || got.Expired(ends.Add(-time.Second)) {
-		t.Errorf("it expires at %v", got.Expires)
 	}
 }

@@ -104,10 +104,8 @@ type Topology struct {
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
 	Revision    uint64
 	LastRemoved NodeID
-	// Superseded says that a peer has shown that a later revision may list new stores.
+	// Superseded says that the node has a later revision, which may list new stores, and does not run on it yet.
 	Superseded bool
-	// NoNewStoreThrough is a later revision up to which a peer has shown that none does, or zero.
-	NoNewStoreThrough uint64
 	// Idle is how many of the highest cells never get a record. It is zero in a
 	// real cluster. The simulator runs a few cells, for many more seeds an hour.
 	Idle int

@@ -39,15 +39,11 @@ func TestAMemberOfALostSiteIsStartedElsewhere(t *testing.T) {
 			}
 
 			lost.Controllers, single.Controllers = lost.Controllers[1:], single.Controllers[:2]
-			var err error
-			c.cfg, err = config.Init(c.spec, c.cfg.KeyDir, config.Changes{})
-			c.must(err)
-			for _, n := range c.nodes() {
-				if n.SiteName != lost.Name {
-					for _, file := range []string{c.cfg.CAFile(), c.cfg.CertFile(n), filepath.Join(c.cfg.KeyDir, config.FileName)} {
-						c.put(n.Host(), file)
-					}
-				}
+			if !stranded {
+				c.apply()
+			} else {
+				c.refuses(c.cfg.KeyDir, "without a leader")
+				c.apply("--unchecked")
 			}
 			moved, _ := c.cfg.Named("a-controller")
 			c.start(moved)

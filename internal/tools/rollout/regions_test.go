@@ -34,12 +34,7 @@ func TestOutsideRegionStandsUntilTheSiteThatLeftHasNoRow(t *testing.T) {
 	c.must(p.cmd.Process.Kill())
 	<-p.exited
 	c.spec.Regions[0].Sites[2] = "d"
-	var err error
-	c.cfg, err = config.Init(c.spec, c.cfg.KeyDir, config.Changes{})
-	c.must(err)
-	for _, n := range c.nodes() {
-		c.put(n.Host(), filepath.Join(c.cfg.KeyDir, config.FileName))
-	}
+	c.apply()
 	c.awaitStatus("the store that is down to be named", func(s *admin.Status) error {
 		if eu := s.Regions[0]; eu.Outside > 0 || !slices.Equal(eu.Remains, []string{leaver.Name}) {
 			return fmt.Errorf("the region is %+v", eu)

@@ -130,11 +130,17 @@ func (c *cluster) reload(host string) {
 	}
 }
 
-// rollOut follows the manual: certificates first, and then the configuration, to the hosts in a drawn order.
+// rollOut follows the manual. It makes the cluster, or changes it with `apply` and copies only the files that it lists.
 func (c *cluster) rollOut(changes config.Changes) {
-	for _, host := range c.prepare(changes) {
-		time.Sleep(time.Duration(c.random.IntN(100)) * time.Millisecond)
-		c.configure(host)
+	if c.cfg == nil {
+		for _, host := range c.prepare(changes) {
+			c.configure(host)
+		}
+	} else if changes.Revoke != nil { // A node that runs on must have its next certificate first.
+		c.prepare(changes)
+		c.apply()
+	} else {
+		c.apply(flagsOf(changes)...)
 	}
 	c.settle()
 }
@@ -144,7 +150,7 @@ func (c *cluster) configure(host string) {
 	c.reload(host)
 }
 
-// prepare runs init and copies the certificates. It returns the hosts in a drawn order.
+// prepare runs init and copies the certificates. It returns the hosts.
 func (c *cluster) prepare(changes config.Changes) (hosts []string) {
 	plan, err := admin.PlanInit(c.Context(), c.spec, filepath.Join(c.dir, "prod"), changes)
 	c.must(err)
@@ -159,9 +165,7 @@ func (c *cluster) prepare(changes config.Changes) (hosts []string) {
 	for _, p := range c.processes() {
 		hosts = append(hosts, p.Host())
 	}
-	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
-	c.random.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	return hosts
+	return slices.Compact(slices.Sorted(slices.Values(hosts)))
 }
 
 // settle waits for the processes that were removed to exit, starts the new ones, and waits until all have the files.
@@ -267,7 +271,14 @@ func (c *cluster) awaitExit(p *process) {
 // call makes one request of a gateway, and returns its status, or 0 and the error.
 func (c *cluster) call(ctx context.Context, p *process, method, path string) (int, string) {
 	c.mu.Lock()
-	caller, token := c.caller, c.token
+	token := c.token
+	c.mu.Unlock()
+	return c.callWith(ctx, token, p, method, path)
+}
+
+func (c *cluster) callWith(ctx context.Context, token string, p *process, method, path string) (int, string) {
+	c.mu.Lock()
+	caller := c.caller
 	c.mu.Unlock()
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+p.HTTP+path, nil)
 	if err != nil {

@@ -18,7 +18,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-var seed = flag.Uint64("seed", 1, "draws the order of the changes, their sites, and the order in which hosts get their files")
+var seed = flag.Uint64("seed", 1, "draws the order of the changes, and their sites")
 
 // changes are made in a drawn order. Each is given site a, which has routers, or site b.
 var changes = []struct {

@@ -48,13 +48,17 @@ func TestASiteIsReplacedWithNoFailedRequest(t *testing.T) {
 	t.Logf("%d requests were served", served.Load())
 }
 
-// operate repeats a command until it is accepted.
 func (c *cluster) operate(op failover.Op, site string) {
+	c.request(failover.Request{Op: op, Site: site})
+}
+
+// request repeats a command until it is accepted.
+func (c *cluster) request(req failover.Request) {
 	client, err := admin.NewClient(c.cfg)
 	c.must(err)
 	defer client.Close()
-	c.await(fmt.Sprint("leave to ", op, " site ", site), func() error {
-		_, err := client.Change(c.Context(), admin.Change{Request: failover.Request{Op: op, Site: site}})
+	c.await(fmt.Sprint("leave to ", req.Op, " ", req.Site, req.Store), func() error {
+		_, err := client.Change(c.Context(), admin.Change{Request: req})
 		return err
 	})
 }

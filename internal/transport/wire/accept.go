@@ -161,6 +161,6 @@ func (a *acceptor) greet(c *conn, p *peer) error {
 	if err != nil {
 		return errors.Join(err, c.hello().write(c.tls))
 	}
-	// The revocations go before any route, so a gateway that starts on an old file serves nobody whom they refuse.
-	return c.hello().write(c.tls, c.revocationFrames(true)...)
+	// The roster goes before any route, so a gateway that starts on an old file serves nobody whom that refuses.
+	return c.hello().write(c.tls, c.rosterFrames(true)...)
 }

@@ -39,19 +39,23 @@ const (
 	frameOnward
 	// frameRound says how seldom its sender reads the connection, in milliseconds (varint).
 	frameRound
-	// frameRevocations holds a config.RevocationList.
+	// frameRevocations is sent only by b12e7723, and is ignored.
 	frameRevocations
 	// frameRenewal holds the sender's new certificate, and proof that it has the key.
 	frameRenewal
 	// frameIncarnation holds the incarnation.Greeting of a sender whose hello had none, or an earlier version.
 	frameIncarnation
+	// frameRoster holds a config.Roster.
+	frameRoster
 	frameKinds
 )
 
 func (k frameKind) hasNode() bool { return k == frameRelay || k == frameRelayed || k == frameOnward }
 
 // callsForAnswer reports whether the receiver owes a sign of life.
-func (k frameKind) callsForAnswer() bool { return k != framePong && k != frameRevocations }
+func (k frameKind) callsForAnswer() bool {
+	return k != framePong && k != frameRevocations && k != frameRoster
+}
 
 // callForAnswer reports whether any of some whole frames does. Part of a long frame does too.
 func callForAnswer(frames []byte) bool {

@@ -46,7 +46,7 @@ func (h hello) write(to io.Writer, then ...frame) error {
 	h.code(&c)
 	buf, _ := frame{kind: frameHello, encoded: c.Buffer()}.appendTo(nil, lengthMask)
 	for _, f := range then {
-		buf, _ = f.appendTo(buf, msg.MaxBytes) // A list is no larger than its file.
+		buf, _ = f.appendTo(buf, msg.MaxBytes) // A roster is far smaller.
 	}
 	_, err := to.Write(buf)
 	return err

@@ -102,13 +102,13 @@ func (r *receiver) gather(frames []byte) error {
 // hearControl takes a frame that holds no message.
 func (c *conn) hearControl(f frame) error {
 	switch f.kind {
-	case framePing, framePong:
+	case framePing, framePong, frameRevocations:
 	case frameHello:
 		return fmt.Errorf("%w: a second hello", errProtocol)
 	case frameRound:
 		c.hearRound(f.encoded)
-	case frameRevocations:
-		c.hearRevocations(f.encoded)
+	case frameRoster:
+		c.hearRoster(f.encoded)
 	case frameRenewal:
 		return c.hearRenewal(f.encoded)
 	case frameIncarnation:

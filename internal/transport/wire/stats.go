@@ -32,12 +32,12 @@ type stats struct {
 	node       *node.Node
 	collectors []prometheus.Collector
 
-	dropped      [dropReasons]prometheus.Counter
-	links        *prometheus.GaugeVec
-	relayed      prometheus.Counter
-	skipped      prometheus.Counter
-	failures     struct{ dial, refused, silent, closed, violation failure }
-	ignoredLists rate.Sometimes
+	dropped        [dropReasons]prometheus.Counter
+	links          *prometheus.GaugeVec
+	relayed        prometheus.Counter
+	skipped        prometheus.Counter
+	failures       struct{ dial, refused, silent, closed, violation failure }
+	ignoredRosters rate.Sometimes
 }
 
 // failure counts one kind of event, and logs a few of them.
@@ -47,7 +47,7 @@ type failure struct {
 }
 
 func newStats(n *node.Node) *stats {
-	s := &stats{node: n, ignoredLists: rate.Sometimes{Interval: logInterval}}
+	s := &stats{node: n, ignoredRosters: rate.Sometimes{Interval: logInterval}}
 	dropped := prometheus.NewCounterVec(prometheus.CounterOpts{
 		Name: "cellgate_wire_dropped_messages_total", Help: "Messages dropped before they were written.",
 	}, []string{"reason"})
@@ -94,8 +94,8 @@ func (s *stats) dialFailed(p *peer, err error) {
 	s.report(&s.failures.dial, "cannot connect", "peer", p.identity.Name, "address", (*p.addresses.Load())[0], "error", err)
 }
 
-func (s *stats) listIgnored(p *peer, err error) {
-	s.ignoredLists.Do(func() { s.node.Log.Warn("a peer's revocation list is ignored", "peer", p.identity.Name, "error", err) })
+func (s *stats) rosterIgnored(p *peer, err error) {
+	s.ignoredRosters.Do(func() { s.node.Log.Warn("a peer's roster is ignored", "peer", p.identity.Name, "error", err) })
 }
 
 func (s *stats) refused(from net.Addr, err error) {

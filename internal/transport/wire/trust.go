@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"crypto/x509"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -26,33 +26,29 @@ type trust struct {
 	// Once the connection is shared, only Net.maintain touches these.
 	// shown is the last certificate of this node's that the peer has seen.
 	shown *x509.Certificate
-	told  []*config.RevocationList
+	told  *config.Roster
 	// drainedTicks counts those since the peer left the configuration.
 	drainedTicks int
 }
 
-// revocationFrames returns the revocation lists that the peer has not had, and notes them as told.
-// They pass between members and stores, and down to guests, but never up from a guest.
-func (c *conn) revocationFrames(toGuest bool) (frames []frame) {
-	lists := c.net.node.RevocationLists()
-	if c.lane != msg.LaneMain || !toGuest && !c.net.node.Self.Role.KeepsData() {
+// rosterFrames returns the node's roster if the peer has not had it, and notes it as told.
+// It passes between members and stores, and down to guests, but never up from a guest.
+func (c *conn) rosterFrames(toGuest bool) []frame {
+	n := c.net.node
+	roster := n.Roster()
+	if roster == c.trust.told || n.ClusterVersion() < version.V2 || c.lane != msg.LaneMain || !toGuest && !n.Self.Role.KeepsData() {
 		return nil
 	}
-	for _, list := range lists {
-		if !slices.Contains(c.trust.told, list) {
-			frames = append(frames, frame{kind: frameRevocations, encoded: list.Bytes(), background: true})
-		}
-	}
-	c.trust.told = lists
-	return frames
+	c.trust.told = roster
+	return []frame{{kind: frameRoster, encoded: roster.Bytes(), background: true}}
 }
 
-func (c *conn) hearRevocations(list []byte) {
+func (c *conn) hearRoster(encoded []byte) {
 	if c.link == nil {
 		return
 	}
-	if err := c.net.node.LearnRevocations(c.link.peer.id, list); err != nil {
-		c.net.stats.listIgnored(c.link.peer, err)
+	if err := c.net.node.LearnRoster(encoded); err != nil {
+		c.net.stats.rosterIgnored(c.link.peer, err)
 	}
 }
 
@@ -112,7 +108,7 @@ func (c *conn) checkTrust(cfg *config.Cluster, credentials *pki.Credentials, tic
 			return err
 		}
 	}
-	for _, f := range c.revocationFrames(c.link == nil) {
+	for _, f := range c.rosterFrames(c.link == nil) {
 		if !c.send(f) {
 			c.trust.told = nil
 		}

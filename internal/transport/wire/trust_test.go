@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -32,12 +33,14 @@ func (c *cluster) change(spec *config.Spec, changes config.Changes, running ...*
 
 func TestRevocationsReachNodesThatLackTheFile(t *testing.T) {
 	c := newCluster(t)
+	c.incarnation = 7
 	token, err := c.cfg.Token(config.WalletToken)
 	must(t, err)
 	passedOver := c.machine()
 	member, store := c.start("a-controller"), passedOver.start("a-store-1")
 	gateway := passedOver.start("a-gateway-1") // It dials no member, so the store must pass them on.
 	gateway.connect(store, msg.LaneMain)
+	must(t, member.node.Advance(version.V2))
 	wallet := []config.TokenKind{config.WalletToken}
 	c.update(1, config.Changes{RotateTokens: wallet, RetireTokens: wallet}, member)
 	refuses := func(e *endpoint) bool { return !e.node.Config().Accepts(config.WalletToken, []byte(token)) }
@@ -77,8 +80,9 @@ func awaitRenewal(t *testing.T, ends ...*conn) {
 func TestAGatewayThatHasLeftMayDrainUnlessItIsRevoked(t *testing.T) {
 	for _, revoke := range [][]string{nil, {"a-gateway-1"}, {"a.gateways"}} {
 		c := newCluster(t)
-		c.tune = func(t *tuning) { t.tick = time.Hour }
+		c.incarnation, c.tune = 7, func(t *tuning) { t.tick = time.Hour }
 		store, gateway := c.start("a-store-1"), c.machine().start("a-gateway-1")
+		must(t, store.node.Advance(version.V2))
 		gateway.Send(store.addr, &msg.Request{})
 		guest := store.next().from
 		far, spec := store.guest(guest.Node), configtest.Spec(1, 1)

@@ -122,15 +122,10 @@ func (m *Moment) HasOldFile() bool {
 	return slices.ContainsFunc(m.Stores, func(s *Store) bool { return s.Revision() > m.Topology.Revision })
 }
 
-// laterRevision lists the stores whose configuration is newer than this member's, unless it is known to list
-// no new store. A first placement follows the regions too, so there any newer one counts.
+// laterRevision lists the stores whose configuration is newer than this member's.
 func (m *Moment) laterRevision() (stores []cell.NodeID) {
-	covered := m.Topology.Revision
-	if m.State.Started() && !m.Topology.Superseded { // Two runs of init may have made revisions of one number.
-		covered = max(covered, m.Topology.NoNewStoreThrough)
-	}
 	for _, s := range m.Stores {
-		if s.Revision() > covered {
+		if s.Revision() > m.Topology.Revision {
 			stores = append(stores, s.ID)
 		}
 	}

@@ -77,6 +77,7 @@ func codeState(c *codec.Coder, s *State) {
 		codec.Uint(c, &s.version)
 		codec.Slice(c, &s.actions, MaxActions, codeAction)
 		codec.Struct(c, &s.quarantine, quarantine.CodeList)
+		codec.Struct(c, &s.roster, codeRoster)
 	}
 }
 
@@ -105,6 +106,7 @@ func codeCommand(c *codec.Coder, cmd *Command) {
 	codec.Slice(c, &cmd.Tallies, msg.MaxTallies, msg.CodeTally)
 	codec.Slice(c, &cmd.Verdicts, quarantine.MaxCalls, quarantine.CodeVerdict)
 	codec.Optional(c, &cmd.Ruling, codeRuling)
+	codec.Optional(c, &cmd.Roster, codeRosterChange)
 }
 
 func codeRequest(c *codec.Coder, cmd *Command) {

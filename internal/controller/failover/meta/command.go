@@ -41,6 +41,8 @@ type Command struct {
 	// Verdicts are added to the quarantine, and Ruling changes it.
 	Verdicts []quarantine.Verdict
 	Ruling   *Ruling
+	// Roster, if set, is all that the command changes.
+	Roster *RosterChange
 }
 
 // Replan is the planner's own change of the wanted placement. It is dropped if an operator

@@ -9,6 +9,7 @@ import (
 // Doubt says that the state may be a backup's.
 func (s *State) Doubt() {
 	s.doubtRecords()
+	s.roster = Roster{} // It may never have been committed. The nodes have the last one that was [seedIsDropped].
 	s.settings.modes = slices.Clone(s.settings.modes)
 	for i, m := range s.settings.modes {
 		if m.mode == ModeRetired {

@@ -49,6 +49,7 @@ type State struct {
 	unbackedFrom [cell.Count]cell.Epoch
 	version      version.Version
 	quarantine   quarantine.List
+	roster       Roster
 }
 
 // NewState returns the state before any command: no cell has a record.
@@ -72,6 +73,9 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 	var cmd Command
 	if err := decode(encoded, &cmd, codeCommand, readCommandV1); err != nil {
 		return nil, fmt.Errorf("read command: %w", err)
+	}
+	if cmd.Roster != nil {
+		return nil, s.applyRoster(&cmd)
 	}
 	// A new leader may have made a step before it learnt that the record is unconfirmed.
 	stale := func(st Step) bool {
@@ -108,9 +112,11 @@ func (s *State) Apply(encoded []byte) ([]cell.Record, error) {
 			changed = append(changed, s.records[st.Cell])
 		}
 	}
-	s.events = s.events[max(0, len(s.events)-MaxEvents):]
+	s.trimEvents()
 	return changed, nil
 }
+
+func (s *State) trimEvents() { s.events = s.events[max(0, len(s.events)-MaxEvents):] }
 
 func (s *State) applySettings(cmd *Command) {
 	for _, id := range cmd.Asks {

@@ -23,7 +23,7 @@ func (d *draft) setBackup() error {
 	switch b := d.Backup; {
 	case b == nil:
 		return refuse(CodeInvalid, "give the backup's setting")
-	case (b.On || b.Archive != "") && (b.Archive == "" || !plainText(b.Archive) || b.URL == "" || len(b.URL) > maxURLBytes):
+	case (b.On || b.Archive != "") && (b.Archive == "" || !PlainText(b.Archive) || b.URL == "" || len(b.URL) > maxURLBytes):
 		return refuse(CodeInvalid, "a backup needs an archive, and a URL of at most %d bytes", maxURLBytes)
 	case b.Archive != "" && b.Retain < MinRetain:
 		return refuse(CodeInvalid, "a backup is retained for at least %v", MinRetain)

@@ -116,7 +116,7 @@ func (d *draft) check() error {
 		return refuse(CodeInvalid, "unknown operation %q", d.Op)
 	case d.unread() != "":
 		return refuse(CodeInvalid, "%s takes no %s", d.Op, d.unread())
-	case !plainText(d.By) || !plainText(d.Reason):
+	case !PlainText(d.By) || !PlainText(d.Reason):
 		return refuse(CodeInvalid, "a name or a reason is at most %d bytes of text on one line", maxTextBytes)
 	case d.Cell == nil && (d.IfEpoch != 0 || d.Op == OpMove || d.Op == OpForce || d.Op == OpSignOff):
 		return refuse(CodeInvalid, "name a cell")
@@ -132,7 +132,8 @@ func (d *draft) check() error {
 	return nil
 }
 
-func plainText(s string) bool {
+// PlainText reports whether an operator's name or reason is fit for an event.
+func PlainText(s string) bool {
 	return len(s) <= maxTextBytes && utf8.ValidString(s) && !strings.ContainsFunc(s, unicode.IsControl)
 }
 
@@ -314,5 +315,5 @@ func (d *draft) needRollout() error {
 	if down := rules.RolloutAwaits(d.Moment); down != nil {
 		return refuse(CodeNotNow, must+"not known to have it are %s: "+wait.StartOrRetire, d.Topology.Revision, d.Names(down...))
 	}
-	return refuse(CodeNotNow, must+"copy it to every machine", d.Topology.Revision)
+	return refuse(CodeNotNow, must+"apply it, or before an upgrade is finalized, copy it to every machine", d.Topology.Revision)
 }

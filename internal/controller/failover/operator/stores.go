@@ -101,7 +101,7 @@ func (d *draft) needThirdSite() error {
 	}
 	for _, region := range d.Topology.Regions.Named() {
 		if sites := d.Topology.Locality(region.First).Sites; sites.Has(site) && (left&sites).Count() < cell.MinSites {
-			return refuse(CodeUnsafe, "every cell has copies at three sites, and this would leave %s fewer; give it another with `cellgate init` first", d.placement.DescribeRegion(region.First))
+			return refuse(CodeUnsafe, "every cell has copies at three sites, and this would leave %s fewer; give it another with `cellgate apply SITES.yaml` first", d.placement.DescribeRegion(region.First))
 		}
 	}
 	return nil

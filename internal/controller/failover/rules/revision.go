@@ -7,8 +7,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// A member's list of stores comes from its own configuration, which may be older than the
-// cluster's: it missed a rollout, or its machine came back from a backup. Four rules cover that.
+// A member's list of stores may be older than the cluster's: the roster has yet to reach it, or its machine came back
+// from a backup, or the cluster's version lets no roster be passed on. Four rules cover that.
 //
 //  1. A store gets its first copy only once three members, and every store outside one site that is not
 //     gone for good, have a configuration that lists it.

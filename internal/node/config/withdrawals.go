@@ -1,0 +1,51 @@
+package config
+
+import (
+	"maps"
+	"slices"
+)
+
+// Withdrawals are tokens, CAs and certificates that are refused for good. They only ever grow, so those of
+// two revisions can be joined though neither comes from the other.
+type Withdrawals struct {
+	Withdrawn []Hash    `json:",omitempty"`
+	Revoked   []Revoked `json:",omitempty"`
+}
+
+// Withdrawals returns all that the configuration refuses.
+func (c *Cluster) Withdrawals() Withdrawals { return Withdrawals{c.Withdrawn, c.Revoked} }
+
+// Plus joins two sets, and changes neither.
+func (w Withdrawals) Plus(other Withdrawals) Withdrawals {
+	return (&Cluster{Withdrawn: w.Withdrawn, Revoked: w.Revoked}).Without(other).Withdrawals()
+}
+
+// Without returns a copy of the configuration that also refuses these.
+func (c *Cluster) Without(w Withdrawals) *Cluster {
+	c = c.Clone()
+	c.withdraw(w.Withdrawn, nil)
+	for _, r := range w.Revoked {
+		c.addRevoked(r)
+	}
+	for _, kind := range c.TokenKinds() {
+		hashes := c.hashes(kind)
+		*hashes = slices.DeleteFunc(*hashes, func(h Hash) bool { return slices.Contains(w.Withdrawn, h) })
+	}
+	return c
+}
+
+// TakeFrom reports whether these refuse a token, a CA or a certificate that a configuration allows.
+func (w Withdrawals) TakeFrom(c *Cluster) bool {
+	return !maps.Equal(c.Without(w).holders(), c.holders()) ||
+		slices.ContainsFunc(slices.Concat(c.tokenHashes(), c.Authorities), func(h Hash) bool { return slices.Contains(w.Withdrawn, h) })
+}
+
+// Heeding returns a copy of the configuration with the tokens, CAs and revocations of a newer one, on which
+// a node cannot run yet. Its topology says that the list of stores may be short.
+func (c *Cluster) Heeding(newer *Cluster) *Cluster {
+	c, newer = c.Without(newer.Withdrawals()), newer.Clone()
+	c.WalletTokens, c.AdminTokens, c.NamedTokens, c.Authorities = newer.WalletTokens, newer.AdminTokens, newer.NamedTokens, newer.Authorities
+	c.topology = new(*c.topology)
+	c.topology.Superseded = newer.Revision > c.Revision
+	return c
+}
