@@ -43,7 +43,7 @@ The model leaves out `--unchecked`, revocations with no quorum, and files that a
 
 ## What went, and what did not
 
-The lists, the forks' gossip and its quorum, the intersection of rights, and the mark `-0` are gone. LINES
+The lists, the forks' gossip and its quorum, the intersection of rights, and the mark `-0` are gone. That did not make the program shorter: it lost 654 lines and gained 1,682, tests and the model aside. Nodes and the transport came out level (549 and 522). The rest is the command, its client, and the entry in Raft.
 
 The review hoped for 900 lines less and 600 more. Three things that it counted had to stay:
 
