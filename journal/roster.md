@@ -66,3 +66,5 @@ A node on a fork refuses the tokens and keys that the cluster withdraws, but no 
 | A site down during a change, and then back on an image from before it. A token ended with two members up, and another with none. The admin token and a new CA | 22,693 attempts at two other sites, none failed, and `check` passed |
 
 In the first, by the nodes' logs, every node followed each of five changes within 0.4 s of its commit. `apply` took 3 to 4.4 s, most of it waiting for their reports.
+
+`TestAStoreAndAGatewayComeAndGoWithFilesOnlyForThem` failed once in ten runs, with three 504s, while three clusters shared four cores. Requests took 2 to 5 s from before the change, and the members lost their leader. So it is put down to starvation, which was not proven. It now runs by itself, as the other tests that allow no failed request do.

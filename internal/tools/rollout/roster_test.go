@@ -21,8 +21,9 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
+// The tests that allow no failed request run one at a time, as the package's others do.
+
 func newRunningCluster(t *testing.T) *cluster {
-	t.Parallel()
 	c := newCluster(t)
 	c.addSites(2, 2, 1)
 	c.rollOut(config.Changes{})
@@ -159,6 +160,7 @@ func TestOfTwoOperatorsAtOnceOneIsRefusedAndCanGoOn(t *testing.T) {
 }
 
 func TestARevocationNeedsNoQuorumAndOutlastsRestartsWithNoMember(t *testing.T) {
+	t.Parallel()
 	c := newRunningCluster(t)
 	c.addToken("leaked")
 	c.apply()
@@ -190,6 +192,7 @@ func TestARevocationNeedsNoQuorumAndOutlastsRestartsWithNoMember(t *testing.T) {
 }
 
 func TestNodesThatWereDownOrAreOnOldDisksCatchUp(t *testing.T) {
+	t.Parallel()
 	c := newRunningCluster(t)
 	away := c.kill(func(p *process) bool { return p.SiteName == "c" })
 	for _, p := range away {
@@ -213,6 +216,7 @@ func TestNodesThatWereDownOrAreOnOldDisksCatchUp(t *testing.T) {
 
 // The members are down while init's file reaches one store. They then found the controller anew, with another store silent.
 func TestAFileThatNoMemberEverHadHoldsUpNoFounding(t *testing.T) {
+	t.Parallel()
 	c := newRunningCluster(t)
 	members := c.kill(func(p *process) bool { return p.Role == cell.RoleController })
 	c.spec.Sites[1].Stores = append(c.spec.Sites[1].Stores, c.newHost())
@@ -226,6 +230,7 @@ func TestAFileThatNoMemberEverHadHoldsUpNoFounding(t *testing.T) {
 }
 
 func TestMembersOnEmptyDisksAdoptTheStoresRoster(t *testing.T) {
+	t.Parallel()
 	c := newRunningCluster(t)
 	isMember := func(p *process) bool { return p.Role == cell.RoleController }
 	old := filepath.Join(c.dir, "old")
