@@ -67,4 +67,5 @@ A node on a fork refuses the tokens and keys that the cluster withdraws, but no 
 
 In the first, by the nodes' logs, every node followed each of five changes within 0.4 s of its commit. `apply` took 3 to 4.4 s, most of it waiting for their reports.
 
-`TestAStoreAndAGatewayComeAndGoWithFilesOnlyForThem` failed once in ten runs, with three 504s, while three clusters shared four cores. Requests took 2 to 5 s from before the change, and the members lost their leader. So it is put down to starvation, which was not proven. It now runs by itself, as the other tests that allow no failed request do.
+The two new tests that allow no failed request at first ran in parallel, on a machine with a load of 100 on 32 cores. Of about 40 runs, three had 504s. In one, requests took 2 to 5 s from before the change, and the members lost their leader.
+The other two were separate clusters that stalled in the same seconds. So it is put down to the machine. They now run one at a time, as the package's other such tests do.
