@@ -23,6 +23,24 @@ The first plan had `status` ask the keeper, since `backup stop` needs a reading 
 
 Before version 2 nothing new may be sent, so the leader is then the keeper, and still yields if it cannot use the archive.
 
+## Measured
+
+`CELLGATE_LONG=1 go test ./internal/backup -run '^$' -bench ALeaderBeside -benchtime 1x`, on 32 cores, three times each and by turns. The lab has 12 million entries, 30,000 transfers a second and an archive in a folder.
+The leader is measured for 10 s while `backup start` has the archive read again and again. A delay is that of its `/readyz`, which takes a turn of its loop. The leader's process alone is then killed, five times in each run.
+
+| | 69779da8 | a6902a01 |
+|---|---|---|
+| The leader's CPU, % of a core | 111, 100, 98 | 11, 13, 12 |
+| Its delay at p99, ms | 29, 29, 25 | 21, 20, 20 |
+| Its longest delay, ms | 112, 73, 34 | 25, 24, 23 |
+| The backup's greatest age with no fault, s | 2.6 | 2.6 |
+| The same after a kill, s | 5.2, 3.9, 3.9 | 2.6, 2.6, 2.6 |
+| Kills that began the reading again, of 15 | 15 | 2 |
+
+Other tenants took much of the host in the first two pairs of runs, and more from the old program, so the third is the fairest for delays. We did not find out what makes up the 20 ms that remain.
+
+The loss of the keeper itself was not measured on processes. In the tests' model it ages the backup by under 2 s more, and it does begin the reading again. So the 40 s that were seen at a million requests a second may still follow that loss, and that run has not been repeated.
+
 ## What failed
 
 The tests' deposed leader goes on believing that it leads, while it talks to the others.
