@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -39,16 +40,17 @@ func TestWritesBesideALostPairAreRestoredFromAPartialCut(t *testing.T) {
 	stop := c.transferAtRandom(8)
 	c.awaitCut()
 	c.run("hold", "--failover", "--reason", "a test")
-	c.losePair(0)
+	cells, pair := must(c.Status(ctx)).Cells, c.losePair(0)
 	stop()
 	var lost []int
-	await(t, "a partial cut of all but the stuck cells", func() bool {
-		s, err := c.Status(ctx)
-		if err != nil || s.Backup.Partial == nil {
-			return false
+	for id, at := range cells {
+		if slices.Contains(pair, at.HomeStore) && slices.Contains(pair, at.StandbyStore) {
+			lost = append(lost, id)
 		}
-		lost = s.Backup.Partial.Lost
-		return !slices.ContainsFunc(lost, func(id int) bool { return !s.Cells[id].Stuck })
+	}
+	await(t, "a partial cut of all but that pair's cells", func() bool {
+		s, err := c.Status(ctx)
+		return err == nil && s.Backup.Partial != nil && slices.Equal(s.Backup.Partial.Lost, lost)
 	})
 	var inLost, elsewhere []string
 	for i := range accounts {
@@ -69,7 +71,9 @@ func TestWritesBesideALostPairAreRestoredFromAPartialCut(t *testing.T) {
 	}
 
 	c = newCluster(t, options)
-	if out := c.run("restore", "--from", url, "--partial"); !strings.Contains(out, fmt.Sprint(lost)) {
+	named := must(must(archive.Open(ctx, url)).NewestOfAll(ctx)).LostCells() // A busy machine may have let others fall behind.
+	unnamed := func(id int) bool { return !slices.Contains(named, id) }
+	if out := c.run("restore", "--from", url, "--partial"); !strings.Contains(out, fmt.Sprint(named)) || slices.ContainsFunc(lost, unnamed) {
 		t.Error(out)
 	}
 	if again := must(c.wallet.Deposit(ctx, elsewhere[0], 7, client.WithKey(late.Key))); !again.Time.Equal(late.Time) {
