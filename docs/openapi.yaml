@@ -21,7 +21,7 @@ paths:
       operationId: openAccount
       x-scopes: [pay, create-money]
       summary: Open an account with a balance of 0, unless it exists
-      description: With no currency it fits any account, and opens one in the default currency.
+      description: With no currency it fits any account, and opens one in the default currency, or a pocket in that of its account.
       requestBody:
         required: false
         content:

@@ -11,6 +11,8 @@
 Keys stay under the account, and each says which ledger it was used on. The status is copied to every pocket, so that a credit still reads one row; the price is a limit of 100 pockets, which a freeze writes together.
 A frozen account may open a pocket: that request has no key, so a refusal that a thaw could undo would not speak for its other attempts.
 
+A pocket that stated no currency first got the cluster's default. In an account in dollars, the plain `PUT` so made one that no plain move could reach, and that could be neither changed nor removed. It now gets the account's.
+
 On a lab, 1,366 reads from all five sites during 60 moves each added up to 1,000.
 
 ## What readers of the release see

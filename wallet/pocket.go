@@ -93,8 +93,8 @@ func (t *tables) ledgers(account string) []string {
 	return names
 }
 
-// addPocket lists a new pocket, and gives it the account's status. A frozen account may have one,
-// since a refusal that a thaw could undo would not speak for the request's other attempts.
+// addPocket lists a new pocket, and gives it the account's status, and its currency unless it states one. A frozen account
+// may have one, since a refusal that a thaw could undo would not speak for the request's other attempts.
 func (t *tables) addPocket(ledger string, a *account) Code {
 	id, pocket := SplitLedger(ledger)
 	owner, exists := t.account(id)
@@ -110,7 +110,7 @@ func (t *tables) addPocket(ledger string, a *account) Code {
 	i, _ := slices.BinarySearch(names, pocket)
 	names = slices.Insert(names, i, pocket)
 	t.Put(nameKey(t.Key, tablePockets, id), names.code)
-	a.status, a.statusChanges = owner.status, owner.statusChanges
+	a.status, a.statusChanges, a.currency = owner.status, owner.statusChanges, cmp.Or(a.currency, owner.currency)
 	return OK
 }
 

@@ -76,6 +76,16 @@ func TestAnExchangeIsBookedInBothCurrencies(t *testing.T) {
 	equal(t, books.Accounts, 1)
 }
 
+func TestAPocketThatStatesNoCurrencyHasItsAccounts(t *testing.T) {
+	a := newHome(t, 1)
+	ann := a.name(0)
+	a.do(Command{Op: OpOpen, Account: ann, Currency: "USD"}, OK)
+	a.do(deposit(ann, "d", 5), OK)
+	equal(t, a.do(openPocket(ann, "savings", ""), OK).Currency, "USD")
+	a.do(move(ann, "m", "", "savings", 5), OK)
+	balanced(a)
+}
+
 func TestPocketsShareTheStatus(t *testing.T) {
 	a, b := newHome(t, 1), newHome(t, 2)
 	ann, bob := a.fund(0, 10), b.fund(0, 10)
