@@ -37,6 +37,8 @@ On a lab, one of ten parallel holds of 800 passed.
 - **Forced debits and returned transfers.** The sum then follows from the ledger's debits alone, so a caller and `verify` can both work it out. A fee does not count, since its payee never could have spent it.
 
 The day goes by the entries' dates, and not by the cell's age, for the same reason. When [a wrong date falls](cluster-time.md), what was dated ahead counts for a day from then.
+At first only a debit noted the fall. So a limit that misdated debits had used up allowed none, and stayed used up until the wrong date, which may be years away. A declined request and the timer now note it too.
+They do not shift the day, as a debit does: after a failover the next entry may get the wrong date again, and would then seem to be years later.
 Only a debit saves the search's place: a hold could otherwise move it by a clock that the next entry is behind.
 
 A policy changes only the fields that it names. With a whole new policy each time, a token without `overdraw` could not have set a limit without taking the credit away.

@@ -36,6 +36,8 @@ type dayHead struct {
 	fallen int64
 	// sweep is the cell's age at which its timer is due.
 	sweep time.Duration
+	// fellTo is zero, or the first date seen since the last spend that is earlier than that. The day goes on from there.
+	fellTo int64
 }
 
 func (d *dayHead) code(k *codec.Coder) {
@@ -47,10 +49,18 @@ func (d *dayHead) code(k *codec.Coder) {
 	codec.Int(k, &d.unixMicro)
 	codec.Int(k, &d.fallen)
 	codec.Int(k, &d.sweep)
+	if k.More(d.fellTo != 0) {
+		codec.Int(k, &d.fellTo)
+	}
 }
 
 // timeOf gives a date as a spend would have it.
-func (d *dayHead) timeOf(unixMicro int64) int64 { return max(unixMicro, d.unixMicro) + d.fallen }
+func (d *dayHead) timeOf(unixMicro int64) int64 {
+	if d.fellTo != 0 && unixMicro < d.unixMicro {
+		return d.unixMicro + d.fallen + max(unixMicro-d.fellTo, 0)
+	}
+	return max(unixMicro, d.unixMicro) + d.fallen
+}
 
 // spend is a debit that counts toward a daily limit.
 type spend struct {
@@ -75,6 +85,16 @@ func (t *tables) day(id string) (d dayHead, found bool) {
 	return dayHead{first: 1, live: 1, next: 1}, false
 }
 
+// dayAt reads a ledger's day, and notes if the date has fallen. A debit could not, while misdated ones have used the limit up.
+func (t *tables) dayAt(id string, unixMicro int64) dayHead {
+	d, _ := t.day(id)
+	if unixMicro < d.unixMicro && d.fellTo == 0 {
+		d.fellTo = unixMicro
+		t.Put(dayKey(t.Key, id, 0), d.code)
+	}
+	return d
+}
+
 func (t *tables) spend(id string, n uint64) (s spend) {
 	t.Need(dayKey(t.Key, id, n), s.code)
 	return s
@@ -92,9 +112,10 @@ func (t *tables) firstAfter(id string, d *dayHead, n uint64, time int64) uint64 
 
 // withinDay reports whether a ledger's debits of the last 24 hours come to no more than room.
 func (t *tables) withinDay(id string, a *account, room int64, at cellgate.Stamp) bool {
-	d, _ := t.day(id)
+	now := a.nextDate(at)
+	d := t.dayAt(id, now)
 	var spent Money
-	if n := t.firstAfter(id, &d, d.live, d.timeOf(a.nextDate(at))-dayMicros); n < d.next {
+	if n := t.firstAfter(id, &d, d.live, d.timeOf(now)-dayMicros); n < d.next {
 		spent = d.total.Sub(t.spend(id, n).before)
 	}
 	return MoneyOf(room).Sub(spent).Sign() >= 0
@@ -107,7 +128,7 @@ func (t *tables) count(id string, at cellgate.Stamp, debits ...Entry) {
 		s := spend{e.Version, d.timeOf(e.UnixMicro), d.total}
 		t.Put(dayKey(t.Key, id, d.next), s.code)
 		d.next, d.total = d.next+1, d.total.Sub(MoneyOf(e.Amount))
-		d.version, d.unixMicro, d.fallen = e.Version, e.UnixMicro, s.time-e.UnixMicro
+		d.version, d.unixMicro, d.fallen, d.fellTo = e.Version, e.UnixMicro, s.time-e.UnixMicro, 0
 	}
 	d.live = t.firstAfter(id, &d, d.live, d.timeOf(d.unixMicro)-dayMicros)
 	if !found {
@@ -152,9 +173,10 @@ func (t *tables) setSweep(id string, d *dayHead, after time.Duration, at cellgat
 
 // sweep deletes a ledger's spends that count no longer, and with the last of them its day.
 func (t *tables) sweep(id string, at cellgate.Stamp) {
-	d, _ := t.day(id)
 	a, _ := t.account(id)
-	old := t.firstAfter(id, &d, d.first, d.timeOf(a.nextDate(at))-dayMicros-sweepMargin.Microseconds())
+	d := t.dayAt(id, a.nextDate(at))
+	now := max(a.nextDate(at), d.unixMicro) // Until a debit has the right date, the next may have the wrong one again.
+	old := t.firstAfter(id, &d, d.first, d.timeOf(now)-dayMicros-sweepMargin.Microseconds())
 	for end := min(old, d.first+sweepRows); d.first < end; d.first++ {
 		t.Delete(dayKey(t.Key, id, d.first))
 	}

@@ -161,6 +161,32 @@ func TestDebitsThatWereDatedAheadCountForADayAfterTheTimeFalls(t *testing.T) {
 	balanced(a)
 }
 
+func TestALimitThatMisdatedDebitsHaveUsedUpIsFreeADayLater(t *testing.T) {
+	for _, asks := range []bool{true, false} {
+		a := newHome(t, 1)
+		ann := a.fund(0, 100)
+		a.do(daily(ann, "d", 10), OK)
+		right := a.at.UnixMicro
+		a.at.UnixMicro += 365 * dayMicros
+		a.do(withdraw(ann, "ahead", 10), OK)
+		a.at.UnixMicro, a.at.TimeSettled = right, true
+		if asks {
+			a.do(withdraw(ann, "at once", 1), LimitExceeded)
+		} else {
+			a.pass(25 * time.Hour)
+		}
+		a.pass(23 * time.Hour)
+		a.do(withdraw(ann, "early", 1), LimitExceeded)
+		a.pass(time.Hour)
+		a.at.TimeSettled = false // It would be dated as the first was.
+		a.do(withdraw(ann, "in doubt", 1), LimitExceeded)
+		a.at.TimeSettled = true
+		a.do(withdraw(ann, "all", 10), OK)
+		a.do(withdraw(ann, "more", 1), LimitExceeded)
+		balanced(a)
+	}
+}
+
 type countingTx struct {
 	kv.Memory
 	calls *int
