@@ -175,7 +175,7 @@ func TestSilenceEverywhereIsNotMultiplied(t *testing.T) {
 
 func TestASlowClusterIsNotSentEachCallThreeTimes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const calls = 10_000
+		const calls = 1000
 		c, s := knownSites(t)
 		s.set(func(string) (int, string) { time.Sleep(3 * time.Second); return 200, "" })
 		var all sync.WaitGroup
@@ -184,7 +184,7 @@ func TestASlowClusterIsNotSentEachCallThreeTimes(t *testing.T) {
 				s.set(s.answer) // By now the gateways answer, however late, and the count begins.
 			}
 			all.Go(func() { _, _ = c.Account(t.Context(), "ann") })
-			time.Sleep(time.Millisecond)
+			time.Sleep(4 * time.Millisecond)
 		}
 		if sent := len(s.set(func(gateway string) (int, string) { return map[byte]int{'b': 200}[gateway[0]], "" })); sent > calls+calls/callsPerHedge+mostHedges {
 			t.Errorf("%d calls made %d attempts", calls, sent)

@@ -84,7 +84,7 @@ func (r *Result) Print(w io.Writer) {
 		fmt.Fprintln(w, "\nAT, S\tFAULT\tLATE\tDUE AFTER, S\tSLOWEST, S\tCAUSE")
 	}
 	for _, f := range slices.Insert(slices.Clone(r.Faults), 0, r.Unprovoked) {
-		at, name := fmt.Sprintf("%.0f", f.At.Seconds()), f.Fault.String()
+		at, name := fmt.Sprintf("%.0f", f.At.Seconds()), f.String()
 		rest := f.Late
 		for _, c := range f.Causes[:min(len(f.Causes), shownCauses)] {
 			rest -= c.Late
@@ -100,7 +100,8 @@ func (r *Result) Print(w io.Writer) {
 	r.printLevels(w)
 	fmt.Fprintf(w, "\nrequests: %d, at %.0f a second for %v, with the seed %d\n", r.Requests, r.Rate, r.Duration, r.Seed)
 	if o := r.Rollout; o != nil {
-		fmt.Fprintf(w, "rollout: %d restarts in %.0f s, from %.0f s on; %s\n", o.Restarted, o.Took.Seconds(), o.At.Seconds(), cmp.Or(o.Failure, "finished"))
+		fmt.Fprintf(w, "rollout: %d restarts and %d stops in %.0f s, from %.0f s on; %s\n",
+			o.Restarted, len(o.Stops), o.Took.Seconds(), o.At.Seconds(), cmp.Or(o.Failure, "finished"))
 	}
 	fmt.Fprintf(w, "answered within %v: %.5f%% (%d late, of which %d unanswered)\n",
 		Limit, 100-100*float64(r.Late)/float64(max(r.Requests, 1)), r.Late, r.Unanswered)

@@ -8,10 +8,13 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/rollout"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
 	bake = 10 * time.Second
+	// A fault can rightly stop a rollout, which is then run again, as an operator would.
+	maxReruns = 3
 	// nodeTimeout is the default of `cellgate rollout --timeout`.
 	nodeTimeout = 2 * time.Minute
 )
@@ -20,9 +23,10 @@ const (
 type Rollout struct {
 	At   time.Duration `json:"at_ns"`
 	Took time.Duration `json:"took_ns"`
-	// Restarted counts the nodes, and Failure says why it did not finish.
-	Restarted int    `json:"restarted"`
-	Failure   string `json:"failure,omitempty"`
+	// Restarted counts the nodes. Stops has the error of each run that had one, and Failure says why none finished.
+	Restarted int      `json:"restarted"`
+	Stops     []string `json:"stops,omitempty"`
+	Failure   string   `json:"failure,omitempty"`
 }
 
 // rollOut restarts every node on the same program, from the middle of the soak until its end at the latest.
@@ -41,12 +45,19 @@ func (s *soak) rollOut(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, s.Duration/2)
 	defer cancel()
 	r := &Rollout{At: s.Elapsed()}
-	err = rollout.Run(ctx, rollout.Options{
+	options := rollout.Options{
 		Cluster: s.Admin, Nodes: slices.Concat(cluster.Members(), cluster.Stores(), cluster.Routers(), cluster.Gateways()),
 		Run: "restart", Bake: bake, Timeout: nodeTimeout, Record: filepath.Join(s.Lab.Dir(), "rollout.json"), By: "soak",
 		Execute: func(_ context.Context, _ string, n config.Node) error { return s.restart(r, n.Name) },
 		Say:     func(line string) { s.say("rollout: %s", line) },
-	})
+	}
+	for err = rollout.Run(ctx, options); err != nil && ctx.Err() == nil; err = rollout.Run(ctx, options) {
+		s.say("rollout: %v", err)
+		r.Stops = append(r.Stops, err.Error())
+		if len(r.Stops) > maxReruns || !clock.Sleep(ctx, s.Every/2) {
+			break
+		}
+	}
 	r.Took, s.result.Rollout = s.Elapsed()-r.At, r
 	if err != nil && ctx.Err() != nil {
 		r.Failure = "the soak ended first"
