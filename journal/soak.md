@@ -24,3 +24,26 @@ It was fixed before any fault was run, and is what `cellgate soak` does by defau
 
 **Why one core.** The Go client costs about 130 µs a request, so it cannot offer half of what two cores carry, and an hour of that would not fit the disk. With all four cores shared, the capacity would have been the client's, and the nodes nearly idle.
 One core is harsher than real machines: nodes fill it with smaller batches even at this rate, and a store that restarts gets a tenth of it.
+
+**That capacity was too high.** It was measured in 20 s, in which no store flushes and no cell moves. While cells fail back, members take 25 to 35% of the core in place of 12, and p99 is 0.5 to 1.1 s at 7,000 with no fault in force. The definition was not changed. Runs with more cores are named as such, and do not meet the aim.
+
+## What made answers late
+
+| Cause | How it showed | What was done |
+|---|---|---|
+| The client's hedges fed an overload | Once every call took 0.6 s, each was sent three times. Attempts were 3.0 and 2.9 for each request in the first two runs | **A budget:** a tenth of calls may be hedged. With the next fix but one, 1.9 attempts for each. The cluster still collapsed |
+| The same, when all gateways fell silent | Hedges from a silent gateway were free, and one gateway got 45,000 in a second | Only a call's first is free |
+| The client left HTTP/2 for good | Without TLS, one failed call or check sent it back to a connection for each call. A gateway had 8,228 files open | It changes protocol only if the host answers in the other |
+| The client's CPU | 185 µs a request, of which 16% was `httptrace` joining hooks by reflection | They are joined by hand |
+| A restart counted as a gap in a store's beats | A store was down for 1.5 s, and crashed again 10 s later. Members then waited 3 s for it, and 105 requests were late | A new boot id begins no gap |
+| Syncs of 0.8 to 1 s | The store's stall hovers under the 2 s that fails it over. Writes take 1.7 to 2.2 s for 3 to 5 s, and those that the failover then catches take 3 s: 570 to 830 late, in two such faults of three | **Open** |
+| A backlog on the shared core | After 7.5 s of such syncs, the median stays at 2.5 to 5 s, and 3,000 of 7,000 requests a second are served. Stores are taken for dead by turns | **Open.** It is the [storm that sustains itself](bugs/storm-sustains-itself.md#still-open) |
+
+The client's fixes were not measured apart. The 2 s cannot simply be lowered: a busy worker also reports a stall of up to 1 s, and a runaway call must not move its cell before the watchdog has acted. A beat would have to tell a sync's stall from a worker's, and the former could then fail a store over from about 0.7 s.
+
+## The tool
+
+- **It sends through the real client,** and is its transport, so each attempt is recorded. Copying the client's retries into the fast generator would have been cheaper, and would have hidden four of the causes above.
+- **The checker took a write's attempts never to overlap.** A hedge can be applied before the attempt that it follows. Of overlapping attempts, either may now be the one that is not marked as a replay, but never both.
+- **One run seemed to lose three transfers.** The check had begun while credits were still queued, and passed when it was repeated on the same lab. The soak now waits for them.
+- **With all cores shared, the client starves first,** since Linux weighs it as one of 21 sessions. Its answers were 1.5 s late while no gateway logged a slow request. So the nodes get cores of their own.

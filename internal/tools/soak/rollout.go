@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/rollout"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
@@ -46,7 +47,7 @@ func (s *soak) rollOut(ctx context.Context) error {
 	defer cancel()
 	r := &Rollout{At: s.Elapsed()}
 	options := rollout.Options{
-		Cluster: s.Admin, Nodes: slices.Concat(cluster.Members(), cluster.Stores(), cluster.Routers(), cluster.Gateways()),
+		Cluster: &admin.Session{Client: s.Admin}, Nodes: slices.Concat(cluster.Members(), cluster.Stores(), cluster.Routers(), cluster.Gateways()),
 		Run: "restart", Bake: bake, Timeout: nodeTimeout, Record: filepath.Join(s.Lab.Dir(), "rollout.json"), By: "soak",
 		Execute: func(_ context.Context, _ string, n config.Node) error { return s.restart(r, n.Name) },
 		Say:     func(line string) { s.say("rollout: %s", line) },
