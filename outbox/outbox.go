@@ -26,6 +26,8 @@ const (
 	// maxSpills keeps an entry short. More than one for each weight is due only in a state from
 	// before there were backlogs, whose whole outbox is above the low-water mark.
 	maxSpills = 32
+	// maxEntrySpills does the same for an entry that sends many messages, which would otherwise be too large each time that it was tried.
+	maxEntrySpills = 1024
 	// LowWaterEvery is the number of messages that leave memory between writes of the
 	// low-water mark. Open steps over those that are still above it.
 	LowWaterEvery = 32
@@ -104,6 +106,8 @@ type summary struct {
 	// sent has the latest messages in order, settled or not, and last is the latest.
 	sent []sent
 	last ID
+	// spills counts those of the entry that sent last.
+	spills int
 	// sentWeight and sentBytes add up sent.
 	sentWeight, sentBytes int
 	// firstSentAt is the UnixMicro of this term's first message. Those that Open has found count as sent then.
@@ -267,6 +271,8 @@ func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
 	id := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position, Index: uint32(o.chooseLane(at, e)) << laneShift}
 	if o.last.Mark() == at.Mark {
 		id.Index += o.last.Index%(1<<laneShift) + 1
+	} else {
+		o.spills = 0
 	}
 	o.last, o.firstSentAt = id, cmp.Or(o.firstSentAt, at.UnixMicro)
 	payload = bytes.Clone(payload)
@@ -280,7 +286,7 @@ func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
 
 // spillOld goes through so many of the messages that RecentMessages have overtaken, as far as the first that is young and unsettled.
 func (o *Outbox) spillOld(at cellgate.Stamp, most int) {
-	for ; most > 0 && o.sentWeight > RecentMessages; most-- {
+	for ; most > 0 && o.spills < maxEntrySpills && o.sentWeight > RecentMessages; most-- {
 		old := o.sent[0]
 		if recent := o.queue(old.way).recent; len(recent) > 0 && recent[0].id == old.id {
 			age := time.Duration(at.UnixMicro-cmp.Or(old.unixMicro, o.firstSentAt)) * time.Microsecond
@@ -341,7 +347,7 @@ func (o *Outbox) spill(w way) {
 	q := o.changeQueue(w)
 	q.backlog.push(o.rows, o.forget(q))
 	o.saveBacklog(w, q)
-	o.backlogged++
+	o.backlogged, o.spills = o.backlogged+1, o.spills+1
 }
 
 // maybeRaiseLowWater records the oldest id in memory, or else the first of the present

@@ -93,19 +93,50 @@ func TestTheLargestPaymentsFitAnEntryAtEachStep(t *testing.T) {
 			a.do(more, TooLarge)
 			equal(t, len(legs) >= 250 && shape.remote < MaxLegs, true)
 		}
-		step := func(write func(kv.Tx)) {
-			tx := &sizedTx{Memory: a.end, seen: map[string]bool{}}
-			write(tx)
-			a.commit()
-			if t.Log(shape, len(c.Payment.Legs), tx.bytes); tx.bytes > cellgate.MaxEntryBytes-1<<20 { // An acknowledgement may have used that much before.
-				t.Errorf("an entry of %v has %d bytes", shape, tx.bytes)
-			}
-		}
-		step(func(tx kv.Tx) { equal(t, a.result(a.Execute(tx, a.stamp(), c.Encode(nil))).Code, OK) })
+		t.Log(shape)
+		a.sized(func(tx kv.Tx) { equal(t, a.result(a.Execute(tx, a.stamp(), c.Encode(nil))).Code, OK) })
 		for a.Pending() > 0 {
 			ack := b.receive(a, a.batch(b))
-			step(func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
+			a.sized(func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
 		}
 		equal(t, a.do(Command{Op: OpPaymentStatus, Account: c.Account, Tenant: c.Tenant, Key: c.Key}, OK).Payment.Status, Completed)
 	}
+}
+
+// sized commits a write, which must fit an entry.
+func (h *home) sized(write func(kv.Tx)) {
+	h.Helper()
+	tx := &sizedTx{Memory: h.end, seen: map[string]bool{}}
+	write(tx)
+	h.commit()
+	if tx.bytes > cellgate.MaxEntryBytes-1<<20 { // An acknowledgement may have used that much before.
+		h.Errorf("an entry has %d bytes", tx.bytes)
+	}
+}
+
+// Each message that a decision sends also moves older ones to their backlog, if they have waited for long.
+func TestADecisionFitsAnEntryWhileABacklogForms(t *testing.T) {
+	t.Parallel()
+	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
+	c, wages := largestPayment(a, b, MaxLegs, ""), largestPayment(a, stuck, MaxLegs, "key reference")
+	funds := deposit(c.Account, "d", MaxAmount)
+	funds.Pocket = c.Pocket
+	a.do(funds, OK)
+	c.Hold, wages.Hold, wages.Payment.Mode = "", "", ModeEach
+	for i := range wages.Payment.Legs {
+		c.Payment.Legs[i].Amount = 1
+		wages.Payment.Legs[i] = Leg{To: wages.Payment.Legs[0].To, Pocket: wages.Payment.Legs[0].Pocket, Amount: 1}
+	}
+	c.Amount, wages.Amount = MaxLegs, MaxLegs
+	for i := range 12 {
+		wages.Key = strconv.Itoa(i)
+		equal(t, a.start(wages).Code, OK)
+	}
+	a.do(c, OK)
+	a.at.UnixMicro += 5e6
+	for a.outbox.Len(b.id) > 0 {
+		ack := b.receive(a, a.batch(b))
+		a.sized(func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
+	}
+	equal(t, a.do(Command{Op: OpPaymentStatus, Account: c.Account, Tenant: c.Tenant, Key: c.Key}, OK).Payment.Status, Completed)
 }
