@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ferrowise/cellgate/kv"
@@ -35,16 +36,31 @@ func TestReturnsWhoseDebitsHaveGoneColdFetchThemTogether(t *testing.T) {
 	a.flood(a.fund(0, 1000), 30, b.name(0))
 	a.commit()
 	ack := b.receive(a, a.batch(b))
-	state := &coldRows{Memory: a.end, cold: map[string]bool{}}
-	for key := range a.end {
+	fetches := a.coldFetches(func(state *coldRows) { a.PreloadAck(state, a.stamp(), b.id, ack) })
+	equal(t, fetches, 2) // The keys' outcomes, and then the debits.
+}
+
+func TestAColdPaymentsReturnsAreFetchedTogether(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann := a.fund(0, 1000)
+	a.do(payOut(ann, "k", ModeEach, slices.Repeat([]Leg{leg(b.name(0), 1)}, 30)...), OK)
+	drain(a, b)
+	status := Command{Op: OpPaymentStatus, Account: ann, Key: "k"}
+	fetches := a.coldFetches(func(state *coldRows) { _, _ = a.Query(state, status.Encode(nil)) })
+	equal(t, fetches, 4) // The outcome, the decision, the order, and then the returns.
+}
+
+// coldFetches counts those that a call waits for, once all of the cell's history is cold.
+func (h *home) coldFetches(call func(*coldRows)) (fetches int) {
+	state := &coldRows{Memory: h.end, cold: map[string]bool{}}
+	for key := range h.end {
 		state.cold[key] = Schema.IsAppendOnly(key[0])
 	}
-	fetches := 0
-	for a.PreloadAck(state, a.stamp(), b.id, ack); state.miss != nil; a.PreloadAck(state, a.stamp(), b.id, ack) {
+	for call(state); state.miss != nil; call(state) {
 		for _, key := range state.miss.keys {
 			delete(state.cold, key)
 		}
 		state.miss, fetches = nil, fetches+1
 	}
-	equal(t, fetches, 2) // The keys' outcomes, and then the debits.
+	return fetches
 }
