@@ -241,9 +241,9 @@ func (x *run) makeOwn(ctx context.Context, r *request, why string, own wallet.Co
 	switch {
 	case err != nil:
 	case result.Status != client.Applied || now.transfer == returned || now.fee == returned && r.feeEnded == completed:
-		x.note(r, Lost, "%s; the correction from %q with the key %s is %s", why, own.Account, own.Key, now)
+		x.note(r, Lost, "%s; the correction from %s with the key %s is %s", why, quoted(own.Account), own.Key, now)
 	default:
-		x.note(r, Corrected, "%s; corrected from %q with the key %s", why, own.Account, own.Key)
+		x.note(r, Corrected, "%s; corrected from %s with the key %s", why, quoted(own.Account), own.Key)
 	}
 	return true, err
 }

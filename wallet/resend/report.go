@@ -81,6 +81,15 @@ func (x *run) note(r *request, kind Kind, format string, args ...any) {
 	x.add(Finding{Kind: kind, Account: r.Account, Tenant: r.Tenant, Key: r.Key, Line: r.place, Detail: fmt.Sprintf(format, args...)})
 }
 
+// quoted names a ledger for a reader.
+func quoted(ledger string) string {
+	id, pocket := wallet.SplitLedger(ledger)
+	if pocket == "" {
+		return fmt.Sprintf("%q", id)
+	}
+	return fmt.Sprintf("%q (pocket %q)", id, pocket)
+}
+
 // count counts a write, unless it has failed.
 func (x *run) count(n *int, err error) {
 	x.mu.Lock()

@@ -99,7 +99,7 @@ func (r *request) blame(err error) error {
 func (x *run) eachAccount(ctx context.Context, work func(*account, context.Context) error) error {
 	return each(ctx, slices.Collect(maps.Values(x.accounts)), func(ctx context.Context, a *account) error {
 		if err := work(a, ctx); err != nil {
-			return fmt.Errorf("account %q: %w", a.id, err)
+			return fmt.Errorf("account %s: %w", quoted(a.id), err)
 		}
 		return nil
 	})
@@ -199,7 +199,7 @@ func (x *run) survey(ctx context.Context) error {
 	for _, r := range x.keyed {
 		for _, id := range r.parties(true) {
 			if a := x.accounts[id]; r.Op != 0 && r.fate == applied && !a.exists && !a.missed && len(missing) < maxMistakes {
-				a.missed, missing = true, append(missing, fmt.Errorf("%s: account %q does not exist: open or import it, or add the request that did", r.place, id))
+				a.missed, missing = true, append(missing, fmt.Errorf("%s: account %s does not exist: open or import it, or add the request that did", r.place, quoted(id)))
 			}
 		}
 	}
