@@ -47,6 +47,16 @@ A poll from before a force whose hold has ended pays from the balance, and fails
 
 **What it cost `verify`.** A receiver that was read later than its sender had to have credited something since. An ask credits nothing, so that check of skewed states is gone. States of one moment are checked as before.
 
+## What a second reader found
+
+| Find | Cause | Cure |
+|---|---|---|
+| A decision of 1,000 legs took 11.5 MB while another cell was stuck, and so failed each time | Each message that is sent may move 32 older ones to their backlog. That bounded an entry only while it sent few | An entry moves at most 1,024. That is still more than a payment sends, so memory stays bounded |
+| The status of a cold payroll with 1,000 returned legs got 503, with every place up | One fetch for each return | They are fetched together, 64 at a time |
+
+Two forces in a row were tried on the real machine, in 12,000 random runs with a hold and a leg in the payer's cell. Two ended half made, both with a forced payee that had neither promise nor credit left.
+In a lab, about 2,000 payments each through failovers and through a force of 25 cells left none half made, and `resend` after a restore under load brought back every balance.
+
 ## Measured
 
 `BenchmarkPayees`, with the whole lab and its callers on three cores of a busy machine. Medians, in ms.
