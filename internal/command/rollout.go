@@ -28,8 +28,9 @@ One store goes first, and gets back only the canary cells until they have baked.
 the members, each site's stores, the routers, one gateway, which bakes too, and the rest.
 
 It stops, and runs --undo for each node in turn, if a command fails, more requests fail than
-before, a call is quarantined, or a node goes down twice or stays down. While anything else
-is wrong with the cluster, it waits. After an interruption, run the same command again.`
+before, a call is quarantined, a node goes down twice or stays down, or a store does not
+restart, catch up or keep up. While anything else is wrong with the cluster, it waits.
+After an interruption, run the same command again.`
 
 func rolloutCommand() *cobra.Command {
 	cmd := &cobra.Command{

@@ -117,10 +117,11 @@ func (r *rollout) tryCanary(ctx context.Context, t *trial) error {
 		return err
 	}
 	r.say("The canary cells %v are on the new program. Watching them for %v.", r.Trial.Cells, r.Bake)
+	t.baking = true
 	if err := t.watch(ctx, r.Bake); err != nil {
 		return err
 	}
-	r.Trial.Confined, t.part = false, whole
+	r.Trial.Confined, t.baking, t.part = false, false, whole
 	return r.returnGuests(ctx)
 }
 

@@ -18,10 +18,10 @@ import (
 // confined, its other cells are held. At other times the hold is on a cell that has no need to move.
 
 const (
-	ownerPrefix = "rollout "
 	// A hold lasts holdFor, and is renewed after half of that.
 	holdFor = time.Hour
-	// repairAfter is how long a cell with a lost copy stays held. After a minute the controller would replace that copy.
+	// repairAfter is how long a cell with a lost copy stays held. After a minute the controller would replace that copy,
+	// which one on b12e7723 does not do for a held cell.
 	repairAfter = 45 * time.Second
 	// claimPause lets a rollout that began at the same moment place its hold.
 	claimPause    = time.Second
@@ -39,7 +39,7 @@ func (r *rollout) claim(ctx context.Context) error {
 			return err
 		}
 		for _, h := range s.Holds {
-			if strings.HasPrefix(h.Who, ownerPrefix) && h.Who != r.Owner {
+			if strings.HasPrefix(h.Who, failover.RolloutPrefix) && h.Who != r.Owner {
 				return fmt.Errorf("%w: %s. If that has ended, and cannot be run again with its record, `cellgate release` ends its holds", ErrBusy, h.Who)
 			}
 		}
@@ -161,7 +161,7 @@ func (r *rollout) idleCell(s *admin.Status, own map[cell.ID]admin.Hold, others m
 // leave ends the rollout's holds, unless they keep cells from a program that has not been proved.
 func (r *rollout) leave(ctx context.Context) error {
 	if r.Trial.Confined && slices.ContainsFunc(r.Trial.Stores, func(name string) bool { return r.Steps[name] != "" }) {
-		r.say("Holds keep other cells from %s, and from getting new spares, for half an hour or more. `cellgate release` ends them.", r.named(r.Trial.Stores))
+		r.say("Holds keep other cells from %s for half an hour or more. `cellgate release` ends them.", r.named(r.Trial.Stores))
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leavePatience)

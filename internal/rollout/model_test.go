@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -23,6 +25,11 @@ const (
 	failsWrites             = "fails writes"
 	failsAtGateways         = "fails at gateways"
 	runsAway                = "runs away"
+	neverCatchesUp          = "never catches up"
+	catchesUpSlowly         = "catches up slowly"
+	fallsBehind             = "falls behind"
+	losesCells              = "loses its cells"
+	doesNothing             = "is a command that does nothing"
 	crashes                 = "crashes "
 	neverStarts             = "never starts "
 	wrongCommand            = "is a wrong command for "
@@ -43,9 +50,12 @@ type model struct {
 	broken    map[string]bool
 	wanted    [cell.Count]admin.Placement
 	away      [cell.Count]bool
+	moves     [cell.Count]cell.Epoch
 	holds     map[string]admin.Hold
 	evacuated string
-	samples   []admin.Sample
+	// strained names a store that is behind with its work, whatever its program.
+	strained string
+	samples  []admin.Sample
 	// noise has the failures a second that no program causes.
 	noise map[cell.ID]float64
 	// ran lists "PROGRAM NODE" for each command, and harmed the cells that a program has failed.
@@ -82,6 +92,7 @@ func (m *model) options(run, undo string) Options {
 	return Options{
 		Cluster: m, Nodes: m.nodes, Run: run, Undo: undo, Execute: m.execute, Bake: 5 * time.Second, Timeout: 20 * time.Second,
 		Record: filepath.Join(m.TempDir(), "record"), By: "ana", Say: func(line string) { m.Log(line) },
+		write: os.WriteFile,
 	}
 }
 
@@ -102,6 +113,17 @@ func (m *model) storeUp(name string) bool {
 	return m.isUp(config.Node{Name: name, Role: cell.RoleStore})
 }
 
+func (m *model) isCurrent(store string) bool {
+	program := m.program[store]
+	return m.storeUp(store) && program != neverCatchesUp && (program != catchesUpSlowly || time.Since(m.backAt[store]) > 30*time.Second)
+}
+
+func (m *model) isHeld(id int) bool {
+	_, held := m.holds["cell "+strconv.Itoa(id)]
+	_, siteHeld := m.holds["site "+siteOfStore(m.wanted[id].Home)]
+	return held || siteHeld
+}
+
 func siteOfStore(name string) string { return name[len("store-"):][:1] }
 
 func (m *model) placement(id int) admin.Placement {
@@ -114,9 +136,11 @@ func (m *model) placement(id int) admin.Placement {
 // advance moves the cells, and samples the seconds that have passed. Each cell has four requests a second.
 func (m *model) advance() {
 	for id, p := range m.wanted {
-		_, held := m.holds[fmt.Sprint("cell ", id)]
-		_, siteHeld := m.holds["site "+siteOfStore(p.Home)]
-		m.away[id] = !m.storeUp(p.Home) || siteOfStore(p.Home) == m.evacuated || m.away[id] && (held || siteHeld)
+		away := !m.isCurrent(p.Home) || siteOfStore(p.Home) == m.evacuated || m.away[id] && m.isHeld(id) ||
+			m.program[p.Home] == losesCells && time.Since(m.backAt[p.Home]) > 3*time.Second
+		if away != m.away[id] {
+			m.away[id], m.moves[id] = away, m.moves[id]+1
+		}
 	}
 	for next := m.born.Add(time.Duration(len(m.samples)) * time.Second); next.Before(time.Now()); next = next.Add(time.Second) {
 		flow, failed := admin.Flow{Answered: 4 * cell.Count}, maps.Clone(m.noise)
@@ -145,6 +169,9 @@ func (m *model) execute(_ context.Context, program string, n config.Node) (err e
 	}
 	m.change(func() {
 		m.ran = append(m.ran, program+" "+n.Name)
+		if program == doesNothing {
+			return
+		}
 		if program == wrongCommand+string(n.Role) {
 			err = errors.New("exit status 127")
 		}
@@ -204,6 +231,7 @@ func (m *model) Status(ctx context.Context) (*admin.Status, error) {
 	m.change(func() {
 		s.Holds = slices.Collect(maps.Values(m.holds))
 		m.describeNodes(s)
+		s.Cells = make([]admin.Cell, 0, cell.Count)
 		for id := range m.wanted {
 			s.Cells = append(s.Cells, m.describeCell(id))
 		}
@@ -225,7 +253,11 @@ func (m *model) describeNodes(s *admin.Status) {
 			gateways[n.SiteName] = admin.Node{Name: "gateways at " + n.SiteName, Role: n.Role, Site: n.SiteName, Configured: group.Configured + 1, Ready: group.Ready}
 			continue
 		case cell.RoleStore:
-			s.Stores = append(s.Stores, admin.Store{Name: n.Name, Site: n.SiteName, Alive: up, Mode: failover.ModeActive})
+			store := admin.Store{Name: n.Name, Site: n.SiteName, Alive: up, Mode: failover.ModeActive}
+			if n.Name == m.strained || m.program[n.Name] == fallsBehind && time.Since(m.backAt[n.Name])%(4*time.Second) > time.Second {
+				store.WaitMillis = strainMillis
+			}
+			s.Stores = append(s.Stores, store)
 			if m.program[n.Name] == runsAway && up {
 				s.Quarantine.Calls = append(s.Quarantine.Calls, admin.QuarantinedCall{ID: 1, Store: n.Name, Cause: "hung"})
 			}
@@ -240,15 +272,19 @@ func (m *model) describeNodes(s *admin.Status) {
 func (m *model) describeCell(id int) admin.Cell {
 	at := m.placement(id)
 	c := admin.Cell{
-		Cell: cell.ID(id), Epoch: 1, State: cell.Serving, HomeStore: at.Home, StandbyStore: at.Standby, SpareStore: at.Spare,
-		Wanted: m.wanted[id], Settled: !m.away[id], Protected: m.storeUp(at.Spare),
+		Cell: cell.ID(id), Epoch: 1 + m.moves[id], State: cell.Serving, HomeStore: at.Home, StandbyStore: at.Standby, SpareStore: at.Spare,
+		Wanted: m.wanted[id], Settled: !m.away[id], Protected: m.isCurrent(at.Spare), Copies: make([]admin.Copy, 0, 3),
 	}
 	if siteOfStore(c.Wanted.Home) == m.evacuated {
 		c.Wanted, c.Settled = at, true
 	}
 	for _, store := range [...]string{at.Home, at.Standby, at.Spare} {
 		if m.storeUp(store) {
-			c.Copies = append(c.Copies, admin.Copy{Store: store, Complete: true, Verified: true, Last: cell.Mark{Position: 1}})
+			held := admin.Copy{Store: store, Complete: true, Verified: true, Last: cell.Mark{Position: 1}}
+			if m.program[store] == catchesUpSlowly {
+				held.Fetched = uint64(time.Since(m.backAt[store]) / (5 * time.Second))
+			}
+			c.Copies = append(c.Copies, held)
 		}
 	}
 	return c

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 	"github.com/ferrowise/cellgate/internal/sys/filelock"
@@ -46,29 +47,35 @@ type record struct {
 	// Pinned counts the canary cells that its moves have pinned.
 	Pinned int `json:"pinned,omitempty"`
 
-	path string
-	lock io.Closer
+	path  string
+	write writeFile
+	lock  io.Closer
 	// finished says that nothing is left to go on with.
 	finished bool
 }
 
+type writeFile func(path string, content []byte, mode fs.FileMode) error
+
 // openRecord locks and reads the record at a path, or begins one.
-func openRecord(path, by string) (*record, error) {
+func openRecord(path, by string, write writeFile) (*record, error) {
 	lock, err := filelock.Try(path+".lock", os.O_CREATE)
 	if errors.Is(err, filelock.ErrHeld) {
 		return nil, fmt.Errorf("%w, and has %s open", ErrBusy, path)
 	} else if err != nil {
 		return nil, fmt.Errorf("%w; give --record a path that can be written", err)
 	}
-	r := &record{path: path, lock: lock}
+	if write == nil {
+		write = atomicfile.Write
+	}
+	r := &record{path: path, write: write, lock: lock}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		r.Owner, r.Steps = fmt.Sprintf("%s%s by %s", ownerPrefix, rand.Text()[:6], by), map[string]step{}
+		r.Owner, r.Steps = fmt.Sprintf("%s%s by %s", failover.RolloutPrefix, rand.Text()[:6], by), map[string]step{}
 		err = r.save()
 	} else if err == nil {
 		err = json.Unmarshal(text, r)
 	}
-	if err == nil && (!strings.HasPrefix(r.Owner, ownerPrefix) || r.Steps == nil || slices.ContainsFunc(r.Trial.Cells, func(id int) bool { return id < 0 || id >= cell.Count })) {
+	if err == nil && (!strings.HasPrefix(r.Owner, failover.RolloutPrefix) || r.Steps == nil || slices.ContainsFunc(r.Trial.Cells, func(id int) bool { return id < 0 || id >= cell.Count })) {
 		err = errors.New("no rollout has written it")
 	}
 	if err != nil {
@@ -82,7 +89,7 @@ func (r *record) save() error {
 	if err != nil {
 		return err
 	}
-	return atomicfile.Write(r.path, text, 0o600)
+	return r.write(r.path, text, 0o600)
 }
 
 // close removes a record that has nothing to go on with.

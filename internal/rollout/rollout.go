@@ -64,6 +64,8 @@ type Options struct {
 	Record string
 	By     string
 	Say    func(line string)
+	// write lets tests save the Record without waiting for a disk.
+	write writeFile
 }
 
 // failure is the reason to stop and undo.
@@ -89,7 +91,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err := r.checkSkipped(); err != nil {
 		return err
 	}
-	r.record, err = openRecord(o.Record, o.By)
+	r.record, err = openRecord(o.Record, o.By, o.write)
 	if err != nil {
 		return err
 	}
@@ -214,6 +216,7 @@ func (r *rollout) restart(ctx context.Context, w wave, isCanary bool) (*trial, e
 			return nil, err
 		}
 		left := w.without(func(n config.Node) bool { return r.Steps[n.Name] == ran && isUp(before, n) })
+		fresh := left.without(func(n config.Node) bool { return r.Steps[n.Name] != "" })
 		r.mark(left, begun)
 		if err := r.save(); err != nil {
 			return nil, err
@@ -224,7 +227,7 @@ func (r *rollout) restart(ctx context.Context, w wave, isCanary bool) (*trial, e
 			return nil, err
 		}
 		if failed == nil {
-			t := r.newTrial(w, before)
+			t := r.newTrial(w, fresh, before)
 			return t, t.until(ctx, t.isBack)
 		}
 		if s, err := r.Cluster.Status(ctx); err != nil || !w.outOfReach(s) {

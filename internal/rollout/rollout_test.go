@@ -18,9 +18,11 @@ import (
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
-// onModel runs a test on a cluster with two stores and two gateways at each site.
+// Tests that start processes must not be parallel: until its exec, a child would keep the others' records locked.
+
+// onModel runs a test on a cluster with two stores at each site.
 func onModel(t *testing.T, test func(*model)) {
-	synctest.Test(t, func(t *testing.T) { test(newModel(t, 2, 2)) })
+	synctest.Test(t, func(t *testing.T) { test(newModel(t, 2, long.Pick(1, 2))) })
 }
 
 // run bounds a rollout, since one that waits for ever takes no time to.
@@ -58,6 +60,7 @@ func (m *model) harmsOnly(canaries int) {
 }
 
 func TestAGoodProgramReachesEveryNodeOnce(t *testing.T) {
+	t.Parallel()
 	onModel(t, func(m *model) {
 		o := m.options(goodProgram, oldProgram)
 		m.ends(o, "")
@@ -69,6 +72,7 @@ func TestAGoodProgramReachesEveryNodeOnce(t *testing.T) {
 }
 
 func TestFailingWritesTouchOnlyTheNamedCells(t *testing.T) {
+	t.Parallel()
 	onModel(t, func(m *model) {
 		o, wanted := m.options(failsWrites, oldProgram), m.wanted
 		o.Canary = []cell.ID{7, 17, 18} // The last belongs on another store.
@@ -81,7 +85,11 @@ func TestFailingWritesTouchOnlyTheNamedCells(t *testing.T) {
 }
 
 func TestEveryKindOfBadProgramIsUndone(t *testing.T) {
-	complaints := map[string]string{runsAway: "a call hung", failsAtGateways: "requests have failed"}
+	t.Parallel()
+	complaints := map[string]string{
+		runsAway: "a call hung", failsAtGateways: "requests have failed", doesNothing: "not restarted: store-a1",
+		neverCatchesUp: "get no further", fallsBehind: "too slow", losesCells: "unable to keep",
+	}
 	for _, role := range []cell.Role{cell.RoleStore, cell.RoleController, cell.RoleGateway} {
 		complaints[crashes+string(role)] = "gone down 2 times"
 		complaints[neverStarts+string(role)] = "after 20s, not"
@@ -99,7 +107,17 @@ func TestEveryKindOfBadProgramIsUndone(t *testing.T) {
 	}
 }
 
+func TestAStoreMayCatchUpForLongerThanTheTimeout(t *testing.T) {
+	t.Parallel()
+	onModel(t, func(m *model) {
+		o := m.options(catchesUpSlowly, oldProgram)
+		o.Skip = wave(m.nodes).without(func(n config.Node) bool { return n.Name == "store-a1" }).names()
+		m.ends(o, "")
+	})
+}
+
 func TestOtherFailuresNeitherHideNorCondemn(t *testing.T) {
+	t.Parallel()
 	hotAccount, everywhere := map[cell.ID]float64{1: 200}, map[cell.ID]float64{}
 	for id := range cell.Count {
 		everywhere[cell.ID(id)] = 0.2
@@ -115,7 +133,20 @@ func TestOtherFailuresNeitherHideNorCondemn(t *testing.T) {
 	}
 }
 
+func TestStrainElsewhereDoesNotLetABadProgramPastTheCanary(t *testing.T) {
+	t.Parallel()
+	onModel(t, func(m *model) {
+		m.strained = "store-d2"
+		o := m.options(failsWrites, oldProgram)
+		m.ends(o, "has been undone")
+		m.harmsOnly(defaultCanaries)
+		o.Run = goodProgram
+		m.ends(o, "")
+	})
+}
+
 func TestFailuresThatBeginInAllCellsAreNotTheCanarys(t *testing.T) {
+	t.Parallel()
 	onModel(t, func(m *model) {
 		time.AfterFunc(5*time.Second, func() {
 			m.change(func() {
@@ -133,6 +164,7 @@ func TestFailuresThatBeginInAllCellsAreNotTheCanarys(t *testing.T) {
 
 // The process dies before its nth change or command, so that nothing which it tries after that has any effect.
 func TestARolloutGoesOnAfterItIsKilledAtAnyStep(t *testing.T) {
+	t.Parallel()
 	for program, end := range map[string]struct{ complaint, program string }{goodProgram: {"", goodProgram}, failsWrites: {"has been undone", oldProgram}} {
 		t.Run(program, func(t *testing.T) {
 			t.Parallel()
@@ -182,6 +214,7 @@ func (m *model) killAt(n int, o Options) (killed bool) {
 }
 
 func TestASecondRolloutIsRefused(t *testing.T) {
+	t.Parallel()
 	onModel(t, func(m *model) {
 		o, first := m.options(goodProgram, oldProgram), make(chan error, 1)
 		go func() { first <- run(m.Context(), o) }()
@@ -201,6 +234,7 @@ func TestASecondRolloutIsRefused(t *testing.T) {
 }
 
 func TestAFailureElsewherePausesARolloutAndItsCellsAreNotHeld(t *testing.T) {
+	t.Parallel()
 	const lost = "store-b1"
 	for _, after := range []time.Duration{4 * time.Second, 25 * time.Second, 40 * time.Second} {
 		onModel(t, func(m *model) {
@@ -230,6 +264,7 @@ func TestAFailureElsewherePausesARolloutAndItsCellsAreNotHeld(t *testing.T) {
 }
 
 func TestAnOperatorsHoldPausesARolloutAndIsKept(t *testing.T) {
+	t.Parallel()
 	onModel(t, func(m *model) {
 		time.AfterFunc(3*time.Second, func() { m.change(func() { m.holds["cell 1"] = admin.Hold{Scope: "cell 1", Who: "bob"} }) })
 		o := m.options(goodProgram, oldProgram)
@@ -242,6 +277,7 @@ func TestAnOperatorsHoldPausesARolloutAndIsKept(t *testing.T) {
 }
 
 func TestAStoreThatCannotBeUndoneIsEvacuatedUntilTheNextRollout(t *testing.T) {
+	t.Parallel()
 	for _, next := range []struct{ run, undo, complaint, program string }{
 		{goodProgram, "", "", goodProgram}, {failsWrites, oldProgram, "has been undone", oldProgram},
 	} {
@@ -319,6 +355,7 @@ func TestARolloutWaitsForTheCommandsOfOneThatWasKilled(t *testing.T) {
 }
 
 func TestAnUndoCoversTheRolloutThatWasTakenOver(t *testing.T) {
+	t.Parallel()
 	onModel(t, func(m *model) {
 		o := m.options(failsAtGateways, "")
 		m.ends(o, "there is no --undo")

@@ -82,11 +82,15 @@ func (r *rollout) fault(s *admin.Status, w wave) string {
 // strained names a store outside a wave that is behind with its work.
 func strained(s *admin.Status, w wave) string {
 	for _, store := range s.Stores {
-		if store.Alive && !w.has(store.Name) && (store.Full || max(store.WaitMillis, store.StallMillis) >= strainMillis) {
+		if store.Alive && !w.has(store.Name) && (store.Full || isBehind(store)) {
 			return store.Name + " is behind with its work"
 		}
 	}
 	return ""
+}
+
+func isBehind(store admin.Store) bool {
+	return max(store.WaitMillis, store.StallMillis) >= strainMillis
 }
 
 // isUp is true of any gateway, since the status only counts those.

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -32,7 +33,10 @@ var programFindings = []string{"messages_stalled", "timers_failing"}
 // against the new program, unless the cluster has a fault elsewhere: that stops the trial's clocks.
 type trial struct {
 	*rollout
-	wave wave
+	// restarting has those of the wave's nodes that have just had the command for the first time.
+	wave, restarting wave
+	// baking says that the wave is the canary, and has been given its cells.
+	baking bool
 	// part is roughly the share of the requests that the wave has.
 	part   float64
 	before *admin.Status
@@ -41,19 +45,24 @@ type trial struct {
 	lookedAt, faultAt time.Time
 	// served is for how long the wave has been up since it was last absent, and away the reverse.
 	served, away time.Duration
+	// reached has how far each of the wave's copies has caught up, and stuck for how long none has got further.
+	reached [cell.Count]uint64
+	stuck   time.Duration
+	// ailed is for how much longer it has lately been too slow than not, and doubted for how long it has been in doubt.
+	ailed, doubted time.Duration
 	// up has the nodes that were up at the last look, and falls how often each has gone down.
 	up    map[string]bool
 	falls map[string]int
-	// seconds has the traffic since the last fault, up to the time sampled. answered counts on through faults.
-	seconds  []tally
-	sampled  time.Time
-	answered float64
+	// seconds has the traffic since the last fault, up to the time sampled. recent and answered go on through faults.
+	seconds, recent []tally
+	sampled         time.Time
+	answered        float64
 }
 
-func (r *rollout) newTrial(w wave, before *admin.Status) *trial {
+func (r *rollout) newTrial(w, restarting wave, before *admin.Status) *trial {
 	peers := wave(r.Nodes).without(func(n config.Node) bool { return n.Role != w[0].Role })
 	return &trial{
-		rollout: r, part: float64(len(w)) / float64(len(peers)), wave: w, before: before,
+		rollout: r, part: float64(len(w)) / float64(len(peers)), wave: w, restarting: restarting, before: before,
 		began: time.Now(), lookedAt: time.Now(), up: map[string]bool{}, falls: map[string]int{},
 	}
 }
@@ -83,15 +92,21 @@ func (t *trial) judge(ctx context.Context, s *admin.Status) (waiting string, err
 	if err := t.crashed(s); err != nil {
 		return "", err
 	}
-	absent, fault := t.absent(s, t.wave), t.fault(s, t.wave)
+	absent, fault := cmp.Or(t.absent(s, t.wave), t.notRestarted(s)), t.fault(s, t.wave)
 	if fault != "" || strained(s, t.wave) != "" {
 		t.faultAt, t.seconds = time.Now(), nil
+	}
+	if fault != "" || absent != "" {
+		t.reached, t.stuck = [cell.Count]uint64{}, 0
 	}
 	switch {
 	case fault != "":
 		return fault, nil
 	case absent == "":
 		t.served, t.away = t.served+passed, 0
+		if err := cmp.Or(t.catchUp(s, passed), t.keepUp(s, passed), t.settleDoubt(passed)); err != nil {
+			return "", err
+		}
 	case t.away >= t.Timeout:
 		return "", &failure{fmt.Sprintf("after %v, %s", t.Timeout, absent), t.wave}
 	default:
@@ -142,6 +157,7 @@ func (t *trial) sample(ctx context.Context, s *admin.Status) error {
 	for _, sample := range traffic.Samples {
 		second := weigh(sample, &t.Usual, exposed)
 		t.sampled, t.answered = sample.Time, t.answered+second.answered
+		t.recent = last(append(t.recent, second), doubtSeconds)
 		if time.Since(t.faultAt) >= aftermath {
 			t.seconds = last(append(t.seconds, second), usualSeconds)
 		}
@@ -161,7 +177,22 @@ func (t *trial) exposes(c admin.Cell) bool {
 }
 
 // inDoubt reports whether too many requests have just failed, though not yet for long enough to condemn the wave.
-func (t *trial) inDoubt() bool { return total(last(t.seconds, doubtSeconds)).tooMany(t.part) }
+// Trouble elsewhere may be why the canary's requests fail, but is no proof of its program.
+func (t *trial) inDoubt() bool {
+	return total(last(t.seconds, doubtSeconds)).tooMany(t.part) || t.baking && total(t.recent).tooMany(t.part)
+}
+
+// settleDoubt fails a canary that stays in doubt for the Timeout, as it does if another store is always strained.
+func (t *trial) settleDoubt(passed time.Duration) error {
+	t.doubted += passed
+	if !t.baking || !t.inDoubt() {
+		t.doubted = 0
+	}
+	if t.doubted >= t.Timeout {
+		return &failure{fmt.Sprintf("for %v, more requests have failed on %s than on other stores", t.Timeout, t.wave), t.wave}
+	}
+	return nil
+}
 
 // quarantined fails if a call has run away in the new program.
 func (t *trial) quarantined(s *admin.Status) error {
@@ -231,7 +262,7 @@ func (t *trial) watch(ctx context.Context, least time.Duration) error {
 	t.served, t.answered = 0, 0
 	err := t.until(ctx, func(*admin.Status) string {
 		few := t.answered > 0 && t.answered*t.part < enoughRequests && t.served < least+maxOvertime
-		if t.served < max(least, reportLag) || few || t.inDoubt() {
+		if t.served < max(least, reportLag) || few || t.inDoubt() || t.ailed > 0 {
 			return watching
 		}
 		return ""

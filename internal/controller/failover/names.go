@@ -53,6 +53,9 @@ func PlainText(s string) bool { return operator.PlainText(s) }
 // ErrOvertaken is the error of an operator's command that came too late to have an effect.
 var ErrOvertaken = meta.ErrOvertaken
 
+// RolloutPrefix begins the name under which a rollout places its holds.
+const RolloutPrefix = meta.RolloutPrefix
+
 // Limits.
 const (
 	MaxEvents   = meta.MaxEvents

@@ -187,7 +187,7 @@ func (j *Judge) FillMoves(r cell.Record) bool {
 
 // FillFailed reports whether an open cell's standby should be given up, and notes the setback.
 func (j *Judge) FillFailed(r cell.Record) bool {
-	stalled := j.fillStalled(r) && j.Hold(r) == nil
+	stalled := j.fillStalled(r) && !j.Hold(r).BarsRepairs()
 	if stalled {
 		j.NoteSetback(r.Home.Store, j.Filling(r).Store)
 	}

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/place"
@@ -31,12 +32,21 @@ type Hold struct {
 	Until    time.Time `json:"until"`
 }
 
+// RolloutPrefix begins the name under which a rollout places its holds. No release has a field to mark them with.
+const RolloutPrefix = "rollout "
+
+// BarsRepairs reports whether there is a hold, and it stops a lost or stalled copy from being replaced.
+// A rollout's does not: it is only to keep cells from a store, and may outlive the rollout.
+func (h *Hold) BarsRepairs() bool {
+	return h != nil && (h.Failover || !strings.HasPrefix(h.By, RolloutPrefix))
+}
+
 // Hold returns the strictest hold in force on a cell, or nil.
 func (s *State) Hold(t *cell.Topology, wall time.Time, r cell.Record) *Hold {
 	var found *Hold
 	for i := range s.settings.Holds {
 		h := &s.settings.Holds[i]
-		if wall.Before(h.Until) && s.Covers(t, h.Scope, r) && (found == nil || h.Failover) {
+		if wall.Before(h.Until) && s.Covers(t, h.Scope, r) && (!found.BarsRepairs() || h.Failover) {
 			found = h
 		}
 	}

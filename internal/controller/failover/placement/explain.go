@@ -15,7 +15,7 @@ import (
 // ExplainServing says what a serving cell waits for: its next step if it has one, and
 // otherwise whatever keeps it from the wanted placement.
 func (d *Round) ExplainServing(r cell.Record) wait.Wait {
-	if h := d.Hold(r); h != nil {
+	if h := d.Hold(r); h != nil && !d.repairsOnly(r) {
 		return d.ExplainHold(h)
 	}
 	if d.RegionInDoubt(r.Cell) {

@@ -14,7 +14,7 @@ import (
 func (d *Round) openChore(r cell.Record) chore {
 	c, home := chore{record: r, why: meta.Reason{Cause: meta.CauseFailback}}, d.Store(r.Home.Store)
 	report, reported := d.FreshFrom(r, r.Standby)
-	if h := d.HomeReport(r); r.HasSecond() || !reported || report.Complete || h == nil || h.Disputed || !d.welcome(home) || d.Hold(r) != nil {
+	if h := d.HomeReport(r); r.HasSecond() || !reported || report.Complete || h == nil || h.Disputed || !d.welcome(home) || d.Hold(r).BarsRepairs() {
 		return c
 	}
 	// With a spare that is whole and current, the pair is whole at once, and the copy can take its time.

@@ -103,7 +103,7 @@ func (d *Round) MaybeChooseAgain(r cell.Record) {
 	if !r.Names(kept.ID) || !d.frays(kept) || !d.health.Parted(kept, dropped) {
 		return
 	}
-	if h := d.HomeReport(r); h != nil && h.Disputed || d.Hold(r) != nil || d.health.Settling(r) {
+	if h := d.HomeReport(r); h != nil && h.Disputed || d.Hold(r).BarsRepairs() || d.health.Settling(r) {
 		return
 	}
 	sealed := rules.Isolate(d.Moment, r)

@@ -171,7 +171,7 @@ func (d *Round) WithinLimits(p place.Placement) bool {
 func (d *Round) goal(r cell.Record) place.Placement {
 	at, wanted := place.Of(r), d.facingSpare(r.Cell, d.Target(r.Cell))
 	goal := at
-	if !at.SamePair(wanted) && d.pairObstacle(r, wanted) == (obstacle{}) {
+	if !at.SamePair(wanted) && !d.repairsOnly(r) && d.pairObstacle(r, wanted) == (obstacle{}) {
 		goal = wanted
 	}
 	home, standby := d.Store(goal.Home), d.Store(goal.Standby)

@@ -145,7 +145,7 @@ func (d *Round) MaybeTend() {
 		}
 		switch c, o := d.chore(*r); {
 		case c.empty() && !o.soft:
-		case c.why.Cause != meta.CauseLeaving && (d.Hold(*r) != nil || lacksStores):
+		case c.why.Cause != meta.CauseLeaving && (d.Hold(*r) != nil && (c.spare == nil || !d.repairsOnly(*r)) || lacksStores):
 		case c.empty():
 			givingWay = append(givingWay, r.Cell)
 		default:
@@ -175,6 +175,12 @@ func (d *Round) tendOpen(r cell.Record) {
 	case d.health.FillFailed(r):
 		d.MaybeReplace(r, meta.CauseNoProgress.At(d.health.Filling(r).Store))
 	}
+}
+
+// repairsOnly reports whether a cell is held, and yet is to replace the spare that it has lost.
+func (d *Round) repairsOnly(r cell.Record) bool {
+	h := d.Hold(r)
+	return h != nil && !h.BarsRepairs() && d.spareLost(r)
 }
 
 // building reports whether a cell's spare is at work catching up. One that cannot holds up no other.
