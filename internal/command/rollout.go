@@ -25,7 +25,8 @@ CELLGATE_ROLE and CELLGATE_SITE set. It must install the program, stop the node 
 start it, and then return. It may be run twice for a node, and for up to 64 nodes at once.
 
 One store goes first, and gets back only the canary cells until they have baked. Then come
-the members, each site's stores, the routers, one gateway, which bakes too, and the rest.
+the members, each site's stores, the routers and the gateways. The first member and the
+first gateway bake too.
 
 It stops, and runs --undo for each node in turn, if a command fails, more requests fail than
 before, a call is quarantined, a node goes down twice or stays down, or a store does not
@@ -47,7 +48,7 @@ func rolloutCommand() *cobra.Command {
 	flags.StringVar(&o.Run, "run", "", "the `command` that restarts a node on the new program (required)")
 	flags.StringVar(&o.Undo, "undo", "", "the `command` that restarts a node on the old one")
 	canary := flags.String("canary", "", "the `cells` that go first, as numbers and ranges such as 17,40-43 (default four of one store's)")
-	flags.DurationVar(&o.Bake, "bake", time.Minute, "how long to watch the canary cells, and later the first gateway")
+	flags.DurationVar(&o.Bake, "bake", time.Minute, "how long to watch the canary cells, and later the first member and the first gateway")
 	flags.DurationVar(&o.Timeout, "timeout", 2*time.Minute, "how long a command may take, and then its node to come back")
 	flags.StringSliceVar(&o.Skip, "skip", nil, "leave this `node` alone, such as a gateway whose machine is down")
 	flags.StringVar(&o.Record, "record", "", "keep the progress in this `file` (default rollout.json, beside the configuration)")

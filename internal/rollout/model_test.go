@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -30,6 +31,7 @@ const (
 	fallsBehind             = "falls behind"
 	losesCells              = "loses its cells"
 	doesNothing             = "is a command that does nothing"
+	membersStopAfter        = "has members that stop after "
 	crashes                 = "crashes "
 	neverStarts             = "never starts "
 	wrongCommand            = "is a wrong command for "
@@ -106,6 +108,10 @@ func (m *model) change(f func()) {
 func (m *model) isUp(n config.Node) bool {
 	program, since := m.program[n.Name], time.Since(m.backAt[n.Name])
 	crashing := program == crashes+string(n.Role) && since%(3*time.Second) > 2*time.Second
+	if life, stops := strings.CutPrefix(program, membersStopAfter); stops && n.Role == cell.RoleController {
+		limit, _ := time.ParseDuration(life) // The tests spell it well.
+		crashing = since > limit
+	}
 	return since >= 0 && !m.broken[n.Name] && !crashing && program != neverStarts+string(n.Role)
 }
 
@@ -236,6 +242,9 @@ func (m *model) Status(ctx context.Context) (*admin.Status, error) {
 			s.Cells = append(s.Cells, m.describeCell(id))
 		}
 	})
+	if !slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return site.MemberAlive }) {
+		return nil, errors.New("no controller member answered")
+	}
 	s.Findings = s.Diagnose()
 	return s, ctx.Err()
 }

@@ -56,7 +56,7 @@ type Options struct {
 	Canary []cell.ID
 	// Skip names nodes to leave alone.
 	Skip []string
-	// Bake is how long the canary cells, and later the first gateway, are watched.
+	// Bake is how long the canary cells, and later the first member and the first gateway, are watched.
 	Bake time.Duration
 	// Timeout bounds each command, and then a node's return.
 	Timeout time.Duration
@@ -81,6 +81,8 @@ type rollout struct {
 	*record
 	// downSince has the stores that are down.
 	downSince map[string]time.Time
+	// collapsedAt is when the present collapse began, if there is one.
+	collapsedAt time.Time
 	// changes counts those that it has asked for.
 	changes int
 }
@@ -268,9 +270,14 @@ func (r *rollout) await(ctx context.Context, check func(*admin.Status) (waiting 
 	for explainAt := time.Now().Add(explainAfter); ; {
 		var waiting string
 		s, err := r.look(ctx)
-		switch {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		switch f := r.collapsed(s); {
 		case admin.HasCode(err, admin.CodeUnauthorized), admin.HasCode(err, admin.CodeInvalid):
 			return err
+		case f != nil:
+			return f
 		case err != nil:
 			waiting = err.Error()
 		default:

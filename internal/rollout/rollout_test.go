@@ -89,6 +89,7 @@ func TestEveryKindOfBadProgramIsUndone(t *testing.T) {
 	complaints := map[string]string{
 		runsAway: "a call hung", failsAtGateways: "requests have failed", doesNothing: "not restarted: store-a1",
 		neverCatchesUp: "get no further", fallsBehind: "too slow", losesCells: "unable to keep",
+		membersStopAfter + "4s": "not up: controller-a1", membersStopAfter + "9s": "have been down", membersStopAfter + "25s": "has had no leader",
 	}
 	for _, role := range []cell.Role{cell.RoleStore, cell.RoleController, cell.RoleGateway} {
 		complaints[crashes+string(role)] = "gone down 2 times"

@@ -26,6 +26,9 @@ func (r *rollout) undo(ctx context.Context) error {
 	}
 	for err == nil && len(r.touched()) > 0 {
 		err = r.undoWave(ctx)
+		if _, leaderless := errors.AsType[*failure](err); leaderless {
+			err = r.undoMembers(ctx)
+		}
 	}
 	if err == nil {
 		err = r.returnGuests(ctx)

@@ -89,9 +89,11 @@ func (r *rollout) waves() (waves []wave) {
 	return slices.DeleteFunc(waves, func(w wave) bool { return len(w) == 0 })
 }
 
-// bakes reports whether a wave is the first of the gateways, which run the application's code as stores do.
+// bakes reports whether a wave is the first of the members, without which nothing fails over,
+// or of the gateways, which run the application's code as stores do.
 func bakes(waves []wave, i int) bool {
-	return i == slices.IndexFunc(waves, func(w wave) bool { return w.is(cell.RoleGateway) })
+	role := waves[i][0].Role
+	return (role == cell.RoleController || role == cell.RoleGateway) && i == slices.IndexFunc(waves, func(w wave) bool { return w.is(role) })
 }
 
 // growing splits nodes into waves that begin with one, and that take an even part of each site and of each host.
