@@ -102,3 +102,7 @@ The means are the first run's, so **what stands in the way is the tail.** c1 was
 | The median store's CPU a transfer, µs | 199 | 131 |
 
 It no longer collapsed. But it was also never as far past its capacity, so this does not show that overload has stopped feeding on failovers.
+
+## A third time, with relief mended
+
+The question, written before the run: a4 was passed over because [its cells' load had been measured before it had loaded its accounts](overtaxed-stores.md), and the cure has passed only in the model. Does the main job meet its aims again on real, crowded hosts, with the new payments' code on its path?
