@@ -106,3 +106,31 @@ It no longer collapsed. But it was also never as far past its capacity, so this 
 ## A third time, with relief mended
 
 The question, written before the run: a4 was passed over because [its cells' load had been measured before it had loaded its accounts](overtaxed-stores.md), and the cure has passed only in the model. Does the main job meet its aims again on real, crowded hosts, with the new payments' code on its path?
+
+65f773fc ran it once, on new machines of the same shape. They were the most crowded yet: other tenants took a mean of 16% of the stores' hosts, where it was 10, and up to 63% of one. The generator sent 2 to 3% of its attempts late.
+
+**It missed two aims narrowly.** The outage was 0.74 s, where the aim is 0.7, and 99.97% of first attempts at surviving sites were answered, where it is 99.99. The check passed on 122 million attempts.
+
+| Phase | The limit, as above | Half | 90% | Last, or p99 | Why the last were last |
+|---|---|---|---|---|---|
+| A read, ms | 30; 80 | 53 | | 169 | The farthest sites, and stores that lost 37 to 42% |
+| A write, ms | 100; 180 | 149 | | 300 | The same |
+| The loss: 106 cells are isolated, s | 0.20 | 0.27 | 0.27 | 0.27 | One decision takes all. The leader was at the lost site |
+| They are open | 0.30 | 0.42 | 0.51 | 0.53 | The five slowest had d3 as their new standby, which lost 63% |
+| Every site has written to them | 0.43 | 0.59 | 0.68 | **0.74** | The same |
+| The return: three copies, s | 0.6 | | | 12.2 | Not traced |
+| The cells are back | None | 15 | 27 | 42 | The pace, which 32 moves of relief shared |
+
+| % of the hosts' cores: steady; in the loss; in the return | Stores | Gateways |
+|---|---|---|
+| Computing | 14; 13; 15 | 7; 6; 7 |
+| System calls | 6; 5; 6 | 3; 2; 3 |
+| Sending | 18; 12; 17 | 21; 16; 21 |
+| Stolen | 16; 14; 17 | 15; 15; 14 |
+| Waiting for the disk | 1; 1; 1 | 0 |
+| Idle | 45; 55; 44 | 55; 61; 56 |
+
+Relief now works on real machines: 58 cells were moved off crowded hosts, no request failed in the steady phase, and its writes' p99 halved. A request took the stores 40 µs and the gateways 19.
+
+**What stands in the way is still the tail, and now the first seconds of it.** Nearly all of the 36,000 failures fell in five seconds. 4,200 got no answer just after the loss, when e2's host was 89% busy and half stolen. The rest were refused 5 to 8 s into the return, while a host was over 90% busy, and relief takes about 3 s to begin.
+Which store refused them was not traced.
