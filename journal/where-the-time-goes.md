@@ -119,7 +119,7 @@ The question, written before the run: a4 was passed over because [its cells' loa
 | They are open | 0.30 | 0.42 | 0.51 | 0.53 | The five slowest had d3 as their new standby, which lost 63% |
 | Every site has written to them | 0.43 | 0.59 | 0.68 | **0.74** | The same |
 | The return: three copies, s | 0.6 | | | 12.2 | Not traced |
-| The cells are back | None | 15 | 27 | 42 | The pace, which 32 moves of relief shared |
+| The cells are back | None | 15 | 27 | 42 | The pace, which 32 moves to even the load shared |
 
 | % of the hosts' cores: steady; in the loss; in the return | Stores | Gateways |
 |---|---|---|
@@ -130,7 +130,7 @@ The question, written before the run: a4 was passed over because [its cells' loa
 | Waiting for the disk | 1; 1; 1 | 0 |
 | Idle | 45; 55; 44 | 55; 61; 56 |
 
-Relief now works on real machines: 58 cells were moved off crowded hosts, no request failed in the steady phase, and its writes' p99 halved. A request took the stores 40 µs and the gateways 19.
+Relief now works on real machines: 58 moves evened the load, and those that we looked at left crowded hosts; no request failed in the steady phase, and its writes' p99 halved. A request took the stores 40 µs and the gateways 19.
 
 **What stands in the way is still the tail, and now the first seconds of it.** Nearly all of the 36,000 failures fell in five seconds. 4,200 got no answer just after the loss, when e2's host was 89% busy and half stolen. The rest were refused 5 to 8 s into the return, while a host was over 90% busy, and relief takes about 3 s to begin.
 Which store refused them was not traced.
