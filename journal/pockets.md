@@ -39,5 +39,17 @@ The first version (ed8819f9) cost 0.3 to 0.8 µs and an allocation: a change of 
 A cut from the middle of the `cards` workload had 17 transfers in flight. Restored, it gave the same total in each currency in `verify` as `export totals` had.
 
 `resend` treats a pocket as one more account. A policy goes between the payments where its answer's version puts it. A hold has no version, and goes as late as it can, when a forced debit or a lower limit may have left no room.
-The first version then lost its captures too: 9 of 600 random histories ended with a wrong balance. A payment that is made under a key of `resend`'s own is now forced past a daily limit, and all 600 end right, but for reported advances.
-55 of them still report something, such as a hold that was not placed again. Those histories change limits and force debits far more often than real ones.
+The first version then lost its captures too: 9 of 600 random histories ended with a wrong balance. Forcing those under keys of its own still left a finding in 55, and the test allowed that.
+On a lab with complete files, 3 of 120 ledgers kept an advance that nobody had spent, and 3 lacked holds: the advance was for a hold, and an account in debt could not repay it.
+Adjustments had a fault of their own. One that lowered a hold came only with its capture or at the end, after the payments that had used what it freed.
+
+| Option | Why not |
+|---|---|
+| A version in a hold's answer | The best order, but a new field that every caller must log, and releases would need one too. |
+| The order of the files | Forced debits and policies usually come from another service's file. |
+| An advance that is withdrawn at once, by force | Two entries, of which one counts toward the daily limit. Nor does it pass that limit. |
+| **Waive the policy for that one request** | Chosen. It makes no entry, and the hold and its captures keep their keys. |
+
+Only a ledger whose lines have a forced debit, a policy or an adjustment gets waivers. Each shows as three `policy_set` events, and a later run ends one that was interrupted.
+A hold is also kept as low as its adjustments allow. The test now allows no difference in any balance, hold or policy, and interrupts the first run.
+A partial capture that was returned is sent again, and corrected if it now completes, since nothing else would lower its hold.

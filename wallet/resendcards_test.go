@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -68,8 +69,7 @@ func drawCardWrite(random *rand.Rand, ids []string, key string, holds []Command)
 
 func TestPocketsPoliciesAndAdjustedHoldsComeBackAfterARestore(t *testing.T) {
 	t.Parallel()
-	seeds, reported := long.Pick[uint64](20, 60), uint64(0)
-	for seed := range seeds {
+	for seed := range long.Pick[uint64](20, 60) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr, random := newTrade(t, seed), rand.New(rand.NewPCG(seed, 1))
 			ids := []string{tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 100)}
@@ -92,38 +92,64 @@ func TestPocketsPoliciesAndAdjustedHoldsComeBackAfterARestore(t *testing.T) {
 					ended = tr.call(Command{Op: OpTransferStatus, Account: c.Account, Key: c.Key}).Transfer.Status.String()
 				}
 				lines = append(lines, cardLine(c, r, ended))
+				if c.Partial && i%4 == 0 {
+					end := tr.call(inPocket(release(c.Account, c.Hold), c.Pocket)).Hold.Status
+					path := strings.TrimSuffix("/v1/accounts/"+c.Account+"/pockets/"+c.Pocket, "/pockets/") + "/holds/" + c.Hold + "/release"
+					lines = append(lines, jsonLine(object{"token": "wallet", "method": "POST", "path": path, "status": 200, "answer": object{"status": end.String()}}))
+				}
 			}
-			// A hold goes as late as it can, when a forced debit or a lower limit may have left no room. That is reported.
-			var findings []Finding
-			for run := range 2 {
-				found, writes, err := Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
+			send := func(stopAt int) (found []Finding, writes int, err error) {
+				return Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
+					if c.Op == OpSetPolicy {
+						if stopAt--; stopAt < 0 {
+							return nil
+						}
+					}
 					restored.settle()
 					return new(restored.call(c))
 				})
+			}
+			_, _, _ = send(random.IntN(12)) // It may be cut short, as in a waiver.
+			for run := range 2 {
+				found, writes, err := send(math.MaxInt)
 				must(t, err)
 				equal(t, run*writes, 0)
-				findings = found
+				for _, f := range found {
+					equal(t, f.Detail, "it was paid without its hold, which was missing or had run out")
+				}
 			}
 			for _, id := range ids {
 				got, want := restored.call(Command{Op: OpPockets, Account: id}).Pockets, tr.call(Command{Op: OpPockets, Account: id}).Pockets
 				for i := range got {
 					got[i].Version = want[i].Version
-					for _, f := range findings {
-						if f.Account == id && f.Pocket == got[i].Pocket {
-							got[i].Held, got[i].Balance = want[i].Held, got[i].Balance-f.Amount
-						}
-					}
 				}
 				equal(t, got, want)
-			}
-			if len(findings) > 0 {
-				reported++
 			}
 			balanced(restored.homes...)
 		})
 	}
-	if reported > seeds/5 {
-		t.Errorf("%d of %d runs have findings", reported, seeds)
+}
+
+func TestAPartialCaptureThatWasReturnedStillLowersItsHoldAfterARestore(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0)
+	restored := tr.restored()
+	var lines []string
+	for _, c := range []Command{hold(ann, "h", 100, 3600), setStatus(bob, "freeze", StatusFrozen),
+		with(transfer(ann, "back", bob, 40), Terms{Hold: "h", Partial: true}), withdraw(ann, "w", 40)} {
+		r := tr.call(c)
+		tr.settle()
+		equal(t, r.Code, OK)
+		lines = append(lines, cardLine(c, r, map[string]string{"back": "returned"}[c.Key]))
 	}
-	t.Log(reported)
+	for range 2 {
+		_, _, err := Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
+			restored.settle()
+			return new(restored.call(c))
+		})
+		must(t, err)
+		now := restored.homes[0].account(ann)
+		equal(t, [3]int64{now.Balance, now.Held, restored.homes[1].balance(bob)}, [3]int64{60, 60, 0})
+	}
+	balanced(restored.homes...)
 }

@@ -29,6 +29,9 @@ type account struct {
 	// holds and lastStatus are to be repeated at the end.
 	holds      []*request
 	lastStatus *request
+	// unsettled says that some request unsettles it, and waivers has the steps of its waivers.
+	unsettled bool
+	waivers   series
 
 	// changing guards the rest, which payers change too.
 	changing sync.Mutex
@@ -44,7 +47,8 @@ type series struct {
 	sum, earlier int64
 }
 
-func (s *series) nextKey() string { return fmt.Sprintf("%s%s-%d", ownPrefix, s.name, s.count+1) }
+func (s *series) key(n int) string { return fmt.Sprintf("%s%s-%d", ownPrefix, s.name, n) }
+func (s *series) nextKey() string  { return s.key(s.count + 1) }
 
 // advanceReference marks this restore's advances and repayments.
 func (x *run) advanceReference() string { return "advance after restore " + x.Restore }
@@ -89,10 +93,17 @@ func (a *account) survey(ctx context.Context) error {
 		return ignore(err, client.ErrAccountNotFound)
 	}
 	a.exists, a.version = true, now.Version
-	a.thaws.name, a.freezes.name, a.advances.name, a.repayments.name = "thaw", "freeze", "advance", "repay"
+	var own string
 	if a.owner != a {
-		own := fmt.Sprintf("-%.8x", sha256.Sum256([]byte(a.id))) // Pockets share their keys.
-		a.advances.name, a.repayments.name = a.advances.name+own, a.repayments.name+own
+		own = fmt.Sprintf("-%.8x", sha256.Sum256([]byte(a.id))) // Pockets share their keys.
+	}
+	a.thaws.name, a.freezes.name, a.advances.name, a.repayments.name, a.waivers.name = "thaw", "freeze", "advance"+own, "repay"+own, "waiver"+own
+	if a.unsettled {
+		if err := a.reinstate(ctx); err != nil {
+			return err
+		}
+	}
+	if a.owner != a {
 		return a.read(ctx, &a.advances)
 	}
 	err = cmp.Or(a.read(ctx, &a.thaws), a.read(ctx, &a.advances))
@@ -168,11 +179,8 @@ func (a *account) finish(ctx context.Context) error {
 		}
 	}
 	for _, r := range a.adjustments {
-		done, err := a.adjust(ctx, r, false)
-		if err != nil {
+		if err := a.adjust(ctx, r); err != nil {
 			return r.blame(err)
-		} else if !done {
-			a.note(r, Lost, "the hold is not raised again, since the account does not cover it")
 		}
 	}
 	return nil
@@ -255,7 +263,7 @@ func (a *account) placeHold(ctx context.Context, r *request) error {
 	case r.fate == unanswered && r.IfVersion != nil:
 		return a.cancel(ctx, r)
 	case r.fate == applied:
-		covered, err := a.covers(ctx, r.Amount, false)
+		covered, err := a.backs(ctx, r, r.Amount, false)
 		if err == nil && !covered {
 			a.note(r, Lost, "the hold of %d is not placed again, since the account does not cover it", r.Amount)
 			return nil
@@ -267,25 +275,5 @@ func (a *account) placeHold(ctx context.Context, r *request) error {
 			return err
 		}
 	}
-	return a.send(ctx, r, r.Command)
-}
-
-// adjust repeats an adjustment if its hold is open and has not been captured past it. It reports false if the account does not cover it yet.
-func (a *account) adjust(ctx context.Context, r *request, insist bool) (done bool, _ error) {
-	if r.now.Status != "" {
-		return true, nil
-	}
-	now, err := a.teller(r.token).hold(ctx, a.id, r.Hold)
-	if err != nil || now.Status != client.HoldOpen || r.Amount != 0 && r.Amount <= now.Captured {
-		return true, ignore(err, client.ErrHoldNotFound)
-	}
-	if r.Amount > now.Amount {
-		if covered, err := a.covers(ctx, r.Amount-now.Amount, insist); err != nil || !covered {
-			return false, err
-		}
-	}
-	if _, err := a.ready(ctx, true); err != nil {
-		return false, err
-	}
-	return true, a.send(ctx, r, r.Command)
+	return a.honour(ctx, r, r.Command, r.Amount)
 }

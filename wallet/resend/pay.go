@@ -17,9 +17,10 @@ import (
 const captureSeconds = 60
 
 // owed reports whether a payment moved money in the lost cluster, as far as its caller knows.
-func (r *request) owed() bool {
-	return r.isPayment() && r.fate == applied && r.ended != returned && r.ended != failed
-}
+func (r *request) owed() bool { return r.isPayment() && r.fate == applied && !r.cameToNothing() }
+
+// cameToNothing reports whether a payment was returned or has failed. A partial capture that was returned has still lowered its hold.
+func (r *request) cameToNothing() bool { return r.ended == returned && !r.Partial || r.ended == failed }
 
 // parties lists the accounts that are known to have taken a request's money, and perhaps its own.
 func (r *request) parties(own bool) (ids []string) {
@@ -146,7 +147,11 @@ func (x *run) round(ctx context.Context, accounts []*account) (made []*request, 
 
 // repeat makes an answered payment, or reports false if it must wait. With insist it does not wait.
 func (x *run) repeat(ctx context.Context, r *request, insist bool) (done bool, err error) {
+	a := x.accounts[r.Account]
 	if r.Op == wallet.OpSetPolicy {
+		if err := a.reinstate(ctx); err != nil { // Another run's waiver would undo it.
+			return false, err
+		}
 		return true, x.send(ctx, r, r.Command)
 	}
 	if r.now.Status == "" {
@@ -154,7 +159,12 @@ func (x *run) repeat(ctx context.Context, r *request, insist bool) (done bool, e
 		if err != nil || !ready {
 			return false, err
 		}
-		if err := x.send(ctx, r, c); err != nil {
+		if c.Hold != r.Hold && !c.Force {
+			err = a.honour(ctx, r, c, c.Amount)
+		} else {
+			err = x.send(ctx, r, c)
+		}
+		if err != nil {
 			return false, err
 		}
 	}
@@ -175,7 +185,11 @@ func (x *run) prepare(ctx context.Context, r *request, hold string, insist bool)
 		return c, false, err
 	}
 	c.Hold, ready, err = x.capturable(ctx, r, hold, insist)
-	if err == nil && ready && c.Op != wallet.OpDeposit && c.Hold == "" && !c.Force {
+	switch {
+	case err != nil || !ready || c.Op == wallet.OpDeposit || c.Hold != "" || c.Force:
+	case hold != "":
+		ready, err = a.backs(ctx, r, c.Amount, insist)
+	default:
 		ready, err = a.covers(ctx, c.Amount, insist)
 	}
 	for _, id := range r.parties(!c.Override) {
@@ -197,24 +211,19 @@ func (x *run) capturable(ctx context.Context, r *request, key string, insist boo
 	if hold != nil && hold.Op == wallet.OpHold {
 		least = min(least, hold.Seconds/2)
 		if hold.now.Status == "" {
-			if ready, err := a.covers(ctx, hold.Amount, insist); err != nil || !ready {
+			if ready, err := a.backs(ctx, hold, hold.Amount, insist); err != nil || !ready {
 				return "", false, err
 			}
 			if _, err := a.ready(ctx, hold.fate == applied); err != nil {
 				return "", false, err
 			}
-			if err := x.send(ctx, hold, hold.Command); err != nil {
+			if err := a.honour(ctx, hold, hold.Command, hold.Amount); err != nil {
 				return "", false, err
 			}
 		}
 	}
-	for _, adjustment := range a.adjustments { // All can come first, since no hold is ever lowered below its captures.
-		if adjustment.Hold != key || adjustment.Tenant != r.Tenant {
-			continue
-		}
-		if done, err := a.adjust(ctx, adjustment, insist); err != nil || !done {
-			return "", false, err
-		}
+	if err := a.adjustFor(ctx, r, r.Amount, !r.Partial); err != nil {
+		return "", false, err
 	}
 	now, err := payer.hold(ctx, r.Account, key)
 	switch {

@@ -64,7 +64,7 @@ func (l *Log) Send(ctx context.Context, t Target) (*Report, error) {
 	l.infer()
 	x := &run{Log: l, Target: t, bank: teller{t.Client(walletToken)}, accounts: map[string]*account{}, ledgers: map[string]*ledger{}}
 	var err error
-	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.endFlights, x.correctCut, x.pay, x.finish} {
+	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.lower, x.endFlights, x.correctCut, x.pay, x.finish} {
 		err = step(ctx)
 		if err != nil {
 			break
@@ -188,6 +188,9 @@ func (x *run) survey(ctx context.Context) error {
 				x.addAccount(id)
 			}
 		}
+		if r.unsettles() {
+			x.accounts[r.Account].unsettled = true
+		}
 		if r.Op == wallet.OpAdjust && r.fate == applied {
 			x.accounts[r.Account].adjustments = append(x.accounts[r.Account].adjustments, r)
 		}
@@ -254,7 +257,7 @@ func (x *run) free(ctx context.Context) error {
 			_, err := x.teller(r.token).release(ctx, r.Account, r.Key)
 			return err
 		// Nobody knows where one of the last two came among the payments, which it could now decline.
-		case r.fate == declined || r.ended == returned || r.ended == failed, r.fate == unanswered && (r.Op == wallet.OpSetPolicy || r.Op == wallet.OpAdjust):
+		case r.fate == declined || r.cameToNothing(), r.fate == unanswered && (r.Op == wallet.OpSetPolicy || r.Op == wallet.OpAdjust):
 			return x.cancel(ctx, r)
 		case r.Op == wallet.OpSetStatus && r.Status == wallet.StatusOpen && r.fate == applied && r.now.Status == "":
 			// An earlier run's thaw ends first, or its freeze would undo this.
@@ -266,6 +269,8 @@ func (x *run) free(ctx context.Context) error {
 		return nil
 	})
 }
+
+func (x *run) lower(ctx context.Context) error { return x.eachAccount(ctx, (*account).lowerHolds) }
 
 // cancel takes a key that has no result.
 func (x *run) cancel(ctx context.Context, r *request) (err error) {
