@@ -26,6 +26,9 @@ const (
 	aheadRounds = 3
 	// A cell is asked about so many new positions at once. Readers that catch up take turns, or callers would queue behind their pages.
 	asksTogether = 2
+	// A cell gives a reader one page in a round trip, so a busy one's may be longer than usual. That takes a long turn
+	// at its store, and much memory here, so a gateway asks for one in each longPageGap at most.
+	longPageGap = 25 * time.Millisecond
 	// Pages last for one to two times keepPages, and less if they pass keptPageBytes.
 	keepPages, keptPageBytes = 5 * time.Second, 32 << 20
 	// pageOverheadBytes is about what a page, or an event in it, takes beside its JSON.
@@ -53,6 +56,8 @@ type eventPages struct {
 	cells [cell.Count]eventCell
 	// firstAsks has the times of each cell's asks about new positions that are under way. A free slot is zero.
 	firstAsks [cell.Count][asksTogether]time.Time
+	// longPageAt is when a page was last asked for that is longer than usual.
+	longPageAt time.Time
 }
 
 // eventCell is how a cell has last answered.
@@ -128,15 +133,15 @@ func (c *eventPages) advance(g *gateway, r *eventReader) <-chan struct{} {
 	c.turn.Lock()
 	defer c.turn.Unlock()
 	routes := g.routes()
-	asks, limit, news := c.plan(r, &routes)
+	asks, news := c.plan(r, &routes)
 	if len(asks) > 0 {
 		g.shards.First.Step(func(d *dispatcher, now time.Duration) {
 			for _, a := range asks {
 				request := route.Request{Cell: a.key.cell, Events: true, AtHome: a.page.atHome, Timeout: askEventsTime, Cost: 1}
 				if a.more {
-					request.Cost += uint32(limit / 4)
+					request.Cost += uint32(a.limit / 4)
 				}
-				request.Body = event.Query{After: a.key.after, Limit: limit}.Encode()
+				request.Body = event.Query{After: a.key.after, Limit: a.limit}.Encode()
 				d.Submit(now, request, a)
 			}
 		})
@@ -144,8 +149,8 @@ func (c *eventPages) advance(g *gateway, r *eventReader) <-chan struct{} {
 	return news
 }
 
-// plan returns the asks to make, and the limit for each.
-func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks []*eventAsk, limit int, news <-chan struct{}) {
+// plan returns the asks to make.
+func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks []*eventAsk, news <-chan struct{}) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, busy := time.Now(), 0
@@ -168,7 +173,7 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 			}
 			ask.epoch = routes[id].Epoch
 			c.keepLocked(key, ask, 0)
-			asks = append(asks, &eventAsk{r.gateway, key, ask, c.cells[id].more})
+			asks = append(asks, &eventAsk{gateway: r.gateway, key: key, page: ask, more: c.cells[id].more})
 		}
 		if r.states[id] == cellPending && now.Sub(c.cells[id].failedAt) < askEventsTime+lateEvents {
 			r.states[id] = cellBehind // It is not waited for.
@@ -183,7 +188,18 @@ func (c *eventPages) plan(r *eventReader, routes *[cell.Count]cell.Route) (asks 
 	if busy == 0 {
 		busy = len(r.cells)
 	}
-	return asks, min(max(min(readAhead*r.limit, maxReadAhead)/busy, leastPage), event.MaxPageEvents), c.news
+	c.limitLocked(asks, max(min(readAhead*r.limit, maxReadAhead)/busy, leastPage), now)
+	return asks, c.news
+}
+
+// limitLocked gives each ask its limit, which is at most a share.
+func (c *eventPages) limitLocked(asks []*eventAsk, share int, now time.Time) {
+	for _, a := range asks {
+		a.limit = min(share, event.UsualPageEvents)
+		if a.more && share > a.limit && now.Sub(c.longPageAt) >= longPageGap {
+			a.limit, c.longPageAt = min(share, event.MaxPageEvents), now
+		}
+	}
 }
 
 // admitLocked takes a slot in firstAsks. An ask that is late, as at a dead place, keeps no other reader waiting.
@@ -230,8 +246,9 @@ type eventAsk struct {
 	gateway *gateway
 	key     pageKey
 	page    *eventPage
-	// more says that the cell is expected to fill its page.
-	more bool
+	// more says that the cell is expected to fill its page, which has at most limit events.
+	more  bool
+	limit int
 }
 
 func (*eventAsk) Gone() bool { return false }

@@ -23,6 +23,8 @@ type fakeEvents struct {
 	// stale has the states that standbys give in place of the present ones.
 	stale                map[cell.ID]kv.Memory
 	atHomes, atFollowers int
+	// longest is the most events that a page has had.
+	longest int
 }
 
 func (f *fakeEvents) term() event.Term {
@@ -39,6 +41,7 @@ func (f *fakeEvents) read(state kv.Memory, req *msg.Request) []byte {
 	if page.Verdict == event.Ahead && !req.AtStandby {
 		page.Verdict = event.Withdrawn
 	}
+	f.longest = max(f.longest, len(page.Events))
 	return page.Encode()
 }
 
@@ -150,6 +153,32 @@ func TestEventsFollowACursor(t *testing.T) {
 	if homes >= cell.Count {
 		t.Errorf("a reader that waits has asked homes %d times", homes)
 	}
+}
+
+// A cell gives one page in a round trip, so its readers could otherwise never keep up with a hot account.
+func TestABusyCellGivesLongerPages(t *testing.T) {
+	const deposits = 3 * event.UsualPageEvents
+	r := newRig(t, Options{})
+	r.fund(t, "ada")
+	r.locked(func(f *fakeCluster) {
+		for i := range deposits - 1 {
+			c := wallet.Command{Op: wallet.OpDeposit, Account: "ada", Key: fmt.Sprint("more", i), Amount: 1}
+			f.run(&msg.Request{Cell: cell.Of("ada"), Epoch: f.route.Epoch, Write: true, Body: c.Encode(nil)})
+		}
+	})
+	var names []string
+	for cursor := "start"; len(names) < deposits; {
+		a, more := r.readEvents(t, 200, "wait=60&limit=10000&after="+cursor)
+		cursor, names = a.Cursor, append(names, more...)
+	}
+	if len(names) != deposits || names[deposits-1] != fmt.Sprint("ada", deposits) {
+		t.Fatalf("got %d events of %d", len(names), deposits)
+	}
+	r.locked(func(f *fakeCluster) {
+		if f.events.longest <= event.UsualPageEvents {
+			t.Errorf("the longest page had %d events", f.events.longest)
+		}
+	})
 }
 
 func TestAnEmptyPageWithNoWaitIsTheEnd(t *testing.T) {

@@ -36,8 +36,12 @@ func (p *Position) code(c *codec.Coder) {
 	codec.Uint(c, &p.Branch)
 }
 
-// MaxPageEvents and maxPageBytes keep a store's turn short.
-const MaxPageEvents, maxPageBytes = 2048, 256 << 10
+const (
+	// UsualPageEvents and usualPageBytes keep a store's turn short.
+	UsualPageEvents, usualPageBytes = 2048, 256 << 10
+	// MaxPageEvents is for a cell that writes more than a usual page in a round trip. The bytes grow in proportion.
+	MaxPageEvents = 4 * UsualPageEvents
+)
 
 // Query asks a copy for the events after a position.
 type Query struct {

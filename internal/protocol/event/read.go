@@ -16,7 +16,7 @@ var ErrLater = errors.New("the row is being fetched")
 const lookAhead = 64
 
 // lackingBytes is what a row that is lacking counts for in a page. The standby must check each.
-const lackingBytes = maxPageBytes / 64
+const lackingBytes = usualPageBytes / 64
 
 // reader makes one page.
 type reader struct {
@@ -76,7 +76,8 @@ func (r *reader) read() error {
 }
 
 func (r *reader) full() bool {
-	return len(r.page.Events)+r.waiting >= r.limit || r.bytes >= maxPageBytes || r.waiting >= lookAhead
+	room := max(r.limit, UsualPageEvents) * (usualPageBytes / UsualPageEvents)
+	return len(r.page.Events)+r.waiting >= r.limit || r.bytes >= room || r.waiting >= lookAhead
 }
 
 func (r *reader) withdraw(to Position) { r.page = Page{Next: to, Verdict: Withdrawn} }
