@@ -146,16 +146,27 @@ func TestASuspectServesNobodyUntilItsAuditEnds(t *testing.T) {
 	}
 }
 
-// The home sends an early write before it has heard that its next standby cannot check.
+// The home sends an early write before it has heard that its spare, c, cannot check. It expects that of d, which has no copy.
 func TestAStandbyThatCannotCheckWaitsForTheHomesOwnCheck(t *testing.T) {
-	for key, want := range map[string]string{"a00007": "a stands down", "a00008": "epoch=9: done v"} {
-		s := seeded(appendOnly, false)
-		s.do(t, openOnAB+"; write a y; run 300ms; trim a; cut b c; run 100ms")
-		s.named("a").copy().Misread(row(7), nil)
-		out := s.do(t, "isolate base=3; plan a a d; tell a d; run 5ms; write a "+key+"! epoch=9; run 600ms; open; tell a d; run 100ms")
-		if taken := s.named("d").copy().Span.Last().Position > 4; !strings.Contains(out, want) || taken != strings.Contains(out, "done") {
-			t.Errorf("with %s, the standby's log is %v:\n%s", key, s.named("d").copy().Span, out)
+	for _, next := range []string{"c", "d"} {
+		for key, want := range map[string]string{"a00007": "a stands down", "a00008": "epoch=9: done v"} {
+			s := seeded(appendOnly, false)
+			s.do(t, openOnAB+"; write a y; run 300ms; trim a; cut b; run 100ms; wipe c")
+			s.named("a").copy().Misread(row(7), nil)
+			out := s.do(t, fmt.Sprintf("isolate base=3; plan a a %s; tell a %[1]s; run 5ms; write a %s! epoch=9; run 600ms; open; tell a %[1]s; run 100ms", next, key))
+			if taken := s.named(next).copy().Span.Last().Position > 4; !strings.Contains(out, want) || taken != strings.Contains(out, "done") {
+				t.Errorf("with %s, the log of %s is %v:\n%s", key, next, s.named(next).copy().Span, out)
+			}
 		}
+	}
+}
+
+func TestAStandbyWithNoCopyTakesAnEarlyWriteBeforeItsHomeHasHeardFromIt(t *testing.T) {
+	s := seeded(appendOnly, false)
+	s.do(t, openOnAB+"; write a y; run 300ms; trim a; cut b c; run 100ms; starve d")
+	out := s.do(t, "isolate base=3; plan a a d; tell a d; run 5ms; write a a00008! epoch=9; run 300ms")
+	if span := s.named("d").copy().Span; span.Last().Position != 5 {
+		t.Errorf("the standby's log is %v:\n%s", span, out)
 	}
 }
 

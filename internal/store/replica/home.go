@@ -137,6 +137,7 @@ func (h *home) resume(old *sender, from cell.Position, to cell.NodeID, part part
 	default:
 		// A next standby's other answers may predate its tail, and so its gap.
 		s.theirDurable, s.opened, s.next = old.theirDurable, old.opened, max(from, old.theirDurable)+1
+		s.cannotCheck = old.cannotCheck
 	}
 	return s
 }

@@ -82,6 +82,8 @@ func (c *Copy) handOver(to cell.NodeID, part part) *sender {
 	if part == asNextStandby && guess == base {
 		s.start = msg.StartTailIfFar
 	}
+	// A store with no copy will say so in a round trip, in which the home's own check and its audits can run.
+	s.cannotCheck = part == asNextStandby && !c.record.HasStore(to) && c.record.Spare != to
 	return s
 }
 

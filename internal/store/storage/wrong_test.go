@@ -3,6 +3,8 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/kv"
@@ -204,7 +207,7 @@ func TestAnAuditIsCurrentUntilTheFilesChange(t *testing.T) {
 			h := newHome(t)
 			h.put("h1", "x")
 			h.settle()
-			h.put("h3", "x") // The audit's own flush does not count.
+			h.put("h3", "x") // The audit reads this in the buffer.
 			a := h.copy().Audit('h', 'h')
 			synctest.Wait()
 			h.put("h4", "x")
@@ -216,6 +219,60 @@ func TestAnAuditIsCurrentUntilTheFilesChange(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAuditOfAHotTableFindsEachWrongRow(t *testing.T) {
+	eachWrongRow(t, "h", func(h *home, row state.WrongRow) {
+		if !row.OnDisk && h.copy().state().Applied() == h.copy().state().Flushed() {
+			return // It is only in the image, which no audit reads.
+		}
+		a := h.copy().Audit('h', 'h')
+		synctest.Wait()
+		_, err := a.Result()
+		h.wantWrong("the audit", err)
+	})
+}
+
+// A failover's first writes wait for such audits, in many cells at once.
+func TestAnAuditOfAHotTableNeedsNoFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.put("a1", "x", "h1", "kept", "h2", "replaced", "h3", "deleted")
+		h.settle()
+		flushed := h.copy().state().Flushed()
+		h.put("a1", "y", "h2", "new", "h3", "", "h4", "added", "h5", "passing", "k1", "x")
+		h.put("h5", "")
+		a := h.copy().Audit('h', 'h')
+		synctest.Wait()
+		if done, err := a.Result(); !done || err != nil || h.copy().state().Flushed() != flushed {
+			t.Fatalf("the audit is done: %t, %v, and the state is flushed to %v", done, err, h.copy().state().Flushed())
+		}
+	})
+}
+
+func TestAnAuditOfAHotTablePassesBesideWritesAndFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHome(t)
+		h.put("h0", "x")
+		h.settle()
+		h.restart() // The next flush replaces the database, which is open only for reading.
+		var audits []replica.Audit
+		var flushes sync.WaitGroup
+		for i := range 300 {
+			audits = append(audits, h.copy().Audit('h', 'h'))
+			h.put(fmt.Sprint("h", i%7), fmt.Sprintf("%03d", i), fmt.Sprint("h", 7+i%5), strings.Repeat("x", i%2))
+			if i%20 == 0 {
+				flushes.Go(h.Flush)
+			}
+		}
+		flushes.Wait()
+		synctest.Wait()
+		for i, a := range audits {
+			if done, err := a.Result(); !done || err != nil {
+				t.Fatalf("audit %d is done: %t, %v", i, done, err)
+			}
+		}
+	})
 }
 
 // No checksum shows a row of history that a forger has added or removed.

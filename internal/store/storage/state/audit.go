@@ -36,6 +36,8 @@ type audit struct {
 	unsummed bool
 	// next is the least key that has not been read.
 	next []byte
+	// covered has the keys that were counted from a buffer, and whose flushed rows are therefore passed over.
+	covered map[string]bool
 }
 
 func newAudit(rows flushedRows, first, last byte) *audit {
@@ -52,6 +54,23 @@ func newHotAudit(rows flushedRows, first, last byte) *audit {
 		}
 	}
 	return a
+}
+
+// cover counts changes that are newer than the rows. An empty one is a deletion.
+func (a *audit) cover(changes []pair) error {
+	a.covered = make(map[string]bool, len(changes))
+	for _, c := range changes {
+		a.covered[string(c.key)] = true
+		if len(c.value) == 0 {
+			continue
+		}
+		_, hash, err := integrity.CheckRow(c.key, c.value)
+		if err != nil {
+			return err
+		}
+		a.found.Add(c.key[0], hash)
+	}
+	return nil
 }
 
 // run takes all the steps. It calls rest between them, and gives up with that function's error.
@@ -82,6 +101,8 @@ func (a *audit) step() (more bool, err error) {
 		if more {
 			a.next = bytes.Clone(key)
 			return false
+		} else if a.covered[string(key)] {
+			return true
 		}
 		var hash uint64
 		_, hash, wrong = integrity.CheckRow(key, stored)
@@ -134,14 +155,11 @@ func (s *State) Audit(first, last byte) *Audit {
 	s.folder.workers.Go(func() {
 		s.auditing.Lock()
 		defer s.auditing.Unlock()
-		v, err := s.view()
-		for awaitsRoom(err) && s.checkCurrent() == nil { // That is no verdict on the state.
-			s.folder.rest(roomRetry, nil)
-			v, err = s.view()
-		}
-		if err == nil {
-			a.ended = v.rewritesEnded
-			err = errors.Join(v.auditTables(first, last, s.checkCurrent), v.Close())
+		var err error
+		if s.auditNeedsFlush(first, last) {
+			a.ended, err = s.auditAfterFlush(first, last)
+		} else {
+			a.ended, err = s.auditBuffered(first, last)
 		}
 		if err == nil {
 			s.doubts.Add(-1)
@@ -149,6 +167,62 @@ func (s *State) Audit(first, last byte) *Audit {
 		a.result.Store(&err)
 	})
 	return a
+}
+
+// auditNeedsFlush is false for a few hot tables of a sound state. Writes wait for such an audit after a failover, in many cells at once.
+func (s *State) auditNeedsFlush(first, last byte) bool {
+	if last >= integrity.LastTable || !s.hasFlushed() || s.fault.Load() != nil {
+		return true
+	}
+	for table := first; table <= last; table++ {
+		if s.layout().Seals([]byte{table}) {
+			return true
+		}
+	}
+	return false
+}
+
+// auditAfterFlush also returns how many rewrites had ended before it read a row.
+func (s *State) auditAfterFlush(first, last byte) (ended uint64, _ error) {
+	v, err := s.view()
+	for awaitsRoom(err) && s.checkCurrent() == nil { // That is no verdict on the state.
+		s.folder.rest(roomRetry, nil)
+		v, err = s.view()
+	}
+	if err != nil {
+		return 0, err
+	}
+	return v.rewritesEnded, errors.Join(v.auditTables(first, last, s.checkCurrent), v.Close())
+}
+
+// auditBuffered is like auditAfterFlush, and reads the buffers over the database, as a scan does.
+func (s *State) auditBuffered(first, last byte) (ended uint64, _ error) {
+	if !s.use() {
+		return 0, ErrReplaced
+	}
+	defer s.users.Done()
+	ended = s.rewrites.ended.Load()
+	s.applying.Lock()
+	s.mu.Lock() // If the frozen buffer has just been flushed, the database only repeats it.
+	snapshot, active, frozen := s.mu.db.NewSnapshot(), s.mu.active, s.mu.frozen
+	if readers := s.mu.readers; readers != nil {
+		readers.Add(1)
+		defer readers.Done()
+	}
+	s.mu.Unlock()
+	a, end := newAudit(flushedRows{db: snapshot, header: &header{digests: s.digests}}, first, last), []byte{last + 1}
+	newest := active.between(a.next, end)
+	for i := range newest {
+		newest[i].value = bytes.Clone(newest[i].value) // The next Apply may overwrite it.
+	}
+	s.applying.Unlock()
+	err := s.reporting(func(rest func() error) error {
+		if err := a.cover(overlay(newest, frozen.between(a.next, end))); err != nil {
+			return files.AsDamage(err)
+		}
+		return a.run(rest)
+	}, s.checkCurrent)
+	return ended, errors.Join(err, snapshot.Close())
 }
 
 // checkCurrent gives an error once long work on the state is of no more use.
