@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/tools/geography"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/wallet"
@@ -94,6 +95,40 @@ func BenchmarkTwoSites(b *testing.B) {
 			})
 		}
 	}
+}
+
+// A loaded store takes over one cell at a time. Cells must not wait on two sites for that.
+func TestLoadedStoresWidenBeforeTheyFailBack(t *testing.T) {
+	onThreeSites(t, 1, func(w *world) {
+		w.startCalm(outageCells, 1, 1)
+		w.reopen(w.gateways)
+		for _, s := range w.stores {
+			s.usage = &msg.Usage{Cores: 1, FreeBytes: 1 << 40}
+		}
+		w.runFor(3 * time.Second)
+		_, restart := w.stopAll(w.atSite(2))
+		w.await("pairs of the survivors", func() bool {
+			return w.allServing() && !slices.ContainsFunc(w.histories, func(h *history) bool {
+				return slices.ContainsFunc(h.latest.Members(), func(p cell.Proc) bool { return w.node(p.Store).Site == 2 })
+			})
+		})
+		var before []cell.Record
+		for _, h := range w.histories {
+			before = append(before, h.latest)
+		}
+		restart()
+		w.awaitWithin(time.Minute, "three members", func() bool {
+			return !slices.ContainsFunc(w.histories, func(h *history) bool { return !h.latest.HasSecond() })
+		})
+		for i, h := range w.histories {
+			if r := h.latest; r.Home != before[i].Home || r.Standby != before[i].Standby {
+				t.Errorf("cell %d has failed back while another was on two sites", i)
+			}
+		}
+		w.awaitWithin(time.Minute, "the failback", func() bool {
+			return slices.ContainsFunc(w.histories, func(h *history) bool { return w.node(h.latest.Home.Store).Site == 2 })
+		})
+	})
 }
 
 func TestACellWidensElsewhereOnlyOnceItsThirdCopyIsComplete(t *testing.T) {

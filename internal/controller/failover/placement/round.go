@@ -58,9 +58,9 @@ type term struct {
 type proposal struct {
 	epoch cell.Epoch
 	until time.Duration
-	// spare is set if the move is a change of spare, and pair if it is a planned switch.
-	spare cell.NodeID
-	pair  place.Placement
+	// spare is set if the move is a change of spare, and members if it is a planned switch.
+	spare   cell.NodeID
+	members place.Placement
 }
 
 // EndTerm forgets what a leader has measured, and what it has proposed, which may have been lost.
@@ -136,8 +136,8 @@ func (d *Round) NextPlacement(r cell.Record) place.Placement {
 // Itinerary returns where a cell is, and where a switch that is under way or proposed is taking it.
 func (d *Round) Itinerary(r cell.Record) []place.Placement {
 	stops := []place.Placement{place.Of(r), d.NextPlacement(r)}
-	if p := d.proposals[r.Cell]; p.epoch == r.Epoch && p.pair != (place.Placement{}) {
-		stops = append(stops, p.pair)
+	if p := d.proposals[r.Cell]; p.epoch == r.Epoch && p.members != (place.Placement{}) {
+		stops = append(stops, p.members)
 	}
 	return stops
 }

@@ -71,7 +71,9 @@ func (d *Round) widen(c *chore, to place.Placement) obstacle {
 	next := *c
 	o := d.step(&next, to)
 	wide, three := chore{record: r, why: meta.Reason{Cause: meta.CauseStandbys}}, at
-	if next.home != nil { // One move does for both.
+	// One move does for both, unless loaded stores would have to take the cell over. They take one at a time.
+	loaded := func(s *facts.Store) bool { return d.health.Of(s).Has(health.Loaded) }
+	if next.home != nil && (!c.why.Cause.Routine() || c.lightens || !loaded(next.home) && !loaded(next.standby)) {
 		wide, three = *c, place.Placement{Home: next.home.ID, Standby: next.standby.ID}
 		three.Spare = firstOf(at, func(id cell.NodeID) bool { return !three.Has(id) })
 	}

@@ -37,13 +37,31 @@ const (
 func (c *chore) urgency() int {
 	switch {
 	case c.why.Cause == meta.CauseLeaving:
+		return 4
+	case c.record.State == cell.Open && c.home != nil:
 		return 3
-	case c.record.State == cell.Open, c.second != nil && !c.record.HasSecond(), c.why.Cause == meta.CauseSpareLost && place.Of(c.record).Spare == 0:
+	case c.record.State == cell.Open, c.widens(), c.why.Cause == meta.CauseSpareLost && place.Of(c.record).Spare == 0:
 		return 2
 	case c.why.Cause == meta.CauseSpareLost, c.lightens:
 		return 1
 	}
 	return 0
+}
+
+func (c *chore) widens() bool { return c.second != nil && !c.record.HasSecond() }
+
+// members are those that a move leads to. The third is the second standby, or zero.
+func (c *chore) members() place.Placement {
+	to := place.Placement{Home: c.home.ID, Standby: c.standby.ID}
+	if c.second != nil {
+		to.Spare = c.second.ID
+	}
+	return to
+}
+
+// widensInPlace reports whether a move to some members only adds a second standby. No store then takes the cell over.
+func widensInPlace(r *cell.Record, to place.Placement) bool {
+	return to.Spare != 0 && !r.HasSecond() && to.SamePair(place.Of(*r))
 }
 
 // path is the same for moves to the same two sites. Those take about as long as each
@@ -60,7 +78,7 @@ type underWay struct {
 	switches int
 	// builds counts the spares that each store is catching up or feeding.
 	builds map[cell.NodeID]int
-	// joining has the stores that are in some cell's next pair.
+	// joining has the stores that are in some cell's next pair, unless that only widens.
 	joining map[cell.NodeID]bool
 }
 
@@ -70,12 +88,14 @@ func (d *Round) admits(u *underWay, c chore) bool {
 	waits := func(s *facts.Store) bool {
 		return d.health.Of(s).Has(health.Loaded) && u.joining[s.ID] && (!c.lightens || !d.overtaxed(s.ID))
 	}
-	return u.switches < MaxSwitches && !waits(c.home) && !waits(c.standby)
+	return u.switches < MaxSwitches && (widensInPlace(&c.record, c.members()) || !waits(c.home) && !waits(c.standby))
 }
 
-func (u *underWay) addSwitch(home, standby cell.NodeID) {
+func (u *underWay) addSwitch(r *cell.Record, to place.Placement) {
 	u.switches++
-	u.joining[home], u.joining[standby] = true, true
+	if !widensInPlace(r, to) {
+		u.joining[to.Home], u.joining[to.Standby] = true, true
+	}
 }
 
 // holdsTurn reports whether a closed cell counts as a switch under way. One that has long been closed, or whose homes keep
@@ -123,7 +143,7 @@ func (d *Round) MaybeTend() {
 			// It is not moving, however long it waits.
 		case !r.State.Active():
 			if d.holdsTurn(r) {
-				u.addSwitch(r.Plan.Home.Store, r.Plan.Standby.Store)
+				u.addSwitch(r, place.Placement{Home: r.Plan.Home.Store, Standby: r.Plan.Standby.Store, Spare: r.Plan.Second.Store})
 			}
 		case r.State == cell.Open && d.Free(r):
 			d.tendOpen(*r)
@@ -131,11 +151,11 @@ func (d *Round) MaybeTend() {
 				chores = append(chores, c)
 			}
 		case r.State == cell.Open:
-			if proposed.pair != (place.Placement{}) {
-				u.addSwitch(proposed.pair.Home, proposed.pair.Standby)
+			if proposed.members != (place.Placement{}) {
+				u.addSwitch(r, proposed.members)
 			}
 		case !d.Free(r) && proposed.spare == 0:
-			u.addSwitch(proposed.pair.Home, proposed.pair.Standby)
+			u.addSwitch(r, proposed.members)
 		case !d.Free(r) || d.building(*r):
 			u.builds[r.Home.Store]++
 			u.builds[cmp.Or(proposed.spare, r.Spare)]++
@@ -159,7 +179,7 @@ func (d *Round) MaybeTend() {
 			d.maybeBuild(c, u.builds)
 		} else if c.why.Cause == meta.CauseLeaving || (due || c.lightens) && d.admits(&u, c) {
 			d.startMove(c)
-			u.addSwitch(c.home.ID, c.standby.ID)
+			u.addSwitch(&c.record, c.members())
 		}
 	}
 	d.maybeInsist(givingWay, &u)
@@ -218,7 +238,7 @@ func (d *Round) startMove(c chore) {
 		plan.Second = c.second.Proc(r.Cell)
 	}
 	d.Propose(r, c.why, sealed, rules.CatchingUp(sealed, plan))
-	d.proposals[r.Cell].pair = place.Placement{Home: c.home.ID, Standby: c.standby.ID}
+	d.proposals[r.Cell].members = c.members()
 	switch start := max(d.nextMove, d.clock); c.why.Cause {
 	case meta.CauseLeaving:
 		d.nextMove = max(start, d.clock+failbackEvery)
@@ -226,7 +246,7 @@ func (d *Round) startMove(c chore) {
 		d.nextMove = start + askedEvery
 	default:
 		switch {
-		case c.second != nil && !r.HasSecond():
+		case c.widens():
 			d.nextMove = start + askedEvery
 		case !c.lightens:
 			d.nextMove = start + failbackEvery
