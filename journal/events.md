@@ -106,7 +106,7 @@ Catching up was first 82,000 a second, since the client decoded each page before
 ## Left
 
 - **Cold events are slow.** Each takes a read of a place, and a store has 256 under way ahead of its pages. At 30 ms that is 8,500 a second for each store, by reckoning. Only a copy of each event would do better.
-- One cell gives a reader 2,048 events a round trip, so a hot cell must be read from a gateway near its standby.
+- One cell gives a reader one page a round trip. That had 2,048 events, [too few for a hot account](first-small-runs.md#events), and now up to 8,192.
 - A copy that `cell accept` has taken without some rows of the index itself leaves a cursor at the first of those, and the cell `behind`.
 - Neither Debian nor conda-forge has a Kafka broker. The relay is tested against franz-go's `kfake`, which speaks the protocol, with SCRAM.
 - `relay` is only in the wallet's program, since it uses the wallet's client.

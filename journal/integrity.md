@@ -18,7 +18,7 @@ Now [the log is the reference](../docs/architecture.md#wrong-copies).
 | An absent append-only key in a query | the standby always checks | only until the table is audited | A row can be lost after an audit, and no state of "audited" has to be kept. |
 | An unproven query | it runs again at the end of the log, as a write would | reading its keys again for the standby | The second read might be right when the first was wrong. |
 | A standby that cannot check | it takes only what the home has checked first | the home checking before it commits | The standby may be the next log source, and would then commit what the home had just found wrong. |
-| When the home checks by itself | once the standby says that it cannot | until it says that it can | An ordinary failover's early writes would all read the disk. |
+| When the home checks by itself | once the standby says that it cannot, and [later](first-small-runs.md#the-outage) also if the record names no copy there | until it says that it can | An ordinary failover's early writes would all read the disk. |
 | Released entries that are not applied | they have no digest, and a copy reads the rows that they replace | rewriting logs | A tail has no rows to compute from, and a forced marker needs the same path. |
 
 No entry reaches a disk before it is checked, so no copy has to remember another's refusal. Three rules left the main model, and `spec/audit` has the 15 that are needed now.
