@@ -27,8 +27,24 @@ A lost cell's machine is told that it was forced, since it may lack the default 
 `TestWritesBesideALostPairAreRestoredFromAPartialCut` kills two of five stores under eight callers. In one run `verify` then gave its twenty first problems, all about torn transfers of lost cells, and the total was short by 20 of 2,000,000,000.
 So the tearing is real, and usual under load. A deposit from after the loss was restored, and new transfers to and from every lost account arrived.
 
+## `resend` paid twice
+
+It repeated a lost debit whose credit the cut had, and only the manual warned of that. A debit whose credit was lost left its payee short with no word, and with a fee it stopped every run.
+
+| Option | Verdict |
+|---|---|
+| Refuse to run after a partial restore | Every other lost write would stay lost |
+| Skip a payment whose credit is there | The payer keeps the money, and the key stays free for a caller's retry |
+| Compare the ledgers after every restore | Each payee's would be read back an hour, for nothing |
+| Have the in-flight export name the lost cells | That file can be left out |
+| **Ask the cells** | Each lost one keeps the time at which its archive ends, and `resend` compares only what touches those |
+
+It sends the request as usual, and then withdraws the stray credit or deposits the missing one. `TestEveryBalanceComesBackAfterAPartialRestore` does so for random trades with fees, refunds and tenants.
+A credit counts as missing if the payee's ledger lacks it back to an hour before the debit. A fee has no status, and the leg of an `all` payment may be made again by itself, so a deposit could pay those twice. They are only listed.
+
 ## Left
 
-- `restore` does not list the torn transfers one by one, and `resend` does not know that a payee already has a lost debit's credit. Both need a join of the ledgers, as they do after a force.
+- `restore` does not list the torn transfers one by one, and one whose request no caller has stays torn.
+- A restore of the restored cluster forgets which cells were lost. If it comes before `resend` has finished, restore the partial cut again.
 - A cell with no snapshot in the archive holds back partial cuts too. Its part in the last sound cut could stand in.
 - Only the newest can be chosen, and the audit reads only what sound cuts need. An object that is lost after a partial cut's check shows once the cell is back.

@@ -18,12 +18,12 @@ type Finding struct {
 }
 
 // Resend runs package resend on a file, against a cluster that answers one command at a time, or is out of reach if it gives nil.
-// That package imports this one, so the tests of package wallet_test provide it.
-var Resend func(restore, file string, cluster func(Command) *Result) (findings []Finding, writes int, err error)
+// That package imports this one, so the tests of package wallet_test provide it. lost has the cells that a partial cut ended early.
+var Resend func(restore, file string, cluster func(Command) *Result, lost ...cellgate.Cell) (findings []Finding, writes int, err error)
 
-// follow has package resend work on a restored market, and returns what is left of its advances. In some trades the first runs
+// follow has package resend work on a restored market, and returns what it says that each account has too much. In some trades the first runs
 // are cut off at some call, before or after that takes effect. In those and more, a further run must change nothing.
-func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (advances map[string]int64) {
+func follow(t *testing.T, restored market, sales []*sale, used map[string]int, lost ...cellgate.Cell) (advances map[string]int64) {
 	t.Helper()
 	lines := restored.inFlight()
 	restored.settle()
@@ -64,7 +64,7 @@ func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (
 				return nil
 			}
 			return &r
-		})
+		}, lost...)
 	}
 	for i := 0; i < 12 && len(sales)%8 == 0; i++ {
 		writesLeft = 1 + (i+len(lines))%9
@@ -91,7 +91,11 @@ func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (
 
 	advances = map[string]int64{}
 	for _, f := range findings {
-		advances[f.Account] += f.Amount
+		if f.Kind == "lost" {
+			advances[f.Account] -= f.Amount
+		} else {
+			advances[f.Account] += f.Amount
+		}
 		used[f.Kind]++
 		if strings.Contains(f.Detail, "its key now has another result") {
 			used["answered payment declined"]++
@@ -99,6 +103,7 @@ func follow(t *testing.T, restored market, sales []*sale, used map[string]int) (
 		for remedy, words := range map[string]string{
 			"transfer now paid": "transfer had been returned", "transfer now returned": "transfer had completed",
 			"fee now paid": "fee had not been paid", "fee now returned": "fee had been paid",
+			"lost credit": "debit without its credit", "stray credit": "credit without its debit", "stray fee": "fee without the credit",
 		} {
 			if f.Kind == "corrected" && strings.Contains(f.Detail, words) {
 				used[remedy]++

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/client"
+	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/command"
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -145,7 +146,12 @@ func (r *resendRun) payer(tenant, account string) (name string) {
 }
 
 func (r *resendRun) send(ctx context.Context, log *resend.Log) error {
-	founded, err := foundingOf(ctx, r.cfg)
+	members, err := admin.NewClient(r.cfg)
+	if err != nil {
+		return err
+	}
+	defer members.Close()
+	founded, err := foundingOf(ctx, members)
 	if err != nil {
 		return err
 	}
@@ -164,7 +170,14 @@ func (r *resendRun) send(ctx context.Context, log *resend.Log) error {
 		}
 		defer clients[name].Close()
 	}
-	r.Report, err = log.Send(ctx, resend.Target{Client: func(token string) *client.Client { return clients[token] }, Restore: strconv.FormatInt(founded.Unix(), 36)})
+	lostAfter, regions := backup.LostAfter(members), r.cfg.Topology().Regions
+	r.Report, err = log.Send(ctx, resend.Target{
+		Client:  func(token string) *client.Client { return clients[token] },
+		Restore: strconv.FormatInt(founded.Unix(), 36),
+		EndedAt: func(ctx context.Context, account string) (time.Time, error) {
+			return lostAfter(ctx, regions.CellOf(account))
+		},
+	})
 	if err != nil {
 		return fmt.Errorf("%w\nit is unfinished, and safe to run again; keep callers away until it has finished", err)
 	}
@@ -175,12 +188,7 @@ func (r *resendRun) send(ctx context.Context, log *resend.Log) error {
 }
 
 // foundingOf returns when the cluster was founded, which differs for each restore.
-func foundingOf(ctx context.Context, cfg *config.Cluster) (time.Time, error) {
-	members, err := admin.NewClient(cfg)
-	if err != nil {
-		return time.Time{}, err
-	}
-	defer members.Close()
+func foundingOf(ctx context.Context, members *admin.Client) (time.Time, error) {
 	status, err := members.Status(ctx)
 	switch {
 	case err != nil:

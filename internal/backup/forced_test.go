@@ -1,7 +1,9 @@
 package backup_test
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -13,14 +15,30 @@ import (
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
+// holdAtRest stops all moves, at a moment when every cell is whole on three stores. A busy machine fails some over with no fault.
+func (c *cluster) holdAtRest() (cells []admin.Cell) {
+	await(c.t, "every cell to be at rest", func() bool {
+		c.run("hold", "--failover", "--reason", "a test")
+		s, err := c.Status(c.t.Context())
+		if err == nil && s.FromLeader() && !slices.ContainsFunc(s.Cells, func(at admin.Cell) bool { return !at.State.Active() || at.Closed || at.SpareStore == "" }) {
+			cells = s.Cells
+		} else {
+			c.run("release")
+			time.Sleep(time.Second)
+		}
+		return cells != nil
+	})
+	return cells
+}
+
 // losePair kills a cell's home and standby, and then ends the hold under which no other takes their place.
-func (c *cluster) losePair(id cell.ID) (stores []string) {
-	at := must(c.Status(c.t.Context())).Cells[id]
+func (c *cluster) losePair(at admin.Cell) (stores []string) {
 	stores = []string{at.HomeStore, at.StandbyStore}
 	for _, store := range stores {
 		must(0, c.Kill(store))
@@ -39,9 +57,9 @@ func TestWritesBesideALostPairAreRestoredFromAPartialCut(t *testing.T) {
 	c.run("backup", "start", "--to", url)
 	stop := c.transferAtRandom(8)
 	c.awaitCut()
-	c.run("hold", "--failover", "--reason", "a test")
-	cells, pair := must(c.Status(ctx)).Cells, c.losePair(0)
-	stop()
+	cells := c.holdAtRest()
+	pair := c.losePair(cells[0])
+	done, _ := stop()
 	var lost []int
 	for id, at := range cells {
 		if slices.Contains(pair, at.HomeStore) && slices.Contains(pair, at.StandbyStore) {
@@ -93,8 +111,38 @@ func TestWritesBesideALostPairAreRestoredFromAPartialCut(t *testing.T) {
 		}
 	}
 	must(0, all.Wait())
-	out, _ := c.try("verify")
-	t.Log(out)
+	c.checkPaidOnce(slices.DeleteFunc(done, func(tr transfer) bool {
+		return !slices.Contains(inLost, tr.to) && (!slices.Contains(inLost, tr.from) || !slices.Contains(elsewhere, tr.to))
+	}))
+}
+
+// checkPaidOnce gives some transfers to `resend`. Each payee must then have its amount once, with the corrections that name its key.
+func (c *cluster) checkPaidOnce(done []transfer) {
+	var sent callersRecords
+	lacking := map[string]map[string]int64{}
+	for _, tr := range done {
+		sent.records = append(sent.records, &payment{account: tr.from, to: tr.to, key: tr.debit.Key, amount: tr.debit.Amount, entry: tr.debit, answeredAt: tr.at})
+		if lacking[tr.to] == nil {
+			lacking[tr.to] = map[string]int64{}
+		}
+		lacking[tr.to][tr.debit.Key] = -tr.debit.Amount
+	}
+	c.sendLostWritesAgain(&sent, time.Time{})
+	corrections := 0
+	for payee, amounts := range lacking {
+		for e, err := range c.wallet.History(c.t.Context(), payee) {
+			must(0, err)
+			key := cmp.Or(e.Reference, e.Key)
+			if _, ours := amounts[key]; ours {
+				amounts[key] -= e.Amount
+				corrections += min(len(e.Reference), 1)
+			}
+		}
+		if maps.DeleteFunc(amounts, func(_ string, amount int64) bool { return amount == 0 }); len(amounts) > 0 {
+			c.t.Errorf("%s lacks %v", payee, amounts)
+		}
+	}
+	c.t.Logf("%d of %d transfers were torn", corrections, len(done))
 }
 
 func (c *cluster) checkLanded(payee, key string) {
@@ -117,13 +165,13 @@ func TestACursorGoesBackToTheStartOfARestoredCellThatWasForced(t *testing.T) {
 	must(c.wallet.Open(ctx, "ann"))
 	first := must(c.wallet.Deposit(ctx, "ann", 1))
 	c.run("backup", "start", "--to", url)
-	spare := must(c.Status(ctx)).Cells[id].SpareStore
-	c.run("hold", "--failover", "--reason", "a test")
+	at := c.holdAtRest()[id]
+	spare := at.SpareStore
 	must(0, c.Kill(spare))
 	query := client.EventQuery{After: client.Now, Cells: fmt.Sprint(id)}
 	must(c.wallet.Deposit(ctx, "ann", 2))
 	query.After = must(c.wallet.Events(ctx, query)).Cursor
-	pair := c.losePair(id)
+	pair := c.losePair(at)
 	must(0, c.Start(spare))
 	force := []string{"cell", "force", fmt.Sprint(id), "--confirm-stopped"}
 	await(t, "the force", func() bool {

@@ -146,7 +146,11 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	}
 	if err == nil {
 		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error {
-			return r.open(ctx, msg.Restore{Cell: id, Origin: origins[id], ForcedBranch: forcedBranches[id], Lost: slices.Contains(m.Lost, id)})
+			step := msg.Restore{Cell: id, Origin: origins[id], ForcedBranch: forcedBranches[id]}
+			if slices.Contains(m.Lost, id) {
+				step.LostAfter = max(m.Heads[id].UnixMicro, 1)
+			}
+			return r.open(ctx, step)
 		})
 	}
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -152,6 +153,21 @@ func (r *Restore) survey(ctx context.Context) error {
 		return fmt.Errorf("the cluster holds data, and some cells could not be opened again; repeat the command: %w", err)
 	}
 	return refuseData(fmt.Sprintf("in cell %d for one", used), outcome)
+}
+
+// LostAfter returns a function that asks a cell, once, after what time the partial cut of its restore lacked its entries.
+// That is zero for any other cell. The function may be called concurrently.
+func LostAfter(cluster *admin.Client) func(context.Context, cell.ID) (time.Time, error) {
+	r := &Restore{Cluster: cluster}
+	var asked [cell.Count]sync.Once
+	var failures [cell.Count]error
+	return func(ctx context.Context, id cell.ID) (time.Time, error) {
+		asked[id].Do(func() { failures[id] = r.step(ctx, &msg.Restore{Cell: id}) })
+		if failures[id] != nil || r.cells[id].LostAfter == 0 {
+			return time.Time{}, failures[id]
+		}
+		return time.UnixMicro(r.cells[id].LostAfter), nil
+	}
 }
 
 // begun returns the source of an unfinished restore. It is empty while the first cell is between two.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/wallet"
@@ -22,6 +23,8 @@ type account struct {
 	exists, missed bool
 	// version is that of its last entry before the run.
 	version uint64
+	// endedAt is Target.EndedAt.
+	endedAt time.Time
 	// adjustments has the answered ones of its holds, in the order of the files.
 	adjustments []*request
 	// queue has its answered payments and policies that are still to be made, in order.
@@ -87,7 +90,11 @@ func (a *account) extend(ctx context.Context, s *series, c wallet.Command) error
 	return nil
 }
 
-func (a *account) survey(ctx context.Context) error {
+func (a *account) survey(ctx context.Context) (err error) {
+	a.endedAt, err = a.EndedAt(ctx, ownerOf(a.id))
+	if err != nil {
+		return err
+	}
 	now, err := a.bank.account(ctx, a.id)
 	if err != nil {
 		return ignore(err, client.ErrAccountNotFound)

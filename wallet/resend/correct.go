@@ -63,16 +63,31 @@ func (x *run) settle(ctx context.Context, payer teller, from string, debit clien
 	if err != nil || e.transfer != completed || debit.Fee == (client.Fee{}) {
 		return e, err
 	}
-	credit, err := x.ledgerOf(debit.Counterparty).find(ctx, time.Time{}, creditID{from, debit.Tenant, debit.Key, false})
+	var since time.Time
+	mayBeTorn := x.accounts[from].endsEarly() || x.accounts[debit.Counterparty].endsEarly()
+	if mayBeTorn {
+		since = debit.Time.Add(-clockMargin)
+	}
+	credit, err := x.ledgerOf(debit.Counterparty).find(ctx, since, creditID{from, debit.Tenant, debit.Key, false})
 	if err == nil {
-		e.fee, err = x.settleFee(ctx, debit.Counterparty, debit.Fee.To, credit)
+		e.fee, err = x.settleFee(ctx, debit.Counterparty, debit.Fee.To, credit, false)
+	} else if mayBeTorn {
+		err = ignore(err, errNoCredit)
 	}
 	return e, err
 }
 
 // settleFee waits until the fee that a credit bore is in one ledger or back in the other. No request shows a fee's status.
-func (x *run) settleFee(ctx context.Context, payee, to string, credit client.Entry) (ended string, _ error) {
+func (x *run) settleFee(ctx context.Context, payee, to string, credit client.Entry, inFlight bool) (ended string, _ error) {
 	sender, receiver := x.ledgerOf(payee), x.ledgerOf(to)
+	var mayBeLost bool
+	var strays uint64 // No later version of the receiver's is one.
+	if from, a := x.accounts[payee], x.accounts[to]; !inFlight && credit.Version <= from.version {
+		mayBeLost = a.endsEarly()
+	} else if !inFlight && from.endsEarly() {
+		strays = a.version
+	}
+	arrived := func() bool { return receiver.fees[feeID{payee, credit.Key, credit.Version}] > strays }
 	// The receiver's ledger may be vast, and its clock behind. So each look goes further back.
 	skew := time.Second
 	err := await(ctx, "the fee", func() (bool, error) {
@@ -81,7 +96,14 @@ func (x *run) settleFee(ctx context.Context, payee, to string, credit client.Ent
 			return true, err
 		}
 		ended, skew = completed, min(skew*3/2, 365*24*time.Hour)
-		return receiver.search(ctx, credit.Time.Add(-skew), func() bool { return receiver.fees[feeID{payee, credit.Version}] })
+		if !mayBeLost {
+			return receiver.search(ctx, credit.Time.Add(-skew), arrived)
+		}
+		found, err := receiver.search(ctx, credit.Time.Add(-clockMargin), arrived)
+		if !found {
+			ended = untraced
+		}
+		return true, err
 	})
 	return ended, err
 }
@@ -121,7 +143,7 @@ func (x *run) endFlights(ctx context.Context) error {
 		if err != nil || len(page) == 0 || page[0].Version != f.FeeOf || page[0].Key != f.Key {
 			return fmt.Errorf("the fee in flight from %q with the key %q is not of the cut that was restored: %w", f.Account, f.Key, errors.Join(err, errNoCredit))
 		}
-		ended, err := x.settleFee(ctx, f.Account, f.To, page[0])
+		ended, err := x.settleFee(ctx, f.Account, f.To, page[0], true)
 		if r := x.byKey[keyID{ownerOf(page[0].Counterparty), f.Tenant, f.Key}]; err == nil && (r == nil || r.feeEnded == "" && !r.inFlight) {
 			x.add(Finding{Kind: Unknown, Account: page[0].Counterparty, Tenant: f.Tenant, Key: f.Key, Detail: "the fee was in flight, and is now " + ended})
 		}
@@ -136,6 +158,9 @@ func (x *run) correctCut(ctx context.Context) error {
 
 // conclude waits for a request's transfer to end, and corrects that if it is known to have ended otherwise.
 func (x *run) conclude(ctx context.Context, r *request) error {
+	if err := x.mendTorn(ctx, r); err != nil {
+		return err
+	}
 	if r.now.Status != "" && (r.Op == wallet.OpPayment || r.Op == 0 && r.now.Payment != nil) {
 		return x.concludePayment(ctx, r)
 	} else if !r.debited() || r.Op != 0 && r.taken() {
@@ -161,6 +186,9 @@ func (x *run) conclude(ctx context.Context, r *request) error {
 		x.correcting.Lock()
 		defer x.correcting.Unlock()
 		_, err = x.substitute(ctx, r, true)
+	case now.fee == untraced:
+		x.add(Finding{Kind: Lost, Account: fee.To, Tenant: r.Tenant, Key: r.Key, Amount: fee.Amount, Line: r.place,
+			Detail: fmt.Sprintf("the partial cut lacks its fee of %d from %q: deposit that, unless `verify` shows money in flight", fee.Amount, payee)})
 	case r.feeEnded == completed && now.fee == returned:
 		err = x.correct(ctx, r, feeAgain, "the fee had been paid, and is now returned", payee, fee.To, fee.Amount)
 	case r.ended == "" && (r.inFlight || r.fate == applied && now.transfer == returned):

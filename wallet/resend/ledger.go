@@ -1,8 +1,10 @@
 package resend
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,23 +27,24 @@ type ledger struct {
 	// The versions from oldest through newest have been read, and began is the time of the first.
 	oldest, newest uint64
 	began          time.Time
-	credits        map[creditID]client.Entry
-	// fees has each fee that was credited, by its payer and its fee_of. feesBack has those that came back, by their fee_of.
-	fees     map[feeID]bool
+	// credits has the oldest first. Only a fee's key, or a partial cut, gives an id more than one.
+	credits map[creditID][]client.Entry
+	// fees has the latest version at which each fee was credited. feesBack has those that came back, by their fee_of.
+	fees     map[feeID]uint64
 	feesBack map[uint64]bool
 	refunds  map[uint64]int64
 }
 
 type feeID struct {
-	from  string
-	feeOf uint64
+	from, key string
+	feeOf     uint64
 }
 
 func (x *run) ledgerOf(id string) *ledger {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	if x.ledgers[id] == nil {
-		x.ledgers[id] = &ledger{bank: x.bank, id: id, credits: map[creditID]client.Entry{}, fees: map[feeID]bool{}, feesBack: map[uint64]bool{}, refunds: map[uint64]int64{}}
+		x.ledgers[id] = &ledger{bank: x.bank, id: id, credits: map[creditID][]client.Entry{}, fees: map[feeID]uint64{}, feesBack: map[uint64]bool{}, refunds: map[uint64]int64{}}
 	}
 	return x.ledgers[id]
 }
@@ -79,10 +82,13 @@ func (l *ledger) take(page []client.Entry) {
 			l.refunds[e.RefundOf] -= e.Amount
 		}
 		if e.Kind == client.KindTransferIn {
-			l.credits[creditID{e.Counterparty, e.Tenant, creditKey(&e), e.FeeOf != 0}] = client.Entry{Version: e.Version, Amount: e.Amount, Time: e.Time}
+			id := creditID{e.Counterparty, e.Tenant, creditKey(&e), e.FeeOf != 0}
+			l.credits[id] = append(l.credits[id], e)
+			slices.SortFunc(l.credits[id], func(a, b client.Entry) int { return cmp.Compare(a.Version, b.Version) })
 		}
 		if e.FeeOf != 0 && e.Kind == client.KindTransferIn {
-			l.fees[feeID{e.Counterparty, e.FeeOf}] = true
+			id := feeID{e.Counterparty, e.Key, e.FeeOf}
+			l.fees[id] = max(l.fees[id], e.Version)
 		} else if e.FeeOf != 0 && e.Kind == client.KindTransferReturn {
 			l.feesBack[e.FeeOf] = true
 		}
@@ -91,11 +97,13 @@ func (l *ledger) take(page []client.Entry) {
 
 var errNoCredit = errors.New("the payee's ledger lacks the credit")
 
-// find returns the version, amount and time of whichever credit is there, unless it is older than a time.
+// find returns the newest of whichever credit is there, unless it is older than a time.
 func (l *ledger) find(ctx context.Context, since time.Time, ids ...creditID) (credit client.Entry, _ error) {
 	found, err := l.search(ctx, since, func() (found bool) {
 		for i := 0; i < len(ids) && !found; i++ {
-			credit, found = l.credits[ids[i]]
+			if all := l.credits[ids[i]]; len(all) > 0 {
+				credit, found = all[len(all)-1], true
+			}
 		}
 		return found
 	})
@@ -103,6 +111,15 @@ func (l *ledger) find(ctx context.Context, since time.Time, ids ...creditID) (cr
 		err = errNoCredit
 	}
 	return credit, err
+}
+
+// findAll returns every credit with an id since a time, and perhaps older ones. The oldest is first.
+func (l *ledger) findAll(ctx context.Context, since time.Time, id creditID) (all []client.Entry, _ error) {
+	_, err := l.search(ctx, since, func() bool {
+		all = slices.Clone(l.credits[id])
+		return false
+	})
+	return all, err
 }
 
 // refunded returns how much has been paid back of a credit that find has just given.

@@ -44,7 +44,7 @@ type Finding struct {
 	// Tenant is empty for the main one.
 	Tenant string `json:"tenant,omitempty"`
 	Key    string `json:"key,omitempty"`
-	// Amount is what is left of an advance.
+	// Amount is what is left of an advance, or a fee that a partial cut lacks.
 	Amount int64 `json:"amount,omitempty"`
 	// Line is the file and line of the request.
 	Line   string `json:"line,omitempty"`

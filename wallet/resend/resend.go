@@ -38,6 +38,8 @@ type Target struct {
 	Client func(token string) *client.Client
 	// Restore tells this restore from any other whose keys the cluster may have. It is up to 32 letters and digits.
 	Restore string
+	// EndedAt returns the time from which a partial cut lacked the entries of an account's cell, or else zero. It may be called concurrently.
+	EndedAt func(ctx context.Context, account string) (time.Time, error)
 }
 
 // run is one call of Send.

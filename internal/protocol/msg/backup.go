@@ -178,8 +178,8 @@ type Restore struct {
 	Origin  cell.Mark
 	// ForcedBranch, in a RestoreOpen of a cell that had been forced, names the branch of its events since then.
 	ForcedBranch uint32
-	// Lost, in a RestoreOpen, says that the cell lacks entries of which others may have heard.
-	Lost bool
+	// LostAfter, unless zero in a RestoreOpen, is a time in Unix microseconds after which the cell lacks entries of which others may have heard.
+	LostAfter int64
 }
 
 func (*BackupOrder) kind() kind  { return kindBackupOrder }
@@ -275,5 +275,5 @@ func (m *Restore) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Changes)
 	cell.CodeMark(c, &m.Origin)
 	codec.Uint(c, &m.ForcedBranch)
-	codec.Bool(c, &m.Lost)
+	codec.Int(c, &m.LostAfter)
 }

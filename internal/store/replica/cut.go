@@ -43,8 +43,8 @@ type Meta struct {
 	Loaded uint64
 	// Wiped is where the removal of an abandoned restore goes on. It is empty only if the cell has never begun one.
 	Wiped []byte
-	// Lost says that it was restored from a partial cut that lacked its last entries. That is a force.
-	Lost bool
+	// LostAfter, unless zero, says that it was restored from a partial cut that lacked its entries after then, in Unix microseconds. That is a force.
+	LostAfter int64
 }
 
 func (m *Meta) code(c *codec.Coder) {
@@ -56,8 +56,8 @@ func (m *Meta) code(c *codec.Coder) {
 	codec.String(c, &m.Source)
 	codec.Uint(c, &m.Loaded)
 	codec.Bytes(c, &m.Wiped)
-	if c.More(m.Lost) {
-		codec.Bool(c, &m.Lost)
+	if c.More(m.LostAfter != 0) {
+		codec.Int(c, &m.LostAfter)
 	}
 }
 

@@ -61,7 +61,7 @@ func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
 	g.lanes, _ = unwrap(g.machine).(cellgate.LanedOutbox)
 	g.repeats, _ = unwrap(g.machine).(cellgate.RepeatAware)
-	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && c.home != nil && (c.record.Forced != 0 || c.home.meta.Lost) {
+	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && c.home != nil && (c.record.Forced != 0 || c.home.meta.LostAfter != 0) {
 		aware.Forced()
 	}
 	if err == nil {

@@ -52,7 +52,7 @@ func (h *home) startMachine() error {
 	meta, err := ReadMeta(&h.tx)
 	var g *guard
 	if err == nil && !meta.Closed {
-		h.meta.Lost = meta.Lost
+		h.meta.LostAfter = meta.LostAfter
 		g, err = h.openGuarded(&h.tx)
 	}
 	if err != nil {

@@ -140,7 +140,7 @@ func (h *home) restoreStep(r *msg.Restore) (next Restored, changes kv.Changes, e
 		changes = r.Changes
 		next.Loaded += countAppChanges(changes)
 	case r.Step == msg.RestoreOpen:
-		next.Closed, next.Origin, next.Lost = false, r.Origin, r.Lost
+		next.Closed, next.Origin, next.LostAfter = false, r.Origin, r.LostAfter
 	}
 	return next, changes, err
 }
