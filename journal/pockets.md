@@ -51,5 +51,6 @@ Adjustments had a fault of their own. One that lowered a hold came only with its
 | **Waive the policy for that one request** | Chosen. It makes no entry, and the hold and its captures keep their keys. |
 
 Only a ledger whose lines have a forced debit, a policy or an adjustment gets waivers. Each shows as three `policy_set` events, and a later run ends one that was interrupted.
+Two runs at once first left an older policy in 4 of 80 histories: the slower began a waiver for a hold that the other had long placed. Both now take the same keys for it.
 A hold is also kept as low as its adjustments allow. The test now allows no difference in any balance, hold or policy, and interrupts the first run.
 A partial capture that was returned is sent again, and corrected if it now completes, since nothing else would lower its hold.

@@ -153,3 +153,35 @@ func TestAPartialCaptureThatWasReturnedStillLowersItsHoldAfterARestore(t *testin
 	}
 	balanced(restored.homes...)
 }
+
+func TestARunThatLagsBehindAnotherLeavesTheLastPolicy(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann := tr.homes[0].fund(0, 100)
+	restored := tr.restored()
+	var lines []string
+	policy := func(key string, limit int64) Command {
+		return Command{Op: OpSetPolicy, Account: ann, Key: key, Policy: PolicyChange{Policy{0, limit, true}, true, true}}
+	}
+	for _, c := range []Command{policy("first", 50), hold(ann, "h", 9, 3600), with(withdraw(ann, "w", 9), Terms{Hold: "h"}), policy("last", 70)} {
+		lines = append(lines, cardLine(c, tr.call(c), ""))
+	}
+	send := func(goesOn func(Command) bool) error {
+		_, _, err := Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
+			if !goesOn(c) {
+				return nil
+			}
+			return new(restored.call(c))
+		})
+		return err
+	}
+	// The other run gets as far as the last policy, and sends that just before this one's second change of policy.
+	must(t, send(func(c Command) bool {
+		if c.Op == OpSetPolicy {
+			err := send(func(other Command) bool { return c.Key != "first" || other.Op != OpSetPolicy || other.Key != "last" })
+			equal(t, err != nil, c.Key == "first")
+		}
+		return true
+	}))
+	now := restored.homes[0].account(ann)
+	equal(t, [2]any{now.Policy, now.Balance}, [2]any{Policy{0, 70, true}, int64(91)})
+}

@@ -32,9 +32,9 @@ type account struct {
 	// holds and lastStatus are to be repeated at the end.
 	holds      []*request
 	lastStatus *request
-	// unsettled says that some request unsettles it, and waivers has the steps of its waivers.
-	unsettled bool
-	waivers   series
+	// unsettled says that some request unsettles it, and hasPolicies that one of those is a policy.
+	unsettled, hasPolicies bool
+	waivers                series
 
 	// changing guards the rest, which payers change too.
 	changing sync.Mutex

@@ -190,8 +190,8 @@ func (x *run) survey(ctx context.Context) error {
 				x.addAccount(id)
 			}
 		}
-		if r.unsettles() {
-			x.accounts[r.Account].unsettled = true
+		if a := x.accounts[r.Account]; r.unsettles() {
+			a.unsettled, a.hasPolicies = true, a.hasPolicies || r.Op == wallet.OpSetPolicy
 		}
 		if r.Op == wallet.OpAdjust && r.fate == applied {
 			x.accounts[r.Account].adjustments = append(x.accounts[r.Account].adjustments, r)

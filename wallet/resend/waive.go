@@ -2,6 +2,7 @@ package resend
 
 import (
 	"context"
+	"errors"
 
 	"github.com/ferrowise/cellgate/client"
 	"github.com/ferrowise/cellgate/wallet"
@@ -32,7 +33,7 @@ func (a *account) honour(ctx context.Context, r *request, c wallet.Command, amou
 	if !a.unsettled || r.fate != applied || r.now.Status != "" || amount <= 0 {
 		return a.send(ctx, r, c)
 	}
-	if err := a.waive(ctx, amount); err != nil {
+	if err := a.waive(ctx, r, amount); err != nil {
 		return err
 	}
 	if err := a.send(ctx, r, c); err != nil {
@@ -41,13 +42,17 @@ func (a *account) honour(ctx context.Context, r *request, c wallet.Command, amou
 	return a.reinstate(ctx)
 }
 
-// waive makes room for an amount, unless there is sure to be enough.
-func (a *account) waive(ctx context.Context, amount int64) error {
+// waive makes room for a request's amount. A run that lags behind another must not put back a policy which that one has since
+// changed. So it first sees that the request is still unsent, and where policies are to come, each run takes the waiver's keys even if there is room.
+func (a *account) waive(ctx context.Context, r *request, amount int64) error {
 	if err := a.reinstate(ctx); err != nil {
 		return err
 	}
+	if _, err := a.teller(r.token).lookUp(ctx, a.id, r.Key); !errors.Is(err, client.ErrKeyNotFound) {
+		return err
+	}
 	now, err := a.bank.account(ctx, a.id)
-	if err != nil || now.Status == client.AccountClosed || now.Spendable >= amount && !now.DailyLimit.Set {
+	if err != nil || now.Status == client.AccountClosed || now.Spendable >= amount && !now.DailyLimit.Set && !a.hasPolicies {
 		return err
 	}
 	if err := a.changePolicy(ctx, now); err != nil {
