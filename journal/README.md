@@ -147,6 +147,7 @@ The folder [bugs](bugs) has an entry for each bug.
 
 ## Operating
 
+- [Tracing a payment, by timing messages outside the cores](tracing.md)
 - [A lasting record of operators' actions](operators-record.md)
 - [Foretelling a site's loss](capacity.md)
 - [Finding the busiest accounts](top.md)

@@ -69,6 +69,7 @@ type environment struct {
 	metrics prometheus.Registerer
 	links   shard.Config
 	watch   *callWatch
+	spans   *spans
 }
 
 type gateway struct {

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
@@ -73,6 +75,8 @@ type progress struct {
 	reading time.Duration
 	caller  config.TokenKind
 	trace   route.Trace
+	// span is nil unless it is sampled.
+	span trace.Span
 }
 
 // answer borrows the answer's memory, as late as it can.
@@ -148,6 +152,9 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	case x.request.Write:
 		g.noteAdminWrite(x.began, x.endpoint, r.command.Amount)
 	}
+	if g.spans != nil && p == nil && x.endpoint.needsCell() {
+		g.spans.maybeStart(x)
+	}
 	return p
 }
 
@@ -190,6 +197,9 @@ func (x *exchange) respond(p *problem) {
 	g.meters.count(x, p, x.took(now))
 	if p != nil || x.took(now) >= g.options.Slow {
 		g.requests.maybeLog(now, x, a.status, p)
+	}
+	if x.span != nil {
+		g.spans.end(now, x, a.status, p)
 	}
 	a.finish(now, !x.head)
 	x.send(a)

@@ -24,6 +24,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+	"github.com/ferrowise/cellgate/internal/node/tracing"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/event"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -68,6 +69,8 @@ type fakeCluster struct {
 	buckets quota.Buckets
 	mute    atomic.Bool
 	events  fakeEvents
+	// trace is that of the last request to be run.
+	trace *msg.Trace
 }
 
 func newFakeCluster(t *cell.Topology) *fakeCluster {
@@ -112,6 +115,7 @@ func (f *fakeCluster) answer(m msg.Message) msg.Message {
 }
 
 func (f *fakeCluster) run(req *msg.Request) []byte {
+	f.trace = req.Trace
 	if f.states[req.Cell] == nil {
 		f.states[req.Cell] = kv.Memory{}
 		f.machines[req.Cell] = must(wallet.Open(req.Cell, f.states[req.Cell]))
@@ -147,6 +151,8 @@ type rig struct {
 	// stop tells the gateway to stop, and stopped is closed when it has.
 	stop    context.CancelFunc
 	stopped chan struct{}
+	// stopTracing sends the last spans, if the environment has turned tracing on.
+	stopTracing func()
 }
 
 // fakePort has the fakeCluster answer the messages in order, as over a connection.
@@ -204,9 +210,12 @@ func newRigFor(t testing.TB, app cellgate.App, o Options, secure *tls.Config) *r
 	r.live.Store(cfg)
 	r.finalized.Store(uint32(cellgate.V2))
 	log := slog.New(slog.NewJSONHandler(&r.logged, nil))
+	tracer, stopTracing := tracing.Start(config.Node{}, log)
+	r.stopTracing = stopTracing
+	t.Cleanup(stopTracing)
 	r.gateway = newGateway(environment{
 		config: r.presentConfig, version: func() cellgate.Version { return cellgate.Version(r.finalized.Load()) },
-		log: log, metrics: prometheus.NewRegistry(),
+		log: log, metrics: prometheus.NewRegistry(), spans: newSpans(tracer),
 		links: shard.Config{
 			Log: log, Layout: func() (route.Layout, <-chan struct{}) { return r.live.Load().Layout(config.Node{}), nil },
 			Threads: func() int { return max(int(r.loopsWanted.Load()), 1) }, NewPort: func(*eventloop.Loop) shard.Port { return fakePort{r} },

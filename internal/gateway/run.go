@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/tracing"
 	"github.com/ferrowise/cellgate/internal/sys/poll"
 	"github.com/ferrowise/cellgate/internal/transport/shard"
 	"github.com/ferrowise/cellgate/internal/transport/wire"
@@ -34,6 +35,8 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	if err != nil {
 		return err
 	}
+	tracer, stopTracing := tracing.Start(n.Self, n.Log)
+	defer stopTracing()
 	peers := wire.New(n)
 	g := newGateway(environment{
 		config:  n.Config,
@@ -42,6 +45,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 		log:     n.Log,
 		metrics: n.Metrics,
 		watch:   watch,
+		spans:   newSpans(tracer),
 		links:   shard.OnWire(n, peers, poller, round),
 	}, app, o)
 	if err := g.listen(tcp.(*net.TCPListener), n.ServerTLS()); err != nil {

@@ -19,10 +19,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	sdk "go.opentelemetry.io/otel/sdk/trace"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/node"
+	"github.com/ferrowise/cellgate/internal/node/tracing"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/store/backfill"
@@ -58,6 +61,7 @@ type store struct {
 	net      *wire.Net
 	pump     *wire.Pump
 	pacer    *pacer
+	spans    *spans
 	permits  permits
 	grid     gridSwitch
 	agenda   agenda
@@ -110,8 +114,11 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, limits Limits) err
 	if err := s.startWatch(); err != nil {
 		return err
 	}
+	tracer, stopTracing := tracing.Start(n.Self, n.Log, sdk.WithSampler(sdk.AlwaysSample())) // The gateway has chosen.
+	s.spans = newSpans(tracer)
 	err := s.run(ctx, limits)
 	s.containment.monitor.Stop()
+	stopTracing()
 	return err
 }
 

@@ -271,6 +271,9 @@ func (w *worker) step(now time.Duration, a arrival) {
 	if id, ok := replica.CellOf(a.m); ok {
 		w.work[id] += workOf(a.m)
 	}
+	if w.spans != nil {
+		w.spans.took(now, a)
+	}
 	w.group.Step(now, a.from, a.m)
 }
 
@@ -295,6 +298,9 @@ func (w *worker) Send(to msg.Addr, m msg.Message) {
 		r.SiteNumber = uint8(w.site) + 1
 	}
 	w.tally.sent(&w.meter, m)
+	if w.spans != nil {
+		w.spans.sent(to, m)
+	}
 	if to.Node == w.self.Store {
 		w.receive(msg.To(w.self.Store), []msg.Message{m})
 	} else {

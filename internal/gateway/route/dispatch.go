@@ -155,7 +155,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	}
 	m := d.newRequest()
 	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost, Party: j.Party}
-	m.AtStandby, m.Events = home != 0, j.Events
+	m.AtStandby, m.Events, m.Trace = home != 0, j.Events, j.Trace
 	if j.Declared {
 		m.Patience = j.Timeout
 	}

@@ -38,6 +38,8 @@ type Request struct {
 	Cost uint32
 	// Body must not change afterwards.
 	Body []byte
+	// Trace goes with each attempt.
+	Trace *msg.Trace
 }
 
 // Outcome is how a request ended.

@@ -45,6 +45,8 @@ type Request struct {
 	Party Party
 	// Events says that Body is an event.Query, which any copy may answer. It needs version.V2.
 	Events bool
+	// Trace is nil unless the request is sampled.
+	Trace *Trace
 }
 
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
@@ -212,6 +214,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Party.Account)
 	codec.Uint(c, &m.Party.Tenant)
 	codec.Bool(c, &m.Events)
+	codec.Optional(c, &m.Trace, codeTrace)
 }
 
 func (m *Reply) code(c *codec.Coder) {

@@ -63,6 +63,8 @@ type Append struct {
 	First cell.Position
 	// Granted is how long a standby may answer reads, from the time Asked of one of its Acks. Zero ends its lease.
 	Asked, Granted time.Duration
+	// Traces are those of the sampled writes among Entries.
+	Traces []Trace
 }
 
 // Gap is the log above one position, through another. The zero Gap is none.
@@ -134,6 +136,8 @@ type OutboxBatch struct {
 	Cut uint64
 	// Lane is above 0 for a crowded recipient's messages, which the receiver runs when it has time to spare. It needs version.V2.
 	Lane uint8
+	// Traces are those of the sampled writes that await it.
+	Traces []Trace
 }
 
 // OutboxAck tells the home of Cell what cell From did with an OutboxBatch. It reports
@@ -185,6 +189,7 @@ func (m *Append) code(c *codec.Coder) {
 	codec.Uint(c, &m.First)
 	codec.Int(c, &m.Asked)
 	codec.Int(c, &m.Granted)
+	codeTraces(c, &m.Traces)
 }
 
 func codeRefusal(c *codec.Coder, r *Refusal) {
@@ -226,6 +231,7 @@ func (m *OutboxBatch) code(c *codec.Coder) {
 	codec.Bytes(c, &m.Body)
 	codec.Uint(c, &m.Cut)
 	codec.Uint(c, &m.Lane)
+	codeTraces(c, &m.Traces)
 }
 
 func (m *OutboxAck) code(c *codec.Coder) {

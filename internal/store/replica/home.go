@@ -62,6 +62,8 @@ type home struct {
 	// deferrable counts the entries at the end of the log that no caller waits for, and that were appended
 	// since the last pulse.
 	deferrable cell.Position
+	// traced is in log order.
+	traced []*tracedWrite
 
 	reads []waitingRead
 	lending

@@ -268,9 +268,10 @@ func (c *outboxSender) patience() time.Duration {
 // nextBatch makes a body the last batch of the run to a cell.
 func (h *home) nextBatch(w way, store cell.NodeID, body []byte) (msg.Addr, *msg.OutboxBatch) {
 	c := h.sender(w)
+	traces := h.tracesOfBatch(w, c)
 	h.seq++
 	c.seq, c.sentAt, c.through = h.seq, h.now, h.sendable()
-	return msg.Addr{Node: store, Via: c.via}, &msg.OutboxBatch{Cell: w.to, Epoch: c.epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend(), Lane: uint8(w.lane)}
+	return msg.Addr{Node: store, Via: c.via}, &msg.OutboxBatch{Cell: w.to, Epoch: c.epoch, From: h.id, Seq: c.seq, Body: body, Cut: h.cutToSend(), Lane: uint8(w.lane), Traces: traces}
 }
 
 // maybeAskRoute asks the standby for the record of a cell for which messages are held up.

@@ -176,6 +176,7 @@ func (s *sender) emit(entries []cell.Entry) (bytes int) {
 	}
 	if h := s.home; h != nil && s.part != asSpare {
 		h.lend(s, m, probeGap)
+		m.Traces = h.tracesOfEntries(m)
 	}
 	s.next += cell.Position(len(entries))
 	m.Final = s.part == asNextHome && s.next > s.log.last()

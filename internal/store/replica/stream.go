@@ -30,6 +30,9 @@ func (h *home) sendFresh() {
 		return
 	}
 	f, applied := &h.fresh, h.sendable()
+	if len(h.traced) > 0 {
+		h.followTraces(applied)
+	}
 	if applied > f.through {
 		h.stream.NewDestinations(f.through, applied, f.note)
 		f.through = applied

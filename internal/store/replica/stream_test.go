@@ -40,6 +40,8 @@ type courier struct {
 	written, arrived []time.Duration
 	entries          map[cell.Mark]int
 	batchBytes       int
+	// traces counts those in the batches that were sent.
+	traces int
 	// sweeps counts the calls of Destinations.
 	sweeps int
 	// Unless they are zero, these have each message rejected, and are what its receiver and its return write.
@@ -128,6 +130,7 @@ func (c *courier) Send(to msg.Addr, m msg.Message) {
 	case *msg.Reply:
 	case *msg.OutboxBatch:
 		c.batchBytes += len(m.Body)
+		c.traces += len(m.Traces)
 		if c.lose--; c.lose < 0 && (c.deadRelay == 0 || to.Via != c.deadRelay) && (!c.linkCut || to.Via != 0) && (c.onlyWay == 0 || to.Via == c.onlyWay) {
 			c.carried = append(c.carried, flight{at: c.now + farWay + c.slower, m: m})
 		}

@@ -59,6 +59,9 @@ func (h *home) write(l envelope, r *msg.Request) *msg.Reply {
 	// entries that are not committed, or on a home that has been replaced.
 	h.appendEntry()
 	h.deferrable = 0
+	if r.Trace != nil {
+		h.traceLastEntry(*r.Trace)
+	}
 	if r.MayShare {
 		h.recent.add(r.Body, firstResult{h.log.last(), result})
 	}
