@@ -76,6 +76,7 @@ The 1,319 attempts fell in the second in which the storm's callers first hung up
 
 Such a cell now widens where it is, which no store's load holds up, and fails back later. The price is a second move for each displaced cell. An open cell that can take its spare as standby comes before both.
 `TestLoadedStoresWidenBeforeTheyFailBack` has 60 cells on three sites 6.9 s after one site's restart, against 8.2 s.
+On a lab of four busy cores at 5,000 requests/s, one run each, 231 cells took about 30 s from the return, against 37, and now keep the pace. It made 369 moves against 312, and was still failing back at the end, after 65 s, where it had taken 50.
 
 ### Reads, and the uneven homes
 
