@@ -109,6 +109,7 @@ type puppet struct {
 	wholeDue bool
 	// revision and localities are those of its configuration.
 	revision   uint64
+	revisionID string
 	localities []cell.Locality
 }
 
@@ -280,7 +281,7 @@ func (c *cluster) runStore(s *puppet) {
 	beat := &msg.Beat{Boot: s.boot, Seq: s.seq, Full: s.full || s.exhausted || s.inReserve, Exhausted: s.exhausted, Leaving: s.leaving, Crowded: s.crowded, Whole: s.seq%20 == 1 || s.wholeDue}
 	s.wholeDue = false
 	beat.Load, beat.Reserved, beat.Blank, beat.LogDamaged, beat.Former = s.load, s.reserved, s.blank, s.logDamaged, s.former
-	beat.Unreadable, beat.Revision, beat.Localities = s.blind, s.revision, s.localities
+	beat.Unreadable, beat.Revision, beat.RevisionID, beat.Localities = s.blind, s.revision, s.revisionID, s.localities
 	beat.Load.At = c.now + time.Duration(s.ID)*time.Hour - s.late - time.Duration(s.clockLoses*float64(c.now))
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)

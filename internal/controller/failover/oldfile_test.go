@@ -414,6 +414,49 @@ func TestAStoresLaterFileHoldsUpALeapUntilTheMembersHaveIt(t *testing.T) {
 	}
 }
 
+// b2 was added by the stores' last revision. The members are on backups, and have had changes from an old copy of the folder.
+func TestMembersOnAForkLeapPastNoStoreThatTheyLack(t *testing.T) {
+	t.Parallel()
+	for _, ancestry := range []cell.Ancestry{{"fork"}, {"fork", "more"}} {
+		c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+		c.runUntilNo("not serving", notServing)
+		backup, fork := c.state.Snapshot(), *c.topology
+		fresh := c.list("b2")
+		c.run(2 * time.Second)
+		c.operate(failover.OpAdd, fresh)
+		c.run(3 * time.Second)
+		for _, s := range c.stores {
+			s.revisionID = "adds b2"
+		}
+		fork.Revision, fork.Ancestry = fork.Revision+uint64(len(ancestry)), ancestry
+		c.stores[0].down, fresh.down = true, true
+		c.restoreMembers(backup, &fork)
+		c.run(10 * time.Second)
+		if err := c.try(failover.Request{Op: failover.OpRecover}); err == nil || !strings.Contains(err.Error(), "may lack stores") {
+			t.Errorf("on %q, a recovery gives %v", ancestry, err)
+		}
+		if c.anyRecord(hasLeapt) {
+			t.Errorf("on %q, the members have leapt past the records of a1 and b2", ancestry)
+		}
+	}
+}
+
+func TestStoresOnAForkAreNoWitnessesOfANewStore(t *testing.T) {
+	t.Parallel()
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	fresh := c.list("b2")
+	c.revise(func(t *cell.Topology) { t.Ancestry = cell.Ancestry{"own"} })
+	c.stores[0].revisionID, c.stores[2].revisionID = "fork", "fork"
+	c.run(2 * time.Second)
+	if c.try(failover.Request{Op: failover.OpAdd, Store: fresh.Name}) == nil {
+		t.Error("b2 is in use, though members on backups could leap on the word of a1 and c1, which may not list it")
+	}
+	c.stores[0].revisionID, c.stores[0].wholeDue = "own", true
+	c.run(2 * time.Second)
+	c.operate(failover.OpAdd, fresh)
+}
+
 func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
 	t.Parallel()
 	c := afterTwoSitesReturn(t, true)

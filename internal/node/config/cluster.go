@@ -64,9 +64,8 @@ type Cluster struct {
 	Retired []Retired `yaml:"retired,omitempty"`
 	// Revoked lists the certificates that nodes and commands refuse.
 	Revoked []Revoked `yaml:"revoked,omitempty"`
-	// History has a random id for each of the latest revisions, and ends with this one's.
-	// Two copies of a folder can each make a revision 7, but not with one id.
-	History []string `yaml:"history,flow,omitempty"`
+	// History has the ids of the latest revisions.
+	History cell.Ancestry `yaml:"history,flow,omitempty"`
 	// Authorities has the hash of each CA's certificate, oldest first. No other in CAFile is trusted.
 	Authorities []Hash `yaml:"ca_sha256,omitempty"`
 	// Superseded has those of Authorities whose certificates have all been renewed under a later one.
@@ -263,7 +262,7 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // index fills in what is derived from a valid configuration.
 func (c *Cluster) index() {
-	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision, TwoStandbys: c.twoStandbys()}
+	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision, Ancestry: c.History, TwoStandbys: c.twoStandbys()}
 	c.indexRegions()
 	for _, r := range c.Retired {
 		c.topology.LastRemoved = max(c.topology.LastRemoved, r.ID)

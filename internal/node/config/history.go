@@ -13,12 +13,7 @@ import (
 func newRevisionID() string { return strings.ToLower(rand.Text()[:10]) }
 
 // idAt returns the id of a revision that the configuration has come through, or "" for one from before version 3.
-func (c *Cluster) idAt(revision uint64) string {
-	if back := c.Revision - revision; back < uint64(len(c.History)) {
-		return c.History[len(c.History)-1-int(back)]
-	}
-	return ""
-}
+func (c *Cluster) idAt(revision uint64) string { return c.History.Back(c.Revision - revision) }
 
 // Follows reports whether c is of the same revision as another, or was made from it by any number of steps.
 func (c *Cluster) Follows(earlier *Cluster) bool {

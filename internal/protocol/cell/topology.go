@@ -103,6 +103,7 @@ type Topology struct {
 	TwoStandbys map[string]bool
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
 	Revision    uint64
+	Ancestry    Ancestry
 	LastRemoved NodeID
 	// Superseded says that the node has a later revision, which may list new stores, and does not run on it yet.
 	Superseded bool

@@ -76,6 +76,8 @@ type Beat struct {
 	LogDamaged bool
 	// Vouched, which comes with each whole beat, says that a controller has vouched for this process, and not only for its disk.
 	Vouched bool
+	// RevisionID comes with Revision, and is the last of that configuration's cell.Ancestry.
+	RevisionID string
 }
 
 // FormerState is one that a store has erased or set aside, and still has on its disk.
@@ -245,6 +247,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Int(c, &m.ReadExcess)
 	codec.Bool(c, &m.LogDamaged)
 	codec.Bool(c, &m.Vouched)
+	codec.String(c, &m.RevisionID)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

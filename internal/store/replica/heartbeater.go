@@ -157,7 +157,7 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		beat.Reports = make([]msg.Report, 0, h.wholeReports)
 		h.wholeAt = now.Truncate(wholeInterval) + wholeInterval
 		beat.Reserved, beat.Blank, beat.Revision = h.reserved.Reservation, !h.reserved.Vouched, h.topology.Revision
-		beat.LogDamaged, beat.Vouched = h.reserved.LogDamaged, h.vouched
+		beat.LogDamaged, beat.Vouched, beat.RevisionID = h.reserved.LogDamaged, h.vouched, h.topology.Ancestry.Back(0)
 		beat.Unlinked, beat.Localities = h.unlinked(v.Connected), h.topology.NamedLocalities()
 		beat.Former = h.formerStates(v.Former)
 	}

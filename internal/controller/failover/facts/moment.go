@@ -122,10 +122,14 @@ func (m *Moment) HasOldFile() bool {
 	return slices.ContainsFunc(m.Stores, func(s *Store) bool { return s.Revision() > m.Topology.Revision })
 }
 
-// laterRevision lists the stores whose configuration is newer than this member's.
+// Forked reports whether a store's configuration is from another copy of the operator's folder than this member's.
+// Each may then list stores that the other lacks, whatever their numbers.
+func (m *Moment) Forked(s *Store) bool { return m.Topology.Forks(s.Revision(), s.revisionID) }
+
+// laterRevision lists the stores whose configuration has had a change that this member's lacks.
 func (m *Moment) laterRevision() (stores []cell.NodeID) {
 	for _, s := range m.Stores {
-		if s.Revision() > m.Topology.Revision {
+		if s.Revision() > m.Topology.Revision || m.Forked(s) {
 			stores = append(stores, s.ID)
 		}
 	}

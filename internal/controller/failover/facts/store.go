@@ -49,6 +49,7 @@ type Store struct {
 	logDamaged   bool
 	vouched      bool
 	file         File
+	revisionID   string
 	formerStates []msg.FormerState
 	reports      [cell.Count]report
 	// copies is from the latest msg.Usage, if measured says that there has been one.
@@ -123,7 +124,7 @@ func (s *Store) hear(now time.Duration, b *msg.Beat) (a Arrival) {
 	if b.Whole {
 		a.Whole = b.Seq > s.wholeSeq
 		s.whole, s.wholeSeq, s.reserved, s.blank, s.file = true, b.Seq, b.Reserved, b.Blank, File{b.Revision, b.Localities}
-		s.logDamaged, s.vouched, s.formerStates = b.LogDamaged, b.Vouched, b.Former
+		s.logDamaged, s.vouched, s.formerStates, s.revisionID = b.LogDamaged, b.Vouched, b.Former, b.RevisionID
 		for id := range s.reports {
 			if r := &s.reports[id]; r.Boot != 0 && r.seq < b.Seq {
 				*r = report{}

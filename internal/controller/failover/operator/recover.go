@@ -113,7 +113,7 @@ func (d *draft) needEveryStore() error {
 	case !d.leap.AwaitsRecovery():
 		return refuse(CodeNotNow, "nothing to recover: no store knows a later record than the controller")
 	case d.MayLackStores():
-		return refuse(CodeUnsafe, "the leader's cluster.yaml is older than that of %s, and may lack stores; "+wait.CopyConfiguration, d.NewerFileAt())
+		return refuse(CodeUnsafe, "the leader's configuration is older than that of %s, or from another copy of the folder, and may lack stores; "+wait.CopyConfiguration, d.NewerFileAt())
 	case len(down) > 0:
 		return refuse(CodeUnsafe, "a store that is not up may hold later records; start or retire %s", d.Names(down...))
 	case awaited != nil:

@@ -92,7 +92,7 @@ func (l *Leap) ToVouchFor() (stores []cell.Proc) {
 		lacks := func(r cell.Record) bool {
 			return l.MayBeOutdated(r) || l.Behind(r) || r.HasStore(s.ID) && s.Report(r.Cell).Epoch < r.Marker.Epoch
 		}
-		uninformed := l.State.Mode(s.ID) == meta.ModeRetired && s.Revision() < l.Topology.Revision
+		uninformed := l.State.Mode(s.ID) == meta.ModeRetired && !informed(l.Moment, s)
 		if s.Up() && (!s.Vouched() || !Witnesses(s, last)) && !uninformed && !slices.ContainsFunc(l.Records, lacks) {
 			stores = append(stores, s.Life())
 		}

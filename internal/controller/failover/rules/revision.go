@@ -15,7 +15,7 @@ import (
 //  2. So any quorum has a member that lists every store in the state. A leader that does not
 //     leaves those stores' cells and the placement alone, and yields to one that does.
 //  3. And members on a backup, which leap only on the word of two sites, hear of the later configuration
-//     whichever stores are retired meanwhile. They make no leap until they have it.
+//     whichever stores are retired meanwhile. They make no leap until they have it, nor on a fork of it.
 //  4. A later configuration may have taken a site from a region. A leader that has heard of one gives
 //     no region's cell a copy on another store, and yields to a member that has it.
 
@@ -46,16 +46,21 @@ func RolledOut(m *facts.Moment) bool {
 	for _, s := range m.Stores {
 		if lags(m, s) {
 			lagging.Add(s.Site)
-		} else if s.Revision() >= m.Topology.Revision {
+		} else if informed(m, s) {
 			current.Add(s.Site)
 		}
 	}
 	return 1+m.PeersUpToDate() >= cell.Quorum && lagging.Count() <= 1 && current.Count() >= 2 // [twoMayLag, twoWitnesses]
 }
 
+// informed reports whether a store has this member's configuration, or a later one.
+func informed(m *facts.Moment, s *facts.Store) bool {
+	return s.Revision() >= m.Topology.Revision && !m.Forked(s)
+}
+
 // lags reports whether a store may run, now or later, on an older configuration than this member's.
 func lags(m *facts.Moment, s *facts.Store) bool {
-	return s.Revision() < m.Topology.Revision && (s.Up() || !m.State.Excused(s.ID))
+	return !informed(m, s) && (s.Up() || !m.State.Excused(s.ID))
 }
 
 // RolloutAwaits lists the stores that lag, if none of them is up and the members have the configuration.
