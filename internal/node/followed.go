@@ -43,23 +43,27 @@ func (n *Node) followedPath(file *config.Cluster, cacheDir string) string {
 }
 
 // saveLocked brings FollowedFile up to date, and returns the configuration that it has.
-// It is content with a failure that loses nothing, as the node's own file is as new.
+// It is content with a failure that loses nothing, as the node's own file is as good.
 func (n *Node) saveLocked() (*config.Cluster, error) {
 	n.sources.mu.Lock()
 	newest, foreign := n.sources.newest, n.sources.foreign
 	n.sources.mu.Unlock()
-	needed := !n.reloads.file.Follows(newest) || foreign.TakeFrom(newest)
-	if !needed && !n.Self.Role.KeepsData() {
-		n.reloads.unsaved = false
+	file, caches, narrowed := n.reloads.file, !n.Self.Role.KeepsData(), foreign.TakeFrom(newest)
+	needed := !file.Follows(newest) || narrowed
+	n.reloads.unsaved = false
+	if !needed && caches {
 		return newest, nil
 	}
 	err := n.writeFollowed(newest, foreign)
-	n.reloads.unsaved = err != nil
-	if err != nil && !needed {
-		n.Log.Error("cannot keep the configuration in the data folder", "error", err)
-	} else if err != nil {
+	// `upgrade finalize` makes a revision only to sign it, and a gateway of an earlier release needed no folder to write.
+	if err == nil || caches && !narrowed && file.SameSettings(newest) {
+		return newest, nil
+	}
+	n.reloads.unsaved = true
+	if needed {
 		return newest, fmt.Errorf("cannot save revision %d, which a restart would forget: mend that, or copy %s to this machine: %w", newest.Revision, config.FileName, err)
 	}
+	n.Log.Error("cannot keep the configuration in the data folder", "error", err)
 	return newest, nil
 }
 

@@ -105,6 +105,38 @@ func TestAGatewayWithNoCacheFollowsAndSaysSo(t *testing.T) {
 	must(t, n.Reload())
 }
 
+// The units of b12e7723 let a gateway write nowhere, and a failure would fail --safe-to-restart for good.
+func TestAGatewayNeedsNoCacheForARevisionThatIsOnlySigned(t *testing.T) {
+	x := newTheft(t)
+	for _, dir := range []string{x.folder, x.old} {
+		unsigned, err := config.Load(fileIn(dir))
+		must(t, err)
+		unsigned.Signature = ""
+		must(t, unsigned.Save(fileIn(dir)))
+	}
+	n := start(t, fileIn(x.old), "a-gateway-1", cell.RoleGateway, Options{CacheDir: fileIn(x.old)})
+	if err := x.learn(n, x.init(x.folder, config.Changes{Sign: true})); err != nil || n.Config().Revision != 2 || n.tend() {
+		t.Errorf("it runs on revision %d, and reports %v", n.Config().Revision, err)
+	}
+	if x.learn(n, x.withdraw(config.Changes{})) == nil {
+		t.Error("it does not say that a restart would forget a withdrawal")
+	}
+}
+
+func TestAForkThatWasMetKeepsNoLaterRevisionOut(t *testing.T) {
+	x := newTheft(t)
+	tried := x.init(copyOf(t, x.folder), config.Changes{RotateTokens: []config.TokenKind{config.AdminToken}})
+	x.spec.Tokens[0].Scopes = []string{"read"}
+	x.init(x.folder, config.Changes{})
+	n := start(t, fileIn(copyOf(t, x.folder)), "a-gateway-1", cell.RoleGateway, Options{})
+	if err := n.LearnRoster(x.roster(tried)); !errors.Is(err, config.ErrForked) {
+		t.Errorf("got %v", err)
+	}
+	must(t, n.Reload())
+	must(t, x.learn(n, x.withdraw(config.Changes{})))
+	x.expectRefused("after the later revision", n)
+}
+
 func TestAMachineKeepsItsOwnFolderAndDetours(t *testing.T) {
 	x := newTheft(t)
 	view, err := config.Load(fileIn(x.old))

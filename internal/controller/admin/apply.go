@@ -49,6 +49,10 @@ func PlanSigning(ctx context.Context, dir string) (*Application, error) {
 	if err := members.checkFolder(dir); err != nil {
 		return nil, err
 	}
+	// Nobody has asked for that change, and the keys that it needs may not have been copied.
+	if s := members.status; members.failure == nil && s.Rollout.Revisions[s.Member] < plan.Old().Revision {
+		return nil, fmt.Errorf("its revision %d has not reached %s", plan.Old().Revision, s.Member)
+	}
 	return members.check(plan, false)
 }
 
@@ -162,14 +166,17 @@ func (a *Application) await(ctx context.Context, cfg *config.Cluster, applied *A
 		if err != nil {
 			continue
 		}
-		has := func(name string) bool {
-			return s.Rollout.Revisions[name] >= applied.Revision || s.lacksOnlyKeys(name, applied.Revision)
+		// A fork can have the same number, or if nothing has put them in order, any other.
+		runs := func(name string) bool {
+			later := s.Rollout.Revisions[name] > applied.Revision || s.lacksOnlyKeys(name, applied.Revision+1)
+			return s.Rollout.IDs[name] == cfg.RevisionID() || applied.Committed && later
 		}
+		has := func(name string) bool { return runs(name) || s.lacksOnlyKeys(name, applied.Revision) }
 		sites = len(sitesWith(s, func(store Store) bool { return has(store.Name) }))
 		applied.Silent = append([]string{}, s.unheard()...)
 		applied.Behind = slices.DeleteFunc(slices.AppendSeq([]string{}, maps.Keys(s.Rollout.Revisions)), func(name string) bool {
 			_, listed := cfg.Named(name)
-			return !listed || s.Rollout.Revisions[name] >= applied.Revision
+			return !listed || runs(name)
 		})
 		slices.Sort(applied.Behind)
 		if sites >= 2 && !slices.ContainsFunc(applied.Behind, func(name string) bool { return !has(name) && !a.AwaitsKeys(name) }) {

@@ -14,8 +14,12 @@ import (
 func checkFolderIsNewest(folder *config.Cluster, status *Status, failure error) error {
 	var members []ConfigRevision
 	if failure == nil {
+		r := status.Rollout
 		for _, m := range folder.Members() {
-			members = append(members, ConfigRevision{Member: m.Name, Revision: status.Rollout.Revisions[m.Name], ID: status.Rollout.IDs[m.Name]})
+			// One that is no further than the leader has nothing else, or a fork that lost. That must not bar a revocation.
+			if !status.FromLeader() || m.Name == status.Member || r.Revisions[m.Name] > r.Revisions[status.Member] {
+				members = append(members, ConfigRevision{Member: m.Name, Revision: r.Revisions[m.Name], ID: r.IDs[m.Name]})
+			}
 		}
 	} else if p, ok := errors.AsType[*Problem](failure); ok && p.Config != nil && p.Config.Cluster == folder.ID {
 		members = append(members, *p.Config)

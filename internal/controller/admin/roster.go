@@ -48,7 +48,8 @@ func (s *Status) CheckRoster(next *config.Cluster) error {
 		return !n.Role.KeepsData() || next.ComesFrom(s.Rollout.Revisions[name], s.Rollout.IDs[name])
 	})
 	if len(forked) > 0 { // [asksStores]
-		return refuse("this change does not come from the configuration that is on " + some(forked))
+		return refuse("this change does not come from the configuration that is on " + some(forked) +
+			". If that is from another copy of the folder, stop each of those nodes, give it this " + config.FileName + ", and delete its followed.json")
 	}
 	return nil
 }

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
+	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
 // This file keeps the operator's folder in step with a running cluster.
@@ -140,6 +142,9 @@ func Fetch(folder *Cluster, encoded []byte) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := roster.takeStaged(); err != nil {
+		return nil, err
+	}
 	if folder.Follows(roster.Cluster) {
 		return folder, nil
 	}
@@ -147,8 +152,8 @@ func Fetch(folder *Cluster, encoded []byte) (*Cluster, error) {
 	for _, kind := range roster.TokenKinds() {
 		hashes := *roster.hashes(kind)
 		if token, err := roster.readToken(kind); err == nil && hashOf(token) != hashes[len(hashes)-1] {
-			return nil, fmt.Errorf("%s is not the cluster's newest %s token: copy that from the folder that made it, or delete this file. "+
-				"A run that was killed leaves it beside this one, as %s", roster.TokenFile(kind), kind, stagedSuffix)
+			return nil, fmt.Errorf("%s is not the cluster's newest %s token: copy that from the folder that made it, or delete this file",
+				roster.TokenFile(kind), kind)
 		}
 	}
 	p := &Plan{Cluster: roster.Cluster, old: folder, path: filepath.Join(folder.KeyDir, FileName)}
@@ -158,4 +163,25 @@ func Fetch(folder *Cluster, encoded []byte) (*Cluster, error) {
 	}
 	p.configuration = []file{{p.path, text, publicMode}}
 	return p.Apply()
+}
+
+// takeStaged puts in place the secrets that a killed run has left, if the roster has them as its newest.
+func (r *Roster) takeStaged() error {
+	var paths []string
+	isNewest := func(h Hash, all []Hash) bool { return len(all) > 0 && h == all[len(all)-1] }
+	for _, kind := range r.TokenKinds() {
+		text, err := os.ReadFile(r.TokenFile(kind) + stagedSuffix)
+		if err == nil && isNewest(hashOf(strings.TrimSpace(string(text))), *r.hashes(kind)) {
+			paths = append(paths, r.TokenFile(kind))
+		}
+	}
+	if next, err := pki.ReadPair(r.authorityFile() + stagedSuffix); err == nil && isNewest(hashOfCA(next.Cert), r.Authorities) {
+		paths = append(paths, r.authorityFile())
+	}
+	for _, path := range paths {
+		if err := errors.Join(os.Rename(path+stagedSuffix, path), atomicfile.SyncDir(filepath.Dir(path))); err != nil {
+			return err
+		}
+	}
+	return nil
 }

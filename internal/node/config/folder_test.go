@@ -86,6 +86,36 @@ func TestAFetchEndsNoTokenThatAnotherFolderMade(t *testing.T) {
 	}
 }
 
+func TestAFetchFinishesARunThatWasKilled(t *testing.T) {
+	for _, committed := range []bool{true, false} {
+		dir, killed, spec := t.TempDir(), t.TempDir(), must(specOf(sample))
+		inCluster := must(must(Init(spec, dir, Changes{})).ownRoster())
+		plan := must(NewPlan(spec, dir, Changes{NewCA: true, RotateTokens: []TokenKind{WalletToken, AdminToken}}))
+		_, _ = plan.ApplyUnless(func(offered *Roster) error {
+			if err := os.CopyFS(killed, os.DirFS(dir)); err != nil {
+				t.Fatal(err)
+			}
+			if committed {
+				inCluster = offered
+				return nil
+			}
+			return errors.New("no")
+		})
+		fetched := must(Fetch(must(Load(filepath.Join(killed, FileName))), inCluster.Bytes()))
+		for _, name := range []string{"ca.pem", "wallet.token", "admin.token"} {
+			if path := filepath.Join(secretsDir, name); string(must(os.ReadFile(filepath.Join(killed, path)))) != string(must(os.ReadFile(filepath.Join(dir, path)))) {
+				t.Errorf("committed: %t, and %s is not the cluster's", committed, name)
+			}
+		}
+		if fetched.RevisionID() != inCluster.RevisionID() {
+			t.Errorf("committed: %t, and the folder has revision %d", committed, fetched.Revision)
+		}
+		if committed && len(must(NewPlan(spec, killed, Changes{})).Files()) > 0 {
+			t.Error("the next run would change something")
+		}
+	}
+}
+
 func TestARosterHoldsNoSecret(t *testing.T) {
 	dir, spec := t.TempDir(), must(specOf(sample))
 	c := must(Init(spec, dir, Changes{}))

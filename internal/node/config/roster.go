@@ -36,6 +36,15 @@ func (c *Cluster) signedText() ([]byte, error) {
 	return bytes.TrimPrefix(text, []byte(fileHeader)), err
 }
 
+// SameSettings reports whether two configurations differ in nothing but their revisions and signatures.
+func (c *Cluster) SameSettings(other *Cluster) bool {
+	other = other.Clone()
+	other.Revision, other.History = c.Revision, c.History
+	own, err1 := c.signedText()
+	theirs, err2 := other.signedText()
+	return err1 == nil && err2 == nil && bytes.Equal(own, theirs)
+}
+
 func (c *Cluster) sign(authority pki.Pair) error {
 	text, err := c.signedText()
 	if err != nil {

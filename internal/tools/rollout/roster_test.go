@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -250,6 +251,67 @@ func TestMembersOnEmptyDisksAdoptTheStoresRoster(t *testing.T) {
 	c.refuses(old, "old copy")
 	c.apply()
 	c.awaitAnswer(c.secret("reports"), http.StatusNotFound)
+}
+
+// With no leader, two operators each reach another member. The stores have taken the first one's change.
+func TestAForkThatNoStoreFollowsIsNotReportedAsApplied(t *testing.T) {
+	t.Parallel()
+	c := newRunningCluster(t)
+	second := filepath.Join(c.dir, "second")
+	c.must(os.CopyFS(second, os.DirFS(c.cfg.KeyDir)))
+	other := c.kill(func(p *process) bool { return p.Role == cell.RoleController && p.SiteName != "c" })[0]
+	c.awaitFindings([]string{"no_leader"})
+	c.apply("--rotate-token", "wallet", "--retire-token", "wallet")
+	for _, n := range c.cfg.Stores() {
+		c.awaitKept(n)
+	}
+	c.kill(func(p *process) bool { return p.Name == "c-controller" })
+
+	taken := c.cfg.RevisionID()
+	c.addToken("reports")
+	c.writeSites(second)
+	var err error
+	c.cfg, err = config.Init(c.spec, second, config.Changes{})
+	c.must(err)
+	c.put(other.Host(), filepath.Join(second, config.FileName))
+	c.start(other.Node)
+	c.awaitStatus("the stores to report", func(s *admin.Status) error {
+		if slices.ContainsFunc(c.cfg.Stores(), func(n config.Node) bool { return s.Rollout.IDs[n.Name] != taken }) {
+			return fmt.Errorf("it has heard %v", s.Rollout.IDs)
+		}
+		return nil
+	})
+	if _, code, complaint := c.tryApply(second, "--unchecked", "--timeout", "2s"); code != 4 {
+		t.Errorf("apply exited with %d: %s", code, complaint)
+	}
+}
+
+// Nodes that are emptied for a restore are back on their first files.
+func TestNoClusterIsFoundedOnAFileWithAWithdrawnToken(t *testing.T) {
+	t.Parallel()
+	c := newRunningCluster(t)
+	retired := c.secret(config.WalletToken)
+	c.apply("--rotate-token", "wallet", "--retire-token", "wallet")
+	all := c.kill(func(*process) bool { return true })
+	for _, p := range all {
+		c.must(errors.Join(os.RemoveAll(c.dataOf(p)), os.RemoveAll(filepath.Join(c.dir, p.Host(), "followed"))))
+	}
+	c.startAgain(all)
+	out, err := exec.CommandContext(c.Context(), c.binary, "found", "--dir", c.cfg.KeyDir, "--timeout", patience.String()).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "the newest is 2") {
+		t.Fatalf("found gave %v: %s", err, out)
+	}
+	for _, n := range c.cfg.Members() {
+		c.put(n.Host(), filepath.Join(c.cfg.KeyDir, config.FileName))
+	}
+	c.awaitStatus("the members to have the file", func(s *admin.Status) error {
+		if slices.ContainsFunc(c.cfg.Members(), func(n config.Node) bool { return s.Rollout.Revisions[n.Name] < 2 }) {
+			return fmt.Errorf("it has heard %v", s.Rollout.Revisions)
+		}
+		return nil
+	})
+	c.found()
+	c.awaitAnswer(retired, http.StatusUnauthorized)
 }
 
 // awaitConfirmed waits until a leader on the folder's revision has confirmed every cell, and they take writes.
