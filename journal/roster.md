@@ -69,3 +69,25 @@ In the first, by the nodes' logs, every node followed each of five changes withi
 
 The two new tests that allow no failed request at first ran in parallel, on a machine with a load of 100 on 32 cores. Of about 40 runs, three had 504s. In one, requests took 2 to 5 s from before the change, and the members lost their leader.
 The other two were separate clusters that stalled in the same seconds. So it is put down to the machine. They now run one at a time, as the package's other such tests do.
+
+One of those 504s came after 374 ms and one attempt. Only a gateway that takes its site for cut off gives up so soon, and by its log requests were already taking 3 s two seconds before the commit.
+With the machine's load at 100 to 280, and other tests on their four cores, the two then passed 16 times of 16. Like every test that allows no failed request, they can still fail if the machine stops the nodes for seconds.
+
+## What a second reader found
+
+Each comes of the same change: a machine's own `cluster.yaml` is now usually old, and a fork is as near as two revocations with no quorum.
+
+| Find | Remedy |
+|---|---|
+| **Members on a fork leapt past stores that they lacked.** The rules compared revisions by number, and the model has no forks by hand. With members on old folders and a revision 2 from an old copy, `recover` was accepted, and closed 183 cells. In the controller's tests they leapt unasked, past the only copies of the latest writes. b12e7723 has the same rule. | A store's beat has its revision's id. One on a fork counts as later for a leap, and as behind for a new store. That only adds waits to the model's rules. |
+| **A restore brought back withdrawn tokens and keys.** Emptied nodes start on their first files, and gateways pass nothing up. | `found` waits until the leader has the newest revision that the caller or any node has. |
+| `apply` exited with 0 for a fork that no store followed, since the stores had a revision of its number. | It compares ids. |
+| One member on a fork that had lost made both folders "old", so no revocation could be made, and `--fetch` changed nothing. | The leader's line decides. Other changes still wait until that member is mended. |
+| Under the released units no gateway can write. The revision that `finalize` signs gave each `reload_failed`, which fails `--safe-to-restart` and stops rollouts. | A gateway needs no cache for a revision that changes no setting. |
+| `finalize` would have passed on a change that `init` had left in the folder, whose keys may not have been copied. | It signs only what the leader runs on. |
+| After a kill between the commit and the folder's last files, `--fetch` failed until the secrets were moved by hand. | It moves those that the roster has. |
+
+**Still open:** a gateway that had missed a file refused a withdrawn token under b12e7723, and took it again once upgraded, until `finalize`. To mend that, the new program would have to keep the lists and sign both ways. `rollout` now waits for such a gateway, but one can start on an old file later.
+
+These held: the released `init` and copying, before and after `finalize`; going back to b12e7723 on the new `init`'s file; and a CA's whole rotation under load.
+A gateway that is down while all its routers are replaced answers 503 until it gets a file, as the manual says.

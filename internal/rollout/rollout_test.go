@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -275,6 +276,18 @@ func TestAnOperatorsHoldPausesARolloutAndIsKept(t *testing.T) {
 			t.Fatalf("it ended with %v, after %q, and left %v", err, m.ran, m.holds)
 		}
 	})
+}
+
+func TestNoGatewayIsUpgradedOnAnOldFile(t *testing.T) {
+	r := &rollout{Options: Options{Nodes: []config.Node{{Name: "a-gateway-1", Role: cell.RoleGateway}}}}
+	s := &admin.Status{Rollout: admin.Rollout{Revision: 2, Revisions: map[string]uint64{"a-gateway-1": 1}}}
+	if r.oldFile(s) == "" {
+		t.Error("it would take the tokens that revision 2 has withdrawn")
+	}
+	s.Version = version.V2
+	if why := r.oldFile(s); why != "" {
+		t.Errorf("once nodes pass the roster on, a rollout waits since %s", why)
+	}
 }
 
 func TestAStoreThatCannotBeUndoneIsEvacuatedUntilTheNextRollout(t *testing.T) {

@@ -26,14 +26,14 @@ func (c *Client) Found(ctx context.Context, req Change) (*Outcome, error) {
 }
 
 // tryFound founds no cluster on an old configuration. Nodes that were emptied for a restore have lost the roster, and
-// their own files may have tokens and keys that were withdrawn long ago.
+// their own files may have tokens and keys that were withdrawn long ago. It is asked again, since a member reports only each second.
 func (c *Client) tryFound(ctx context.Context, req Change) (*Outcome, error) {
 	s, err := c.tryLeaderStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if has := s.Rollout.Revisions[s.Member]; s.Unfounded() && has < s.Rollout.Revision {
-		return nil, &Problem{Status: http.StatusConflict, Code: string(failover.CodeUnsafe), Detail: fmt.Sprintf(
+		return nil, &Problem{Status: http.StatusConflict, Code: string(failover.CodeNotNow), Detail: fmt.Sprintf(
 			"%s has revision %d of the configuration, and the newest is %d: copy that %s, and its keys, to every member and store",
 			s.Member, has, s.Rollout.Revision, config.FileName)}
 	}

@@ -297,19 +297,19 @@ func TestNoClusterIsFoundedOnAFileWithAWithdrawnToken(t *testing.T) {
 		c.must(errors.Join(os.RemoveAll(c.dataOf(p)), os.RemoveAll(filepath.Join(c.dir, p.Host(), "followed"))))
 	}
 	c.startAgain(all)
-	out, err := exec.CommandContext(c.Context(), c.binary, "found", "--dir", c.cfg.KeyDir, "--timeout", patience.String()).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "the newest is 2") {
-		t.Fatalf("found gave %v: %s", err, out)
-	}
-	for _, n := range c.cfg.Members() {
-		c.put(n.Host(), filepath.Join(c.cfg.KeyDir, config.FileName))
-	}
-	c.awaitStatus("the members to have the file", func(s *admin.Status) error {
-		if slices.ContainsFunc(c.cfg.Members(), func(n config.Node) bool { return s.Rollout.Revisions[n.Name] < 2 }) {
-			return fmt.Errorf("it has heard %v", s.Rollout.Revisions)
+	c.await("found to name the old file", func() error {
+		out, err := exec.CommandContext(c.Context(), c.binary, "found", "--dir", c.cfg.KeyDir, "--timeout", "1s").CombinedOutput()
+		if err == nil {
+			t.Fatal("the cluster was founded")
+		}
+		if !strings.Contains(string(out), "has revision 1 of the configuration, and the newest is 2") {
+			return errors.New(string(out))
 		}
 		return nil
 	})
+	for _, n := range c.cfg.Members() {
+		c.put(n.Host(), filepath.Join(c.cfg.KeyDir, config.FileName))
+	}
 	c.found()
 	c.awaitAnswer(retired, http.StatusUnauthorized)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -52,6 +53,25 @@ func TestRevocationsReachNodesThatLackTheFile(t *testing.T) {
 	late.next()
 	if !refuses(late) {
 		t.Error("a gateway that started on the old file got a message before the revocations")
+	}
+}
+
+func TestARevocationReachesAGatewayBeforeTheUpgradeIsFinalized(t *testing.T) {
+	if knownbug.Shows(t, `takes the token`) {
+		return
+	}
+	c := newCluster(t)
+	token, err := c.cfg.Token(config.WalletToken)
+	must(t, err)
+	passedOver, wallet := c.machine(), []config.TokenKind{config.WalletToken}
+	store := c.start("a-store-1")
+	c.update(1, config.Changes{RotateTokens: wallet, RetireTokens: wallet}, store)
+	gateway := passedOver.start("a-gateway-1")
+	gateway.Send(store.addr, &msg.Request{})
+	store.Send(store.next().from, &msg.Reply{})
+	gateway.next()
+	if gateway.node.Config().Accepts(config.WalletToken, []byte(token)) {
+		t.Error("a gateway on the old file takes the token that was withdrawn")
 	}
 }
 
