@@ -235,9 +235,10 @@ func TestSettingThatGoesBackDeletesNothing(t *testing.T) {
 	})
 }
 
-func TestCutsGoOnWhileTheLeaderDoesNotHearAStore(t *testing.T) {
+func TestCutsGoOnWhileNeitherLeaderNorKeeperHearsAStore(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
-		w.change(func() { w.deaf[cell.FirstStore] = true })
+		other := worldMembers - w.keeper()
+		w.change(func() { w.deaf[cell.FirstStore], w.hearer = true, other })
 		w.run(10 * time.Second)
 		w.healthy()
 	})

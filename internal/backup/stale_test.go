@@ -191,11 +191,25 @@ func TestRefusedWritesMoveTheKeeperButNotRoundAndRound(t *testing.T) {
 
 func TestBackupGoesOnWhileTheKeeperCanReadOnlyTheLabel(t *testing.T) {
 	inWorld(t, time.Hour, func(w *world) {
-		p, _ := w.members[w.keeper()].current()
-		w.unmount(p.place)
-		own := w.folder + ".mount"
-		must(0, errors.Join(os.Mkdir(own, 0o700), os.Link(filepath.Join(w.folder, "label"), filepath.Join(own, "label"))))
-		must(0, os.Symlink(w.archive.ID, filepath.Join(own, w.archive.ID))) // It leads to itself.
+		w.showOnlyTheLabel(w.keeper())
 		w.staysFresh()
 	})
+}
+
+func TestBackupGoesOnWhileANewLeaderCanReadOnlyTheLabel(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.version = version.V1 })
+		w.run(time.Second)
+		w.showOnlyTheLabel(1)
+		w.change(func() { w.leader = 1 })
+		w.staysFresh()
+	})
+}
+
+func (w *world) showOnlyTheLabel(member int) {
+	p, _ := w.members[member].current()
+	w.unmount(p.place)
+	own := w.folder + ".mount"
+	must(0, errors.Join(os.Mkdir(own, 0o700), os.Link(filepath.Join(w.folder, "label"), filepath.Join(own, "label"))))
+	must(0, os.Symlink(w.archive.ID, filepath.Join(own, w.archive.ID))) // It leads to itself.
 }

@@ -52,8 +52,9 @@ type world struct {
 	fitAt time.Time
 	// believes has what a member that is out of touch still takes to be so.
 	believes map[int]Cluster
-	// deaf has the stores that only one member hears, which does not lead, nor keep the backup at first.
-	deaf map[cell.NodeID]bool
+	// deaf has the stores that only one member hears, which is so many after the leader.
+	deaf   map[cell.NodeID]bool
+	hearer int
 	// closed has the cells that take no entries, and homeless those of them whose homes have restarted.
 	closed, homeless [cell.Count]bool
 	// heard has the latest cut that each store has heard of.
@@ -92,7 +93,7 @@ func newWorldAt(t *testing.T, url string, retain time.Duration) *world {
 // newWorldOf gives so many cells a row to begin with.
 func newWorldOf(t *testing.T, url string, retain time.Duration, filled int) *world {
 	w := &world{T: t, folder: strings.TrimPrefix(url, "file://"), believes: map[int]Cluster{}, deaf: map[cell.NodeID]bool{}, announced: map[uint64]time.Time{}}
-	w.heard, w.version = map[cell.NodeID]uint64{}, version.Newest
+	w.heard, w.version, w.hearer = map[cell.NodeID]uint64{}, version.Newest, 2
 	w.archive = must(archive.Create(t.Context(), url, "app"))
 	w.setting = failover.Backup{On: true, Archive: w.archive.ID, URL: w.archive.URL, Retain: retain, Since: time.Now()}
 	for id := range w.cells {
@@ -198,7 +199,7 @@ func (w *world) deliver(from, to cell.NodeID, m msg.Message) {
 		return
 	}
 	w.mu.Lock()
-	members, uploaders, lost := w.members, w.uploaders, w.deaf[from] && to != cell.Member(cell.Site((w.leader+2)%worldMembers))
+	members, uploaders, lost := w.members, w.uploaders, w.deaf[from] && to != cell.Member(cell.Site((w.leader+w.hearer)%worldMembers))
 	apart := from == w.cutOff || to == w.cutOff
 	w.mu.Unlock()
 	if apart {

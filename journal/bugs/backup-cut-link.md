@@ -7,4 +7,4 @@ Found by an independent tester of the backups. With one link cut at the leader's
 **Fix.** Each member relays each report (`msg.BackupRelay`). Letting any member write manifests would also work, but five would then check, write and disagree. Relaying only when asked needs
 a second message and a timer, to save four small messages a second for each store, which is the cost.
 
-**Test:** `TestCutsGoOnWhileTheLeaderDoesNotHearAStore`.
+**Test:** `TestCutsGoOnWhileNeitherLeaderNorKeeperHearsAStore`.
