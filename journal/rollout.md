@@ -60,9 +60,41 @@ One run each, on a lab of five sites with one store and one gateway, and 20,000 
 A store takes 18 s: 1 to stop, 5 for its probation and to load its accounts, and 12 for the moves. A member takes 2 s, and a wave of gateways 7, of which 2 are the drain and 4 the age of their reports.
 A lab with regions on three sites, two stores to a site and routers went through a kill in mid-command, a SIGTERM, two refused rollouts and another store's death in 4 minutes, and one node had the command twice.
 
+On a quiet machine of 32 cores, 15b5c0db ran twice with 200,000 accounts and `--bake 0s`. Each site's three nodes shared two cores, and the proxies and four generators had others.
+Six-second steps up to 130,000 requests/s failed nothing, and the ramp ended there. So the load, 78,000, is 60% of a rate that the lab carries, and less of its capacity.
+
+| Took | Failed |
+|---|---|
+| 195 s | 0 of 15,738,742 |
+| 182 s | 0 of 14,758,750 |
+
+**That misses three minutes.** A store took 24 to 28 s here and the canary 33, of which the moves are about 17. The five gateways took 37 s, and the members 13.
+
+## Bad programs on real processes
+
+One binary was given a flaw at a time, and rolled out on labs at 300 requests/s. Those that exit at once, exit after 14 s or freeze as a store were undone with no failed request, as was one that exits at once as a member.
+One whose `Parse` panics was undone at the first gateway, after 785 failures. Without `--undo`, on three sites, the canary's site was evacuated. These went wrong:
+
+| Flaw | What happened | Now |
+|---|---|---|
+| Members exit after 14 s | All five had it within 10 s. The controller was gone, and the rollout waited for it for ever | The first member bakes. With no leader for `--timeout`, and most members new, they are undone together. Two earlier nodes that stay down also end it |
+| Writes panic, while another store is strained | Strain voided the evidence but not the bake's clock, so in the model every node got the program. A noisy disk was strain enough to hide 278 failures in a lab | The canary does not pass while its cells fail more than the rest, and is undone after `--timeout` of that |
+| The command does nothing | "Done in 1m0s" | A store's homes must have new epochs |
+| A store takes no entries | It waited for ever, with cells short of a copy | Undone once no copy has got further for `--timeout`. A bound on the whole wait would condemn a large store |
+| Each write takes 300 ms | It passed the canary, and then could not keep its cells | The canary must be well for as long as it has been behind, or without its cells. Only the model has run this |
+
+An operator's machine that cannot reach the members for `--timeout` also sets off their undo. That costs a rollout, where waiting may cost every failover.
+
+A killed rollout's holds never stopped a failover, and `cells_unprotected` showed what they did stop: up to 102 cells got no new spare, nor another standby for one that stalled, for an hour.
+Shorter holds would have let an unproven program have every cell, and no release has a field to mark a hold with. So the controller knows them by their owner's name, and lets such a cell replace a copy while it keeps its pair.
+
+The model's tests took 40 s on a busy disk, with little of it on a core. They now save the record without a sync, and run side by side.
+
 ## Left
 
 - 25 stores and 2,000 gateways make 22 waves, but no cluster of that size has run them.
-- A program that is slower, or answers wrongly, passes. So does any that no request reaches.
-- A store on the new program that is up and never catches up makes the rollout wait, and not undo.
+- A program that answers wrongly passes, as does one that is slower but keeps up, or that no request reaches. Gateways report no times by cell.
+- Falls are counted within a wave, so a program that crashes only every few minutes may pass. Over a whole rollout, machines' own faults would condemn a good one.
+- A command that does nothing is seen only at stores.
+- A rollout that is killed while no member runs cannot go on until some are started by hand.
 - The first gateway serves every cell, so a bug there touches its share of all callers.

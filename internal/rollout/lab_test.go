@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/lab"
@@ -85,12 +86,21 @@ func TestAProgramWhoseWritesPanicMeetsOnlyTheCanaryCells(t *testing.T) {
 			}
 		}
 	}
-	if len(panicked) == 0 || slices.ContainsFunc(panicked, func(id cell.ID) bool { return id != 5 && id != 6 }) {
-		t.Errorf("the bad program wrote to the cells %v:\n%s", panicked, out)
-	}
 	client := must(admin.NewClient(must(l.Config())))
 	defer client.Close()
 	leader := must(client.LeaderStatus(t.Context()))
+	// On a starved machine other stores may be taken for failed, and no hold keeps their cells from the canary then.
+	canary, exposed := regexp.MustCompile(`Wave 1 of \d+: (\S+)`).FindSubmatch(out)[1], map[cell.ID]bool{5: true, 6: true}
+	faults := []failover.Cause{"site_dead", "store_dead", "store_stalled", "store_slow", "link_cut"}
+	for _, e := range must(client.Events(t.Context(), 0)) {
+		if e.Cell != nil && slices.Contains(faults, e.Cause) && e.Store != string(canary) {
+			exposed[*e.Cell] = true
+		}
+	}
+	t.Logf("%d cells were the canary's or failed over", len(exposed))
+	if len(panicked) == 0 || slices.ContainsFunc(panicked, func(id cell.ID) bool { return !exposed[id] }) {
+		t.Errorf("the bad program wrote to the cells %v:\n%s", panicked, out)
+	}
 	if len(leader.Holds) > 0 {
 		t.Errorf("holds are left: %v", leader.Holds)
 	}
