@@ -296,19 +296,19 @@ func (w *world) run(d time.Duration) {
 			}
 		})
 		w.elect()
-		if s := w.status(); s.Cut != 0 {
+		if asked, s := time.Now(), w.status(); s.Cut != 0 {
 			w.announced[s.Cut] = s.Time
-			w.checkClaim(s)
+			w.checkClaim(s, asked)
 		}
 	}
 }
 
-// checkClaim demands that a cut is said to hold no write from after a home could have marked it.
-func (w *world) checkClaim(s *admin.Backup) {
+// checkClaim demands that a cut is said to hold no write from after a home could have marked it. The status is no older than asked.
+func (w *world) checkClaim(s *admin.Backup, asked time.Time) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if lacks := s.Clock.Now - s.Clock.CutHolds; s.Clock.CutHolds != 0 && lacks < time.Since(w.firstHeard[s.Cut]) {
-		w.Errorf("cut %d is said to lack %v, and was heard of %v ago", s.Cut, lacks, time.Since(w.firstHeard[s.Cut]))
+	if lacks := s.Clock.Now - s.Clock.CutHolds; s.Clock.CutHolds != 0 && lacks < asked.Sub(w.firstHeard[s.Cut]) {
+		w.Errorf("cut %d is said to lack %v, and was heard of %v ago", s.Cut, lacks, asked.Sub(w.firstHeard[s.Cut]))
 	}
 }
 
