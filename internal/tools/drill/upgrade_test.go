@@ -40,7 +40,7 @@ func Added(c *Coder) {
 `},
 	{"internal/protocol/version/version.go", "Newest = ", "Newest = 1 + "},
 	{"internal/protocol/cell/code.go", "var flags uint64", "var flags uint64 = firstUnknownFlag"},
-	{"internal/protocol/msg/msg.go", "m.code(&c)\n", "m.code(&c)\n\tcodec.Added(&c)\n"},
+	{"internal/protocol/msg/msg.go", "run(m, &c)\n", "run(m, &c)\n\tcodec.Added(&c)\n"},
 	{"internal/controller/consensus/packet.go", "p.code(&c)\n", "p.code(&c)\n\tcodec.Added(&c)\n"},
 	{"wallet/result.go", "func (r *Result) code(k *codec.Coder) {\n", "func (r *Result) code(k *codec.Coder) {\n\tdefer codec.Added(k)\n"},
 	{"internal/transport/wire/frame.go", "\tstart := len(buf)\n", `	if f.message != nil {
