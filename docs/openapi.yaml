@@ -1129,7 +1129,7 @@ components:
     Failure:
       type: string
       description: Why a leg came back, or a payment failed.
-      enum: [account_not_found, account_closed, account_frozen, currency_mismatch, balance_limit, quarantined, not_agreed, hold_not_open, over_capture, insufficient_funds]
+      enum: [account_not_found, account_closed, account_frozen, currency_mismatch, balance_limit, quarantined, not_agreed, hold_not_open]
     PaymentState:
       type: object
       required: [key, status, mode, amount, version, legs]

@@ -26,7 +26,7 @@ Promises are now named by a digest, and a payment with hundreds of such legs get
 
 ### A force and a restore
 
-A cut is consistent, so after a restore the protocol simply goes on. A force takes one cell back, and `spec/payment` has these rules for it. Its 648,364 states pass, and each rule's removal fails.
+A cut is consistent, so after a restore the protocol simply goes on. A force takes one cell back, and `spec/payment` has these rules for it. Its 752,540 states pass, and each rule's removal fails.
 
 | The force takes | What would go wrong | Rule |
 |---|---|---|
@@ -34,12 +34,22 @@ A cut is consistent, so after a restore the protocol simply goes on. A force tak
 | The same | The payer times out, and some stay paid | A poll from before a force or a restore never gives up |
 | The decision to fail, after some releases | The old answers still say yes, but a payee has closed since | Such a poll asks once more |
 | The whole payment, or a payee's release | The promise blocks a close for ever | After 30 s the payee asks the payer |
+| The decision to pay, and the hold then ends | Its money is spent, and the payment fails with some paid | What a poll claims of a hold stays held until the decision |
 | A payee's credit, and not its promise | That leg is never paid | The answer says so, and the payee credits it from the promise |
 
 A promise that merely expired would be simpler than the inquiry, and unsound: the payer may be stuck just after deciding to pay. The row for a leg is named by the key, and not by the entry that began the payment. So a caller who repeats a payment that a force took whole pays only those who lack their legs.
 
 Nothing can help if the payer's cell loses the whole payment and nobody repeats it, or a payee's loses both promise and credit. Those are lost writes, as half a transfer is. A payee that lost its promise and then closed returns the leg, and `verify` says that the payment is half made.
-A poll from before a force whose hold has ended pays from the balance, and fails if that is short.
+A lost failure may yet be paid, whole: the cell cannot tell it from a lost decision to pay. Payees could remember their releases, but none need have arrived. `wallet/paymentforce_test.go` has what `cell lost` and `verify` say of each.
+
+At first a poll left its hold alone, and after a force paid from the balance if that had ended. A release and a withdrawal then left it half made, and so could two payments that each fitted the hold.
+
+| Option | Verdict |
+|---|---|
+| Pay as a forced debit | Never half made, but overdraws an account with no credit, and fails once that has closed |
+| Keep the hold open while a poll names it | A release must answer with a final state, and an expiry be at most 2 s late |
+| Keep the money only after a force | A write cannot scan for the polls of a hold, so the hold must know of them from the start |
+| **The hold has a sum of claims, which becomes a part of `paying` if it ends first** | Chosen. A second payment that does not fit beside the first is now declined at once, where it used to fail later |
 
 `TestNoForceLeavesAPaymentHalfMade` runs the model's steps on the real machine. In a lab, a force that lost three entries with the decision left both payees paid once, and the payer debited once.
 

@@ -26,7 +26,7 @@ type account struct {
 	// inDoubt is the sum of its transfers in doubt.
 	inDoubt int64
 	falls   falls
-	// paying is the part of held that its polls have, and promised the sum of its promises.
+	// paying is the part of held that its polls have outside open holds, and promised the sum of its promises.
 	paying, promised int64
 
 	policy Policy

@@ -76,16 +76,34 @@ func (a *auditor) readPolls() {
 	for id, acct := range a.accounts {
 		add(id, acct.paying, acct.promised)
 	}
+	isClaimed, claims := map[[2]string]bool{}, match(0)
+	t.ScanTable(tableHolds, func(key, value []byte) {
+		var open openHolds
+		t.Decode(key, value, open.code)
+		for _, h := range open {
+			if id := string(key[1:]); h.claimed != 0 {
+				isClaimed[[2]string{id, h.key}] = true
+				claims += member(id, h.key) * match(h.claimed)
+			}
+		}
+	})
 	t.ScanTable(tablePoll, func(key, value []byte) {
 		var v poll
 		t.Decode(key, value, v.code)
 		id, name := splitKey(key)
-		add(string(id), -v.held, 0)
+		if isClaimed[[2]string{string(id), v.hold}] {
+			claims -= member(string(id), v.hold) * match(v.amount)
+		} else {
+			add(string(id), -v.amount, 0)
+		}
 		a.payments -= member(string(id), string(name), matchEnd, uint64(v.amount))
 		if v.deadline != 0 {
 			a.timers += member(string(id), string(name), uint64(v.deadline))
 		}
 	})
+	if claims != 0 {
+		a.Problem("what payments claim of open holds is not the sum of those payments")
+	}
 	t.ScanTable(tablePromise, func(key, value []byte) {
 		var p promise
 		t.Decode(key, value, p.code)

@@ -19,6 +19,8 @@ type openHold struct {
 	key, reference string
 	// amount includes what has been captured so far.
 	amount, captured int64
+	// claimed is the part of the rest that polls need. Nothing else may take it, and it stays held if the hold ends first [claim-stays].
+	claimed int64
 	// deadline is the cell's age at which it expires.
 	deadline time.Duration
 }
@@ -26,7 +28,7 @@ type openHold struct {
 // rest is what it still sets aside.
 func (h *openHold) rest() int64 { return h.amount - h.captured }
 
-// code leaves out the key, and what is captured.
+// code leaves out the key, and what is captured or claimed.
 func (h *openHold) code(k *codec.Coder) {
 	codec.String(k, &h.reference)
 	codec.Int(k, &h.amount)
@@ -47,9 +49,10 @@ func (s *openHolds) code(k *codec.Coder) {
 		codec.String(k, &h.key)
 		h.code(k)
 	})
-	if k.More(slices.ContainsFunc(*s, func(h openHold) bool { return h.captured != 0 })) {
+	if k.More(slices.ContainsFunc(*s, func(h openHold) bool { return h.captured != 0 || h.claimed != 0 })) {
 		for i := range *s {
 			codec.Int(k, &(*s)[i].captured)
+			codec.Int(k, &(*s)[i].claimed)
 		}
 	}
 }
@@ -104,13 +107,13 @@ func (t *tables) openHolds(id string, a *account) (s openHolds) {
 func (t *tables) holdings(id string, at cellgate.Stamp) (h holdings, exists bool) {
 	h.account, exists = t.account(id)
 	h.id, h.open = id, t.openHolds(id, &h.account)
-	held := h.account.held
+	wereOpen := len(h.open)
 	for i := len(h.open) - 1; i >= 0; i-- {
 		if h.open[i].deadline <= at.Age {
 			t.endHold(&h, i, HoldExpired, at)
 		}
 	}
-	if h.account.held != held {
+	if len(h.open) != wereOpen {
 		t.saveHolds(&h)
 	}
 	return h, exists
@@ -120,7 +123,8 @@ func (t *tables) holdings(id string, at cellgate.Stamp) (h holdings, exists bool
 func (t *tables) endHold(h *holdings, i int, status HoldStatus, at cellgate.Stamp) {
 	end := holdEnd{h.open[i], status, at.Age, at.UnixMicro, h.account.currency}
 	h.open = slices.Delete(h.open, i, i+1)
-	h.account.held -= end.rest()
+	h.account.held -= end.rest() - end.claimed
+	h.account.paying += end.claimed
 	t.Put(holdEndKey(t.Key, h.id, end.key), end.code)
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, end.deadline, timerName(h.id, end.key)))
 }
@@ -177,7 +181,7 @@ func (t *tables) findHold(c *Command, h *holdings) (int, Code) {
 // capturable is findHold, and says whether an amount may be taken from that hold.
 func (t *tables) capturable(c *Command, h *holdings, amount int64) (int, Code) {
 	i, code := t.findHold(c, h)
-	if code == OK && amount > h.open[i].rest() {
+	if code == OK && amount > h.open[i].rest()-h.open[i].claimed {
 		return i, OverCapture
 	}
 	return i, code

@@ -30,7 +30,7 @@ func (m *Machine) adjust(c *Command, h *holdings, at cellgate.Stamp) Result {
 	hold := &h.open[i]
 	was, amount := hold.amount, cmp.Or(c.Amount, hold.amount)
 	switch {
-	case amount <= hold.captured:
+	case amount <= hold.captured, amount < hold.captured+hold.claimed:
 		code = OverCapture
 	case amount > was:
 		code = m.mayHold(h, amount-was, at)

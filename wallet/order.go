@@ -105,7 +105,7 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	if !m.fits(c) {
 		return Result{Code: TooLarge}
 	}
-	if code := m.covers(c, h, at); code != OK {
+	if _, code := m.judgeDebit(c, h, c.Amount, at); code != OK {
 		return Result{Code: code}
 	}
 	if slices.ContainsFunc(c.Payment.Legs, func(leg Leg) bool { return m.outbox.FullFor(m.regions.CellOf(leg.To), leg.ledger()) }) {
@@ -139,12 +139,6 @@ func (m *Machine) fits(c *Command) bool {
 		weight += names
 	}
 	return weight <= MaxLegs*mostNames
-}
-
-// covers says whether an account can part with a payment's total, out of the hold if it names one.
-func (m *Machine) covers(c *Command, h *holdings, at cellgate.Stamp) Code {
-	_, code := m.judgeDebit(c, h, c.Amount, at)
-	return code
 }
 
 // debitLegs pays a payment that the account covers.

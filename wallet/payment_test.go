@@ -148,6 +148,42 @@ func TestAPaymentCapturesItsHoldOnlyAsItPays(t *testing.T) {
 	balanced(a, b, c)
 }
 
+func TestWhatAPaymentClaimsOfAHoldStaysHeldUntilItsDecision(t *testing.T) {
+	for name, end := range map[string]func(a *home, ann string){
+		"released": func(a *home, ann string) { a.do(release(ann, "h"), OK) },
+		"expired":  func(a *home, _ string) { a.wait(5 * time.Second) },
+		"captured": func(a *home, ann string) { a.do(with(withdraw(ann, "rest", 20), Terms{Hold: "h"}), OK) },
+	} {
+		for _, forced := range []bool{false, true} {
+			t.Run(name+" "+strconv.FormatBool(forced), func(t *testing.T) {
+				a, b, c, ann, bob, cy := threeCells(t)
+				a.do(hold(ann, "h", 50, 5), OK)
+				a.do(with(payOut(ann, "k", ModeAll, leg(bob, 10), leg(cy, 20)), Terms{Hold: "h"}), OK)
+				status, want := "failed hold_not_open", []int64{30, 0, 0, 0}
+				if earlier := *a; forced {
+					a.deliver(b)
+					a.deliver(c) // That pays cy.
+					a.force(earlier)
+					status, want = "completed", []int64{0, 0, 10, 20}
+				} else {
+					balanced(a, b, c)
+				}
+				a.do(with(withdraw(ann, "over", 21), Terms{Hold: "h"}), OverCapture)
+				a.do(with(payOut(ann, "second", ModeAll, leg(bob, 21)), Terms{Hold: "h"}), OverCapture)
+				a.do(adjust(ann, "less", "h", 29, 0), OverCapture)
+				end(a, ann)
+				a.do(withdraw(ann, "all", a.balance(ann)-30), OK)
+				a.do(withdraw(ann, "more", 1), InsufficientFunds)
+				equal(t, a.audit().Problems, nil)
+				drain(a, b, c)
+				equal(t, a.endings(ann, "k")[0], status)
+				equal(t, []int64{a.balance(ann), a.account(ann).Held, b.balance(bob), c.balance(cy)}, want)
+				balanced(a, b, c)
+			})
+		}
+	}
+}
+
 func TestBadPaymentsChangeNothing(t *testing.T) {
 	a, _, _, ann, bob, _ := threeCells(t)
 	before := maps.Clone(a.applied)

@@ -64,17 +64,11 @@ func (m *Machine) setPolicy(c *Command, a *account, at cellgate.Stamp) Result {
 
 // mayDebit says whether a ledger may part with an amount, or hold it. It is the one check of every debit that can be declined.
 func (m *Machine) mayDebit(id string, a *account, amount int64, at cellgate.Stamp) Code {
-	code := a.funds(amount)
-	if code == OK && a.policy.Limited && !m.tables.withinDay(id, a, a.policy.DailyLimit-a.held-amount, at) {
-		return LimitExceeded
-	}
-	return code
-}
-
-// funds is mayDebit without the daily limit.
-func (a *account) funds(amount int64) Code {
 	if amount > a.balance-a.held+a.policy.CreditLimit {
 		return InsufficientFunds
+	}
+	if a.policy.Limited && !m.tables.withinDay(id, a, a.policy.DailyLimit-a.held-amount, at) {
+		return LimitExceeded
 	}
 	return OK
 }

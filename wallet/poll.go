@@ -14,6 +14,7 @@ import (
 //
 // A force may take the decision from the cell after some payees have acted on it. So a poll from before a force or a restore does not
 // give up [rewound-waits], and asks once more before it pays [rewound-asks-again]. A payee that has been paid agrees, and is not paid again.
+// Nor does the end of its hold fail it [rewound-pays], since the decision that was lost may have been in time.
 
 // pollTime is how long the payees have to agree.
 const pollTime = 10 * time.Second
@@ -33,8 +34,9 @@ const (
 type poll struct {
 	// deadline is the cell's age at which its timer fires, or zero if that has.
 	deadline time.Duration
-	// held is its part of the account's paying: the whole amount, or zero if that is in one of the caller's holds.
-	amount, held int64
+	// amount is claimed of the caller's hold, if there is one and while it is open. Otherwise it is a part of the account's paying.
+	amount int64
+	hold   string
 	// unanswered counts the asks that are unsettled, which were sent in the epoch askedIn.
 	unanswered       int
 	begunIn, askedIn cellgate.Epoch
@@ -43,7 +45,7 @@ type poll struct {
 func (p *poll) code(k *codec.Coder) {
 	codec.Int(k, &p.deadline)
 	codec.Int(k, &p.amount)
-	codec.Int(k, &p.held)
+	codec.String(k, &p.hold)
 	codec.Int(k, &p.unanswered)
 	codec.Uint(k, &p.begunIn)
 	codec.Uint(k, &p.askedIn)
@@ -61,11 +63,8 @@ func (p *payment) message(i int, s step) message {
 
 // beginPoll takes a payment that the account covers. A caller's hold stays open until the decision, and so outlasts a failure.
 func (m *Machine) beginPoll(p *payment, h *holdings, at cellgate.Stamp) {
-	t, v := &m.tables, poll{deadline: at.Age + pollTime, amount: p.outcome.request.amount, begunIn: at.Mark.Epoch}
-	if p.outcome.request.Hold == "" {
-		v.held = v.amount
-		t.addPaying(p.id, &h.account, v.held)
-	}
+	t, v := &m.tables, poll{deadline: at.Age + pollTime, amount: p.outcome.request.amount, hold: p.outcome.request.Hold, begunIn: at.Mark.Epoch}
+	t.setAside(h, v.hold, v.amount)
 	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
 	for i, leg := range p.Legs {
 		if m.regions.CellOf(leg.To) != m.id {
@@ -84,9 +83,16 @@ func (m *Machine) beginPoll(p *payment, h *holdings, at cellgate.Stamp) {
 	}
 }
 
-func (t *tables) addPaying(id string, a *account, amount int64) {
-	a.held, a.paying = a.held+amount, a.paying+amount
-	t.putAccount(id, a)
+// setAside keeps an amount for a poll, in the hold with a key if that is open. A negative one is freed.
+func (t *tables) setAside(h *holdings, hold string, amount int64) {
+	if i := h.open.index(hold); i >= 0 {
+		h.open[i].claimed += amount
+		t.saveHolds(h)
+		return
+	}
+	h.account.held += amount
+	h.account.paying += amount
+	t.putAccount(h.id, &h.account)
 }
 
 // ask asks the payees in other cells.
@@ -155,10 +161,8 @@ func (m *Machine) expirePoll(id, key string, at cellgate.Stamp) {
 func (t *tables) endPoll(p *payment, v *poll, at cellgate.Stamp) {
 	t.Delete(pollKey(t.Key, p.id, p.key))
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
-	if v.held != 0 {
-		a, _ := t.account(p.id)
-		t.addPaying(p.id, &a, -v.held)
-	}
+	h, _ := t.holdings(p.id, at)
+	t.setAside(&h, v.hold, -v.amount)
 }
 
 // conclude pays a payment to which all have agreed, unless the hold that it names has ended meanwhile.
@@ -167,18 +171,12 @@ func (m *Machine) conclude(p *payment, v *poll, at cellgate.Stamp) {
 	if t.Err() != nil {
 		return
 	}
-	if request.Hold != "" {
-		h, _ := t.holdings(p.id, at)
-		c := Command{Account: p.id, Amount: request.amount, Terms: request.Terms}
-		code := m.covers(&c, &h, at)
-		if code != OK && v.rewound(at) && h.account.status != StatusClosed { // The decision that was lost may have been in time.
-			request.Hold, request.Partial = "", false
-			code = h.account.funds(request.amount)
-		}
-		if code != OK {
-			m.fail(p, v, code, noLeg, at)
+	if h, _ := t.holdings(p.id, at); v.hold != "" && h.open.index(v.hold) < 0 {
+		if !v.rewound(at) {
+			m.fail(p, v, HoldNotOpen, noLeg, at)
 			return
 		}
+		request.Hold, request.Partial = "", false
 	}
 	t.endPoll(p, v, at)
 	if h, _ := t.holdings(p.id, at); t.Err() == nil {

@@ -51,8 +51,9 @@ func (versions) Recount(state kv.Reader, counter []byte) ([]byte, error) {
 	}
 	scan(tablePoll, func(key, value []byte) {
 		var v poll
-		t.Decode(key, value, v.code)
-		a.held, a.paying = a.held+v.held, a.paying+v.held
+		if t.Decode(key, value, v.code) && open.index(v.hold) < 0 {
+			a.held, a.paying = a.held+v.amount, a.paying+v.amount
+		}
 	})
 	scan(tablePromise, func(key, value []byte) {
 		var p promise

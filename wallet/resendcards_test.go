@@ -185,3 +185,30 @@ func TestARunThatLagsBehindAnotherLeavesTheLastPolicy(t *testing.T) {
 	now := restored.homes[0].account(ann)
 	equal(t, [2]any{now.Policy, now.Balance}, [2]any{Policy{0, 70, true}, int64(91)})
 }
+
+func TestResendNamesAPocket(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0)
+	opening, pay := openPocket(bob, "p", ""), toPocket(transfer(ann, "pay", bob, 40), "p")
+	withoutPocket := tr.restored()
+	opened, paid := tr.call(opening), tr.call(pay)
+	tr.settle()
+	resend := func(to market, lines ...string) ([]Finding, error) {
+		found, _, err := Resend("1", strings.Join(lines, "\n"), func(c Command) *Result {
+			to.settle()
+			return new(to.call(c))
+		})
+		return found, err
+	}
+	name := fmt.Sprintf(`%q (pocket "p")`, bob)
+
+	_, err := resend(withoutPocket, cardLine(pay, paid, "completed"))
+	if !strings.Contains(fmt.Sprint(err), "account "+name+" does not exist") {
+		t.Errorf("without the pocket: %v", err)
+	}
+	found, err := resend(tr.restored(), cardLine(opening, opened, ""), cardLine(pay, paid, "returned"))
+	must(t, err)
+	if len(found) != 1 || !strings.Contains(found[0].Detail, "corrected from "+name+" with") {
+		t.Errorf("with a transfer to take back: %+v", found)
+	}
+}

@@ -187,8 +187,8 @@ func isActivity(key, value []byte) bool {
 	return t.Decode(key, value, o.code) && (o.applied(kindHold) || o.applied(kindAdjust) || o.applied(kindAll) || o.showsAccount())
 }
 
-// activityOmits reports an account or a pocket that was opened with nothing, a decline or a cancel. The same log entry may open
-// another account with money, or end a hold.
+// activityOmits reports an account or a pocket that was opened with nothing, a decline, a cancel or a payee's promise. The same log entry
+// may open another account with money, end a hold, or credit a transfer.
 func activityOmits(key, value []byte) bool {
 	var t tables
 	switch key[0] {
@@ -198,6 +198,8 @@ func activityOmits(key, value []byte) bool {
 		return a.version == 0 && a.statusChanges == 0 && a.policyChanges == 0
 	case tablePockets:
 		return true
+	case tablePromise:
+		return len(value) > 0
 	case tableKey:
 		var o outcome
 		t.Decode(key, value, o.code)

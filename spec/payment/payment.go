@@ -4,6 +4,7 @@
 // takes one cell back to any earlier state, and a restore takes them all back to one moment.
 //
 // Once nothing is under way, no promise is left. The payer is then debited and each payee credited once, or nobody is.
+// That holds though the hold which it pays from may end at any time.
 // The exception is a force that takes the whole payment from the payer's cell, or the promise from a payee's.
 package payment
 
@@ -19,6 +20,8 @@ const (
 	promiseInquires
 	inquiryPays
 	inquiryWaits
+	claimStays
+	rewoundPays
 )
 
 type model struct{ without rule }
@@ -53,6 +56,8 @@ type payer struct {
 	returned [2]bool
 	// rewound says that the payment is from before a force or a restore, and stale that its asks are too.
 	rewound, stale bool
+	// holdEnded says that the hold of a pending payment has, and spent that its money has gone elsewhere since.
+	holdEnded, spent bool
 }
 
 type verdict uint8
@@ -108,6 +113,10 @@ func (m model) steps(w world, visit func(world)) {
 		visit(t)
 	case w.payer.phase == pending && (!w.payer.rewound || m.without == rewoundWaits):
 		t.payer.decide(failed, release)
+		visit(t)
+	}
+	if t := w; w.payer.phase == pending {
+		t.payer.holdEnded, t.payer.spent = true, w.payer.holdEnded && m.without == claimStays
 		visit(t)
 	}
 	for i, p := range w.payees {
@@ -188,7 +197,7 @@ func (p *payer) send(k kind) {
 }
 
 func (p *payer) decide(end phase, k kind) {
-	p.phase = end
+	p.phase, p.holdEnded, p.spent = end, false, false
 	p.send(k)
 }
 
@@ -205,6 +214,8 @@ func (m model) settle(p payer, i, id int, v verdict) payer {
 	case p.stale && m.without != rewoundAsksAgain:
 		p.stale = false
 		p.send(ask)
+	case p.spent, p.holdEnded && (!p.rewound || m.without == rewoundPays):
+		p.decide(failed, release)
 	default:
 		p.decide(paid, credit)
 	}

@@ -22,8 +22,10 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	for name, r := range map[string]rule{
 		"promise-binds": promiseBinds, "promise-blocks-close": promiseBlocksClose, "paid-once": paidOnce, "rewound-waits": rewoundWaits,
 		"rewound-asks-again": rewoundAsksAgain, "promise-inquires": promiseInquires, "inquiry-pays": inquiryPays, "inquiry-waits": inquiryWaits,
+		"claim-stays": claimStays, "rewound-pays": rewoundPays,
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			if holds(t, model{without: r}) {
 				t.Error("nothing goes wrong without it")
 			}

@@ -22,6 +22,19 @@ type hold struct {
 	// end is how it ended, or empty. capture is the payment that took it.
 	end     client.HoldStatus
 	capture *write
+	// claims has the payments that have polled their payees for a part of it.
+	claims []*write
+}
+
+// leastUnclaimed is the least that a capture may have been able to take at a moment.
+func (h *hold) leastUnclaimed(m moment) int64 {
+	left := h.Amount
+	for _, w := range h.claims {
+		if (span{w.at, w.decided}).mayCover(m) {
+			left -= w.Total()
+		}
+	}
+	return left
 }
 
 func (h *hold) lasts() time.Duration { return time.Duration(h.Seconds) * time.Second }
@@ -195,6 +208,9 @@ func (a *account) checkHeld() {
 		}
 	}
 	for _, h := range a.holds {
+		if h.Hold != "" { // A claim needs no room but its hold's.
+			continue
+		}
 		held, count := a.held(h.began, span.surelyCovers)
 		if count >= maxOpenHolds && h.Op == commerce.PlaceHold || !a.atSomeVersion(h.began, func(version int) bool { return held+h.Total() <= a.balance(version) }) {
 			a.violate(HeldAddsUp, "there was no room for %s beside %d holds of %d in all", h, count, held)

@@ -110,8 +110,14 @@ func (a *account) datePolls() {
 		if !w.Polls() || !w.applied() {
 			continue
 		}
-		if w.Hold == "" {
+		switch h := a.hold(w.Hold); {
+		case w.Hold == "":
 			a.holds = append(a.holds, &hold{write: w, span: span{w.at, w.decided}})
+		case h != nil:
+			h.claims = append(h.claims, w)
+			if h.capture != w && !w.decided.before(h.ended) { // Its claim may have outlasted the hold.
+				a.holds = append(a.holds, &hold{write: w, span: span{h.ended, w.decided}})
+			}
 		}
 		for _, g := range w.legs {
 			promise := span{between(w.at.from, never), between(never, never)} // No answer tells when a release has arrived.

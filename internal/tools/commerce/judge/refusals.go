@@ -100,7 +100,7 @@ func (a *account) hasCause(r *commerce.Request, code client.Code, at moment) boo
 	case client.ErrHoldNotOpen:
 		return h != nil && !at.before(h.ended)
 	case client.ErrOverCapture:
-		return h != nil && r.Total() > h.Amount
+		return h != nil && r.Total() > h.leastUnclaimed(at)
 	case client.ErrHoldLimit:
 		return r.Op == commerce.PlaceHold && holds >= maxOpenHolds
 	case client.ErrEntryNotFound:
