@@ -2,9 +2,10 @@ package backup
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 )
@@ -20,7 +21,8 @@ type place struct {
 	leave context.CancelFunc
 	left  context.Context
 
-	opening  sync.Mutex
+	// opening guards the next two. It is held for as long as a call takes, so a wait for it can be given up.
+	opening  *semaphore.Weighted
 	archive  *archive.Archive
 	openedAt time.Time
 	// opened is archive, for those who must not wait while it is being checked.
@@ -28,7 +30,7 @@ type place struct {
 }
 
 func newPlace(id, url string, keys archive.Keys) *place {
-	p := &place{id: id, url: url, keys: keys}
+	p := &place{id: id, url: url, keys: keys, opening: semaphore.NewWeighted(1)}
 	p.left, p.leave = context.WithCancel(context.Background())
 	return p
 }
@@ -54,8 +56,10 @@ func until(ctx, over context.Context, work func(context.Context)) {
 }
 
 func (p *place) open(ctx context.Context) (*archive.Archive, error) {
-	p.opening.Lock()
-	defer p.opening.Unlock()
+	if err := p.opening.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer p.opening.Release(1)
 	if p.archive == nil {
 		a, err := archive.OpenOwn(ctx, p.url, p.id)
 		if err != nil {

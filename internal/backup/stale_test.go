@@ -34,9 +34,9 @@ func (w *world) staysFresh() {
 func (w *world) unmount(p *place) (mount func()) {
 	mount = func() { must(0, os.Symlink(w.folder, w.folder+".mount")) }
 	mount()
-	p.opening.Lock()
+	must(0, p.opening.Acquire(w.Context(), 1))
 	p.archive = must(archive.Open(w.Context(), w.archive.URL+".mount"))
-	p.opening.Unlock()
+	p.opening.Release(1)
 	must(0, os.Remove(w.folder+".mount"))
 	return mount
 }
@@ -76,70 +76,66 @@ func TestAStandbyMendsTheBackupOfAHomeThatCannotUseTheArchive(t *testing.T) {
 	})
 }
 
-func TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds(t *testing.T) {
-	long.Test(t)
+// onStorage is inWorld with an archive in S3, in which so many cells have a row.
+func onStorage(t *testing.T, filled int, test func(*world, *s3test.Mock)) {
 	storage := s3test.NewMock(t)
 	t.Parallel()
-	w := newWorldAt(t, storage.URL("slow"), time.Hour)
-	for w.status().Cut == 0 {
-		w.run(time.Second)
-	}
-	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
-		time.Sleep(2 * time.Second)
-		next.ServeHTTP(out, r)
+	synctest.Test(t, func(t *testing.T) { test(newWorldOf(t, storage.InProcessURL("archive"), time.Hour, filled), storage) })
+}
+
+func TestBackupStaysFreshOnStorageWhoseCallsTakeTwoSeconds(t *testing.T) {
+	long.Test(t)
+	onStorage(t, busyCells, func(w *world, storage *s3test.Mock) {
+		storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+			if clock.Sleep(r.Context(), 2*time.Second) {
+				next.ServeHTTP(out, r)
+			}
+		})
+		w.staysFresh()
 	})
-	w.staysFresh()
 }
 
 // The reading stands for that of an archive so large that it outlasts the test.
 func TestBackupStaysFreshWhileANewLeaderReadsTheArchive(t *testing.T) {
 	long.Test(t)
-	storage := s3test.NewMock(t)
-	t.Parallel()
-	w := newWorldAt(t, storage.URL("large"), time.Hour)
-	for w.status().Cut == 0 {
-		w.run(time.Second)
-	}
-	w.stop()
-	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
-		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") && !clock.Sleep(r.Context(), 45*time.Second) {
-			return
+	onStorage(t, busyCells, func(w *world, storage *s3test.Mock) {
+		w.stop()
+		storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") && !clock.Sleep(r.Context(), 45*time.Second) {
+				return
+			}
+			next.ServeHTTP(out, r)
+		})
+		w.start()
+		if w.staysFresh(); w.status().Audited {
+			w.Error("the reading has ended, so the test shows nothing")
 		}
-		next.ServeHTTP(out, r)
 	})
-	w.start()
-	if w.staysFresh(); w.status().Audited {
-		t.Error("the reading has ended, so the test shows nothing")
-	}
 }
 
 // The storage answers in turn. Each part of a snapshot stands for 16 MiB, of which it has about 10 MB/s to spare.
 func TestBackupStaysFreshWhileTheReadingFillsTheStorage(t *testing.T) {
 	long.Test(t)
-	storage := s3test.NewMock(t)
-	t.Parallel()
-	w := newWorldOf(t, storage.URL("narrow"), time.Hour, 100)
-	for w.status().Cut == 0 {
-		w.run(time.Second)
-	}
-	w.stop()
-	var mu sync.Mutex
-	var freeAt time.Time
-	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
-		mu.Lock()
-		queue := max(time.Until(freeAt), 0)
-		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") {
-			freeAt = time.Now().Add(queue + 1500*time.Millisecond)
-		}
-		mu.Unlock()
-		if clock.Sleep(r.Context(), queue) {
-			next.ServeHTTP(out, r)
+	onStorage(t, 100, func(w *world, storage *s3test.Mock) {
+		w.stop()
+		var mu sync.Mutex
+		var freeAt time.Time
+		storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+			mu.Lock()
+			queue := max(time.Until(freeAt), 0)
+			if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/snapshots/") {
+				freeAt = time.Now().Add(queue + 1500*time.Millisecond)
+			}
+			mu.Unlock()
+			if clock.Sleep(r.Context(), queue) {
+				next.ServeHTTP(out, r)
+			}
+		})
+		w.start()
+		if w.staysFresh(); w.status().Audited {
+			w.Error("the reading has ended, so the test shows nothing")
 		}
 	})
-	w.start()
-	if w.staysFresh(); w.status().Audited {
-		t.Error("the reading has ended, so the test shows nothing")
-	}
 }
 
 func TestBackupGoesOnWhileTheLeaderCannotUseTheArchive(t *testing.T) {

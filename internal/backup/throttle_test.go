@@ -18,36 +18,32 @@ import (
 // For 12 s the storage throttles all but the stores' uploads, so no cut comes though they report no fault.
 func TestAStorageThatThrottlesFailsNothingAndMovesNoLead(t *testing.T) {
 	long.Test(t)
-	storage := s3test.NewMock(t)
-	t.Parallel()
-	w := newWorldAt(t, storage.URL("throttled"), time.Hour)
-	for w.status().Cut == 0 {
-		w.run(time.Second)
-	}
-	var refused atomic.Int64
-	storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
-		if r.Method == http.MethodPut {
-			next.ServeHTTP(out, r)
-			return
+	onStorage(t, busyCells, func(w *world, storage *s3test.Mock) {
+		var refused atomic.Int64
+		storage.SetProxy(func(out http.ResponseWriter, r *http.Request, next http.Handler) {
+			if r.Method == http.MethodPut {
+				next.ServeHTTP(out, r)
+				return
+			}
+			refused.Add(1)
+			http.Error(out, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+		})
+		for end := time.Now().Add(2 * shutOutAfter); time.Now().Before(end); {
+			w.run(200 * time.Millisecond)
+			if s := w.status(); len(s.Failures) > 0 || slices.ContainsFunc(w.members[:], (*Coordinator).ShutOut) {
+				w.Fatalf("a member is shut out, or the status has a failure: %+v", s)
+			}
 		}
-		refused.Add(1)
-		http.Error(out, "<Error><Code>SlowDown</Code></Error>", http.StatusServiceUnavailable)
+		stalled := w.status()
+		if !stalled.Throttled {
+			w.Errorf("after %d refusals the status is %+v", refused.Load(), stalled)
+		}
+		storage.SetProxy(nil)
+		for w.status().Cut < stalled.Cut+5 {
+			w.run(200 * time.Millisecond)
+		}
+		must(0, w.restore(w.status().Cut))
 	})
-	for end := time.Now().Add(2 * shutOutAfter); time.Now().Before(end); {
-		w.run(200 * time.Millisecond)
-		if s := w.status(); len(s.Failures) > 0 || slices.ContainsFunc(w.members[:], (*Coordinator).ShutOut) {
-			t.Fatalf("a member is shut out, or the status has a failure: %+v", s)
-		}
-	}
-	stalled := w.status()
-	if !stalled.Throttled {
-		t.Errorf("after %d refusals the status is %+v", refused.Load(), stalled)
-	}
-	storage.SetProxy(nil)
-	for w.status().Cut < stalled.Cut+5 {
-		w.run(200 * time.Millisecond)
-	}
-	must(0, w.restore(w.status().Cut))
 }
 
 // That release reads only format 1. It would restore a later cut, and then serve none of its cells.

@@ -83,11 +83,7 @@ type markedState struct {
 }
 
 func newWorld(t *testing.T, retain time.Duration) *world {
-	return newWorldAt(t, "file://"+filepath.Join(t.TempDir(), "archive"), retain)
-}
-
-func newWorldAt(t *testing.T, url string, retain time.Duration) *world {
-	return newWorldOf(t, url, retain, busyCells)
+	return newWorldOf(t, "file://"+filepath.Join(t.TempDir(), "archive"), retain, busyCells)
 }
 
 // newWorldOf gives so many cells a row to begin with.

@@ -13,3 +13,6 @@
 **Cost.** Where the storage's own delays often vary by over a second, the reading is several times slower, and so is the `backup start` that waits for it.
 
 **Test.** `TestBackupStaysFreshWhileTheReadingFillsTheStorage`.
+
+**It came back with the [keeper](../backup-keeper.md),** as a test that failed on a busy machine. On a simulated clock, 4 of 68 runs reached 29 s or more. The first eight parts made a queue of 12 s, for which the keeper was replaced, and the next one began with eight again.
+A reading in S3 now begins with two, and the age peaked at 6.25 s in 40 runs. The window takes 27 more parts to grow to eight.

@@ -44,7 +44,7 @@ func (a *Archive) beginReading() reading {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.begun == p.ended {
-		p.sound, p.seed, p.window = map[uint64]uint64{}, maphash.MakeSeed(), &window{size: checksAtOnce}
+		p.sound, p.seed, p.window = map[uint64]uint64{}, maphash.MakeSeed(), a.newWindow()
 	}
 	p.begun++
 	return reading{a, p.begun}

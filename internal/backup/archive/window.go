@@ -16,6 +16,8 @@ import (
 // heartbeats. So, as in LEDBAT, the window grows only while answers begin about as soon as they ever have.
 
 const (
+	// firstWindow is small, since nothing is known yet of the storage. A queue of 6 s has the keeper replaced, and the next one reads anew.
+	firstWindow = 2
 	// minWindow keeps a reading going where the delays are the storage's own.
 	minWindow = 4
 	// A connection gives about 15 MB/s of parts if a round trip takes 90 ms, and half of a thread hashes 700.
@@ -29,7 +31,7 @@ const (
 	longQueue, maxYield = time.Second, 10 * time.Second
 )
 
-// window bounds the large downloads of readings. A folder shows no delays, and so keeps its first size.
+// window bounds the large downloads of readings.
 type window struct {
 	mu           sync.Mutex
 	active, size int
@@ -38,6 +40,14 @@ type window struct {
 	// delays has the times to the first byte since the last step, and least the lowest of all.
 	delays []time.Duration
 	least  time.Duration
+}
+
+// newWindow begins with firstWindow, unless the archive is a folder. That shows no delays, and so keeps its first size.
+func (a *Archive) newWindow() *window {
+	if _, remote := a.bucket.(*s3); remote {
+		return &window{size: firstWindow}
+	}
+	return &window{size: checksAtOnce}
 }
 
 // maxWindow returns the most parts that may be downloaded at once at a context's pace.

@@ -48,7 +48,11 @@ func NewMock(t *testing.T) *Mock {
 			m.serve(w, r)
 		}
 	}))
-	t.Cleanup(m.server.Close)
+	inProcess.Store(m.inProcessHost(), m.server.Config.Handler)
+	t.Cleanup(func() {
+		inProcess.Delete(m.inProcessHost())
+		m.server.Close()
+	})
 	return m
 }
 
