@@ -239,7 +239,7 @@ func TestMembersOnAnOldConfigurationNeitherLeapNorRecover(t *testing.T) {
 			} else {
 				c.startMembers()
 				c.run(10 * time.Second)
-				if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); !strings.Contains(fmt.Sprint(err), "cluster.yaml is older") {
+				if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); !strings.Contains(fmt.Sprint(err), "configuration is older") {
 					t.Fatalf("a recovery gave %v", err)
 				}
 			}
