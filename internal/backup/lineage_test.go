@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -23,6 +24,7 @@ func (w *world) copyFolders() (goBack func(meanwhile func())) {
 	})
 	w.run(2 * time.Second)
 	w.stop()
+	synctest.Wait() // Messages that were on their way may still mark a cut.
 	cells, homes := w.cells, w.homes
 	w.start()
 	return func(meanwhile func()) {
