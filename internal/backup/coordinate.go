@@ -187,7 +187,7 @@ func (c *Coordinator) tick(cluster Cluster) {
 		p.tenure.resign()
 		p.tenure = nil
 	} else if keeps && p.tenure == nil {
-		p.tenure = new(tenure)
+		p.tenure, p.unread = &tenure{kept: kept{unread: p.unread}}, unread{}
 		p.tenure.over, p.tenure.resign = context.WithCancel(p.left)
 	}
 	c.gossipLocked(p)

@@ -33,6 +33,8 @@ type keeping struct {
 	leaderProbe []msg.Probe
 	// started is an operator's start of which another member has told.
 	started start
+	// unread is the keeper's, as last heard. The next one goes on from it, since what cannot be read can also get a keeper replaced.
+	unread unread
 	// members has each other member's last gossip, and gossiped counts this one's.
 	members  map[cell.NodeID]gossip
 	gossiped uint64
@@ -120,6 +122,8 @@ func (c *Coordinator) HearGossip(from cell.NodeID, g *msg.BackupGossip) {
 	}
 	if from == p.keeper && len(g.Findings) > 0 && p.tenure == nil {
 		p.hear(g.News)
+		f := p.findings()
+		p.unread = unread{f.Unread, time.Now().Add(-f.UnreadFor), f.Kept.Unreadable}
 	}
 }
 
@@ -132,6 +136,9 @@ type findings struct {
 	Kept                   admin.KeptCuts
 	Partial                *admin.PartialCut
 	Pins                   []string
+	// Unread has not been read for UnreadFor.
+	Unread    string
+	UnreadFor time.Duration
 }
 
 // findings returns this member's own if it is the keeper, and otherwise the keeper's last.
@@ -143,6 +150,9 @@ func (p *progress) findings() (f findings) {
 	}
 	f = findings{AuditedFor: t.auditedFor, Throttled: p.throttled(), Failure: cmp.Or(t.auditFailure, t.partialFailure), ExpiryFailure: cmp.Or(t.expiryFailure, t.packFailure), Kept: t.kept.describe()}
 	f.Pins, f.Checking = t.pins, !t.checking.IsZero() && time.Since(t.checking) > assignedFor
+	if u := t.kept.unread; u.name != "" {
+		f.Unread, f.UnreadFor = u.name, time.Since(u.since)
+	}
 	if m := t.partial; m != nil && m.Cut > t.sound.Cut {
 		f.Partial = &admin.PartialCut{Cut: m.Cut, Lost: m.LostCells()}
 		_, f.Partial.Time = m.Times()

@@ -132,3 +132,17 @@ func TestAnAuditPassesNoSegmentThatANewProcessCannotRead(t *testing.T) {
 		}
 	})
 }
+
+func TestANewKeeperGoesOnCountingARefusal(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		refuse(w.objects("snapshots/000/*/*")[0])
+		w.checkAfresh(unreadPatience * 3 / 4)
+		first := w.status().Keeper
+		old := cell.Member(cell.Site(w.keeper()))
+		w.change(func() { w.cutOff = old })
+		w.run(unreadPatience * 3 / 4)
+		if s := w.status(); s.Keeper == first || s.Kept.Unreadable == "" {
+			w.Errorf("after the keeper %s, the status is %+v", first, s)
+		}
+	})
+}
