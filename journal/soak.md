@@ -41,6 +41,25 @@ One core is harsher than real machines: nodes fill it with smaller batches even 
 
 The client's fixes were not measured apart. The 2 s cannot simply be lowered: a busy worker also reports a stall of up to 1 s, and a runaway call must not move its cell before the watchdog has acted. A beat would have to tell a sync's stall from a worker's, and the former could then fail a store over from about 0.7 s.
 
+## The runs
+
+[Results](../docs/results.md#the-soak) has the three with a fixed seed that ran to their end. The aim was missed. b12e7723's nodes were called by the client of abd9791d. A share after a collapse mostly says how soon that came, so those runs do not rank the two programs.
+
+| Further runs | Outcome |
+|---|---|
+| 200 s at 7,000, all four cores shared, a fault every 10 s | 99.992%: the second crash above, before its fix |
+| 6 minutes at 7,000, two cores for the nodes, the seed 7 | 99.83%. Three of the four faults that made answers late overlapped a rollout's restart or slowed a disk |
+| The hour, at 7,000 with two cores for the nodes | Given up after 21 minutes. The host was full, and took up to 27% of a core's time. The callers' two cores fell behind within 100 s, and stayed full while the stores were idle. Its 10.7 million attempts passed the check |
+
+The run at 3,500 took its place. In 66 faults, only the two with syncs of about 1 s made any answer late: 562 of 4.7 million. It then collapsed 7 s after a member's pause of 1.4 s, during the rollout, which had just stopped because a member "had gone down 2 times". The soak's own commands then took many seconds too. The cause was not found, and the host's other work is not ruled out.
+
+**What to do next, in order:**
+
+1. **The client must shed its own backlog.** With 200,000 calls in flight on full cores, nearly every attempt times out, and retries after a time-out have no budget. No collapse ended, once it had come so far.
+2. Fail a store over for its syncs, as above.
+3. Stores' open files rose with their tables and segments. Those are a cache of 8,192 by default, so they should level off, but no run was long enough to show it. Stores' memory rose from 335 to 411 MiB, and logs were level.
+4. Run the hour on a quiet machine, with a core for each store, and a capacity that is measured over minutes.
+
 ## The tool
 
 - **It sends through the real client,** and is its transport, so each attempt is recorded. Copying the client's retries into the fast generator would have been cheaper, and would have hidden four of the causes above.
