@@ -43,6 +43,13 @@ The queue is narrowed only once the lobby holds 1,024, or the host is full. So r
 
 **Tests.** `TestAFloodIsTurnedAwayOneAtATime` and `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere`.
 
+## A thin margin, still open
+
+That second test failed once in a loaded run of CI, with 41 of its 300 newcomers unanswered. It then passed 72 times beside load, and pausing its process did not bring the failure back.
+Timing each newcomer showed the cause. A turn takes about a second there, and accepts at most 256 connections, so the other 40 or so wait one or two turns more. They were answered after 2.8 to 4.4 s, and once all took 4.6 s, where they give up at 5.
+
+Accepting up to the lobby's room in one turn should widen the margin. It has not been tried, since changes here have made storms collapse before.
+
 ## That lobby let a storm sustain itself
 
 The row `hurried-full-gateway` had not been run on it. It served **nothing,** from the surge's second second to the end of the run, 8 s after the surge. This was never released.
