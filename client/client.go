@@ -62,6 +62,7 @@ type cluster struct {
 	turn      atomic.Uint64
 	geography geography
 	hedges    hedgeBudget
+	room      room
 	// stayedAt is the gateway that last gave events, or nil.
 	stayedAt atomic.Pointer[gateway]
 }
@@ -74,7 +75,7 @@ func New(config Config) (*Client, error) {
 	if config.Token == "" || strings.ContainsFunc(config.Token, func(r rune) bool { return r <= ' ' || r > '~' }) {
 		return nil, errors.New("cellgate: the token is empty, or has a space, line end or non-ASCII character in it")
 	}
-	c := &Client{cluster: &cluster{config: config, gateways: make([]gateway, len(config.Gateways))}}
+	c := &Client{cluster: &cluster{config: config, gateways: make([]gateway, len(config.Gateways)), room: newRoom()}}
 	for i, base := range config.Gateways {
 		u, err := url.Parse(base)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || strings.ContainsAny(base, "?#") {

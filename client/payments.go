@@ -59,6 +59,7 @@ func (c *Client) TransferAndWait(ctx context.Context, from, to string, amount in
 func settle[T any](ctx context.Context, c *Client, w call, status func(*T) Status) (T, error) {
 	w.wait, w.began = true, time.Now()
 	known, err := do[T](ctx, c, w)
+	w.pending = true
 	for err == nil && status(&known) == Pending && time.Since(w.began) < c.config.RetryFor {
 		select { // A gateway that cannot reach the cell answers at once.
 		case <-time.After(firstBackoff):

@@ -36,6 +36,8 @@ type call struct {
 	wait  bool
 	// began, if set, is when an earlier call began whose time for retries this one shares.
 	began time.Time
+	// pending says that the write has been answered, and is repeated only to wait for its settlement.
+	pending bool
 	// bulk says that it is slow by nature, and so is never hedged.
 	bulk bool
 	// heldFor is how long the gateway has been asked to hold it.
@@ -53,6 +55,14 @@ func (w call) unsent(ctx context.Context) error {
 	return &Error{Key: w.key, Err: ctx.Err()}
 }
 
+// crowdedOut is the error of a call that got no place for its first attempt.
+func (w call) crowdedOut(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return w.unsent(ctx)
+	}
+	return &Error{Key: w.key, Code: ErrOverloaded, Detail: "this client has too many calls in flight", passing: true}
+}
+
 // attempts is the course of one call.
 type attempts[T any] struct {
 	client *Client
@@ -67,6 +77,8 @@ type attempts[T any] struct {
 	// unknown says that an attempt that has ended may take effect.
 	unknown bool
 	backoff time.Duration
+	// place is where in the client's room the call has one, or nil.
+	place places
 }
 
 type result[T any] struct {
@@ -90,6 +102,9 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(a.giveUp) {
 		a.giveUp = deadline
 	}
+	if !a.enter(ctx, c.room.first, time.Now().Add(max(c.config.RetryFor, c.config.AttemptTimeout))) {
+		return answer, w.crowdedOut(ctx)
+	}
 	for g := c.first(ctx, w); ; {
 		a.begin(ctx, g)
 		answer, f := a.await(ctx)
@@ -106,12 +121,33 @@ func do[T any](ctx context.Context, c *Client, w call) (answer T, err error) {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
-			f.Err = ctx.Err()
+		}
+		if ctx.Err() != nil || !a.enter(ctx, c.room.again, a.giveUp) {
+			f.Err = cmp.Or(ctx.Err(), f.Err)
 			return answer, &f.Error
 		}
 		if g == nil {
 			g = c.next()
 		}
+	}
+}
+
+// enter takes a place for an attempt and its hedges. A call that only waits, for events or for a settlement,
+// needs none. It is idle for long, and those for one closed cell could take every place.
+func (a *attempts[T]) enter(ctx context.Context, p places, by time.Time) bool {
+	if a.heldFor > 0 || a.pending || a.place != nil {
+		return true
+	}
+	if p.take(ctx, by) {
+		a.place = p
+	}
+	return a.place != nil
+}
+
+func (a *attempts[T]) leave() {
+	if a.place != nil {
+		a.place.release()
+		a.place = nil
 	}
 }
 
@@ -150,6 +186,7 @@ func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
 				silence.Reset(hedgeAfter << (len(a.inFlight) - 1))
 			}
 		case r := <-a.ended:
+			a.leave() // Any further hedge is a retry.
 			a.inFlight = slices.DeleteFunc(a.inFlight, func(g *gateway) bool { return g == r.gateway })
 			f := r.failure
 			if f == nil {
@@ -205,7 +242,7 @@ func (a *attempts[T]) hedge(ctx context.Context, free bool) {
 	if latest := a.tried[len(a.tried)-1]; latest.answers.Load() == a.heard {
 		latest.avoid() // It has answered no other call either.
 	}
-	if g := a.client.elsewhere(a.inFlight); g != nil && (free || a.client.hedges.spend()) {
+	if g := a.client.elsewhere(a.inFlight); g != nil && a.enter(ctx, a.client.room.again, time.Now()) && (free || a.client.hedges.spend()) {
 		a.begin(ctx, g)
 	}
 }

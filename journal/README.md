@@ -167,6 +167,7 @@ Each feature was measured on the commit that brought it:
 
 - [Where the time goes](where-the-time-goes.md), at full size and beyond
 - [The fifth year and the ordinary week, on a fifth of the machines](first-small-runs.md)
+- [The fifth year and the ordinary week, at full size](full-size-confirmation.md)
 - [The baseline](baseline.md)
 - [The cost of a request](cost-per-request.md)
 - [Everything else that users call](every-call.md)
@@ -206,6 +207,7 @@ Each feature was measured on the commit that brought it:
 - [The tests on two cores](two-cores.md)
 - [Tests that had been loosened](weakened-tests.md)
 - [Which promises have had an independent tester](testers.md)
+- [The independent record of version 2](independent-record.md)
 - [Seeds, mutants and drills on the confirmed code](confirmation.md)
 - [Who says that a cluster is new](founding.md)
 - [What a founding cannot prove, it leaves to an operator](unproven-foundings.md)

@@ -182,3 +182,10 @@ These are of f459698f, from `scripts/ageing sizes --seconds 25 --rate 3000 --htt
 | A copy's memory for an account and its 9.6 transfers | 110, where the manual allows 124 |
 
 By the code, filters do not quite stop growing at their budget. An index is rewritten only to add a 32nd, so up to 0.2 bytes stay in memory for each transfer.
+
+## The figures behind the size of disks
+
+- With 32-character keys, a copy keeps 120 bytes for a ledger entry and 230 for a transfer, until that goes cold. Allow twice any further length of keys and ids.
+- The index of events adds 56 bytes to a transfer with ids of 12 bytes, and 104 with ids of 36. The manual's formula takes the first.
+- Before that index, a transfer wrote 3.3 to 11 kB, sent 1.2 kB between sites, and added 270 bytes to a backup. A copy's memory has 66 bytes for an account and 6 for a transfer. Past that, each payment reads two disks once.
+- A lost site of five adds a quarter, a new copy needs a quarter more than its size, and the rest is for compactions, the log and the reserve.

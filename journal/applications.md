@@ -67,3 +67,14 @@ which is every released one, is the wallet's. Editing the id only makes the cert
 ## Left as it was
 
 The callers' token is still of kind `wallet`, and two metrics still say `transfers`, since users' files and alerts name them.
+
+## Further limits, and optional interfaces
+
+- Package `outbox` takes no further message into a call that has used 1 MiB.
+- A machine that implements `cellgate.ForceAware` is told if its cell has been forced, and so can ask other cells for what it has lost.
+- A machine whose queries need only the state can implement `cellgate.StandbyReader`. Reads with `Command.AtStandby` are then answered by the nearer of the pair, as appkit's are.
+- A `Scan` of cold history takes a call for each volume and each 128 KiB, and can cover about 8 MiB. A store runs eight at a time.
+- A `Preloader` that is also a `cellgate.Undoer` has its writes run once, and not twice. With `Schema.Events`, the changes of a hot row count twice towards `MaxEntryBytes`. A failing receiver is tried at least every 10 s.
+- A query takes a round trip, for the standby to check it, if it reads a hot table that does not fit in memory, scans one that is not numbered, or finds no row in an `AppendOnly` one.
+- `Response.Ask` first puts a query to another id's cell. The wallet so learns a message's `outbox.Fate` from its receiver, and so never calls it pending on the sender's word alone.
+- A named token that is limited to some `accounts` needs `Command.ID` to be among them.

@@ -49,3 +49,9 @@ The tests' deposed leader goes on believing that it leads, while it talks to the
 - It relayed a store's reports only to the keeper that it had named itself, and it alone heard that store. Reports now go to any member that says that it leads or keeps.
 
 Letting a new keeper take over its predecessor's schedule would spare the reading altogether. It was not built: an object that vanished between their listings would then go unseen until the next survey, which can be days later.
+
+## Details
+
+- The leader picks another member as the keeper, and an election changes that only if the keeper wins it. Until an upgrade is finalized, the leader is the keeper.
+- The keeper checks each cut before it counts. It also lists the archive every 20 s for missing objects, and reads it slowly for damaged ones, which can take hours. To keep listings short, it joins objects that are half an hour old into **packs**, and so uploads the log once more.
+- `backup status` also fails while an object has been unreadable for 20 s, as in a cold storage class.

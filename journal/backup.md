@@ -62,3 +62,20 @@ did not fit the disk that was free, and that run was stopped.
 - A mark can stand for several cuts. The feed looked for a later one, found none, and sent the whole cell again.
 - After all members restarted, a new archive's cuts began at 1 while the cells stood at thousands, and so marked none.
 - `status` called a half-restored cluster serving, since the controller takes no part in a restore. Homes now report it.
+
+## Details of archives and exports
+
+- When an archive is [moved](../docs/backup.md#back-up), each feed stops before the last sync, so that the copy has its last cut.
+- The location that `backup start` names must be empty, or hold this cluster's last archive or the one just before or after it, which is then continued. If a failed `start` leaves an object `claim-ID`, remove that.
+- Listings may be short or in any order. For an archive that only an earlier release has written, they must show the newest objects.
+- An S3 URL's options default to the command's `AWS_ENDPOINT_URL` and `AWS_REGION`, and then to Amazon's `us-east-1`. For Amazon's public endpoints, calls go to `BUCKET.s3.dualstack.REGION.amazonaws.com`.
+- The backup's age is usually about ten times what a call takes. A throttled call (503 `SlowDown`, or 429) backs off for up to a minute.
+- If one store cannot use the archive, its cells' standbys upload for it after 3 s. A keeper that cannot is replaced after about 8 s, or 70 if only some calls hang, and a silent one after 1 s.
+- The archive has its own copy of cold history, so cuts go on while those places are down. A snapshot that must copy from them waits. Of a volume that every place has lost, a new backup keeps only the keys until it is put back. Its rows then fail in a restored cluster too, and so do `--whole` and their table's export.
+- After a `cellgate recover` that gives up writes, the earlier cuts keep what was undone.
+- A cut overwrites no object. Two small ones are rewritten up to 144 times a day. If the server caps their versions, cuts go on and `status` has `backup_unexpired`.
+- The file of `archive_key` has a key on each line, as `openssl rand -hex 32` prints one. The last line encrypts, and all decrypt.
+- A node that lacks that file writes nothing to the archive, and `status` names it.
+- The export `totals` has a row for each `currency`: `balances`, the part of those that is `held`, what is `in_transit` or in doubt, and the `total`, which is all that was paid in or bought, and not paid out or sold. A sum past 2^63 is given as text.
+- In an export, `currency` is empty for the default one, which `totals` names if it can. Beside the entries, `activity` has a row for each status that a hold or an account is given, with a `kind` such as `hold_open` or `account_frozen`, a `hold_adjusted`, a `policy_set`, a `transfer_resent` for each repeat of a transfer in doubt, and for a payment in the mode `all` a `payment_pending` and any `payment_failed`, with its total as `hold_amount`. Those rows have a `version`, `amount` and `balance` of 0, come in any order, and are known by account, kind, tenant and key. The end of a hold and a resending have no `caller`. `status_change` numbers the changes of status, or of policy.
+- An export gives an account's entries in order of version, which takes room in `TMPDIR` for the history of up to 16 cells. A `transfer_out` with no `transfer_in` or `transfer_return` was in flight at the cut.

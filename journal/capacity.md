@@ -19,3 +19,7 @@ The first estimate was low, because it dropped the lost site's spares' work. Cou
 **Not checked.** The lab's stores share one disk and the same cores, so free disk and the machine's share could not be compared with a real loss. The simulator's traces cover the packing. No real cluster was taken to 85%.
 
 An independent tester found that it first judged only load and disk. With one of three sites down it said that a second loss fits, which then closed all 256 cells. It now also counts the members and sites that would be left.
+
+## What fits
+
+- A loss fits if three members and stores at two sites would be left, no store's machine would be 85% busy or has a queue already, and every lost copy would find room. `status --json` has the estimate as `if_lost`. A store's `free_bytes` leaves out its reserve.

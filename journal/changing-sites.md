@@ -24,3 +24,9 @@ A new site's stores begin [blank](bugs/emptied-store-as-witness.md), so the vouc
 
 `init` learns all this from the members. If none answers it cannot check, and takes the operator's word.
 The simulator moves a member with its folder, so only the model has the old machine running on.
+
+## Rare cases
+
+- If no member runs, `--unchecked` is your word that every machine has had the last change, and that no store which leaves holds a copy.
+- Stores that are not known to have the new roster, and are not retired, may be at one site only, so start all new stores first.
+- When a cell has no second site, a store under a new name is used once the lost stores of all sites but one are retired.

@@ -68,3 +68,8 @@ Eleven nodes at three sites, each with a `time.Now` that a script can step, and 
 An account that is less than a day ahead stays so until the time catches up. One that gets no further entry keeps its misdated ones out of statements.
 
 Gateways and routers take no part. A machine's own clock still checks certificates, so one that is wrong by more than their life cannot connect. A clock that creeps by under 2 s in each second, on three members, is followed.
+
+## Details
+
+- After most members' clocks jump, the cluster keeps its time for as long again as it has held it: at least a minute, and at most an hour. Then it follows them. A member that restarts begins that wait again.
+- If wrong clocks have dated an account over a day ahead, its next entry gets the right time, once the clocks have agreed for ten minutes and the upgrade is finalized. The misdated entries keep their `time`, and statements count them with that next entry. Until there is one, they count them as dated.

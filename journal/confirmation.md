@@ -53,3 +53,17 @@ A second reader found that `TestAStormEndsThoughGatewaysAreFullToo` does not req
 | Upgrades from the four releases, with archives | All passed. On starved cores two rigs had failed first, one at a restart that did not come up, unexplained |
 | The testers' scripts | 107 of 206 passed, two on a second run. [One fails](bugs/log-outgrows-limit-under-pressure.md#it-came-back), and 98 were not run |
 | The 202 mutants of 3211a523, cheapest tests first | `plan-term`, `lease-ends-at-seal` and `relay-leads` survived 60 seeds, and now have traces. `opens-in-any` did not build, and is mended |
+
+## On 0651988d
+
+Later commits changed `resend`, one message of `restore`, the Go client's waits, and a gateway's turn to routers. With those, [the independent record](independent-record.md) passed again on 372,000 attempts, and so did an upgrade from b12e7723 under load and the drills that add or lose routers.
+
+| Check | Result |
+|---|---|
+| `TestSeeds`, from 214,000,000 | 49,998 of 50,000 passed. Neither failure was the product's |
+| Drills, three at a time on eight cores | 108 of 109. `site-router` had an answer of 1.9 s, where 1 is allowed |
+| The mutants | Not run |
+
+- **Seed 214044727 crashed the checker,** which knew an entry only once a disk had it. A home sends its entries to the standby first. This one died, and its paused standby woke to those entries and to a force in one step, and rightly set them aside. The checker now takes such an entry as not kept.
+- **Seed 214047874 waits for an operator,** and still fails. A store's disk stalled in the cluster's first second, and a power cut then left it unvouched for. Another site's disk was replaced. Stores at two sites on empty disks are [an exception to the promise](../docs/guarantees.md), but the simulator's operator comes only for disks that a fault has replaced. We did not widen that, since it could hide a store that is never vouched for.
+- **`site-router`'s slow answers** were at all five sites, and three had lost no router, so we put them down to the shared cores. Its seed then ran three times on eight cores of its own, and the slowest answer took 0.42 to 0.51 s.

@@ -18,3 +18,7 @@ A home keeps the name in memory, so a balance costs no further read. A query tak
 **The limit.** A force can lose the name in one cell. `verify` reports that, and the next transfer to that cell, or repeating the request, mends it. If cell 0 loses it and the operator gives another name before then, the cells disagree for good. `verify` reports that too, and transfers between them are returned.
 
 An export sees one row at a time, and so shows the default currency as empty.
+
+## Details
+
+- The answer to the naming waits until every cell has the name. If time runs out first, `pending_cells` counts the rest, which get it when they next serve. After a restore or a force of cell 0, the first naming asks every cell for a name that was lost. It gets 409 if one has another, and 504 while one has yet to answer. A forced cell that has lost the name gets it back from the others as it opens.

@@ -66,3 +66,21 @@ Followers logged `no leader` 101 times, and each time found the same one in the 
   750 ms are not learned.
 - Trusting a home's word alone that its standby is cut off. A queue under overload looks the same, so that takes 5 s
   unless a member has seen the link cut too.
+
+## Every threshold
+
+- `store_stalled`: the disk or a worker is stuck, or a copy's report is 3 s old, while other sites keep pace. The wait is 2 s, or 0.7 s for a sync, if a sound pair can take over, and otherwise 8 to 15 s. A store that fills its machine gets 2 s only if the next pair has room. A read that hangs moves a cell only if another pair can be found.
+- `store_full` needs another store that could take the writes. A slow disk counts once it has been too slow for its log for 15 s.
+- `link_cut` takes 650 ms if the home does not hear its standby and a member sees that link fail too, and 2 s if they have no connection. It takes 3 s if the store's site and three members do not all reach each other. It takes no wait if a failover has kept this end of a broken link, and its site now loses a second link.
+- `link_cut` takes 5 s, or 15 s under load, if only the path between the two stores is dead, or keeps delaying their writes by four times the usual: 750 ms at least, or 300 from the network or from one slow disk. A store that is late with two sites stays out of pairs while that lasts.
+- After a member has been stalled or out of reach itself, it gives the others 3 s to connect, and meanwhile only seconds other members.
+- A plan that gets nowhere for 2 s is given up (`no_progress`), and sooner if members see its link cut. That time grows with each failure, and with slow disks. Stores that have no connection to each other are tried last, and a choice that keeps failing gives the others their turn.
+- A pair with slow disks keeps its cells unless another is twice as quick. A member with a slow disk goes on working, and only its votes and acks wait. After 15 s in one sync it falls silent.
+- A slow store's probation is at most 26 minutes.
+- If a store falls behind for 1.5 s, or its machine is 80% busy and far above the rest, while most keep up, it is **overtaxed**. It hands some roles to those of its cells' other copies whose machines are under 70% busy, and balance returns none for at least five minutes.
+
+## The 0.7 s of a sync, with many slow disks
+
+A second reader ran five simulated sites with 60 cells for a minute, on four seeds. No epoch rose when every sync took 0.9 s, when three stores' did, or when all varied from 0.1 to 1.5 s.
+Rare slow syncs do move cells. With a chance of 3% in each half second that a store's syncs take 0.7 to 1.5 s, the epochs rose by 120 to 465 in all, and the slowest write took 2.6 s.
+On 60 further seeds with such syncs, the leader's site was then lost, and every cell took writes in time.

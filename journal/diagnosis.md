@@ -27,3 +27,12 @@ refuses every named token, so one that is added later starts closed.
 
 Names are in the file of sites and not in flags, so that one file shows who may do what. `init` adopts a token that it finds in `secrets/`, and so
 a name that was removed and added again would have revived a leaked token. Removal therefore deletes the file.
+
+## The fields of a request's line, and notes on metrics
+
+- `reason` is `slow`, `failed` (500, 504), `refused` (429, 503), `unknown_token`, `denied` (a token that has expired, lacks the right or is past its rate), or `invalid`, which is logged only with an id. Each gets 10 lines a second, after a burst of 200.
+- A refused token's line has `detail`, and `from`, the connection's address.
+- `caller` is the token's name. `cell`, `store`, `via` and `attempts` say where the last attempt went, and `held` that it met a switch.
+- `total_ms` is the sum of `reading_ms`, `gateway_ms`, `unsent_ms`, `earlier_attempts_ms` and `last_attempt_ms`, which covers routers, network and stores.
+- In `cell_work` an answer is one unit, and one more for each 256 bytes. So is a batch of arriving transfers, with one more for each 64 bytes. `store_work` also counts log entries. `request_seconds` leaves out any wait for a settlement. Reads cost more once `resident_bytes` is half of `--memory-mib`.
+- The server of metrics takes 32 connections and 50 requests a second, and the admin API 256 and 500.

@@ -103,3 +103,7 @@ compactions, so the same microseconds are a smaller share of a whole write. The 
 
 The first pair ran one after the other, and the others side by side. Those differ too much to judge a limit of 20%, so we ran three more pairs side by side, each process pinned to a core of its own
 with `-cpu 1`, and swapped the cores each time. Ten times the keys cost **11, 13 and 12% more** (24.3 to 27.0, 24.6 to 27.8 and 30.5 to 34.2 µs), and read 3.9 KB. The writer's own part rose by 36 to 51%. A fourth pair, whose cores also carried a lab, gave 19%.
+
+## What a fetch takes
+
+- A store that needs a copy fetches a snapshot from another. If it has an older state of that cell, it fetches only the difference, and the segments and files of the cold index that it lacks. No place is needed, and no cold row travels, but for those that a restore has put in the state's folder. A fetch that is interrupted carries on where it was. For that, a store keeps the state of a cell that has left it for 24 hours, unless the disk runs short or the site has left the cell's region.

@@ -282,3 +282,8 @@ On `457c7b4`, 51 of 52 `ci` drills passed. `revoke-keys` failed before its first
 
 On `1e91eed` the `ci` drills passed, 52 of 52. The outside client found no breach in 61 faults and 451,532 requests, but **failed its last step**: `cellgate verify` said `partial`, where it demands `sound`.
 Two of 768 copies were skipped, as they had not applied far enough. The rest agreed, and the money was exact. The logs show both cells moving in that second, in a failback, which is the likely cause. It was not rerun.
+
+## Details
+
+- A random drill has rounds of up to seven faults, at most 0.7 s apart, so that most land in mid-failover. A round spoils at most one store's disk and one member's.
+- If `full-disk` is killed, its `tmpfs` stays mounted. Only the simulator stops between two moves that share a Raft entry.

@@ -110,3 +110,9 @@ Catching up was first 82,000 a second, since the client decoded each page before
 - A copy that `cell accept` has taken without some rows of the index itself leaves a cursor at the first of those, and the cell `behind`.
 - Neither Debian nor conda-forge has a Kafka broker. The relay is tested against franz-go's `kfake`, which speaks the protocol, with SCRAM.
 - `relay` is only in the wallet's program, since it uses the wallet's client.
+
+## Details for readers
+
+- A cell that is behind at `now` begins a little earlier. A cursor serves for any of the cells that it began with, and keeps its place in the others.
+- A 410 has the `cells`, and a `cursor` from before the first lost event: after a restore usually from its cut, and after a force from the cells' start. A restore to before the stores had indexed the rows from before the upgrade may withdraw a cursor that has lost nothing.
+- An application's record that changed before it was indexed comes only as changed.

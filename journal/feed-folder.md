@@ -47,3 +47,8 @@ Rows still come again across a gap in the archive's log. To leave those out, the
 A feed on standard output no longer mends a torn row in a file, so the row that is joined to it is unreadable. The manual sends such users to the folder.
 
 **Tests:** `TestAFolderLosesAndDoublesNoRowWhereverItsFeedIsKilled`, `TestAFolderLosesAndDoublesNoRowWhereverAStepFails`, and the rest of `folder_test.go`.
+
+## Details
+
+- Each cut that has rows becomes one file, such as `000000000001.csv`, with its own header. A second feed on the folder is refused, and so is a saved position that is damaged or too old for the folder's files. Removing all of `.feed` gives every row again.
+- `--follow FILE` lists withdrawn rows in `FILE.withdrawn`.

@@ -44,3 +44,11 @@ the `rolling-restart` drill takes 3 min 17 s.
 A new HAProxy process takes each server for healthy until its first check fails, and a frozen gateway still accepts connections.
 `init-state` would say otherwise, but needs a later version than Debian 12's. Changing the map through the socket would avoid these reloads, but
 not those for a certificate. So `update-map.sh` saves the servers' states at each run, and every new process starts from them.
+
+## Thresholds and rare remedies
+
+- `requests_failing` means over 1% in each of 5 s. `poison`, `messages_stalled` and `timers_failing` are outages that allow restarts, since a new program is the cure. `status --check` passes during a failback, and with a site lost once its cells have failed over.
+- `messages_stalled` names a cell that serves, but has refused messages for 5 s or left them unanswered for 20 s.
+- `not_committing` has three causes. A write has waited 5 s for the standby, and no sound store has taken over; or for 5 s the home has had no room for any write; or for 2 s it has not taken up the latest record.
+- If most members' clocks have jumped to the right time, restart three members one by one, which cuts the cluster's wait to a minute.
+- After `cell accept`, an account that is behind its ledger is worked out afresh, and the copy is refused if that ledger does not add up. The cell opens once a second store has copied it.

@@ -80,10 +80,12 @@ On a lab of four busy cores at 5,000 requests/s, one run each, 231 cells took ab
 
 ### Reads, and the uneven homes
 
-Nothing was changed. Each site had 60% of the copies, so the median is a local read only while over five in six of those are quick. Otherwise it jumps to the nearest other site, 30 or 40 ms away.
+Reads were not changed. Each site had 60% of the copies, so the median is a local read only while over five in six of those are quick. Otherwise it jumps to the nearest other site, 30 or 40 ms away.
 Three gateways' histograms had 45 to 48% of reads within 25 ms, and 1% within 5 ms. Other tenants took a fifth of those hosts, and the planner made 83 moves meanwhile. The quiet lab gives 11 ms with the same features.
 **Those 11 ms are the product's:** gateways and stores send in rounds, to save packets. So 5 ms is out of reach at this load without more cores.
 
-The merchant's cell was not at site b. The planner had taken all but 3 of b's homes **before the load began,** while each store used 0.1 of its 8 cores. It believes CPU time from 0.05 of a core on, which on so large a store is all fixed costs.
+The merchant's cell was not at site b. The planner had taken all but 3 of b's homes **before the load began,** while each store used 0.1 of its 8 cores. It believed CPU time from 0.05 of a core on, which on so large a store is all fixed costs.
 Under load b did cost more, with 2.5 cores for 40,000 replies a second where c took 2.1 for 55,000. Site d, which lost half its time to other tenants, went from 57 homes to 2.
-Counting that threshold as a share of a store's cores should stop the idle moves, and was not tried.
+
+The threshold is now 5% of the median store's cores. Beneath it, CPU time can only bring a store's capacity back towards the others', unless its callers are waiting. Ignoring it altogether would have left a mended store without homes.
+In `TestLargeIdleStoresKeepTheirCellsWhateverTheirFixedCosts`, one of five idle stores has twice the others' fixed costs. In 90 s it went from 51 homes to 19, and now nothing moves. Fixed costs of over 5% still [mislead the planner](planner.md#it-did-run-away).

@@ -40,3 +40,11 @@ lists a third copy that a move took away as `moving`. If a move leaves a cell wi
 Keeping damaged copies, and keeping a forced copy's log, were built apart. Together they made a force choose a damaged copy, since that holds the most.
 The force was accepted and recorded as a loss, the cell stayed closed, and a second try chose the same copy. Reports now say that a copy is unsound, and a force
 passes over it (the trace `force_unsound`).
+
+## Rare cases
+
+- If one of the pair returns first without having restarted, nothing is lost, even if `--store` named another.
+- A force is refused while the spare is down and may hold committed entries that the pair lack, and while a store has a later state that it has erased or set aside, which `cell revive` puts back. It is also refused while no cell has served since the members started and a store is missing, since that could be the last to know of a restore.
+- A payment in the mode `all` makes its lost legs again by itself, within a minute, if the cell still has its start or its promise. The wallet's lost writes are rows of `activity`, so they include holds and changes of status. If the default currency was being named, name it again: only the name that other cells have is taken.
+- `cell lost` exits with 4, and says why, if its list may be short. That happens while a store is away, and unless the old home and each standby have shown their logs, or one that never restarted. It also happens if a lost write has no row, such as a cancel or an opening with 0. If nothing shows whether an old log was kept, its last writes are listed as `unsure`.
+- Repeat the request of a lost `transfer_resent`, and that transfer ends as it did before.

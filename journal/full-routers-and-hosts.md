@@ -121,3 +121,10 @@ A load of 1.5 builds its queue so slowly that waits reach 0.9 s before the path 
 
 One gateway took about 21 µs a request at 22,000 a second. System calls had 65% of that: 46% in sending, 12% in receiving and 5% in polling. Half of the receiving was bare acknowledgements.
 Parsing and checking took 11%, routing 6% and rendering 4%. Halving all of our own code would save about 3 µs, so nothing was changed.
+
+## What a full gateway does
+
+- Once a full gateway would need 1.7 s to serve all its connections, its callers hang up or its host is full, it lets few new ones in (`crowded_total`). After a second the others get 429 with `Cellgate-Ready: false`, or over HTTPS are closed. That would cost too much once 1,024 are waiting, callers hang up or the host is full. The kernel then ignores most new connections for 3 s, and from then on refuses them. One that it ignores is refused as TCP dials again.
+- On a host over 65% busy, its gateways pace handshakes and wake less often. That adds up to 3 ms for each gateway on a core, and 80 at most.
+- Once HTTP/1.1 requests lie unread for a third of their time-out, it closes some connections after their answers (`thinned_total`). From half, requests get 429 with `Cellgate-Ready: false`.
+- Pages of over 20 entries take turns, with 2 MiB of them in flight. Those for a cell that is moving or silent can get 503.

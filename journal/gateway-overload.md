@@ -81,3 +81,9 @@ attempts in flight under overload.
 | `lost-callers` | 0.57 and 0.60 s | 0.74 and 0.75 s | 0.79 s in both |
 
 The HAProxy example does not close a server's sessions when it is marked down. That would free a frozen gateway's callers, but cut off a draining one's.
+
+## The Go client's rules
+
+- The client passes over a failed or silent gateway for 5 s. It tries at another site as well after 0.6 s of silence, and at a third 1.2 s later. If the gateway answers no other call either, that begins at 0.3 s, except for `TransferAndWait`. Other such hedges are limited to a tenth of all calls, so that they do not feed an overload;
+- Near a context's deadline the client sends `Cellgate-Timeout-Ms`, so that the gateway answers first. It uses no proxy.
+- Calls share one HTTP/2 connection to each gateway, which is replaced after 5 s without a sign of life. A proxy that lacks HTTP/2 gets HTTP/1.1, as does any proxy without TLS.

@@ -47,3 +47,7 @@ what a member says when only its own host is cut off, and 400 gateways would hav
   raced against one that drops each server after 0.3 s, and the last answer is kept for when none replies.
 - **The short queue for handshakes** was chosen by a role that anybody could claim. The choice must be made on TLS's first message. Source
   addresses fail behind NAT, and tickets are lost at a restart, just when everyone dials. So that message carries a certificate and a signature.
+
+## The rule for `/readyz`
+
+- `/readyz` passes while the gateway can reach every cell that takes writes. It knows that if it reaches the sites of three members, even while the members are down, or else two sites and the home of every cell that is not stuck. It fails at once on SIGTERM, and within a second of a partition, when the gateway starts refusing requests (1.5 s in a large site without routers). It also fails at a site that has lost its cells, once most others take over 300 ms to answer it; a network that is slow everywhere fails none.

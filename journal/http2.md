@@ -95,3 +95,11 @@ cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 
 | `--http2 --https` | 15 to 16 | 34 to 35 | 9 |
 
 On that machine `check` took 40 s and 0.7 GiB for 15 million attempts on 11 million ledgers, in one run.
+
+## Limits of a connection
+
+- Priorities are ignored, and trailers get 400.
+- A reset stream, or a closed or half-closed connection, is a caller who hung up.
+- A gateway whose drain has ended, or that closes an idle connection, sends `GOAWAY` twice, and answers every stream up to the second.
+- After a pause, a gateway uses a ping to learn whether callers have hung up.
+- The stream after the 4,096th gets `REFUSED_STREAM`, and is not applied. A connection may have 16,384 requests in progress, including those just reset, and 128 KiB of frames for one request's headers.

@@ -109,7 +109,7 @@ The next guess is the link: the leader reads all of the log, and here it shared 
 
 **The questions, written before the run:** does the backup now keep up at a million requests a second, on real links? And after a restart of every node, does the plan pass, or do [overtaxed stores](overtaxed-stores.md) hand over their cells? Only the whole plan has that rate, and several stores in a site.
 
-**Both runs of f459698f met every aim of the plan,** and passed the check on 122 million attempts. [The results](../docs/results.md#the-full-size-runs) have the figures.
+**Both runs of f459698f met every aim of the plan,** and passed the check on 122 million attempts. [The results](results-many-machines.md#the-lean-and-large-plans-on-f459698f) have the figures.
 
 | | First | Second |
 |---|---|---|

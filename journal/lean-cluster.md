@@ -105,7 +105,7 @@ Each passed the check on 18 million attempts. In the first, the frozen site had 
 
 **The question, written before the run:** since those runs, gateways stop giving way while connections are short, overtaxed stores hand cells over, and a store wakes its second loop sooner. None of that has met real hosts. Does the plan pass, three times running?
 
-**It does.** f459698f ran three times on the same machines and data, with no restart between. [The results](../docs/results.md#the-full-size-runs) have the figures.
+**It does.** f459698f ran three times on the same machines and data, with no restart between. [The results](results-many-machines.md#the-lean-and-large-plans-on-f459698f) have the figures.
 No attempt failed at a surviving site, and each run passed the check. Other tenants took up to 39, 40 and 32% of a gateways' host, which is less than what broke either code above. So these runs show no harm from the changes, and do not test the edge.
 
 - Balance moved cells off the slower stores between the runs, so the frozen site had a part in 102, 91 and 89 cells.

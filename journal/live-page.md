@@ -63,3 +63,7 @@ An independent tester of b12e7723 found four faults.
 A time limit on silence alone would have loaded the history too, but the member ends an answer after 20 s, and the latest events are the ones that are wanted.
 
 Watching a real failback showed a fifth: two episodes that began in one commit shared a count, as it was kept by their start. In that run, with site c cut for 20 s, the page charged 11,015 failures to the loss and none to the failback. The callers counted 11,014.
+
+## What the page shows
+
+- The page's traffic comes from every member that the browser reaches. Counts begin up to five minutes before it was opened. Episodes that overlap share one count, and a lost site's callers count under its loss until it is back. Over HTTPS or on loopback, a reload works after the serving member has gone.

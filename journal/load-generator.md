@@ -145,3 +145,15 @@ Each took 0.75 to 0.81 of a core. With the machine full, 2 to 9% of its attempts
 
 **What limits a cut on 32 cores.** Four to seven cores are idle at these rates, and no process is at its limit. By arithmetic, a failover at 280,000/s holds about 39,000 requests, which cost over three core-seconds at their release, and the probes queue among them.
 We take that for the 0.05 to 0.15 s by which these outages exceed a calm lab's. At 600,000/s the three runs after the longer rest had outages of 0.45, 0.56 and 0.55 s, and failed nothing.
+
+## The workloads, and the report's other lines
+
+- `peers`: 70% balances and 30% deposits, by Zipf 0.99.
+- `transfers`: only those, by Zipf 0.6.
+- `hot`: deposits to one account, from a closed loop of `--callers`.
+- `payee`, `payer`: 97% transfers to or from `user-0`. `bench` reports apart on it, its cell-mates and the others, with how late their credits could be read. Under 20,000 a second its cell-mates are read too seldom to time their credits. `--cut hot` cuts its home.
+- `regional`: as `reference`, for `a:user-0`, `b:user-1` and so on, each at its home site.
+- A gateway whose `/readyz` fails keeps 5% of its traffic. Probes every 100 ms add 12,800 writes a second. `internal/tools/check/scenario.go` has the format of `check --scenario`.
+- For `commerce` and `cards`, keep the rate within what the cluster serves, and do not name the default currency during a run.
+- `longest gap in a cell's writes: X s`: with no probe acknowledged from any site.
+- `Go client's longest write: X s`: of 250 deposits a second through all gateways, the lost site's included.

@@ -97,3 +97,42 @@ They now complete each quoted command as they print it, with the flag that they 
 
 "Restore point" was the first choice for a backup's cut. But JSON fields, the archive's paths and the commands' output all say `cut`, so the manual would have had a second word for it.
 `lab cut`, `link_cut` and `below_floor` stay, as programs use them. The code's identifiers were not renamed, and the glossary gives those that differ.
+
+## The fourth shortening
+
+With version 2's features the manual had grown to 41,400 words by `wc -w docs/*.md`, and the aim was 30,000. Readers also found it too dense: each fix had added its condition to the page, in as few words as possible, until the usual path was hard to find.
+
+| Option | Outcome |
+|---|---|
+| Delete sentences, and keep each page's form | Done three times above. The pages stayed lists of conditions, and grew back |
+| **Write each page again: the usual path as steps, then the limits and warnings, in full sentences** | Chosen |
+
+Without the results and the known issues, the pages went from 37,061 words to about 23,800.
+
+| Page | Before | After |
+|---|---|---|
+| Backup | 3,430 | 1,750 |
+| Runbook | 2,898 | 1,920 |
+| Operations | 2,871 | 1,510 |
+| Guarantees | 2,604 | 1,920 |
+| API | 2,463 | 1,460 |
+| Configuration | 2,270 | 1,350 |
+| Payments | 2,181 | 1,510 |
+| Formats, which now has the wire | 1,718 | 840 |
+| Overload, which now has congestion | 1,188 | 670 |
+
+Not all of that was deleted. About 8,000 words of thresholds and rare cases moved, mostly unchanged, to a last section of the entry on each decision. A comparison of words found some 40 sentences that the journal already had, and there are probably more.
+
+| What went | Where it is |
+|---|---|
+| Each request's fields, and each answer's headers | `openapi.yaml` |
+| The list of findings, the remedies that `status` prints, and the reasons for refusing a force | The program's own output |
+| The later columns of exports | The export's header, and `wallet/rows.go` |
+| Details of archives, the steps inside `resend`, and when a restore is slow | [backup](backup.md), [resend](resend.md), [restore-first](restore-first.md) |
+| The cases after most members restart, and rare cases of `apply` and `rollout` | [unproven-foundings](unproven-foundings.md), [roster](roster.md), [rollout](rollout.md) |
+| Thresholds of detection, placement and shedding | [detection](detection.md), [placement](placement.md), [shedding](shedding.md) |
+| The exact rules of HTTP, and of an import's file | [strict-requests](strict-requests.md), [http2](http2.md), [wallet-import](wallet-import.md) |
+
+The [glossary](../docs/glossary.md) gives one meaning each to floor, history, hold, stamp, cut and doubt, and the manual no longer says witness. A gateway now keeps requests *waiting*, the pause that an operator orders is an *operator hold*, and a request with no answer has an *unknown outcome*.
+
+To keep the manual this size, add a condition to the message that reports it, and to a page only if a reader must act on it beforehand.

@@ -111,3 +111,7 @@ A build that puts all users in four cells ran with 4,000 requests/s for each, th
 - A copy loads in 1.2 s. Standbys were loaded with an eighth of a core, so ten would have been cold for over a minute after a start. They now have an eighth of the machine.
 - The longest `Apply` took 6 ms, as a buffer's table doubled. The index of checksums is rebuilt on the worker each time that a cell gains half as many accounts again, which by arithmetic is 40 ms at this size. That was left.
 - A store that held three such copies was emptied under 6,000 requests/s, on two cores that were full. No request failed. Two snapshots of 253 MB were in after 45 s, and the third not yet at 52 s, since copying gives way.
+
+## The defaults
+
+- `GOMEMLIMIT` defaults to three quarters of the machine's or cgroup's memory, and a store's caches (`--memory-mib`) to half of `GOMEMLIMIT`. A larger `--memory-mib` raises the limit to twice itself.

@@ -50,3 +50,10 @@ A payment's parts grew from `[2]int64` to `[3]int64`, within an `UnmarshalJSON`.
 An author who forgets to raise the number gets no protection within such a type. A write's input has no version: there an `UnmarshalJSON` must still refuse unknown fields itself.
 
 **Tests:** `message_test.go`, with the three that were expected to fail, and messages that b12e7723 stored.
+
+## Details
+
+- A repeated request gets its first answer, but for a key that the second release recorded. It matches only under the same struct, or if the body gave every field in order. Any other request with it gets 409 `key_unmatched`, whose member `result` has the key's answer.
+- A message needs no version for a `time.Time`, a `json.RawMessage` or a `big.Int`. Any receiver may declare one all the same.
+- Until an upgraded cluster has had `upgrade finalize`, a write that sends a version above 1 gets 409 `not_finalized` and leaves its key unused, and a receiver that sends one waits.
+- `Send` leaves out the fields that its own program's receiver lacks, and the items past the end of its arrays. The rest keeps its text.

@@ -17,3 +17,10 @@ Reports are summed by routers and never acknowledged. So a tally is named by end
 At first a restarted gateway counted under the same minute, and a lab's one later request vanished beneath the 205 before it. So a gateway's first tally now begins at the second of its start.
 
 **What it misses.** Reports went only through the site's collector: with that member killed, a lab recorded 205 of 257 requests, and a gateway that then stopped took the rest with it. Now a report with tallies goes to every member while the collector is out of reach, and a stopping gateway stays for 5 s after its last such write. One stand-in would be fewer messages, but it may be down too, and gateways would have to agree on it. A gateway that crashes before the leader has heard, or is unheard for an hour, leaves only its log line and the ledger's entries. One that stops within the minute can make that minute's figures too low, so they say "at least". The list goes back with the members' folders, and is no proof against whoever holds those or the admin token.
+
+## What the record can miss
+
+- The record has each `cellgate import`, with its file, accounts and total as it begins, and its outcome unless it is interrupted. If no leader takes the note, the command warns and goes on.
+- It has each minute's writes with the admin token by endpoint, with the balances that imports asked for, over all currencies. Retries and accounts that exist count too. `--follow` and plain `events` show only the minute's first figures.
+- A gateway repeats its report for an hour, and stops no sooner than 5 s after such a write. If the leader still does not hear, the write is only in the gateway's log.
+- Until `upgrade finalize`, moves still push actions out, and gateways' writes are not recorded.

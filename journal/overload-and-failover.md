@@ -60,7 +60,8 @@ We first lowered the bound on every delay of a pair. A slow disk then lost its c
 
 ### Still open
 
-- **Loss of 5%** delays under a third of the answers, so no path is proven late. [Two measures of the tail](#measuring-the-tail) were tried, and neither was kept.
+- **Loss of 5%** delays under a third of the answers, so no path is proven late. [Two measures of the tail](#measuring-the-tail) were tried, and neither was kept. A higher quantile at the leader is the first of them.
+  `TestASiteWhoseLinksLosePacketsSlowsNoWriteAtTheOthers` shows it in the simulator, where a lost message comes a round trip late. Over six seeds the slowest write goes from 190 ms to 320 to 380, and the site keeps its 24 pairs. With the site cut off instead, the test passes.
 - **A gateway at a slow site stayed ready.** That is [mended](slow-site-readiness.md).
 
 ### Measuring the tail

@@ -134,6 +134,7 @@ So using the store only as a source is needed, and is not enough. We had not exp
 The drill `dead-connections` passed its one run with all three. But the controller's verdict that two stores have no connection rests on that time-out, and we ran no other drill.
 None was kept. The changes that leave the time-out alone did not meet the 30 s, and would keep callers waiting on a source that may be dead.
 The next thing to try is to dial again without closing the silent connection, and to use whichever speaks first.
+It was not tried for this release. It changes every node's connections and the verdicts that rest on them, and only together with a change to plans can it meet the 30 s, which the two builds that passed did by as little as 1 s.
 
 ## What a restart of every node costs
 

@@ -94,3 +94,8 @@ A model that had not written the wallet wrote a shop's program from the pages on
 
 For each of those 13 steps, 16 programs were killed there: half with the request sent and unanswered, and half just after the answer. A site was killed at the same moment, each of the five in turn, and stayed down while they ran again.
 On 6dc728f0 all 208 finished. Every payer's, shop's and platform's balance was exact, nothing stayed held, each closed account had paid out all that reached it, and `verify` was sound. The manual lacked nothing that the program needed.
+
+## Details
+
+- A fee's entries show the payer's key, and take none of the payee's. They have `fee_of`, the version of the payee's credit. Fees do not count towards the limit on pending transfers, so a platform's stuck cell stops no payment.
+- A refund that is returned does not count towards its credit's amount. A forced debit can take `available` down to -(2^53 - 1).

@@ -93,3 +93,10 @@ closed, which the drill `no-controller-midway` shows. These ways round it were r
 | Start moves only while all five members are up | It does nothing when they die together, and stops all evening out while a site is lost. |
 
 So the guarantees state the limit, and how to avoid it in planned work.
+
+## The pace of moves
+
+- Failback and balance move 4 cells a second. An operator's move starts at once, at 10 a second and 4 together. Relief of an overtaxed store moves 4 together, and a store's shutdown all its cells. Each store fills 4 new spares at a time. A disk counts as full after 10 s.
+- A planned move switches only when the next pair is up to date and, unless it relieves an overtaxed store, has the accounts in memory.
+- Nothing moves for balance in a full cluster, and only an overtaxed store's cells during a site's loss or a storm.
+- With two standbys, a cell widens again by a planned move (`standbys`), 10 cells a second and ahead of failback. That waits for any probation, and an operator's hold stops it. A new leader measures load afresh.

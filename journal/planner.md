@@ -162,3 +162,8 @@ slowness but starts that for flapping, and a dead end is a fact about one cell's
 
 A spare that fits nowhere was once moved between two full stores each minute. With room measured first, one 400 MB cell and 240 MiB free on both
 candidates, its record did not change in 215 s. A quota that `statfs` does not show is still found only by trying.
+
+## Details of operators' commands
+
+- `cellgate hold` lasts up to 7 days. It replaces a hold of the same scope, unless that is someone else's, and longer or stricter.
+- Failovers come first, for up to 30 s. Moves stop once they have themselves closed four cells that do not reopen.

@@ -42,3 +42,12 @@ The same reader found 19 such places. Another checked each against the manual as
 | Loss at a restore | A few seconds, unless the backup is stale, which `status` says. [What still holds cuts back](bugs/backup-closed-cell.md) is a known issue |
 | The page | It changes nothing except in the demo |
 | The headline run | The README gives every failure |
+
+## How narrowly the words are meant
+
+- **Stale** means older than the record of the node that the request reaches. A partitioned home may still append a write of its old epoch. It cannot commit, apply or acknowledge it.
+- **Takes writes** means admits and orders them. A write that was admitted in time can be committed by the *next* pair; its caller gets the result or `outcome_unknown`.
+- **Caught up** means *verified*, the process that was paired, and *complete*, with the state and an unbroken log. Lag only makes the failover longer. A restarted standby does not count, even with a whole disk.
+- After most members restart, a retired store counts as silent while their records have it in a pair. The calls that read the backup's newest cut add to the 30 s. `recover` does not help where stores at two sites are silent, or the members cannot follow the stores' roster. Cells with a lost site in their pair wait for it even after `recover`, as their other store has restarted.
+- A cell that a stopped controller leaves in mid-move serves jointly, but needs up to four stores, and a round trip for each read.
+- Only asking the other copy could catch a forged row of history at once, and that would cost a round trip for each read. A standby does not repeat a scan of cold history, since every write would then wait for a place.

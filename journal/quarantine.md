@@ -55,6 +55,25 @@ It then takes the store's folder and certificate for a second, to tell every nod
 
 The notes are in no file. A page that is written back can block its next write while the disk stalls.
 
+## A call that exits
+
+`os.Exit` and `log.Fatal` leave no crash report, so such a call passes for a kill, and ends each next home.
+
+| Evidence | Verdict |
+|---|---|
+| The same call was noted at two deaths | Two kills convict a slow, sound call, and it costs a second store. |
+| The exit status, which tells an exit from a kill | It names no goroutine. An application's handler of SIGTERM that exits would convict whichever call was under way. |
+| Go's own exit hooks | They are internal to the runtime. |
+| A seccomp filter that answers the exit with SIGSYS, so that Go's crash report names the goroutine | Built in c8b4ee51, and **taken back.** |
+
+The filter worked: one store ended, the caller got 500, and other cells paused for 0.8 to 0.9 s in ten runs. But every store paid for it, the wallet's too, which never exits in a call:
+
+- The cheapest system call took 263 to 288 ns, against 221 to 233.
+- It found Go's `runtime.exit` by searching the program's code, which depends on the linker's layout.
+- Every crash then ended by SIGABRT, and a filter can never be removed. A container or unit that forbids `seccomp` may kill the store as it starts. None of those, nor arm64, had been tried.
+
+Unlike a loop or a recursion, a call of `os.Exit` can be found by searching an application's source. So the bug stays open.
+
 ## A bug that many requests meet
 
 Each new request would cost a restart. So three barred calls of an operation close it in their cell, and 16 in all. That refuses sound requests, on purpose: the other choice is a store down every two seconds for as long as the callers go on.
@@ -109,6 +128,13 @@ A gateway's bar is still lifted only by its restart. Deploying the mended progra
 
 ## Still open
 
-- A call that ends its process with no crash report cannot be told from a kill: `os.Exit`, or the kernel's killer if memory runs out before the verdict. Each next home runs it.
+- A call that ends its process with no crash report cannot be told from a kill: `os.Exit`, or the kernel's killer if memory runs out before the verdict. Each next home runs it. A `Parse` or `Render` that exits ends each gateway that its caller tries.
 - A loop that spends nearly all its time in slow steps of the store's is no suspect for its first 10,000 steps, so its cell may fail over first. Racing every call that reads a slow disk would cost a sound store more.
 - A bad read that two callers send at the same moment, one to the home and one to the standby, hits both. Other cells then paused for 3.2 s, in one trial.
+
+## Details
+
+- A quarantined acknowledgement stops all between its two cells, and a quarantined `Open` keeps its cell closed. A request whose key has a result is still answered, and lookup and cancel work. A gateway that `Parse` or `Render` has hit restarts, and fails that request until it is restarted again. After `Render` a write gets 504, since it was applied.
+- Without appkit, set `App.Describe` to name the endpoints.
+- Key guessers are not watched.
+- A store that suspects a call of running away tells the cell's other stores within 60 ms, and they put that call off. If it dies without a verdict, they run it 2 s later.

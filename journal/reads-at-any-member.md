@@ -78,3 +78,7 @@ The model also confirms one trap that the design did not list. In joint service 
 - **Scans.** There is one row. A scan must count its whole range as looked for.
 - **Leaps and forces.** Each already waits for a sealed member's promise, which now covers the other direction too.
 - A log source that is not the next home, and more than two plans. The searches have 781,546 states with clocks, and 2.5 million without.
+
+## The lengths of leases
+
+- The home's lease lasts a round trip and 120 ms, or up to 1.2 s between full stores, and the standby's at most 400 ms. Each uses only nine tenths of that time, in case their clocks run at different rates.

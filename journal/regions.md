@@ -26,3 +26,9 @@ A copy that is outside because `sites` has changed may still serve until it is m
 ## What was guessed wrong
 
 The simulator found that a drain could wait for ever behind a pair that had nowhere to move within its site. `TestADrainDoesNotWaitForAPairThatCannotMove` keeps the case.
+
+## Details
+
+- An application of your own has regions with appkit, or through `cellgate.Regional`, or if it sets `App.WithRegions` itself. With the first two, and with the wallet, all that a program sets on the App holds, and it may wrap any function or its argument. A `Parse` of its own must set `Command.ID`, or the wrong cell refuses its calls. An `Open` of its own must call `cellgate.RegionsOf`, as `wallet.Open` does, or no cell opens.
+- A store that is starting, or still runs 7952cbfe, cannot tell whether it has a region's rows. That alone does not fail `--safe-to-restart`, so an upgrade goes on.
+- A leader that hears of a newer roster which changes a region yields to a member that has it. Until one has, the region gets new copies only at sites that both allow.

@@ -47,3 +47,43 @@ In that run of `restarts`, on full cores, two of five segments were begun again 
 
 With fifty times the history, `aged` took 1.00 times as long for `local_again` and `first_backup`, given its floors, and 1.26 for `three_copies`, against 1.3. On two cores, earlier commits took from 0.98 to 1.92 for the last.
 An empty disk must receive every byte, and copying starts at 1 MiB/s, so that ratio measures the machine's rate against the script's floor of 10 s.
+
+## Version 2, at 0651988d
+
+A tester who wrote none of the code ran the scripts that showed b12e7723's gaps, once each. None lost a write or got a wrong answer. An earlier pass, on 068a7675 and cb319492, gave the same verdicts. The [upgrades](upgrade.md#to-version-2-at-0651988d) have their own page.
+
+### Faults
+
+Seven of the eight passed as written, on four cores that other clusters shared. `slowdown-fails-backup-start` predates `import`'s `--expect-count` and `--expect-total`, and passed once it gave them: with a fifth of the calls throttled, the first cut took 83 s, and 53 s in the earlier pass.
+
+The cards example was built with the operator's three bugs: a loop, a recursion, and a recursion in a receiver. Each was sent three times under one key, beside writes to 500 other cards. Each was quarantined, and no cell was left closed. None of the other 11,102 writes failed an attempt, and the longest took 2.4 s.
+
+### Stress
+
+Each had four cores to itself. The first four scripts also needed `import`'s new flags.
+
+| Script | b12e7723, as first reported | Now |
+|---|---|---|
+| `slow-site-gets-cells-back`: p99 of writes at sound sites | 1,130 ms | 198 ms |
+| `merchant-backlog-delays-mates`: a cell-mate's credit waits | 7 to 12 s | 0.6 s |
+| `payroll-shuts-out-cell`: cell-mates' transfers refused | 36 to 79%, on eight cores | None, while the payroll got 32,000 a second |
+| `two-sites-close-cells`: cells that take no write | 25 or 26 | **25, so it fails.** That is the documented limit of one standby. With `--standbys 2`, none |
+| `cold-accounts-collapse`: transfers that fail a minute after the surge | 72 to 90% | None, **at 40% of the size** |
+
+The last had 8 million accounts and `--memory-mib 102`, since the disk had no room for 20 million. b12e7723 was not run at that size, so this pass is weaker evidence than the others.
+
+### The README and the release
+
+From a fresh clone, `go run ./cmd/cellgate demo` passed in 66 s with a warm build cache, and so did the `curl` block. The demo also passed from the archive that `scripts/release` builds. No request failed at a surviving site, and the outages were 1.19 and 1.25 s, probed each second.
+On 068a7675, with three other clusters on the same cores, the demo's median latency was 6 s and 303 requests failed. Its check passed all the same.
+
+### Files as people save them
+
+On cb319492, 14 kinds of file were rewritten in 368 ways, such as other line ends, separators, title rows and spellings of numbers. They were the file of sites, `cluster.yaml`, two token files, `ca.crt`, a CA of one's own, an archive key, S3 credentials, a relay's secret and cursor, the files of `import` and `resend`, a plan and a list of hosts.
+230 gave the clean file's result, but for a line number or a step's name. 138 were refused, and none was misread. Nothing was changed.
+
+- 137 refusals name the line, the value or the cause. The other wrote a payee's id in another Unicode form, which is another account, and `resend` stopped as unfinished.
+- With carriage returns alone between its lines, `resend` reads the file rightly but calls every line the first.
+- A token file with a byte order mark is refused, and the message says so. The file of sites and `resend`'s are read with one, also in UTF-16.
+
+`rollout` reads no file that people write, other than `cluster.yaml` and the admin token.

@@ -43,3 +43,22 @@ A fifth run took 2.9 s, wrote nothing, and gave as many findings.
 - One account's payments go one at a time, since each must see its money. A merchant with 10,000 lost payouts takes some 30,000 round trips.
 - To check a refund it reads the account's ledger back to the credit.
 - A transfer that was already in doubt at the cut, after an earlier restore, is not in the list. `resend` handles it if a caller's line has it.
+
+## The order of its work, and rare cases
+
+1. It repeats the naming of the currency, the imports and the openings. It stops if an account is still missing.
+2. It cancels what was declined, cancelled, returned or failed, but for a partial capture that was returned, and any policy or adjustment that had no answer. It frees the holds that had ended, and lowers those that were lowered.
+3. It sends each transfer in doubt again, or recalls it if it had been returned or no line has it. A further transfer corrects any, or any payment's leg, that has ended otherwise than it did.
+4. It sends each account's and pocket's payments, moves and policies in order, under their old keys, as the money arrives, at about three round trips each. It reopens a frozen account meanwhile. Where a forced debit or a policy may have left no room for a hold, it widens the policy for that one request.
+5. If all accounts wait, it tries the unanswered requests that would pay them. Failing that, it deposits an **advance**.
+6. It sends the other unanswered requests, or cancels those that it cannot honour. It withdraws what advances it can, and repeats the holds not known to have ended, for their whole time, and each account's last status.
+
+The rare cases:
+
+- A bad line is named, and then nothing is sent. A line that the ledger contradicts stops it before any payment. The files are kept in memory.
+- Of an answer, `resend` needs only `version`, or a 422's `code`, though the whole is better. Only a payment's answers tell how its legs ended. Without `credit`, a refund of a credit from after the cut becomes a plain transfer.
+- It needs the wallet and admin tokens too, and a token's low `rate` should be lifted meanwhile. A key that was only looked up is cancelled with any token of its tenant that has `pay`.
+- Runs that overlap can overstate their advances, so end with one alone. Its own writes have keys that begin with `resend-`.
+- An advance that an earlier restore left is listed too, and never withdrawn.
+- A transfer of unknown ending that now completes is listed only if it was in flight.
+- After a partial cut it mends a torn transfer by a withdrawal or a deposit, so `verify`'s sums for that pair of cells stay apart. It lists as `lost` a missing fee, or leg of an `all` payment, which may yet arrive.

@@ -94,3 +94,11 @@ Leaving the spares' flushes for later was undone: once callers came, spares stay
 - Five years are extrapolated. Each store would also read 360 GB of fingerprints, so the link may decide: 10 minutes at 5 Gbit/s.
 - An altered object is found only as it is fetched, after the cells have opened, unless the backup's audit has marked it. `--whole` finds it first.
 - A restored cell's pages take a read for each volume that has some of their rows, since those volumes carry none.
+
+## When all history is loaded first
+
+- A restore loads all history first, which is far slower, in five cases: with `--whole`; from snapshots that predate the cluster's version 2, which stay in use for up to six hours after `finalize`; if a store cannot read the archive; if the command cannot write its pin; and in cells that a restore of another cut has begun to fill.
+- `--unpinned` serves first with only the right to read. Give it only if no cluster writes to that archive any more.
+- When cells serve first, the stores read old rows from the archive, and fetch them in the background: into the places of `history`, or without those onto their own disks. Until then, a request for an old row gets 503 `history_unavailable` while the archive is down. A store that cannot fetch them there takes them from the cell's other copies.
+- The cluster must have a leader and hold no data, and callers get 503 until every cell is loaded. It retries a failing archive for up to 10 minutes.
+- Once a cell has taken up its history, only that cut can be finished. If a caller has written meanwhile, you need a new cluster.

@@ -61,7 +61,7 @@ The gateways shared 110 hosts, and all else was as above. The runs were on diffe
 In the second, a store was again found slow during the cut, and full stores shed while a snapshot was copied. So **leave the fullest store room**: with a site
 gone, these hosts were over 90% busy.
 
-**The release itself did not run on many machines.** Unlike those commits, it [paces copying](../docs/congestion.md#copying) by a store's queue, and does not take a healed link's
+**The release itself did not run on many machines.** Unlike those commits, it [paces copying](../docs/overload.md#copying) by a store's queue, and does not take a healed link's
 backlog for a queue. On one machine that [removes such failures](copying.md).
 
 ## Capacity
@@ -151,7 +151,7 @@ The misses:
 
 - **Steady p99** was 161 and 189 ms above the floor for reads, and 243 and 300 ms for writes, against aims of 50 and 100. The sites' routers are full of packets, and some hosts lose a quarter of their core to other tenants.
 - **Full stores refused requests after the second run's cut.** Cells opened in 1.2 s, but the outage runs until a cell's last refused probe.
-- **A new standby can lag for minutes** while it is filled at a busy store's [pace](../docs/congestion.md#copying): 68 s in the first run, and over 170 s in the second. Its cell then has one whole copy, and the log at two sites.
+- **A new standby can lag for minutes** while it is filled at a busy store's [pace](../docs/overload.md#copying): 68 s in the first run, and over 170 s in the second. Its cell then has one whole copy, and the log at two sites.
 - A route took a median of 130 to 470 ms to reach the last gateway, against an aim of 150.
 
 In the steady peak the generator dropped 3,526 and 265 of 45 million requests. No backup was running. [The journal](full-size.md) has the smaller clusters that failed.
@@ -185,3 +185,43 @@ The generator dropped 11 to 49% of the surge's requests for want of a connection
 | 250 ms | 273,000 | 69,000 | 8,957; a calm write's p99 is longer than 250 ms |
 
 No cell failed over, and apply lag stayed under 460 ms. No run on these machines filled only the stores or only the routers; those cases are [modelled](results-overload.md).
+
+## The lean and large plans, on f459698f
+
+On f459698f, each [plan](../docs/plans.md) ran for about two minutes, on virtual machines with 30 to 90 ms between sites. After 47 s a site is frozen for 18 s, while callers hang up and retry, and then it returns.
+Processors may differ by a factor of two, and some hosts lost half of their time to other tenants.
+
+| | `lean.json`, three times | `large.json` with a backup, twice | Aim |
+|---|---|---|---|
+| Requests/s, with TLS | 150,000 over HTTP/1.1 | 1,000,000 over HTTP/2 | |
+| Users; entries | 40 million; 400 million | 400 million; 500 million | |
+| Gateways; server cores | 2,000; 185 | 25; 420 | 185, 500 cores |
+| [Write outage](../docs/testing.md#the-outage) | 0.55, 0.55, 0.54 s | 0.54, 0.52 s | 0.7 |
+| Attempts failed at surviving sites | none | none | 0.01% |
+| Their p99 in the worst phase and run, outside the outage: reads, writes | 163, 253 ms | 146, 279 ms | 300, 500 |
+| Their longest write: in a loss, in a return | 0.64, 0.50 s | 0.69, 0.76 s | |
+| After the return, three copies from | 3 to 5 s | 47, 13 s | |
+| Gateways' median host busy in the loss | 67% | 33% | |
+| The backup's greatest age | | 8, **41 s** | 30 |
+| Attempts checked in each, all right | 18 million | 122 million | |
+
+Callers who tried the frozen site's gateways lost about 92,000 and 466,000 attempts, and p99 with them was about 1.1 s. In four of the five losses, **the generator dropped or delayed 1 to 2% of its attempts**.
+
+The second large run began a minute after every node had restarted, while the new leader read the whole archive. Its storage was nearby, and it was not restored.
+**Crowded hosts can spoil a run.** When one gateways' host lost 70% of its time, [a lean run of slightly earlier code](lean-cluster.md#gateways-that-watch-their-host) had an outage of **1.9 s**, and 0.5% of first attempts failed.
+
+### Heavier loads, and later code
+
+The large plan ran with no backup, and so did two heavier loads, once each on 420 cores. Other tenants took over 40% of some servers, and **a request cost twice what it did above.** No older build ran beside them, so machines and code are not told apart.
+
+| Load a second | A million, 08273480 | A million, 65f773fc | Two million, 08273480 | 600,000 transfers, e6b53d57 |
+|---|---|---|---|---|
+| Served: steady; in the loss | 998,000; 997,000 | 998,000; 996,000 | 1,994,000; 2,005,000 | 596,000; 585,000 |
+| First attempts failed at surviving sites | none | **0.03%** | **1.7%** | **1.2%** |
+| Steady p99, ms: reads, writes | 144, 268 | 169, 300 | **4,240, 3,236** | **1,794** |
+| The last moved cell's first write, s | 0.61 | **0.74** | **1.31** | **1.67** |
+| Write outage, s | 0.61 | **0.74** | **5.0** | **14.9** |
+| Stores' CPU a request, µs | 49 | 40 | 41 | 131 |
+| The check | passed | passed | passed | not run |
+
+In the second, other tenants took up to 63% of a store, and the failures fell in five seconds. In that and the third, the generator sent up to 4% of its attempts late. The [journal](where-the-time-goes.md) says where the time went.

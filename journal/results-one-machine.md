@@ -283,9 +283,39 @@ The commits alternated, on four eight-core rigs at once, under an outside harnes
 
 After 810e24b3's † surges, **failures lasted 5.2 and over 7 s**. [A full router and a full gateways' host](full-routers-and-hosts.md#where-it-stands) **sometimes miss 85%**.
 
+## Figures of 6e4cd2cc
+
+A lab and its generator shared 32 AMD EPYC vCPUs, without TLS for callers. Every run passed the check. Stores do not flush in 8 s.
+Other tenants took [up to 3%](#the-runs-of-6e4cd2cc). 37f6551's opening sweep raises its reads' p99 and its CPU.
+
+```sh
+cellgate bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --rate 150000 --warmup 3s --duration 8s --cut e --cut-for 3s --failback 2s
+```
+
+| Run | Outage, s | p99 above the floor, ms: reads | Writes | Server CPU per request, µs | Failed at surviving sites |
+|---|---|---|---|---|---|
+| As shown | 0.41, 0.41, 0.41 | **15.1**, 14, 14 | **32**, 29, 29 | **52, 48, 48** | 0 |
+| With `--http2` | 0.40, 0.41, 0.39 | 14, 13, 13 | **31**, 27, 26 | **40, 34, 33** | 0 |
+| 37f6551, in turn with the first | 0.48, 0.45, 0.47 | 110, 106, 105 | 61, 40, 37 | 93, 89, 86 | 0 |
+| d1c83e2 | 0.64, 0.85, 0.69 | 248, 318, 312 | 255, 348, 338 | 124, 127, 125 | 7, 7, 10 |
+| As shown, in turn with that | 0.41, 0.43, 0.45 | **16, 19, 17** | **35, 40, 36** | **55, 59, 55** | 0 |
+| `--gateways 2 --rate 280000` | 0.44, 0.46, 0.43 | 56, 26, 23 | 123, 56, 50 | 56, 52, 52 | 0 |
+| `--http2 --rate 600000` | **2.8**, 0.43, 0.43 | 33, 26, 29 | 60, 50, 61 | 28, 28, 29 | **15,357**, 0, 0 |
+
+Aims: no failure and 0.7 s, or 0.5 at 280,000. At 150,000: 15 ms for reads, 30 for writes, and half of 37f6551's CPU, or a third over HTTP/2. The generator fell behind wherever requests failed, and **delayed 3.5% of the first run at 280,000**.
+b12e7723's outage is [about 0.04 s longer](cost-of-fixes-since-7952cbfe.md) than these, with about 3% more CPU. At low rates, [stores cost more than 37f6551's](fixed-costs.md).
+
+| [Without a fault](#fifth-peers-tls-and-cores) | Runs | Aim |
+|---|---|---|
+| µs with TLS: HTTP/1.1; HTTP/2 | 64, 52, 101; 35, 32, 57 | |
+| µs at 15,000/s, `peers` | **122**, 118, 183 | PostgreSQL's 104, 130, 211 |
+| Four cores over one: gateway | **2.8, 3.16**, 3.8 | 3.2 |
+| Over HTTP/2; router | **1.9 to 2.7; 2.1 to 2.4** | 3.2 |
+| Store; on eight | 4.3 to 4.8; 7.5 to 8.2 | 3.2; 5.5 |
+
 ## The runs of 6e4cd2cc
 
-[Results](../docs/results.md#one-large-machine) has the command and the main figures. Each sitting had a fresh machine of 32 AMD EPYC vCPUs, and no run was discarded. "Stolen" is the share of all its cores' time that other tenants took during a run, set-up and check included.
+[The section above](#figures-of-6e4cd2cc) has the command and the main figures. Each sitting had a fresh machine of 32 AMD EPYC vCPUs, and no run was discarded. "Stolen" is the share of all its cores' time that other tenants took during a run, set-up and check included.
 Every run of `bench` passed its check. Each commit used its own generator and checker.
 
 ### First sitting: f459698f, in turn with 37f6551 and d1c83e2
@@ -374,6 +404,97 @@ The router kept only 2.4 to 3.1 of its four cores busy. The gateway kept 3.9, bu
 
 ### Sixth: in turn with 37f6551
 
-The fourth sitting had no old commit beside it, so the row of 150,000/s ran again, on a quiet host. The manual has these runs. In the fourth it had cost 56, 48 and 50 µs, with p99s of 16, 14 and 14 ms for reads, and 34, 28 and 30 for writes.
+The fourth sitting had no old commit beside it, so the row of 150,000/s ran again, on a quiet host. [The main table](#figures-of-6e4cd2cc) has these runs. In the fourth it had cost 56, 48 and 50 µs, with p99s of 16, 14 and 14 ms for reads, and 34, 28 and 30 for writes.
 
 The same then ran in turn with d1c83e2, which on a quiet host does carry the rate. Our own runs there cost 55 to 59 µs and missed both bounds on p99, so sittings differ by a seventh with no stolen time.
+
+## The runs of version 2
+
+[Results](../docs/results.md#one-large-machine) has the command. There were two sittings, each on a fresh machine of 32 AMD EPYC vCPUs. The older build ran first in each pair, every run drew a fresh seed and passed its check, and none was discarded or repeated.
+The first sitting had 4a00d768 and the second 0651988d, which differ only in tests, the simulator and documents. Each build used its own generator and checker.
+
+`bench` prints no mean. In the first sitting, both checkers had two more lines, which printed the mean of the steady phase's histogram, whose buckets are 1% wide.
+
+### At 150,000 a second, with a site cut off
+
+| Build | Stolen, % | Outage; nearest-site median, s | Reads, ms: median, mean, p99 | Writes | p99 above the floor: reads, writes | CPU, µs: all, gateways, stores |
+|---|---|---|---|---|---|---|
+| b12e7723 | 0.1 | 0.437; 0.380 | 53.6, 54.8, 103.8 | 121.8, 122.7, 204.8 | 19.2, 37.4 | 58.7, 29.0, 28.4 |
+| | 1.3 | 0.443; 0.389 | 52.6, 54.2, 102.7 | 120.6, 121.5, 202.8 | 15.7, 33.9 | 53.7, 27.6, 24.9 |
+| | 0.1 | 0.426; 0.366 | 53.1, 54.3, 102.7 | 120.6, 121.7, 202.8 | 16.2, 34.9 | 54.7, 28.1, 25.3 |
+| 4a00d768 | 0 | 0.444; 0.372 | 41.0, 37.5, 99.7 | 123.0, 123.4, 204.8 | 19.9, 37.8 | 59.2, 28.8, 29.2 |
+| | 0 | 0.457; 0.384 | 41.0, 37.4, 99.7 | 123.0, 123.2, 204.8 | 19.7, 37.4 | 58.9, 28.6, 29.0 |
+| | 0 | 0.446; 0.384 | 40.5, 37.4, 98.7 | 123.0, 123.3, 204.8 | 19.7, 37.8 | 57.9, 27.9, 28.7 |
+| b12e7723, HTTP/2 | 0.1 | 0.434; 0.374 | 52.1, 53.4, 101.7 | 119.4, 120.0, 200.8 | 13.8, 30.0 | 39.1, 11.8, 26.0 |
+| | 0 | 0.448; 0.376 | 51.0, 52.9, 101.7 | 118.2, 118.4, 200.8 | 13.1, 26.9 | 34.3, 10.4, 22.7 |
+| | 0 | 0.418; 0.365 | 51.5, 52.9, 101.7 | 118.2, 118.6, 200.8 | 13.1, 27.5 | 35.2, 10.7, 23.4 |
+| 4a00d768, HTTP/2 | 0 | 0.439; 0.387 | 39.7, 36.5, 98.7 | 120.6, 121.3, 202.8 | 16.5, 33.2 | 42.9, 12.9, 28.8 |
+| | 0 | 0.442; 0.390 | 39.3, 36.1, 97.7 | 119.4, 120.0, 200.8 | 15.4, 30.6 | 39.3, 12.0, 26.2 |
+| | 0 | 0.461; 0.389 | 39.3, 36.0, 97.7 | 119.4, 119.9, 200.8 | 14.8, 29.7 | 38.7, 11.7, 25.9 |
+| d1c83e2 | 0.6 | 0.817; 0.573 | 96, -, 318 | 164, -, 392 | 266, 279 | 122.2, 63.2, 54.1 |
+| | 5.0 | 0.897; 0.633 | 184, -, 673 | 266, -, 767 | 641, 687 | 125.8, 67.9, 52.5 |
+| | 9.4 | 0.973; 0.607 | 408, -, 1,514 | 504, -, 1,673 | 1,469, 1,560 | 149.4, 80.0, 61.8 |
+| 0651988d | 0 | 0.438; 0.380 | 40.5, -, 99.7 | 121.8, -, 204.8 | 19.0, 36.7 | 58.1, 28.4, 28.4 |
+| | 2.8 | 0.461; 0.389 | 42.2, -, 100.7 | 126.8, -, 209.0 | 23.6, 44.8 | 71.7, 33.9, 36.2 |
+| | 0.4 | 0.459; 0.382 | 41.8, -, 100.7 | 125.5, -, 206.9 | 23.2, 42.6 | 67.7, 32.2, 33.9 |
+
+- By the medians, version 2 takes **8% more CPU than b12e7723, and 12% over HTTP/2,** most of it in stores. Its mean read is 17 ms shorter, and its writes are 1 to 2 ms longer.
+- A read's floor is the round trip to its home, even if a standby answers it. So the p99 above the floor shows nothing of that gain.
+- The aims for CPU are a half and a third of 37f6551's, which did not run. They are taken from [its median of 89 µs](#figures-of-6e4cd2cc).
+- Over HTTP/1.1, the generators of b12e7723 and version 2 dropped 4,300 to 6,900 requests a run, all for the site that was cut off.
+- d1c83e2 served 150,000, 142,000 and 106,000 a second. Its generator dropped 93,000, 247,000 and 605,000 requests for surviving sites, which are not among its failures. Other tenants took more of its runs than of version 2's, so its first run is the fair one.
+
+### On eight cores
+
+Three labs of one build ran at once, each on eight cores of its own: transfers, the mix and an idle one. No request failed.
+
+```sh
+cellgate bench --http2 --cut none --users 2000000 --stores 1 --gateways 1 --warmup 22s --duration 15s --workload transfers --rate 25000
+cellgate bench --http2 --cut none --users 2000000 --stores 1 --gateways 1 --warmup 22s --duration 15s --rate 60000
+cellgate lab up --dir $LAB --stores 1 --gateways 1    # then /proc, from 45 to 60 s, for nodes and proxies
+```
+
+| | b12e7723 | 4a00d768 |
+|---|---|---|
+| Stolen, % | 0.1, 0, 0 | 0, 0, 11 |
+| A transfer, µs: stores | 141.2, 123.7, 123.5 | 153.3, 143.2, 160.4 |
+| All servers | 179.2, 161.1, 160.8 | 194.4, 185.0, 206.9 |
+| Its p99 above the floor, ms | 35, 28, 28 | 41, 32, 116 |
+| The mix, µs: stores | 41.8, 38.3, 38.1 | 48.7, 45.1, 56.9 |
+| All servers | 61.8, 57.5, 57.1 | 70.6, 66.8, 81.4 |
+| Its p99 above the floor, ms: reads | 15, 13, 13 | 15, 13, 60 |
+| Writes | 28, 24, 24 | 30, 26, 121 |
+| Idle, cores | 0.56, 0.60, 0.58 | 0.64, 0.63, 0.98 |
+
+By the medians, which the crowded third run raises, **a transfer costs the stores 24% more, and the mix costs 23% more.** In that run the mix's generator sent 98,000 requests late.
+An idle lab costs as much after 45 s as [in its first seconds](store-costs-fourth-pass.md#results), so first flushes were not the cause. [That page](store-costs-fourth-pass.md#results) also has b81d7338's runs, side by side with b12e7723's.
+
+### Beside PostgreSQL and etcd
+
+These ran in the second sitting, in turn, under a harness outside this repository. Other tenants took at most 0.5%. Each load lasted 8 s, after a warm-up of 4 s, on a million accounts.
+
+- **Cellgate** ran `bench --users 1000000 --entries 2000000 --stores 1 --gateways 1 --cut none --workload peers`. The lab and its generator shared eight cores.
+- **A database** had two copies, which both sync a write, on two of those cores or on all eight. Its 16 clients ran on other cores, in a closed loop with no delay. No request failed, and the hottest account's balance matched its acknowledged writes.
+
+| | Requests/s | CPU per request, µs | Reads' p99 above the floor, ms |
+|---|---|---|---|
+| Cellgate | 15,000 | 111.6, 137.8, 156.5 | 22, 20, 43 |
+| Cellgate over HTTP/2 | 60,000 | 51.2, 60.9, 52.7 | 45, 46, 45 |
+| PostgreSQL 18.6 on two cores | 13,940; 12,596; 14,377 | 122.3, 136.5, 118.8 | |
+| On eight | 24,369; 24,633; 25,626 | 159.8, 163.8, 153.0 | |
+| etcd 3.4 on two | 1,269; 1,324; 1,280 | 1,461; 1,391; 1,443 | |
+
+We did not trace why Cellgate's runs at 15,000 differ by 40%, or why its reads' tail is longer here than with the reference mix.
+
+For an outage, the leader's site was cut off, with the lab's round trips between five sites. A client at the nearest site started a write every 10 ms, until one was acknowledged.
+Each trial had a fresh, nearly idle group, and eight ran at once. Patroni had a strict synchronous standby, and its etcd's leader survived.
+
+| System | Settings | Every trial, s |
+|---|---|---|
+| etcd 3.4, five members | Default | 1.17, 1.17, 1.27, 1.51, 3.23, 5.43 |
+| | Heartbeat 45 ms, election 900 ms, pre-vote: the tightest that its docs advise | 1.10, 1.23, 1.29, 1.31, 1.43, 1.43 |
+| | The same with an election of 270 ms | 0.49, 0.49, 0.55, 0.55, 0.56, 0.67 |
+| Patroni 3.0, PostgreSQL 15 | Default | 32.4, 34.7, and one with no result in 100 s, start-up included |
+| | `ttl` 20, `loop_wait` 1, `retry_timeout` 3, `wal_retrieve_retry_interval` 100 ms | 24.3, 24.4, 24.7 |
+
+The like figure for Cellgate is its nearest-site median, 0.38 to 0.39 s, at 150,000 requests a second. Its controller's leader was not in the site that was cut off.

@@ -120,7 +120,7 @@ are the mean of each second's p99 in ms, with the worst second in brackets.
 | From the heal until every cell is back | 38 to 41 s | 36 to 37 s |
 | Failed requests at surviving sites | 0 | 0 |
 
-Every check passed, and p99 rose by less than the aim of 20%. These stores have room; a full one [copies far more slowly](../docs/congestion.md#copying).
+Every check passed, and p99 rose by less than the aim of 20%. These stores have room; a full one [copies far more slowly](../docs/overload.md#copying).
 After a cut of only 10 s, every cell had three copies within 1 s of the heal and was back after 32 s (`fafc05d` or before, shared machine).
 
 ## At ten times the size

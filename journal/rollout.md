@@ -42,7 +42,7 @@ Commands outlive a killed rollout, so they share a second lock, which the next r
 The first version compared the cluster's share of failures with that of the minute before. It caught the bad build, but four cells' writes are 0.3% of the requests, and in the model one hot account's refusals hid them. Gateways now report failures by cell.
 Those on b12e7723 do not, so that one upgrade has the cruder test. Stores' own counts were no use: an appkit panic is a stored result, which a store takes for an answer.
 
-Requests must fail in five different seconds, and a node must go down twice more than any on the old program. Seconds in which anything else is down or strained do not count.
+Requests must fail in five different seconds, and a node must go down twice more than any on the old program, or [three times](soak.md#the-rollout) once it has passed its wave. Seconds in which anything else is down or strained do not count.
 
 ## Results
 
@@ -98,3 +98,9 @@ The model's tests took 40 s on a busy disk, with little of it on a core. They no
 - A command that does nothing is seen only at stores.
 - A rollout that is killed while no member runs cannot go on until some are started by hand.
 - The first gateway serves every cell, so a bug there touches its share of all callers.
+
+## The rules in full
+
+- The waves are one store with its canary cells, then the members one by one, then the other stores a site at a time, and then routers and gateways, up to an eighth at once. Each waits until the cells are back from the last.
+- **It stops and undoes** if a command fails, a call is quarantined, messages stall, a node of the wave goes down twice or an earlier one three times, or for five seconds the requests to the upgraded cells fail at more than twice their earlier rate, and twice that of the other cells. It also does if for `--timeout` (2 minutes) its wave or two earlier nodes stay down, the new members have no leader, or a store does not restart, catch up any further, or keep up with its work. It cannot see answers that are wrong, or slower from a store that keeps up, and needs traffic to see failed ones. If it cannot undo a bad store, it evacuates that site until the next rollout.
+- Its progress is in `rollout.json`, beside `cluster.yaml`. Its holds refuse a second rollout, with exit status 3, and keep cells from the canary. Those cells still fail over, and replace a lost copy unless the leader is on b12e7723.

@@ -33,6 +33,11 @@ Nodes follow only what was committed, and a change that `apply` has reported is 
 
 The model leaves out `--unchecked`, revocations with no quorum, and files that are copied by hand. Those can fork, and then only withdrawals are joined. The code asks the stores that report now, where the model asks all that have since the founding.
 
+`fork.go` has those forks, and the rules for a new store: any node may be handed any of seven rosters, and the members may start on any. With four sites it has 20,398 states. Each of its three rules has a mutant: a store on a fork counts as later for a leap, and as behind for a new store, and so does one with a higher number.
+
+**The model found the third.** A beat has only the id of the store's last revision, so stores on a longer fork passed for having the roster that lists a new store. Members that were then given that fork could leap past it. Now only a store on the member's own revision is a witness. A store that is truly ahead delays a new one until the member has followed too. Test: `TestStoresOnALongerForkAreNoWitnessesOfANewStore`.
+The model has one store a site, and none that is retired or given an earlier file.
+
 ## Details that took thought
 
 - **Secrets are written before the commit, and `cluster.yaml` after it.** At first the whole folder was written first, and put back after a refusal. But nodes on one machine may read that very folder, and would have followed a change that was then refused. If the outcome is unknown the folder is left ahead, as `init` leaves it, and the next `apply` commits it.
@@ -43,18 +48,52 @@ The model leaves out `--unchecked`, revocations with no quorum, and files that a
 
 ## What went, and what did not
 
-The lists, the forks' gossip and its quorum, the intersection of rights, and the mark `-0` are gone. That did not make the program shorter: it lost 654 lines and gained 1,682, tests and the model aside. Nodes and the transport came out level (549 and 522). The rest is the command, its client, and the entry in Raft.
+The forks' gossip and its quorum, the intersection of rights, and the mark `-0` are gone. So were the lists, of which [one came back](#before-finalize). That did not make the program shorter: it lost 654 lines and gained 1,682, tests and the model aside. Nodes and the transport came out level (549 and 522). The rest is the command, its client, and the entry in Raft.
 
 The review hoped for 900 lines less and 600 more. Three things that it counted had to stay:
 
-- **The four rules of `rules/revision.go`.** A member follows a roster some milliseconds after it commits, a store may be down, and before `finalize` nothing is passed on. They now end by themselves, and no longer need an operator.
+- **The four rules of `rules/revision.go`.** A member follows a roster some milliseconds after it commits, a store may be down, and before `finalize` only revocations are passed on. They now end by themselves, and no longer need an operator.
 - **`init`'s guards and `--unchecked`.** They are about sites' and members' quorums, and not about copying. They run in `apply`, on the leader's status, and the compare-and-set keeps them from going stale by another change.
 - **A revision's ancestry,** for the reason in the table.
 
 ## What it costs
 
-Until `finalize`, upgraded nodes pass no revocation on, and a file that has reached a store and no member holds up a founding though it adds no store. To keep both would have kept the lists.
-A node on a fork refuses the tokens and keys that the cluster withdraws, but no longer narrows a token's rights by it. Its gateways hear of a fork's withdrawals only from a store that is on that fork.
+Until `finalize`, a file that has reached a store and no member holds up a founding though it adds no store.
+Gateways hear of a fork's withdrawals only from a store that is on that fork.
+
+**A token that a fork has narrowed counts as withdrawn,** at every node that meets the fork and still has the right. At first such a node kept the right. Rights can be given back, so two revisions' cannot be joined, and their intersection would have to be kept for each fork. To end every token whose rights differ would let any stale fork end one that was only widened since. So `narrowed_in`, which b12e7723 also writes, says whether the fork took the right after the two parted. The cost is that the operator must replace that token, as `status` says. Test: `TestATokenThatAForkHasNarrowedIsRefused`.
+
+## Before finalize
+
+A gateway that had missed a file refused a withdrawn token under b12e7723, and took it again once upgraded, until `finalize`. There were two causes. Nodes passed a roster on only from version 2, and b12e7723's folders have none: there the CA signs only a list of the tokens and revocations. Also the new `init` signed the whole file, which b12e7723 cannot check, so its gateways stopped hearing of withdrawals too.
+
+| Design | Why not, or why |
+|---|---|
+| `rollout` waits for a gateway on an old file | The first remedy, now deleted. One can start on an old file later. |
+| Only pass rosters on sooner | An upgraded cluster has none until `init` next runs. |
+| Refuse all tokens on learning of a later revision | One missed copy would take a gateway out, where b12e7723 served. |
+| Take a store's unsigned word | One stolen key could end every token. |
+| Sign both ways | b12e7723 refuses a file with a second key for a signature. |
+| **A folder keeps its kind of signature until `finalize`, and nodes pass on whichever the CA has signed** | Chosen. |
+
+A node holds one list, and heeds it as it does a roster on which it cannot run yet. Forks need nothing new.
+
+It was tried on 17 processes at five sites, one of them with routers, each process with its own folder. No gateway or router, and one store, ever got a second file. Each token was in their first file. Each step asked every gateway for each withdrawn token, and restarted two while asking.
+
+| Gateways | The other nodes | Token withdrawn by | 068a7675 | ea9ab6c2 |
+|---|---|---|---|---|
+| Two upgraded | b12e7723 | b12e7723's `init` | Taken | Refused |
+| Two upgraded | b12e7723 | The new `init` | Taken, by all five | Refused |
+| Two upgraded | Upgraded | Either | Not run | Refused |
+| b12e7723 | Upgraded, and then all back | The new `init` | Not run | Refused |
+| Upgraded | Upgraded, and then finalized | Those, and `apply` | Not run | Refused |
+
+Meanwhile the other three gateways carried checked load, while every member, store and router changed its program three times, and through `finalize`: 152,519 answers, none failed, and `check` passed.
+
+A second reader ran 11 to 13 processes through a mixed cluster, back to b12e7723, up again and through `finalize`. No withdrawn token was taken. A new store was added after two quick runs of `apply`.
+It was refused while two sites' stores had a later file than the members, and added once all had it. That refusal names the members' revision, where it is the later one that must be copied. `config_old` names the right one.
+
+**Left.** If a folder is signed whole while b12e7723 still runs, as when the new `init` made it, those nodes hear of no withdrawal without the file. Upgraded ones do. A store that has followed such a roster and then goes back serves, but reports `reload_failed` until it gets the file.
 
 ## The tests
 
@@ -87,7 +126,23 @@ Each comes of the same change: a machine's own `cluster.yaml` is now usually old
 | `finalize` would have passed on a change that `init` had left in the folder, whose keys may not have been copied. | It signs only what the leader runs on. |
 | After a kill between the commit and the folder's last files, `--fetch` failed until the secrets were moved by hand. | It moves those that the roster has. |
 
-**Still open:** a gateway that had missed a file refused a withdrawn token under b12e7723, and took it again once upgraded, until `finalize`. To mend that, the new program would have to keep the lists and sign both ways. `rollout` now waits for such a gateway, but one can start on an old file later.
+It also found that an upgraded gateway took withdrawn tokens [before `finalize`](#before-finalize).
 
 These held: the released `init` and copying, before and after `finalize`; going back to b12e7723 on the new `init`'s file; and a CA's whole rotation under load.
 A gateway that is down while all its routers are replaced answers 503 until it gets a file, as the manual says.
+
+## Rare cases for operators
+
+- A run of `apply` that was killed may need `--fetch`, which puts its `secrets/*.next` in place. If that run retired the admin token, rename those files by hand.
+- If a copy of the folder has only the key of an older CA that is not yet retired, begin again with `--new-ca`.
+- To update a copy of the folder when no member answers, run `jq -j .config followed.json > cluster.yaml` in a store's data folder, and put that and the present tokens in the folder.
+- The tokens and certificates that either copy withdrew are refused by every node that meets both, and so is a token from which only the other copy took a right. If the right one still has such a token or key, `status` says so, and you replace it.
+- A node keeps the roster in `followed.json`, so it restarts on it with no member up. A gateway or a router keeps it in `$CACHE_DIRECTORY`, which the units set, or in `followed/` beside `cluster.yaml`. If it cannot, it reports `reload_failed`. A node needs a new `cluster.yaml` only if every node that it would dial was replaced while it was down.
+- A node reads its files within two seconds, or on SIGHUP, and passes a newer configuration on.
+- After a change of `ports`, members, stores and routers listen on both, until they restart.
+- When routers are added, a gateway sends to the stores until one of its routers is ready. A removed router exits once its senders have left, or after 30 s. One run cannot replace all of a site's.
+- For a new machine behind an unchanged host, use `--revoke`, which for a member counts as a move. `--revoke SITE.gateways` names a site's gateways, and a gateway's name covers its host's router too.
+- A running node is unreachable between its revocation and its new certificate. To avoid that, give `--revoke` to `init`, copy the certificate, and run `apply` 2 s later.
+- To choose the admin token yourself, write its file, run `init`, and copy `cluster.yaml` to one member.
+- A relative `data_dir` or `archive_key` starts at `cluster.yaml`. A `data_dir` that leads out of that folder is written as an absolute path, from where `init` runs. A host's `count` may be 4,000, and its `name` 80 letters, digits, `-` and `_`.
+- Scripts can read the `nodes` of `cluster.yaml`, each with `name`, `role`, `site`, and any `address` (for other nodes), `http` (for clients) and `metrics`.

@@ -51,3 +51,8 @@ leader's metric.
 `.ci/race` runs it on each package that starts a goroutine, and on every process of two drills. It found no race. `kill-everything` was tried as well: with about thirty
 instrumented processes on four shared cores, writes still got 429 after 30 s, with the cores full and no race reported. So it is left to the ordinary build.
 The two drills run in turn: at once on those four cores, both timed out while opening their accounts.
+
+## The plans that are shipped
+
+- `smoke.json`: 36 s of frozen sites, a killed leader and restarting gateways. `peak.json`: full size, with five minutes of steady peak, then each fault and its failback. `lean.json`: full size, with a site frozen in a storm, on 185 cores and 16 load hosts of eight. `large.json`: the same for 400 million users at a million requests/s. Each site has five stores and five gateways' hosts of eight cores, and a member of four. Load takes 22 hosts of four. `large-week.json`: `large.json` for ten minutes, with two standbys, a hot merchant and a consumer, and two sites lost at once. `large-fifth.json`: one of each a site, and five load hosts. `capacity.json`: load alone. Raise its `rate` until requests are shed. `power.json`, `soak.json`: clock jumps and power loss; 30 minutes of load. You make their faults.
+- After a power loss, run `start` and `run` again. A run is called off if a load host's clock is half of `skew_ms` off. A verdict needs every load host, and the report calls silent hosts `MISSING`.

@@ -30,3 +30,8 @@ A whole audit of the cut would be exact, and would read all history. The report 
 But a message that was handled after its receiver's snapshot has any rejection in the log. So a cell's history is read only if it had handled a message by its snapshot that is still unsettled at the cut.
 
 `TestTheTotalsOfAnyCutAreThoseOfAWholeAudit` compares the two at every step of random trades.
+
+## Limits
+
+- With cold history, a search reads a little of each period's volume, and so needs a place to answer.
+- An account's first search indexes its entries from before the upgrade, at about 8,000 a second, and more slowly if they are cold.

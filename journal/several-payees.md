@@ -82,3 +82,9 @@ In a lab, about 2,000 payments each through failovers and through a force of 25 
 |---|---|---|
 | Say `completed` at the decision | 290 | A seller's next read could miss the money, and its withdrawal be declined for good |
 | Wait at all payees, as a transfer does at one | about 390 | A gateway puts one question at a time, and each status would have to ask them all too. With the 70 ms that the lab adds it would still be near the aim |
+
+## Details
+
+- A payee that has agreed to an `all` payment cannot close until it has heard the decision.
+- Until the decision, a payment's total stays in `held` even if its hold has ended, and a capture or an adjustment that would take from it gets `over_capture`.
+- Each leg is a transfer, whose entries have the payment's `key`, the `leg`'s number from 1, and the leg's `reference` or else the payment's.

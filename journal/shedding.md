@@ -117,3 +117,13 @@ The two columns are from different machines. A [benchmark](../docs/testing.md#be
 
 The crowded run left open whether capacity had fallen by a third. So 37f6551 and 83422421 ran in turn, three times each, where the vCPUs waited for the host for under 0.4 s a run. [Results of aa95ce46](results-of-aa95ce46.md#storms) has the figures.
 The medians of capacity differ by 11%, and the ranges overlap. Most of the crowded run's gap was therefore the host's, or else the new code suffers more from such a host: that is not settled.
+
+## The rules' figures
+
+- Pages, balances and writes share the store as 5, 20 and 75, and writes with a time-out of 5 s or more have a share of their own. While a starved store sheds writes, it sheds as much work of the reads, down to those shares.
+- **A growing queue is an overload** once callers retry, or past 0.6 of their patience: the declared time-out up to 5 s, or else 1 s. Slow commits lower that. Requests are then refused after 70 ms.
+- The refused hashes change, going round in 26 s. Cancels are never in that band, though the fixed limits apply to them. A store names the cells that have had no write for 5 s. The next write of each passes the band and every queue.
+- **Background work gives way** to the store's *pressure*, which is 1 once a message has waited 20 ms, and 2 while it sheds. Audits, flushes, snapshots and copying slow down. Credits to payees wait for up to 2.5 s, and a resend 0.6 s more.
+- An account that asks for over 5% of a store's work, in a cell with twice the usual, is **hot**. So is such a cell that has no such account. Hot ones share equally what the others leave, and at least 5%, and only they are refused.
+- When over about 50 transfers from one cell are pending, and mostly to one payee, that payee gets a **lane**: a queue with its own limit. Its cell runs those credits after all other work, so cell-mates do not wait behind them.
+- A router lets 262,144 requests wait. A store lets 65,536 wait for a cell, and up to 64 MiB for a worker. A round takes only a few new requests once it has started about 100 reads of the disk, which has 32 readers.

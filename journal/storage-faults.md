@@ -72,3 +72,13 @@ rest of the log is still read from memory. On ext4 over a loop file whose write-
 
 A stopped store that loses the end of its log, or a state's marker, starts as if on an older disk, with no alert. Nothing in the folder
 shows that they were there. The boot id makes that safe.
+
+## Details
+
+- Damage in the log's last write is dropped, as torn by a crash. After earlier damage, only the copies that needed the lost records catch up from their peers. A running store reads its log back in the background and at `verify --all`, and retires a damaged file.
+- Copies that have each lost different rows, or their manifests, rebuild themselves from one another. A cold index that no copy has is made again from the places.
+- A copy whose read fails stands down until the read works or it is refilled. A start waits 3 s for such a read, or for as long as the disk reads nothing back.
+- A running node reads back `node.json`, `followed.json`, `reservation` and a member's files every 10 s, and writes a damaged one again. A store does the same for `lost/` each minute. Stores and members also do so at `verify --all`.
+- A sound record that the program cannot use fails its request, and is logged. The copy stays, since the others hold the same bytes.
+- If another program takes the last room, the store frees its `ballast` of up to 16 MiB for the writes under way, and any further ones wait for room.
+- The reserve of inodes is 8,192 or 25%, whichever is less.

@@ -59,3 +59,7 @@ Three answers to damage were considered.
 
 Its entries are written again at the end of the log. One large record would be atomic, but every later
 read would have to load it whole. So they go in pieces to a second log, and one last record switches to it.
+
+## How far the log can pass its limit
+
+- A store that falls behind runs more flushes at once, and its log passes the limit by about a quarter, or 16 MiB if that is more. On a slow disk or a full machine it may reach twice the limit, or 16 MiB over it if that is more. The store then refuses writes until its flushes catch up. Entries that a cell cannot yet trim come on top, and count twice while they are moved to the log's end.

@@ -84,3 +84,7 @@ entries are interleaved. It is bounded by the buffers' budget, and was left.
 - Pebble creates a manifest and the marker that names it with no sync of the folder between. In 9
   of 120 crash histories the marker survived alone, and the state was set aside as damaged. We now
   sync the folder first.
+
+## How the memory is divided, and when states are written
+
+- Changes reach the state's files within 2.5 minutes, or about 6 on a busy store. One that has crashed applies them again from the log. A store spends a quarter of `--memory-mib` on unwritten changes, an eighth on a cache, a twelfth on any cold history, and the rest on the hot state and the segments' filters.

@@ -48,3 +48,12 @@ The gateway cannot see what a proxy has removed. Forbidding `/` and `..` in ids 
 caller repeats the id in a header. Two more cases followed from the first. A key in the path has the same fault: cancelling `x/../k`
 would cancel another payment, so it has a header too. And the id `../../healthz` turns a balance read into a 200 that parses as an empty
 account, so the headers are refused wherever the path has no such name.
+
+## What is refused, and what is ignored
+
+- A body is one JSON object, in valid UTF-8, with nothing after it. `1.0`, `1e3` and `"1"` are not amounts.
+- Spaces and tabs at the ends of a key are no part of it, in a header or in a path. Those of an id count.
+- What a request does not take gets 400: an unknown or repeated field, parameter, `If-*` or `Cellgate-*` header, a body, `Range`, `Content-Range`,   `Content-Encoding` or a method override. A spare `Idempotency-Key`, a health check's query or body, and other headers are ignored.
+- In HTTP/1.1 a connection's requests are served one at a time. Pipelining, chunked bodies without trailers, `Expect: 100-continue`, `HEAD` and HTTP/1.0 work.
+- Every answer has `Cache-Control: no-store`. A replay is marked `Idempotent-Replayed: true`, and so can a first request be, if the gateway resent it. Every field of the body is part of the request that a key stands for, and no header is.
+- Without a valid token, over 4 KiB of body gets 401, or 413 if chunked. `--max-connections` defaults to the limit on open files less 1,280. The next 256 connections get 429, and the rest are closed unread.

@@ -51,3 +51,9 @@ version from members and stores only. So for that moment the machine drops the c
 
 A gateway that has just started knows no version. There `not_finalized` would be false, and final. So until its first message it gives 503 to a named token's write, and to any request of another tenant.
 The wallet token's write is held as before, and its entry has no caller.
+
+## Details
+
+- Accounts are shared. Their ledgers and lists of holds show every tenant's, with `tenant` unless that is `main`. A refund may name any credit.
+- Until an upgraded cluster is finalized, another tenant's token gets 409 `not_finalized`, and entries have no `caller`. Nor has one that the wallet or admin token makes through a gateway that has only just started, and is not yet ready.
+- Changing a token's rights, or removing its name, affects tokens already given out.

@@ -49,3 +49,8 @@ A million timers falling due together were not tried. By arithmetic they take 6 
 
 A timer that fires becomes a message to its own id. Retrying the timer itself would have spared the cell's other ids a failing receiver, but that failure would have shown nowhere.
 As a message it shows as `messages_stalled`.
+
+## Details
+
+- Many timers that fall due together fire as fast as a fifth of a core allows, or 640 a second on a busy store; with `cellgate.Overdue` and `Unfired` a query or a write has its own fired first. A cell that moves every second ages at half speed.
+- With appkit a timer's message goes from the cell to itself, so a receiver that fails it holds up the messages of all that cell's timers.

@@ -36,3 +36,7 @@ On real processes, with seven gateways of which six were behind routers, and a r
 | 1,500, and the token's store killed | 7 | 1,446 | 13,582 | 502 ms |
 
 A refusal has a code of its own, and is left out of the failures that `status` and the alerts count: a caller past its rate says nothing of the cluster.
+
+## Limits
+
+- Two seconds' worth may come at once, and in any 10 s a token gets from half its rate to twice that. One store keeps the count, and a request may wait up to 1 s for it. While that is out of reach, each gateway allows an even share.

@@ -14,3 +14,8 @@ In four labs with it and four without, at 2,000 requests a second for each gatew
 **On a lab,** beside 4,000 requests a second of the reference workload: a payee sent 200 transfers a second showed 198, and an account read 40 times a second showed 28.
 
 **Regions.** The first version sent every id to all five members, which would have taken a confined region's ids out of its sites. Gateways now drop those, so `top` shows only such a region's cells.
+
+## Details
+
+- Refused requests count once their token has been accepted. The admin token's do not.
+- Ids are quoted, escaped and cut at 256 bytes. Those of a region with `sites` are never listed, since members would hold them. An application's accounts are its `Command.ID`, and its payees `Command.Payee`.

@@ -51,3 +51,9 @@ otel-tui 0.7.1, which is built on the OpenTelemetry Collector, drew a settled tr
 - `go mod tidy` failed in `examples/cards`, and so would have in every application. Pebble's errors library asks for a `genproto` from before its split, even in its latest release. `tracing/genproto.go` keeps a recent one in `go.mod`, which also raised `golang.org/x/exp`.
 - The exporter falls back to localhost if its endpoint does not parse, so the node checks that first. It logs and goes on: variables that a platform sets for every process must not stop an upgraded store.
 - A dead collector gave no log line in a short trial. The exporter retries a refused connection, so the line comes only once an export has timed out.
+
+## The spans and their limits
+
+- The gateway's span is named like `POST /v1/accounts/{id}/transfers`. `unsent` is the wait before the first attempt, and `earlier attempts` the time from that to the last. `home` and `standby read` cover one attempt at a store, `standby` an entry from its arrival to its sync, and `credit` a message from its arrival to its commit. `awaiting settlement` is the gateway's wait for that.
+- Whatever callers send, a gateway samples at most 50 requests a second that have a `traceparent`, and 50 that do not, after a burst of as many. A request must have a valid token.
+- Stores add their spans from version 2, up to 1,000 a second each. A store that dies loses its open spans. There is no `credit` if the payer's cell moves first, if the payee has a lane, after a minute, or once that cell has 16 later sampled writes under way.

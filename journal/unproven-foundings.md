@@ -96,3 +96,12 @@ While members of b12e7723 remain, one that leads applies neither rule, nor its o
 
 **Tests.** `TestARetiredStoreThatReturnsHidesNoNewOne`, `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed`, `TestNewStoresHoldUpNoMembersThatLostTheirDisks`, `TestTheControllersCrashInASitesLossNeedsNeitherAnOperatorNorTheBackup`,
 `TestNoCellReopensOnOldFoldersWithoutWritesThatTheBackupHas` on real processes, and the models `witness.go`, `newstore.go` and `archive.go` in `spec/founding`. The simulator's restored members read a backup too.
+
+## Each case, and its remedy
+
+- When fewer than three members still run, four must reach each other; all five, if they have run on empty folders and only one or two have their own back. They found the controller anew from the best of their folders, and cannot tell those from backups. So cells serve, but none moves until: every store outside one site has reported. A retired store that the roster still lists counts as missing until you retire it again; if a store is missing, no store at another site has an empty disk or a damaged log; the leader has the newest roster of any store that reports. The stores pass it on. Each cell then pauses, and goes on in an epoch at least 2^20 higher. One that was in mid-move may also wait for either pair.
+- If a store is missing and one at another site has restarted, start the first. If stores at two sites have restarted and no member can read a running backup, mend the way to it. In both cases `recover` loses nothing, unless nodes are on old folders.
+- If stores at two sites, which the members' records name, have lost their logs or found them damaged, restart them on their true folders. `recover` loses the writes that only they had.
+- If the backup has writes that no store has, or gateways know later epochs, restart the nodes on their latest folders. `recover` loses the writes since. Gateways get 4 s to reconnect.
+- If a store has a later record than the members, the only remedy is `recover`, which loses nothing.
+- In the last three, `recover` needs every store up or retired. While stores at two sites have restarted and a cell is unconfirmed, a running backup can be moved, but not stopped or replaced.

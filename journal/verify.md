@@ -50,3 +50,9 @@ Its effect on latency was not measured, as the machine was too busy to tell. Nor
   view creates a database and the waits for its syncs were paid for three times over. A step now earns rest for 8 ms at most.
 - The money is counted in one copy of each cell, to save two thirds of that work. With the swapped copy that was the odd
   one, which gave twenty ledger problems that the home did not have. The output now says which copy was counted.
+
+## Details
+
+- `--all` reads all of history again, the stores' logs, the members' files, and every place of cold history, mending one from another. Each store spends `--cpu` percent of a core (25, or up to eight cores while idle) and 256 MiB.
+- A copy that a planned move is filling is waited for, up to 10 minutes.
+- `partial` (exit 4): nothing is wrong, but a copy was down, busy, stalled for 30 s, refilling or over 10 s behind, a place of history did not answer, or a store missed the instant, or at `--all` a member did not answer. Run it again, or when traffic is light.

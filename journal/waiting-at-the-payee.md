@@ -50,3 +50,17 @@ A transfer that empties its account is not watched, since a close so often follo
 Its longest write in a site's loss was the 0.6 s before a hedge, and then a write. A plain 0.3 s would double every request that an overload slows. So the early hedge needs a gateway that has answered no call for 150 ms. A client with one call at a time cannot tell, and does hedge at 0.3 s.
 
 `drill lost-callers`, three times each in turn: a cut went from 0.74 to 0.77 s to 0.48 to 0.50, and a freeze from 0.79 to 0.83 s to 0.49 to 0.52. With the leader's site cut, two runs of `bench --cuts 2` gave 0.50 and 0.58 s, beside outages of 0.52 and 0.58. So the aim of 0.55 is missed only where the outage itself is longer.
+
+## What a caller can notice
+
+- The payee's cell says `completed` before the payer's has heard. Until it has, that transfer's `GET` asks the payee's too, and gets 503 if that cannot answer. A close that only such transfers hold up gets 503, and its key stays unused. They also count toward the payer's balance limit until then. So a transfer from a balance of 2^52 or more waits for the payer's cell, as does one that empties its account.
+- A returned transfer and its `transfer_return` have a `reason`: `account_not_found`, `account_closed`, `account_frozen`, `currency_mismatch` or `balance_limit`, whichever applies first. It is `quarantined` if an operator has dropped the credit. There is none if an earlier release rejected it, or a force made the payee's cell skip it. A return is never refused.
+
+## Waits that filled the client
+
+The Go client bounds its calls in flight, and at first each repeat of a wait took a place as a new call. So transfers to one closed cell could keep all others out.
+In a test with ten places and waits that were held for 4.5 s, a deposit to a sound cell took 3.6 s beside 10 such transfers, and 17 s beside 40. Beside 100 it got `ErrOverloaded` after 30 s. With the real 4,096 places, about 140 such transfers a second for each core would fill them.
+
+Once the debit is known, a repeat now takes no place, like a wait for events. In the retries' places it would have kept out the calls that flee a lost site.
+Repeats still end with `RetryFor`, and only a call that has had a place leads to any. Test: `TestTransfersThatStayPendingLeaveRoomForOtherCalls`.
+A first attempt keeps its place while a gateway holds it, for up to 5 s, so about 800 calls a second for each core to closed cells still delay the rest.

@@ -57,3 +57,10 @@ Three small files were rewritten in 183 ways in which people and spreadsheets sa
 ordinary forms, exponents (`1.2E+06`) and an id with spaces around it are refused on purpose: the first has usually lost
 digits, and ids are compared byte for byte. `12.00` is refused too, although it is whole, since a column formatted as
 money is probably in major units, and every balance would be a hundred times too small.
+
+## What is accepted, what is refused, and the JSON
+
+- A file may have UTF-8, or UTF-16 with a byte order mark; any line ends; commas, semicolons, tabs or `|`; the two columns in any case and order among others; a title of up to 50 lines; notes of several lines; empty or repeated rows; spaces or apostrophes between thousands.
+- `import` refuses the balances `1.234`, `1,234`, `12.00`, `1E+15`: write whole minor units, or pass `--thousands`. A comma and a number after an unquoted balance, as in `ann,12,50 kr` or `ann,1,234`. Pass `--number-column NAME` if the next column really holds numbers. An empty or negative balance; an id with two; no accounts; columns that do not line up; a likely account inside a quoted note; an id that is not UTF-8. A currency like `€`, `Euro` or `NULL`. `eur` is read as `EUR`.
+- Refused without `--verbatim-ids`: An id like `1.23457E+15`, `#NAME?`, `NULL` or `" ann"`. An id that a tool has rewritten: `1,001`, `20001.0`, `$7`, `50%`, `(1001)`, `1001L`, `1-Mar`, `'007`, `b'ann'`, `zoÃ«`, `****1234`, or long numbers that have all lost their last digits. Ids of a like form vouch for each other, as `4010.01` does for `4010.00`.
+- `--json` prints `{"file":{"accounts","total","currencies","repeats","bad_rows","differences","suspects","ignored_columns","ignored_lines"},"import":{"opened","existing","conflicts"},"error"}`. `total` is a string, `currencies` has `{"accounts","total"}` by code, and the bad rows and conflicts are `{"count","list":[{"line","cause"}]}`. `differences` is a list of sentences, and `suspects` one of `{"line","cause"}`.

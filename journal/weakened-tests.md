@@ -449,3 +449,8 @@ The case of `TestTheLogKeepsToItsSlackThoughFlushesAreSlow` that needed appends 
 `TestAFailoverOutlastsAnOldDiskBesideAMissingStoreAndTwoEmptiedMembers` asked for `recover` every second from the moment that it healed the missing store. That was safe while `recover` was refused with a store missing.
 It is now the operator's word that no folder is old, so a request 59 ms after the heal lost the write, as its warning said it might. The test's operator now waits until `status` no longer asks for that word.
 A second reader agreed that the test is as strict about what the cluster does by itself. What it no longer shows is that `recover` is safe in a loop, which is no longer true, and the changelog says so.
+
+## The gateway's cluster, and a rollout's wait
+
+Since e0e51074 the gateway's tests get answers to probes at once, so `TestAWriteBehindASlowAnswerIsNotRunForACallerWhoHasGone` no longer posts routes while it sleeps. A second reader removed the gateway's look for the caller, and the test failed, with and without TLS.
+`TestNoGatewayIsUpgradedOnAnOldFile` went with the wait that it tested. `TestARevocationReachesAGatewayBeforeTheUpgradeIsFinalized` now demands the outcome itself, for both kinds of signature.

@@ -52,3 +52,9 @@ restarting under 7,000 requests/s, one run each:
 The restart itself took 20 s on hosts with 80 gateways each, so no store met the whole crowd at once. The first version also broke the sign
 that keeps cells from a crowded store, as that counted arrivals, and they now all came in the first second. Failback began after 3 s and not 8, and
 331 requests were shed. It now counts turns.
+
+## Limits of a connection
+
+- A connection queues 16 MiB, and drops what comes beyond that. A sender that hears nothing for 2 s (a gateway, 3 s) dials again, and looks the host's name up afresh. If that takes over a second, it dials the last known addresses, and the next dial has the answer. A name's addresses are tried 250 ms apart, and one that has failed goes last for a minute.
+- A packet costs as much as several requests, so busy nodes gather messages: for up to 2 ms in a gateway, 6 in a router, 8 in a store, and 50 between cells. Heartbeats never wait. From about 25 stores, messages between cells may go through a relay in their site, and another way after a second if that loses them.
+- Each end's hello has the cluster's version and the latest that its program supports, and a rise goes ahead of the next message. Two nodes part unless each supports the other's version. A gateway's word raises no version.

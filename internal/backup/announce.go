@@ -38,8 +38,10 @@ type tenure struct {
 	earlier []*archive.Manifest
 	// checked has passed its check, and is written next.
 	checked *archive.Manifest
-	// partial is the last partial cut that this tenure wrote.
-	partial *archive.Manifest
+	// partial is the last partial cut that passed a check in this place. Those have a checker of their own,
+	// since each remembers what it has read for the next audit.
+	partial        *archive.Manifest
+	partialChecker *archive.Checker
 	// checking is when the check of the next cut began, or zero.
 	checking time.Time
 	// recorded is the setting that this tenure has put in the archive.
@@ -50,9 +52,9 @@ type tenure struct {
 	damage archive.Damage
 
 	// auditedFor is the start of the backup after which an audit has found a cut sound.
-	auditedFor                                               time.Time
-	auditFailure, partialFailure, expiryFailure, packFailure string
-	kept                                                     kept
+	auditedFor                                                                    time.Time
+	auditFailure, partialFailure, partialAuditFailure, expiryFailure, packFailure string
+	kept                                                                          kept
 }
 
 // recent returns the sound cuts that no retention can have let expire, newest first.
@@ -63,6 +65,13 @@ func (t *tenure) recent() []*archive.Manifest {
 	return slices.DeleteFunc(append([]*archive.Manifest{t.sound}, t.earlier...), func(m *archive.Manifest) bool {
 		return m.Cut+archive.CutsIn(failover.MinRetain) < t.sound.Cut
 	})
+}
+
+func (t *tenure) checkerOf(m *archive.Manifest) *archive.Checker {
+	if m.Partial() {
+		return t.partialChecker
+	}
+	return t.checker
 }
 
 func (c *Coordinator) writeManifests(ctx context.Context, confirm Confirm) {
@@ -198,7 +207,7 @@ func (c *Coordinator) check(ctx context.Context, t *tenure, m *archive.Manifest,
 	}
 	since(time.Now())
 	defer since(time.Time{})
-	return patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Check(ctx, m, sound, cells) })
+	return patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checkerOf(m).Check(ctx, m, sound, cells) })
 }
 
 // recordDamage has the archive keep what the members know of damage, since they may all restart.
@@ -255,7 +264,7 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if t == nil {
 		return nil
 	}
-	t.checker, t.end, t.endName, t.damage = a.NewChecker(), end, endName, damage
+	t.checker, t.partialChecker, t.end, t.endName, t.damage = a.NewChecker(), a.NewChecker(), end, endName, damage
 	// A manifest that was copied here vouches for nothing.
 	if m != nil && m.Place == p.url {
 		t.sound = m
@@ -269,10 +278,8 @@ func (p *progress) tellOf(m *archive.Manifest) {
 	earliest, _ := m.Times()
 	news := p.news
 	news.Cut, news.UnixMicro = m.Cut, earliest.UnixMicro()
-	for id := range m.Heads {
-		if p.spoiltIn(m, cell.ID(id)) {
-			news.Cut = 0
-		}
+	if p.spoilt(m) {
+		news.Cut = 0
 	}
 	p.hear(news)
 }

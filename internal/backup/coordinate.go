@@ -135,11 +135,12 @@ func (c *Coordinator) Run(ctx context.Context, look func() (Cluster, error), asL
 	share := min(max(threads.Most/2, 1), maxPaceThreads)
 	wg.Go(func() { c.writeManifests(archive.Paced(ctx, share), confirm) })
 	wg.Go(func() {
-		c.whileKeeping(archive.Paced(ctx, share), func(ctx context.Context, p *progress, t *tenure) { c.writePartials(ctx, p, t, confirm) })
+		c.whileLoaded(archive.Paced(ctx, share), func(ctx context.Context, p *progress, t *tenure) { c.writePartials(ctx, p, t, confirm) })
 	})
 	wg.Go(func() { c.tryAccess(ctx) })
 	upkeep := archive.Paced(ctx, share)
 	wg.Go(func() { c.whileKeeping(upkeep, c.audit) })
+	wg.Go(func() { c.whileLoaded(upkeep, c.auditPartials) })
 	wg.Go(func() { c.whileKeeping(upkeep, c.watchSegments) })
 	wg.Go(func() { c.whileKeeping(upkeep, c.listKept) })
 	wg.Go(func() { c.whileKeeping(upkeep, c.surveyKept) })
@@ -284,6 +285,9 @@ func (c *Coordinator) HearRelay(relay *msg.BackupRelay) {
 	for _, h := range r.Heads {
 		if t := p.tenure; t != nil && t.checker != nil && h.Bundle != "" && newer(&h, &p.cells[h.Cell].head) {
 			t.checker.Expect(h.Bundle)
+			if t.laterPartial() != nil {
+				t.partialChecker.Expect(h.Bundle)
+			}
 		}
 	}
 	c.takeLocked(p, r.Heads)

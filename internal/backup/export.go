@@ -38,18 +38,23 @@ type Export struct {
 	gaps [cell.Count]bool
 }
 
-// At writes every row at a cut.
+// At writes every row at a cut, but for those of the cells that it lacks.
 func (e *Export) At(ctx context.Context, m *archive.Manifest) error {
 	if err := e.write(e.Format.header(e.Table.Columns)); err != nil {
 		return err
 	}
+	return e.readWhole(ctx, m, func(reader *archive.Reader) error { return e.advance(ctx, reader, new(bookmark)) })
+}
+
+// readWhole gives use a reader that has fetched all the log which a cut needs.
+func (e *Export) readWhole(ctx context.Context, m *archive.Manifest, use func(*archive.Reader) error) error {
 	reader, err := e.Archive.Read(m)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	reader.Prefetch(ctx, m.OldestSeq(), func() {})
-	return e.advance(ctx, reader, new(bookmark))
+	return use(reader)
 }
 
 // advance writes the rows from a bookmark to a reader's cut, and moves the bookmark there.
@@ -57,7 +62,7 @@ func (e *Export) advance(ctx context.Context, reader *archive.Reader, c *bookmar
 	all, running := errgroup.WithContext(ctx)
 	all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
 	for id, at := range &c.Cells {
-		if at.Cut >= reader.Cut {
+		if at.Cut >= reader.Cut || reader.Lacks(cell.ID(id)) {
 			continue
 		}
 		all.Go(func() error {

@@ -141,6 +141,9 @@ func (r *Restore) InheritedBytes() (bytes int64) {
 }
 
 func (r *Restore) readInheritance(ctx context.Context, reader *archive.Reader, id cell.ID) (h inheritance, err error) {
+	if reader.Lacks(id) {
+		return h, nil
+	}
 	l, err := reader.Segments(ctx, id)
 	if err != nil || len(l.Keying) == 0 {
 		return h, err

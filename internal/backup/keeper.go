@@ -148,13 +148,14 @@ func (p *progress) findings() (f findings) {
 		_ = json.Unmarshal(p.members[p.keeper].Findings, &f) // With none, nothing has been found.
 		return f
 	}
-	f = findings{AuditedFor: t.auditedFor, Throttled: p.throttled(), Failure: cmp.Or(t.auditFailure, t.partialFailure), ExpiryFailure: cmp.Or(t.expiryFailure, t.packFailure), Kept: t.kept.describe()}
+	f = findings{AuditedFor: t.auditedFor, Throttled: p.throttled(), Kept: t.kept.describe()}
+	f.Failure, f.ExpiryFailure = cmp.Or(t.auditFailure, t.partialFailure, t.partialAuditFailure), cmp.Or(t.expiryFailure, t.packFailure)
 	f.Pins, f.Checking = t.pins, !t.checking.IsZero() && time.Since(t.checking) > assignedFor
 	if u := t.kept.unread; u.name != "" {
 		f.Unread, f.UnreadFor = u.name, time.Since(u.since)
 	}
-	if m := t.partial; m != nil && m.Cut > t.sound.Cut {
-		f.Partial = &admin.PartialCut{Cut: m.Cut, Lost: m.LostCells()}
+	if m := p.restorablePartial(t); m != nil {
+		f.Partial = &admin.PartialCut{Cut: m.Cut, Lost: m.LostCells(), Absent: m.Absent()}
 		_, f.Partial.Time = m.Times()
 	}
 	if own := p.failures[0]; own.text != "" && time.Since(own.at) < failureLife {

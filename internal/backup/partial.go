@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
@@ -15,33 +16,98 @@ const lostAfter = 5
 
 // writePartials keeps the other cells' writes restorable while some are lost. See archive/partial.go.
 func (c *Coordinator) writePartials(ctx context.Context, p *progress, t *tenure, confirm Confirm) {
-	for clock.Sleep(ctx, cutEvery) {
-		err := c.writePartial(ctx, p, t, confirm)
+	for loaded := false; clock.Sleep(ctx, cutEvery); {
+		var err error
+		stalled := c.stalled(p)
+		if stalled && !loaded {
+			err = c.loadPartial(ctx, p, t)
+			loaded = err == nil
+		}
+		if stalled && loaded {
+			err = c.writePartial(ctx, p, t, confirm)
+		}
 		c.mu.Lock()
 		t.partialFailure = textOf(err)
 		c.mu.Unlock()
 	}
 }
 
-func (c *Coordinator) writePartial(ctx context.Context, p *progress, t *tenure, confirm Confirm) error {
+// stalled reports whether sound cuts have been out for so long that partial ones are due.
+func (c *Coordinator) stalled(p *progress) bool {
 	c.mu.Lock()
-	if c.cluster.Version < version.V2 || time.Since(p.newsAt) < lostAfter*cutEvery {
-		c.mu.Unlock()
+	defer c.mu.Unlock()
+	return c.cluster.Version >= version.V2 && time.Since(p.newsAt) >= lostAfter*cutEvery
+}
+
+// loadPartial goes on from the last keeper's. Once the members have restarted, nothing else may tell where a lost cell's log is.
+func (c *Coordinator) loadPartial(ctx context.Context, p *progress, t *tenure) error {
+	a, err := p.open(ctx)
+	if err != nil {
+		return err
+	}
+	now, _, _ := c.during(p, t)
+	m, err := a.NewestPartial(ctx, now.end)
+	if err != nil && !archive.Unusable(err) {
+		return err
+	}
+	if m != nil && m.Place == p.url {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		t.partial, c.cut = m, max(c.cut, m.Cut)
+	}
+	return nil
+}
+
+// laterPartial returns the last partial cut, unless a sound one is as new.
+func (t *tenure) laterPartial() *archive.Manifest {
+	if t.partial == nil || t.partial.Cut <= t.end {
 		return nil
 	}
-	heads, standstills := p.reported()
-	sound := t.recent()
-	if t.partial != nil && t.partial.Cut > t.sound.Cut {
-		sound = append([]*archive.Manifest{t.partial}, sound...)
+	return t.partial
+}
+
+// restorablePartial is laterPartial, unless that has been condemned.
+func (p *progress) restorablePartial(t *tenure) *archive.Manifest {
+	if m := t.laterPartial(); m != nil && !p.spoilt(m) {
+		return m
 	}
-	last := max(sound[0].Cut, p.inherited)
+	return nil
+}
+
+// auditPartials does for the newest partial cut what audit does for the sound one.
+func (c *Coordinator) auditPartials(ctx context.Context, p *progress, t *tenure) {
+	for readAt := (time.Time{}); clock.Sleep(ctx, listEvery); {
+		c.mu.Lock()
+		m := p.restorablePartial(t)
+		c.mu.Unlock()
+		var listed bool
+		var err error
+		if m != nil && time.Now().Before(readAt) {
+			listed, err = t.partialChecker.Listed(ctx, m)
+		}
+		if m != nil && err == nil && !listed {
+			readAt, err = c.readAll(ctx, p, t, m)
+		}
+		c.mu.Lock()
+		t.partialAuditFailure = textOf(err)
+		c.mu.Unlock()
+	}
+}
+
+func (c *Coordinator) writePartial(ctx context.Context, p *progress, t *tenure, confirm Confirm) error {
+	c.mu.Lock()
+	heads, standstills := p.reported()
+	sound, last := t.recent(), max(t.end, p.inherited)
+	if m := t.laterPartial(); m != nil {
+		sound, last = slices.Insert(sound, 0, m), max(last, m.Cut)
+	}
 	for i, s := range sound {
 		sound[i] = s.Without(func(id cell.ID) bool { return p.spoiltIn(s, id) })
 	}
 	c.mu.Unlock()
 
 	// A home whose word cannot be confirmed has given none.
-	m := archive.PartialOf(heads, confirmed(ctx, standstills, confirm), lostAfter)
+	m := archive.PartialOf(heads, confirmed(ctx, standstills, confirm), lostAfter, sound)
 	if m == nil || m.Cut <= last {
 		return nil
 	}

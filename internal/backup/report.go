@@ -20,24 +20,12 @@ func (e *Export) Report(ctx context.Context, m *archive.Manifest, report cellgat
 	if err != nil {
 		return err
 	}
-	reader, err := e.Archive.Read(m)
+	tally := report.New(regions)
+	err = e.readWhole(ctx, m, func(reader *archive.Reader) error { return reporter{reader, tally, report.Tables, schema}.addAll(ctx) })
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
-	reader.Prefetch(ctx, m.OldestSeq(), func() {})
-	r := reporter{reader, report.New(regions), report.Tables, schema}
-	for _, pass := range []func(context.Context, cell.ID) error{r.addRecent, r.addHistory} {
-		all, running := errgroup.WithContext(ctx)
-		all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
-		for id := range cell.Count {
-			all.Go(func() error { return pass(running, cell.ID(id)) })
-		}
-		if err := all.Wait(); err != nil {
-			return err
-		}
-	}
-	rows, err := r.tally.Rows()
+	rows, err := tally.Rows()
 	text := e.Format.header(report.Columns)
 	for i := 0; i < len(rows) && err == nil; i++ {
 		text, err = e.Format.AppendRow(text, report.Columns, rows[i])
@@ -53,6 +41,20 @@ type reporter struct {
 	tally  cellgate.Tally
 	tables string
 	schema kv.Schema
+}
+
+func (r reporter) addAll(ctx context.Context) error {
+	for _, pass := range []func(context.Context, cell.ID) error{r.addRecent, r.addHistory} {
+		all, running := errgroup.WithContext(ctx)
+		all.SetLimit(min(2*runtime.GOMAXPROCS(0), maxExporters))
+		for _, id := range r.reader.Cells() {
+			all.Go(func() error { return pass(running, id) })
+		}
+		if err := all.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // addRecent gives the tally a cell's hot rows, and whatever else its log has.

@@ -65,5 +65,10 @@ func (p *progress) candidate() *archive.Manifest {
 
 // spoiltIn reports whether a cell is known not to be restorable at a cut.
 func (p *progress) spoiltIn(m *archive.Manifest, id cell.ID) bool {
-	return slices.Contains(p.cells[id].spoilt, m.Snapshot(id).Name)
+	return !m.Lacks(id) && slices.Contains(p.cells[id].spoilt, m.Snapshot(id).Name)
+}
+
+// spoilt reports whether any cell is.
+func (p *progress) spoilt(m *archive.Manifest) bool {
+	return slices.ContainsFunc(m.Cells(), func(id cell.ID) bool { return p.spoiltIn(m, id) })
 }

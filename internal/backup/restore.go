@@ -45,6 +45,8 @@ type Restore struct {
 	At time.Time
 	// Partial takes the newest partial cut, in place of the newest sound one. At must be zero.
 	Partial bool
+	// GiveUp, if set, must list all the cells that the cut lacks. They then open empty, and otherwise stay closed.
+	GiveUp []int
 	// Whole has the cells load all their history, and inherit none. The cluster then needs the archive no more once
 	// it serves, but that takes as much longer as the history is larger. See journal/restore-first.md.
 	Whole bool
@@ -78,12 +80,15 @@ type Restore struct {
 	inherits    [cell.Count]inheritance
 }
 
-// Run returns the cut, once every cell serves it.
+// Run returns the cut, once every cell serves it that is not to stay Closed.
 func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	r.excess = semaphore.NewWeighted(msg.MaxBytes)
 	m, err := r.choose(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if r.GiveUp != nil && !slices.Equal(slices.Sorted(slices.Values(r.GiveUp)), m.Absent()) {
+		return nil, fmt.Errorf("only the cells of which the cut has nothing can be given up, all at once, and those are %v; nothing was changed", m.Absent())
 	}
 	reader, err := r.Archive.Read(m)
 	if err != nil {
@@ -96,31 +101,14 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	if err := r.refuseOtherSource(); err != nil {
 		return nil, err
 	}
-	for id, h := range m.Heads {
-		r.total += int64(m.Snapshot(cell.ID(id)).Bytes+h.LogBytes) + volumeGain*r.inherits[id].otherBytes
+	for _, id := range m.Cells() {
+		r.total += int64(m.Snapshot(id).Bytes+m.Heads[id].LogBytes) + volumeGain*r.inherits[id].otherBytes
 	}
 	// The logs are read first: a fault there then leaves the cluster as it was.
 	reader.Prefetch(ctx, m.OldestSeq(), func() { r.advance(0) })
-	var origins [cell.Count]cell.Mark
-	var forcedBranches [cell.Count]uint32
-	err = eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) error {
-		end, err := reader.Log(ctx, id, m.Snapshot(id).Applied, func(_, _ []byte) error { return nil })
-		origins[id] = end.Meta.At.Mark
-		if forced := m.Heads[id].Forced; forced != 0 {
-			forcedBranches[id] = replica.EventBranch(forced, end.Meta.Origin)
-		}
-		return err
-	})
+	openings, err := readOpenings(ctx, reader)
 	if err != nil {
 		return nil, err
-	}
-	// With one epoch for all, a cell that a force takes back to before this can learn its own from any other.
-	latest := slices.MaxFunc(origins[:], cell.Mark.Compare).Epoch
-	if m.Partial() {
-		latest = replica.OriginPastUnseen(latest)
-	}
-	for id := range origins {
-		origins[id].Epoch = latest
 	}
 	if err := firstThenEach(ctx, r.close); err != nil {
 		return nil, errors.Join(err, r.survey(ctx))
@@ -146,17 +134,64 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 	}
 	if err == nil {
 		err = firstThenEach(ctx, func(ctx context.Context, id cell.ID) error {
-			step := msg.Restore{Cell: id, Origin: origins[id], ForcedBranch: forcedBranches[id]}
-			if slices.Contains(m.Lost, id) {
-				step.LostAfter = max(m.Heads[id].UnixMicro, 1)
+			if m.Lacks(id) && r.GiveUp == nil {
+				return nil
 			}
-			return r.open(ctx, step)
+			return r.open(ctx, openings[id])
 		})
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w\n%s", err, unfinished)
 	}
 	return m, r.awaitStatus(ctx, inheritedAt)
+}
+
+// readOpenings reads each cell's log to its end, and returns the steps that say how the cells are to go on.
+func readOpenings(ctx context.Context, reader *archive.Reader) (*[cell.Count]msg.Restore, error) {
+	steps := new([cell.Count]msg.Restore)
+	err := eachCell(ctx, cellsAtOnce, func(ctx context.Context, id cell.ID) (err error) {
+		steps[id], err = readOpening(ctx, reader, id)
+		return err
+	})
+	// With one epoch for all, a cell that a force takes back to before this can learn its own from any other.
+	var latest cell.Epoch
+	for i := range steps {
+		latest = max(latest, steps[i].Origin.Epoch)
+	}
+	if reader.Partial() {
+		latest = replica.OriginPastUnseen(latest)
+	}
+	for i := range steps {
+		steps[i].Origin.Epoch = latest
+	}
+	return steps, err
+}
+
+func readOpening(ctx context.Context, reader *archive.Reader, id cell.ID) (msg.Restore, error) {
+	const fromTheFirst = 1 // A LostAfter of zero says that nothing is lost.
+	h := &reader.Heads[id]
+	if reader.Lacks(id) {
+		return msg.Restore{Cell: id, Origin: cell.Mark{Epoch: h.Last.Plus(h.Origin).Epoch}, LostAfter: fromTheFirst}, nil
+	}
+	end, err := reader.Log(ctx, id, reader.Snapshot(id).Applied, func(_, _ []byte) error { return nil })
+	step := msg.Restore{Cell: id, Origin: end.Meta.At.Mark, LostAfter: end.Meta.LostAfter}
+	if h.Forced != 0 {
+		step.ForcedBranch = replica.EventBranch(h.Forced, end.Meta.Origin)
+	}
+	if ended := max(h.UnixMicro, fromTheFirst); slices.Contains(reader.Lost, id) {
+		step.LostAfter = min(cmp.Or(step.LostAfter, ended), ended)
+	}
+	return step, err
+}
+
+// Closed returns the cells that a Run has left so, since its cut lacks them.
+func (r *Restore) Closed() (cells []int) {
+	for id := range r.cells {
+		if r.cells[id].Closed {
+			cells = append(cells, id)
+		}
+	}
+	return cells
 }
 
 const unfinished = "the restore is unfinished, and the cluster serves nothing of it that is incomplete; run it again to go on"
@@ -173,13 +208,23 @@ func (r *Restore) awaitStatus(ctx context.Context, inheritedAt time.Time) error 
 		since := time.Since(inheritedAt).Milliseconds()
 		s, err := r.Cluster.Status(ctx)
 		outdated := func(n admin.Node) bool { return n.Role == cell.RoleStore && n.Reporting > 0 && n.AgeMillis >= since }
-		if err != nil || !s.Restoring() && (r.InheritedBytes() == 0 || !slices.ContainsFunc(s.Nodes, outdated)) {
+		if err != nil || r.heardOpen(s) && (r.InheritedBytes() == 0 || !slices.ContainsFunc(s.Nodes, outdated)) {
 			return err
 		}
 		if !clock.Sleep(ctx, stepPause) {
 			return ctx.Err()
 		}
 	}
+}
+
+// heardOpen reports whether a status has none of the cells as closed that the restore has opened.
+func (r *Restore) heardOpen(s *admin.Status) bool {
+	for id := range s.Cells {
+		if s.Cells[id].Restoring && !r.cells[id].Closed {
+			return false
+		}
+	}
+	return true
 }
 
 func eachCell(ctx context.Context, atOnce int, f func(context.Context, cell.ID) error) error {
@@ -225,7 +270,9 @@ func (r *Restore) close(ctx context.Context, id cell.ID) error {
 // load sends a cell its snapshot and then its log, less what it already has or is to inherit. It returns how many changes that makes.
 func (r *Restore) load(ctx context.Context, reader *archive.Reader, id cell.ID) (uint64, error) {
 	wanted := wantedRows{r, map[string][]byte{}}
-	if r.finished(id) {
+	if reader.Lacks(id) {
+		return 0, nil
+	} else if r.finished(id) {
 		return 0, wanted.reread(ctx, reader, id)
 	}
 	l := &loader{Restore: r, cell: id}

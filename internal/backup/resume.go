@@ -52,6 +52,10 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 		m, err = r.Archive.Newest(ctx, r.At)
 		if err == nil {
 			r.tellOfPartial(ctx, m)
+		} else if errors.Is(err, archive.ErrNoCut) {
+			if later, _ := r.Archive.NewestPartial(ctx, 0); later != nil { // The error stands either way.
+				err = fmt.Errorf("%w; it has only partial ones: see --partial", err)
+			}
 		}
 	}
 	if err != nil {
@@ -78,7 +82,8 @@ func (r *Restore) tellOfPartial(ctx context.Context, sound *archive.Manifest) {
 	if m, err := r.Archive.NewestPartial(ctx, sound.Cut); err == nil && m != nil {
 		_, at := sound.Times()
 		_, later := m.Times()
-		r.Note(fmt.Sprintf("this is the last sound cut; a partial one is %v later, but lacks the last writes of %d cells: see --partial", later.Sub(at).Round(time.Second), len(m.Lost)))
+		r.Note(fmt.Sprintf("this is the last sound cut; a partial one is %v later, but lacks the last writes of %d cells, and all of %d of those: see --partial",
+			later.Sub(at).Round(time.Second), len(m.Lost), len(m.Absent())))
 	}
 }
 
@@ -100,8 +105,8 @@ func (r *Restore) refuseOtherSource() error {
 // the same ones, and the old and the new place of a moved archive may each have a cut of one number.
 func snapshotsOf(m *archive.Manifest) string {
 	hash := sha256.New()
-	for id := range m.Heads {
-		fmt.Fprintln(hash, m.Snapshot(cell.ID(id)).Name)
+	for _, id := range m.Cells() {
+		fmt.Fprintln(hash, m.Snapshot(id).Name)
 	}
 	return fmt.Sprintf("%.8x", hash.Sum(nil))
 }
@@ -155,7 +160,7 @@ func (r *Restore) survey(ctx context.Context) error {
 	return refuseData(fmt.Sprintf("in cell %d for one", used), outcome)
 }
 
-// LostAfter returns a function that asks a cell, once, after what time the partial cut of its restore lacked its entries.
+// LostAfter returns a function that asks a cell, once, the earliest time after which a partial cut in its past lacked its entries.
 // That is zero for any other cell. The function may be called concurrently.
 func LostAfter(cluster *admin.Client) func(context.Context, cell.ID) (time.Time, error) {
 	r := &Restore{Cluster: cluster}

@@ -142,6 +142,7 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 		return nil, errOvertaken
 	}
 	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: u.store.Now().UnixMicro()}
+	s.LostAfter = meta.LostAfter
 	rest := u.rests(ctx, j, &c)
 	segments, err := uploadSegments(ctx, a, &c.head, view, rest)
 	if err == nil {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -22,11 +23,20 @@ const (
 
 // whileKeeping runs work for each tenure that has a sound cut. The work's context ends with its tenure.
 func (c *Coordinator) whileKeeping(ctx context.Context, work func(context.Context, *progress, *tenure)) {
+	c.inTenures(ctx, func(t *tenure) bool { return t.sound != nil }, work)
+}
+
+// whileLoaded is whileKeeping for each tenure that has read the archive's end.
+func (c *Coordinator) whileLoaded(ctx context.Context, work func(context.Context, *progress, *tenure)) {
+	c.inTenures(ctx, func(t *tenure) bool { return t.checker != nil }, work)
+}
+
+func (c *Coordinator) inTenures(ctx context.Context, ready func(*tenure) bool, work func(context.Context, *progress, *tenure)) {
 	for clock.Sleep(ctx, lookEvery) {
 		c.mu.Lock()
 		var t *tenure
 		p := c.progress
-		if p != nil && p.tenure != nil && p.tenure.sound != nil {
+		if p != nil && p.tenure != nil && ready(p.tenure) {
 			t = p.tenure
 		}
 		c.mu.Unlock()
@@ -81,11 +91,11 @@ func (c *Coordinator) audit(ctx context.Context, p *progress, t *tenure) {
 
 // readAll audits a cut. It returns when to do so next, or zero unless the cut was sound.
 func (c *Coordinator) readAll(ctx context.Context, p *progress, t *tenure, m *archive.Manifest) (next time.Time, err error) {
-	if c.isMending(p) {
+	if !m.Partial() && c.isMending(p) {
 		return next, nil
 	}
 	began := time.Now()
-	faults, err := patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checker.Audit(ctx, m, cells) })
+	faults, err := patiently(ctx, func(cells []cell.ID) (archive.Faults, error) { return t.checkerOf(m).Audit(ctx, m, cells) })
 	if err != nil {
 		return next, err
 	}
@@ -106,7 +116,13 @@ func (c *Coordinator) isMending(p *progress) bool {
 // condemnUnlessReplaced spares a cell that has had a new snapshot since a cut. It may need nothing that was faulty there, which may even have expired.
 func (c *Coordinator) condemnUnlessReplaced(p *progress, t *tenure, m *archive.Manifest, faults archive.Faults) {
 	now, _, _ := c.during(p, t)
-	maps.DeleteFunc(faults, func(id cell.ID, _ error) bool { return now.sound.Snapshot(id).Name != m.Snapshot(id).Name })
+	newest := now.sound
+	if m.Partial() {
+		newest = cmp.Or(now.laterPartial(), now.sound, m)
+	}
+	maps.DeleteFunc(faults, func(id cell.ID, _ error) bool {
+		return newest.Lacks(id) || newest.Snapshot(id).Name != m.Snapshot(id).Name
+	})
 	if len(faults) > 0 {
 		c.condemn(p, t, m, faults)
 	}

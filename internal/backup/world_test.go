@@ -317,12 +317,18 @@ func (w *world) restore(cut uint64) error {
 	return w.restoreCut(m)
 }
 
-// restoreCut demands of a lost cell only that it is as it was at the end of its archived log.
-func (w *world) restoreCut(m *archive.Manifest) error {
+// restoreCut demands of a lost cell only that it is as it was at the end of its archived log. The cut must lack just the cells named.
+func (w *world) restoreCut(m *archive.Manifest, absent ...int) error {
+	if !slices.Equal(m.Absent(), absent) {
+		return fmt.Errorf("the cut has nothing of the cells %v", m.Absent())
+	}
 	ctx, cut := w.Context(), m.Cut
 	reader := must(w.archive.Read(m))
 	defer reader.Close()
 	for id := range cell.Count {
+		if m.Lacks(cell.ID(id)) {
+			continue
+		}
 		restored := kv.Memory{}
 		add := func(key, value []byte) error { return restored.Apply(kv.Changes{}.Add(key, value)) }
 		if err := reader.Keys(ctx, cell.ID(id), "", false, add); err != nil {

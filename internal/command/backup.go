@@ -272,7 +272,7 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 			fmt.Fprintf(w, "newest cut\t%d, of %s, %.1f s old\n", b.Cut, b.Time.Format(timeLayout), b.AgeSeconds)
 		}
 		if p := b.Partial; p != nil {
-			fmt.Fprintf(w, "partial cut\t%d, of %s, without the last writes of the cells %v\n", p.Cut, p.Time.Format(timeLayout), p.Lost)
+			fmt.Fprintf(w, "partial cut\t%d, of %s, without the last writes of the cells %v%s\n", p.Cut, p.Time.Format(timeLayout), p.Lost, noteAbsent(p.Absent))
 		}
 		if why := s.BackupDelay(); why != "" {
 			fmt.Fprintf(w, "waiting\t%s\n", why)

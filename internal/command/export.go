@@ -138,8 +138,12 @@ func (r *exportRun) run(cmd *cobra.Command) error {
 	} else if err == nil {
 		err = export.At(cmd.Context(), m)
 	}
-	if err == nil {
-		export.Note(fmt.Sprint("exported ", describeCut(m)))
+	if err != nil {
+		return err
 	}
-	return err
+	export.Note(fmt.Sprint("exported ", describeCut(m)))
+	if absent := m.Absent(); len(absent) > 0 {
+		return exitError{exitPartial, fmt.Errorf("the export is incomplete: it leaves out %d cells", len(absent))}
+	}
+	return nil
 }

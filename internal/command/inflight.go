@@ -54,7 +54,11 @@ func (f *flights) print(w io.Writer, cut cutTaken) {
 		fmt.Fprintln(w, "nothing was in flight at the cut")
 		return
 	}
-	fmt.Fprintf(w, "%d in flight at the cut, which may now end otherwise than they did; `export %s --at %s --format jsonl` gives them all\n", f.Count, f.Table, cut.Latest.Format(timeLayout))
+	which := "--at " + cut.Latest.Format(timeLayout)
+	if len(cut.Lost) > 0 {
+		which = "--partial" // A time selects only among the sound cuts.
+	}
+	fmt.Fprintf(w, "%d in flight at the cut, which may now end otherwise than they did; `export %s %s --format jsonl` gives them all\n", f.Count, f.Table, which)
 	slices.SortFunc(f.Rows, func(a, b []any) int { return strings.Compare(fmt.Sprint(a[0]), fmt.Sprint(b[0])) })
 	fmt.Fprintln(w, strings.ToUpper(strings.Join(f.Columns, "\t")))
 	for _, row := range f.Rows[:min(len(f.Rows), maxFlightsShown)] {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
 	"strings"
 	"time"
 
@@ -83,17 +84,19 @@ type cutTaken struct {
 	Latest       time.Time `json:"latest"`
 	// Lost lists the cells whose last writes a partial cut lacks.
 	Lost []int `json:"lost_cells,omitempty"`
+	// Absent lists those of them of which it has nothing. The times say nothing of these.
+	Absent []int `json:"absent_cells,omitempty"`
 }
 
 func describeCut(m *archive.Manifest) cutTaken {
 	acknowledged, latest := m.Times()
-	return cutTaken{m.Cut, m.WholeBefore(), acknowledged, latest, m.LostCells()}
+	return cutTaken{m.Cut, m.WholeBefore(), acknowledged, latest, m.LostCells(), m.Absent()}
 }
 
 func (c cutTaken) String() string {
 	if len(c.Lost) > 0 {
-		return fmt.Sprintf("the partial cut %d, with the writes acknowledged before %s and none after %s; the cells %v end early, as after a force",
-			c.Cut, c.Acknowledged.Format(timeLayout), c.Latest.Format(timeLayout), c.Lost)
+		return fmt.Sprintf("the partial cut %d, with the writes acknowledged before %s and none after %s; the cells %v end early, as after a force%s",
+			c.Cut, c.Acknowledged.Format(timeLayout), c.Latest.Format(timeLayout), c.Lost, noteAbsent(c.Absent))
 	}
 	if c.Earliest.IsZero() {
 		return fmt.Sprintf("cut %d, with the writes acknowledged before %s and none after %s (a cell has been closed since the backup began)",
@@ -104,6 +107,23 @@ func (c cutTaken) String() string {
 		text += " (a cell was closed; it also has all that were acknowledged before " + c.Acknowledged.Format(timeLayout) + ")"
 	}
 	return text
+}
+
+func noteAbsent(cells []int) string {
+	if len(cells) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(", and it has nothing of the cells %v", cells)
+}
+
+// leftClosed is the error of a restore whose cut lacks some cells.
+func leftClosed(cells []int) error {
+	list := make([]string, len(cells))
+	for i, id := range cells {
+		list[i] = strconv.Itoa(id)
+	}
+	return exitError{exitPartial, fmt.Errorf("%d cells stay closed, since the cut has nothing of them; the others serve, but `resend` and `backup start` need all\n"+
+		"if no sound cut or old cluster has them, run this again with --give-up %s, which opens them empty and loses all their accounts", len(cells), strings.Join(list, ","))}
 }
 
 func restoreCommand(app cellgate.App) *cobra.Command {
@@ -124,6 +144,7 @@ Afterwards, start a backup to a new place.`,
 	from := addSource(cmd)
 	whole := cmd.Flags().Bool("whole", false, "load and check all history before serving, which is far slower")
 	unpinned := cmd.Flags().Bool("unpinned", false, "serve first without pinning the history; safe only if no cluster writes to the archive any more")
+	giveUp := cmd.Flags().IntSlice("give-up", nil, "open these `cells` empty, of which a partial cut has nothing; otherwise they stay closed")
 	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		a, at, err := from.open(cmd, app, c.config.ArchiveKeys)
 		if err != nil {
@@ -141,6 +162,7 @@ Afterwards, start a backup to a new place.`,
 			}
 			_ = bar.Set64(done)
 		}}
+		restore.GiveUp = *giveUp
 		restore.Note = func(text string) { fmt.Fprintln(c.progress, text) }
 		inFlight := watchFlights(app, &restore)
 		m, err := restore.Run(ctx)
@@ -155,8 +177,9 @@ Afterwards, start a backup to a new place.`,
 			InFlight      *flights `json:"in_flight,omitempty"`
 			BorrowedBytes int64    `json:"borrowed_bytes,omitempty"`
 			Pin           string   `json:"pin,omitempty"`
-		}{describeCut(m), inFlight, restore.InheritedBytes(), restore.PinName()}
-		return c.show(restored, func(w io.Writer) {
+			Closed        []int    `json:"closed_cells,omitempty"`
+		}{describeCut(m), inFlight, restore.InheritedBytes(), restore.PinName(), restore.Closed()}
+		err = c.show(restored, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %v\n", restored.cutTaken)
 			if restored.InFlight != nil {
 				restored.InFlight.print(w, restored.cutTaken)
@@ -170,5 +193,9 @@ Afterwards, start a backup to a new place.`,
 			fmt.Fprintln(w, "this cluster has no backup yet: run `backup start` with a new place")
 			fmt.Fprintln(w, `before callers return, follow "Sending lost writes again" in docs/backup.md: a write that is sent too soon can be declined for good`)
 		})
+		if err == nil && restored.Closed != nil {
+			return leftClosed(restored.Closed)
+		}
+		return err
 	})
 }

@@ -29,7 +29,7 @@ the members, each site's stores, the routers and the gateways. The first member 
 first gateway bake too.
 
 It stops, and runs --undo for each node in turn, if a command fails, more requests fail than
-before, a call is quarantined, a node goes down twice or stays down, or a store does not
+before, a call is quarantined, a node keeps going down or stays down, or a store does not
 restart, catch up or keep up. While anything else is wrong with the cluster, it waits.
 After an interruption, run the same command again.`
 

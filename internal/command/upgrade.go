@@ -91,7 +91,7 @@ no next one.`,
 				return err
 			}
 			if err := c.signRoster(ctx, cmp.Or(req.By, whoAsks())); err != nil {
-				outcome.Warnings = append(outcome.Warnings, "nodes pass no configuration or revocation on until you run apply on the folder that init wrote: "+err.Error())
+				outcome.Warnings = append(outcome.Warnings, "nodes pass only revocations on until you run apply on the folder that init wrote: "+err.Error())
 			}
 		}
 		return c.show(outcome, func(w io.Writer) {

@@ -217,7 +217,9 @@ func TestAnAnswerNamesTheSiteOfAHomeThatTheGatewaysFileLacks(t *testing.T) {
 	r := newRig(t, Options{})
 	stores := r.live.Load().Topology().Stores()
 	r.cluster.mu.Lock()
+	r.cluster.routeMu.Lock()
 	r.cluster.route.Home = stores[len(stores)-1].ID + 1
+	r.cluster.routeMu.Unlock()
 	r.cluster.spoil = func(m *msg.Reply) bool { m.SiteNumber = 2; return true }
 	r.cluster.mu.Unlock()
 	r.move(9, cell.Serving, false)

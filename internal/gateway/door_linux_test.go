@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -51,8 +52,11 @@ func joinFullGateway(t *testing.T, cost time.Duration) (unanswered, sentAway int
 	close(begin)
 	eventually(t, "it is behind", r.clients.Behind)
 	client := http.Client{Timeout: defaultTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
-	for range newcomers {
+	waits := make([]time.Duration, newcomers)
+	for i := range waits {
 		joining.Go(func() {
+			began := time.Now()
+			defer func() { waits[i] = time.Since(began).Round(10 * time.Millisecond) }()
 			resp, err := client.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/healthz", nil)))
 			if err != nil {
 				failed.Add(1)
@@ -62,6 +66,8 @@ func joinFullGateway(t *testing.T, cost time.Duration) (unanswered, sentAway int
 		})
 	}
 	joining.Wait()
+	slices.Sort(waits)
+	t.Logf("newcomers waited %v at the median, and %v at most", waits[newcomers/2], waits[newcomers-1])
 	client.CloseIdleConnections()
 	done.Store(true)
 	busy.Wait()

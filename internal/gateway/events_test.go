@@ -167,7 +167,7 @@ func TestABusyCellGivesLongerPages(t *testing.T) {
 		}
 	})
 	var names []string
-	for cursor := "start"; len(names) < deposits; {
+	for cursor := "start"; len(names) < deposits && !t.Failed(); {
 		a, more := r.readEvents(t, 200, "wait=60&limit=10000&after="+cursor)
 		cursor, names = a.Cursor, append(names, more...)
 	}

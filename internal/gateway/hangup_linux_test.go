@@ -57,10 +57,7 @@ func TestAWriteBehindASlowAnswerIsNotRunForACallerWhoHasGone(t *testing.T) {
 		r.spoil(func(*msg.Reply) bool {
 			r.cluster.spoil = nil
 			c.leave()
-			// This silences the whole cluster, which the gateway must not take for a cut.
-			for end := time.Now().Add(closeTime); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-				r.shards.Post(msg.To(r.cluster.route.Home), []msg.Message{r.cluster.routes()})
-			}
+			time.Sleep(closeTime)
 			return true
 		})
 		c.send(r.balance() + r.head(len(five)) + five).lastAnswer()

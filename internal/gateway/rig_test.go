@@ -58,7 +58,9 @@ func eventually(t testing.TB, what string, done func() bool) {
 // fakeCluster plays every member and store. All cells share one route, and each
 // runs the real wallet on a state in memory.
 type fakeCluster struct {
-	mu       sync.Mutex
+	mu sync.Mutex
+	// route changes under both locks.
+	routeMu  sync.Mutex
 	route    cell.Route
 	states   [cell.Count]kv.Memory
 	machines [cell.Count]*wallet.Machine
@@ -79,6 +81,8 @@ func newFakeCluster(t *cell.Topology) *fakeCluster {
 }
 
 func (f *fakeCluster) routes() *msg.Routes {
+	f.routeMu.Lock()
+	defer f.routeMu.Unlock()
 	m := &msg.Routes{Routes: make([]cell.Route, cell.Count)}
 	for i := range m.Routes {
 		m.Routes[i] = f.route
@@ -155,10 +159,19 @@ type rig struct {
 	stopTracing func()
 }
 
-// fakePort has the fakeCluster answer the messages in order, as over a connection.
+// fakePort has the fakeCluster answer the messages in order, as over a connection. Probes are answered at once. The one
+// lock and the goroutines that stand for all its stores can be held up on a loaded machine, which would pass for a cut.
 type fakePort struct{ *rig }
 
 func (p fakePort) Send(to msg.Addr, m msg.Message) {
+	switch m := m.(type) {
+	case *msg.RouteQuery:
+		p.shards.Post(to, []msg.Message{p.cluster.routes()})
+		return
+	case *msg.Ping: // The gateway's site has no cells, so without these it would take itself for remote.
+		p.shards.Post(to, []msg.Message{new(m.Echo)})
+		return
+	}
 	encoded := msg.Encode(nil, m)
 	done := make(chan struct{})
 	earlier := p.lastSent.Swap(&done)
@@ -251,7 +264,9 @@ func (r *rig) presentConfig() *config.Cluster {
 // move gives every cell a new record, and pushes it.
 func (r *rig) move(epoch cell.Epoch, state cell.State, stuck bool) {
 	r.cluster.mu.Lock()
+	r.cluster.routeMu.Lock()
 	r.cluster.route.Epoch, r.cluster.route.State, r.cluster.route.Stuck = epoch, state, stuck
+	r.cluster.routeMu.Unlock()
 	routes := r.cluster.routes()
 	r.cluster.mu.Unlock()
 	r.shards.Post(msg.To(cell.Member(0)), []msg.Message{routes})

@@ -26,7 +26,7 @@ const FollowedFile = "followed.json"
 type followed struct {
 	// Config is the text of a cluster.yaml.
 	Config string `json:"config"`
-	// Revocations has what other revisions have withdrawn. Each is a line that is ignored, and then config.Withdrawals in JSON.
+	// Revocations has what other revisions have withdrawn. Each is a config.RevocationList, or an empty line and config.Withdrawals in JSON.
 	Revocations []string `json:"revocations"`
 	Sum         string   `json:"sha256"`
 }
@@ -46,7 +46,7 @@ func (n *Node) followedPath(file *config.Cluster, cacheDir string) string {
 // It is content with a failure that loses nothing, as the node's own file is as good.
 func (n *Node) saveLocked() (*config.Cluster, error) {
 	n.sources.mu.Lock()
-	newest, foreign := n.sources.newest, n.sources.foreign
+	newest, list, foreign := n.sources.newest, n.sources.listAhead(), n.sources.foreign
 	n.sources.mu.Unlock()
 	file, caches, narrowed := n.reloads.file, !n.Self.Role.KeepsData(), foreign.TakeFrom(newest)
 	needed := !file.Follows(newest) || narrowed
@@ -54,7 +54,7 @@ func (n *Node) saveLocked() (*config.Cluster, error) {
 	if !needed && caches {
 		return newest, nil
 	}
-	err := n.writeFollowed(newest, foreign)
+	err := n.writeFollowed(newest, list, foreign)
 	// `upgrade finalize` makes a revision only to sign it, and a gateway of an earlier release needed no folder to write.
 	if err == nil || caches && !narrowed && file.SameSettings(newest) {
 		return newest, nil
@@ -67,7 +67,7 @@ func (n *Node) saveLocked() (*config.Cluster, error) {
 	return newest, nil
 }
 
-func (n *Node) writeFollowed(newest *config.Cluster, foreign config.Withdrawals) error {
+func (n *Node) writeFollowed(newest *config.Cluster, list *config.RevocationList, foreign config.Withdrawals) error {
 	text, err := newest.Encode(n.path)
 	if err != nil {
 		return err
@@ -76,6 +76,9 @@ func (n *Node) writeFollowed(newest *config.Cluster, foreign config.Withdrawals)
 	if len(foreign.Withdrawn)+len(foreign.Revoked) > 0 {
 		text, _ = json.Marshal(foreign) // It holds only numbers and text.
 		f.Revocations = []string{"\n" + string(text)}
+	}
+	if list != nil {
+		f.Revocations = append(f.Revocations, string(list.Bytes()))
 	}
 	f.Sum = f.sum()
 	text, _ = json.Marshal(f) // It holds only text.
@@ -108,25 +111,34 @@ func (n *Node) recall() error {
 	if json.Unmarshal(text, &f) != nil || f.Sum != f.sum() {
 		return errors.New("it is damaged")
 	}
-	n.sources.newest, err = config.Parse(n.path, []byte(f.Config))
+	newest, err := config.Parse(n.path, []byte(f.Config))
+	n.sources.newest = cmp.Or(newest, n.sources.newest)
 	for _, encoded := range f.Revocations {
-		var w config.Withdrawals
-		_, list, _ := strings.Cut(encoded, "\n")
-		err = errors.Join(err, json.Unmarshal([]byte(list), &w))
-		n.sources.foreign = n.sources.foreign.Plus(w)
+		err = errors.Join(err, n.sources.recallRevocations(encoded))
 	}
+	return err
+}
+
+func (s *sources) recallRevocations(encoded string) error {
+	if text, unsigned := strings.CutPrefix(encoded, "\n"); unsigned {
+		var w config.Withdrawals
+		err := json.Unmarshal([]byte(text), &w)
+		s.foreign = s.foreign.Plus(w)
+		return err
+	}
+	list, err := config.ParseRevocationList([]byte(encoded))
+	_ = s.admitList(list) // Of a fork's it takes what that withdraws.
 	return err
 }
 
 // begin chooses what a starting node runs on: its file, or what it had followed if a running node would keep to that.
 func (n *Node) begin(file *config.Cluster, cacheDir string) error {
 	s, r := &n.sources, &n.reloads
-	r.file, r.followedPath = file, n.followedPath(file, cacheDir)
+	s.newest, r.file, r.followedPath = file, file, n.followedPath(file, cacheDir)
 	// As on an empty disk, the first peer passes on the roster.
 	if err := n.recall(); err != nil {
 		n.Log.Error("cannot read the last configuration that the node followed", "file", r.followedPath, "error", err)
 	}
-	s.newest = cmp.Or(s.newest, file)
 	s.ignored = s.admit(file)
 	self, err := findSelf(s.newest, n.describe(s.newest), n.Self.Name, n.Self.Role)
 	if err != nil {
@@ -140,6 +152,7 @@ func (n *Node) begin(file *config.Cluster, cacheDir string) error {
 	r.edited = err != nil && s.ignored == nil
 	signed, _ := s.newest.Roster(credentials.Trusted) // One that is not signed is not passed on.
 	s.keep(signed)
+	_ = s.admitList(s.newest.RevocationList(credentials.Trusted)) // It is on the node's line.
 	s.inUse = inUse{from: s.newest, config: s.newest.OnMachine(file, r.edited), credentials: credentials}
 	n.configured, _ = s.inUse.config.Named(n.Self.Name)
 	return nil

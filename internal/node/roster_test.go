@@ -80,6 +80,67 @@ func TestOfAForkOnlyWhatItWithdrawsIsTaken(t *testing.T) {
 	}
 }
 
+func TestATokenThatAForkHasNarrowedIsRefused(t *testing.T) {
+	type change func(x *theft, dir string)
+	rights := func(edit func(*config.TokenSpec)) change {
+		return func(x *theft, dir string) {
+			edit(&x.spec.Tokens[0])
+			x.init(dir, config.Changes{})
+		}
+	}
+	scopes := func(scopes ...string) change { return rights(func(t *config.TokenSpec) { t.Scopes = scopes }) }
+	renamed := func(x *theft, dir string) {
+		must(x.T, os.Rename(filepath.Join(dir, "secrets", "shop.token"), filepath.Join(dir, "secrets", "reports.token")))
+		x.spec.Tokens[0] = config.TokenSpec{Name: "reports", Scopes: []string{"read"}}
+		x.init(dir, config.Changes{})
+	}
+	for name, test := range map[string]struct {
+		shared, own, theirs []change
+		refused             bool
+	}{
+		"a scope":                       {theirs: []change{scopes("read")}, refused: true},
+		"some accounts":                 {theirs: []change{rights(func(t *config.TokenSpec) { t.Accounts = []string{"eu:"} })}, refused: true},
+		"under a lesser name":           {theirs: []change{renamed}, refused: true},
+		"a scope that it was given":     {theirs: []change{scopes("read"), scopes("pay", "read")}},
+		"a scope that both have taken":  {own: []change{scopes("read")}, theirs: []change{scopes("read")}},
+		"the fork only lacks a new one": {shared: []change{scopes("read")}, own: []change{scopes("pay", "read")}},
+		"the fork lacks the narrowing":  {own: []change{scopes("read")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			x := newTheft(t)
+			for _, do := range test.shared {
+				do(x, x.folder)
+			}
+			token, err := x.init(x.folder, config.Changes{}).Token("shop")
+			must(t, err)
+			shared, machine := x.spec.Tokens[0], copyOf(t, x.folder)
+			fork := func(dir string, changes []change) *config.Cluster {
+				x.spec.Tokens[0] = shared
+				for _, do := range changes {
+					do(x, dir)
+				}
+				return x.init(dir, config.Changes{RotateTokens: []config.TokenKind{config.AdminToken}})
+			}
+			fork(machine, test.own)
+			n, err := Start(t.Context(), fileIn(machine), "a-gateway-1", cell.RoleGateway, Options{Log: io.Discard})
+			must(t, err)
+			expect := func(when string) {
+				if kind, _ := n.Config().Identify([]byte(token)); (kind == "") != test.refused || (n.ReloadFailure() != "") != test.refused {
+					t.Errorf("%s the token is of kind %q, and the node reports %q", when, kind, n.ReloadFailure())
+				}
+			}
+			if err := n.LearnRoster(x.roster(fork(x.folder, test.theirs))); !errors.Is(err, config.ErrForked) {
+				t.Errorf("got %v", err)
+			}
+			expect("at once")
+			_ = n.Reload() // The next start has its error.
+			must(t, n.Close())
+			n = start(t, fileIn(machine), "a-gateway-1", cell.RoleGateway, Options{})
+			expect("after a restart")
+		})
+	}
+}
+
 func TestAStoreClaimsNoRevisionThatItCouldNotSave(t *testing.T) {
 	x := newTheft(t)
 	n := start(t, fileIn(x.old), "a-store-1", cell.RoleStore, Options{})

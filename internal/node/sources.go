@@ -18,6 +18,8 @@ type sources struct {
 	newest *config.Cluster
 	// roster is the latest of those that the CA has signed, or nil. It may be read without the lock.
 	roster atomic.Pointer[config.Roster]
+	// list is the latest revocation list on newest's line, or nil. It may be ahead of newest, and be read without the lock.
+	list atomic.Pointer[config.RevocationList]
 	// foreign is what has been withdrawn by revisions that newest does not come from.
 	foreign config.Withdrawals
 	// inUse is what the node runs on. It is made from newest, unless the node is yet to follow that, or cannot.
@@ -85,15 +87,25 @@ func (n *Node) LearnRoster(encoded []byte) error {
 	if err == nil {
 		s.keep(roster)
 	} else {
-		s.foreign = s.foreign.Plus(roster.Withdrawals())
+		s.heedFork(roster.Cluster)
 		err = fmt.Errorf("its revision %d and this node's have forked: %w", roster.Revision, err)
 	}
+	n.announceLocked()
+	return err
+}
+
+// announceLocked puts what a peer has told in force, and has the node save it.
+func (n *Node) announceLocked() {
 	n.publishLocked()
 	select {
 	case n.reloads.learned <- struct{}{}:
 	default:
 	}
-	return err
+}
+
+// heedFork takes what has been withdrawn by a revision that is not on the node's line.
+func (s *sources) heedFork(fork *config.Cluster) {
+	s.foreign = s.foreign.Plus(fork.WithdrawalsFor(s.latest()))
 }
 
 // admit makes a configuration the newest, unless it must not take that one's place. An earlier revision changes nothing.
@@ -105,6 +117,10 @@ func (s *sources) admit(next *config.Cluster) error {
 		return err
 	}
 	s.newest = next
+	if list := s.list.Load(); list != nil && next.Forks(list.Cluster) {
+		s.list.Store(nil)
+		s.heedFork(list.Cluster)
+	}
 	return nil
 }
 
@@ -125,6 +141,7 @@ func (n *Node) admitFile(file *config.Cluster, signed *config.Roster) error {
 		return err
 	}
 	s.keep(signed)
+	_ = s.admitList(file.RevocationList(n.Credentials().Trusted)) // The file is on the node's line.
 	if s.newest.Revision > was.Revision {
 		n.publishLocked()
 	}
@@ -149,8 +166,8 @@ func (n *Node) endReload(next *inUse, wrong error) {
 func (n *Node) publishLocked() {
 	s := &n.sources
 	cfg := s.inUse.config.Keeping(s.inUse.stores)
-	if s.newest != s.inUse.from {
-		cfg = cfg.Heeding(s.newest)
+	if latest := s.latest(); latest != s.inUse.from {
+		cfg = cfg.Heeding(latest)
 	}
 	cfg = cfg.Without(s.foreign)
 	s.outdated = s.inUse.config.CheckCurrent(n.Self, s.inUse.credentials)
@@ -175,7 +192,7 @@ func (n *Node) noteFailureLocked() {
 	case self.DataDir != n.Self.DataDir && n.Self.DataDir == n.configured.DataDir: // With --data the file has no say.
 		s.failure = fmt.Errorf("it would start on the data folder %s, and runs on %s: put data_dir back, or move the folder while the node is stopped", self.DataDir, n.Self.DataDir)
 	case s.foreign.TakeFrom(s.newest):
-		s.failure = errors.New("a revision from another copy of the cluster's folder has withdrawn a token or a key that this one has: " +
+		s.failure = errors.New("a revision from another copy of the cluster's folder has withdrawn a token, a right or a key that this one has: " +
 			"if this one is right, replace that token or key")
 	default:
 		s.failure = nil

@@ -55,6 +55,8 @@ type model struct {
 	moves     [cell.Count]cell.Epoch
 	holds     map[string]admin.Hold
 	evacuated string
+	// cutOff names a site that the members do not hear.
+	cutOff string
 	// strained names a store that is behind with its work, whatever its program.
 	strained string
 	samples  []admin.Sample
@@ -271,7 +273,7 @@ func (m *model) describeNodes(s *admin.Status) {
 				s.Quarantine.Calls = append(s.Quarantine.Calls, admin.QuarantinedCall{ID: 1, Store: n.Name, Cause: "hung"})
 			}
 		default:
-			s.Sites = append(s.Sites, admin.Site{Name: n.SiteName, Alive: true, Members: 1, MembersHeard: 1, MemberAlive: up, Evacuated: n.SiteName == m.evacuated})
+			s.Sites = append(s.Sites, admin.Site{Name: n.SiteName, Alive: n.SiteName != m.cutOff, Members: 1, MembersHeard: 1, MemberAlive: up, Evacuated: n.SiteName == m.evacuated})
 		}
 		s.Nodes = append(s.Nodes, admin.Node{Name: n.Name, Role: n.Role, Site: n.SiteName, Reporting: 1, TakesPart: up, CertificateSeconds: aYear})
 	}

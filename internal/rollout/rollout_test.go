@@ -15,7 +15,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -164,6 +163,44 @@ func TestFailuresThatBeginInAllCellsAreNotTheCanarys(t *testing.T) {
 	})
 }
 
+// strike takes a node down for 2 s in every 5, from a time on. If it goes with its site, that is heard again first.
+func (m *model) strike(name string, times int, from time.Duration, site string) {
+	for i := range times {
+		at := from + time.Duration(i)*5*time.Second
+		time.AfterFunc(at, func() { m.change(func() { m.broken[name], m.cutOff = true, site }) })
+		time.AfterFunc(at+time.Second, func() { m.change(func() { m.cutOff = "" }) })
+		time.AfterFunc(at+2*time.Second, func() { m.change(func() { m.broken[name] = false }) })
+	}
+}
+
+func TestOrdinaryFaultsDuringAWaveAreToldFromACrashLoop(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		node, site, complaint string
+		times                 int
+	}{
+		"a node that has passed, twice":  {node: "store-a1", times: 2},
+		"a node that has passed, thrice": {node: "store-a1", times: 3, complaint: "store-a1 has gone down 3 times"},
+		"the wave's node, twice":         {node: "controller-a1", times: 2, complaint: "controller-a1 has gone down 2 times"},
+		"the wave's site, thrice":        {node: "controller-a1", site: "a", times: 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			onModel(t, func(m *model) {
+				o := m.options(goodProgram, oldProgram)
+				o.Bake = 20 * time.Second
+				o.Execute = func(ctx context.Context, program string, n config.Node) error {
+					if program == goodProgram && n.Name == "controller-a1" {
+						m.strike(test.node, test.times, 3*time.Second, test.site)
+					}
+					return m.execute(ctx, program, n)
+				}
+				m.ends(o, test.complaint)
+			})
+		})
+	}
+}
+
 // The process dies before its nth change or command, so that nothing which it tries after that has any effect.
 func TestARolloutGoesOnAfterItIsKilledAtAnyStep(t *testing.T) {
 	t.Parallel()
@@ -276,18 +313,6 @@ func TestAnOperatorsHoldPausesARolloutAndIsKept(t *testing.T) {
 			t.Fatalf("it ended with %v, after %q, and left %v", err, m.ran, m.holds)
 		}
 	})
-}
-
-func TestNoGatewayIsUpgradedOnAnOldFile(t *testing.T) {
-	r := &rollout{Options: Options{Nodes: []config.Node{{Name: "a-gateway-1", Role: cell.RoleGateway}}}}
-	s := &admin.Status{Rollout: admin.Rollout{Revision: 2, Revisions: map[string]uint64{"a-gateway-1": 1}}}
-	if r.oldFile(s) == "" {
-		t.Error("it would take the tokens that revision 2 has withdrawn")
-	}
-	s.Version = version.V2
-	if why := r.oldFile(s); why != "" {
-		t.Errorf("once nodes pass the roster on, a rollout waits since %s", why)
-	}
 }
 
 func TestAStoreThatCannotBeUndoneIsEvacuatedUntilTheNextRollout(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // This file reads a status. Each check returns what stands in the way, or "".
@@ -24,19 +23,7 @@ func (r *rollout) unsafe(s *admin.Status) string {
 			return fmt.Sprintf("%s holds %s (%s)", h.Who, h.Scope, h.Reason)
 		}
 	}
-	return cmp.Or(unsafeToRestart(s), r.oldFile(s), r.gatewaysMissing(s, func(string) bool { return true }))
-}
-
-// oldFile names a gateway or a router whose file may have a token or a key that was withdrawn. Nodes on b12e7723 tell
-// it so, and later ones do only from version.V2, so an upgrade would let that in again.
-func (r *rollout) oldFile(s *admin.Status) string {
-	for _, n := range r.Nodes {
-		has, heard := s.Rollout.Revisions[n.Name]
-		if s.Version < version.V2 && !n.Role.KeepsData() && heard && has < s.Rollout.Revision {
-			return fmt.Sprintf("%s lacks revision %d of %s: copy that to it", n.Name, s.Rollout.Revision, config.FileName)
-		}
-	}
-	return ""
+	return cmp.Or(unsafeToRestart(s), r.gatewaysMissing(s, func(string) bool { return true }))
 }
 
 // unsafeToRestart allows for requests that fail while no store is strained, since the rollout may be their cure.

@@ -211,6 +211,7 @@ func (t *trial) quarantined(s *admin.Status) error {
 }
 
 // crashed fails if a node on the new program has gone down twice more than any on the old. Once may be its machine's fault.
+// Those that have passed their own waves get one more chance: they are many, so ordinary faults soon strike one of them twice.
 func (t *trial) crashed(s *admin.Status) error {
 	if !s.FromLeader() {
 		return nil
@@ -222,19 +223,27 @@ func (t *trial) crashed(s *admin.Status) error {
 		t.up[name] = up
 	}
 	reachable := len(s.Links) == 0 && !slices.ContainsFunc(s.Sites, func(site admin.Site) bool { return !site.Alive })
+	held := func(name string) int {
+		if t.Steps[name] == passed {
+			return t.falls[name] - 1
+		}
+		return t.falls[name]
+	}
 	tooMany, worst := 2, ""
 	for _, n := range t.Nodes {
 		// Gateways and routers also go unheard, or cease to be ready, for others' faults.
 		if n.Role.KeepsData() && reachable || n.Role == cell.RoleRouter && t.fault(s, wave{n}) == "" {
 			note(n.Name, isUp(s, n))
+		} else if !isUp(s, n) {
+			t.up[n.Name] = false // It may be heard again a little later than its site or its link.
 		}
 		if t.Steps[n.Name] == "" {
 			tooMany = max(tooMany, t.falls[n.Name]+2)
-		} else if t.falls[n.Name] > t.falls[worst] {
+		} else if held(n.Name) > held(worst) {
 			worst = n.Name
 		}
 	}
-	if t.falls[worst] >= tooMany {
+	if held(worst) >= tooMany {
 		return &failure{fmt.Sprintf("%s has gone down %d times on the new program", worst, t.falls[worst]), t.blamed(worst)}
 	}
 	if t.wave.is(cell.RoleGateway) && t.fault(s, t.wave) == "" {

@@ -46,7 +46,10 @@ func (s *store) registerMetrics() {
 	read.Gauge("window_seconds", "How long the loop gathers work at present.", func() float64 { return s.pacer.usualRound().Seconds() })
 	read.Gauge("log_bytes", "Size of the log on disk.", func() float64 { return float64(s.engine.Stats().LogBytes) })
 	read.Gauge("resident_bytes", "Memory that holds the accounts, checksums and filters of homes and standbys.", func() float64 { return float64(s.engine.Stats().ImageBytes) })
-	read.Gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 { return s.vitals().Stall.Seconds() })
+	read.Gauge("stall_seconds", "How long the oldest sync or step of work has waited.", func() float64 {
+		v := s.vitals()
+		return max(v.SyncStall, v.Stall).Seconds()
+	})
 	read.Gauge("admitted_ratio", "The part of the work that callers ask for which is let in; 1 unless overloaded.", s.shedder.admitted)
 	read.Gauge("pressure", "0 when calm, 1 while messages wait, and 2 while requests are shed. Background work gives way from 1.", func() float64 { return float64(s.pressure()) })
 	read.Gauge("pending_transfers", "Transfers from this store's homes that are not yet credited or returned.", func() float64 { return float64(s.outboxTotals().Pending) })

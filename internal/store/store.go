@@ -262,7 +262,7 @@ func (s *store) savedRecords() (records []cell.Record) {
 }
 
 func (s *store) vitals() replica.Vitals {
-	v := replica.Vitals{Stall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Handshakes: s.net.Handshakes(), Fetched: s.backfill.Fetched}
+	v := replica.Vitals{SyncStall: s.engine.Stall(), Full: s.engine.Full(), Leaving: s.leaving.Load(), Handshakes: s.net.Handshakes(), Fetched: s.backfill.Fetched}
 	v.Exhausted = s.engine.Room().Exhausted()
 	now := clock.Now()
 	v.Load, v.DiskFault, v.Usage = s.measureLoad(now), s.faults.recent(), s.usage.Load()

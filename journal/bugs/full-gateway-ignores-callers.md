@@ -43,12 +43,33 @@ The queue is narrowed only once the lobby holds 1,024, or the host is full. So r
 
 **Tests.** `TestAFloodIsTurnedAwayOneAtATime` and `TestAGatewayWithTooManyCallersAnswersNewOnesAndSendsSomeOfItsOwnElsewhere`.
 
-## A thin margin, still open
+## A thin margin
 
-That second test failed once in a loaded run of CI, with 41 of its 300 newcomers unanswered. It then passed 72 times beside load, and pausing its process did not bring the failure back.
-Timing each newcomer showed the cause. A turn takes about a second there, and accepts at most 256 connections, so the other 40 or so wait one or two turns more. They were answered after 2.8 to 4.4 s, and once all took 4.6 s, where they give up at 5.
+That second test failed once in a loaded run of CI, with 41 of its 300 newcomers unanswered. A turn takes up to two seconds there, and a trace showed three waits, each of whole turns:
 
-Accepting up to the lobby's room in one turn should widen the margin. It has not been tried, since changes here have made storms collapse before.
+1. A turn accepted at most 256, so the other 44 needed one more. It now goes on while they only go to the lobby, until that overflows.
+2. The second in the lobby began at the accept, whatever a caller had waited in the kernel's queue. That wait now counts.
+3. A caller who spoke just after the accept needed an event, behind those of all 1,000 connections. After a full turn the loop now asks those sockets itself.
+
+The second alone would answer a whole flood at once, and so hide it from the door. So the lobby overflows by what a turn finds there and accepts, before anybody is turned away.
+These runs were eight at a time, beside 30 busy loops on three cores. Callers give up at 5 s.
+
+| Variant | Runs | Failed | The slowest newcomer, s: median of the runs; worst |
+|---|---|---|---|
+| Before | 16 | 2, with 41 and 42 unanswered | 3.6; over 5 |
+| The first two | 16 | 0 | 2.2; 4.8 |
+| **All three** | 56 | 0 | 2.0; 4.1 |
+
+What is left is the length of a turn, which writes every answer that is ready. No storm collapsed, but these shares of the capacity are too noisy to show a small cost. They are from three cores of a crowded machine, where the measured capacity varied twofold.
+
+| Row | Before, % | After |
+|---|---|---|
+| `hurried-full-gateway` | 27 | 115 |
+| `patient-full-gateway` | 64, 57 | 54, 146 |
+| `hurried-https-gateway` | 88, 92 | 63, 96 |
+| `patient-https-gateway` | 108, 60 | 87, 97 |
+
+**Tests.** `TestAClientWhoSpeaksAfterItIsAcceptedNeedsNoEventToReachTheLobby` and the one before it.
 
 ## That lobby let a storm sustain itself
 
@@ -107,3 +128,18 @@ An independent tester found that `/readyz?room` passed while every new caller go
 If the whole time-out of one had passed, the dispatcher refused it as it would for a full store. The gateway now does that itself, and `TestAGatewayThatUsedUpARequestsTimeSendsItsCallerElsewhere` shows it. That cause is from reading: the flake itself was not caught.
 
 `TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection` has failed now and then too. It passed four times on a ninth of a core. A stop of the machine for over a second would rightly fail it, but that is a guess.
+
+## The tests on starved cores
+
+The gateway's tests ran three at a time on three cores, beside 18 busy loops and a lab.
+
+| What failed | Cause | Now |
+|---|---|---|
+| Any test that asked `/readyz` late, such as `TestTokens` | The tests' cluster answered no ping, and gave the gateway's site no cells. So the gateway took its site for [remote](../slow-site-readiness.md) within 5 s, even on an idle machine | It answers pings |
+| Requests refused as "cut off". `TestABusyCellGivesLongerPages` then never ended | One lock and one chain of goroutines stood for all stores. While those were held up, every site was silent | Probes are answered at once |
+| `TestABacklogThatWouldDrainInTimeCostsNoCallerItsConnection`, `TestAFullGatewayRefusesInTimeAndKeepsOnlyTheCallersThatItCanServe`, and with the race detector `TestAFullGatewayLetsInPatientCallersWhomItCouldServeInTime` | Probably the processor alone: thousands of callers share the gateway's process, and the limits assume a rate that it then cannot reach | Unchanged. They pass beside six busy loops |
+| With the race detector, `TestAFullGatewayServesCallersWhoHangUpUnannouncedAndDialAgain`, beside six busy loops | It asks for over 500 answers in 2 s. The gateway recovers, but on its part of a core gives 120 to 490, against 2,200 or more alone. Now and then its door also reopens to hundreds or thousands. It failed one time in three with or without the cure of the thin margin | Unchanged |
+
+`TestAStarvedGatewayServesAgainAfterASurgeOfHurriedCallers` once failed at a load of 200. On three cores, one fewer than it asks for, it passed six times of six beside busy loops that ran from its start.
+It failed when they began **after it had measured the capacity:** 245 a second were served, of 2,488. The callers were starved too, and made 23,000 attempts, where the passing runs made at least 87,000.
+So it compares with a capacity that the machine no longer has. The other tests of recovery skip when a control shows that, and this one has none. Whether the first failure was the same is not known.

@@ -20,3 +20,11 @@ At first only the manual changed: stores first, gateways last. But the worst ord
 **Cost.** One small message a second to each new router, until the turn. A gateway that starts on the new file still needs the routers, and is not ready without them.
 
 **Tests.** `TestRoutersAreAddedInTheWorstOrderWithNoFailedRequest`, which also demands that the gateways do turn.
+
+## The turn forgot which router was ready
+
+That test failed now and then on a busy machine, with a 504 after 178 ms, just as a gateway turned. Both new routers had been refused by the stores for 2 s, and so took their site for cut off.
+One connected, and said that it was ready. The gateway turned, and began knowing nothing of either. If the other then answered first, it was the best router known, and the gateway let all its callers go.
+
+The turn now begins with the router that caused it. **Test:** `TestAGatewayThatTurnsToRoutersBeginsWithTheOneThatWasReady`, which has that order of answers. The logs do not show the order, so it is an inference.
+A concentrator that answers first, while the stores still refuse it, can have the same effect. That has not been seen.

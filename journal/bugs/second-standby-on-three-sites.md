@@ -51,3 +51,14 @@ In the model that is `holder-covered`. A walk is stuck without the condition, an
 ## Still open
 
 The next standby may have skipped that tail, and be lost before it has taken it. Only the holder and the home have it then, so the holder keeps it, and must take all that it missed (`TestACellOnThreeSitesReopensSoonOnAStandbyWhoseTailWasSkipped`). That does need the log in two runs.
+
+We looked again for a smaller cure, by argument only, and found none that is safe.
+
+| Option | Why not |
+|---|---|
+| The holder drops its tail and skips | Acknowledged writes are then on the home's disk alone, and one bad disk loses them |
+| It starts the new tail, and then takes the old one back as a gap | The same, for as long as the thin link takes, which is the time that was to be saved |
+| It sets the old tail aside in a file | That is the log in two runs: reports, the chain and a restart must all know of it, and b12e7723 would not find it |
+| No standby skips a tail that only one holder has | The cell then waits for that log at the earlier failover, which needs one fault fewer |
+
+So the cell stays closed, which loses nothing. It can open sooner if the standby that was lost last returns.

@@ -19,11 +19,17 @@ The events in the agreed state say why a cell closed, and outlast terms and rest
 
 **Fix.** `Round.holdsTurn`, and `State.MayHaveBeenMoved`.
 
-**Cost.** Moves still stop once they have themselves closed four such cells, on purpose. A cell whose closing is no longer among the last 8,192 events at an election counts as one of those, which is the safe side: moves then wait until it is mended. The leader reads the events once for each cell that closes.
+**Cost.** Moves still stop once they have themselves closed four such cells, on purpose.
 
 **Tests.** `TestCellsThatNoStoreCanOpenHoldUpNoOthersFailback` and `TestCellsWhosePlansAllFailHoldUpNoOthersMove` fail without the fix, and `TestMovesStopOnceTheyHaveClosedAFewCellsThatNoStoreCanOpen` with the second option, and with the leader's own memory.
 
-## Still open
+## The events did not last
 
-The same tester showed that such cells' retries push their closing out of the events within two minutes. One election after that stops all planned moves again, as in the release, until the cells are mended. Failovers go on.
-The cure is to keep the cause of a closing in the cell's record, which changes the members' format and was not built. `TestCellsThatHaveLongBeenUnopenableHoldUpNoFailbackAfterAnElection` is expected to fail.
+The same tester showed that such cells' retries push their closing out of the last 8,192 events within two minutes. One election after that stopped all planned moves again.
+
+**Fix.** The agreed state keeps the answer for each cell, and updates it as it logs each event. The search of the events and the leader's cache are deleted. No command and no record has changed, and only the pace of moves rests on it.
+
+**Cost.** A snapshot gains a list of 256 flags, from version 2 on. A member that starts from an earlier one works them out from its events, and takes a cell that those do not explain as moved, which is the safe side.
+All members do so at `upgrade finalize`, so that they agree from then on. Cells that have long been closed by then so hold their turns until they are mended, as they do in b12e7723.
+
+**Tests.** `TestCellsThatHaveLongBeenUnopenableHoldUpNoFailbackAfterAnElection`, `TestWhatClosedACellOutlastsItsEventsAndASnapshot` and `TestMembersAgreeOnWhatClosedACellOnceTheyAreUpgraded`.

@@ -106,6 +106,21 @@ func TestNoLeapMissesANewStore(t *testing.T) {
 	}
 }
 
+func TestNoForkHidesANewStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules forkRules
+		sound bool
+	}{
+		"every rule":                        {forkRules{4, true, true, true}, true},
+		"every rule, on three sites":        {forkRules{3, true, true, true}, true},
+		"a leap goes by numbers alone":      {forkRules{3, false, true, true}, false},
+		"a store on a fork is a witness":    {forkRules{3, true, false, true}, false},
+		"any higher number makes a witness": {forkRules{3, true, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, test.rules.first(), test.rules.steps, split.sound, test.sound) })
+	}
+}
+
 func TestNoRetiredStoreThatRestartsHidesANewOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules growthRules

@@ -12,6 +12,13 @@ const (
 	partialApart rule = iota + 1
 	othersAtMarks
 	originPastUnseen
+	lossTravels
+	earliestLoss
+	searchFromLoss
+	keyForEachStray
+	withdrawnIsGone
+	depositStands
+	depositTakenBack
 )
 
 type model struct{ without rule }

@@ -22,3 +22,24 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaymentIsMadeOnceThroughAnyRestores(t *testing.T) {
+	var m mending
+	states, ok := explore.All(firstBooks(), m.steps, m.sound)
+	if t.Log(states, "states"); !ok {
+		t.Error("a payee has too much or too little")
+	}
+}
+
+func TestEachRuleOfMendingIsNeeded(t *testing.T) {
+	for name, r := range map[string]rule{
+		"loss-travels": lossTravels, "earliest-loss": earliestLoss, "search-from-loss": searchFromLoss,
+		"key-for-each-stray": keyForEachStray, "withdrawn-is-gone": withdrawnIsGone,
+		"deposit-stands": depositStands, "deposit-taken-back": depositTakenBack,
+	} {
+		m := mending{without: r}
+		if _, ok := explore.All(firstBooks(), m.steps, m.sound); ok {
+			t.Error("nothing goes wrong without", name)
+		}
+	}
+}

@@ -187,6 +187,9 @@ func (x *run) conclude(ctx context.Context, r *request) error {
 		defer x.correcting.Unlock()
 		_, err = x.substitute(ctx, r, true)
 	case now.fee == untraced:
+		if _, deposited, err := x.lastDeposit(ctx, r, x.accounts[fee.To], "fee"); deposited != 0 || err != nil {
+			return err
+		}
 		x.add(Finding{Kind: Lost, Account: fee.To, Tenant: r.Tenant, Key: r.Key, Amount: fee.Amount, Line: r.place,
 			Detail: fmt.Sprintf("the partial cut lacks its fee of %d from %q: deposit that, unless `verify` shows money in flight", fee.Amount, payee)})
 	case r.feeEnded == completed && now.fee == returned:
@@ -265,6 +268,9 @@ func (x *run) makeOwn(ctx context.Context, r *request, why string, own wallet.Co
 	now := ending{transfer: string(result.Status), reason: result.Code}
 	if result.Entry.Kind == client.KindTransferOut {
 		now, err = x.settle(ctx, x.bank, own.Account, result.Entry, nil)
+		x.mu.Lock()
+		x.corrections = append(x.corrections, &request{Command: wallet.Command{Account: own.Account, Key: own.Key}, place: r.place, token: walletToken, now: result})
+		x.mu.Unlock()
 	}
 	switch {
 	case err != nil:

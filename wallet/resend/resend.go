@@ -38,7 +38,7 @@ type Target struct {
 	Client func(token string) *client.Client
 	// Restore tells this restore from any other whose keys the cluster may have. It is up to 32 letters and digits.
 	Restore string
-	// EndedAt returns the time from which a partial cut lacked the entries of an account's cell, or else zero. It may be called concurrently.
+	// EndedAt returns the earliest time from which any partial cut lacked the entries of an account's cell, or else zero. It may be called concurrently.
 	EndedAt func(ctx context.Context, account string) (time.Time, error)
 }
 
@@ -55,8 +55,9 @@ type run struct {
 
 	mu     sync.Mutex
 	report Report
-	// ledgers is guarded by mu too.
-	ledgers map[string]*ledger
+	// ledgers is guarded by mu too, and so is corrections, the run's own transfers.
+	ledgers     map[string]*ledger
+	corrections []*request
 }
 
 func (x *run) teller(token string) teller { return teller{x.Client(token)} }
@@ -66,7 +67,7 @@ func (l *Log) Send(ctx context.Context, t Target) (*Report, error) {
 	l.infer()
 	x := &run{Log: l, Target: t, bank: teller{t.Client(walletToken)}, accounts: map[string]*account{}, ledgers: map[string]*ledger{}}
 	var err error
-	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.lower, x.endFlights, x.correctCut, x.pay, x.finish} {
+	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.lower, x.endFlights, x.correctCut, x.pay, x.mendCorrections, x.finish} {
 		err = step(ctx)
 		if err != nil {
 			break

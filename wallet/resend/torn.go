@@ -1,6 +1,7 @@
 package resend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,7 +15,7 @@ import (
 // A partial cut lacks the last entries of some cells, and so has torn transfers. A credit whose debit is lost is a stray,
 // and comes a second time when its request is sent again. A debit whose credit is lost shows as completed all the same.
 // So wherever a request meets such a cell, the payee's ledger is compared with the payer's key, and a deposit or
-// a withdrawal of the run's own makes up the difference.
+// a withdrawal of the run's own makes up the difference. A further restore can tear the same request again: see spec/partial.
 
 // clockMargin is how far a payee's clock may have been behind its payer's.
 const clockMargin = time.Hour
@@ -60,13 +61,7 @@ func (x *run) mendTorn(ctx context.Context, r *request) error {
 		return nil
 	}
 	for _, s := range x.tornShares(r) {
-		paidAfter, paid, err := x.paid(ctx, r, s)
-		if err == nil && paid {
-			err = x.mendLostCredit(ctx, r, s, paidAfter)
-		}
-		if err == nil {
-			err = x.mendStrayCredit(ctx, r, s, paid)
-		}
+		err := x.mendCredits(ctx, r, s)
 		if err == nil {
 			err = x.mendStrayFees(ctx, r, s)
 		}
@@ -75,6 +70,145 @@ func (x *run) mendTorn(ctx context.Context, r *request) error {
 		}
 	}
 	return nil
+}
+
+// mendCorrections mends the run's own transfers, of which an earlier run may have made any before a partial cut.
+func (x *run) mendCorrections(ctx context.Context) error {
+	if err := eachRequest(ctx, x.corrections, x.mendTorn); err != nil {
+		return err
+	}
+	return eachRequest(ctx, x.keyed, x.mendUnneeded)
+}
+
+// mendUnneeded withdraws the credit of any correction whose debit is lost, and which this run has had no cause to make again.
+func (x *run) mendUnneeded(ctx context.Context, r *request) (err error) {
+	mend := func(correction string, from, to *account) {
+		if err != nil || from == nil || to == nil || !from.endsEarly() || !from.exists || !to.exists {
+			return
+		}
+		own := &request{Command: wallet.Command{Account: from.id, Key: ownKey(r.id(), correction)}, place: r.place, token: walletToken}
+		_, err = x.bank.lookUp(ctx, own.Account, own.Key)
+		if errors.Is(err, client.ErrKeyNotFound) {
+			err = x.mendCredits(ctx, own, share{payee: to, credit: creditID{own.Account, "", own.Key, false}})
+		}
+	}
+	for _, s := range x.tornShares(r) {
+		var leg string
+		if s.leg > 0 {
+			leg = fmt.Sprint("-", s.leg)
+		}
+		mend(again+leg, x.accounts[r.Account], s.payee)
+		mend(back+leg, s.payee, x.accounts[r.Account])
+	}
+	mend(feeAgain, x.accounts[r.To], x.accounts[r.Fee.To])
+	mend(feeBack, x.accounts[r.Fee.To], x.accounts[r.To])
+	return err
+}
+
+// mendCredits leaves the payee with one credit of a share that was paid, and none of another. The newest is the one that stays.
+func (x *run) mendCredits(ctx context.Context, r *request, s share) error {
+	paidAfter, paid, err := x.paid(ctx, r, s)
+	if err != nil {
+		return err
+	}
+	strays, err := x.creditsOf(ctx, r, s, paidAfter, paid)
+	if err == nil && !paid {
+		err = errors.Join(x.takeBack(ctx, r, x.accounts[s.fee.To], "fee"), x.takeBack(ctx, r, s.payee, s.leg))
+	} else if err == nil {
+		kept, newest := false, len(strays)-1
+		if newest >= 0 {
+			kept, err = x.keep(ctx, r, s, strays[newest], newest)
+		}
+		if kept {
+			strays = strays[:newest]
+		} else if err == nil {
+			err = x.depositLost(ctx, r, s)
+		}
+	}
+	for i := 0; i < len(strays) && err == nil; i++ {
+		err = x.withdrawStray(ctx, r, s, strays[i], i)
+	}
+	return err
+}
+
+// creditsOf returns a share's, oldest first. Each restore that has cut the payer's cell short may have left one.
+func (x *run) creditsOf(ctx context.Context, r *request, s share, paidAfter time.Time, paid bool) ([]client.Entry, error) {
+	book, payer := x.ledgerOf(s.payee.id), x.accounts[r.Account]
+	since := payer.endedAt
+	switch {
+	case !payer.endsEarly() && !paid:
+		return nil, nil
+	case !payer.endsEarly():
+		credit, err := book.find(ctx, paidAfter.Add(-clockMargin), s.credit)
+		if err != nil {
+			return nil, ignore(err, errNoCredit)
+		}
+		return []client.Entry{credit}, nil
+	case paid && paidAfter.Before(since):
+		since = paidAfter
+	}
+	return book.findAll(ctx, since.Add(-clockMargin), s.credit)
+}
+
+// keep lets a credit stand for a share that was paid. An earlier run may have taken it for a stray, since the key had another result
+// or a later credit that is now lost. It reports false if that run has withdrawn it or has deposited the share,
+// and gives back a fee that it has withdrawn.
+func (x *run) keep(ctx context.Context, r *request, s share, credit client.Entry, number int) (bool, error) {
+	if !x.accounts[r.Account].endsEarly() || !s.payee.endsEarly() {
+		return true, nil
+	}
+	if _, deposited, err := x.lastDeposit(ctx, r, s.payee, s.leg); deposited != 0 || err != nil {
+		return false, err
+	}
+	gone, err := x.booked(ctx, s.payee, strayKey(r, s.leg, number))
+	to := x.accounts[credit.Fee.To]
+	if gone || err != nil || to == nil {
+		return !gone, err
+	}
+	key, err := x.feeKey(ctx, r, s.payee, to, credit, number)
+	if err == nil && key != "" {
+		gone, err = x.booked(ctx, to, key)
+	}
+	if gone {
+		err = x.deposit(ctx, r, "the partial cut has a credit whose fee was withdrawn", to, "fee", credit.Fee.Amount)
+	} else if err == nil {
+		err = x.takeBack(ctx, r, to, "fee")
+	}
+	return true, err
+}
+
+// booked reports whether one of the run's own keys has been applied.
+func (x *run) booked(ctx context.Context, a *account, key string) (bool, error) {
+	result, err := x.bank.lookUp(ctx, a.id, key)
+	return result.Status == client.Applied, ignore(err, client.ErrKeyNotFound)
+}
+
+// strayFeeKey returns the key that withdraws a fee. It follows from the fee's own entry, since its credit may be lost.
+func strayFeeKey(r *request, to *account, version uint64) string {
+	return ownKey(keyID{to.id, r.Tenant, r.Key}, fmt.Sprint("stray-", version))
+}
+
+// feeKey returns that of a credit's fee, or nothing if the fee has not arrived. An earlier release withdrew it under the credit's number.
+func (x *run) feeKey(ctx context.Context, r *request, payee, to *account, credit client.Entry, number int) (string, error) {
+	key := strayKey(r, "fee", number)
+	if used, err := x.booked(ctx, to, key); used || err != nil || !to.exists {
+		return key, err
+	}
+	// A lost credit of the same version may have left a fee there, though this one's came back.
+	sender := x.ledgerOf(payee.id)
+	if back, err := sender.search(ctx, credit.Time, func() bool { return sender.feesBack[credit.Version] }); back || err != nil {
+		return "", err
+	}
+	var version uint64
+	book := x.ledgerOf(to.id)
+	found, err := book.search(ctx, credit.Time.Add(-clockMargin), func() bool {
+		version = book.fees[feeID{payee.id, credit.Key, credit.Version}]
+		return version != 0
+	})
+	if !found {
+		return "", err
+	}
+	return strayFeeKey(r, to, version), err
 }
 
 // paid waits for a share to end. It reports whether the payer's cell has it as completed, and a time before its debit.
@@ -101,42 +235,83 @@ func (x *run) paid(ctx context.Context, r *request, s share) (after time.Time, _
 	return after, l.Status == client.Completed && wallet.LedgerName(l.To, l.Pocket) == s.payee.id, err
 }
 
-// mendLostCredit deposits a completed share that is not in its payee's ledger, and the fee that this would have sent on.
-func (x *run) mendLostCredit(ctx context.Context, r *request, s share, paidAfter time.Time) error {
+// depositLost deposits a completed share that is not in its payee's ledger, and the fee that this would have sent on.
+func (x *run) depositLost(ctx context.Context, r *request, s share) error {
 	const why = "the partial cut has the debit without its credit"
-	_, err := x.ledgerOf(s.payee.id).find(ctx, paidAfter.Add(-clockMargin), s.credit)
-	if !errors.Is(err, errNoCredit) || r.Op != 0 && r.taken() {
-		return ignore(err, errNoCredit)
+	if r.Op != 0 && r.taken() {
+		return nil
 	}
 	if mode, _ := r.legs(); mode == client.All {
 		x.note(r, Lost, "%s of %d to %q; a payment of all legs may make that again by itself, so run again in two minutes before you deposit it", why, s.amount, s.payee.id)
 		return nil
 	}
 	if to := x.accounts[s.fee.To]; to != nil && to.exists && r.ended != returned && r.feeEnded != returned {
-		if err := x.book(ctx, r, why, to, ownKey(r.id(), "torn-fee"), s.fee.Amount); err != nil {
+		if err := x.deposit(ctx, r, why, to, "fee", s.fee.Amount); err != nil {
 			return err
 		}
 		s.amount -= s.fee.Amount
 	}
-	return x.book(ctx, r, why, s.payee, ownKey(r.id(), fmt.Sprint("torn-", s.leg)), s.amount)
+	return x.deposit(ctx, r, why, s.payee, s.leg, s.amount)
 }
 
-// mendStrayCredit withdraws a credit that no debit stands for, and the fee that it sent on.
-func (x *run) mendStrayCredit(ctx context.Context, r *request, s share, paid bool) error {
-	const why = "the partial cut has a credit without its debit"
-	payer := x.accounts[r.Account]
-	if !payer.endsEarly() {
-		return nil
+// takenBack follows a deposit's name in the key that withdraws it.
+const takenBack = "-back"
+
+// lastDeposit returns the name of the first deposit for a leg or a fee that has not been taken back, and its amount if it has been made.
+// A deposit outlives its debit only where the payer's cell was given up.
+func (x *run) lastDeposit(ctx context.Context, r *request, a *account, what any) (name string, amount int64, _ error) {
+	name = fmt.Sprint("torn-", what)
+	for n := 1; a != nil && a.exists && x.accounts[r.Account].endsEarly(); n++ {
+		made, err := x.bank.lookUp(ctx, a.id, ownKey(r.id(), name))
+		if err != nil {
+			return name, 0, ignore(err, client.ErrKeyNotFound)
+		}
+		back, err := x.bank.lookUp(ctx, a.id, ownKey(r.id(), name+takenBack))
+		if back.Status != client.Applied {
+			return name, made.Entry.Amount, ignore(err, client.ErrKeyNotFound)
+		}
+		name = fmt.Sprint("torn-", what, "-", n)
 	}
-	credits, err := x.ledgerOf(s.payee.id).findAll(ctx, payer.endedAt.Add(-clockMargin), s.credit)
-	if err != nil || len(credits) == 0 || paid && len(credits) == 1 {
+	return name, 0, nil
+}
+
+// deposit makes the one that stands for a leg or a fee.
+func (x *run) deposit(ctx context.Context, r *request, why string, a *account, what any, amount int64) error {
+	name, _, err := x.lastDeposit(ctx, r, a, what)
+	if err != nil {
 		return err
 	}
-	stray := credits[0]
+	return x.book(ctx, r, why, a, ownKey(r.id(), name), amount)
+}
+
+// takeBack withdraws that deposit, if there is one.
+func (x *run) takeBack(ctx context.Context, r *request, a *account, what any) error {
+	name, amount, err := x.lastDeposit(ctx, r, a, what)
+	if err != nil {
+		return err
+	}
+	return x.book(ctx, r, "an earlier run made a deposit whose debit is now lost", a, ownKey(r.id(), name+takenBack), -amount)
+}
+
+// strayKey returns the key that withdraws one of a share's credits, or that credit's fee. They count from 0, the oldest first.
+func strayKey(r *request, what any, credit int) string {
+	if credit == 0 {
+		return ownKey(r.id(), fmt.Sprint("stray-", what))
+	}
+	return ownKey(r.id(), fmt.Sprint("stray-", what, "-", credit))
+}
+
+// withdrawStray withdraws a credit that no debit stands for, and the fee that it sent on.
+func (x *run) withdrawStray(ctx context.Context, r *request, s share, stray client.Entry, number int) error {
+	const why = "the partial cut has a credit without its debit"
 	if to := x.accounts[stray.Fee.To]; to != nil {
 		ended, err := x.settleFee(ctx, s.payee.id, to.id, stray, false)
 		if err == nil && ended == completed {
-			err = x.book(ctx, r, why, to, ownKey(r.id(), "stray-fee"), -stray.Fee.Amount)
+			var key string
+			key, err = x.feeKey(ctx, r, s.payee, to, stray, number)
+			if err == nil {
+				err = x.book(ctx, r, why, to, cmp.Or(key, strayKey(r, "fee", number)), -stray.Fee.Amount)
+			}
 		}
 		if err != nil {
 			return err
@@ -145,7 +320,7 @@ func (x *run) mendStrayCredit(ctx context.Context, r *request, s share, paid boo
 			stray.Amount -= stray.Fee.Amount
 		}
 	}
-	return x.book(ctx, r, why, s.payee, ownKey(r.id(), fmt.Sprint("stray-", s.leg)), -stray.Amount)
+	return x.book(ctx, r, why, s.payee, strayKey(r, s.leg, number), -stray.Amount)
 }
 
 // mendStrayFees withdraws the fees that were sent on from credits which are lost. Those of two payers who used one key
@@ -160,8 +335,7 @@ func (x *run) mendStrayFees(ctx context.Context, r *request, s share) error {
 		var stray bool
 		stray, err = x.isStrayFee(ctx, r, s.payee, fees[i], fees[i+1:])
 		if stray {
-			key := ownKey(keyID{to.id, r.Tenant, r.Key}, fmt.Sprint("stray-", fees[i].Version))
-			err = x.book(ctx, r, "the partial cut has a fee without the credit that bore it", to, key, -fees[i].Amount)
+			err = x.book(ctx, r, "the partial cut has a fee without the credit that bore it", to, strayFeeKey(r, to, fees[i].Version), -fees[i].Amount)
 		}
 	}
 	return err

@@ -119,6 +119,9 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 	parts.SetLimit(via.partsAtOnce)
 	snapshots.SetLimit(via.partsAtOnce)
 	for _, id := range cells {
+		if m.Lacks(id) {
+			continue
+		}
 		h, s := &m.Heads[id], m.Snapshot(id)
 		t := trail{cell: id, bundle: h.Bundle, end: h.Last, snapshot: s.Applied, snapshotSeq: s.Seq, sound: soundLogFor(sound, id, s)}
 		if s.Applied != h.Last { // A cell at a standstill may have no log above its snapshot.
@@ -342,8 +345,8 @@ func (c *Checker) Listed(ctx context.Context, m *Manifest) (bool, error) {
 	maps.DeleteFunc(c.read, func(_, seq uint64) bool { return seq < oldest })
 	wanted := maps.Clone(c.read)
 	c.mu.Unlock()
-	for id := range m.Heads {
-		s := m.Snapshot(cell.ID(id))
+	for _, id := range m.Cells() {
+		s := m.Snapshot(id)
 		names := ownParts(s)
 		if s.Segments > 0 {
 			names = append(names, listOf(s.Name))

@@ -69,9 +69,9 @@ func (m *Manifest) noteMarks(marks map[cell.ID][]markTaken) {
 	}
 	maps.Copy(m.marks, marks)
 	m.Earliest, m.Latest = math.MaxInt64, 0
-	for id := range m.Heads {
-		at := m.marksOf(cell.ID(id))[0].unixMicro
-		if s := m.standstill(cell.ID(id)); s != nil {
+	for _, id := range m.Cells() {
+		at := m.marksOf(id)[0].unixMicro
+		if s := m.standstill(id); s != nil {
 			at = s.UnixMicro
 		}
 		m.Earliest, m.Latest = min(m.Earliest, at), max(m.Latest, at)
@@ -94,6 +94,14 @@ func StandsAt(s *msg.Standstill, h *msg.Head) bool {
 // ManifestOf returns the newest cut that some heads hold whole, with the standstills that are
 // at them. If they hold none, it lists the cells that have no usable snapshot.
 func ManifestOf(heads []msg.Head, standstills ...msg.Standstill) (m *Manifest, lacking []cell.ID) {
+	m, lacking = newestCut(heads, standstills)
+	if lacking != nil {
+		return nil, lacking
+	}
+	return m, nil
+}
+
+func newestCut(heads []msg.Head, standstills []msg.Standstill) (m *Manifest, lacking []cell.ID) {
 	m = &Manifest{Cut: math.MaxUint64, Heads: slices.Clone(heads), Standstills: slices.Clone(standstills)}
 	for id, h := range heads {
 		if s := m.standstill(cell.ID(id)); s != nil {
@@ -107,10 +115,7 @@ func ManifestOf(heads []msg.Head, standstills ...msg.Standstill) (m *Manifest, l
 			lacking = append(lacking, cell.ID(id))
 		}
 	}
-	if lacking != nil {
-		return nil, lacking
-	}
-	return m, nil
+	return m, lacking
 }
 
 // Snapshot returns a cell's latest snapshot from before the cut.
@@ -124,11 +129,11 @@ func (m *Manifest) Snapshot(id cell.ID) (latest *msg.Snapshot) {
 }
 
 // Times says when the cut was taken, by the homes' clocks: it holds the writes that
-// were acknowledged before earliest, and none from after latest.
+// were acknowledged before earliest, and none from after latest. That leaves out any cell that it lacks.
 func (m *Manifest) Times() (earliest, latest time.Time) {
 	first, last := int64(math.MaxInt64), int64(0)
-	for _, h := range m.Heads {
-		first, last = min(first, h.UnixMicro), max(last, h.UnixMicro)
+	for _, id := range m.Cells() {
+		first, last = min(first, m.Heads[id].UnixMicro), max(last, m.Heads[id].UnixMicro)
 	}
 	return time.UnixMicro(cmp.Or(m.Earliest, first)).UTC(), time.UnixMicro(cmp.Or(m.Latest, last)).UTC()
 }
@@ -139,7 +144,7 @@ func (m *Manifest) Times() (earliest, latest time.Time) {
 func (m *Manifest) WholeBefore() time.Time {
 	whole, _ := m.Times()
 	for _, s := range m.Standstills {
-		if m.Heads[s.Cell].UnixMicro == 0 {
+		if m.Heads[s.Cell].UnixMicro == 0 || m.Lacks(s.Cell) {
 			return time.Time{}
 		}
 		if marked := time.UnixMicro(m.Heads[s.Cell].UnixMicro).UTC(); marked.Before(whole) {

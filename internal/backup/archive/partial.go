@@ -15,13 +15,15 @@ import (
 // the archive lacks. A partial cut is a true cut of the others, with each such lost cell at the end of its archived log.
 // To restore it is to force those cells back to there, so only an operator's word selects one. They lie apart
 // from the sound cuts, and no feed, age or retention counts them.
+//
+// A lost cell whose log has no snapshot goes back further, to its part in an earlier cut. With none, the cut lacks it altogether.
 
 // Partial reports whether the cut is one. Each cell in Lost then has a standstill, for which no home has vouched.
 func (m *Manifest) Partial() bool { return len(m.Lost) > 0 }
 
 // PartialOf returns the newest cut of the cells that are at most so many cuts behind the foremost. It is nil if that
-// is all of them, or if any lacks a snapshot.
-func PartialOf(heads []msg.Head, standstills []msg.Standstill, behind uint64) *Manifest {
+// is all of them, or if one of them lacks a snapshot. The earlier cuts come newest first.
+func PartialOf(heads []msg.Head, standstills []msg.Standstill, behind uint64, earlier []*Manifest) *Manifest {
 	heads, standstills = slices.Clone(heads), slices.Clone(standstills)
 	foremost := slices.MaxFunc(heads, func(a, b msg.Head) int { return cmp.Compare(a.Cut, b.Cut) }).Cut
 	var lost []cell.ID
@@ -32,16 +34,24 @@ func PartialOf(heads []msg.Head, standstills []msg.Standstill, behind uint64) *M
 			continue
 		}
 		h.Snapshots = slices.DeleteFunc(slices.Clone(h.Snapshots), func(s msg.Snapshot) bool { return h.Last.Less(s.Applied) })
+		for j := 0; j < len(earlier) && len(h.Snapshots) == 0; j++ {
+			if s := earlier[j].Snapshot(id); s != nil {
+				*h = earlier[j].Heads[id]
+				h.Snapshots = []msg.Snapshot{*s}
+			}
+		}
 		standstills = append(slices.DeleteFunc(standstills, own), msg.Standstill{Cell: id, Last: h.Last, Origin: h.Origin, Cut: foremost, UnixMicro: h.UnixMicro})
 		lost = append(lost, id)
 	}
 	if lost == nil {
 		return nil
 	}
-	m, _ := ManifestOf(heads, standstills...)
-	if m != nil {
-		m.Lost = lost
+	m, lacking := newestCut(heads, standstills)
+	// A snapshot that is only too new for this cut will do for one of the next.
+	if slices.ContainsFunc(lacking, func(id cell.ID) bool { return !slices.Contains(lost, id) || len(heads[id].Snapshots) > 0 }) {
+		return nil
 	}
+	m.Lost = lost
 	return m
 }
 
@@ -100,6 +110,27 @@ func (a *Archive) NewestOfAll(ctx context.Context) (*Manifest, error) {
 func (m *Manifest) LostCells() (cells []int) {
 	for _, id := range m.Lost {
 		cells = append(cells, int(id))
+	}
+	return cells
+}
+
+// Lacks reports whether the cut is a partial one that has nothing of a cell. A Reader must not be asked for that cell.
+func (m *Manifest) Lacks(id cell.ID) bool {
+	return slices.Contains(m.Lost, id) && m.Snapshot(id) == nil
+}
+
+// Absent returns the numbers of the cells that the cut lacks.
+func (m *Manifest) Absent() []int {
+	return slices.DeleteFunc(m.LostCells(), func(id int) bool { return !m.Lacks(cell.ID(id)) })
+}
+
+// Cells returns those that the cut does not lack.
+func (m *Manifest) Cells() []cell.ID {
+	cells := make([]cell.ID, 0, len(m.Heads))
+	for id := range m.Heads {
+		if !m.Lacks(cell.ID(id)) {
+			cells = append(cells, cell.ID(id))
+		}
 	}
 	return cells
 }

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -79,9 +81,9 @@ func (r *Reader) Prefetch(ctx context.Context, seq uint64, progress func()) {
 
 // OldestSeq is beneath the number of every bundle that the cut needs.
 func (m *Manifest) OldestSeq() uint64 {
-	seq := m.Snapshot(0).Seq
-	for id := range m.Heads {
-		seq = min(seq, m.Snapshot(cell.ID(id)).Seq)
+	seq := uint64(math.MaxUint64)
+	for _, id := range m.Cells() {
+		seq = min(seq, m.Snapshot(id).Seq)
 	}
 	return seq
 }
@@ -172,8 +174,8 @@ type Point struct {
 	MarkedAt int64
 }
 
-// standsAt returns a cell's place in the cut, if that is a standstill at an entry.
-func (m *Manifest) standsAt(id cell.ID, at cell.Mark) (Point, bool) {
+// standsAt returns a cell's place in the cut, if that is a standstill at an entry. lostAfter is what the log up to there has told.
+func (m *Manifest) standsAt(id cell.ID, at cell.Mark, lostAfter int64) (Point, bool) {
 	if at != m.Heads[id].Last {
 		return Point{}, false
 	}
@@ -181,13 +183,15 @@ func (m *Manifest) standsAt(id cell.ID, at cell.Mark) (Point, bool) {
 	if s == nil {
 		return Point{}, false
 	}
-	return Point{at, replica.Meta{Cut: m.Cut, At: replica.Stamp{Mark: at.Plus(s.Origin), UnixMicro: s.UnixMicro}, Origin: s.Origin}, 0}, true
+	stamp := replica.Stamp{Mark: at.Plus(s.Origin), UnixMicro: s.UnixMicro}
+	return Point{at, replica.Meta{Cut: m.Cut, At: stamp, Origin: s.Origin, LostAfter: lostAfter}, 0}, true
 }
 
 // Log visits the changes of a cell's entries above after, up to its mark of the cut. If it returns
 // ErrGap or ErrMissing it has visited none. after is a snapshot's entry, or the mark of an earlier cut.
 func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit func(key, value []byte) error) (Point, error) {
-	if end, ok := r.standsAt(id, after); ok {
+	lostAfter := r.Snapshot(id).LostAfter
+	if end, ok := r.standsAt(id, after, lostAfter); ok {
 		return end, nil
 	}
 	pieces, err := r.chain(ctx, id, after)
@@ -208,13 +212,15 @@ func (r *Reader) Log(ctx context.Context, id cell.ID, after cell.Mark, visit fun
 			if at.Position <= after.Position {
 				continue
 			}
-			if meta := replica.MetaIn(e.Changes); meta.Cut >= r.Cut {
+			meta := replica.MetaIn(e.Changes)
+			if meta.Cut >= r.Cut {
 				return Point{at, meta, meta.At.UnixMicro}, nil
 			}
+			lostAfter = cmp.Or(lostAfter, meta.LostAfter)
 			if err := eachAppKey(e.Changes, visit); err != nil {
 				return Point{}, err
 			}
-			if end, ok := r.standsAt(id, at); ok {
+			if end, ok := r.standsAt(id, at, lostAfter); ok {
 				return end, nil
 			}
 		}

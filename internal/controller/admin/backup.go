@@ -62,6 +62,8 @@ type PartialCut struct {
 	Cut  uint64    `json:"cut"`
 	Time time.Time `json:"time"`
 	Lost []int     `json:"lost_cells"`
+	// Absent lists those of them of which it has nothing.
+	Absent []int `json:"absent_cells,omitempty"`
 }
 
 // BackupClock places a status, and its cut, on the monotonic clock of one run of a member.

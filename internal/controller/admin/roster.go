@@ -31,7 +31,7 @@ type RosterChange struct {
 }
 
 // NoRosterYet says why a cluster below version.V2 takes no roster.
-const NoRosterYet = "nodes pass no configuration on before `cellgate found` or `cellgate upgrade finalize`: " +
+const NoRosterYet = "the members commit no configuration before `cellgate found` or `cellgate upgrade finalize`: " +
 	"until then, run `cellgate init` on the folder, and copy its files to every machine"
 
 // CheckRoster refuses a roster while the members may lack one that was applied before, as they do on old folders. Any

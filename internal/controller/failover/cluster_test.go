@@ -286,7 +286,7 @@ func (c *cluster) runStore(s *puppet) {
 	if s.seq%100 == 1 {
 		beat.Usage = c.usage(s)
 	}
-	beat.Stall = s.syncing
+	beat.Stall, beat.SyncStall = s.syncing, s.syncing
 	if s.stalledAt != nil {
 		beat.Stall, informed = c.now-*s.stalledAt, false
 	}

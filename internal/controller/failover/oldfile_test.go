@@ -457,6 +457,25 @@ func TestStoresOnAForkAreNoWitnessesOfANewStore(t *testing.T) {
 	c.operate(failover.OpAdd, fresh)
 }
 
+// A beat has only the id of the store's last revision, so a higher number may be that of a longer fork.
+func TestStoresOnALongerForkAreNoWitnessesOfANewStore(t *testing.T) {
+	t.Parallel()
+	c := &script{cluster: newClusterAt(t, "abc", 1), t: t}
+	c.runUntilNo("not serving", notServing)
+	fresh := c.list("b2")
+	c.revise(func(t *cell.Topology) { t.Ancestry = cell.Ancestry{"own"} })
+	for _, i := range []int{0, 2} {
+		c.stores[i].revision, c.stores[i].revisionID = c.topology.Revision+1, "fork"
+	}
+	c.run(2 * time.Second)
+	if c.try(failover.Request{Op: failover.OpAdd, Store: fresh.Name}) == nil {
+		t.Error("b2 is in use, though members that took the fork could leap on the word of a1 and c1")
+	}
+	c.stores[0].revision, c.stores[0].revisionID, c.stores[0].wholeDue = c.topology.Revision, "own", true
+	c.run(2 * time.Second)
+	c.operate(failover.OpAdd, fresh)
+}
+
 func TestARetiredStoreThatReturnsHidesNoNewOne(t *testing.T) {
 	t.Parallel()
 	c := afterTwoSitesReturn(t, true)

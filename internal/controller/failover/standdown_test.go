@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -152,9 +151,6 @@ func TestCellsWhosePlansAllFailHoldUpNoOthersMove(t *testing.T) {
 func TestCellsThatHaveLongBeenUnopenableHoldUpNoFailbackAfterAnElection(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
-	if knownbug.Shows(t, `back in \d+ pairs`) {
-		return
-	}
 	c := newCluster(t, 1)
 	c.run(3 * time.Second)
 	s, bad := c.stores[0], make(map[cell.ID]bool)

@@ -57,7 +57,7 @@ func (u *uplink) follow(now time.Duration, first *uplink) {
 	u.net.Seed = u.rand.Uint64()
 	u.start(now, first.layout, u.net, u.owner)
 	u.stats, u.lastAttempt, u.table = stats, lastAttempt, first.table
-	u.latency, u.pulsePeriod = first.latency, first.pulsePeriod
+	u.latency, u.pulsePeriod, u.readyRouter = first.latency, first.pulsePeriod, first.readyRouter
 	u.way.follow(first.way)
 	for _, store := range u.layout.Topology.Stores() {
 		l, theirs := u.link(store.ID), first.link(store.ID)

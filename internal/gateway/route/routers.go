@@ -67,6 +67,9 @@ func followRouters(u *uplink) *routers {
 		if old != nil && old.find(id) != nil {
 			return old.find(id)
 		}
+		if id == u.readyRouter { // Or another might answer first, and pass the site off as cut off.
+			return &hop{id: id, up: true, reach: msg.Ready, pingAt: never}
+		}
 		return &hop{id: id, pingAt: never}
 	}
 	for _, id := range u.layout.SiteRouters {

@@ -167,6 +167,8 @@ type uplink struct {
 	way    way
 	rand   *rand.Rand
 	stats  Stats
+	// readyRouter is the last of layout.Awaited to have said that it is ready.
+	readyRouter cell.NodeID
 	// now is the time of the call in progress.
 	now time.Duration
 	// due is when the earliest timed work is due. Due delays it to keep ticks sweepGap apart.
@@ -214,6 +216,9 @@ func (u *uplink) SetLayout(layout Layout) {
 	} else {
 		u.way = followStores(u)
 	}
+	if len(layout.Awaited) == 0 {
+		u.readyRouter = 0
+	}
 	u.pulseAt = min(u.pulseAt, u.now)
 	u.wakeAt(u.pulseAt)
 }
@@ -245,6 +250,7 @@ func (u *uplink) hear(now time.Duration, from msg.Addr, m msg.Message, onReply f
 	u.now = now
 	if slices.Contains(u.layout.Awaited, from.Node) {
 		if routes, ok := m.(*msg.Routes); ok && routes.Reach == msg.Ready {
+			u.readyRouter = from.Node
 			u.net.RouterReady()
 		}
 		return

@@ -75,7 +75,7 @@ type Cluster struct {
 	Endorsements []Endorsement `yaml:"endorsements,omitempty"`
 	// Withdrawn has the hash of each token and CA that was once valid, and can never be again.
 	Withdrawn []Hash `yaml:"withdrawn_sha256,omitempty"`
-	// Signature is the CA's, over the rest of the file, in base64; see Roster.
+	// Signature is the CA's, in base64, over the rest of the file (see Roster) or else over its RevocationList.
 	Signature string `yaml:"signature,omitempty"`
 	// Ports is what Init counted from. While it is unchanged, nodes keep theirs.
 	Ports Ports `yaml:"ports,flow,omitempty"`

@@ -29,6 +29,11 @@ func (c *Cluster) isSigned() bool {
 	return err == nil
 }
 
+func (c *Cluster) hasSignedList() bool {
+	trusted, err := c.readTrusted()
+	return err == nil && c.RevocationList(trusted) != nil
+}
+
 // NewSigning returns the plan of a revision that differs from the folder's only in being a Roster. It is nil if that one is.
 func NewSigning(dir string) (*Plan, error) {
 	old, err := Load(filepath.Join(dir, FileName))

@@ -20,6 +20,9 @@ func (c *Cluster) Follows(earlier *Cluster) bool {
 	return c.ID == earlier.ID && c.Revision >= earlier.Revision && c.idAt(earlier.Revision) == earlier.RevisionID()
 }
 
+// Forks reports whether neither of two configurations comes from the other.
+func (c *Cluster) Forks(other *Cluster) bool { return !c.Follows(other) && !other.Follows(c) }
+
 // ErrForked is the error for a configuration that is neither older nor newer than another.
 var ErrForked = errors.New("it was made from an old copy of the cluster's folder: " +
 	"bring that up to date with apply's --fetch, and make the change again")

@@ -103,4 +103,7 @@ func TestAFileOfVersion3IsRead(t *testing.T) {
 	if _, err := released.Roster(must(x509.ParseCertificates(authority.Bytes))); !errors.Is(err, ErrUnsigned) {
 		t.Errorf("as a roster it gave %v", err)
 	}
+	if released.RevocationList(must(x509.ParseCertificates(authority.Bytes))) == nil {
+		t.Error("its revocation list is not the text that was signed")
+	}
 }

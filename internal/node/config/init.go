@@ -32,7 +32,7 @@ type Changes struct {
 	RemoveStores []string
 	// RestoreStores names removed stores that come back, with their ids.
 	RestoreStores []string
-	// Sign makes a new revision even if nothing else changes, unless the CA has signed the present one as it is.
+	// Sign makes the configuration a Roster, in a new revision even if nothing else changes, unless the present one is.
 	Sign bool
 	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so,
 	// that the processes of the members in Revoke have ended, and that no place which leaves has history that is only there.
@@ -99,12 +99,13 @@ func NewPlan(spec *Spec, dir string, changes Changes) (*Plan, error) {
 	if err := p.checkTenants(spec); err != nil {
 		return nil, spec.source.locate(err)
 	}
-	return p, p.planConfiguration(changes.Sign && !p.old.isSigned())
+	return p, p.planConfiguration(changes.Sign)
 }
 
 // planConfiguration gives the configuration a new revision if anything that
-// nodes read has changed, or if it is to be signed again.
-func (p *Plan) planConfiguration(again bool) error {
+// nodes read has changed, or if it must become a Roster.
+func (p *Plan) planConfiguration(asRoster bool) error {
+	again := asRoster && !p.old.isSigned()
 	before, err := p.old.Encode(p.path)
 	if err != nil {
 		return err
@@ -121,7 +122,11 @@ func (p *Plan) planConfiguration(again bool) error {
 	}
 	c.withdraw(p.old.tokenHashes(), c.tokenHashes())
 	c.Revision, c.History = c.Revision+1, append(c.History, newRevisionID())
-	if err := c.sign(p.signer); err != nil {
+	text := c.signedText
+	if !asRoster && p.old.hasSignedList() { // Nodes may still run b12e7723, which can check nothing else.
+		text = c.revocationsText
+	}
+	if err := c.sign(p.signer, text); err != nil {
 		return err
 	}
 	after, err = c.Encode(p.path)

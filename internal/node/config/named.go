@@ -29,14 +29,15 @@ type NamedToken struct {
 	Name   TokenKind `yaml:"name"`
 	Scopes []string  `yaml:"scopes,flow"`
 	Hashes []Hash    `yaml:"sha256"`
-	// Narrowed means nothing. Files that b12e7723 wrote may have it.
+	// Narrowed is the last revision that took a right away. It tells a fork that has withdrawn a right from one that only lacks it.
 	Narrowed uint64 `yaml:"narrowed_in,omitempty"`
 
-	// These are left out unless they are used, since b12e7723 refuses a file that has them. So Tenant is empty for the main one.
-	Tenant   string    `yaml:"tenant,omitempty"`
-	Accounts []string  `yaml:"accounts,flow,omitempty"`
-	Expires  time.Time `yaml:"expires,omitempty"`
-	Rate     int       `yaml:"rate,omitempty"`
+	// These are left out unless they are used, since b12e7723 refuses a file that has them, and signs a list without them.
+	// So Tenant is empty for the main one.
+	Tenant   string    `yaml:"tenant,omitempty" json:",omitzero"`
+	Accounts []string  `yaml:"accounts,flow,omitempty" json:",omitzero"`
+	Expires  time.Time `yaml:"expires,omitempty" json:",omitzero"`
+	Rate     int       `yaml:"rate,omitempty" json:",omitzero"`
 }
 
 func (c *Cluster) namedToken(name TokenKind) *NamedToken {
@@ -101,7 +102,10 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 			next.Rate = *t.Rate
 		}
 		if was := p.old.namedToken(t.Name); was != nil {
-			next.Hashes = slices.Clone(was.Hashes)
+			next.Hashes, next.Narrowed = slices.Clone(was.Hashes), was.Narrowed
+			if !next.covers(was) {
+				next.Narrowed = p.old.Revision + 1
+			}
 		}
 		c.NamedTokens = append(c.NamedTokens, next)
 	}

@@ -25,7 +25,7 @@ type Roster struct {
 	encoded []byte
 }
 
-// ErrUnsigned is the error for a configuration that was edited, or that b12e7723 wrote.
+// ErrUnsigned is the error for a configuration that was edited, or of which only the RevocationList is signed.
 var ErrUnsigned = errors.New("no CA that is trusted here has signed the configuration")
 
 // signedText is the same wherever the cluster's folder is.
@@ -45,8 +45,9 @@ func (c *Cluster) SameSettings(other *Cluster) bool {
 	return err1 == nil && err2 == nil && bytes.Equal(own, theirs)
 }
 
-func (c *Cluster) sign(authority pki.Pair) error {
-	text, err := c.signedText()
+// sign has the CA vouch for a text: the configuration's signedText, or its revocationsText.
+func (c *Cluster) sign(authority pki.Pair, textOf func() ([]byte, error)) error {
+	text, err := textOf()
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,26 @@ type Withdrawals struct {
 // Withdrawals returns all that the configuration refuses.
 func (c *Cluster) Withdrawals() Withdrawals { return Withdrawals{c.Withdrawn, c.Revoked} }
 
+// WithdrawalsFor returns what a node on a fork of the configuration must refuse. Rights can be given back, so those
+// of two revisions cannot be joined. A token that has lost one here, and still has it on the fork, counts as withdrawn.
+func (c *Cluster) WithdrawalsFor(fork *Cluster) Withdrawals {
+	narrowed := slices.DeleteFunc(fork.tokenHashes(), func(h Hash) bool { return !c.narrows(fork, h) })
+	return c.Withdrawals().Plus(Withdrawals{Withdrawn: narrowed})
+}
+
+// narrows reports whether c may have taken from a token a right that it has on a fork.
+func (c *Cluster) narrows(fork *Cluster, token Hash) bool {
+	kind, here := c.findHash(token)
+	forkKind, there := fork.findHash(token)
+	switch {
+	case kind == "" || there != nil && (kind == WalletToken || here != nil && here.covers(there)):
+		return false
+	case kind != forkKind: // The secret has passed to another name, and nothing says on which side.
+		return true
+	}
+	return here != nil && !fork.ComesFrom(here.Narrowed, c.idAt(here.Narrowed))
+}
+
 // Plus joins two sets, and changes neither.
 func (w Withdrawals) Plus(other Withdrawals) Withdrawals {
 	return (&Cluster{Withdrawn: w.Withdrawn, Revoked: w.Revoked}).Without(other).Withdrawals()

@@ -116,6 +116,8 @@ type Snapshot struct {
 	// Seq is beneath that of every bundle with later entries.
 	Seq       uint64
 	UnixMicro int64
+	// LostAfter is that of the cell's replica.Meta. Only a restore changes it, and the log then begins again.
+	LostAfter int64
 }
 
 // RestoreStep is what a Restore asks of a cell.
@@ -263,6 +265,7 @@ func codeSnapshot(c *codec.Coder, s *Snapshot) {
 	codec.Uint(c, &s.Seq)
 	codec.Int(c, &s.UnixMicro)
 	codec.Uint(c, &s.Segments)
+	codec.Int(c, &s.LostAfter)
 }
 
 func (m *Restore) code(c *codec.Coder) {

@@ -78,6 +78,8 @@ type Beat struct {
 	Vouched bool
 	// RevisionID comes with Revision, and is the last of that configuration's cell.Ancestry.
 	RevisionID string
+	// SyncStall is how long the store's oldest sync has waited. Stall is at least that.
+	SyncStall time.Duration
 }
 
 // FormerState is one that a store has erased or set aside, and still has on its disk.
@@ -248,6 +250,7 @@ func (m *Beat) code(c *codec.Coder) {
 	codec.Bool(c, &m.LogDamaged)
 	codec.Bool(c, &m.Vouched)
 	codec.String(c, &m.RevisionID)
+	codec.Int(c, &m.SyncStall)
 }
 
 func codeLoad(c *codec.Coder, e *Load) {

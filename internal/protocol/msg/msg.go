@@ -13,7 +13,7 @@ import (
 )
 
 // Version numbers the wire, and peers of different versions refuse each other. It
-// stays as it is when a kind is added, or a field at the end of a struct: see docs/wire.md.
+// stays as it is when a kind is added, or a field at the end of a struct: see "The wire" in docs/formats.md.
 const Version = 5
 
 // ErrUnknownKind means that a message is of a kind that only a later release knows.

@@ -16,6 +16,9 @@ const (
 	maxScanning, maxScans = 8, 256
 	// fetchTimeout includes that wait. A gateway leaves a request alone for 3 s once it is told that it is queued.
 	fetchTimeout = 2500 * time.Millisecond
+	// turnTimeout leaves a fetch that gets its turn the time to end. Otherwise a long queue would give each its turn just
+	// before its end: the place would work only on calls that are then given up, and each would cost a connection.
+	turnTimeout = time.Second
 )
 
 // Miss is a read that needs a place.
@@ -96,6 +99,8 @@ func (q *queue) fetch(ctx context.Context, miss Miss) error {
 	case q.turns <- struct{}{}:
 		defer func() { <-q.turns }()
 		return miss.Fetch(ctx)
+	case <-time.After(turnTimeout):
+		return context.DeadlineExceeded
 	case <-ctx.Done():
 		return ctx.Err()
 	}

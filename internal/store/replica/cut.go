@@ -44,6 +44,7 @@ type Meta struct {
 	// Wiped is where the removal of an abandoned restore goes on. It is empty only if the cell has never begun one.
 	Wiped []byte
 	// LostAfter, unless zero, says that it was restored from a partial cut that lacked its entries after then, in Unix microseconds. That is a force.
+	// Later restores keep it, and of several it is the earliest.
 	LostAfter int64
 }
 

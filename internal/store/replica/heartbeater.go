@@ -21,7 +21,8 @@ const (
 
 // Vitals is what a store's driver knows of its own health.
 type Vitals struct {
-	Stall                    time.Duration
+	// SyncStall is how long the oldest sync has waited, and Stall the oldest step of a worker.
+	SyncStall, Stall         time.Duration
 	Full, Exhausted, Leaving bool
 	DiskFault, Unreadable    bool
 	Load                     msg.Load
@@ -144,10 +145,10 @@ func (h *Heartbeater) beat(now time.Duration, v Vitals) {
 		return
 	}
 	h.seq++
-	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: v.Stall, Full: v.Full, Exhausted: v.Exhausted, Leaving: v.Leaving, Crowded: h.crowded}
+	beat := &msg.Beat{Boot: h.self.Boot, Seq: h.seq, Stall: max(v.Stall, v.SyncStall), Full: v.Full, Exhausted: v.Exhausted, Leaving: v.Leaving, Crowded: h.crowded}
 	beat.Paired, beat.Load, beat.DiskFault = h.Duties() > 0, v.Load, v.DiskFault
-	beat.Unreadable = v.Unreadable
-	if neglect := h.neglect(); neglect > v.Stall {
+	beat.Unreadable, beat.SyncStall = v.Unreadable, v.SyncStall
+	if neglect := h.neglect(); neglect > beat.Stall {
 		beat.Stall, beat.Neglects = neglect, true
 	}
 	beat.ReadExcess = max(v.ReadStall-beat.Stall, 0)

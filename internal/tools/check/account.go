@@ -4,11 +4,14 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowise/cellgate/internal/tools/history"
 )
 
-const maxPageEntries = 1000
+const maxPageEntries, maxPagesAtOnce = 1000, 16
 
 // account is the work on one account.
 type account struct {
@@ -79,12 +82,17 @@ func (a *account) extent() (oldest uint64, guess int) {
 // the servers' wall clocks may have jumped.
 func (a *account) readLedger(ctx context.Context, ledgers Ledgers) error {
 	oldest, limit := a.extent()
+	var ahead map[uint64][]history.Entry
 	for before := uint64(0); ; limit *= 8 {
 		limit = min(limit, maxPageEntries)
-		page, err := ledgers.Page(ctx, a.Run, a.id, limit, before)
-		if err != nil {
-			return err
+		if _, read := ahead[before]; !read {
+			var err error
+			ahead, err = a.readPages(ctx, ledgers, limit, before)
+			if err != nil {
+				return err
+			}
 		}
+		page := ahead[before]
 		if len(page) == 0 || before != 0 && page[len(page)-1].Version >= before {
 			if before != 0 {
 				a.violate(LedgerAddsUp, "%s has no entries below version %d", a.id, before)
@@ -100,6 +108,30 @@ func (a *account) readLedger(ctx context.Context, ledgers Ledgers) error {
 	}
 	slices.Reverse(a.ledger)
 	return nil
+}
+
+// readPages returns the page below a version, under that version. For a ledger that has proved long it adds those that
+// should follow, since a merchant's millions of entries would take too long at one page for each round trip.
+func (a *account) readPages(ctx context.Context, ledgers Ledgers, limit int, before uint64) (map[uint64][]history.Entry, error) {
+	count := min(len(a.ledger)/(4*maxPageEntries), maxPagesAtOnce, int(before/maxPageEntries))
+	if count <= 1 {
+		page, err := ledgers.Page(ctx, a.Run, a.id, limit, before)
+		return map[uint64][]history.Entry{before: page}, err
+	}
+	var mu sync.Mutex
+	pages := map[uint64][]history.Entry{}
+	group, ctx := errgroup.WithContext(ctx)
+	for i := range count {
+		below := before - uint64(i*limit)
+		group.Go(func() error {
+			page, err := ledgers.Page(ctx, a.Run, a.id, limit, below)
+			mu.Lock()
+			defer mu.Unlock()
+			pages[below] = page
+			return err
+		})
+	}
+	return pages, group.Wait()
 }
 
 // entry returns the ledger's entry at a version. Version zero is the empty ledger.

@@ -212,3 +212,18 @@ func TestEachBreachIsCaught(t *testing.T) {
 		})
 	}
 }
+
+// A long ledger is read many pages at a time.
+func TestALongLedgerIsReadWhole(t *testing.T) {
+	w := newWorld()
+	for range 20_000 {
+		w.deposit(alice)
+	}
+	if r := w.check(t); !r.Passed() || r.Books.Growth != 7*20_000 {
+		t.Errorf("%s: %v; %+v", r.Verdict(), r.Violations, r.Books)
+	}
+	w.ledgers[alice] = slices.Delete(w.ledgers[alice], 5_000, 5_001)
+	if r := w.check(t); r.Broken[check.LedgerAddsUp] == 0 {
+		t.Errorf("a missing entry broke only %v", r.Broken)
+	}
+}

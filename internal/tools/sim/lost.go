@@ -29,7 +29,10 @@ func (s *storeHost) SetAside(lost replica.Lost) {
 	}
 	for p := lost.Log.Beneath.Position + 1; p <= lost.Log.Last().Position; p++ {
 		mark, _ := lost.Log.At(p)
-		switch has := h.entries[mark].under(kept); {
+		e := h.entries[mark] // It is nil if no disk has had it yet: a home sends its entries to the standby first.
+		switch has := e != nil && e.under(kept); {
+		case h.neverMade[mark]:
+			h.fail("refused-applied", "a write that was refused is set aside as %v", mark)
 		case has && lineage.Lacks(mark), !has && lineage.Has(mark):
 			h.fail("force", "the entry %v of %s is misjudged: the force in epoch %d kept it is %t", mark, s.Name, lost.Epoch, has)
 		case !has && !slices.Contains(listed, mark) && !disk.Damaged && p > disk.Span.Beneath.Position: // A disk trims by itself.

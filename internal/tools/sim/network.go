@@ -37,6 +37,8 @@ type link struct {
 type weather struct {
 	loss, repeat, straggle float64
 	delay, jitter          time.Duration
+	// resent is the share of messages that TCP has to send again, a round trip later as on a busy connection. Those behind them wait.
+	resent float64
 }
 
 func (w *world) link(from, to *node) *link { return &w.net[from.index][to.index] }
@@ -67,6 +69,9 @@ func (n *node) transmit(to *node, e event) {
 	}
 	e.node, e.hop, e.greeting = to, n, n.folder.Greeting()
 	at := w.now + wait + w.oneWay[n.Site][to.Site] + l.delay + w.upTo(time.Millisecond/4+l.jitter)
+	if l.resent > 0 && w.chance(l.resent) {
+		at += 2 * w.oneWay[n.Site][to.Site]
+	}
 	if _, isRequest := e.m.(*msg.Request); !isRequest && w.chance(l.repeat) {
 		w.add(at+w.upTo(maxStraggle), e)
 	}

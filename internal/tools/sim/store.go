@@ -107,7 +107,7 @@ func (s *storeHost) beat() {
 	s.warden.Tick(s.clock(), s.hung)
 	s.heartbeater.SetTopology(s.file)
 	s.heartbeater.Tick(s.clock(), replica.Vitals{
-		Stall: max(s.stall(), s.w.now-cmp.Or(s.hungAt, s.w.now)), Full: s.full, Leaving: s.leaving, Load: s.load(), Usage: s.usage,
+		SyncStall: s.stall(), Stall: s.w.now - cmp.Or(s.hungAt, s.w.now), Full: s.full, Leaving: s.leaving, Load: s.load(), Usage: s.usage,
 		ReadStall: s.w.now - cmp.Or(s.readHungAt, s.w.now),
 		Fetched:   func(id cell.ID) uint64 { return s.copies[id].fetched() },
 		Connected: func(id cell.NodeID) bool { return s.connected(s.w.node(id)) },

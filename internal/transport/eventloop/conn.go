@@ -37,6 +37,8 @@ type Conn struct {
 	// tls is set once the handshake is over.
 	tls                *tls.Conn
 	readKeys, sendKeys cipherMemory
+	// came is when it was opened, less any time that it is known to have waited in the listener's queue.
+	came time.Duration
 	// active is when it was opened or last sent something. Mere input keeps no connection open.
 	active time.Duration
 	transfers
@@ -64,17 +66,21 @@ type Conn struct {
 
 func (s *Server) openConn(fd int, surplus bool) {
 	c := &Conn{server: s, loop: s.first, fd: fd, surplus: surplus, stirred: make(chan struct{}, 1), active: s.now()}
-	c.empty, c.share.fd = s.first.absence.doorEmpty, fd
+	c.came, c.empty, c.share.fd = c.active, s.first.absence.doorEmpty, fd
 	c.established = s.cfg.TLS == nil && (!s.Behind() || !s.rationed()) && !s.Crowded()
 	c.timer = time.AfterFunc(never, c.review)
 	c.handler = s.cfg.Open(c)
 	s.open.Add(1)
 	s.first.add(c)
 	// Where events wait long, a client that has already spoken goes to the lobby without one.
-	spoken := !c.established && s.Behind() && rawio.Ready(fd, unix.POLLIN)
+	slow := !c.established && s.Behind()
+	if slow {
+		age, _ := inputHistory(fd)
+		c.came -= age
+	}
 	c.rest(poll.Readable)
-	if spoken {
-		c.stir(s.first)
+	if slow && !c.hear() {
+		s.silent = append(s.silent, c)
 	}
 }
 

@@ -104,3 +104,52 @@ func TestACrowdWhoseClientsHaveLeftIsKeptOut(t *testing.T) {
 		c.free()
 	}
 }
+
+// behindServer is rationed, and takes a turn only when it is told to. Its clients are patient.
+func behindServer(t *testing.T, lobbyRoom int, lobbyTime time.Duration) (s *Server, dial func() net.Conn) {
+	var settings net.ListenConfig
+	settings.SetMultipathTCP(false)
+	listener := must(settings.Listen(t.Context(), "tcp", "127.0.0.1:0")).(*net.TCPListener)
+	address, cfg := listener.Addr().String(), usual(secure(func(string) {}))
+	cfg.LobbyRoom, cfg.LobbyTime = lobbyRoom, lobbyTime
+	s = must(New(listener, cfg))
+	s.first.lag.wait = longTurn
+	s.first.lag.behind.Store(true)
+	s.greeting.Store(fullTurn) // It lets nobody in.
+	t.Cleanup(func() {
+		for _, c := range s.first.all() {
+			c.free()
+		}
+		s.Close()
+	})
+	return s, func() net.Conn {
+		c := must(new(net.Dialer).DialContext(t.Context(), "tcp", address))
+		t.Cleanup(func() { c.Close() })
+		return c
+	}
+}
+
+// A turn can take seconds. Such clients once needed one for each fullTurn of them to be accepted, and another in the lobby.
+func TestClientsWhoHaveWaitedInTheListenersQueueAreTurnedAwayInOneTurnUnlessTheyAreAFlood(t *testing.T) {
+	const clients, lobbyTime = fullTurn + 44, 20 * time.Millisecond
+	for room, want := range map[int]int{clients: 0, clients - 1: clients - 1} {
+		s, dial := behindServer(t, room, lobbyTime)
+		for range clients {
+			must(dial().Write([]byte("?")))
+		}
+		time.Sleep(5 * lobbyTime) // The kernel counts in ticks.
+		s.tend([]poll.Event{{FD: s.listener}})
+		if s.accepted != clients || s.Conns() != want {
+			t.Errorf("with room for %d, a turn accepted %d of %d and kept %d, want %d", room, s.accepted, clients, s.Conns(), want)
+		}
+	}
+}
+
+func TestAClientWhoSpeaksAfterItIsAcceptedNeedsNoEventToReachTheLobby(t *testing.T) {
+	s, dial := behindServer(t, 10, time.Hour)
+	others := make([]poll.Event, poll.MaxEvents)
+	c := dial()
+	eventually(t, "it is accepted", func() bool { s.tend(others); return s.Conns() == 1 })
+	must(c.Write([]byte("?")))
+	eventually(t, "it is in the lobby", func() bool { s.tend(others); return s.lobbySize() == 1 })
+}

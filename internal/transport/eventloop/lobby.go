@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/ferrowise/cellgate/internal/sys/poll"
+	"github.com/ferrowise/cellgate/internal/sys/rawio"
 )
 
 // A new client brings more work, and with TLS a handshake that costs as much as tens
@@ -26,7 +27,7 @@ import (
 // A crowd that is too large even for that is left to the kernel, which ignores most of it, and then refuses it (refusal.go).
 
 const (
-	// fullTurn is the most connections that a turn accepts.
+	// fullTurn is the most connections that a turn accepts, unless they only go to the lobby.
 	fullTurn = 256
 	// greetingsPerThread bounds the handshakes that compute between two turns, and so
 	// what they add to the wait of a connection that is already in use.
@@ -64,8 +65,10 @@ type door struct {
 	// served counts the events since admittedAt, when a client was last let in.
 	served                 int
 	admittedAt, acceptedAt time.Duration
-	// accepted counts the present turn's new connections.
-	accepted int
+	// accepted counts the present turn's new connections, and waiting those that it found in the lobby.
+	accepted, waiting int
+	// silent has the new clients that had yet to speak, while events wait long.
+	silent []*Conn
 	// admitted counts the clients let in, as of admittedAt. It fades.
 	admitted float64
 	// filledAt is when the queue was last found full.
@@ -76,15 +79,38 @@ type door struct {
 // keeps turning, so that the gaps between its turns show how short of processor time it is.
 func (s *Server) tend(events []poll.Event) (backlog bool) {
 	s.fitLoops()
-	s.served, s.accepted = s.served+len(events)*s.Loops(), 0
+	s.hearSilent(len(events) >= poll.MaxEvents)
+	s.served, s.accepted, s.waiting = s.served+len(events)*s.Loops(), 0, s.lobbySize()
 	if s.acceptsAfter(events) {
 		s.acceptedAt = s.now()
 		s.acceptSome()
+		// The next turn may be a second away, and only the lobby shows how large a crowd is.
+		for s.leftOver && !s.narrow() && s.Behind() && s.rationed() && s.lobbyServes() {
+			s.acceptSome()
+		}
 	}
 	backlog = s.greetSome()
 	s.turnSomeAway()
 	s.fitDoor()
 	return backlog || s.narrow()
+}
+
+// hearSilent takes to the lobby those who have spoken since they were accepted. After a full turn, their
+// events would wait behind those of all the connections. One that says nothing for Config.LobbyTime is left to its event.
+func (s *Server) hearSilent(wasFull bool) {
+	s.silent = slices.DeleteFunc(s.silent, func(c *Conn) bool { return !wasFull || c.hear() || s.now()-c.came >= s.cfg.LobbyTime })
+}
+
+// hear takes a new client to the lobby if it has spoken. It reports false if that is still to be done.
+func (c *Conn) hear() (done bool) {
+	c.mu.Lock()
+	awaited := c.resting && !c.established && c.watched == poll.Readable && c.loop == c.server.first
+	spoken := awaited && rawio.Ready(c.fd, unix.POLLIN)
+	c.mu.Unlock()
+	if spoken {
+		c.stir(c.server.first)
+	}
+	return spoken || !awaited
 }
 
 // acceptsAfter reports whether a turn is to look for new clients.
@@ -187,8 +213,10 @@ func (s *Server) noteAdmitted() {
 // lobbyServes reports whether a crowd can wait there for its refusals. Clients in a hurry never fill it, as they leave first.
 func (s *Server) lobbyServes() bool {
 	hurried := s.cfg.Leeway != nil && s.cfg.Leeway() < s.cfg.LobbyTime
-	return !hurried && !s.first.lag.hostFull && s.lobbySize()+s.accepted <= s.cfg.LobbyRoom
+	return !hurried && !s.first.lag.hostFull && !s.overflows()
 }
+
+func (s *Server) overflows() bool { return s.waiting+s.accepted > s.cfg.LobbyRoom }
 
 // hasLeft reports whether a client from the lobby has hung up.
 func (s *Server) hasLeft(c *Conn) bool {
@@ -288,20 +316,20 @@ func (s *Server) greetSome() (backlog bool) {
 	return true
 }
 
-// turnSomeAway ends the wait of those who have had Config.LobbyTime. With TLS a refusal
+// turnSomeAway ends the wait of those who have had Config.LobbyTime, there or in the listener's queue. With TLS a refusal
 // would cost a handshake, so they are only closed.
 func (s *Server) turnSomeAway() {
 	if s.cfg.LobbyTime == 0 || !s.rationed() {
 		return
 	}
 	overdue := func(lobby *list.List) *list.Element {
-		if first := lobby.Front(); first != nil && s.now()-first.Value.(*Conn).active >= s.cfg.LobbyTime {
+		if first := lobby.Front(); first != nil && s.now()-first.Value.(*Conn).came >= s.cfg.LobbyTime {
 			return first
 		}
 		return nil
 	}
 	most, answered := s.cfg.LobbyRoom, s.cfg.LobbyRoom
-	if s.narrow() {
+	if s.narrow() || s.overflows() {
 		// A flood leaves thousands in the lobby, whose refusals would take the time of those who are in. They are closed at a pace.
 		most, answered = 1+int(time.Duration(2*most)*s.first.lag.gap/s.cfg.LobbyTime), 1
 	}

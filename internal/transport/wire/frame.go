@@ -39,7 +39,7 @@ const (
 	frameOnward
 	// frameRound says how seldom its sender reads the connection, in milliseconds (varint).
 	frameRound
-	// frameRevocations is sent only by b12e7723, and is ignored.
+	// frameRevocations holds a config.RevocationList.
 	frameRevocations
 	// frameRenewal holds the sender's new certificate, and proof that it has the key.
 	frameRenewal

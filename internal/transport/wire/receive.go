@@ -102,13 +102,15 @@ func (r *receiver) gather(frames []byte) error {
 // hearControl takes a frame that holds no message.
 func (c *conn) hearControl(f frame) error {
 	switch f.kind {
-	case framePing, framePong, frameRevocations:
+	case framePing, framePong:
 	case frameHello:
 		return fmt.Errorf("%w: a second hello", errProtocol)
 	case frameRound:
 		c.hearRound(f.encoded)
 	case frameRoster:
-		c.hearRoster(f.encoded)
+		c.hearRoster(c.net.node.LearnRoster, f.encoded)
+	case frameRevocations:
+		c.hearRoster(c.net.node.LearnRevocations, f.encoded)
 	case frameRenewal:
 		return c.hearRenewal(f.encoded)
 	case frameIncarnation:

@@ -10,7 +10,6 @@ import (
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -25,29 +24,38 @@ type trust struct {
 
 	// Once the connection is shared, only Net.maintain touches these.
 	// shown is the last certificate of this node's that the peer has seen.
-	shown *x509.Certificate
-	told  *config.Roster
+	shown    *x509.Certificate
+	told     *config.Roster
+	toldList *config.RevocationList
 	// drainedTicks counts those since the peer left the configuration.
 	drainedTicks int
 }
 
-// rosterFrames returns the node's roster if the peer has not had it, and notes it as told.
-// It passes between members and stores, and down to guests, but never up from a guest.
-func (c *conn) rosterFrames(toGuest bool) []frame {
+// rosterFrames returns the node's roster and its revocation list, if the peer has not had them, and notes them as told.
+// They pass between members and stores, and down to guests, but never up from a guest.
+func (c *conn) rosterFrames(toGuest bool) (frames []frame) {
 	n := c.net.node
-	roster := n.Roster()
-	if roster == c.trust.told || n.ClusterVersion() < version.V2 || c.lane != msg.LaneMain || !toGuest && !n.Self.Role.KeepsData() {
+	if c.lane != msg.LaneMain || !toGuest && !n.Self.Role.KeepsData() {
 		return nil
 	}
-	c.trust.told = roster
-	return []frame{{kind: frameRoster, encoded: roster.Bytes(), background: true}}
+	// The list is read first, since a roster that arrives meanwhile takes its place.
+	list, roster := n.RevocationList(), n.Roster()
+	if roster != c.trust.told {
+		frames = append(frames, frame{kind: frameRoster, encoded: roster.Bytes(), background: true})
+	}
+	if list != nil && list != c.trust.toldList {
+		frames = append(frames, frame{kind: frameRevocations, encoded: list.Bytes(), background: true})
+	}
+	c.trust.told, c.trust.toldList = roster, list
+	return frames
 }
 
-func (c *conn) hearRoster(encoded []byte) {
+// hearRoster gives the node a roster, or a revocation list, unless it is from a guest.
+func (c *conn) hearRoster(learn func([]byte) error, encoded []byte) {
 	if c.link == nil {
 		return
 	}
-	if err := c.net.node.LearnRoster(encoded); err != nil {
+	if err := learn(encoded); err != nil {
 		c.net.stats.rosterIgnored(c.link.peer, err)
 	}
 }
@@ -110,7 +118,7 @@ func (c *conn) checkTrust(cfg *config.Cluster, credentials *pki.Credentials, tic
 	}
 	for _, f := range c.rosterFrames(c.link == nil) {
 		if !c.send(f) {
-			c.trust.told = nil
+			c.trust.told, c.trust.toldList = nil, nil
 		}
 	}
 	refusal := credentials.Recheck(c.certificate)

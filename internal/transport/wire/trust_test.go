@@ -11,7 +11,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
-	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 )
 
@@ -57,21 +56,27 @@ func TestRevocationsReachNodesThatLackTheFile(t *testing.T) {
 }
 
 func TestARevocationReachesAGatewayBeforeTheUpgradeIsFinalized(t *testing.T) {
-	if knownbug.Shows(t, `takes the token`) {
-		return
-	}
-	c := newCluster(t)
-	token, err := c.cfg.Token(config.WalletToken)
-	must(t, err)
-	passedOver, wallet := c.machine(), []config.TokenKind{config.WalletToken}
-	store := c.start("a-store-1")
-	c.update(1, config.Changes{RotateTokens: wallet, RetireTokens: wallet}, store)
-	gateway := passedOver.start("a-gateway-1")
-	gateway.Send(store.addr, &msg.Request{})
-	store.Send(store.next().from, &msg.Reply{})
-	gateway.next()
-	if gateway.node.Config().Accepts(config.WalletToken, []byte(token)) {
-		t.Error("a gateway on the old file takes the token that was withdrawn")
+	for _, signed := range []string{"roster", "revocation list"} {
+		c := newCluster(t)
+		if signed == "revocation list" {
+			configtest.SignOnlyList(t, c.cfg.KeyDir)
+		}
+		token, err := c.cfg.Token(config.WalletToken)
+		must(t, err)
+		passedOver, wallet := c.machine(), []config.TokenKind{config.WalletToken}
+		takes := func(e *endpoint) bool { return e.node.Config().Accepts(config.WalletToken, []byte(token)) }
+		store, running := c.start("a-store-1"), passedOver.start("b-gateway-1")
+		running.connect(store, msg.LaneMain)
+		c.update(1, config.Changes{RotateTokens: wallet, RetireTokens: wallet}, store)
+		eventually(t, "a running gateway to get the "+signed, func() bool { return !takes(running) })
+
+		gateway := passedOver.start("a-gateway-1")
+		gateway.Send(store.addr, &msg.Request{})
+		store.Send(store.next().from, &msg.Reply{})
+		gateway.next()
+		if takes(gateway) {
+			t.Errorf("with a signed %s, a gateway on the old file takes the token that was withdrawn", signed)
+		}
 	}
 }
 

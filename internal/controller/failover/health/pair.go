@@ -70,7 +70,7 @@ func (j *Judge) PairFault(r cell.Record) (why meta.Reason, sure bool) {
 		}
 	}
 	for _, s := range members {
-		if s.lagging {
+		if s.lagging || s.diskLags {
 			return meta.CauseStalled.At(s.ID), false
 		}
 	}
@@ -140,6 +140,12 @@ func (j *Judge) PlanDoubt(r cell.Record) meta.Reason {
 	}
 	if standby := j.unlinkedStandby(r.Plan.Members()); standby != 0 {
 		return meta.CauseLinkCut.At(standby)
+	}
+	// A link may be cut as a move begins. The next home takes the source's log, and gives it to each standby.
+	for _, p := range append(r.Plan.Members()[1:], r.Plan.Source) {
+		if j.Parted(j.store(r.Plan.Home.Store).Store, j.store(p.Store).Store) {
+			return meta.CauseLinkCut.At(p.Store)
+		}
 	}
 	return meta.Reason{}
 }

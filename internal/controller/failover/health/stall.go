@@ -14,6 +14,9 @@ const (
 	// long as is usual among the stores, within these bounds.
 	minStall, maxStall = 2 * time.Second, 15 * time.Second
 	stallFactor        = 4
+	// minSyncStall takes the place of minStall for a wait that is known to be a sync's. No busy worker or runaway
+	// call explains that, and the writes that it holds up still have time for a failover and a retry within 2 s.
+	minSyncStall = 700 * time.Millisecond
 	// calmStall is the wait above which a store is no better than a stalled one.
 	calmStall = msg.BusyStall
 	// beatFresh is how long a store's latest beat is taken to describe it.
@@ -37,6 +40,16 @@ func (m *Monitor) judgeStores(now time.Duration) {
 		if s.Health != facts.HealthUnknown {
 			m.penalties.set(offenceDown.by(s), !s.Up() || s.lagging)
 		}
+		m.judgeDisk(now, s)
+	}
+}
+
+// judgeDisk finds a disk that lags, before its store does. A slow one does so once in each sync, which all count as one failure.
+func (m *Monitor) judgeDisk(now time.Duration, s *store) {
+	lagged := s.diskLags
+	s.diskLags = s.Up() && s.syncStall >= minSyncStall && m.stalledAlone(now, s)
+	if lagged && !s.diskLags && s.Up() && !s.lagging {
+		m.penalties.renew(offenceDown.by(s))
 	}
 }
 
@@ -47,7 +60,10 @@ func (m *Monitor) stalledAlone(now time.Duration, s *store) bool {
 	var waits []time.Duration
 	var calm cell.SiteSet
 	for _, o := range m.stores {
-		if o != s && o.Health != facts.HealthDead {
+		if o == s {
+			continue
+		}
+		if o.Health != facts.HealthDead {
 			waits = append(waits, o.stalls.At(now))
 		}
 		if o.calm() || o.Up() && (2*o.stalls.At(now) <= s.beat.Stall || s.beat.Neglects && !o.beat.Neglects) {

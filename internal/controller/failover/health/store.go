@@ -31,7 +31,11 @@ type store struct {
 	stalls, overcome detect.Peak
 	// lagging says that its work has waited far longer than others', and hung that some of it has stopped.
 	lagging, hung bool
-	queue         queue
+	// syncStall is the wait of its oldest sync, as far as two beats in a row bear that out: the first beat
+	// after a pause says nothing of the disk. diskLags says that it is far longer than others' waits.
+	syncStall time.Duration
+	diskLags  bool
+	queue     queue
 	// calmSince is when a beat last said that the store was not keeping pace.
 	calmSince time.Duration
 	slowness
@@ -57,6 +61,7 @@ func (s *store) hear(now time.Duration, beat *msg.Beat, a facts.Arrival) (leaves
 		if beat.Stall < s.beat.Stall && s.beat.Stall < maxStall {
 			s.overcome.Note(now, s.beat.Stall)
 		}
+		s.syncStall = min(beat.SyncStall, 2*s.beat.SyncStall)
 		s.beat, s.beatAt = *beat, now
 		s.stalls.Note(now, beat.Stall)
 		s.queue.note(now, beat.Load.LogWait)

@@ -154,7 +154,7 @@ func (j *Judge) sumUp(s *store) Verdict {
 	note(Slow, s.slow)
 	note(Crowded, s.beat.Crowded)
 	note(Leaving, s.beat.Leaving)
-	note(Stalled, !s.calm())
+	note(Stalled, !s.calm() || s.diskLags)
 	note(SetBack, j.atFault(s))
 	note(Strained, s.strained)
 	note(Shedding, s.Up() && s.beat.Load.Shedding)

@@ -32,6 +32,7 @@ func (s *State) advance(to version.Version) {
 	s.version = max(s.version, to)
 	if !kept && s.keepsActions() {
 		s.actions = s.actionsInEvents()
+		s.recallMoves()
 	}
 }
 

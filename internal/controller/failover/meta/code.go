@@ -79,6 +79,11 @@ func codeState(c *codec.Coder, s *State) {
 		codec.Struct(c, &s.quarantine, quarantine.CodeList)
 		codec.Struct(c, &s.roster, codeRoster)
 	}
+	if c.More(s.keepsActions()) {
+		eachCell(c, func(c *codec.Coder, id int) { codec.Bool(c, &s.unmoved[id]) })
+	} else if c.Reading() {
+		s.recallMoves()
+	}
 }
 
 // eachCell codes a list that must have an item for every cell.

@@ -56,21 +56,6 @@ func (s *State) ForceOf(id cell.ID, plan cell.Epoch) Force {
 	return Force{Cell: id, GivesUp: true}
 }
 
-// MayHaveBeenMoved reports whether a planned move at the controller's pace has closed a cell since it last served.
-// It is also true if the events do not go back so far.
-func (s *State) MayHaveBeenMoved(id cell.ID) bool {
-	for i := len(s.events) - 1; i >= 0; i-- {
-		switch e := &s.events[i]; {
-		case e.Cell != id || e.Epoch == 0:
-		case e.State == cell.Serving:
-			return false
-		case e.State == cell.Isolated && (e.Cause.Routine() || e.Cause == CauseOperator):
-			return true
-		}
-	}
-	return true
-}
-
 // GivenUp is a force that went on without a verified member's log, or beneath what was known to be committed.
 type GivenUp struct {
 	// Force has no Kept if the record no longer holds it.

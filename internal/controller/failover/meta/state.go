@@ -33,7 +33,9 @@ type State struct {
 	before place.Table
 	// displaced marks the cells that a fault has moved, until they are back.
 	displaced [cell.Count]bool
-	events    []Event
+	// unmoved is the opposite of MayHaveBeenMoved.
+	unmoved [cell.Count]bool
+	events  []Event
 	// actions has the events that are no moves, for longer.
 	actions []action
 	// unconfirmed marks the records that may not be the newest; see Doubt.
@@ -188,6 +190,7 @@ func (s *State) maybeArrive(id cell.ID) {
 func (s *State) log(e Event) {
 	e.Seq = s.LastEvent() + 1
 	s.events = append(s.events, e)
+	s.noteMove(&e)
 }
 
 // Snapshot encodes the whole state.

@@ -23,6 +23,7 @@ func readStateV1(c *codec.Coder, s *State) {
 	readSettingsV1(c, &s.settings)
 	codec.Slice(c, &s.events, MaxEvents, codeEvent)
 	s.forcesFromEvents()
+	s.recallMoves()
 	if !ended(c) {
 		for id := range s.records {
 			codec.Bool(c, &s.unconfirmed[id])

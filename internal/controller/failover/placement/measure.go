@@ -17,8 +17,8 @@ const (
 	windowSamples = int(health.LoadWindow / sampleEvery)
 	// leastLoad is the mean store's load, in units of work, under which balance gains nothing.
 	leastLoad = 200
-	// leastCores is the median store's use of the processor under which that is mostly fixed costs.
-	leastCores = 0.05
+	// While the median store uses under leastBusy of its cores, that is mostly fixed costs, and no store is short of time.
+	leastBusy = 0.05
 	// A store whose work waits, or whose machine is nearly full, counts as strainFactor
 	// times as busy as the median, at least. Its host may be keeping the processor from it.
 	strainFactor = 1.3
@@ -160,19 +160,19 @@ func (d *Round) weighCells() bool {
 // weighCapacities divides the load that each store carries by how busy that makes it. Where
 // CPU time is mostly fixed costs, a store looks faster the more it is given, and slower the
 // less. So the quotient is believed only within narrow bounds, and only once it has lasted,
-// unless the store's callers are already waiting.
+// unless the store's callers are already waiting. Among idle stores it can only make capacities more alike.
 func (d *Round) weighCapacities() {
 	l := &d.loads
 	carried := l.carried(d.Records)
 	found := make(map[cell.NodeID]float64)
-	var all, cores []float64
+	var all, shares []float64
 	for _, s := range d.Stores {
 		if busy := place.Median(l.busy[s.ID]); busy > 0 && d.health.Gauges(s).Paired {
 			found[s.ID] = carried[s.ID] / busy
-			all, cores = append(all, found[s.ID]), append(cores, busy*d.health.Gauges(s).Cores)
+			all, shares = append(all, found[s.ID]), append(shares, busy)
 		}
 	}
-	median, telling := place.Median(all), place.Median(cores) >= leastCores
+	median, idle := place.Median(all), place.Median(shares) < leastBusy
 	earlier := l.capacities
 	l.capacities = make(map[cell.NodeID]place.Level)
 	for _, s := range d.Stores {
@@ -180,9 +180,11 @@ func (d *Round) weighCapacities() {
 		switch {
 		case d.health.Of(s).Repeats(health.Slow):
 			level.Set(0.5) // It could not keep its share for long enough to be measured.
-		case found[s.ID] == 0 || !telling:
+		case found[s.ID] == 0:
 		case l.strained[s.ID] > windowSamples/2:
 			level.Set(min(c, level.Value()))
+		case idle:
+			level.Add(min(max(c, min(level.Value(), 1)), max(level.Value(), 1)))
 		default:
 			level.Add(c)
 		}

@@ -42,8 +42,6 @@ type term struct {
 	loads                                       loads
 	detours                                     [cell.Count]detour
 	proposals                                   [cell.Count]proposal
-	// moved keeps State.MayHaveBeenMoved for each closed cell, since later events push out those that tell.
-	moved map[cell.ID]bool
 	// nextUnburden is the earliest next step for an overtaxed store.
 	nextUnburden time.Duration
 	// These make moves give way to callers; see giveway.go.
@@ -98,7 +96,6 @@ func (d *Round) Follow(r *cell.Record) {
 	d.proposals[r.Cell] = proposal{}
 	if r.State.Active() {
 		d.closedAt[r.Cell] = 0
-		delete(d.moved, r.Cell)
 	} else if d.closedAt[r.Cell] == 0 {
 		d.closedAt[r.Cell] = d.clock
 	}

@@ -102,18 +102,7 @@ func (u *underWay) addSwitch(r *cell.Record, to place.Placement) {
 // standing down, may never open. It counts only if a paced move closed it, so that moves which fail do not close every cell.
 func (d *Round) holdsTurn(r *cell.Record) bool {
 	unfit := func(s *facts.Store) bool { return d.health.UnfitHome(r.Cell, s) }
-	return !r.Stuck && (d.wasMoved(r.Cell) || d.clock-d.closedAt[r.Cell] < maxTurn && !slices.ContainsFunc(d.Stores, unfit))
-}
-
-// wasMoved asks the agreed state, so that no election lets moves close more cells.
-func (d *Round) wasMoved(id cell.ID) bool {
-	if d.moved == nil {
-		d.moved = map[cell.ID]bool{}
-	}
-	if _, known := d.moved[id]; !known {
-		d.moved[id] = d.State.MayHaveBeenMoved(id)
-	}
-	return d.moved[id]
+	return !r.Stuck && (d.State.MayHaveBeenMoved(r.Cell) || d.clock-d.closedAt[r.Cell] < maxTurn && !slices.ContainsFunc(d.Stores, unfit))
 }
 
 // MaybeTend takes each cell a step towards its destination, as far as the pace allows.

@@ -8,7 +8,7 @@ import (
 )
 
 // A member's list of stores may be older than the cluster's: the roster has yet to reach it, or its machine came back
-// from a backup, or the cluster's version lets no roster be passed on. Four rules cover that.
+// from a backup, or the CA has signed no roster yet, as before `upgrade finalize`. Four rules cover that.
 //
 //  1. A store gets its first copy only once three members, and every store outside one site that is not
 //     gone for good, have a configuration that lists it.
@@ -53,12 +53,13 @@ func RolledOut(m *facts.Moment) bool {
 	return 1+m.PeersUpToDate() >= cell.Quorum && lagging.Count() <= 1 && current.Count() >= 2 // [twoMayLag, twoWitnesses]
 }
 
-// informed reports whether a store has this member's configuration, or a later one.
+// informed reports whether a store has this member's configuration. A later one will not do until
+// the member has it too, since it may be of a longer fork. See spec/founding/fork.go [forkIsBehind, laterIsBehind].
 func informed(m *facts.Moment, s *facts.Store) bool {
-	return s.Revision() >= m.Topology.Revision && !m.Forked(s)
+	return s.Revision() == m.Topology.Revision && !m.Forked(s)
 }
 
-// lags reports whether a store may run, now or later, on an older configuration than this member's.
+// lags reports whether a store may run, now or later, on another configuration than this member's.
 func lags(m *facts.Moment, s *facts.Store) bool {
 	return !informed(m, s) && (s.Up() || !m.State.Excused(s.ID))
 }
