@@ -19,11 +19,13 @@ type Version uint32
 const (
 	// V1 is what b12e7723 reads and speaks.
 	V1 Version = 1
-	// V2 has all that has been added since. CHANGELOG.md lists it.
+	// V2 is what 068a7675 reads and speaks.
 	V2 Version = 2
+	// V3 has all that has been added since. CHANGELOG.md lists it.
+	V3 Version = 3
 
 	// Newest is the latest that this program supports, and that of a new cluster.
-	Newest = V2
+	Newest = V3
 )
 
 // OrFirst returns V1 for the zero value.
