@@ -44,7 +44,7 @@ No power was cut: the order of the syncs is argued, not tested.
 
 Five syncs for a cut with rows, about once a second, and a file to match. The first file holds the whole table, and a kill begins it again, as it did the first pass before.
 Rows still come again across a gap in the archive's log. To leave those out, the feed would have to compare whole cells with a cut that may have expired.
-A feed on standard output no longer mends a torn row in a file, so the row that is joined to it is unreadable. The manual sends such users to the folder.
+A feed on standard output could then no longer mend a torn row in a file, so it [refuses one](bugs/feed-appended-to-a-file.md).
 
 **Tests:** `TestAFolderLosesAndDoublesNoRowWhereverItsFeedIsKilled`, `TestAFolderLosesAndDoublesNoRowWhereverAStepFails`, and the rest of `folder_test.go`.
 

@@ -25,7 +25,7 @@ func growingTable() cellgate.Table {
 	return table
 }
 
-// follow runs a feed of a table that only grows for a second, appending to a file.
+// follow runs a feed of a table that only grows for a second, for a reader that appends to a file.
 func (w *world) follow(path string) error { return w.followTable(path, growingTable(), time.Second) }
 
 func (w *world) followTable(path string, table cellgate.Table, d time.Duration) error {
@@ -33,7 +33,7 @@ func (w *world) followTable(path string, table cellgate.Table, d time.Duration) 
 	defer out.Close()
 	ctx, cancel := context.WithTimeout(w.Context(), d+time.Millisecond)
 	defer cancel()
-	return (&Export{Archive: w.archive, Table: table, Format: CSV, Out: out, Note: func(string) {}}).Follow(ctx, path+".cursor")
+	return (&Export{Archive: w.archive, Table: table, Format: CSV, Out: struct{ io.Writer }{out}, Note: func(string) {}}).Follow(ctx, path+".cursor")
 }
 
 func (w *world) putRow(key, value string) {
@@ -183,18 +183,6 @@ func TestFeedGivesEveryRowAgainAfterAWriteThatEndedAnywhere(t *testing.T) {
 			w.wantRows(path, "row1=a", "row2=two\n\"lines\"")
 		}
 	})
-}
-
-func TestFeedKeepsItsPlaceWhenASyncFails(t *testing.T) {
-	unsyncable, err := os.Open("/proc/self/stat")
-	if err != nil {
-		t.Skip("needs a regular file that cannot be synced:", err)
-	}
-	defer unsyncable.Close()
-	path := filepath.Join(t.TempDir(), "cursor")
-	if (stream{unsyncable, path}).commit(new(cursor)) == nil || len(must(filepath.Glob(path))) > 0 {
-		t.Error("the cursor was saved")
-	}
 }
 
 func TestSecondFeedOnOneCursorIsRefused(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -137,7 +138,7 @@ func TestFaultsOfTheArchive(t *testing.T) {
 		out := must(os.OpenFile(feed, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 		defer out.Close()
 		cmd := command(t.Context(), t, "export", "entries", "--format", "jsonl", "--from", url, "--follow", feed+".cursor")
-		cmd.Stdout = out
+		cmd.Stdout = struct{ io.Writer }{out} // That takes a pipe.
 		must(0, cmd.Start())
 		want := ledgers(t, exportEntries(t, url))
 		await(t, "the feed", func() bool { return reflect.DeepEqual(ledgers(t, readRows(t, string(must(os.ReadFile(feed))))), want) })

@@ -10,9 +10,15 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/atomicfile"
 )
 
+// ErrFeedToFile refuses a file that somebody else has opened. A feed could neither mend a torn row there, nor see the file rotated away.
+var ErrFeedToFile = errors.New("a feed does not print to a file, where a kill would tear a row and a rotation would lose some")
+
 // Follow writes every row to Out, and then each that is written, until ctx ends. The file at path keeps
 // its place. It is saved after the rows, so they come at least once, and a run that fails may end within one.
 func (e *Export) Follow(ctx context.Context, path string) error {
+	if file, ok := e.Out.(*os.File); ok && isRegular(file) {
+		return ErrFeedToFile
+	}
 	lock, err := lockCursor(path)
 	if err != nil {
 		return err
@@ -43,15 +49,7 @@ type stream struct {
 
 func (s stream) begin(c *cursor) error { return s.commit(c) }
 
-func (s stream) commit(c *cursor) error {
-	// Or a power loss could keep the cursor, and take the rows.
-	if file, ok := s.Writer.(*os.File); ok && isRegular(file) {
-		if err := file.Sync(); err != nil {
-			return err
-		}
-	}
-	return atomicfile.Write(s.cursorPath, c.encode(), 0o600)
-}
+func (s stream) commit(c *cursor) error { return atomicfile.Write(s.cursorPath, c.encode(), 0o600) }
 
 func isRegular(file *os.File) bool {
 	info, err := file.Stat()

@@ -53,8 +53,8 @@ and goes on from there when it is run again.
 --follow --into FOLDER writes finished, numbered files, which you may move or delete.
 No crash loses a row or gives one twice. Leave FOLDER/.feed alone: it keeps the place.
 
---follow FILE prints the rows, at least once, and keeps its place in that file. A run
-that fails may end within a row. With both, a new folder starts where FILE stopped.
+--follow FILE prints the rows to a pipe, at least once, and keeps its place in that file.
+A run that fails may end within a row. With both, a new folder starts where FILE stopped.
 
 In CSV, text that starts with = + - @ ' or a space gets an apostrophe before it, so
 that no spreadsheet runs it. JSON Lines has text exactly.`,
@@ -62,6 +62,8 @@ that no spreadsheet runs it. JSON Lines has text exactly.`,
 			err := r.run(cmd)
 			if errors.Is(err, archive.ErrLocked) {
 				return fmt.Errorf("%w\nname that file with --archive-key", err)
+			} else if errors.Is(err, backup.ErrFeedToFile) {
+				return Usage(fmt.Errorf("%w: add --into FOLDER, which goes on from %s", err, r.cursor))
 			}
 			return err
 		},

@@ -46,7 +46,8 @@ func watchFlights(app cellgate.App, restore *backup.Restore) *flights {
 	return f
 }
 
-func (f *flights) print(w io.Writer, cut cutTaken) {
+// print takes the file of the cluster's archive key, if it has one.
+func (f *flights) print(w io.Writer, cut cutTaken, keyFile string) {
 	if f.Unreadable > 0 {
 		fmt.Fprintf(w, "%d messages in flight cannot be read; run `verify`\n", f.Unreadable)
 	}
@@ -58,7 +59,10 @@ func (f *flights) print(w io.Writer, cut cutTaken) {
 	if len(cut.Lost) > 0 {
 		which = "--partial" // A time selects only among the sound cuts.
 	}
-	fmt.Fprintf(w, "%d in flight at the cut, which may now end otherwise than they did; `export %s %s --format jsonl` gives them all\n", f.Count, f.Table, which)
+	if keyFile != "" {
+		which += " --archive-key " + keyFile
+	}
+	fmt.Fprintf(w, "%d in flight at the cut, which may now end otherwise than they did; `export %s --from URL %s --format jsonl` gives them all\n", f.Count, f.Table, which)
 	slices.SortFunc(f.Rows, func(a, b []any) int { return strings.Compare(fmt.Sprint(a[0]), fmt.Sprint(b[0])) })
 	fmt.Fprintln(w, strings.ToUpper(strings.Join(f.Columns, "\t")))
 	for _, row := range f.Rows[:min(len(f.Rows), maxFlightsShown)] {

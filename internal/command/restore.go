@@ -182,7 +182,7 @@ Afterwards, start a backup to a new place.`,
 		err = c.show(restored, func(w io.Writer) {
 			fmt.Fprintf(w, "restored %v\n", restored.cutTaken)
 			if restored.InFlight != nil {
-				restored.InFlight.print(w, restored.cutTaken)
+				restored.InFlight.print(w, restored.cutTaken, c.config.ArchiveKeyFile())
 			}
 			if restored.BorrowedBytes > 0 {
 				fmt.Fprintln(w, "the stores are now fetching the history: keep this archive until every store is up and `status` does not find history_borrowed")

@@ -80,6 +80,10 @@ func (l *Log) Read(name string, source io.Reader) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}
+	// A shell makes the file before it runs the command that is to fill it.
+	if len(bytes.TrimSpace(text)) == 0 {
+		return fmt.Errorf("%s is empty, as when the command that wrote it has failed: make it again, or leave it out if it rightly has nothing", name)
+	}
 	var mistakes []error
 	number, counted := 1, 0
 	placeOf := func(offset int64) string {

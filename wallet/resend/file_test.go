@@ -122,6 +122,17 @@ func TestABadLineIsNamed(t *testing.T) {
 	}
 }
 
+func TestAnEmptyFileIsRefused(t *testing.T) {
+	for _, text := range []string{"", "\n", "\ufeff\r\n"} {
+		if _, err := read(text); err == nil || !strings.Contains(err.Error(), "f is empty") {
+			t.Errorf("%q: got %v", text, err)
+		}
+	}
+	if _, err := read("[]"); err != nil {
+		t.Errorf("a list that says it has nothing: %v", err)
+	}
+}
+
 func FuzzRead(f *testing.F) {
 	f.Add(paid + "\n" + flying + lookUp + `holds/k","status":200,"answer":{"status":"expired"}}`)
 	f.Add(`[{"token":"admin","method":"POST","path":"/v1/admin/import","body":{"accounts":[{"id":"a","balance":1}]},"status":200,"answer":{"conflicts":[{"id":"b"}]}}]`)

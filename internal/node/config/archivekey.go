@@ -12,11 +12,19 @@ func (c *Cluster) ArchiveKeys() (*keyring.Ring, error) {
 	if c.ArchiveKey == "" {
 		return nil, nil //nolint:nilnil // A nil Ring has no keys.
 	}
-	keys, err := keyring.Load(absolute(c.KeyDir, c.ArchiveKey))
+	keys, err := keyring.Load(c.ArchiveKeyFile())
 	if err != nil {
 		return nil, fmt.Errorf("archive_key: %w", err)
 	}
 	return keys, nil
+}
+
+// ArchiveKeyFile returns the path of the file that archive_key names, or nothing if there is none.
+func (c *Cluster) ArchiveKeyFile() string {
+	if c.ArchiveKey == "" {
+		return ""
+	}
+	return absolute(c.KeyDir, c.ArchiveKey)
 }
 
 // takeArchiveKey reads the file, since a wrong name would stop the backup on every store at once.
