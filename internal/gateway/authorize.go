@@ -2,12 +2,12 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/ferrowise/cellgate"
-	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
 )
 
@@ -36,28 +36,37 @@ var (
 	errOneTenant    = errForbidden.because("this request takes only a token of the tenant main, since the application does not keep tenants' keys apart")
 	errNoTenants    = (*problem)(cellgate.NotFinalized("a tenant other than main"))
 	errNoRates      = (*problem)(cellgate.NotFinalized("a token with a rate"))
-	errUnheard      = refusals[route.Unavailable].because("this gateway has yet to hear from its cluster, and the request was not applied")
 )
 
 // identity is whose a token is. Its kind is empty if the token is not the cluster's, and named is nil unless it is a named one.
 type identity struct {
 	kind  config.TokenKind
 	named *config.NamedToken
+	// hash is the token's, and roster the configuration in which it was looked up.
+	hash   config.Hash
+	roster *config.Cluster
 }
 
 func (g *gateway) identify(authorization []byte) (who identity) {
 	if scheme, token, _ := bytes.Cut(authorization, []byte(" ")); bytes.EqualFold(scheme, []byte("Bearer")) {
-		who.kind, who.named = g.config().Find(bytes.TrimLeft(token, " "))
+		who.hash = sha256.Sum256(bytes.TrimLeft(token, " "))
+		who.lookUp(g.config())
 	}
 	return who
 }
 
+func (who *identity) lookUp(roster *config.Cluster) {
+	who.roster = roster
+	who.kind, who.named = roster.FindHash(who.hash)
+}
+
 func (g *gateway) hasToken(authorization []byte) bool {
-	return g.identify(authorization).meets(need{token: anyToken}, time.Now()) == nil
+	who := g.identify(authorization)
+	return who.meets(need{token: anyToken}, time.Now()) == nil
 }
 
 // rate is zero for a token that has none.
-func (who identity) rate() int {
+func (who *identity) rate() int {
 	if who.named == nil {
 		return 0
 	}
@@ -65,7 +74,7 @@ func (who identity) rate() int {
 }
 
 // meets returns nil if the token will do.
-func (who identity) meets(n need, now time.Time) *problem {
+func (who *identity) meets(n need, now time.Time) *problem {
 	switch {
 	case n.token == "":
 		return nil
@@ -83,18 +92,14 @@ func (who identity) meets(n need, now time.Time) *problem {
 	return n.outOfScope
 }
 
-// callerOf returns what the application may know of a token, and so may send to a store.
-// unheard must have been read first: once it is false, the version is known.
-func (g *gateway) callerOf(who identity, unheard bool) (c cellgate.Caller, _ *problem) {
+// callerAt returns what the application may know of a token at a version of the cluster, and so may send to a store.
+func (who *identity) callerAt(v cellgate.Version) (c cellgate.Caller, _ *problem) {
 	if who.named != nil {
 		c.Tenant = who.named.Tenant
 	}
 	switch {
-	case g.version() >= cellgate.V2:
+	case v >= cellgate.V2:
 		c.Name = string(who.kind)
-	case unheard && (c.Tenant != "" || who.rate() > 0):
-		// The cluster may well be at V2, where such a request must not be called not_finalized.
-		return c, errUnheard
 	case c.Tenant != "":
 		return c, errNoTenants
 	case who.rate() > 0:
@@ -103,29 +108,52 @@ func (g *gateway) callerOf(who identity, unheard bool) (c cellgate.Caller, _ *pr
 	return c, nil
 }
 
-// mayAsk returns nil if the token will also do for the command that a request has turned out to be.
-func (who identity) mayAsk(r *request, now time.Time) *problem {
-	switch {
-	case who.named != nil && !who.named.Reaches(r.command.ID):
+// rights is what a command asks of a token, beyond its endpoint's need.
+type rights struct{ account, scopes string }
+
+// has returns nil if the token will also do for the command that a request has turned out to be.
+func (who *identity) has(wanted rights, e *endpoint, now time.Time) *problem {
+	if who.named != nil && !who.named.Reaches(wanted.account) {
 		return errOtherAccount
-	case r.caller.Tenant != "" && r.endpoint.Kind == cellgate.KeyedWrite && !r.callerTaken:
-		return errOneTenant
 	}
-	for scope := range strings.FieldsSeq(r.command.Scope) {
-		if p := who.meets(newNeed(r.endpoint.token, []string{scope}), now); p != nil {
+	for scope := range strings.FieldsSeq(wanted.scopes) {
+		if p := who.meets(newNeed(e.token, []string{scope}), now); p != nil {
 			return p
 		}
 	}
 	return nil
 }
 
-// mayUse returns nil if the cluster had the feature that a command needs, when its caller was named.
-func mayUse(r *request, unheard bool) *problem {
+// mayUse returns nil if the application and the cluster can take a command from its caller.
+func mayUse(r *request) *problem {
 	switch {
-	case r.command.Feature == "" || r.caller.Name != "":
-		return nil
-	case unheard:
-		return errUnheard
+	case r.caller.Tenant != "" && r.endpoint.Kind == cellgate.KeyedWrite && !r.callerTaken:
+		return errOneTenant
+	case r.command.Feature != "" && r.caller.Name == "":
+		return (*problem)(cellgate.NotFinalized(r.command.Feature))
 	}
-	return (*problem)(cellgate.NotFinalized(r.command.Feature))
+	return nil
+}
+
+// reauthorize checks an accepted request's token again, since a request may last a minute. It returns the token's
+// present entry, which is nil unless it is a named one, or else the problem to answer. A token that has failed once
+// stays refused. Only whoever has the exchange may call it.
+func (x *exchange) reauthorize() (*config.NamedToken, *problem) {
+	who := &x.who
+	switch roster := x.gateway.config(); {
+	case x.denial != nil:
+	case roster != who.roster:
+		who.lookUp(roster)
+		now := time.Now()
+		x.denial = who.meets(x.endpoint.need, now)
+		if x.denial == nil && who.kind != x.caller { // The secret has passed to another name, and perhaps another tenant.
+			x.denial = errUnauthorized
+		}
+		if x.denial == nil && x.endpoint.needsCell() {
+			x.denial = who.has(x.wanted, x.endpoint, now)
+		}
+	case who.named != nil && !who.named.Expires.IsZero() && who.named.Expired(time.Now()):
+		x.denial = errExpired
+	}
+	return who.named, x.denial
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -71,8 +70,11 @@ func TestNoCallerReachesAStoreBeforeTheClusterIsFinalized(t *testing.T) {
 	r.do(t, deposit, five, key, shop).is(409, "not_finalized", "upgrade finalize")
 	r.do(t, "GET /v1/accounts/ada/keys/k", "", shop).is(409, "not_finalized")
 
-	r.unheard.Store(true)
-	r.do(t, deposit, five, key, shop).is(503, "yet to hear")
+	// A gateway that can reach no home, as behind a router that has heard nobody, may have missed the version.
+	r.move(6, cell.Isolated, true)
+	r.do(t, deposit, five, key, shop).is(503, "yet to hear").has(headerReady, "false")
+	r.do(t, "POST /v1/accounts/ada/payments", `{"legs":[{"to":"bob","amount":1}]}`, key).is(503, "yet to hear")
+	r.do(t, "GET /v1/events?after=now", "").is(503, "yet to hear")
 	if r.writesRun() != 2 {
 		t.Errorf("%d writes have run, want 2", r.writesRun())
 	}
@@ -85,7 +87,6 @@ func TestAWriteThatComesBeforeTheClustersFirstWordHasItsCallerIfTheVersionAllows
 		r.move(6, cell.Isolated, false)
 		r.finalized.Store(uint32(cellgate.V1))
 		tokens := []string{"Authorization: Bearer " + r.wallet, r.grant(config.NamedToken{Name: "old"})}
-		receive := r.receiver()
 		var wg sync.WaitGroup
 		for i, token := range tokens {
 			wg.Go(func() {
@@ -94,7 +95,6 @@ func TestAWriteThatComesBeforeTheClustersFirstWordHasItsCallerIfTheVersionAllows
 		}
 		r.awaitWaiting(t, 2)
 		r.finalized.Store(uint32(heard))
-		receive(msg.Addr{}, nil)
 		r.move(7, cell.Serving, false)
 		wg.Wait()
 	}

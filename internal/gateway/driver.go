@@ -39,6 +39,7 @@ type dispatcher struct {
 	// ended gathers the present step's answers.
 	ended  *endings
 	counts counts
+	tag    rosterTag
 }
 
 func (g *gateway) startDriver(loop *eventloop.Loop) eventloop.Worker {
@@ -83,21 +84,21 @@ func (d *dispatcher) EndStep(now time.Duration) (answers shard.Sequel) {
 
 // Renew follows a panic. What the old Dispatcher knew of its attempts cannot be trusted, so no write that it held is called refused.
 func (d *dispatcher) Renew(now time.Duration, layout route.Layout, net route.Network) {
-	d.endAll(func(x *exchange) *problem { return x.failure })
+	d.failAll()
 	g := d.gateway
-	d.Dispatcher = route.NewDispatcher(now, route.Config{Layout: layout, Network: net, Limits: route.DefaultLimits, Lasting: g.lasting, Inquiry: g.inquiry})
+	d.Dispatcher = route.NewDispatcher(now, route.Config{Layout: layout, Network: net, Limits: route.DefaultLimits, Lasting: g.lasting, Inquiry: g.inquiry, Vet: d.vet})
 }
 
-// endAll answers every request in hand with a problem.
-func (d *dispatcher) endAll(why func(*exchange) *problem) {
+// failAll answers every request in hand with its failure.
+func (d *dispatcher) failAll() {
 	for _, x := range d.owed {
 		if x != nil {
-			d.end(ending{exchange: x, failure: why(x)})
+			d.end(ending{exchange: x, failure: x.failure})
 		}
 	}
 	for _, lane := range d.pages.lanes() {
 		lane.queue.Sweep(func(x *exchange, _ time.Duration) bool {
-			d.queue(ending{exchange: x, failure: why(x)})
+			d.queue(ending{exchange: x, failure: x.failure})
 			return true
 		})
 	}

@@ -83,16 +83,12 @@ func parseEventQuery(r *request, timeout time.Duration, declared bool) *eventQue
 	return q
 }
 
-func (x *exchange) acceptEvents(r *request, who identity, unheard bool) *problem {
+func (x *exchange) acceptEvents(r *request, who identity) *problem {
 	g := x.gateway
 	if _, _, p := r.parse(x.endpoint, nil); p != nil {
 		return p
 	}
-	switch {
-	case g.version() >= cellgate.V2:
-	case unheard:
-		return errUnheard
-	default:
+	if x.version < cellgate.V2 {
 		return errNoEvents
 	}
 	x.request.Timeout = defaultTimeout

@@ -96,8 +96,6 @@ type gateway struct {
 	strays    *rate.Limiter
 	// thinned counts the connections that it has closed for being full.
 	thinned atomic.Uint64
-	// unheard is set until the cluster's first message, which its version precedes.
-	unheard atomic.Bool
 	// draining is set once the gateway has been told to stop.
 	draining atomic.Bool
 }

@@ -60,8 +60,14 @@ type progress struct {
 	// request is what it asks of a cell, if anything, and items the most that the result may list.
 	request route.Request
 	items   int
-	// namedBody replaces its Body if the cluster, which had not been heard when it came, turns out to be at V2.
+	// version is the cluster's, as far as the gateway knew when it came.
+	version cellgate.Version
+	// namedBody replaces its Body if the cluster turns out to be at V2.
 	namedBody []byte
+	// who sent it, and wanted is what its command asks of that token. denial is set once the token no longer will do.
+	who    identity
+	wanted rights
+	denial *problem
 	// awaits is its Command.Await, and wait is set once it waits for that.
 	awaits []byte
 	wait   *wait
@@ -119,31 +125,31 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 		x.answer().header("Allow", methods)
 		return errMethod
 	}
-	who := g.identify(r.headers.authorization)
+	x.who, x.version = g.identify(r.headers.authorization), g.version()
+	who := &x.who
 	x.caller, x.rate = who.kind, who.rate()
 	p = who.meets(x.endpoint.need, x.began)
-	unheard := g.unheard.Load()
 	if p == nil && x.endpoint.readsEvents {
-		return x.acceptEvents(r, who, unheard)
+		return x.acceptEvents(r, x.who)
 	}
 	if p == nil && x.endpoint.needsCell() {
-		r.caller, p = g.callerOf(who, unheard)
+		r.caller, p = who.callerAt(x.version)
 	}
 	if p != nil {
 		return p
 	}
 	r.watch, r.firstNote = g.watch, x.driver.firstNote
-	if unheard && x.endpoint.needsCell() && x.endpoint.Kind != cellgate.Read {
+	if x.version < cellgate.V2 && x.endpoint.needsCell() && x.endpoint.Kind != cellgate.Read {
 		x.namedBody = r.bodyFor(cellgate.Caller{Name: string(who.kind), Tenant: r.caller.Tenant}, x.endpoint, g.config().Topology().Regions)
 	}
 	x.request, x.items, p = r.parse(x.endpoint, g.config().Topology().Regions)
-	if g.version() >= cellgate.V2 {
+	if x.version >= cellgate.V2 {
 		x.request.AtStandby = r.command.AtStandby && !x.request.Write
 		x.request.Party = msg.Party{Account: x.request.Subject, Tenant: hashOf(r.caller.Tenant)}
 	}
-	x.awaits = r.command.Await
+	x.awaits, x.wanted = r.command.Await, rights{r.command.ID, r.command.Scope}
 	if p == nil && x.endpoint.needsCell() {
-		p = cmp.Or(who.mayAsk(r, x.began), mayUse(r, unheard))
+		p = cmp.Or(who.has(x.wanted, x.endpoint, x.began), mayUse(r))
 	}
 	switch {
 	case p != nil || !x.endpoint.needsCell():
@@ -172,7 +178,7 @@ func (x *exchange) proceed(p *problem, inTurn bool) {
 		return
 	}
 	if p != nil || !x.endpoint.needsCell() {
-		x.respond(p)
+		x.respond(x.ifSure(p))
 		return
 	}
 	x.maybeSubmit(inTurn)
@@ -223,6 +229,14 @@ func (g *gateway) answerAlone(e *endpoint, a *answer) *problem {
 
 // report makes a successful answer from the dispatcher's, or returns the problem to write instead.
 func (g *gateway) report(x *exchange, a *route.Answer) *problem {
+	// A write's own result is given whatever has become of its token. What has been read is not.
+	if !x.request.Write || x.wait != nil || a.Outcome == route.Denied {
+		if _, denial := x.reauthorize(); denial != nil && x.request.Write && x.wait != nil {
+			a.Body = nil
+		} else if denial != nil {
+			return denial
+		}
+	}
 	if x.wait != nil {
 		x.wait.Hear(a.Body)
 		return g.render(x, &x.wait.served)

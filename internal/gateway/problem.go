@@ -50,6 +50,7 @@ var refusals = [...]*problem{
 	route.DiskFull:     {503, "cell_unavailable", "a disk that holds the cell is full or too slow, and the request was not applied; reads still work"},
 	route.NoHistory:    {503, "history_unavailable", "the request needs old history, which its storage has not given in time, and was not applied"},
 	route.Quarantined:  errQuarantined,
+	route.Denied:       errUnauthorized,
 	route.TooLarge:     errTooLarge.because("the request would read, change or return more than a cell allows, and was not applied"),
 }
 

@@ -71,8 +71,9 @@ type fakeCluster struct {
 	buckets quota.Buckets
 	mute    atomic.Bool
 	events  fakeEvents
-	// trace is that of the last request to be run.
-	trace *msg.Trace
+	// trace and roster are those of the last request to be run.
+	trace  *msg.Trace
+	roster cell.RosterTag
 }
 
 func newFakeCluster(t *cell.Topology) *fakeCluster {
@@ -119,7 +120,7 @@ func (f *fakeCluster) answer(m msg.Message) msg.Message {
 }
 
 func (f *fakeCluster) run(req *msg.Request) []byte {
-	f.trace = req.Trace
+	f.trace, f.roster = req.Trace, req.Roster
 	if f.states[req.Cell] == nil {
 		f.states[req.Cell] = kv.Memory{}
 		f.machines[req.Cell] = must(wallet.Open(req.Cell, f.states[req.Cell]))

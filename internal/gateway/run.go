@@ -54,7 +54,7 @@ func Run(ctx context.Context, n *node.Node, app cellgate.App, o Options) error {
 	defer g.clients.Close()
 	peers.OnDisconnect(g.shards.Disconnected)
 	peers.OnReincarnation(func() { g.shards.Tell((*dispatcher).Reincarnate) })
-	if err := peers.Serve(g.receiver()); err != nil {
+	if err := peers.Serve(g.shards.Post); err != nil {
 		return fmt.Errorf("connect to the cluster: %w", err)
 	}
 	n.ReportReadiness(g.surelyReady)

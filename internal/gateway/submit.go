@@ -68,7 +68,6 @@ func (d *driver) submit(batch ...*exchange) {
 			d.fetchCell(x.request.Cell)
 		}
 		for _, x := range batch {
-			x.maybeName()
 			switch {
 			case d.waited(now, x) >= max(x.request.Timeout, staleAfter): // This gateway is at fault, and not the cell.
 				d.queue(ending{exchange: x, failure: errFull})

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -18,6 +20,8 @@ type sources struct {
 	newest *config.Cluster
 	// roster is the latest of those that the CA has signed, or nil. It may be read without the lock.
 	roster atomic.Pointer[config.Roster]
+	// tokensSince is a revision from which on, up to roster, the tokens have not changed. It may be read without the lock.
+	tokensSince atomic.Uint64
 	// list is the latest revocation list on newest's line, or nil. It may be ahead of newest, and be read without the lock.
 	list atomic.Pointer[config.RevocationList]
 	// foreign is what has been withdrawn by revisions that newest does not come from.
@@ -49,6 +53,18 @@ type settings struct {
 
 // Roster returns the latest that the node has, to be passed on to its peers, or nil.
 func (n *Node) Roster() *config.Roster { return n.sources.roster.Load() }
+
+// TokensChangedSince reports whether a request that was checked by a revision must be checked again, by the
+// node's Roster. Its gateway gets that as any peer does. It is cheap enough for each message.
+//
+// A gateway on a fork is let through, since it would never follow. One that has yet to hear of version.V3 names
+// no revision, and is taken to have the first.
+func (n *Node) TokensChangedSince(checked cell.RosterTag) bool {
+	if max(checked.Revision(), 1) >= n.sources.tokensSince.Load() || n.ClusterVersion() < version.V3 {
+		return false
+	}
+	return checked == 0 || checked == n.Roster().TagAt(checked.Revision())
+}
 
 // Newest returns the latest configuration that the node has, on which it may not run yet.
 func (n *Node) Newest() *config.Cluster {
@@ -126,8 +142,13 @@ func (s *sources) admit(next *config.Cluster) error {
 
 // keep takes a roster that newest comes from, or nil.
 func (s *sources) keep(roster *config.Roster) {
-	if held := s.roster.Load(); roster != nil && (held == nil || roster.Revision > held.Revision) {
-		s.roster.Store(roster)
+	held := s.roster.Load()
+	if roster == nil || held != nil && roster.Revision <= held.Revision {
+		return
+	}
+	s.roster.Store(roster)
+	if held == nil || !held.SameTokens(roster.Cluster) {
+		s.tokensSince.Store(roster.Revision)
 	}
 }
 

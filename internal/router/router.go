@@ -89,7 +89,7 @@ func (r *router) run(ctx context.Context) error {
 	r.registerMetrics(loops)
 	n.KeepStores(r.shards.Route)
 	r.net.OnDisconnect(r.shards.Disconnected)
-	r.net.OnReincarnation(func() { r.shards.Renew(func(*core) {}) })
+	r.net.OnReincarnation(r.shards.Renew)
 	if err := r.net.Serve(r.receive); err != nil {
 		return err
 	}

@@ -121,6 +121,20 @@ func TestNoForkHidesANewStore(t *testing.T) {
 	}
 }
 
+func TestNoWriteGoesInOnceItsTokenIsReportedWithdrawn(t *testing.T) {
+	for name, test := range map[string]struct {
+		rules withdrawalRules
+		sound bool
+	}{
+		"every rule":                 {withdrawalRules{true, true, true}, true},
+		"a token is checked once":    {withdrawalRules{false, true, true}, false},
+		"the home trusts the check":  {withdrawalRules{true, false, true}, false},
+		"a sent write may get a 401": {withdrawalRules{true, true, false}, false},
+	} {
+		t.Run(name, func(t *testing.T) { checkSearch(t, withdrawal{}, test.rules.steps, withdrawal.sound, test.sound) })
+	}
+}
+
 func TestNoRetiredStoreThatRestartsHidesANewOne(t *testing.T) {
 	for name, test := range map[string]struct {
 		rules growthRules

@@ -56,7 +56,10 @@ func (d *Dispatcher) dispatch(j *job) {
 	// A write whose epoch has ended cannot be sent again. But rather than leave
 	// its caller in doubt, the next home is asked whether it took effect.
 	inquire := d.outlived(j.Request) && j.Keyed && j.inDoubt()
+	cleared := d.vet(j)
 	switch {
+	case cleared.Denied:
+		d.conclude(j, d.refuse(j, Denied))
 	case d.outlived(j.Request) && !inquire:
 		d.conclude(j, d.refuse(j, StaleEpoch))
 	case j.Stamped && j.Stamp > max(route.Epoch, epoch): // The next home may have opened before the pair knows of it.
@@ -72,8 +75,19 @@ func (d *Dispatcher) dispatch(j *job) {
 	case d.link(store).addr.Node == 0:
 		d.sleep(j, sweepGap) // No router answers.
 	default:
-		d.send(j, store, epoch)
+		d.send(j, store, epoch, cleared.Roster)
 	}
+}
+
+// vet asks whether a job may still be sent, and gives it its new body, if it has one.
+func (d *Dispatcher) vet(j *job) (c Clearance) {
+	if d.cfg.Vet != nil {
+		c = d.cfg.Vet(j.caller, len(j.open) == 0 && j.result == nil)
+	}
+	if c.Body != nil {
+		j.Body = c.Body
+	}
+	return c
 }
 
 // outlived reports whether a request is stamped with an epoch that has ended.
@@ -141,7 +155,7 @@ func (d *Dispatcher) hearPair(m *msg.Reply) {
 	}
 }
 
-func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
+func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch, roster cell.RosterTag) {
 	left := max(j.deadline-d.now, 0)
 	if left == 0 || d.deserted(j) {
 		d.sleep(j, min(j.awaitedFor(d.now), goneEvery))
@@ -155,7 +169,7 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch) {
 	}
 	m := d.newRequest()
 	*m = msg.Request{Cell: j.Cell, Epoch: epoch, Store: store, Write: j.Write, Await: j.Await, Permit: j.Permit, Timeout: left, Body: j.Body, Cost: j.Cost, Party: j.Party}
-	m.AtStandby, m.Events, m.Trace = home != 0, j.Events, j.Trace
+	m.AtStandby, m.Events, m.Trace, m.Roster = home != 0, j.Events, j.Trace, roster
 	if j.Declared {
 		m.Patience = j.Timeout
 	}

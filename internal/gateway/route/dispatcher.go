@@ -70,10 +70,12 @@ const (
 	NoHistory
 	// Quarantined means that the request, or others like it, hung or killed a store.
 	Quarantined
+	// Denied means that the caller has lost its right to the request since it was submitted.
+	Denied
 )
 
 func (o Outcome) String() string {
-	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable", "quarantined"}[o]
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable", "quarantined", "denied"}[o]
 }
 
 // Answer ends a request.
@@ -120,6 +122,18 @@ type Config struct {
 	// Inquiry turns a keyed write into one that changes nothing, and whose result
 	// is lasting only if it is the one recorded under the key. It returns nil if it cannot.
 	Inquiry func(write []byte) []byte
+	// Vet, if set, is asked before each attempt, and a few times a second while a request is held. untried says
+	// that no attempt has taken effect, or can. It must not block or call the Dispatcher.
+	Vet func(caller Caller, untried bool) Clearance
+}
+
+// Clearance says whether a request may still be sent, and how.
+type Clearance struct {
+	Denied bool
+	// Roster goes with the attempt.
+	Roster cell.RosterTag
+	// Body, unless it is nil, replaces that of a request which is untried.
+	Body []byte
 }
 
 type cellState struct {
@@ -234,18 +248,6 @@ func (d *Dispatcher) Reincarnate(now time.Duration) {
 		d.forget(cell.ID(id))
 	}
 	d.letGo(Unavailable)
-}
-
-// Reword gives each request that has yet to be sent the body that its caller now has, unless that is nil.
-func (d *Dispatcher) Reword(bodyOf func(Caller) []byte) {
-	d.eachJob(func(j *job) {
-		if j.sent {
-			return
-		}
-		if body := bodyOf(j.caller); body != nil {
-			j.Body = body
-		}
-	})
 }
 
 func (d *Dispatcher) letGo(refusal Outcome) {

@@ -83,6 +83,8 @@ type Cluster struct {
 	Complete bool `yaml:"complete,omitempty"`
 
 	topology *cell.Topology
+	// heeded, unless it is zero, is the later revision whose tokens these are.
+	heeded cell.RosterTag
 }
 
 // Node describes one process, or a group of gateways on one host.

@@ -99,10 +99,11 @@ func (c *Cluster) Identify(token []byte) (kind TokenKind, scopes []string) {
 // Find returns the kind of a valid token, or "", and its entry if it is a named one, which may have expired.
 // Its time does not depend on how nearly a token matches, and it allocates nothing.
 func (c *Cluster) Find(token []byte) (TokenKind, *NamedToken) {
-	return c.findHash(sha256.Sum256(token))
+	return c.FindHash(sha256.Sum256(token))
 }
 
-func (c *Cluster) findHash(sum Hash) (TokenKind, *NamedToken) {
+// FindHash is Find for a token's hash.
+func (c *Cluster) FindHash(sum Hash) (TokenKind, *NamedToken) {
 	switch {
 	case sum.isAmong(c.WalletTokens):
 		return WalletToken, nil

@@ -1,8 +1,12 @@
 package config
 
 import (
+	"cmp"
 	"maps"
+	"reflect"
 	"slices"
+
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // Withdrawals are tokens, CAs and certificates that are refused for good. They only ever grow, so those of
@@ -24,8 +28,8 @@ func (c *Cluster) WithdrawalsFor(fork *Cluster) Withdrawals {
 
 // narrows reports whether c may have taken from a token a right that it has on a fork.
 func (c *Cluster) narrows(fork *Cluster, token Hash) bool {
-	kind, here := c.findHash(token)
-	forkKind, there := fork.findHash(token)
+	kind, here := c.FindHash(token)
+	forkKind, there := fork.FindHash(token)
 	switch {
 	case kind == "" || there != nil && (kind == WalletToken || here != nil && here.covers(there)):
 		return false
@@ -65,7 +69,21 @@ func (w Withdrawals) TakeFrom(c *Cluster) bool {
 func (c *Cluster) Heeding(newer *Cluster) *Cluster {
 	c, newer = c.Without(newer.Withdrawals()), newer.Clone()
 	c.WalletTokens, c.AdminTokens, c.NamedTokens, c.Authorities = newer.WalletTokens, newer.AdminTokens, newer.NamedTokens, newer.Authorities
-	c.topology = new(*c.topology)
+	c.heeded, c.topology = newer.TokensTag(), new(*c.topology)
 	c.topology.Superseded = newer.Revision > c.Revision
 	return c
+}
+
+// TagAt names a revision that the configuration has come through.
+func (c *Cluster) TagAt(revision uint64) cell.RosterTag {
+	return cell.TagRoster(revision, c.idAt(revision))
+}
+
+// TokensTag names the revision whose tokens the configuration has.
+func (c *Cluster) TokensTag() cell.RosterTag { return cmp.Or(c.heeded, c.TagAt(c.Revision)) }
+
+// SameTokens reports whether a later revision has the same tokens and rights, and none between the two has taken any away.
+func (c *Cluster) SameTokens(later *Cluster) bool {
+	return slices.Equal(c.WalletTokens, later.WalletTokens) && slices.Equal(c.AdminTokens, later.AdminTokens) &&
+		slices.Equal(c.Withdrawn, later.Withdrawn) && reflect.DeepEqual(c.NamedTokens, later.NamedTokens)
 }

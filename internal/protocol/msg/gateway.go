@@ -47,6 +47,9 @@ type Request struct {
 	Events bool
 	// Trace is nil unless the request is sampled.
 	Trace *Trace
+	// Roster is the revision by which the gateway last checked the caller's token. A store that knows of a
+	// later change to the tokens refuses the attempt. It is zero before version.V3.
+	Roster cell.RosterTag
 }
 
 // AwaitTime is how long a home keeps a read that awaits a result. Its gateway then sends it again, which
@@ -215,6 +218,7 @@ func (m *Request) code(c *codec.Coder) {
 	codec.Uint(c, &m.Party.Tenant)
 	codec.Bool(c, &m.Events)
 	codec.Optional(c, &m.Trace, codeTrace)
+	codec.Uint(c, &m.Roster)
 }
 
 func (m *Reply) code(c *codec.Coder) {

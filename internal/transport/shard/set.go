@@ -110,13 +110,8 @@ func (set *Set[C]) tell(f func(s *Shard[C], now time.Duration)) {
 	}
 }
 
-// Renew has each core start again, in the same step as a call of before.
-func (set *Set[C]) Renew(before func(core C)) {
-	set.tell(func(s *Shard[C], now time.Duration) {
-		before(s.core)
-		s.renew(now)
-	})
-}
+// Renew has each core start again.
+func (set *Set[C]) Renew() { set.tell((*Shard[C]).renew) }
 
 // Disconnected is for wire.Net.OnDisconnect.
 func (set *Set[C]) Disconnected(peer cell.NodeID) {

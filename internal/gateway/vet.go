@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/route"
+	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
+)
+
+// A gateway accepts a request by the roster and the version that it knows. Either may be old: it may have just
+// started, or been paused or cut off, and so may the rest of its site. So each attempt is vetted as it is
+// sent, and names the roster that it has passed. A store that knows better refuses it.
+
+var (
+	errUnheard       = refusals[route.Unavailable].because("this gateway has yet to hear from enough of its cluster, and the request was not applied")
+	codeNotFinalized = errNoTenants.Code
+)
+
+// vet is for route.Config.
+func (d *dispatcher) vet(caller route.Caller, untried bool) (c route.Clearance) {
+	v := d.gateway.version()
+	var roster *config.Cluster
+	switch x, isExchange := caller.(*exchange); {
+	case !isExchange: // It asks for permits, or for events, whose readers are checked once the page has come.
+		roster = d.gateway.config()
+	case x.place == 0: // It was answered after a panic.
+		return route.Clearance{Denied: true}
+	default:
+		_, denial := x.reauthorize()
+		c.Denied, roster = denial != nil, x.who.roster
+		if x.namedBody != nil && untried && x.wait == nil && v >= cellgate.V2 {
+			c.Body, x.request.Body, x.namedBody = x.namedBody, x.namedBody, nil
+		}
+	}
+	if v >= version.V3 {
+		c.Roster = d.tag.of(roster)
+	}
+	return c
+}
+
+// rosterTag remembers the tag of the last roster that it was asked about.
+type rosterTag struct {
+	roster *config.Cluster
+	tag    cell.RosterTag
+}
+
+func (t *rosterTag) of(roster *config.Cluster) cell.RosterTag {
+	if roster != t.roster {
+		t.roster, t.tag = roster, roster.TokensTag()
+	}
+	return t.tag
+}
+
+// ifSure returns a refusal as it is, unless it says that the cluster is not finalized, which callers take as final.
+// Only a gateway that is ready has heard from enough sites to say so. It takes a step.
+func (x *exchange) ifSure(p *problem) *problem {
+	// The version travels ahead of what makes a gateway ready, so it is read second.
+	if p != nil && p.Code == codeNotFinalized && (!x.driver.Ready() || x.gateway.version() != x.version) {
+		return errUnheard
+	}
+	return p
+}
+
+// bodyFor returns the body that the request has for a caller, and leaves it to be parsed again.
+func (r *request) bodyFor(caller cellgate.Caller, e *endpoint, regions cellgate.Regions) []byte {
+	headers, text, own := r.headers, r.text, r.caller
+	r.caller = caller
+	parsed, _, _ := r.parse(e, regions)
+	r.headers, r.text, r.caller, r.query = headers, text, own, r.query[:0]
+	return parsed.Body
+}
