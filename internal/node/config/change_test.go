@@ -198,7 +198,10 @@ func TestAnOverwrittenTokenStopsWorking(t *testing.T) {
 	write(t, path, second)
 	expect(first, second)
 	write(t, path, first)
-	expect(first)
+	_, err := Init(spec, dir, Changes{})
+	expectError(t, err, "is not the cluster's newest")
+	write(t, path, second)
+	expect(first, second)
 }
 
 func TestNoTruncationLoads(t *testing.T) {

@@ -157,8 +157,7 @@ func Fetch(folder *Cluster, encoded []byte) (*Cluster, error) {
 	for _, kind := range roster.TokenKinds() {
 		hashes := *roster.hashes(kind)
 		if token, err := roster.readToken(kind); err == nil && hashOf(token) != hashes[len(hashes)-1] {
-			return nil, fmt.Errorf("%s is not the cluster's newest %s token: copy that from the folder that made it, or delete this file",
-				roster.TokenFile(kind), kind)
+			return nil, roster.errOldTokenFile(kind)
 		}
 	}
 	p := &Plan{Cluster: roster.Cluster, old: folder, path: filepath.Join(folder.KeyDir, FileName)}

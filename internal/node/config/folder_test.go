@@ -86,6 +86,28 @@ func TestAFetchEndsNoTokenThatAnotherFolderMade(t *testing.T) {
 	}
 }
 
+func TestAFolderWithOldSecretsUndoesNoRotation(t *testing.T) {
+	for _, kind := range []TokenKind{WalletToken, AdminToken, "reports"} {
+		dir, spec := t.TempDir(), must(withTokens(t, "tokens: [{name: reports, scopes: [read]}]"))
+		old := must(must(Init(spec, dir, Changes{})).Token(kind))
+		cfg := must(Init(spec, dir, Changes{RotateTokens: []TokenKind{kind}}))
+		rotated := must(cfg.Token(kind))
+		if err := os.WriteFile(cfg.TokenFile(kind), []byte(old), secretMode); err != nil {
+			t.Fatal(err)
+		}
+		for _, changes := range []Changes{{}, {RetireTokens: []TokenKind{kind}}} {
+			_, err := NewPlan(spec, dir, changes)
+			expectError(t, err, "is not the cluster's newest "+string(kind)+" token")
+		}
+		if err := os.Remove(cfg.TokenFile(kind)); err != nil { // As the error advises.
+			t.Fatal(err)
+		}
+		if cfg := must(Init(spec, dir, Changes{})); !cfg.Accepts(kind, []byte(old)) || !cfg.Accepts(kind, []byte(rotated)) {
+			t.Errorf("a %s token has ended", kind)
+		}
+	}
+}
+
 func TestAFetchFinishesARunThatWasKilled(t *testing.T) {
 	for _, committed := range []bool{true, false} {
 		dir, killed, spec := t.TempDir(), t.TempDir(), must(specOf(sample))

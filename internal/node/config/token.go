@@ -211,10 +211,19 @@ func (p *Plan) planToken(kind TokenKind, rotate, retire bool) error {
 				"write the present one there, or pass --rotate-token %s", c.TokenFile(kind), kind)
 		}
 		hashes = hashes[:max(len(hashes)-1, 0)]
+		if slices.Contains(hashes, hashOf(token)) { // The folder has missed a rotation, and would undo it.
+			return c.errOldTokenFile(kind)
+		}
 	}
-	older := slices.DeleteFunc(hashes, func(h Hash) bool { return retire || h == hashOf(token) })
-	*c.hashes(kind) = append(older, hashOf(token))
+	if retire {
+		hashes = nil
+	}
+	*c.hashes(kind) = append(hashes, hashOf(token))
 	return nil
+}
+
+func (c *Cluster) errOldTokenFile(kind TokenKind) error {
+	return fmt.Errorf("%s is not the cluster's newest %s token: copy that from the folder that made it, or delete this file", c.TokenFile(kind), kind)
 }
 
 // check refuses a file's content that no client would send. Taking it for a new
