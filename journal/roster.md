@@ -59,9 +59,9 @@ The review hoped for 900 lines less and 600 more. Three things that it counted h
 ## What it costs
 
 Until `finalize`, a file that has reached a store and no member holds up a founding though it adds no store.
-Gateways hear of a fork's withdrawals only from a store that is on that fork.
+Gateways hear of a fork's withdrawals only from a store that is on that fork, or from a router that has met one.
 
-**A token that a fork has narrowed counts as withdrawn,** at every node that meets the fork and still has the right. At first such a node kept the right. Rights can be given back, so two revisions' cannot be joined, and their intersection would have to be kept for each fork. To end every token whose rights differ would let any stale fork end one that was only widened since. So `narrowed_in`, which b12e7723 also writes, says whether the fork took the right after the two parted. The cost is that the operator must replace that token, as `status` says. Test: `TestATokenThatAForkHasNarrowedIsRefused`.
+A right that a fork has taken from a token [stays taken](bugs/fork-keeps-rights.md) at every node that meets the fork, until the token is replaced.
 
 ## Before finalize
 
@@ -136,7 +136,7 @@ A gateway that is down while all its routers are replaced answers 503 until it g
 - A run of `apply` that was killed may need `--fetch`, which puts its `secrets/*.next` in place. If that run retired the admin token, rename those files by hand.
 - If a copy of the folder has only the key of an older CA that is not yet retired, begin again with `--new-ca`.
 - To update a copy of the folder when no member answers, run `jq -j .config followed.json > cluster.yaml` in a store's data folder, and put that and the present tokens in the folder.
-- The tokens and certificates that either copy withdrew are refused by every node that meets both, and so is a token from which only the other copy took a right. If the right one still has such a token or key, `status` says so, and you replace it.
+- The tokens and certificates that either copy withdrew are refused by every node that meets both, and so is a right that either took from a token. If the right one still has such a token or key, `status` says so, and you replace it.
 - A node keeps the roster in `followed.json`, so it restarts on it with no member up. A gateway or a router keeps it in `$CACHE_DIRECTORY`, which the units set, or in `followed/` beside `cluster.yaml`. If it cannot, it reports `reload_failed`. A node needs a new `cluster.yaml` only if every node that it would dial was replaced while it was down.
 - A node reads its files within two seconds, or on SIGHUP, and passes a newer configuration on.
 - After a change of `ports`, members, stores and routers listen on both, until they restart.

@@ -73,7 +73,7 @@ func (n *Node) writeFollowed(newest *config.Cluster, list *config.RevocationList
 		return err
 	}
 	f := followed{Config: string(text)}
-	if len(foreign.Withdrawn)+len(foreign.Revoked) > 0 {
+	if !foreign.Empty() {
 		text, _ = json.Marshal(foreign) // It holds only numbers and text.
 		f.Revocations = []string{"\n" + string(text)}
 	}

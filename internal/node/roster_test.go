@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -80,7 +82,7 @@ func TestOfAForkOnlyWhatItWithdrawsIsTaken(t *testing.T) {
 	}
 }
 
-func TestATokenThatAForkHasNarrowedIsRefused(t *testing.T) {
+func TestATokenLosesWhatAForkHasTakenFromIt(t *testing.T) {
 	type change func(x *theft, dir string)
 	rights := func(edit func(*config.TokenSpec)) change {
 		return func(x *theft, dir string) {
@@ -89,6 +91,8 @@ func TestATokenThatAForkHasNarrowedIsRefused(t *testing.T) {
 		}
 	}
 	scopes := func(scopes ...string) change { return rights(func(t *config.TokenSpec) { t.Scopes = scopes }) }
+	accounts := func(prefixes ...string) change { return rights(func(t *config.TokenSpec) { t.Accounts = prefixes }) }
+	both, ends := []string{"pay", "read"}, time.Date(2030, 1, 1, 7, 0, 0, 0, time.UTC)
 	renamed := func(x *theft, dir string) {
 		must(x.T, os.Rename(filepath.Join(dir, "secrets", "shop.token"), filepath.Join(dir, "secrets", "reports.token")))
 		x.spec.Tokens[0] = config.TokenSpec{Name: "reports", Scopes: []string{"read"}}
@@ -96,15 +100,21 @@ func TestATokenThatAForkHasNarrowedIsRefused(t *testing.T) {
 	}
 	for name, test := range map[string]struct {
 		shared, own, theirs []change
-		refused             bool
+		// left is what the token keeps, if that is less than the node's own line gives it. With no name, it is refused.
+		left *config.NamedToken
 	}{
-		"a scope":                       {theirs: []change{scopes("read")}, refused: true},
-		"some accounts":                 {theirs: []change{rights(func(t *config.TokenSpec) { t.Accounts = []string{"eu:"} })}, refused: true},
-		"under a lesser name":           {theirs: []change{renamed}, refused: true},
-		"a scope that it was given":     {theirs: []change{scopes("read"), scopes("pay", "read")}},
-		"a scope that both have taken":  {own: []change{scopes("read")}, theirs: []change{scopes("read")}},
-		"the fork only lacks a new one": {shared: []change{scopes("read")}, own: []change{scopes("pay", "read")}},
-		"the fork lacks the narrowing":  {own: []change{scopes("read")}},
+		"a scope":       {theirs: []change{scopes("read")}, left: &config.NamedToken{Name: "shop", Scopes: []string{"read"}}},
+		"some accounts": {theirs: []change{accounts("eu:")}, left: &config.NamedToken{Name: "shop", Scopes: both, Accounts: []string{"eu:"}}},
+		"other accounts than its own line": {own: []change{accounts("a", "b-1", "007")}, theirs: []change{accounts("a-1", "b", "c")},
+			left: &config.NamedToken{Name: "shop", Scopes: both, Accounts: []string{"a-1", "b-1"}}},
+		"all the accounts that are left": {own: []change{accounts("a")}, theirs: []change{accounts("z")}, left: &config.NamedToken{Name: "shop", Accounts: []string{"a"}}},
+		"a rate":                         {theirs: []change{rights(func(t *config.TokenSpec) { t.Rate = new(5) })}, left: &config.NamedToken{Name: "shop", Scopes: both, Rate: 5}},
+		"some time":                      {theirs: []change{rights(func(t *config.TokenSpec) { t.Expires = ends })}, left: &config.NamedToken{Name: "shop", Scopes: both, Expires: ends}},
+		"under a lesser name":            {theirs: []change{renamed}, left: &config.NamedToken{}},
+		"a scope that it was given":      {theirs: []change{scopes("read"), scopes("pay", "read")}},
+		"a scope that both have taken":   {own: []change{scopes("read")}, theirs: []change{scopes("read")}},
+		"the fork only lacks a new one":  {shared: []change{scopes("read")}, own: []change{scopes("pay", "read")}},
+		"the fork lacks the narrowing":   {own: []change{scopes("read")}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x := newTheft(t)
@@ -121,12 +131,13 @@ func TestATokenThatAForkHasNarrowedIsRefused(t *testing.T) {
 				}
 				return x.init(dir, config.Changes{RotateTokens: []config.TokenKind{config.AdminToken}})
 			}
-			fork(machine, test.own)
+			want := cmp.Or(test.left, &fork(machine, test.own).NamedTokens[0])
 			n, err := Start(t.Context(), fileIn(machine), "a-gateway-1", cell.RoleGateway, Options{Log: io.Discard})
 			must(t, err)
 			expect := func(when string) {
-				if kind, _ := n.Config().Identify([]byte(token)); (kind == "") != test.refused || (n.ReloadFailure() != "") != test.refused {
-					t.Errorf("%s the token is of kind %q, and the node reports %q", when, kind, n.ReloadFailure())
+				_, got := n.Config().Find([]byte(token))
+				if got = cmp.Or(got, &config.NamedToken{}); rightsOf(got) != rightsOf(want) || (n.ReloadFailure() != "") != (test.left != nil) {
+					t.Errorf("%s the token is %s, and should be %s; the node reports %q", when, rightsOf(got), rightsOf(want), n.ReloadFailure())
 				}
 			}
 			if err := n.LearnRoster(x.roster(fork(x.folder, test.theirs))); !errors.Is(err, config.ErrForked) {

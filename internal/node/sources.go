@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +27,8 @@ type sources struct {
 	list atomic.Pointer[config.RevocationList]
 	// foreign is what has been withdrawn by revisions that newest does not come from.
 	foreign config.Withdrawals
+	// forks has the latest rosters of a few lines that newest is not on. It may be read without the lock, and no slice of it changes.
+	forks atomic.Pointer[[]*config.Roster]
 	// inUse is what the node runs on. It is made from newest, unless the node is yet to follow that, or cannot.
 	inUse inUse
 	// ignored is why the last reload was not whole, and failure why the node does not run on just what it has been given.
@@ -104,6 +107,7 @@ func (n *Node) LearnRoster(encoded []byte) error {
 		s.keep(roster)
 	} else {
 		s.heedFork(roster.Cluster)
+		s.keepFork(roster)
 		err = fmt.Errorf("its revision %d and this node's have forked: %w", roster.Revision, err)
 	}
 	n.announceLocked()
@@ -123,6 +127,26 @@ func (n *Node) announceLocked() {
 func (s *sources) heedFork(fork *config.Cluster) {
 	s.foreign = s.foreign.Plus(fork.WithdrawalsFor(s.latest()))
 }
+
+// maxForks bounds the forks that a node passes on. Each takes an operator's mistake.
+const maxForks = 4
+
+// keepFork notes a roster that has forked from the node's own, unless it has a later one of that line.
+func (s *sources) keepFork(fork *config.Roster) {
+	var kept []*config.Roster
+	if held := s.forks.Load(); held != nil {
+		kept = *held
+	}
+	if slices.ContainsFunc(kept, func(r *config.Roster) bool { return r.Follows(fork.Cluster) }) {
+		return
+	}
+	kept = append(slices.DeleteFunc(slices.Clone(kept), func(r *config.Roster) bool { return fork.Follows(r.Cluster) }), fork)
+	s.forks.Store(new(kept[max(len(kept)-maxForks, 0):]))
+}
+
+// Forks returns the rosters that the node has met and cannot follow. The pointer is nil, or changes whenever they do.
+// A router passes them on, since its gateways hear nobody else, and it may itself be the one that has strayed.
+func (n *Node) Forks() *[]*config.Roster { return n.sources.forks.Load() }
 
 // admit makes a configuration the newest, unless it must not take that one's place. An earlier revision changes nothing.
 func (s *sources) admit(next *config.Cluster) error {

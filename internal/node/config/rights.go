@@ -41,6 +41,26 @@ func (t *NamedToken) covers(other *NamedToken) bool {
 		(t.Expires.IsZero() || other.Expired(t.Expires)) && cmp.Or(t.Rate, maxRate) >= cmp.Or(other.Rate, maxRate)
 }
 
+// narrowTo leaves t only the rights that another has too. It changes no slice in place.
+func (t *NamedToken) narrowTo(other *NamedToken) {
+	t.Scopes = slices.DeleteFunc(slices.Clone(t.Scopes), func(scope string) bool { return !slices.Contains(other.Scopes, scope) })
+	if t.Expires.IsZero() || other.Expired(t.Expires) {
+		t.Expires = other.Expires
+	}
+	if other.Rate > 0 {
+		t.Rate = min(cmp.Or(t.Rate, maxRate), other.Rate)
+	}
+	if len(t.Accounts)+len(other.Accounts) == 0 {
+		return
+	}
+	both := slices.DeleteFunc(slices.Concat(t.Accounts, other.Accounts), func(prefix string) bool { return !t.Reaches(prefix) || !other.Reaches(prefix) })
+	if len(both) == 0 { // An empty list would reach every id.
+		t.Scopes = nil
+	} else {
+		t.Accounts = sortedSet(both)
+	}
+}
+
 // prefixes has the empty one for a token that reaches every id.
 func (t *NamedToken) prefixes() []string {
 	if len(t.Accounts) == 0 {

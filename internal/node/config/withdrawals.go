@@ -9,42 +9,58 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// Withdrawals are tokens, CAs and certificates that are refused for good. They only ever grow, so those of
+// Withdrawals are tokens, rights, CAs and certificates that are refused for good. They only ever grow, so those of
 // two revisions can be joined though neither comes from the other.
 type Withdrawals struct {
 	Withdrawn []Hash    `json:",omitempty"`
 	Revoked   []Revoked `json:",omitempty"`
+	// Limits has the most that some tokens may do. Each has one hash, and goes with that secret.
+	Limits []NamedToken `json:",omitempty"`
 }
 
-// Withdrawals returns all that the configuration refuses.
-func (c *Cluster) Withdrawals() Withdrawals { return Withdrawals{c.Withdrawn, c.Revoked} }
+// Empty reports whether they refuse nothing.
+func (w Withdrawals) Empty() bool { return len(w.Withdrawn)+len(w.Revoked)+len(w.Limits) == 0 }
 
-// WithdrawalsFor returns what a node on a fork of the configuration must refuse. Rights can be given back, so those
-// of two revisions cannot be joined. A token that has lost one here, and still has it on the fork, counts as withdrawn.
+// Withdrawals returns all that the configuration refuses. It has no Limits, since a later revision may give a right back.
+func (c *Cluster) Withdrawals() Withdrawals {
+	return Withdrawals{Withdrawn: c.Withdrawn, Revoked: c.Revoked}
+}
+
+// WithdrawalsFor returns what a node on a fork of the configuration must refuse. That includes the rights which c has
+// taken from a token since the two parted, and not those that it only lacks.
 func (c *Cluster) WithdrawalsFor(fork *Cluster) Withdrawals {
-	narrowed := slices.DeleteFunc(fork.tokenHashes(), func(h Hash) bool { return !c.narrows(fork, h) })
-	return c.Withdrawals().Plus(Withdrawals{Withdrawn: narrowed})
-}
-
-// narrows reports whether c may have taken from a token a right that it has on a fork.
-func (c *Cluster) narrows(fork *Cluster, token Hash) bool {
-	kind, here := c.FindHash(token)
-	forkKind, there := fork.FindHash(token)
-	switch {
-	case kind == "" || there != nil && (kind == WalletToken || here != nil && here.covers(there)):
-		return false
-	case kind != forkKind: // The secret has passed to another name, and nothing says on which side.
-		return true
+	var lost Withdrawals
+	for _, h := range fork.tokenHashes() {
+		kind, here := c.FindHash(h)
+		forkKind, there := fork.FindHash(h)
+		switch {
+		case kind == "" || there != nil && (kind == WalletToken || here != nil && here.covers(there)):
+		case kind != forkKind: // The secret has passed to another name, and nothing says on which side.
+			lost.Withdrawn = append(lost.Withdrawn, h)
+		case here != nil && !fork.ComesFrom(here.Narrowed, c.idAt(here.Narrowed)):
+			limit := *here
+			limit.Hashes = []Hash{h}
+			lost.Limits = append(lost.Limits, limit)
+		}
 	}
-	return here != nil && !fork.ComesFrom(here.Narrowed, c.idAt(here.Narrowed))
+	return c.Withdrawals().Plus(lost)
 }
 
 // Plus joins two sets, and changes neither.
 func (w Withdrawals) Plus(other Withdrawals) Withdrawals {
-	return (&Cluster{Withdrawn: w.Withdrawn, Revoked: w.Revoked}).Without(other).Withdrawals()
+	sum := (&Cluster{Withdrawn: w.Withdrawn, Revoked: w.Revoked}).Without(other).Withdrawals()
+	sum.Limits = slices.Clone(w.Limits)
+	for _, limit := range other.Limits {
+		if had := slices.IndexFunc(sum.Limits, func(t NamedToken) bool { return slices.Equal(t.Hashes, limit.Hashes) }); had >= 0 {
+			sum.Limits[had].narrowTo(&limit)
+		} else {
+			sum.Limits = append(sum.Limits, limit)
+		}
+	}
+	return sum
 }
 
-// Without returns a copy of the configuration that also refuses these.
+// Without returns a copy of the configuration that also refuses these. A name is limited for as long as it has a secret that is.
 func (c *Cluster) Without(w Withdrawals) *Cluster {
 	c = c.Clone()
 	c.withdraw(w.Withdrawn, nil)
@@ -55,12 +71,21 @@ func (c *Cluster) Without(w Withdrawals) *Cluster {
 		hashes := c.hashes(kind)
 		*hashes = slices.DeleteFunc(*hashes, func(h Hash) bool { return slices.Contains(w.Withdrawn, h) })
 	}
+	for _, limit := range w.Limits {
+		for _, h := range limit.Hashes {
+			if t := tokenWith(c.NamedTokens, h); t != nil {
+				t.narrowTo(&limit)
+			}
+		}
+	}
 	return c
 }
 
-// TakeFrom reports whether these refuse a token, a CA or a certificate that a configuration allows.
+// TakeFrom reports whether these refuse a token, a right, a CA or a certificate that a configuration allows.
 func (w Withdrawals) TakeFrom(c *Cluster) bool {
-	return !maps.Equal(c.Without(w).holders(), c.holders()) ||
+	left := c.Without(w)
+	return !maps.Equal(left.holders(), c.holders()) ||
+		slices.ContainsFunc(c.NamedTokens, func(t NamedToken) bool { return !left.namedToken(t.Name).covers(&t) }) ||
 		slices.ContainsFunc(slices.Concat(c.tokenHashes(), c.Authorities), func(h Hash) bool { return slices.Contains(w.Withdrawn, h) })
 }
 

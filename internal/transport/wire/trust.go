@@ -24,15 +24,16 @@ type trust struct {
 
 	// Once the connection is shared, only Net.maintain touches these.
 	// shown is the last certificate of this node's that the peer has seen.
-	shown    *x509.Certificate
-	told     *config.Roster
-	toldList *config.RevocationList
+	shown     *x509.Certificate
+	told      *config.Roster
+	toldList  *config.RevocationList
+	toldForks *[]*config.Roster
 	// drainedTicks counts those since the peer left the configuration.
 	drainedTicks int
 }
 
 // rosterFrames returns the node's roster and its revocation list, if the peer has not had them, and notes them as told.
-// They pass between members and stores, and down to guests, but never up from a guest.
+// They pass between members and stores, and down to guests, but never up from a guest. A router adds the forks that it has met.
 func (c *conn) rosterFrames(toGuest bool) (frames []frame) {
 	n := c.net.node
 	if c.lane != msg.LaneMain || !toGuest && !n.Self.Role.KeepsData() {
@@ -47,6 +48,12 @@ func (c *conn) rosterFrames(toGuest bool) (frames []frame) {
 		frames = append(frames, frame{kind: frameRevocations, encoded: list.Bytes(), background: true})
 	}
 	c.trust.told, c.trust.toldList = roster, list
+	if forks := n.Forks(); !n.Self.Role.KeepsData() && forks != c.trust.toldForks {
+		for _, fork := range *forks {
+			frames = append(frames, frame{kind: frameRoster, encoded: fork.Bytes(), background: true})
+		}
+		c.trust.toldForks = forks
+	}
 	return frames
 }
 
@@ -118,7 +125,7 @@ func (c *conn) checkTrust(cfg *config.Cluster, credentials *pki.Credentials, tic
 	}
 	for _, f := range c.rosterFrames(c.link == nil) {
 		if !c.send(f) {
-			c.trust.told, c.trust.toldList = nil, nil
+			c.trust.told, c.trust.toldList, c.trust.toldForks = nil, nil, nil
 		}
 	}
 	refusal := credentials.Recheck(c.certificate)

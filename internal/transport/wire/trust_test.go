@@ -80,6 +80,24 @@ func TestARevocationReachesAGatewayBeforeTheUpgradeIsFinalized(t *testing.T) {
 	}
 }
 
+func TestARouterOnAForkPassesOnWhatTheClusterWithdraws(t *testing.T) {
+	c, spec := &cluster{t: t}, configtest.Spec(1, 1)
+	spec.Sites[0].Routers = []config.Host{{Host: "127.0.0.1"}}
+	c.cfg, c.path = configtest.From(t, spec)
+	token, err := c.cfg.Token(config.WalletToken)
+	must(t, err)
+	strayed, behind := c.machine(), c.machine()
+	_, err = config.Init(spec, filepath.Dir(strayed.path), config.Changes{RotateTokens: []config.TokenKind{config.AdminToken}})
+	must(t, err)
+	store, router, gateway := c.start("a-store-1"), strayed.start("a-router-1"), behind.start("a-gateway-1")
+	router.Send(store.addr, &msg.Request{})
+	store.next()
+	gateway.connect(router, msg.LaneMain)
+	wallet := []config.TokenKind{config.WalletToken}
+	c.change(spec, config.Changes{RotateTokens: wallet, RetireTokens: wallet}, store)
+	eventually(t, "the gateway to refuse the token", func() bool { return !gateway.node.Config().Accepts(config.WalletToken, []byte(token)) })
+}
+
 func TestRetiringACAClosesOnlyTheConnectionsThatRestOnIt(t *testing.T) {
 	long.Test(t)
 	c := newCluster(t)
