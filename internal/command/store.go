@@ -19,11 +19,7 @@ import (
 func storeCommand(app cellgate.App) *cobra.Command {
 	var memoryMiB uint32
 	var logMiB uint16
-	var crash *quarantine.Verdict
 	run := func(ctx context.Context, n *node.Node) error {
-		if crash != nil {
-			return store.Testify(n, *crash)
-		}
 		// Go would otherwise spend its time collecting what cannot be freed.
 		debug.SetMemoryLimit(max(debug.SetMemoryLimit(-1), 2*int64(memoryMiB)<<20))
 		return store.Run(ctx, n, app.In(n.Config().Topology().Regions), store.Limits{MemoryBytes: int64(memoryMiB) << 20, LogBytes: int64(logMiB) << 20})
@@ -35,14 +31,10 @@ func storeCommand(app cellgate.App) *cobra.Command {
 			"On SIGTERM it has its cells moved to other stores before it stops.",
 		Example: "  cellgate store --config /etc/cellgate/cluster.yaml --name a-store-1",
 	}, cell.RoleStore, run)
-	if asNode := cmd.RunE; watchdog.IsMonitor() {
-		cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+	if watchdog.IsMonitor() {
+		cmd.RunE = func(*cobra.Command, []string) error {
 			signal.Ignore(syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM) // A supervisor signals both processes, and this one must outlast its store.
-			crash, err = watchdog.AwaitCrash(quarantine.Guarded(app.Describe))
-			if crash == nil {
-				return err
-			}
-			return asNode(cmd, args)
+			return store.Monitor(quarantine.Guarded(app.Describe))
 		}
 	}
 	cmd.Flags().Uint32Var(&memoryMiB, "memory-mib", 0, "keep `N` MiB of cache, buffers and accounts (default 3/8 of the memory)")

@@ -2,21 +2,16 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowise/cellgate/internal/node"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
-	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/sys/watchdog"
-	"github.com/ferrowise/cellgate/internal/transport/wire"
 )
 
 // haltedAfter is how long a worker may be stuck before /healthz fails. By then the controller is moving its cells.
@@ -60,7 +55,7 @@ func (s *store) startWatch() error {
 			}
 		},
 	}
-	c.monitor, err = watchdog.StartMonitor(board, s.memoryBytes, s.node.Log)
+	c.monitor, err = watchdog.StartMonitor(board, s.memoryBytes, s.node.Log, s.briefMonitor)
 	return err
 }
 
@@ -85,7 +80,7 @@ func (s *store) watch(ctx, running context.Context) {
 	var unlisted []quarantine.Verdict
 	s.withWarden(func(w *replica.Warden, now time.Duration) {
 		for _, culprit := range culprits {
-			w.Convict(now, forOthers(s.node, culprit.Verdict))
+			w.Convict(now, witnessOf(s.node).forOthers(culprit.Verdict))
 		}
 		unlisted = w.Unlisted()
 	})
@@ -99,51 +94,9 @@ func (s *store) watch(ctx, running context.Context) {
 	watchdog.Restart(ctx, unlisted)
 }
 
-// forOthers completes a verdict. Every member hears it, so it names nobody of a region that is confined to some sites.
-func forOthers(n *node.Node, v quarantine.Verdict) quarantine.Verdict {
-	v.Store = n.Self.ID
-	confined := func(id cell.ID) bool { return n.Config().Topology().Locality(id).Sites != 0 }
-	switch v.Kind { //nolint:exhaustive // The others are alike.
-	case quarantine.Receive, quarantine.Settle:
-	case quarantine.Credit:
-		if confined(v.Cell) || confined(cell.ID(v.Tag)) {
-			v.Subject = fmt.Sprint("from cell ", v.Tag)
-		}
-	default:
-		if confined(v.Cell) {
-			v.Subject = ""
-		}
-	}
-	return v
-}
-
 func (s *store) healthy() bool {
 	now, dog := clock.Now(), s.containment.watchdog
 	return (dog == nil || !dog.Halted()) && !slices.ContainsFunc(s.everyWorker, func(w *worker) bool { return w.stall(now) >= haltedAfter })
-}
-
-// Testify is the life of a crashed store's monitor. It takes the store's place for just long enough to give every store
-// and member a verdict, since nothing may restart the store before its cells have failed over, or at all.
-func Testify(n *node.Node, v quarantine.Verdict) error {
-	const repeats, gap = 10, 100 * time.Millisecond
-	n.Log.Error("a call of the application has crashed the store, and is quarantined", "call", v.String(), "cause", v.Cause.String())
-	if n.ClusterVersion() < version.V2 {
-		return nil
-	}
-	peers := wire.New(n)
-	if err := peers.Serve(func(msg.Addr, []msg.Message) {}); err != nil {
-		return err
-	}
-	m := &msg.Runaways{Verdicts: []quarantine.Verdict{forOthers(n, v)}}
-	for range repeats {
-		for _, peer := range n.Config().Topology().Nodes {
-			if peer.ID != n.Self.ID {
-				peers.Send(msg.To(peer.ID), m)
-			}
-		}
-		time.Sleep(gap)
-	}
-	return peers.Close()
 }
 
 // screen is what a worker's copies need to keep from running a barred call.

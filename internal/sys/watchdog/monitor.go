@@ -1,8 +1,10 @@
 package watchdog
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -18,8 +20,8 @@ import (
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// monitorVariable marks a monitor. Its standard input is its parent's crash report, and its next file the Board.
-const monitorVariable, boardFile = "CELLGATE_MONITOR", 3
+// monitorVariable marks a monitor. Its standard input is its parent's crash report, and its next files are the Board and its briefings.
+const monitorVariable, boardFile, briefingsFile = "CELLGATE_MONITOR", 3, 4
 
 const (
 	// maxReportBytes has the goroutine that crashed, which comes first.
@@ -31,19 +33,20 @@ const (
 	spareAddresses, addressesPerByte = 1 << 40, 4
 )
 
-// Monitor keeps a child process, of the same program and arguments, that sleeps until this one ends.
+// Monitor keeps a child process, of the same program and arguments, that waits for this one to crash.
 type Monitor struct {
 	stop    context.CancelFunc
 	keeping sync.WaitGroup
 }
 
 // StartMonitor starts one, which is to find IsMonitor true and call AwaitCrash. The process may count on so much memory.
-func StartMonitor(b *Board, memoryBytes int64, log *slog.Logger) (*Monitor, error) {
+// Each child is given a writer for brief, which lasts until ctx ends, and finds what that writes in Briefings.
+func StartMonitor(b *Board, memoryBytes int64, log *slog.Logger, brief func(ctx context.Context, to io.Writer)) (*Monitor, error) {
 	if err := limitAddressSpace(spareAddresses + addressesPerByte*uint64(memoryBytes)); err != nil {
 		return nil, fmt.Errorf("limit the address space: %w", err)
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	child, err := startChild(ctx, b)
+	wait, err := startChild(ctx, b, brief)
 	if err != nil {
 		stop()
 		return nil, fmt.Errorf("start the crash monitor: %w", err)
@@ -52,20 +55,20 @@ func StartMonitor(b *Board, memoryBytes int64, log *slog.Logger) (*Monitor, erro
 	m.keeping.Go(func() {
 		for pause := time.Second; ; pause = min(2*pause, time.Hour) {
 			if err == nil {
-				err = child.Wait()
+				err = wait()
 			}
 			if !clock.Sleep(ctx, pause) {
 				return
 			}
 			log.Warn("the crash monitor has ended, and is started again", "cause", err)
-			child, err = startChild(ctx, b)
+			wait, err = startChild(ctx, b, brief)
 		}
 	})
 	return m, nil
 }
 
 // startChild starts one that is killed when ctx ends.
-func startChild(ctx context.Context, b *Board) (*exec.Cmd, error) {
+func startChild(ctx context.Context, b *Board, brief func(context.Context, io.Writer)) (wait func() error, _ error) {
 	program, err := runningProgram()
 	if err != nil {
 		return nil, err
@@ -79,10 +82,26 @@ func startChild(ctx context.Context, b *Board) (*exec.Cmd, error) {
 	if err := debug.SetCrashOutput(w, debug.CrashOptions{}); err != nil {
 		return nil, err
 	}
+	briefings, toChild, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer briefings.Close()
 	child := exec.CommandContext(ctx, program)
 	child.Args, child.Env = os.Args, append(os.Environ(), monitorVariable+"=1", "NOTIFY_SOCKET=")
-	child.Stdin, child.Stderr, child.ExtraFiles = report, os.Stderr, []*os.File{b.file}
-	return child, child.Start()
+	child.Stdin, child.Stderr, child.ExtraFiles = report, os.Stderr, []*os.File{b.file, briefings}
+	if err := child.Start(); err != nil {
+		return nil, errors.Join(err, toChild.Close())
+	}
+	ctx, ended := context.WithCancel(ctx)
+	var briefing sync.WaitGroup
+	briefing.Go(func() { brief(ctx, toChild) })
+	return func() error {
+		err := child.Wait()
+		ended()
+		briefing.Wait()
+		return errors.Join(err, toChild.Close())
+	}, nil
 }
 
 // Stop ends it.
@@ -94,32 +113,40 @@ func (m *Monitor) Stop() {
 // IsMonitor reports whether this process is one.
 func IsMonitor() bool { return os.Getenv(monitorVariable) != "" }
 
-// AwaitCrash returns once the parent has ended, with the call that has killed it, or nil. A kill leaves no report, and blames nobody.
-func AwaitCrash(describe quarantine.Describer) (*quarantine.Verdict, error) {
-	parent := os.Getppid()
-	report, err := io.ReadAll(io.LimitReader(os.Stdin, maxReportBytes))
-	if err == nil {
-		_, err = io.Copy(io.Discard, os.Stdin)
-	}
-	goroutine, cause, ranAway := readCrash(report)
-	if err != nil || !ranAway {
-		return nil, err
-	}
-	// Its files close one by one, and the caller needs its folder and its ports.
-	for end := time.Now().Add(time.Second); os.Getppid() == parent && time.Now().Before(end); {
-		time.Sleep(time.Millisecond)
-	}
+// Briefings returns what a monitor's parent writes to it. It ends with the parent.
+func Briefings() io.Reader { return os.NewFile(briefingsFile, "briefings") }
+
+// AwaitCrash returns once the parent has ended. If a call is killing it, blame is given that call first, as soon as the report
+// names it: a large process takes longer to die than its cells take to fail over. A kill leaves no report, and blames nobody.
+func AwaitCrash(describe quarantine.Describer, blame func(quarantine.Verdict)) error {
 	b, err := mapBoard(os.NewFile(boardFile, "board"))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for i := range b.Len() {
-		if h := b.counters(i); h.InCall() && !h.InStore() && b.Note(i).Goroutine == goroutine {
-			call, _ := b.read(i, h.Calls)
-			return new(call.convict(cause, describe).Verdict), nil
+	if goroutine, cause, ranAway := awaitRunaway(os.Stdin); ranAway {
+		for i := range b.Len() {
+			if h := b.counters(i); h.InCall() && !h.InStore() && b.Note(i).Goroutine == goroutine {
+				call, _ := b.read(i, h.Calls)
+				blame(call.convict(cause, describe).Verdict)
+				break
+			}
 		}
 	}
-	return nil, nil
+	_, err = io.Copy(io.Discard, os.Stdin) // The parent would block on a full pipe.
+	return err
+}
+
+// awaitRunaway reads a report only until it shows whether the goroutine that crashed has run away.
+func awaitRunaway(from io.Reader) (goroutine uint64, cause quarantine.Cause, ranAway bool) {
+	var report []byte
+	for lines := bufio.NewScanner(io.LimitReader(from, maxReportBytes)); lines.Scan(); {
+		report = append(append(report, lines.Bytes()...), '\n')
+		goroutine, cause, ranAway = readCrash(report)
+		if ranAway || len(lines.Bytes()) == 0 && crashedGoroutine.Match(report) {
+			break
+		}
+	}
+	return goroutine, cause, ranAway
 }
 
 var (

@@ -1,7 +1,9 @@
 package watchdog
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -128,11 +130,25 @@ func TestOnlyARunawayIsBlamedForACrash(t *testing.T) {
 		child := exec.Command(os.Args[0], "-test.run", t.Name())
 		child.Env = append(os.Environ(), variable+"="+name)
 		report, _ := child.Output() // It crashes.
-		goroutine, cause, ranAway := readCrash(report)
+		// The report's end is withheld, as by a process that takes long to die.
+		goroutine, cause, ranAway := awaitRunaway(io.MultiReader(bytes.NewReader(report), endless{t, want != ""}))
 		if !strings.Contains(string(report), "goroutine") || ranAway != (want != "") || ranAway && (goroutine == 0 || !strings.Contains(cause.String(), want)) {
 			t.Errorf("%s: goroutine %d %v: %v\n%.2000s", name, goroutine, cause, ranAway, report)
 		}
 	}
+}
+
+// endless fails a test that waits for it, if that is forbidden.
+type endless struct {
+	t         *testing.T
+	forbidden bool
+}
+
+func (e endless) Read([]byte) (int, error) {
+	if e.forbidden {
+		e.t.Error("the verdict waited for the end of the report")
+	}
+	return 0, io.EOF
 }
 
 func raceDetector() bool {

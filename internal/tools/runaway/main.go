@@ -77,6 +77,10 @@ func strike(bug string, tx *appkit.Tx) {
 		hoard = append(hoard, make([]byte, tooMany))
 	case "exit":
 		os.Exit(1)
+	case "crowd": // This is no bug, but the store's crash report then takes seconds, as freeing gigabytes does.
+		for range 20_000 {
+			go time.Sleep(time.Hour)
+		}
 	case "slow": // This is no bug, but a fault is likely to find it at work.
 		for range 20 {
 			time.Sleep(time.Millisecond)

@@ -159,6 +159,16 @@ func TestARunawayCallStaysInItsCell(t *testing.T) {
 	})
 }
 
+func TestAStoreThatIsSlowToDieIsTheOnlyOneThatACallKills(t *testing.T) {
+	r := newRig(t)
+	gateway := r.gatewayAt("a")
+	id, _ := r.freshID()
+	r.want(gateway, "/v1/c/"+id+"/add", "first", `{"bug":"crowd"}`, 200, "1")
+	r.contain(fmt.Sprintf(`write add of %q with key "k" took too much memory`, id), func() {
+		r.want(gateway, "/v1/c/"+id+"/add", "k", `{"bug":"huge"}`, 500, `"quarantined"`)
+	})
+}
+
 // killMonitors returns once each store has another.
 func (r rig) killMonitors() {
 	child := func(store lab.Node) (pid int) {

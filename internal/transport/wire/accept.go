@@ -136,7 +136,7 @@ func (a *acceptor) authenticate(c *conn) (p *peer, err error) {
 		if err := next.limiter.pass(waiting); err != nil {
 			return nil, err
 		}
-		return w.tlsConfig(func(id pki.Identity) (err error) {
+		return tlsConfig(w.node.Credentials(), func(id pki.Identity) (err error) {
 			if id.Role != claimed {
 				return fmt.Errorf("%v claims to be a %q", id, claimed)
 			}

@@ -41,10 +41,16 @@ func (c *conn) hello() hello {
 	return hello{msg.Version, c.net.node.Config().ID, c.lane, own}
 }
 
-func (h hello) write(to io.Writer, then ...frame) error {
+// encode returns the whole frame.
+func (h hello) encode() []byte {
 	c := codec.WireWriter(nil)
 	h.code(&c)
 	buf, _ := frame{kind: frameHello, encoded: c.Buffer()}.appendTo(nil, lengthMask)
+	return buf
+}
+
+func (h hello) write(to io.Writer, then ...frame) error {
+	buf := h.encode()
 	for _, f := range then {
 		buf, _ = f.appendTo(buf, msg.MaxBytes) // A roster is far smaller.
 	}
@@ -82,8 +88,7 @@ func readHello(from io.Reader, cluster string) (hello, error) {
 
 // tlsConfig returns the settings for either end of one connection. Peers are
 // known by the name in their certificate, never by their address.
-func (w *Net) tlsConfig(admit func(pki.Identity) error) *tls.Config {
-	credentials := w.node.Credentials()
+func tlsConfig(credentials *pki.Credentials, admit func(pki.Identity) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		Certificates:       []tls.Certificate{*credentials.Certificate},
@@ -144,7 +149,7 @@ func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := w.tlsConfig(func(got pki.Identity) error {
+	settings := tlsConfig(w.node.Credentials(), func(got pki.Identity) error {
 		if got != p.identity {
 			return fmt.Errorf("%s is %v, not %v", address, got, p.identity)
 		}

@@ -152,9 +152,12 @@ func (l *link) dialLoop(unhurried context.Context) {
 	}
 }
 
-// pause waits for a random time, from a quarter of limit up to it, or until ctx ends.
+// jittered returns a random time, from a quarter of limit up to it.
+func jittered(limit time.Duration) time.Duration { return limit - rand.N(limit*3/4) }
+
+// pause waits for a jittered time, or until ctx ends.
 func pause(ctx context.Context, limit time.Duration) {
-	timer := time.NewTimer(limit - rand.N(limit*3/4))
+	timer := time.NewTimer(jittered(limit))
 	defer timer.Stop()
 	select {
 	case <-ctx.Done():
