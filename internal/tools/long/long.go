@@ -4,12 +4,18 @@
 package long
 
 import (
+	"errors"
 	"os"
+	"strings"
 	"testing"
 )
 
 // Variable is the environment variable that asks for the long tests.
 const Variable = "CELLGATE_LONG"
+
+// DeferVariable names a file. If it is set, each test that starts other programs adds its name to that file, and skips.
+// CI runs them afterwards, by themselves: their nodes keep real time, and take a stall of the machine for a fault.
+const DeferVariable = "CELLGATE_DEFER"
 
 // On reports whether the long tests are wanted.
 func On() bool { return os.Getenv(Variable) != "" }
@@ -38,4 +44,19 @@ func Processes(t testing.TB) {
 	if testing.Short() {
 		t.Skip("runs real processes")
 	}
+	if path := os.Getenv(DeferVariable); path != "" {
+		if err := appendLine(path, strings.Split(t.Name(), "/")[0]); err != nil {
+			t.Fatal(err)
+		}
+		t.Skip("deferred")
+	}
+}
+
+func appendLine(path, line string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(line + "\n")
+	return errors.Join(err, file.Close())
 }

@@ -62,6 +62,9 @@ func Dir(t testing.TB) string {
 	dir := t.TempDir()
 	t.Cleanup(func() {
 		if l, err := lab.Open(dir); err == nil {
+			if t.Failed() {
+				showFaults(t, l)
+			}
 			if err := l.Down(); err != nil {
 				t.Error(err)
 			}
