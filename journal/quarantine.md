@@ -51,7 +51,7 @@ Injecting a panic into the looping thread by a forged signal would save the rest
 ## Death at once
 
 An allocation that the kernel refuses ends the process before any look. So the notes are in shared memory, and a child process waits on Go's crash output. It blames a call only for a stack overflow, or for asking for a gigabyte or more.
-It then takes the store's folder and certificate for a second, to tell every node. That needs new connections, so it is a race with the 600 ms of `store_dead`. In a site whose only process is one store it would lose, and a second store be hit.
+At first it then took the store's folder and dialled every node, which [lost a race with the failover](bugs/instant-crash-hits-two-stores.md). It now keeps its connections open.
 
 The notes are in no file. A page that is written back can block its next write while the disk stalls.
 

@@ -54,7 +54,7 @@ func finalizeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "finalize",
 		Short: "Commit the next version, after which no node can go back",
-		Long: `Commit the next version, after which no node can go back.
+		Long: `Commit each later version that every node supports, after which no node can go back.
 
 Run it once every node runs the new program, and you have seen that it works. Until then
 the cluster writes nothing that the program before could not read, and refuses the features
@@ -79,18 +79,26 @@ no next one.`,
 		}
 		outcome := &admin.Outcome{Change: failover.Change{Warnings: []string{}, Cells: []int{}}, DryRun: req.DryRun}
 		outcome.Summary = fmt.Sprintf("the cluster is at version %d already", u.Version)
-		if u.Next != 0 {
-			req.By = cmp.Or(req.By, whoAsks())
-			outcome, err = c.finalize(ctx, *req)
-			if err != nil {
-				return changeError(err)
+		req.By = cmp.Or(req.By, whoAsks())
+		// A cluster may have passed over a release. Its versions are then committed one by one.
+		for next, again := u, true; again; again = next.Next != 0 && len(next.Waiting) == 0 {
+			if next.Next != 0 {
+				if outcome, err = c.finalize(ctx, *req); err != nil {
+					return changeError(err)
+				}
+			}
+			if req.DryRun {
+				break
+			}
+			if err := c.awaitVersion(ctx, max(next.Version, next.Next)); err != nil {
+				return err
+			}
+			if next, err = c.Upgrade(ctx); err != nil {
+				return err
 			}
 		}
 		if !req.DryRun {
-			if err := c.awaitVersion(ctx, max(u.Version, u.Next)); err != nil {
-				return err
-			}
-			if err := c.signRoster(ctx, cmp.Or(req.By, whoAsks())); err != nil {
+			if err := c.signRoster(ctx, req.By); err != nil {
 				outcome.Warnings = append(outcome.Warnings, "nodes pass only revocations on until you run apply on the folder that init wrote: "+err.Error())
 			}
 		}
