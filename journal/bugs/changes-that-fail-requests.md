@@ -19,3 +19,5 @@ and replacing all of a site's routers at once (`TestInitRefusesWhatCannotBeRolle
 A removed host's router had the gateway's fault the other way round: it exited while its gateways drained, and they could make no new connection. It now waits for its senders to leave.
 
 The cost is that a gateway or a router which is removed, and not named in `--revoke`, can use its open connections for 30 s more. It can make no new one. None of these options was measured against another.
+
+A later review proposed to cut a removed gateway off at once. That is the first row's bug again, so the 30 s stay. They admit no withdrawn token: the gateway still gets each roster, and [stores refuse what it has checked by an old one](token-checked-once.md). Only a thief of its key gains, who had the same rights until the removal, and `--revoke` ends those at once.

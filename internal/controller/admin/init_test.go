@@ -98,7 +98,7 @@ func TestInitWritesNoNewKeyUntilTheUpgradeIsFinalized(t *testing.T) {
 			t.Errorf("at version %d: %v", at, err)
 		}
 		spec.Backup = ""
-		for _, token := range []config.TokenSpec{{Tenant: "shop"}, {Accounts: []string{"shop-"}}, {Expires: time.Unix(4e9, 0)}, {Rate: new(100)}, {Tenant: "main"}} {
+		for _, token := range []config.TokenSpec{{Tenant: "shop", Accounts: []string{"*"}}, {Accounts: []string{"shop-"}}, {Expires: time.Unix(4e9, 0)}, {Rate: new(100)}, {Tenant: "main"}} {
 			if token.Tenant == "main" { // The file does not name that one.
 				want = nil
 			}

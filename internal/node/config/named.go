@@ -97,7 +97,7 @@ func (p *Plan) planTokens(wanted []TokenSpec, changes Changes) error {
 	c := p.Cluster
 	c.NamedTokens = nil
 	for _, t := range wanted {
-		next := NamedToken{Name: t.Name, Scopes: sortedSet(t.Scopes), Tenant: t.storedTenant(), Accounts: sortedSet(t.Accounts), Expires: t.Expires.UTC()}
+		next := NamedToken{Name: t.Name, Scopes: sortedSet(t.Scopes), Tenant: t.storedTenant(), Accounts: t.storedAccounts(), Expires: t.Expires.UTC()}
 		if t.Rate != nil {
 			next.Rate = *t.Rate
 		}

@@ -25,8 +25,22 @@ func (t *NamedToken) Expired(now time.Time) bool {
 	return !t.Expires.IsZero() && !now.Before(t.Expires)
 }
 
+// allAccounts, as a token's only prefix, says that it is meant to reach every id.
+const allAccounts = "*"
+
+// storedAccounts is the token's prefixes as a NamedToken has them.
+func (t TokenSpec) storedAccounts() []string {
+	if slices.Equal(t.Accounts, []string{allAccounts}) {
+		return nil
+	}
+	return sortedSet(t.Accounts)
+}
+
 func (t TokenSpec) checkAccounts(v *checker, p place) {
-	v.require(t.Accounts == nil || len(t.Accounts) > 0, p, "token %q lists no accounts; leave the key out to allow all", t.Name)
+	if slices.Equal(t.Accounts, []string{allAccounts}) {
+		return
+	}
+	v.require(t.Accounts == nil || len(t.Accounts) > 0, p, "token %q lists no accounts; write [%q] to allow all", t.Name, allAccounts)
 	v.require(len(t.Accounts) <= maxPrefixes, p, "token %q has %d prefixes, and the most is %d", t.Name, len(t.Accounts), maxPrefixes)
 	for i, prefix := range t.Accounts {
 		v.require(prefix != "" && !strings.ContainsFunc(prefix, unicode.IsControl), p.at(i), "a prefix of ids must not be empty, or have a control character")

@@ -45,6 +45,12 @@ func (p *Plan) checkTenants(spec *Spec) error {
 		was, now := p.old.tenantOf(h), p.Cluster.tenantOf(h)
 		v.require(was == "" || was == now, at("tokens"), "a token of tenant %s has been written to the file of one of tenant %s, where its retries would miss their keys", was, now)
 	}
+	// A tenant keeps keys apart, and not accounts. So a change must not open them all to one by leaving a line out.
+	for i, asked := range spec.Tokens {
+		was := p.old.namedToken(asked.Name)
+		v.require(asked.storedTenant() == "" || asked.Accounts != nil || was != nil && len(was.Accounts) == 0 || len(p.old.Nodes) == 0, at("tokens", i),
+			"token %q would reach every tenant's accounts: list the prefixes of its own in `accounts`, or write `accounts: [%q]`", asked.Name, allAccounts)
+	}
 	return v.err
 }
 

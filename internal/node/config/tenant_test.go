@@ -20,7 +20,7 @@ func initTokens(t *testing.T, dir, tokens string, changes Changes) (*Cluster, er
 func TestATokenStaysInTheTenantThatItMustName(t *testing.T) {
 	dir := t.TempDir()
 	must(Init(must(withTokens(t, "tokens: [{name: old, scopes: [pay]}]")), dir, Changes{}))
-	const kept = "{name: old, scopes: [pay, read]}, {name: shop, scopes: [pay], tenant: shop}, {name: reports, scopes: [read]}"
+	const kept = "{name: old, scopes: [pay, read]}, {name: shop, scopes: [pay], tenant: shop, accounts: [s]}, {name: reports, scopes: [read]}"
 	must(initTokens(t, dir, kept, Changes{}))
 	c := must(initTokens(t, dir, kept, Changes{RotateTokens: []TokenKind{"shop"}, RetireTokens: []TokenKind{"shop"}}))
 	if _, named := must(Load(filepath.Join(dir, FileName))).Find([]byte(must(c.Token("shop")))); named.Tenant != "shop" {
@@ -56,7 +56,27 @@ func TestATokenStaysInTheTenantThatItMustName(t *testing.T) {
 	if _, err := initTokens(t, dir, "{name: renamed, scopes: [pay], tenant: other}", Changes{}); err == nil || !strings.Contains(err.Error(), "token of tenant shop") {
 		t.Errorf("a secret has passed to another tenant: %v", err)
 	}
-	must(initTokens(t, dir, "{name: renamed, scopes: [pay], tenant: shop}", Changes{}))
+	must(initTokens(t, dir, "{name: renamed, scopes: [pay], tenant: shop, accounts: [s]}", Changes{}))
+}
+
+func TestNoChangeOpensEveryAccountToATenantUnasked(t *testing.T) {
+	dir := t.TempDir()
+	const first = "{name: old, scopes: [pay], tenant: old}, "
+	must(initTokens(t, dir, first+"{name: shop, scopes: [pay], tenant: shop, accounts: [shop-]}", Changes{}))
+	for tokens, want := range map[string]string{
+		"{name: acme, scopes: [read], tenant: acme}":                     `sites.yaml:7: token "acme" would reach every tenant's accounts`,
+		"{name: shop, scopes: [pay], tenant: shop}":                      `token "shop" would reach every tenant's accounts`,
+		`{name: acme, scopes: [read], tenant: acme, accounts: [a, "*"]}`: "not as a pattern",
+	} {
+		_, err := initTokens(t, dir, first+tokens, Changes{})
+		expectError(t, err, want)
+	}
+	c := must(initTokens(t, dir, first+`{name: acme, scopes: [pay], tenant: acme, accounts: ["*"]}, {name: own, scopes: [pay], tenant: main}`, Changes{}))
+	for _, token := range c.NamedTokens {
+		if len(token.Accounts) > 0 {
+			t.Errorf("%s is limited to %q", token.Name, token.Accounts)
+		}
+	}
 }
 
 // b12e7723 refuses a key that it does not know.
@@ -75,12 +95,12 @@ func TestAChangeThatNarrowsATokenCountsAsAWithdrawal(t *testing.T) {
 	dir, token := t.TempDir(), func(limits string) string { return "{name: shop, tenant: shop, " + limits + "}" }
 	old := must(initTokens(t, dir, token("scopes: [pay, read], accounts: [a, b-1], expires: 2031-01-01"), Changes{}))
 	for limits, narrows := range map[string]bool{
-		"scopes: [pay, read]": false,
+		"scopes: [pay, read], accounts: ['*']":                       false,
 		"scopes: [pay, read], accounts: [a, b], expires: 2032-01-01": false,
-		"scopes: [pay]": true,
-		"scopes: [pay, read], accounts: [a-1, b]":  true,
-		"scopes: [pay, read], rate: 5":             true,
-		"scopes: [pay, read], expires: 2030-01-01": true,
+		"scopes: [pay], accounts: ['*']":                             true,
+		"scopes: [pay, read], accounts: [a-1, b]":                    true,
+		"scopes: [pay, read], accounts: ['*'], rate: 5":              true,
+		"scopes: [pay, read], accounts: ['*'], expires: 2030-01-01":  true,
 	} {
 		next := must(initTokens(t, dir, token(limits), Changes{}))
 		if got := (&Plan{Cluster: next, old: old}).Withdraws(); got != narrows {
