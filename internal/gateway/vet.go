@@ -47,7 +47,7 @@ type rosterTag struct {
 
 func (t *rosterTag) of(roster *config.Cluster) cell.RosterTag {
 	if roster != t.roster {
-		t.roster, t.tag = roster, roster.TokensTag()
+		t.roster, t.tag = roster, roster.Tag()
 	}
 	return t.tag
 }

@@ -237,7 +237,7 @@ func TestAnAttemptNamesTheRosterThatItHasPassedFromVersion3On(t *testing.T) {
 	}
 	r.finalized.Store(uint32(version.V3))
 	for range 2 {
-		if got, want := named(), r.config().TokensTag(); got != want {
+		if got, want := named(), r.config().Tag(); got != want {
 			t.Errorf("it names revision %d, and not %d", got.Revision(), want.Revision())
 		}
 		r.amend(withdraw)

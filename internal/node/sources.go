@@ -21,8 +21,8 @@ type sources struct {
 	newest *config.Cluster
 	// roster is the latest of those that the CA has signed, or nil. It may be read without the lock.
 	roster atomic.Pointer[config.Roster]
-	// tokensSince is a revision from which on, up to roster, the tokens have not changed. It may be read without the lock.
-	tokensSince atomic.Uint64
+	// accessSince is a revision from which on, up to roster, no token or revocation has changed. It may be read without the lock.
+	accessSince atomic.Uint64
 	// list is the latest revocation list on newest's line, or nil. It may be ahead of newest, and be read without the lock.
 	list atomic.Pointer[config.RevocationList]
 	// foreign is what has been withdrawn by revisions that newest does not come from.
@@ -57,16 +57,16 @@ type settings struct {
 // Roster returns the latest that the node has, to be passed on to its peers, or nil.
 func (n *Node) Roster() *config.Roster { return n.sources.roster.Load() }
 
-// TokensChangedSince reports whether a request that was checked by a revision must be checked again, by the
+// AccessChangedSince reports whether a request that was checked by a revision must be checked again, by the
 // node's Roster. Its gateway gets that as any peer does. It is cheap enough for each message.
 //
 // A gateway on a fork is let through, since it would never follow. One that has yet to hear of version.V3 names
 // no revision, and is taken to have the first.
-func (n *Node) TokensChangedSince(checked cell.RosterTag) bool {
-	if max(checked.Revision(), 1) >= n.sources.tokensSince.Load() || n.ClusterVersion() < version.V3 {
+func (n *Node) AccessChangedSince(checked cell.RosterTag) bool {
+	if max(checked.Revision(), 1) >= n.sources.accessSince.Load() || n.ClusterVersion() < version.V3 {
 		return false
 	}
-	return checked == 0 || checked == n.Roster().TagAt(checked.Revision())
+	return n.Roster().Supersedes(checked)
 }
 
 // Newest returns the latest configuration that the node has, on which it may not run yet.
@@ -171,8 +171,8 @@ func (s *sources) keep(roster *config.Roster) {
 		return
 	}
 	s.roster.Store(roster)
-	if held == nil || !held.SameTokens(roster.Cluster) {
-		s.tokensSince.Store(roster.Revision)
+	if held == nil || !held.SameAccess(roster.Cluster) {
+		s.accessSince.Store(roster.Revision)
 	}
 }
 

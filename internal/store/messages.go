@@ -38,7 +38,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 			s.net.Send(from, s.permits.answer(now, r))
 			continue
 		}
-		if r, ok := m.(*msg.Request); ok && s.node.TokensChangedSince(r.Roster) {
+		if r, ok := m.(*msg.Request); ok && s.node.AccessChangedSince(r.Roster) {
 			s.net.Send(from, &msg.Reply{ID: r.ID, Cell: r.Cell, Status: msg.Unavailable})
 			continue
 		}

@@ -40,7 +40,7 @@ func TestARequestThatWasCheckedByOldTokensReachesNoCell(t *testing.T) {
 		t.Fatal(err)
 	}
 	// The store has no record, so a request that reaches its cell finds that behind.
-	for tag, want := range map[cell.RosterTag]msg.Status{old.TokensTag(): msg.Unavailable, next.TokensTag(): msg.Behind} {
+	for tag, want := range map[cell.RosterTag]msg.Status{old.Tag(): msg.Unavailable, next.Tag(): msg.Behind} {
 		gateway.Send(msg.To(s.node.Self.ID), &msg.Request{ID: 1, Epoch: 5, Write: true, Timeout: time.Minute, Roster: tag})
 		select {
 		case r := <-replies:

@@ -83,8 +83,8 @@ type Cluster struct {
 	Complete bool `yaml:"complete,omitempty"`
 
 	topology *cell.Topology
-	// heeded, unless it is zero, is the later revision whose tokens these are.
-	heeded cell.RosterTag
+	// heeded, unless it is nil, is the later revision whose tokens and revocations these are.
+	heeded *Cluster
 }
 
 // Node describes one process, or a group of gateways on one host.

@@ -94,21 +94,26 @@ func (w Withdrawals) TakeFrom(c *Cluster) bool {
 func (c *Cluster) Heeding(newer *Cluster) *Cluster {
 	c, newer = c.Without(newer.Withdrawals()), newer.Clone()
 	c.WalletTokens, c.AdminTokens, c.NamedTokens, c.Authorities = newer.WalletTokens, newer.AdminTokens, newer.NamedTokens, newer.Authorities
-	c.heeded, c.topology = newer.TokensTag(), new(*c.topology)
+	c.heeded, c.topology = newer, new(*c.topology)
 	c.topology.Superseded = newer.Revision > c.Revision
 	return c
 }
 
-// TagAt names a revision that the configuration has come through.
-func (c *Cluster) TagAt(revision uint64) cell.RosterTag {
-	return cell.TagRoster(revision, c.idAt(revision))
+// Tag names the revision whose tokens and revocations the configuration has.
+func (c *Cluster) Tag() cell.RosterTag {
+	c = cmp.Or(c.heeded, c)
+	return cell.TagRoster(c.Revision, c.RevisionID())
 }
 
-// TokensTag names the revision whose tokens the configuration has.
-func (c *Cluster) TokensTag() cell.RosterTag { return cmp.Or(c.heeded, c.TagAt(c.Revision)) }
+// Supersedes reports whether the configuration's Tag comes from another. The zero tag precedes them all.
+func (c *Cluster) Supersedes(tag cell.RosterTag) bool {
+	c = cmp.Or(c.heeded, c)
+	revision := tag.Revision()
+	return tag == 0 || revision < c.Revision && tag == cell.TagRoster(revision, c.idAt(revision))
+}
 
-// SameTokens reports whether a later revision has the same tokens and rights, and none between the two has taken any away.
-func (c *Cluster) SameTokens(later *Cluster) bool {
+// SameAccess reports whether a later revision lets in the same callers and keys, and none between the two has taken a right away.
+func (c *Cluster) SameAccess(later *Cluster) bool {
 	return slices.Equal(c.WalletTokens, later.WalletTokens) && slices.Equal(c.AdminTokens, later.AdminTokens) &&
-		slices.Equal(c.Withdrawn, later.Withdrawn) && reflect.DeepEqual(c.NamedTokens, later.NamedTokens)
+		reflect.DeepEqual(c.NamedTokens, later.NamedTokens) && slices.Equal(c.Withdrawn, later.Withdrawn) && slices.Equal(c.Revoked, later.Revoked)
 }

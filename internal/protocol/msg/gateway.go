@@ -47,8 +47,8 @@ type Request struct {
 	Events bool
 	// Trace is nil unless the request is sampled.
 	Trace *Trace
-	// Roster is the revision by which the gateway last checked the caller's token. A store that knows of a
-	// later change to the tokens refuses the attempt. It is zero before version.V3.
+	// Roster is the earliest revision by which the caller's token, or the key of a node on the way, was checked.
+	// A store that knows of a later change to those refuses the attempt. It is zero before version.V3.
 	Roster cell.RosterTag
 }
 

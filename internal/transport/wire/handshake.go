@@ -49,9 +49,11 @@ func (h hello) encode() []byte {
 	return buf
 }
 
-func (h hello) write(to io.Writer, then ...frame) error {
-	buf := h.encode()
-	for _, f := range then {
+func (h hello) write(to io.Writer, then ...frame) error { return writeFrames(to, h.encode(), then) }
+
+// writeFrames writes buf and then some frames, during a handshake.
+func writeFrames(to io.Writer, buf []byte, frames []frame) error {
+	for _, f := range frames {
 		buf, _ = f.appendTo(buf, msg.MaxBytes) // A roster is far smaller.
 	}
 	_, err := to.Write(buf)
@@ -111,6 +113,7 @@ func tlsConfig(credentials *pki.Credentials, admit func(pki.Identity) error) *tl
 func (w *Net) establish(ctx context.Context, tcp net.Conn, timeout time.Duration, handshake func(*conn) error) (*conn, error) {
 	c := &conn{net: w, queue: queue{net: w, budget: &w.peerBudget}}
 	c.trust.shown = w.node.Credentials().Certificate.Leaf // The handshake shows this one, or a later.
+	c.trust.admit(w.node.Config())                        // It checks the peer by this one, or a later, if the peer has dialled.
 	stop := context.AfterFunc(ctx, func() { _ = tcp.Close() })
 	defer stop()
 	var err error
@@ -172,7 +175,11 @@ func (w *Net) dialAt(p *peer, lane msg.Lane, address string) (*conn, error) {
 		if err != nil {
 			return err
 		}
-		return c.meet(p.id, theirs.greeting)
+		if err := c.meet(p.id, theirs.greeting); err != nil {
+			return err
+		}
+		// The roster goes first, so a store that has missed it is given no cell before it can refuse what that withdraws.
+		return writeFrames(c.tls, nil, c.rosterFrames(false))
 	})
 	if err != nil {
 		w.dialer.Avoid(tcp.RemoteAddr().String())

@@ -16,9 +16,10 @@ type Parcel struct {
 	// Label is that of all of its Len messages.
 	Label, Len int
 
-	conn    *conn
-	frames  []byte
-	scratch msg.Scratch
+	conn     *conn
+	admitted *admission
+	frames   []byte
+	scratch  msg.Scratch
 }
 
 var parcels = sync.Pool{New: func() any { return new(Parcel) }}
@@ -37,6 +38,9 @@ func (p *Parcel) Open(use func(msg.Message)) {
 		if err != nil {
 			_ = p.conn.close(fmt.Errorf("%w: %w", errProtocol, err))
 			break
+		}
+		if request, ok := m.(*msg.Request); ok {
+			p.admitted.limit(request)
 		}
 		use(m)
 	}
@@ -70,7 +74,7 @@ func (r *receiver) pack(m msg.Message, frame []byte) {
 	i := slices.IndexFunc(r.filling, func(p *Parcel) bool { return p.Label == label })
 	if i < 0 {
 		p := parcels.Get().(*Parcel)
-		p.Label, p.conn = label, r.conn
+		p.Label, p.conn, p.admitted = label, r.conn, r.conn.trust.admitted.Load()
 		i, r.filling, r.batch = len(r.filling), append(r.filling, p), append(r.batch, p)
 	}
 	p := r.filling[i]

@@ -128,6 +128,9 @@ func (r *receiver) passOn(from msg.Addr, f frame, m msg.Message) {
 		return
 	}
 	w.stats.relayed.Inc()
+	if request, ok := m.(*msg.Request); ok && r.conn.trust.admitted.Load().limit(request) {
+		f.encoded = msg.Encode(nil, request)
+	}
 	if f.kind == frameRelay && f.other != 0 {
 		w.sendFrame(f.other, lane, frame{kind: frameOnward, node: f.node, other: from.Node, encoded: f.encoded})
 		return

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/internal/node/config"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
@@ -21,6 +22,8 @@ const DrainTime = 30 * time.Second
 type trust struct {
 	// renewed is a later certificate whose key the peer has proved that it holds.
 	renewed atomic.Pointer[x509.Certificate]
+	// admitted is how the peer was last found to be let in.
+	admitted atomic.Pointer[admission]
 
 	// Once the connection is shared, only Net.maintain touches these.
 	// shown is the last certificate of this node's that the peer has seen.
@@ -30,6 +33,28 @@ type trust struct {
 	toldForks *[]*config.Roster
 	// drainedTicks counts those since the peer left the configuration.
 	drainedTicks int
+}
+
+// admission is a configuration that has let a peer in.
+type admission struct {
+	by  *config.Cluster
+	tag cell.RosterTag
+}
+
+func (t *trust) admit(by *config.Cluster) {
+	if was := t.admitted.Load(); was == nil || was.by != by {
+		t.admitted.Store(&admission{by, by.Tag()})
+	}
+}
+
+// limit has a request that is to be passed on name no better roster than the one that let its sender in. That one may
+// be old, and the sender a thief whose key has since been revoked. It reports whether the request has changed.
+func (a *admission) limit(r *msg.Request) bool {
+	if r.Roster == a.tag || a.by.Supersedes(r.Roster) {
+		return false
+	}
+	r.Roster = a.tag
+	return true
 }
 
 // rosterFrames returns the node's roster and its revocation list, if the peer has not had them, and notes them as told.
@@ -151,6 +176,8 @@ func (w *Net) sweep(conns []*conn, ticks int) {
 	for _, c := range conns {
 		if err := c.checkTrust(cfg, credentials, ticks); err != nil {
 			_ = c.close(err)
+		} else {
+			c.trust.admit(cfg)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/node/config/configtest"
+	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/tools/long"
@@ -96,6 +97,51 @@ func TestARouterOnAForkPassesOnWhatTheClusterWithdraws(t *testing.T) {
 	wallet := []config.TokenKind{config.WalletToken}
 	c.change(spec, config.Changes{RotateTokens: wallet, RetireTokens: wallet}, store)
 	eventually(t, "the gateway to refuse the token", func() bool { return !gateway.node.Config().Accepts(config.WalletToken, []byte(token)) })
+}
+
+func TestARequestNamesNoBetterRosterThanTheOneThatLetItsSenderIn(t *testing.T) {
+	c := newCluster(t)
+	rotate := config.Changes{RotateTokens: []config.TokenKind{config.WalletToken}}
+	first := c.cfg.Tag()
+	c.update(1, rotate)
+	second := c.cfg.Tag()
+	// All three have missed a revision, which may have revoked the gateway's key.
+	home, relay, gateway := c.start("a-store-1"), c.start("b-store-1"), c.start("d-gateway-1")
+	for claimed, want := range map[cell.RosterTag]cell.RosterTag{0: 0, first: first, second: second, cell.TagRoster(3, "later"): second, first + 1: second} {
+		request := &msg.Request{ID: 1, Roster: claimed}
+		gateway.Send(msg.Addr{Node: home.addr.Node, Via: relay.addr.Node}, request)
+		got := home.next()
+		if relayed := got.message.(*msg.Request).Roster; relayed != want {
+			t.Errorf("a store relays %#x as %#x, want %#x", claimed, relayed, want)
+		}
+		packing := &receiver{conn: &conn{net: &Net{label: func(msg.Message) int { return 0 }}}}
+		packing.conn.trust.admit(relay.node.Config())
+		packing.pack(request, encodeFrame(frame{encoded: msg.Encode(nil, request)}))
+		packing.batch[0].(*Parcel).Open(func(m msg.Message) {
+			if routed := m.(*msg.Request).Roster; routed != want {
+				t.Errorf("a router passes %#x on as %#x, want %#x", claimed, routed, want)
+			}
+		})
+	}
+	c.update(1, rotate, relay)
+	eventually(t, "the relay to check its guest by the new revision", func() bool {
+		gateway.Send(msg.Addr{Node: home.addr.Node, Via: relay.addr.Node}, &msg.Request{ID: 1, Roster: c.cfg.Tag()})
+		return home.next().message.(*msg.Request).Roster == c.cfg.Tag()
+	})
+}
+
+func TestAStoreThatIsDialledGetsTheRosterBeforeAnyMessage(t *testing.T) {
+	c := newCluster(t)
+	passedOver := c.machine()
+	passedOver.cfg = c.cfg.Clone()
+	passedOver.edit("a-controller", func(n *config.Node) { n.Address = "127.0.0.1:9" }) // So the store cannot be the one to dial.
+	c.update(1, config.Changes{RotateTokens: []config.TokenKind{config.WalletToken}})
+	store, member := passedOver.start("a-store-1"), c.start("a-controller")
+	member.Send(store.addr, &msg.Records{})
+	store.next()
+	if got := store.node.Config().Tag(); got != c.cfg.Tag() {
+		t.Errorf("it has revision %d", got.Revision())
+	}
 }
 
 func TestRetiringACAClosesOnlyTheConnectionsThatRestOnIt(t *testing.T) {
