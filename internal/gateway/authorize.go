@@ -60,9 +60,10 @@ func (who *identity) lookUp(roster *config.Cluster) {
 	who.kind, who.named = roster.FindHash(who.hash)
 }
 
-func (g *gateway) hasToken(authorization []byte) bool {
-	who := g.identify(authorization)
-	return who.meets(need{token: anyToken}, time.Now()) == nil
+// hasToken looks at a request's token before its body has come.
+func (x *exchange) hasToken(authorization []byte) bool {
+	x.who = x.gateway.identify(authorization)
+	return x.who.meets(need{token: anyToken}, time.Now()) == nil
 }
 
 // rate is zero for a token that has none.

@@ -250,7 +250,7 @@ func (c *conn) read() error {
 	case !c.Patient() && (size == chunked || size > c.reader.Buffered()):
 		return eventloop.ErrWouldBlock
 	case size != chunked && size <= smallBodyBytes:
-	case !c.gateway.hasToken(req.Header.Peek("Authorization")):
+	case !c.hasToken(req.Header.Peek("Authorization")):
 		// Callers without a token may not take the room for large requests.
 		limit = smallBodyBytes
 	case size == chunked || size > largeRequestBytes && size <= limit:

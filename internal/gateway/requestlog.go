@@ -71,7 +71,7 @@ func reasonFor(c *exchange, status int, p *problem, took time.Duration) (r reaso
 	switch {
 	case c.endpoint != nil && c.endpoint.token == "":
 		return 0, false // A health check.
-	case status == http.StatusUnauthorized && c.caller == "":
+	case (status == http.StatusUnauthorized || p == errTokenUnheard) && c.caller == "":
 		return reasonUnknownToken, true
 	case p == errRate, (status == http.StatusUnauthorized || status == http.StatusForbidden) && c.trace.Attempts == 0:
 		return reasonDenied, true

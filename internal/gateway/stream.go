@@ -246,7 +246,7 @@ func (s *stream) allowBody(size int64) *problem {
 	switch {
 	case size > maxBodyBytes:
 		return errTooLarge
-	case size > smallBodyBytes && !s.gateway.hasToken(s.in.request.headers.authorization):
+	case size > smallBodyBytes && !s.hasToken(s.in.request.headers.authorization):
 		return errUnauthorized
 	}
 	return nil

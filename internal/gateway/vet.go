@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -14,6 +16,7 @@ import (
 
 var (
 	errUnheard       = refusals[route.Unavailable].because("this gateway has yet to hear from enough of its cluster, and the request was not applied")
+	errTokenUnheard  = errUnheard.because("the token does not allow this request as far as this gateway knows, but it is not ready and may have missed a change; try another site")
 	codeNotFinalized = errNoTenants.Code
 )
 
@@ -52,14 +55,26 @@ func (t *rosterTag) of(roster *config.Cluster) cell.RosterTag {
 	return t.tag
 }
 
-// ifSure returns a refusal as it is, unless it says that the cluster is not finalized, which callers take as final.
-// Only a gateway that is ready has heard from enough sites to say so. It takes a step.
+// ifSure returns a refusal as it is, unless it rests on a version or a roster that may have changed unheard. Callers take
+// those as final, and only a gateway that is ready has heard from enough sites to give them. It may take a step.
 func (x *exchange) ifSure(p *problem) *problem {
-	// The version travels ahead of what makes a gateway ready, so it is read second.
-	if p != nil && p.Code == codeNotFinalized && (!x.driver.Ready() || x.gateway.version() != x.version) {
+	// Both travel ahead of what makes a gateway ready, so they are read second.
+	switch g := x.gateway; {
+	case p == nil:
+	case p.Code == codeNotFinalized && (!x.driver.Ready() || g.version() != x.version):
 		return errUnheard
+	case x.who.mayYetPass(p) && (!x.driver.Ready() || g.config() != x.who.roster):
+		return errTokenUnheard
 	}
 	return p
+}
+
+// mayYetPass reports whether a later roster could undo a refusal, by adding the token or giving it a right.
+func (who *identity) mayYetPass(p *problem) bool {
+	if p.Code != errUnauthorized.Code && p.Code != errForbidden.Code || who.roster == nil {
+		return false
+	}
+	return who.named != nil || who.kind == "" && !slices.Contains(who.roster.Withdrawn, who.hash)
 }
 
 // bodyFor returns the body that the request has for a caller, and leaves it to be parsed again.

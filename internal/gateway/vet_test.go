@@ -243,3 +243,26 @@ func TestAnAttemptNamesTheRosterThatItHasPassedFromVersion3On(t *testing.T) {
 		r.amend(withdraw)
 	}
 }
+
+func TestAGatewayThatIsNotReadyRefusesNoTokenForGoodThatMayHaveBeenAdded(t *testing.T) {
+	r := newRig(t, Options{})
+	reader := r.grant(config.NamedToken{Name: "reader", Scopes: []string{"read"}})
+	ended := r.grant(config.NamedToken{Name: "ended"})
+	r.live.Store(r.config().Without(config.Withdrawals{Withdrawn: r.config().NamedTokens[1].Hashes}))
+	const added = "Authorization: Bearer a-token-from-a-later-roster"
+	large := five + strings.Repeat(" ", smallBodyBytes)
+	expect := func(unknown, lacking int) {
+		t.Helper()
+		r.do(t, deposit, five, key, added).is(unknown)
+		r.do(t, deposit, large, key, added).is(unknown)
+		r.do(t, "GET /v1/events?after=now", "", added).is(unknown)
+		r.do(t, deposit, five, key, reader).is(lacking)
+		r.do(t, deposit, five, key, ended).is(401)
+		r.do(t, deposit, five, key, "Authorization: Basic none").is(401)
+		r.do(t, deposit, five, key, "Authorization: Bearer "+r.admin).is(403)
+	}
+	expect(401, 403)
+	r.move(6, cell.Isolated, true)
+	expect(503, 503)
+	r.do(t, deposit, five, key, added).has(headerReady, "false")
+}
