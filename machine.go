@@ -27,7 +27,7 @@ func CodeMark(c *codec.Coder, m *Mark) { cell.CodeMark(c, m) }
 type Version = version.Version
 
 // The versions.
-const V1, V2 = version.V1, version.V2
+const V1, V2, V3 = version.V1, version.V2, version.V3
 
 // Stamp is the place and time of the entry being made.
 type Stamp struct {

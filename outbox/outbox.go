@@ -23,11 +23,8 @@ const (
 	youngTime, youngBytes, overheadBytes = 3 * time.Second, 12 << 20, 64
 	// For RecentMessages and LowWaterEvery, a message counts once more for each weightBytes of its payload.
 	weightBytes = 1 << 10
-	// maxSpills keeps an entry short. More than one for each weight is due only in a state from
-	// before there were backlogs, whose whole outbox is above the low-water mark.
+	// maxSpills keeps an entry short. It is how many messages a Send may go through, for each weight of its own.
 	maxSpills = 32
-	// maxEntrySpills does the same for an entry that sends many messages, which would otherwise be too large each time that it was tried.
-	maxEntrySpills = 1024
 	// LowWaterEvery is the number of messages that leave memory between writes of the
 	// low-water mark. Open steps over those that are still above it.
 	LowWaterEvery = 32
@@ -41,6 +38,18 @@ type Config struct {
 	// ColdRow, if set, returns the key of a row in cold history that Settle's giveBack will need for a payload, or nil.
 	// Once one giveBack has missed a row, the others' are fetched with it. Or each would cost a fetch and a run of the whole call.
 	ColdRow func(state *record.State, payload []byte) []byte
+	// OwnerOf, if set, returns whom a Sender or a Recipient belongs to. Otherwise each is its own owner.
+	OwnerOf func(name string) string
+	// SettleBytes is how much of an entry may go to earlier messages, as they are settled or spilled. The one that
+	// comes last has the rest of cellgate.MaxEntryBytes. Zero means 1 MiB.
+	SettleBytes int
+}
+
+func (c *Config) ownerOf(name string) string {
+	if c.OwnerOf == nil {
+		return name
+	}
+	return c.OwnerOf(name)
 }
 
 // Envelope is what an Outbox knows of a message.
@@ -53,14 +62,12 @@ type Envelope struct {
 	Exempt bool
 	// Reported has Settle hand the message to Outbox.Accepted, unless it was rejected.
 	Reported bool
+	// Charged has the message count toward the Load of its Sender's owner.
+	Charged bool
 	// Amount, which is not negative, is what a rejection would give back to Sender. See Outbox.Owed.
 	Sender string
 	Amount int64
 }
-
-const lot = 1 << 24
-
-func (e Envelope) lots() int64 { return e.Amount/lot + 1 }
 
 type message struct {
 	id ID
@@ -87,6 +94,8 @@ type Outbox struct {
 
 	cell cellgate.Cell
 	summary
+	// owed adds up the Amounts of the messages in memory, by Sender, and loads has each owner's Load.
+	owed, loads tally
 	// batch is reused from call to call.
 	batch []message
 	undo  undoLog
@@ -106,16 +115,12 @@ type summary struct {
 	// sent has the latest messages in order, settled or not, and last is the latest.
 	sent []sent
 	last ID
-	// spills counts those of the entry that sent last.
-	spills int
 	// sentWeight and sentBytes add up sent.
 	sentWeight, sentBytes int
 	// firstSentAt is the UnixMicro of this term's first message. Those that Open has found count as sent then.
 	firstSentAt int64
 	// sinceLowWater counts the messages that left memory since the low-water mark was written.
 	sinceLowWater int
-	// owedLots adds up the Amounts of the messages in memory, each rounded up to a lot, so that the sum cannot overflow.
-	owedLots int64
 	// repaired lists the cells whose backlogs Open has repaired in memory, until a write saves them.
 	repaired []cellgate.Cell
 	// receiving is the message that is being delivered.
@@ -236,33 +241,30 @@ func (o *Outbox) FullFor(to cellgate.Cell, recipient string) bool {
 	return q.len()-q.exempt-q.backlog.exempt >= MaxQueueMessages
 }
 
-// Owed adds up the Amounts of a sender's unsettled messages. It goes over all those in memory.
+// Owed adds up the Amounts of a sender's unsettled messages, which must fit an int64.
 func (o *Outbox) Owed(sender string) int64 {
-	return o.owedInMemory(sender) + o.owedInBacklogs(sender)
-}
-
-// OwedAbove reports whether Owed is above a limit. It is quick if the messages of all senders come to less.
-func (o *Outbox) OwedAbove(sender string, limit int64) bool {
-	limit -= o.owedInBacklogs(sender)
-	return o.owedLots >= limit/lot && o.owedInMemory(sender) > limit
-}
-
-func (o *Outbox) owedInMemory(sender string) (owed int64) {
-	for _, q := range o.busyQueues {
-		for i := range q.recent {
-			if m := &q.recent[i]; m.Sender == sender {
-				owed += m.Amount
-			}
-		}
-	}
-	return owed
-}
-
-func (o *Outbox) owedInBacklogs(sender string) int64 {
 	if o.backlogged == 0 {
-		return 0
+		return o.owed.sums[sender]
 	}
-	return o.debt(sender)
+	return o.owed.sums[sender] + o.debt(sender)
+}
+
+// Load counts an owner's Charged messages that are in memory, and those that it has reserved. So it leaves out most that wait
+// for a stuck cell, which cost no time until that returns. It is not stored, and only speed may depend on it.
+func (o *Outbox) Load(owner string) int { return int(o.loads.sums[owner]) }
+
+// Reserve adds to an owner's Load some messages that are yet to be sent, or with a negative number takes them off. Open forgets them.
+func (o *Outbox) Reserve(owner string, messages int) {
+	o.loads.add(owner, int64(messages), o.undo.on)
+}
+
+// SpillStale does in a write what otherwise only Send does: it spills some messages that have waited long. It is for a write that is
+// about to be refused for a Load, which might never fall in a cell that sends nothing else.
+func (o *Outbox) SpillStale(at cellgate.Stamp) {
+	o.firstSentAt = cmp.Or(o.firstSentAt, at.UnixMicro)
+	o.saveRepairs()
+	o.spillOld(at, RecentMessages, 0)
+	o.maybeRaiseLowWater(at)
 }
 
 // Send stores a copy of a message, which may be empty, as part of the write with the stamp at.
@@ -271,26 +273,29 @@ func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
 	id := ID{Epoch: at.Mark.Epoch, Position: at.Mark.Position, Index: uint32(o.chooseLane(at, e)) << laneShift}
 	if o.last.Mark() == at.Mark {
 		id.Index += o.last.Index%(1<<laneShift) + 1
-	} else {
-		o.spills = 0
 	}
 	o.last, o.firstSentAt = id, cmp.Or(o.firstSentAt, at.UnixMicro)
 	payload = bytes.Clone(payload)
 	o.saveRepairs()
 	o.remember(message{id, e, payload}, at.UnixMicro)
 	o.state.PutValue(o.idKey(o.Tables.Messages, id), storedPayload(payload))
-	o.spillOld(at, maxSpills*weightOf(len(payload)))
+	o.spillOld(at, maxSpills*weightOf(len(payload)), weightOf(len(payload)))
 	o.maybeRaiseLowWater(at)
 	return id
 }
 
 // spillOld goes through so many of the messages that RecentMessages have overtaken, as far as the first that is young and unsettled.
-func (o *Outbox) spillOld(at cellgate.Stamp, most int) {
-	for ; most > 0 && o.spills < maxEntrySpills && o.sentWeight > RecentMessages; most-- {
+//
+// It makes room for a weight in any entry, or memory and Open would have no bound. It catches up beyond that only
+// while the entry is small, or one that sends many messages could be too large each time that it was tried.
+func (o *Outbox) spillOld(at cellgate.Stamp, most, weight int) {
+	for even := o.sentWeight - weight; most > 0 && o.sentWeight > RecentMessages; most-- {
 		old := o.sent[0]
 		if recent := o.queue(old.way).recent; len(recent) > 0 && recent[0].id == old.id {
 			age := time.Duration(at.UnixMicro-cmp.Or(old.unixMicro, o.firstSentAt)) * time.Microsecond
 			if age > 0 && age < youngTime && o.sentBytes <= youngBytes { // A clock that stands or falls tells nothing.
+				return
+			} else if o.sentWeight <= even && o.usedBytes() >= o.settleBytes() {
 				return
 			}
 			o.spill(old.way)
@@ -321,8 +326,16 @@ func (o *Outbox) remember(m message, unixMicro int64) {
 	if m.Exempt {
 		q.exempt++
 	}
-	o.owedLots += m.lots()
+	o.count(&m.Envelope, 1)
 	o.resize(w, 1)
+}
+
+// count adds a message to the tallies, or with a sign of -1 takes it off.
+func (o *Outbox) count(e *Envelope, sign int) {
+	o.owed.add(e.Sender, int64(sign)*e.Amount, o.undo.on)
+	if e.Charged {
+		o.Reserve(o.ownerOf(e.Sender), sign)
+	}
 }
 
 // forget takes a queue's first recent message out of memory.
@@ -338,7 +351,7 @@ func (o *Outbox) forget(q *queue) message {
 	if m.Exempt {
 		q.exempt--
 	}
-	o.owedLots -= m.lots()
+	o.count(&m.Envelope, -1)
 	o.sinceLowWater += weightOf(len(m.payload))
 	return m
 }
@@ -347,7 +360,7 @@ func (o *Outbox) spill(w way) {
 	q := o.changeQueue(w)
 	q.backlog.push(o.rows, o.forget(q))
 	o.saveBacklog(w, q)
-	o.backlogged, o.spills = o.backlogged+1, o.spills+1
+	o.backlogged++
 }
 
 // maybeRaiseLowWater records the oldest id in memory, or else the first of the present

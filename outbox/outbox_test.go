@@ -38,7 +38,7 @@ func TestUnsettledMessagesTakeBoundedMemory(t *testing.T) {
 	}
 }
 
-func TestOwedAboveIsExactWhateverOthersAreOwed(t *testing.T) {
+func TestOwedIsExactWhateverOthersAreOwed(t *testing.T) {
 	var state record.State
 	memory := kv.Memory{}
 	state.Reading(memory)
@@ -47,7 +47,7 @@ func TestOwedAboveIsExactWhateverOthersAreOwed(t *testing.T) {
 	var at cellgate.Stamp
 	var owed int64
 	for i := range 2 * RecentMessages {
-		e := Envelope{To: cellgate.Cell(i), Sender: "ann", Amount: [...]int64{1, lot - 1, lot, 5 * lot}[i%4]}
+		e := Envelope{To: cellgate.Cell(i), Sender: "ann", Amount: [...]int64{1, 1<<24 - 1, 1 << 24, 5 << 24}[i%4]}
 		if i > 100 && i%3 == 0 {
 			e.Sender, e.Amount = strconv.Itoa(i), 1<<62
 		} else {
@@ -55,8 +55,49 @@ func TestOwedAboveIsExactWhateverOthersAreOwed(t *testing.T) {
 		}
 		at.Mark.Position++
 		o.Send(at, e, []byte{1})
-		if o.Owed("ann") != owed || o.OwedAbove("ann", owed) || !o.OwedAbove("ann", owed-1) || o.OwedAbove("bob", 0) || !o.OwedAbove("bob", -1) {
-			t.Fatalf("after %d messages ann is owed %d, want %d, or a limit is judged wrongly", i+1, o.Owed("ann"), owed)
+		if o.Owed("ann") != owed || o.Owed("bob") != 0 {
+			t.Fatalf("after %d messages ann is owed %d, want %d, and bob %d", i+1, o.Owed("ann"), owed, o.Owed("bob"))
 		}
+	}
+}
+
+// fullTx is an entry that is too large for any spill that could wait.
+type fullTx struct{ kv.Memory }
+
+func (fullTx) UsedBytes() int { return maxCallBytes }
+
+func TestOpenLoadsLittleHoweverManyMessagesAnEntrySends(t *testing.T) {
+	c := newTestCell(t, 1, testTables)
+	c.state.Writing(fullTx{c.memory})
+	for range 3 {
+		c.at.Mark.Position++
+		for range 5 * RecentMessages {
+			c.send(2)
+		}
+	}
+	c.audit()
+	if next := c.reopened(); len(next.sent) > RecentMessages || next.Pending() != 15*RecentMessages {
+		t.Errorf("the next home has %d of %d messages in memory", len(next.sent), next.Pending())
+	}
+}
+
+func TestAnUndoTakesBackWhatIsOwedAndCharged(t *testing.T) {
+	c := newTestCell(t, 1, testTables)
+	send := func(sender string) {
+		c.Send(c.at, Envelope{To: 2, Sender: sender, Amount: 5, Charged: true}, []byte{2})
+	}
+	send("ann")
+	c.DryRun(func() {
+		for i := range 2 * smallTally {
+			send("ann")
+			send(strconv.Itoa(i))
+		}
+		c.Reserve("bob", 3)
+	})
+	if c.Owed("ann") != 5 || c.Load("ann") != 1 || len(c.owed.sums)+len(c.loads.sums) != 2 {
+		t.Errorf("%v is owed, and %v charged", c.owed.sums, c.loads.sums)
+	}
+	if c.Reserve("ann", -2); len(c.loads.sums) != 0 {
+		t.Errorf("what an earlier home has reserved leaves %v", c.loads.sums)
 	}
 }

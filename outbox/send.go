@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"sort"
 
@@ -19,6 +20,8 @@ const (
 // maxCallBytes is what a call of Receive or Settle may read and change before it leaves the other messages for the next batch.
 // A batch's own size cannot bound that, since a small message may cause much.
 const maxCallBytes = 1 << 20
+
+func (c *Config) settleBytes() int { return cmp.Or(c.SettleBytes, maxCallBytes) }
 
 func (r rows) usedBytes() int { return kv.UsedBytes(r.state.Tx()) }
 
@@ -170,7 +173,7 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 // The reason is its Verdict's, or empty if the receiver passed the message over. giveBack may call Send.
 //
 // It goes strictly from the oldest of a lane: a message that is covered out of turn is sent again, and
-// gets the same verdict. So are those that are left once it has used 1 MiB of a [kv.Metered] Tx.
+// gets the same verdict. So are those that are left once it has used Config.SettleBytes of a [kv.Metered] Tx.
 // It ignores an acknowledgement that it cannot read.
 func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, giveBack func(payload, reason []byte)) {
 	a := ack{route: route{o.cell, from}}
@@ -184,7 +187,7 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 	q := o.changeQueue(w)
 	o.saveRepairs()
 	popped := false // The count cannot tell, since a Send in giveBack may push.
-	full := o.usedBytes() + maxCallBytes
+	full := o.usedBytes() + o.settleBytes()
 	for _, v := range a.verdicts {
 		if o.usedBytes() >= full {
 			break

@@ -39,6 +39,8 @@ func (o *Outbox) EndWrite(undo bool) {
 			o.cursors[c.from] = c.was
 		}
 	}
+	o.owed.endWrite(undo)
+	o.loads.endWrite(undo)
 	clear(u.queues)
 	*u = undoLog{queues: u.queues[:0], cursors: u.cursors[:0]}
 }

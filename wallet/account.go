@@ -129,7 +129,7 @@ func (a *account) created(id, currency string) Result {
 
 // afford says whether an account has room for a credit. Unsettled debits and promises count toward the limit, so that their money always fits.
 func (m *Machine) afford(id string, a *account, amount int64) Code {
-	if m.outbox.OwedAbove(id, MaxBalance-a.balance-a.inDoubt-a.promised-amount) {
+	if m.outbox.Owed(id) > MaxBalance-a.balance-a.inDoubt-a.promised-amount {
 		return BalanceLimit
 	}
 	return OK

@@ -219,7 +219,11 @@ func (a *auditor) debit(id string, l *line, out *Outflow) {
 	if q.Last.Less(l.message) {
 		q.Last = l.message
 	}
-	if a.outbox[l.message] == messageOf(id, l.currency, &l.Entry) {
+	sent, want := a.outbox[l.message], messageOf(id, l.currency, &l.Entry)
+	if sent.debit != 0 {
+		want.debit = l.Version
+	}
+	if sent == want {
 		delete(a.outbox, l.message)
 	} else if q.LastSettled.Less(l.message) {
 		q.LastSettled = l.message

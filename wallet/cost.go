@@ -11,6 +11,14 @@ const (
 	legReads = 2
 )
 
+// messages is how many a leg sends.
+func (m Mode) messages() uint32 {
+	if m == ModeAll {
+		return 2
+	}
+	return 1
+}
+
 // Cost is about how much of a store's time the command may take, in reads of a balance.
 func (c *Command) Cost() uint32 {
 	switch {
@@ -21,7 +29,7 @@ func (c *Command) Cost() uint32 {
 	case c.Op == OpImport:
 		return 1 + uint32(len(c.Accounts))
 	case c.Op == OpPayment:
-		return 10 + legReads*uint32(len(c.Payment.Legs))
+		return 10 + legReads*c.Payment.Mode.messages()*uint32(len(c.Payment.Legs))
 	case c.Op == OpStatement || c.Op == OpPockets:
 		return statementReads
 	case c.Op.Writes():

@@ -2,7 +2,7 @@ package wallet
 
 import "github.com/ferrowise/cellgate"
 
-// credits has those in a row to one account, which are saved together: the account once, and then each entry.
+// credits has those in a row to one account, or a payment's debits, which are saved together: the account once, and then each entry.
 // Until then nothing else may change that account, or read more of it than its currency. It is empty between calls.
 type credits struct {
 	id      string

@@ -71,9 +71,12 @@ var Schema = kv.Schema{
 // A standby reads a cursor for each batch of transfers, and during a backlog each credit reads a debt.
 var AccessHints = kv.AccessHints{Resident: string([]table{tableAccount, tableCursor, tableCurrency, tableRejectedThrough, tableProgress, tableDebt}), Keys: keyGuesser{}}
 
+// settleBytes leaves an entry room for the largest decision: see fits.
+const settleBytes = 512 << 10
+
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{
-		ColdRow: coldRowOfReturn,
+		ColdRow: coldRowOfReturn, OwnerOf: ownerOf, SettleBytes: settleBytes,
 		Tables: outbox.Tables{
 			Messages: tableOutbox, Links: tableLink, LowWater: tableLowWater, OldLowWater: tableOldLowWater, Debts: tableDebt,
 			Cursors: tableCursor, Earlier: tableEarlier, Rejections: tableRejected,

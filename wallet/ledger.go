@@ -61,7 +61,7 @@ func (t *tables) scannedLine(key, value []byte) (l line) {
 	return l
 }
 
-// post gives l its version, balance and time, adds it to the ledger of account a, and saves a. Every debit passes through here.
+// post gives l its version, balance and time, adds it to the ledger of account a, and saves a. Every debit but a leg's passes through here.
 func (t *tables) post(id string, a *account, l *line, at cellgate.Stamp) {
 	a.enter(l, at)
 	t.putAccount(id, a)

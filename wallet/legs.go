@@ -147,6 +147,8 @@ func SplitLeg(stored string) (key string, leg int) {
 	return stored[:at], leg
 }
 
+func isLeg(key string) bool { return strings.IndexByte(key, legMark) >= 0 }
+
 // isPromised reports whether a key is that of a leg in ModeAll, which its payee has promised to take.
 func isPromised(key string) bool {
 	at := strings.IndexByte(key, legMark)

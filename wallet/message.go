@@ -23,6 +23,8 @@ type message struct {
 	// watched says that a caller may learn of the credit from the payee's cell; see watch.go.
 	watched bool
 	step    step
+	// debit is the version of the entry that sent a leg's credit, which its return needs. It is zero before cellgate.V3, and in any other message.
+	debit uint64
 }
 
 func (m *message) code(k *codec.Coder) {
@@ -30,7 +32,8 @@ func (m *message) code(k *codec.Coder) {
 	codec.String(k, &m.to)
 	codec.String(k, &m.key)
 	codec.Int(k, &m.amount)
-	named := m.caller != "" || m.watched || m.step != stepCredit
+	stepped := m.step != stepCredit || m.debit != 0
+	named := m.caller != "" || m.watched || stepped
 	if k.More(m.currency != "" || m.reference != "" || m.fee != Fee{} || m.feeOf != 0 || m.round != 0 || named) {
 		codec.String(k, &m.currency)
 		codec.String(k, &m.reference)
@@ -43,17 +46,21 @@ func (m *message) code(k *codec.Coder) {
 	if k.More(named) {
 		codeCaller(k, &m.caller)
 	}
-	if k.More(m.watched || m.step != stepCredit) {
+	if k.More(m.watched || stepped) {
 		codec.Bool(k, &m.watched)
 	}
-	if k.More(m.step != stepCredit) {
+	if k.More(stepped) {
 		codec.Uint(k, &m.step)
+	}
+	if k.More(m.debit != 0) {
+		codec.Uint(k, &m.debit)
 	}
 }
 
 // messageOf returns the message that a debit sends.
 func messageOf(from, currency string, debit *Entry) message {
-	return message{from, debit.Counterparty, debit.Key, -debit.Amount, currency, debit.Reference, debit.Fee, debit.FeeOf, debit.Caller, appeal{}, false, stepCredit}
+	return message{from: from, to: debit.Counterparty, key: debit.Key, amount: -debit.Amount,
+		currency: currency, reference: debit.Reference, fee: debit.Fee, feeOf: debit.FeeOf, caller: debit.Caller}
 }
 
 func (m *message) isNotice() bool { return m.from == "" }
@@ -67,10 +74,12 @@ func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
 		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
 	case m.step == stepInquiry:
 		return outbox.Envelope{To: cellOf(regions, m.from), Exempt: true, Reported: true}
+	case m.step == stepAsk: // Its poll is charged.
+		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Reported: true}
 	case m.step != stepCredit:
-		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Exempt: m.step == stepRelease, Reported: m.step == stepAsk}
+		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Exempt: true, Charged: true}
 	}
-	return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0}
+	return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0, Charged: isLeg(m.key)}
 }
 
 func describeMessage(regions cellgate.Regions, payload []byte) (outbox.Envelope, bool) {

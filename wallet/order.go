@@ -47,13 +47,21 @@ type legEnd struct {
 	reason  Code
 }
 
-func (d *decision) code(k *codec.Coder) {
+func (e *legEnd) codePaid(k *codec.Coder) {
+	codec.Uint(k, &e.version)
+	e.message.Code(k)
+}
+
+func (d *decision) codeHead(k *codec.Coder) {
 	codec.Uint(k, &d.failure)
 	codec.Int(k, &d.amount)
+}
+
+func (d *decision) code(k *codec.Coder) {
+	d.codeHead(k)
 	for leg := range codec.Items(k, &d.legs, MaxLegs) {
 		if d.failure == OK {
-			codec.Uint(k, &leg.version)
-			leg.message.Code(k)
+			leg.codePaid(k)
 		} else {
 			codec.Uint(k, &leg.reason)
 		}
@@ -64,6 +72,21 @@ func (d *decision) code(k *codec.Coder) {
 		codec.String(k, &d.reference)
 		codeCaller(k, &d.caller)
 	}
+}
+
+// paidLeg finds the leg with a number in a stored decision, and decodes no more than it must. It is zero unless that leg was debited.
+func paidLeg(stored []byte, number int) (end legEnd) {
+	var d decision
+	var count uint64
+	k := codec.Reader(stored)
+	d.codeHead(&k)
+	if codec.Uint(&k, &count); d.failure != OK || uint64(number) > count {
+		return legEnd{}
+	}
+	for range number {
+		end.codePaid(&k)
+	}
+	return end
 }
 
 // payment is all that a cell keeps of one that it has accepted, but its decision.
@@ -99,16 +122,16 @@ func (p *payment) debit(i int) Entry {
 	return Entry{Kind: KindTransferOut, Amount: -leg.Amount, Key: legKey(p.key, p.Mode, i), Counterparty: leg.ledger(), Caller: p.outcome.caller, Terms: terms}
 }
 
-// accept runs an OpPayment. It changes nothing unless it returns OK.
+// accept runs an OpPayment. It changes no account unless it returns OK.
 func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	t := &m.tables
-	if !m.fits(c) {
+	if !m.fits(c, at) {
 		return Result{Code: TooLarge}
 	}
 	if _, code := m.judgeDebit(c, h, c.Amount, at); code != OK {
 		return Result{Code: code}
 	}
-	if slices.ContainsFunc(c.Payment.Legs, func(leg Leg) bool { return m.outbox.FullFor(m.regions.CellOf(leg.To), leg.ledger()) }) {
+	if !m.hasRoomFor(c, at) {
 		return Result{Code: Overloaded}
 	}
 	p := &payment{id: c.Account, key: c.Key, order: order{Payment: *c.Payment},
@@ -127,18 +150,18 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 
 // fits reports whether a payment's debits are sure to fit one log entry. A decision that did not would fail in each
 // acknowledgement, and hold up all messages from that cell. Each leg repeats its names in several rows, and one within
-// the cell is credited in the same entry. Any payment fits that has none of those.
-func (m *Machine) fits(c *Command) bool {
+// the cell is credited in the same entry. Any payment fits that has few of those, unless a home from before V3 may decide it.
+func (m *Machine) fits(c *Command, at cellgate.Stamp) bool {
 	const mostNames, localFactor = 10*MaxNameBytes + 3, 4
-	shared, weight := len(c.Account)+len(c.Key)+len(c.Caller)+len(c.Hold), 0
+	shared, weight, local := len(c.Account)+len(c.Key)+len(c.Caller)+len(c.Hold), 0, 0
 	for _, leg := range c.Payment.Legs {
 		names := shared + len(leg.To) + len(leg.Pocket) + len(cmp.Or(leg.Reference, c.Reference))
 		if m.regions.CellOf(leg.To) == m.id {
-			names *= localFactor
+			names, local = names*localFactor, local+1
 		}
 		weight += names
 	}
-	return weight <= MaxLegs*mostNames
+	return weight <= MaxLegs*mostNames || local <= MaxLegs/localFactor && at.Version >= cellgate.V3
 }
 
 // debitLegs pays a payment that the account covers.
@@ -147,24 +170,26 @@ func (m *Machine) debitLegs(p *payment, h *holdings, at cellgate.Stamp) {
 	if request.Hold != "" {
 		t.capture(h, h.open.index(request.Hold), request.amount, request.Partial, at)
 	}
-	d := decision{amount: request.amount, legs: make([]legEnd, len(p.Legs))}
+	d, debits := decision{amount: request.amount, legs: make([]legEnd, len(p.Legs))}, make([]Entry, len(p.Legs))
+	a, _ := m.credits.payee(t, p.id)
 	for i := range p.Legs {
-		a, _ := t.account(p.id) // A leg within the cell may have come back.
-		l := line{Entry: p.debit(i)}
-		m.send(p.id, &a, &l, false, at)
-		d.legs[i] = legEnd{version: l.Version, message: l.message}
+		l, msg := line{Entry: p.debit(i)}, p.message(i, stepCredit)
+		if at.Version >= cellgate.V3 {
+			msg.debit = a.version + 1
+		}
+		l.message = m.dispatch(&msg, at)
+		m.credits.add(&l, at)
+		d.legs[i], debits[i] = legEnd{version: l.Version, message: l.message}, l.Entry
+	}
+	if m.credits.save(t); a.policy.Limited {
+		t.count(p.id, at, debits...)
+	}
+	for i, end := range d.legs {
+		if end.message == (outbox.ID{}) {
+			m.payWithin(new(p.message(i, stepCredit)), end.version, at)
+		}
 	}
 	t.Put(decisionKey(t.Key, p.id, p.key), d.code)
-}
-
-// debitOfLeg is debitOf for the leg with a number.
-func (t *tables) debitOfLeg(id, key string, leg int) uint64 {
-	d, _ := t.decision(id, key)
-	if leg > len(d.legs) {
-		t.Fail(decisionKey(t.Key, id, key), record.ErrMissing)
-		return 0
-	}
-	return d.legs[leg-1].version
 }
 
 // endDoubts is endDoubt for all that a caller's key has sent.

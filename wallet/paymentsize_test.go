@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,15 +16,21 @@ type sizedTx struct {
 	kv.Memory
 	seen  map[string]bool
 	bytes int
+	// reread is the bytes of further reads, which take time and no room.
+	reread int
 }
 
 func (s *sizedTx) Get(key []byte) ([]byte, error) {
 	value, err := s.Memory.Get(key)
 	if !s.seen[string(key)] {
 		s.seen[string(key)], s.bytes = true, s.bytes+len(key)+len(value)+4
+	} else {
+		s.reread += len(value)
 	}
 	return value, err
 }
+
+func (s *sizedTx) UsedBytes() int { return s.bytes }
 
 func (s *sizedTx) Delete(key []byte) { s.Put(key, nil) }
 
@@ -66,7 +73,7 @@ func largestPayment(a, b *home, remote int, short string) Command {
 	admitted := c
 	admitted.storeKeys()
 	admitted.NameLedgers()
-	for !a.fits(&admitted) {
+	for !a.fits(&admitted, a.at) {
 		c.Payment.Legs = c.Payment.Legs[:len(c.Payment.Legs)-1]
 	}
 	c.Amount = c.Payment.Total()
@@ -78,7 +85,7 @@ func TestTheLargestPaymentsFitAnEntryAtEachStep(t *testing.T) {
 	for _, shape := range []struct {
 		remote int
 		short  string
-	}{{0, ""}, {1, ""}, {MaxLegs, ""}, {1, "payer key reference"}, {1, "payee key reference"}, {1, "payer payee key"}} {
+	}{{0, ""}, {1, ""}, {MaxLegs * 3 / 4, ""}, {MaxLegs, ""}, {1, "payer key reference"}, {1, "payee key reference"}, {1, "payer payee key"}} {
 		a, b := newHome(t, 1), newHome(t, 2)
 		c := largestPayment(a, b, shape.remote, shape.short)
 		limit := Command{Op: OpSetPolicy, Account: c.Account, Key: "p", Policy: PolicyChange{Policy{0, MaxAmount, true}, false, true}}
@@ -91,25 +98,25 @@ func TestTheLargestPaymentsFitAnEntryAtEachStep(t *testing.T) {
 			more.Payment = &Payment{Legs: append(slices.Clone(legs), legs[len(legs)-1])}
 			more.Amount = more.Payment.Total()
 			a.do(more, TooLarge)
-			equal(t, len(legs) >= 250 && shape.remote < MaxLegs, true)
+			equal(t, len(legs)-shape.remote >= 250, true)
 		}
 		t.Log(shape)
-		a.sized(func(tx kv.Tx) { equal(t, a.result(a.Execute(tx, a.stamp(), c.Encode(nil))).Code, OK) })
+		a.sized(settleBytes, func(tx kv.Tx) { equal(t, a.result(a.Execute(tx, a.stamp(), c.Encode(nil))).Code, OK) })
 		for a.Pending() > 0 {
 			ack := b.receive(a, a.batch(b))
-			a.sized(func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
+			a.sized(settleBytes, func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
 		}
 		equal(t, a.do(Command{Op: OpPaymentStatus, Account: c.Account, Tenant: c.Tenant, Key: c.Key}, OK).Payment.Status, Completed)
 	}
 }
 
-// sized commits a write, which must fit an entry.
-func (h *home) sized(write func(kv.Tx)) {
+// sized commits a write, which must fit an entry of which other messages have used so much before.
+func (h *home) sized(before int, write func(kv.Tx)) {
 	h.Helper()
-	tx := &sizedTx{Memory: h.end, seen: map[string]bool{}}
+	tx := &sizedTx{Memory: h.end, seen: map[string]bool{}, bytes: before}
 	write(tx)
 	h.commit()
-	if tx.bytes > cellgate.MaxEntryBytes-1<<20 { // An acknowledgement may have used that much before.
+	if tx.bytes > cellgate.MaxEntryBytes-64<<10 { // Calls that share it leave it at 16 KiB.
 		h.Errorf("an entry has %d bytes", tx.bytes)
 	}
 }
@@ -117,26 +124,34 @@ func (h *home) sized(write func(kv.Tx)) {
 // Each message that a decision sends also moves older ones to their backlog, if they have waited for long.
 func TestADecisionFitsAnEntryWhileABacklogForms(t *testing.T) {
 	t.Parallel()
-	a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
-	c, wages := largestPayment(a, b, MaxLegs, ""), largestPayment(a, stuck, MaxLegs, "key reference")
-	funds := deposit(c.Account, "d", MaxAmount)
-	funds.Pocket = c.Pocket
-	a.do(funds, OK)
-	c.Hold, wages.Hold, wages.Payment.Mode = "", "", ModeEach
-	for i := range wages.Payment.Legs {
-		c.Payment.Legs[i].Amount = 1
-		wages.Payment.Legs[i] = Leg{To: wages.Payment.Legs[0].To, Pocket: wages.Payment.Legs[0].Pocket, Amount: 1}
+	for _, shape := range []struct {
+		mode           Mode
+		remote, before int
+	}{{ModeAll, MaxLegs * 3 / 4, 0}, {ModeAll, MaxLegs * 3 / 4, settleBytes}, {ModeAll, MaxLegs, 0}, {ModeEach, MaxLegs * 3 / 4, 0}} {
+		a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
+		c, payee := largestPayment(a, b, shape.remote, ""), largestPayment(a, stuck, MaxLegs, "key reference").Payment.Legs[0]
+		limit := Command{Op: OpSetPolicy, Account: c.Account, Key: "p", Policy: PolicyChange{Policy{0, MaxAmount, true}, false, true}}
+		for _, before := range []Command{deposit(c.Account, "d", MaxAmount), limit, hold(c.Account, c.Hold, MaxAmount, 99)} {
+			before.Pocket, before.Tenant = c.Pocket, c.Tenant
+			a.do(before, OK)
+		}
+		for i := range 12 * MaxLegs { // A spill costs most if each is from another sender.
+			msg := message{from: LedgerName(c.Account, fmt.Sprintf("%0*d", MaxNameBytes, i)), to: payee.ledger(), key: "k", amount: 1}
+			a.dispatch(&msg, a.stamp())
+		}
+		if c.Payment.Mode = shape.mode; shape.mode == ModeEach {
+			a.at.UnixMicro += 5e6
+		}
+		a.sized(0, func(tx kv.Tx) {
+			result, err := a.Execute(tx, a.stamp(), c.Encode(nil))
+			equal(t, a.result(result, err).Code, OK)
+			tx.(*sizedTx).bytes += len(result)
+		})
+		a.at.UnixMicro += 5e6
+		for a.outbox.Len(b.id) > 0 {
+			ack := b.receive(a, a.batch(b))
+			a.sized(shape.before, func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
+		}
+		equal(t, a.do(Command{Op: OpPaymentStatus, Account: c.Account, Tenant: c.Tenant, Key: c.Key}, OK).Payment.Status, Completed)
 	}
-	c.Amount, wages.Amount = MaxLegs, MaxLegs
-	for i := range 12 {
-		wages.Key = strconv.Itoa(i)
-		equal(t, a.start(wages).Code, OK)
-	}
-	a.do(c, OK)
-	a.at.UnixMicro += 5e6
-	for a.outbox.Len(b.id) > 0 {
-		ack := b.receive(a, a.batch(b))
-		a.sized(func(tx kv.Tx) { must(t, a.Settle(tx, a.stamp(), b.id, ack)) })
-	}
-	equal(t, a.do(Command{Op: OpPaymentStatus, Account: c.Account, Tenant: c.Tenant, Key: c.Key}, OK).Payment.Status, Completed)
 }

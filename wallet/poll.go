@@ -65,6 +65,7 @@ func (p *payment) message(i int, s step) message {
 func (m *Machine) beginPoll(p *payment, h *holdings, at cellgate.Stamp) {
 	t, v := &m.tables, poll{deadline: at.Age + pollTime, amount: p.outcome.request.amount, hold: p.outcome.request.Hold, begunIn: at.Mark.Epoch}
 	t.setAside(h, v.hold, v.amount)
+	m.outbox.Reserve(ownerOf(p.id), len(p.Legs))
 	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
 	for i, leg := range p.Legs {
 		if m.regions.CellOf(leg.To) != m.id {
@@ -101,15 +102,11 @@ func (m *Machine) ask(p *payment, v *poll, at cellgate.Stamp) []outbox.ID {
 	v.askedIn = at.Mark.Epoch
 	for i, leg := range p.Legs {
 		if m.regions.CellOf(leg.To) != m.id {
-			asks[i] = m.sendStep(new(p.message(i, stepAsk)), at)
+			asks[i] = m.dispatch(new(p.message(i, stepAsk)), at)
 			v.unanswered++
 		}
 	}
 	return asks
-}
-
-func (m *Machine) sendStep(msg *message, at cellgate.Stamp) outbox.ID {
-	return m.outbox.Send(at, msg.envelope(m.regions), m.tables.Encode(msg.code))
 }
 
 // polled reads the payment of a poll.
@@ -158,7 +155,9 @@ func (m *Machine) expirePoll(id, key string, at cellgate.Stamp) {
 }
 
 // endPoll frees what a poll has held.
-func (t *tables) endPoll(p *payment, v *poll, at cellgate.Stamp) {
+func (m *Machine) endPoll(p *payment, v *poll, at cellgate.Stamp) {
+	t := &m.tables
+	m.outbox.Reserve(ownerOf(p.id), -len(p.Legs))
 	t.Delete(pollKey(t.Key, p.id, p.key))
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
 	h, _ := t.holdings(p.id, at)
@@ -178,7 +177,7 @@ func (m *Machine) conclude(p *payment, v *poll, at cellgate.Stamp) {
 		}
 		request.Hold, request.Partial = "", false
 	}
-	t.endPoll(p, v, at)
+	m.endPoll(p, v, at)
 	if h, _ := t.holdings(p.id, at); t.Err() == nil {
 		m.debitLegs(p, &h, at)
 	}
@@ -189,7 +188,7 @@ const noLeg = -1
 // fail ends a poll for a reason, which the leg with an index has given. Once time is up, so has each whose payee is silent.
 func (m *Machine) fail(p *payment, v *poll, reason Code, leg int, at cellgate.Stamp) {
 	t, o := &m.tables, &p.outcome
-	t.endPoll(p, v, at)
+	m.endPoll(p, v, at)
 	d := decision{reason, make([]legEnd, len(p.Legs)), o.request.amount, at.UnixMicro, o.currency, o.request.Reference, o.caller}
 	for i := range p.Legs {
 		release, asked := p.message(i, stepRelease), i < len(p.asks) && p.asks[i] != outbox.ID{}
@@ -197,7 +196,7 @@ func (m *Machine) fail(p *payment, v *poll, reason Code, leg int, at cellgate.St
 			d.legs[i].reason = reason
 		}
 		if asked {
-			m.sendStep(&release, at)
+			m.dispatch(&release, at)
 		} else if cellOf(m.regions, release.to) == m.id {
 			m.dropPromise(&release, at)
 		}
@@ -205,18 +204,23 @@ func (m *Machine) fail(p *payment, v *poll, reason Code, leg int, at cellgate.St
 	t.Put(decisionKey(t.Key, p.id, p.key), d.code)
 }
 
-// answerInquiry says whether a payee's promise is still needed, and if not, whether its leg should have been paid.
+// answerInquiry says whether a payee's promise is still needed, and if not, whether its leg should have been paid. A force may have
+// freed the key for another payment. The promise then waits for that one too, which spares a reading of all its legs.
 func (m *Machine) answerInquiry(msg *message) (underWay, paid bool) {
-	m.credits.save(&m.tables)
+	t := &m.tables
+	m.credits.save(t)
 	key, number := SplitLeg(msg.key)
-	p := m.paymentStatus(msg.from, key, false).Payment
-	o, _ := m.tables.outcome(msg.from, key)
-	if p == nil || o.request.pocket != pocketOf(msg.from) || p.Mode != ModeAll || number > len(p.Legs) {
+	if t.Has(pollKey(t.Key, msg.from, key)) { // [inquiry-waits]
+		return true, false
+	}
+	end := paidLeg(t.Value(decisionKey(t.Key, msg.from, key)), number)
+	if end.version == 0 || m.isUnsettled(end) {
+		return end.version != 0, false
+	}
+	if debit := t.line(msg.from, end.version); debit.Key != msg.key || debit.Counterparty != msg.to || -debit.Amount != msg.amount {
 		return false, false
 	}
-	leg := &p.Legs[number-1]
-	if leg.ledger() != msg.to || leg.Amount != msg.amount { // A force has freed the key for another payment.
-		return false, false
-	}
-	return leg.Status == Pending, leg.Status == Completed // [inquiry-waits]
+	a, _ := t.account(msg.from)
+	status, _ := m.ending(msg.from, &a, msg.key, end.version)
+	return status == Pending, status == Completed
 }

@@ -113,7 +113,7 @@ func (m *Machine) inquire(timer []byte, at cellgate.Stamp) {
 	}
 	inquiry := p.credit
 	inquiry.step, p.deadline = stepInquiry, 0
-	m.sendStep(&inquiry, at)
+	m.dispatch(&inquiry, at)
 	t.Put(nameKey(t.Key, tablePromise, timer), p.code)
 }
 

@@ -33,7 +33,7 @@ type home struct {
 
 func newHome(tb testing.TB, id cellgate.Cell) *home {
 	h := &home{TB: tb, id: id, applied: kv.Memory{}, born: map[string]cellgate.Position{}}
-	h.at.Version = cellgate.V2
+	h.at.Version = cellgate.V3
 	h.failOver()
 	return h
 }

@@ -15,19 +15,30 @@ var _ cellgate.StreamingOutbox = (*Machine)(nil)
 // send posts a debit, and starts its money on the way. Within the cell the transfer also ends here,
 // which may change the account again and so leave a out of date.
 func (m *Machine) send(id string, a *account, debit *line, watched bool, at cellgate.Stamp) {
-	t, msg := &m.tables, messageOf(id, a.currency, &debit.Entry)
+	msg := messageOf(id, a.currency, &debit.Entry)
 	msg.watched = watched
-	envelope := msg.envelope(m.regions)
-	if envelope.To != m.id {
-		debit.message = m.outbox.Send(at, envelope, t.Encode(msg.code))
+	debit.message = m.dispatch(&msg, at)
+	m.tables.post(id, a, debit, at)
+	if debit.message == (outbox.ID{}) {
+		m.payWithin(&msg, debit.Version, at)
 	}
-	t.post(id, a, debit, at)
+}
+
+// dispatch sends a message, or returns zero if that is for this cell.
+func (m *Machine) dispatch(msg *message, at cellgate.Stamp) outbox.ID {
+	envelope := msg.envelope(m.regions)
 	if envelope.To == m.id {
-		reason := m.credit(&msg, at)
-		m.credits.save(t)
-		if reason != OK {
-			m.giveBack(id, debit.Version, reason, at)
-		}
+		return outbox.ID{}
+	}
+	return m.outbox.Send(at, envelope, m.tables.Encode(msg.code))
+}
+
+// payWithin credits or returns a message for this cell, whose debit has been posted.
+func (m *Machine) payWithin(msg *message, debit uint64, at cellgate.Stamp) {
+	reason := m.credit(msg, at)
+	m.credits.save(&m.tables)
+	if reason != OK {
+		m.giveBack(msg.from, debit, reason, at)
 	}
 }
 
@@ -92,43 +103,50 @@ func returnOf(debit *Entry, reason Code) Entry {
 		Terms: Terms{Reference: debit.Reference, RefundOf: debit.RefundOf}, FeeOf: debit.FeeOf}
 }
 
-// debitOf returns the version of the entry that sent a message. A fee's key is the payer's, and so cannot tell.
+// debitOf returns the version of the entry that sent a message.
 func (t *tables) debitOf(msg *message) uint64 {
-	if msg.feeOf != 0 {
-		return msg.feeOf + 1
-	} else if key, leg := SplitLeg(msg.key); leg != 0 {
-		return t.debitOfLeg(msg.from, key, leg)
+	version, row := t.findDebit(msg, t.Value)
+	if row != nil {
+		t.Fail(row, record.ErrMissing)
 	}
-	var o outcome
-	t.Need(outcomeKey(t.Key, ownerOf(msg.from), msg.key), o.code)
-	return o.version
+	return version
 }
 
-// coldRowOfReturn follows debitOf and giveBack as far as the first row that they would have to wait for.
+// findDebit is debitOf by way of get, or returns the key of a row that has failed to tell. A fee's key is the payer's, and so cannot.
+func (t *tables) findDebit(msg *message, get func(key []byte) []byte) (version uint64, row []byte) {
+	switch key, leg := SplitLeg(msg.key); {
+	case msg.debit != 0:
+		return msg.debit, nil
+	case msg.feeOf != 0:
+		return msg.feeOf + 1, nil
+	case leg != 0:
+		row = decisionKey(t.Key, msg.from, key)
+		version = paidLeg(get(row), leg).version
+	default:
+		var o outcome
+		if row = outcomeKey(t.Key, ownerOf(msg.from), key); t.Parse(get(row), o.code) {
+			version = o.version
+		}
+	}
+	if version == 0 {
+		return 0, row
+	}
+	return version, nil
+}
+
+// coldRowOfReturn returns the first row that the return of a message would have to wait for.
 func coldRowOfReturn(s *record.State, payload []byte) []byte {
+	var t tables
 	var msg message
-	if !s.Parse(payload, msg.code) || !msg.carriesMoney() {
+	if !t.Parse(payload, msg.code) || !msg.carriesMoney() {
 		return nil
 	}
-	o := outcome{version: msg.feeOf + 1}
-	if payment, leg := SplitLeg(msg.key); leg != 0 {
-		var d decision
-		key := decisionKey(nil, msg.from, payment)
-		if value, err := s.Tx().Get(key); err != nil || !s.Parse(value, d.code) || leg > len(d.legs) {
-			return key
-		}
-		o.version = d.legs[leg-1].version
-	} else if msg.feeOf == 0 {
-		key := outcomeKey(nil, ownerOf(msg.from), msg.key)
-		if value, err := s.Tx().Get(key); err != nil || !s.Parse(value, o.code) {
-			return key
-		}
+	get := func(key []byte) []byte { value, _ := s.Tx().Get(key); return value } // The call has failed already.
+	version, row := t.findDebit(&msg, get)
+	if debit := ledgerKey(nil, msg.from, version); row == nil && get(debit) == nil {
+		return debit
 	}
-	key := ledgerKey(nil, msg.from, o.version)
-	if _, err := s.Tx().Get(key); err != nil {
-		return key
-	}
-	return nil
+	return row
 }
 
 // transferStatus works the status out from the outbox, so that the usual end of a transfer, completion, writes
