@@ -21,6 +21,8 @@ type Unanswered struct {
 	// AllWrites also has those that Writes leaves out for a late standby.
 	AllWrites int
 	Standbys  Standbys
+	// FanOut has the unsettled messages of writes that may have been answered.
+	FanOut FanOut
 }
 
 // gate bounds the writes, or the reads, that have been taken and not answered. Most of their cost is yet to come,

@@ -81,6 +81,8 @@ func (a Arrival) reply(status msg.Status) *msg.Reply {
 type Queue struct {
 	// MaxBytes bounds the requests that it holds. Zero means maxBytes.
 	MaxBytes int
+	// Cores is how many the store has. Zero means one.
+	Cores int
 
 	lanes [lanes]lane
 	bytes int
@@ -88,7 +90,7 @@ type Queue struct {
 	clock   float64
 	sweptAt time.Duration
 	retries retries
-	// turnedAway has the retries for the next Sweep to refuse.
+	// turnedAway has the requests for the next Sweep to refuse.
 	turnedAway []Arrival
 	// wroteAt is when each cell last had a write taken. neglected has those that are to go first, one for a cell at most.
 	wroteAt   [cell.Count]time.Duration
@@ -109,6 +111,8 @@ type Queue struct {
 	blamesStandbys bool
 	plan           *plan
 	standing       *standing
+	// fanOut is the whole store's, with a guess for the writes that have been taken since.
+	fanOut FanOut
 }
 
 // lane has the requests of one class, for the hot accounts and cells or for the others.
@@ -127,12 +131,16 @@ func (q *Queue) Len() (n int) {
 	for class := range q.lanes {
 		n += q.lanes[class].size
 	}
-	return n + len(q.neglected)
+	return n + len(q.neglected) + len(q.turnedAway)
 }
 
 // Push adds a request, and reports whether there was room.
 func (q *Queue) Push(at time.Duration, from msg.Addr, r *msg.Request) bool {
 	a, l := Arrival{from, r, at}, &q.lanes[q.laneFor(r)]
+	if q.lacksFanOutRoom(r) { // It is no part of the demand, or others would be shed for it.
+		q.turnedAway = append(q.turnedAway, a)
+		return true
+	}
 	if r.Write && q.sheds(r) && at-q.wroteAt[r.Cell] >= longestNeglect {
 		q.wroteAt[r.Cell], q.neglected = at, append(q.neglected, a)
 		q.pushed, l.served = append(q.pushed, a), l.served+charge(r.Cost)
@@ -247,6 +255,17 @@ func (q *Queue) Ready() bool {
 
 // Pop takes the next request to serve. Writes wait while too many are uncommitted.
 func (q *Queue) Pop() (Arrival, bool) {
+	a, ok := q.pop()
+	for ; ok && q.lacksFanOutRoom(a.Request); a, ok = q.pop() {
+		q.turnedAway, q.writes = append(q.turnedAway, a), q.writes-1
+	}
+	if ok && FansOut(a.Request) {
+		q.fanOut[sizeOf(a.Request)] += charge(a.Request.Cost) / messageCost
+	}
+	return a, ok
+}
+
+func (q *Queue) pop() (Arrival, bool) {
 	if len(q.neglected) > 0 {
 		q.writes++
 		return shift(&q.neglected, OldestFirst), true

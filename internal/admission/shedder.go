@@ -24,6 +24,7 @@ type Shedder struct {
 	valves        [lanes]valve
 	writes, reads gate
 	standbys      Standbys
+	fanOut        FanOut
 	// Writes have a backlog of their own too, since cheap reads would hide how long they wait.
 	backlog, writeBacklog backlog
 	queues                []*standing
@@ -103,7 +104,10 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 		q.readRoom = math.MaxInt // They are answered as they are taken.
 	}
 	q.blamesStandbys = s.standbys.update(known.open.Standbys, open.Standbys)
-	known.open = open
+	for size := range s.fanOut {
+		s.fanOut[size] += open.FanOut[size] - known.open.FanOut[size]
+	}
+	q.fanOut, known.open = s.fanOut, open
 	known.at = now
 	if s.stepDue(now) {
 		s.step(now)

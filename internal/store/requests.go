@@ -57,7 +57,7 @@ func (w *worker) consult(now time.Duration) {
 func (w *worker) serveRequests() time.Duration {
 	w.batch, _ = w.inbox.take(&w.inbox.requests, w.batch[:0], maxMessages)
 	now := w.adopt() // A lease must cover a time after each request arrived.
-	w.queue.MaxBytes = w.queueBytes()
+	w.queue.MaxBytes, w.queue.Cores = w.queueBytes(), threads.Most
 	for _, a := range w.batch {
 		w.group.Expect(now, a.m)
 	}

@@ -15,6 +15,8 @@ const stuckAfter = 700 * time.Millisecond
 type openWrites struct {
 	count   int
 	movedAt time.Duration
+	// fanOut has the messages of the latest, answered or not.
+	fanOut admission.RecentFanOut
 }
 
 func (w *openWrites) took(now time.Duration) {
@@ -26,6 +28,18 @@ func (w *openWrites) took(now time.Duration) {
 
 func (w *openWrites) answered(now time.Duration) { w.count, w.movedAt = w.count-1, now }
 
+func (h *home) pendingMessages() int {
+	if h.machine == nil {
+		return 0
+	}
+	return h.machine.Pending()
+}
+
+// noteFanOut follows a write, before which so many messages were pending.
+func (h *home) noteFanOut(r *msg.Request, before int) {
+	h.writes.fanOut.Note(h.now, r, before, h.pendingMessages())
+}
+
 // Unanswered counts the callers' requests that wait for a standby which still answers. If withoutLate
 // is set, it leaves out those whose standby is late.
 func (g *Group) Unanswered(now time.Duration, withoutLate bool) (open admission.Unanswered) {
@@ -33,6 +47,9 @@ func (g *Group) Unanswered(now time.Duration, withoutLate bool) (open admission.
 		h := c.home
 		if h == nil {
 			continue
+		}
+		if sent := &h.writes.fanOut; !sent.Empty() {
+			sent.AddUnsettled(now, h.pendingMessages(), &open.FanOut)
 		}
 		slower, heard := h.slowerStandby(), h.standbys.heard()
 		late := open.Standbys.Note(max(slower.roundTrip, slower.lastTrip, h.uncommitted.age(now)))

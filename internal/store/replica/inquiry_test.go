@@ -20,6 +20,7 @@ type scripted struct {
 	opened  int
 
 	repeatsMustRun bool
+	unsettled      int
 }
 
 // newScripted returns a script whose cell is open on a and b.

@@ -195,6 +195,9 @@ func (h *home) offer(w way, maxRead int) (bytes, read int) {
 	if route.State == cell.CatchingUp && h.now-c.waitingSince >= jointAfter {
 		route.Home, reachable = route.NextHome, true // It may be serving jointly.
 	}
+	if !reachable {
+		h.writes.fanOut.MeetStuck()
+	}
 	retry := c.seq != 0 && route.Epoch == c.epoch
 	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
 	overdueAt := c.progressAt + max(c.patience(), h.ackTimeOf(w).overdueAfter())

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/kv"
@@ -30,6 +31,9 @@ func (h *home) write(l envelope, r *msg.Request) *msg.Reply {
 	if r.AsOf != 0 {
 		inquiry = &inquiryTx{Tx: tx, keys: map[string]bool{}}
 		tx = inquiry
+	}
+	if admission.FansOut(r) {
+		defer h.noteFanOut(r, h.pendingMessages())
 	}
 	var waits bool
 	result, err := h.callAfterTimers(func(at Stamp) (result []byte, err error) {
