@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 )
@@ -15,6 +16,8 @@ const (
 	matchTotal
 	// Each credit of a leg in ModeAll is noted as paid.
 	matchPaid
+	// A poll counts its faults.
+	matchFault
 )
 
 func (a *auditor) notePayment(id, key string, o *outcome) {
@@ -97,9 +100,15 @@ func (a *auditor) readPolls() {
 			add(string(id), -v.amount, 0)
 		}
 		a.payments -= member(string(id), string(name), matchEnd, uint64(v.amount))
+		a.payments += member(string(id), string(name), matchFault) * match(v.faults)
 		if v.deadline != 0 {
 			a.timers += member(string(id), string(name), uint64(v.deadline))
 		}
+	})
+	t.ScanTable(tableFault, func(key, _ []byte) {
+		id, rest := splitKey(key)
+		name, _, _ := bytes.Cut(rest, []byte{0})
+		a.payments -= member(string(id), string(name), matchFault)
 	})
 	if claims != 0 {
 		a.Problem("what payments claim of open holds is not the sum of those payments")

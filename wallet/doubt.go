@@ -149,7 +149,7 @@ func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
 	msg := messageOf(id, debit.currency, &debit.Entry)
 	msg.appeal = appeal{round: d.appeals, debited: debit.message.Mark()}
 	if again {
-		t.Put(resentKey(t.Key, id, key, d.appeals), (&resending{key, msg.to, msg.currency, at.UnixMicro}).code)
+		t.Put(numberedKey(t.Key, tableResent, id, key, d.appeals), (&resending{key, msg.to, msg.currency, at.UnixMicro}).code)
 	} else {
 		msg.recall = d.reason
 	}

@@ -27,6 +27,7 @@ const (
 	tableRuling          table = 'y' // a payer's id, 0, its key, 0, its debit's mark -> ruling, in the payee's cell
 	tableRejectedThrough table = 'j' // a payer's cell, a lane -> an id above which none of its watched messages has been rejected
 	tablePoll            table = 'W' // id, 0, a payment's key -> poll
+	tableFault           table = 'F' // id, 0, a payment's key, 0, 1, 2, ... -> fault, until its decision
 	tablePromise         table = 'V' // id, 0, a digest of a leg -> promise
 	tableBackfill        table = 'I' // id -> backfill
 	tableProgress        table = '{' // Cellgate's, for events
@@ -115,8 +116,9 @@ func holdEndKey(buf []byte, id, key string) []byte {
 
 func doubtKey(buf []byte, id, key string) []byte { return append(rowsKey(buf, tableDoubt, id), key...) }
 
-func resentKey(buf []byte, id, key string, n uint64) []byte {
-	return record.Ascending.Append(append(append(rowsKey(buf, tableResent, id), key...), 0), n)
+// numberedKey is for a table with a series of rows for a caller's key.
+func numberedKey(buf []byte, t table, id, key string, n uint64) []byte {
+	return record.Ascending.Append(append(append(rowsKey(buf, t, id), key...), 0), n)
 }
 
 func rulingKey(buf []byte, m *message) []byte {

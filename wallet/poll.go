@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowise/cellgate"
@@ -11,6 +12,9 @@ import (
 // The payer's cell polls the payees of a payment in ModeAll. It holds the money, and asks each to promise that it will take
 // its leg. Then it decides alone: it debits the legs and sends credits that cannot be refused, or it releases the promises.
 // Until then it may give up, so a stuck payee holds nobody's money. spec/payment is the model.
+//
+// A refusal dooms the payment [refusal-stays]. It fails once the others have answered or the time is up, so that it names every leg at fault.
+// A home from before cellgate.V3 would overlook a refusal that has been kept, so until then the first one decides.
 //
 // A force may take the decision from the cell after some payees have acted on it. So a poll from before a force or a restore does not
 // give up [rewound-waits], and asks once more before it pays [rewound-asks-again]. A payee that has been paid agrees, and is not paid again.
@@ -40,6 +44,8 @@ type poll struct {
 	// unanswered counts the asks that are unsettled, which were sent in the epoch askedIn.
 	unanswered       int
 	begunIn, askedIn cellgate.Epoch
+	// faults counts its rows of tableFault.
+	faults uint64
 }
 
 func (p *poll) code(k *codec.Coder) {
@@ -49,10 +55,50 @@ func (p *poll) code(k *codec.Coder) {
 	codec.Int(k, &p.unanswered)
 	codec.Uint(k, &p.begunIn)
 	codec.Uint(k, &p.askedIn)
+	if k.More(p.faults != 0) {
+		codec.Uint(k, &p.faults)
+	}
 }
 
 func (p *poll) rewound(at cellgate.Stamp) bool { return p.begunIn < at.RewoundIn }
-func (p *poll) overdue(at cellgate.Stamp) bool { return p.deadline <= at.Age && !p.rewound(at) }
+
+func (p *poll) overdue(at cellgate.Stamp) bool {
+	return p.deadline <= at.Age && (p.faults > 0 || !p.rewound(at))
+}
+
+// fault is why a payment cannot be made, and the index of the leg that says so, or noLeg.
+type fault struct {
+	leg    int
+	reason Code
+}
+
+const noLeg = -1
+
+func (f *fault) code(k *codec.Coder) {
+	codec.Int(k, &f.leg)
+	codec.Uint(k, &f.reason)
+}
+
+// keepFault reports false if the payment must fail at once instead.
+func (t *tables) keepFault(id, key string, v *poll, f fault, at cellgate.Stamp) bool {
+	if at.Version < cellgate.V3 {
+		return false
+	}
+	v.faults++
+	t.Put(numberedKey(t.Key, tableFault, id, key, v.faults), f.code)
+	return true
+}
+
+// takeFaults removes a poll's, and returns them in the order of their coming.
+func (t *tables) takeFaults(p *payment, v *poll) (all []fault) {
+	for n := uint64(1); n <= v.faults && t.Err() == nil; n++ {
+		var f fault
+		t.Need(numberedKey(t.Key, tableFault, p.id, p.key, n), f.code)
+		t.Delete(t.Key)
+		all = append(all, f)
+	}
+	return all
+}
 
 // message returns one about the leg with an index.
 func (p *payment) message(i int, s step) message {
@@ -71,8 +117,8 @@ func (m *Machine) beginPoll(p *payment, h *holdings, at cellgate.Stamp) {
 		if m.regions.CellOf(leg.To) != m.id {
 			continue
 		}
-		if reason := m.promise(new(p.message(i, stepAsk)), at); reason != OK {
-			m.fail(p, &v, reason, i, at)
+		if reason := m.promise(new(p.message(i, stepAsk)), at); reason != OK && !t.keepFault(p.id, p.key, &v, fault{i, reason}, at) {
+			m.fail(p, &v, fault{i, reason}, at)
 			return
 		}
 	}
@@ -125,14 +171,14 @@ func (m *Machine) countAnswer(ask *message, answer Code, at cellgate.Stamp) {
 	}
 	v.unanswered--
 	switch {
-	case answer != OK:
-		m.fail(t.polled(ask.from, key), &v, answer, leg-1, at)
-		return
 	case v.overdue(at):
-		m.fail(t.polled(ask.from, key), &v, NotAgreed, leg-1, at)
+		m.fail(t.polled(ask.from, key), &v, fault{leg - 1, cmp.Or(answer, NotAgreed)}, at)
+		return
+	case answer != OK && (v.deadline == 0 || !t.keepFault(ask.from, key, &v, fault{leg - 1, answer}, at)): // No timer would end the wait.
+		m.fail(t.polled(ask.from, key), &v, fault{leg - 1, answer}, at)
 		return
 	case v.unanswered > 0:
-	case v.askedIn < at.RewoundIn:
+	case v.askedIn < at.RewoundIn && v.faults == 0:
 		m.ask(t.polled(ask.from, key), &v, at)
 	default:
 		m.conclude(t.polled(ask.from, key), &v, at)
@@ -147,7 +193,7 @@ func (m *Machine) expirePoll(id, key string, at cellgate.Stamp) {
 	switch {
 	case !t.Get(pollKey(t.Key, id, key), v.code):
 	case v.overdue(at):
-		m.fail(t.polled(id, key), &v, NotAgreed, noLeg, at)
+		m.fail(t.polled(id, key), &v, fault{noLeg, NotAgreed}, at)
 	default:
 		v.deadline = 0
 		t.Put(pollKey(t.Key, id, key), v.code)
@@ -164,15 +210,18 @@ func (m *Machine) endPoll(p *payment, v *poll, at cellgate.Stamp) {
 	t.setAside(&h, v.hold, -v.amount)
 }
 
-// conclude pays a payment to which all have agreed, unless the hold that it names has ended meanwhile.
+// conclude pays a payment whose payees have all answered, unless one has refused, or the hold that it names has ended meanwhile.
 func (m *Machine) conclude(p *payment, v *poll, at cellgate.Stamp) {
 	t, request := &m.tables, &p.outcome.request
 	if t.Err() != nil {
 		return
+	} else if v.faults > 0 {
+		m.fail(p, v, fault{leg: noLeg}, at)
+		return
 	}
 	if h, _ := t.holdings(p.id, at); v.hold != "" && h.open.index(v.hold) < 0 {
 		if !v.rewound(at) {
-			m.fail(p, v, HoldNotOpen, noLeg, at)
+			m.fail(p, v, fault{noLeg, HoldNotOpen}, at)
 			return
 		}
 		request.Hold, request.Partial = "", false
@@ -183,17 +232,21 @@ func (m *Machine) conclude(p *payment, v *poll, at cellgate.Stamp) {
 	}
 }
 
-const noLeg = -1
-
-// fail ends a poll for a reason, which the leg with an index has given. Once time is up, so has each whose payee is silent.
-func (m *Machine) fail(p *payment, v *poll, reason Code, leg int, at cellgate.Stamp) {
+// fail ends a poll, for the first of its faults or else for the last. Once time is up, each leg whose payee is silent has one too.
+func (m *Machine) fail(p *payment, v *poll, last fault, at cellgate.Stamp) {
 	t, o := &m.tables, &p.outcome
+	faults := append(t.takeFaults(p, v), last)
 	m.endPoll(p, v, at)
-	d := decision{reason, make([]legEnd, len(p.Legs)), o.request.amount, at.UnixMicro, o.currency, o.request.Reference, o.caller}
+	d := decision{faults[0].reason, make([]legEnd, len(p.Legs)), o.request.amount, at.UnixMicro, o.currency, o.request.Reference, o.caller}
+	for _, f := range faults {
+		if f.leg >= 0 && f.leg < len(d.legs) {
+			d.legs[f.leg].reason = f.reason
+		}
+	}
 	for i := range p.Legs {
 		release, asked := p.message(i, stepRelease), i < len(p.asks) && p.asks[i] != outbox.ID{}
-		if i == leg || reason == NotAgreed && asked && m.outbox.Has(p.asks[i]) {
-			d.legs[i].reason = reason
+		if v.overdue(at) && asked && m.outbox.Has(p.asks[i]) {
+			d.legs[i].reason = NotAgreed
 		}
 		if asked {
 			m.dispatch(&release, at)

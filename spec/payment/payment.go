@@ -22,6 +22,7 @@ const (
 	inquiryWaits
 	claimStays
 	rewoundPays
+	refusalStays
 )
 
 type model struct{ without rule }
@@ -58,6 +59,8 @@ type payer struct {
 	rewound, stale bool
 	// holdEnded says that the hold of a pending payment has, and spent that its money has gone elsewhere since.
 	holdEnded, spent bool
+	// refused says that a payee of a pending payment has, and that the payer waits for the other answers.
+	refused bool
 }
 
 type verdict uint8
@@ -111,7 +114,7 @@ func (m model) steps(w world, visit func(world)) {
 		t.payer.phase = pending
 		t.payer.send(ask)
 		visit(t)
-	case w.payer.phase == pending && (!w.payer.rewound || m.without == rewoundWaits):
+	case w.payer.phase == pending && (!w.payer.rewound || w.payer.refused || m.without == rewoundWaits):
 		t.payer.decide(failed, release)
 		visit(t)
 	}
@@ -197,20 +200,23 @@ func (p *payer) send(k kind) {
 }
 
 func (p *payer) decide(end phase, k kind) {
-	p.phase, p.holdEnded, p.spent = end, false, false
+	p.phase, p.holdEnded, p.spent, p.refused = end, false, false, false
 	p.send(k)
 }
 
 func (m model) settle(p payer, i, id int, v verdict) payer {
 	k := p.queues[i][id]
 	p.queues[i][id] = 0
+	if k == ask && p.phase == pending && v == rejected && m.without != refusalStays {
+		p.refused = true
+	}
 	switch {
 	case k == credit:
 		p.returned[i] = v == rejected
 	case k != ask || p.phase != pending:
-	case v == rejected:
-		p.decide(failed, release)
 	case p.queues != [2]queue{}:
+	case p.refused, v == rejected:
+		p.decide(failed, release)
 	case p.stale && m.without != rewoundAsksAgain:
 		p.stale = false
 		p.send(ask)

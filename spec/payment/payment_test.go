@@ -22,7 +22,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	for name, r := range map[string]rule{
 		"promise-binds": promiseBinds, "promise-blocks-close": promiseBlocksClose, "paid-once": paidOnce, "rewound-waits": rewoundWaits,
 		"rewound-asks-again": rewoundAsksAgain, "promise-inquires": promiseInquires, "inquiry-pays": inquiryPays, "inquiry-waits": inquiryWaits,
-		"claim-stays": claimStays, "rewound-pays": rewoundPays,
+		"claim-stays": claimStays, "rewound-pays": rewoundPays, "refusal-stays": refusalStays,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
