@@ -2,6 +2,7 @@ package wallet
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -159,11 +160,15 @@ func (m *Machine) hold(c *Command, h *holdings, at cellgate.Stamp) Result {
 
 // mayHold says whether a ledger may set a further amount aside.
 func (m *Machine) mayHold(h *holdings, amount int64, at cellgate.Stamp) Code {
-	code := m.mayDebit(h.id, &h.account, amount, at)
-	if code == OK && h.account.held+amount > MaxBalance { // Only credit can take it there.
+	return cmp.Or(m.mayDebit(h.id, &h.account, amount, at), h.account.roomToHold(amount))
+}
+
+// roomToHold keeps held within MaxBalance. Only credit could take it further.
+func (a *account) roomToHold(amount int64) Code {
+	if a.held+amount > MaxBalance {
 		return BalanceLimit
 	}
-	return code
+	return OK
 }
 
 // findHold finds the open hold that a command names.

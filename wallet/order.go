@@ -128,7 +128,11 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	if !m.fits(c, at) {
 		return Result{Code: TooLarge}
 	}
-	if _, code := m.judgeDebit(c, h, c.Amount, at); code != OK {
+	_, code := m.judgeDebit(c, h, c.Amount, at)
+	if c.Payment.Mode == ModeAll && c.Hold == "" { // Its poll holds the total.
+		code = cmp.Or(code, h.account.roomToHold(c.Amount))
+	}
+	if code != OK {
 		return Result{Code: code}
 	}
 	if !m.hasRoomFor(c, at) {
@@ -220,6 +224,9 @@ func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
 			return Result{Code: AccountNotFound}
 		}
 		return Result{Code: PaymentNotFound}
+	}
+	if t.missesPocket(id, &o) {
+		return Result{Code: AccountNotFound}
 	}
 	id = sibling(id, o.request.pocket)
 	d, decided := t.decision(id, key) // The poll's row changes with each answer.

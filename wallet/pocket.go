@@ -93,6 +93,12 @@ func (t *tables) ledgers(account string) []string {
 	return names
 }
 
+// missesPocket reports whether a key has been asked for beneath a pocket that does not exist. Any other ledger of its account will do.
+func (t *tables) missesPocket(ledger string, o *outcome) bool {
+	pocket := pocketOf(ledger)
+	return pocket != "" && pocket != o.request.pocket && !t.Has(accountKey(t.Key, ledger))
+}
+
 // addPocket lists a new pocket, and gives it the account's status, and its currency unless it states one. A frozen account
 // may have one, since a refusal that a thaw could undo would not speak for the request's other attempts.
 func (t *tables) addPocket(ledger string, a *account) Code {

@@ -215,3 +215,15 @@ func TestAPocketsTransferInDoubtIsSentAgainOrRecalled(t *testing.T) {
 		equal(t, balanced(m.homes...).InDoubt, Money{})
 	}
 }
+
+func TestNoStatusIsFoundBeneathAMissingPocket(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann := a.fund(0, 100)
+	a.do(openPocket(ann, "other", ""), OK)
+	a.do(transfer(ann, "sent", b.name(0), 1), OK)
+	a.do(payOut(ann, "paid", ModeEach, leg(b.name(0), 1)), OK)
+	for pocket, want := range map[string]Code{"": OK, "other": OK, "missing": AccountNotFound} {
+		a.do(Command{Op: OpTransferStatus, Account: ann, Pocket: pocket, Key: "sent"}, want)
+		a.do(Command{Op: OpPaymentStatus, Account: ann, Pocket: pocket, Key: "paid"}, want)
+	}
+}

@@ -157,7 +157,9 @@ func (m *Machine) transferStatus(c *Command) Result {
 	var debit line
 	o, _ := t.outcome(c.Account, c.Key)
 	id := c.Account
-	if o.version != 0 {
+	if t.missesPocket(id, &o) {
+		return Result{Code: AccountNotFound}
+	} else if o.version != 0 {
 		id = sibling(id, o.request.pocket)
 		debit = t.line(id, o.version)
 	}
