@@ -81,7 +81,7 @@ func weightOf(payloadBytes int) int { return 1 + payloadBytes/weightBytes }
 
 // Outbox is one cell's messages, for one term of its home. It works on the record.State that it was opened
 // on, in the Machine's present call, and leaves failures there. What it has in memory follows the end
-// of the log, so a query may call only Has, Unsettled and Fate.
+// of the log, so a query may call only Has, Holds, Unsettled and Fate.
 //
 // Most messages are settled within a second. They are indexed in memory alone,
 // and Open finds them again above the low-water mark. One that is overtaken by
@@ -231,6 +231,12 @@ func (o *Outbox) Ahead(to cellgate.Cell, recipient string) int {
 
 // Has reports whether a message is unsettled, by the state alone.
 func (o *Outbox) Has(id ID) bool { return o.state.Has(o.idKey(o.Tables.Messages, id)) }
+
+// Holds is like Has at the end of the log, and reads no row. A query may take it only as a hint.
+func (o *Outbox) Holds(to cellgate.Cell, id ID) bool {
+	q := o.queue(way{to, id.Lane()})
+	return q.len() > 0 && !id.Less(q.oldest())
+}
 
 // Full reports whether a write that would send to a cell should be refused.
 func (o *Outbox) Full(to cellgate.Cell) bool { return o.FullFor(to, "") }

@@ -67,12 +67,12 @@ func (t *tables) indexSome(id string, b *backfill) {
 		versions[i] = b.done + 1 + uint64(i)
 	}
 	b.done += uint64(len(versions))
-	t.eachLine(id, versions, func(l *line) {
+	for l := range t.lines(id, versions) {
 		switch {
 		case l.Caller != "":
 			b.done = b.last
 		case l.Reference != "" && !t.Has(referenceKey(t.Key, id, l.Reference, l.Version)):
 			t.index(id, &l.Entry)
 		}
-	})
+	}
 }

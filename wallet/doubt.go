@@ -133,14 +133,51 @@ func (t *tables) putDoubt(msg *message, version uint64, d *doubt, amount int64) 
 // The ways in which a doubt can end.
 const sendAgain, sendBack = true, false
 
+// endDoubts is endDoubt for all that a caller's key has sent. It reports false if it has left some for a repeat of the request.
+func (m *Machine) endDoubts(id, key string, again bool, at cellgate.Stamp) (all bool) {
+	t := &m.tables
+	m.endDoubt(id, key, again, at)
+	if at.Restored == 0 {
+		return true
+	}
+	for debit := range t.lines(id, t.legsInDoubt(id, key)) {
+		if t.entryIsFull() {
+			return false
+		}
+		m.appeal(id, debit, again, at)
+	}
+	return true
+}
+
+// legsInDoubt lists their debits, if a key is a payment's.
+func (t *tables) legsInDoubt(id, key string) (versions []uint64) {
+	if a, _ := t.account(id); a.inDoubt == 0 {
+		return nil
+	}
+	o, _ := t.outcome(id, key)
+	if !o.isPayment() {
+		return nil
+	}
+	decided, _ := t.decision(id, key)
+	for i, end := range decided.legs {
+		if d, _ := t.doubt(id, legKey(key, Mode(o.request.kind-kindAll), i)); d.deadline != 0 {
+			versions = append(versions, end.version)
+		}
+	}
+	return versions
+}
+
 // endDoubt does nothing unless a key is that of a transfer in doubt.
 func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
-	t := &m.tables
-	d, _ := t.doubt(id, key)
-	if d.deadline == 0 {
-		return
+	if d, _ := m.tables.doubt(id, key); d.deadline != 0 {
+		m.appeal(id, new(m.tables.debitUnder(id, key)), again, at)
 	}
-	debit := t.debitUnder(id, key)
+}
+
+// appeal ends the doubt of a debit.
+func (m *Machine) appeal(id string, debit *line, again bool, at cellgate.Stamp) {
+	t, key := &m.tables, debit.Key
+	d, _ := t.doubt(id, key)
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, d.deadline, timerName(id, key)))
 	if t.Err() != nil {
 		return
@@ -148,6 +185,7 @@ func (m *Machine) endDoubt(id, key string, again bool, at cellgate.Stamp) {
 	d.deadline, d.appeals = 0, d.appeals+1
 	msg := messageOf(id, debit.currency, &debit.Entry)
 	msg.appeal = appeal{round: d.appeals, debited: debit.message.Mark()}
+	msg.nameDebit(debit.Version, at)
 	if again {
 		t.Put(numberedKey(t.Key, tableResent, id, key, d.appeals), (&resending{key, msg.to, msg.currency, at.UnixMicro}).code)
 	} else {

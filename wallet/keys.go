@@ -169,8 +169,8 @@ func (m *Machine) once(c *Command, at cellgate.Stamp) Result {
 // repeat is replay, and also sends a transfer again that is in doubt.
 func (m *Machine) repeat(c *Command, o *outcome, at cellgate.Stamp) Result {
 	r := m.tables.replay(c, o)
-	if r.Replayed && (c.Op == OpTransfer || c.Op == OpPayment) {
-		m.endDoubts(c.Account, c.Key, sendAgain, at)
+	if r.Replayed && (c.Op == OpTransfer || c.Op == OpPayment) && !m.endDoubts(c.Account, c.Key, sendAgain, at) {
+		return Result{Code: Overloaded}
 	}
 	return r
 }

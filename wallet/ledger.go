@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"errors"
+	"iter"
 	"slices"
 
 	"github.com/ferrowise/cellgate"
@@ -51,6 +53,22 @@ func (t *tables) line(id string, version uint64) (l line) {
 	t.Need(ledgerKey(t.Key, id, version), l.code)
 	l.Version = version
 	return l
+}
+
+// lines reads entries until the call fails. One that is cold has the next few fetched with it.
+func (t *tables) lines(id string, versions []uint64) iter.Seq[*line] {
+	return func(yield func(*line) bool) {
+		for i := 0; i < len(versions) && t.Err() == nil; i++ {
+			l := t.line(id, versions[i])
+			if miss, cold := errors.AsType[kv.Miss](t.Err()); cold {
+				for _, version := range versions[i+1:] {
+					miss.Expect(ledgerKey(t.Key, id, version))
+				}
+			} else if t.Err() == nil && !yield(&l) {
+				return
+			}
+		}
+	}
 }
 
 // scannedLine decodes a pair from tableLedger.

@@ -47,6 +47,9 @@ type memory struct {
 // tables reads and writes the wallet's records for one call of a Machine.
 type tables struct{ record.State }
 
+// entryIsFull reports whether a write that can go on at its repeat should leave the rest for that.
+func (t *tables) entryIsFull() bool { return kv.UsedBytes(t.Tx()) >= cellgate.MaxEntryBytes/2 }
+
 var _ cellgate.TimedMachine = (*Machine)(nil)
 
 // Open is OpenIn for the regions that cellgate.RegionsOf finds.
@@ -97,7 +100,9 @@ func (m *Machine) Execute(tx kv.Tx, at cellgate.Stamp, command []byte) ([]byte, 
 		*r = m.open(c, at)
 	case c.Op == OpCancel:
 		*r = t.cancel(c)
-		m.endDoubts(sibling(c.Account, r.Pocket), c.Key, sendBack, at)
+		if !m.endDoubts(sibling(c.Account, r.Pocket), c.Key, sendBack, at) {
+			*r = Result{Code: Overloaded}
+		}
 	case c.Op == OpRelease:
 		*r = t.release(c, at)
 	case c.Op == OpImport:

@@ -63,6 +63,13 @@ func messageOf(from, currency string, debit *Entry) message {
 		currency: currency, reference: debit.Reference, fee: debit.Fee, feeOf: debit.FeeOf, caller: debit.Caller}
 }
 
+// nameDebit spares the return of a leg a reading of its payment's decision.
+func (m *message) nameDebit(version uint64, at cellgate.Stamp) {
+	if at.Version >= cellgate.V3 && isLeg(m.key) {
+		m.debit = version
+	}
+}
+
 func (m *message) isNotice() bool { return m.from == "" }
 
 func (m *message) carriesMoney() bool { return !m.isNotice() && m.step == stepCredit }

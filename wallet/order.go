@@ -178,9 +178,7 @@ func (m *Machine) debitLegs(p *payment, h *holdings, at cellgate.Stamp) {
 	a, _ := m.credits.payee(t, p.id)
 	for i := range p.Legs {
 		l, msg := line{Entry: p.debit(i)}, p.message(i, stepCredit)
-		if at.Version >= cellgate.V3 {
-			msg.debit = a.version + 1
-		}
+		msg.nameDebit(a.version+1, at)
 		l.message = m.dispatch(&msg, at)
 		m.credits.add(&l, at)
 		d.legs[i], debits[i] = legEnd{version: l.Version, message: l.message}, l.Entry
@@ -196,26 +194,8 @@ func (m *Machine) debitLegs(p *payment, h *holdings, at cellgate.Stamp) {
 	t.Put(decisionKey(t.Key, p.id, p.key), d.code)
 }
 
-// endDoubts is endDoubt for all that a caller's key has sent.
-func (m *Machine) endDoubts(id, key string, again bool, at cellgate.Stamp) {
-	t := &m.tables
-	m.endDoubt(id, key, again, at)
-	if at.Restored == 0 {
-		return
-	}
-	if a, _ := t.account(id); a.inDoubt == 0 {
-		return
-	}
-	if o, _ := t.outcome(id, key); o.isPayment() {
-		p := t.payment(id, key, &o)
-		for i := range p.Legs {
-			m.endDoubt(id, legKey(key, p.Mode, i), again, at)
-		}
-	}
-}
-
-// paymentStatus shows a payment as it is now. If only its end is wanted, it reads no further than the first
-// sign that it is pending, since a change of any row that it has read wakes the caller.
+// paymentStatus shows a payment as it is now. If only its end is wanted, it reads no further than one sign that it is
+// pending. The home keeps the key of each row that it has read, and a change of any wakes the caller.
 func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
 	t := &m.tables
 	o, _ := t.outcome(id, key)
@@ -230,12 +210,14 @@ func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
 	}
 	id = sibling(id, o.request.pocket)
 	d, decided := t.decision(id, key) // The poll's row changes with each answer.
-	if onlyEnd && (!decided || slices.ContainsFunc(d.legs, m.isUnsettled)) {
+	if onlyEnd && !decided {
 		return Result{Payment: new(Payment)}
 	}
 	p := t.payment(id, key, &o)
 	if decided && len(d.legs) != len(p.Legs) {
 		t.Fail(decisionKey(t.Key, id, key), record.ErrMalformed)
+	} else if onlyEnd && m.hasUnsettledLeg(p, &d) {
+		return Result{Payment: new(Payment)}
 	} else if decided {
 		m.showDecision(p, &d)
 	}
@@ -244,6 +226,16 @@ func (m *Machine) paymentStatus(id, key string, onlyEnd bool) Result {
 
 func (m *Machine) isUnsettled(end legEnd) bool {
 	return end.message != outbox.ID{} && m.outbox.Has(end.message)
+}
+
+// hasUnsettledLeg lets the outbox's memory say where to look first.
+func (m *Machine) hasUnsettledLeg(p *payment, d *decision) bool {
+	for i, end := range d.legs {
+		if m.outbox.Holds(m.regions.CellOf(p.Legs[i].To), end.message) && m.isUnsettled(end) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(d.legs, m.isUnsettled)
 }
 
 func (m *Machine) showDecision(p *payment, d *decision) {

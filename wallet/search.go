@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/ferrowise/cellgate/kv"
@@ -42,27 +41,13 @@ func (t *tables) search(state kv.Reader, c *Command, a *account) (r Result) {
 	} else {
 		versions = f.oldest(*c.After, top, c.Limit)
 	}
-	t.eachLine(c.Account, versions, func(l *line) {
+	for l := range t.lines(c.Account, versions) {
 		if l.Reference != c.Reference {
 			t.Fail(referenceKey(t.Key, c.Account, c.Reference, l.Version), record.ErrMalformed)
 		}
 		r.Entries = append(r.Entries, l.Entry)
-	})
-	return r
-}
-
-// eachLine reads entries until that fails. One that is cold has the next few fetched with it.
-func (t *tables) eachLine(id string, versions []uint64, visit func(*line)) {
-	for i := 0; i < len(versions) && t.Err() == nil; i++ {
-		l := t.line(id, versions[i])
-		if miss, cold := errors.AsType[kv.Miss](t.Err()); cold {
-			for _, version := range versions[i+1:] {
-				miss.Expect(ledgerKey(t.Key, id, version))
-			}
-		} else if t.Err() == nil {
-			visit(&l)
-		}
 	}
+	return r
 }
 
 // finder lists the versions of a ledger's entries with one reference.

@@ -1,6 +1,8 @@
 package wallet
 
 import (
+	"slices"
+
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
 )
@@ -33,12 +35,12 @@ func (m *Machine) setStatus(c *Command, own *holdings, at cellgate.Stamp) Result
 	var others []otherLedger
 	for _, id := range t.ledgers(ownerOf(own.id)) {
 		if id != own.id {
-			h, _ := t.holdings(id, at)
-			all, others = append(all, h), append(others, otherLedger{pocketOf(id), h.account.version})
+			a, _ := t.account(id)
+			all, others = append(all, holdings{id: id, account: a}), append(others, otherLedger{pocketOf(id), a.version})
 		}
 	}
 	if c.Status == StatusClosed {
-		if code := m.allClosable(all, at); code != OK {
+		if code := m.closable(all, at); code != OK {
 			return Result{Code: code}
 		}
 	}
@@ -51,27 +53,29 @@ func (m *Machine) setStatus(c *Command, own *holdings, at cellgate.Stamp) Result
 	return m.recordChange(c, &all[0].account, others, at)
 }
 
-// allClosable prefers a decline, which is sure, to a refusal.
-func (m *Machine) allClosable(all []holdings, at cellgate.Stamp) (worst Code) {
-	for _, h := range all {
-		if code := m.closable(h.id, &h.account, at); code != OK && worst != AccountNotEmpty {
-			worst = code
+// closable says whether some ledgers are all empty, and ends their holds that have expired. A return is never refused, so
+// a ledger is not empty while any money of its own may come back. It prefers a decline, which is sure, to a refusal.
+func (m *Machine) closable(all []holdings, at cellgate.Stamp) (code Code) {
+	t := &m.tables
+	if slices.ContainsFunc(all, func(h holdings) bool { return h.account.balance != 0 || h.account.inDoubt != 0 || h.account.promised != 0 }) {
+		return AccountNotEmpty
+	}
+	left := closeSearch
+	for i := range all {
+		h := &all[i]
+		if t.entryIsFull() {
+			return Overloaded
+		} else if h.account.held != 0 {
+			*h, _ = t.holdings(h.id, at)
+		}
+		switch owed := m.outbox.Owed(h.id); {
+		case h.account.held != 0, owed != 0 && m.surelyOwes(h, owed, &left, at):
+			return AccountNotEmpty
+		case owed != 0:
+			code = Settling
 		}
 	}
-	return worst
-}
-
-// closable says whether a ledger is empty. A return is never refused, so it is not while any money of its own may come back.
-func (m *Machine) closable(id string, a *account, at cellgate.Stamp) Code {
-	switch {
-	case a.balance != 0 || a.held != 0 || a.inDoubt != 0 || a.promised != 0:
-		return AccountNotEmpty
-	case m.outbox.Owed(id) == 0:
-		return OK
-	case m.surelyOwes(id, a, at):
-		return AccountNotEmpty
-	}
-	return Settling
+	return code
 }
 
 // recordChange records a change of status or policy under its key, with the account as it left it.

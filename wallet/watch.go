@@ -43,18 +43,27 @@ func (m *Machine) watchOf(debit *line) Watch {
 	return Watch{m.id, debit.message}
 }
 
-// closeSearch is how many of an account's last entries a close looks through.
+// closeSearch is how many of the last entries of an account and its pockets a close looks through, in all.
 const closeSearch = 100
 
-// surelyOwes reports whether an account with unsettled messages is known to have one that is not watched.
-func (m *Machine) surelyOwes(id string, a *account, at cellgate.Stamp) bool {
+// surelyOwes reports whether a ledger, whose unsettled messages come to owed, is known to have one that is not watched.
+// It reads no more entries than are left.
+func (m *Machine) surelyOwes(h *holdings, owed int64, left *int, at cellgate.Stamp) bool {
 	if at.Version < cellgate.V2 {
 		return true
 	}
-	for version := a.version; version > 0 && a.version-version < closeSearch; version-- {
-		switch l := m.tables.line(id, version); {
+	var versions []uint64
+	for version := h.account.version; version > 0 && len(versions) < *left; version-- {
+		versions = append(versions, version)
+	}
+	for l := range m.tables.lines(h.id, versions) {
+		switch *left--; {
 		case l.message == outbox.ID{}:
-		case m.outbox.Has(l.message) && m.watchOf(&l) == Watch{}, version <= a.lastReturned && m.pendingByDoubt(id, l.Key):
+		case m.watchOf(l) != Watch{}:
+			if owed += l.Amount; owed == 0 {
+				return false
+			}
+		case m.outbox.Has(l.message), l.Version <= h.account.lastReturned && m.pendingByDoubt(h.id, l.Key):
 			return true
 		}
 	}
