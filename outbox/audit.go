@@ -61,7 +61,9 @@ func (r rows) auditBacklogs(queues map[way][]message, a Auditor) {
 	for _, w := range slices.SortedFunc(maps.Keys(queues), way.compare) {
 		b, queue := all[w].backlog, queues[w]
 		listed := queue[:min(b.count, len(queue))]
-		if w.lane != 0 && slices.ContainsFunc(queue, func(m message) bool { return m.Recipient != cmp.Or(all[w].owner, queue[0].Recipient) }) {
+		if w.lane != 0 && slices.ContainsFunc(queue, func(m message) bool {
+			return !r.serves(cmp.Or(all[w].holder, r.holderFor(queue[0].Recipient, cellgate.V3)), m.Recipient)
+		}) {
 			a.Problem("lane %d to cell %d has messages for several recipients", w.lane, w.to)
 		}
 		var want backlog

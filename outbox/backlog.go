@@ -22,8 +22,8 @@ type backlogRow struct {
 	backlog
 	// maker is soundMaker, unless the row is of a release that could leave flaws: see repair.go.
 	maker uint64
-	// owner is the queue's.
-	owner string
+	// holder is the queue's.
+	holder holder
 }
 
 // soundMaker is too large for any number that an earlier release has stored in its place.
@@ -41,8 +41,11 @@ func (b *backlogRow) code(k *codec.Coder) {
 		codec.Uint(k, &b.last.Index)
 		codec.Int(k, &b.exempt)
 	}
-	if k.More(b.owner != "") {
-		codec.String(k, &b.owner)
+	if k.More(b.holder.name != "") {
+		codec.String(k, &b.holder.name)
+	}
+	if k.More(b.holder.shared) {
+		codec.Bool(k, &b.holder.shared)
 	}
 }
 
@@ -111,7 +114,7 @@ func (r rows) saveBacklog(w way, q *queue) {
 	if key := r.backlogKey(w); q.backlog.count == 0 {
 		r.state.Delete(key)
 	} else {
-		r.state.Put(key, (&backlogRow{q.backlog, soundMaker, q.owner}).code)
+		r.state.Put(key, (&backlogRow{q.backlog, soundMaker, q.holder}).code)
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 //
 // A recipient's messages stay in order. Its lane sends nothing until lane 0 has settled all from before the lane began,
 // and it returns to lane 0 only once its own is settled.
+//
+// From cellgate.V3 on, the recipients of one owner are counted together, and share their lane. One that still has a lane to itself keeps to that.
 
 // Votes are counted while lane 0 has crowdedLength messages. A recipient with crowdedVotes gets a lane. The sum is
 // what a crowded recipient leaves in lane 0 of each cell, and so what others may wait behind.
@@ -26,6 +28,27 @@ type way struct {
 }
 
 func (w way) compare(o way) int { return cmp.Or(cmp.Compare(w.to, o.to), cmp.Compare(w.lane, o.lane)) }
+
+// holder is whom a lane above 0 is for: a recipient, or if it is shared, all of an owner's.
+type holder struct {
+	name   string
+	shared bool
+}
+
+// holderFor returns that of a new lane for a recipient.
+func (c *Config) holderFor(recipient string, v cellgate.Version) holder {
+	if c.OwnerOf == nil || v < cellgate.V3 {
+		return holder{name: recipient}
+	}
+	return holder{c.OwnerOf(recipient), true}
+}
+
+func (c *Config) serves(h holder, recipient string) bool {
+	if h.shared {
+		recipient = c.ownerOf(recipient)
+	}
+	return h.name == recipient
+}
 
 // crowd has the lanes above 0 to one cell.
 type crowd [cellgate.Lanes - 1]queue
@@ -87,13 +110,17 @@ func (o *Outbox) lanesTo(to cellgate.Cell) func(yield func(cellgate.Lane, *queue
 }
 
 // LaneOf returns the lane that a recipient has at present, or 0.
-func (o *Outbox) LaneOf(to cellgate.Cell, recipient string) cellgate.Lane {
+func (o *Outbox) LaneOf(to cellgate.Cell, recipient string) (shared cellgate.Lane) {
 	for lane, q := range o.lanesTo(to) {
-		if q.owner == recipient {
+		switch {
+		case !o.serves(q.holder, recipient):
+		case q.holder.shared:
+			shared = lane
+		default:
 			return lane
 		}
 	}
-	return 0
+	return shared
 }
 
 // chooseLane returns the lane of a new message. If none is free, a crowded recipient stays in lane 0.
@@ -103,7 +130,7 @@ func (o *Outbox) chooseLane(at cellgate.Stamp, e Envelope) cellgate.Lane {
 	} else if lane := o.LaneOf(e.To, e.Recipient); lane != 0 {
 		return lane
 	}
-	if at.Version < cellgate.V2 || o.queues[e.To].len() < crowdedLength || !o.changeQueue(way{to: e.To}).votes.elect(e.Recipient) {
+	if at.Version < cellgate.V2 || o.queues[e.To].len() < crowdedLength || !o.changeQueue(way{to: e.To}).votes.elect(o.holderFor(e.Recipient, at.Version).name) {
 		return 0
 	}
 	return cellgate.Lane(1 + slices.IndexFunc(o.crowd(e.To)[:], func(q queue) bool { return q.len() == 0 }))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -226,4 +227,23 @@ func TestYoungMessagesStayInMemoryUpToALimit(t *testing.T) {
 	if send(7000, time.Second); len(from.sent) > RecentMessages {
 		t.Errorf("%d old messages are in memory", len(from.sent))
 	}
+}
+
+// Lanes from before V3 are still in use as the first shared ones begin, and a home that opens cannot always tell them apart.
+func TestRecipientsThatShareALaneGetTheirMessagesOnceAndInOrder(t *testing.T) {
+	inLaneRuns(t, func(r *laneRun, steps func()) {
+		r.ordered, r.from.OwnerOf = true, func(name string) string { return strings.NewReplacer("n", "m", "a", "m", "b", "m").Replace(name) }
+		steps()
+		r.from.audit()
+		for _, q := range r.from.lanesTo(2) {
+			if q.holder.shared {
+				r.Fatal("a lane is shared before V3")
+			}
+		}
+		r.from.at.Version = cellgate.V3
+		for range 4 {
+			steps()
+			r.from.audit()
+		}
+	})
 }

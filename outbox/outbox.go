@@ -38,7 +38,7 @@ type Config struct {
 	// ColdRow, if set, returns the key of a row in cold history that Settle's giveBack will need for a payload, or nil.
 	// Once one giveBack has missed a row, the others' are fetched with it. Or each would cost a fetch and a run of the whole call.
 	ColdRow func(state *record.State, payload []byte) []byte
-	// OwnerOf, if set, returns whom a Sender or a Recipient belongs to. Otherwise each is its own owner.
+	// OwnerOf, if set, returns whom a Sender or a Recipient belongs to. Otherwise each is its own owner. An owner's recipients share a lane.
 	OwnerOf func(name string) string
 	// SettleBytes is how much of an entry may go to earlier messages, as they are settled or spilled. The one that
 	// comes last has the rest of cellgate.MaxEntryBytes. Zero means 1 MiB.
@@ -155,9 +155,9 @@ type queue struct {
 	recent  []message
 	// exempt counts the recent ones that are.
 	exempt int
-	// In a lane above 0 all are for the owner, and none is sent while lane 0 has a message from the entry after, or before it.
-	owner string
-	after cellgate.Mark
+	// In a lane above 0 all are for the holder, and none is sent while lane 0 has a message from the entry after, or before it.
+	holder holder
+	after  cellgate.Mark
 	// votes are those of lane 0.
 	votes votes
 }
@@ -199,14 +199,14 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 		if b.maker != soundMaker {
 			doubtful = append(doubtful, w.to)
 		}
-		*o.queue(w) = queue{backlog: b.backlog, owner: b.owner, after: b.first.Mark()}
+		*o.queue(w) = queue{backlog: b.backlog, holder: b.holder, after: b.first.Mark()}
 		o.backlogged += b.count
 		o.resize(w, b.count)
 	})
 	o.repairBacklogs(doubtful)
 	for _, m := range above {
 		if o.queue(m.way()).backlog.last.Less(m.id) {
-			o.remember(m, 0)
+			o.remember(m, 0, cellgate.V2)
 		}
 	}
 	return o
@@ -283,7 +283,7 @@ func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
 	o.last, o.firstSentAt = id, cmp.Or(o.firstSentAt, at.UnixMicro)
 	payload = bytes.Clone(payload)
 	o.saveRepairs()
-	o.remember(message{id, e, payload}, at.UnixMicro)
+	o.remember(message{id, e, payload}, at.UnixMicro, at.Version)
 	o.state.PutValue(o.idKey(o.Tables.Messages, id), storedPayload(payload))
 	o.spillOld(at, maxSpills*weightOf(len(payload)), weightOf(len(payload)))
 	o.maybeRaiseLowWater(at)
@@ -320,11 +320,13 @@ func (o *Outbox) resize(w way, n int) {
 	}
 }
 
-func (o *Outbox) remember(m message, unixMicro int64) {
+func (o *Outbox) remember(m message, unixMicro int64, v cellgate.Version) {
 	w := m.way()
 	q := o.changeQueue(w)
 	if w.lane != 0 && q.len() == 0 {
-		q.owner, q.after = m.Recipient, m.id.Mark()
+		q.holder, q.after = o.holderFor(m.Recipient, v), m.id.Mark()
+	} else if w.lane != 0 && !o.serves(q.holder, m.Recipient) { // Open has found a second of an owner's recipients.
+		q.holder = o.holderFor(m.Recipient, cellgate.V3)
 	}
 	q.recent = append(q.recent, m)
 	o.sent = append(o.sent, sent{w, m.id, len(m.payload), unixMicro})

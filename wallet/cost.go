@@ -19,11 +19,19 @@ func (m Mode) messages() uint32 {
 	return 1
 }
 
+// Items is the most entries or legs that a read asks for. Only the cell knows how many legs a payment has.
+func (c *Command) Items() int {
+	if c.Op == OpPaymentStatus {
+		return MaxLegs
+	}
+	return c.Limit
+}
+
 // Cost is about how much of a store's time the command may take, in reads of a balance.
 func (c *Command) Cost() uint32 {
 	switch {
-	case c.Op == OpEntries:
-		return 1 + uint32(c.Limit)/entriesPerRead
+	case c.Op == OpEntries || c.Op == OpPaymentStatus:
+		return 1 + uint32(c.Items())/entriesPerRead
 	case c.Op == OpSearch:
 		return searchReads + uint32(c.Limit)
 	case c.Op == OpImport:

@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -123,4 +124,33 @@ func TestLanesThatAreAuditedInShortReconcile(t *testing.T) {
 	// More credits than there were debits are found out, even among unlisted messages.
 	receivers[1].Received[a.id].Credited.note(MaxAmount)
 	equal(t, len(Reconcile([]Totals{senders[0], receivers[1]}).Problems) > 0, true)
+}
+
+func TestAPayeesPocketsShareItsLane(t *testing.T) {
+	a, b := newHome(t, 1), newHome(t, 2)
+	ann, shop, friend := a.fund(0, MaxAmount), b.fund(0, 0), b.fund(1, 0)
+	wages := payroll(ann, "k", ModeEach, MaxLegs, shop)
+	for i := range wages.Payment.Legs {
+		wages.Payment.Legs[i].Pocket = strconv.Itoa(i % 20)
+	}
+	a.do(wages, OK)
+	a.failOver()
+	if ahead := a.outbox.Ahead(b.id, friend); ahead > 100 || a.outbox.Ahead(b.id, shop) != MaxLegs-ahead {
+		t.Errorf("a cell-mate waits behind %d messages, and the shop behind %d", ahead, a.outbox.Ahead(b.id, shop))
+	}
+	balanced(a, b)
+}
+
+func TestInquiriesHaveALaneFromV3On(t *testing.T) {
+	for v, laned := range map[cellgate.Version]bool{cellgate.V2: false, cellgate.V3: true} {
+		a, b := newHome(t, 1), newHome(t, 2)
+		firm, mate, bob := a.fund(0, MaxAmount), a.name(1), b.fund(0, 0)
+		a.do(payOut(firm, "k", ModeAll, append(payroll(firm, "", ModeAll, 200, bob).Payment.Legs, leg(newHome(t, 3).name(0), 1))...), OK)
+		a.deliver(b)
+		b.at.Version = v
+		b.wait(promiseTime)
+		equal(t, []any{b.Pending(), b.outbox.Ahead(a.id, mate) < 100}, []any{200, laned})
+		b.deliver(a)
+		balanced(a, b)
+	}
 }

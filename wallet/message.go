@@ -80,7 +80,7 @@ func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
 	case m.isNotice():
 		return outbox.Envelope{To: cellgate.Cell(m.amount), Exempt: true}
 	case m.step == stepInquiry:
-		return outbox.Envelope{To: cellOf(regions, m.from), Exempt: true, Reported: true}
+		return outbox.Envelope{To: cellOf(regions, m.from), Recipient: m.from, Exempt: true, Reported: true}
 	case m.step == stepAsk: // Its poll is charged.
 		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Reported: true}
 	case m.step != stepCredit:

@@ -113,7 +113,11 @@ func (m *Machine) inquire(timer []byte, at cellgate.Stamp) {
 	}
 	inquiry := p.credit
 	inquiry.step, p.deadline = stepInquiry, 0
-	m.dispatch(&inquiry, at)
+	envelope := inquiry.envelope(m.regions)
+	if at.Version < cellgate.V3 { // An earlier home expects it in lane 0.
+		envelope.Recipient = ""
+	}
+	m.outbox.Send(at, envelope, t.Encode(inquiry.code))
 	t.Put(nameKey(t.Key, tablePromise, timer), p.code)
 }
 

@@ -57,7 +57,9 @@ func (m *Machine) setStatus(c *Command, own *holdings, at cellgate.Stamp) Result
 // a ledger is not empty while any money of its own may come back. It prefers a decline, which is sure, to a refusal.
 func (m *Machine) closable(all []holdings, at cellgate.Stamp) (code Code) {
 	t := &m.tables
-	if slices.ContainsFunc(all, func(h holdings) bool { return h.account.balance != 0 || h.account.inDoubt != 0 || h.account.promised != 0 }) {
+	if slices.ContainsFunc(all, func(h holdings) bool {
+		return h.account.balance != 0 || h.account.inDoubt != 0 || h.account.promised != 0
+	}) {
 		return AccountNotEmpty
 	}
 	left := closeSearch

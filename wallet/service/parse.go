@@ -95,7 +95,7 @@ func parse(op wallet.Op, inPocket bool, r cellgate.Request) cellgate.Command {
 	}
 	const framingBytes = 24
 	body := cmd.Encode(make([]byte, 0, len(cmd.Tenant)+len(cmd.Caller)+len(cmd.Account)+len(cmd.Key)+len(cmd.To)+framingBytes))
-	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Limit, Await: await, Urgent: cmd.Op == wallet.OpCancel}
+	command := cellgate.Command{Cell: cmd.Cell(), ID: cmd.ID(), Body: body, Cost: cmd.Cost(), Items: cmd.Items(), Await: await, Urgent: cmd.Op == wallet.OpCancel}
 	command.AtStandby, command.Scope, command.Feature = cmd.Op.AtStandby(), furtherScopes(cmd), cmd.Feature()
 	if op == wallet.OpTransfer {
 		command.Payee = cmd.To
