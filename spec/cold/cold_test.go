@@ -57,3 +57,30 @@ func TestEachRuleOfARestoreIsNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestWhateverMayGoIsNotNeeded(t *testing.T) {
+	long.Test(t)
+	for _, wholeOnly := range []bool{false, true} {
+		reached := false
+		states, ok := explore.All(restoredCluster(wholeOnly), model{}.placesSteps, func(c placed) bool {
+			reached = reached || c.revision == 2 && c.named == volumes && c.lostOnce && c.at[0]&oldArchive == 0
+			return model{}.losesNothing(c)
+		})
+		t.Log(states, "states")
+		if !ok || reached == wholeOnly {
+			t.Errorf("with a place that serves no ranges (%t), sound is %t, and the old copies have gone: %t", wholeOnly, ok, reached)
+		}
+	}
+}
+
+func TestEachRuleOfAChangeOfPlacesIsNeeded(t *testing.T) {
+	for name, r := range map[string]rule{
+		"silence-is-unknown": silenceIsUnknown, "borrower-counts": borrowerCounts, "present-home": presentHome, "await-named": awaitNamed,
+		"all-follow": allFollow, "read-range": readRange, "note-loss": noteLoss, "archive-awaits-word": archiveAwaitsWord,
+	} {
+		m := model{without: r}
+		if states, ok := explore.All(restoredCluster(r == readRange), m.placesSteps, m.losesNothing); ok {
+			t.Errorf("nothing goes wrong without %s in %d states", name, states)
+		}
+	}
+}
