@@ -49,6 +49,8 @@ So after a failure every place must take an empty probe first, and a cell whose 
 
 ## Audits without a cursor
 
+[Proof of history](proof-of-history.md) has since replaced what `status` counts, and added a note of the audits' progress.
+
 Each volume has a moment in every interval, by a hash of its name. So a move or a restart begins nothing again, and no progress is stored.
 A new place needs the opposite: all at once, and a word when it is done. That word is a **mark,** an empty object in each place, which is named for a volume.
 

@@ -58,7 +58,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No place has an object of cold history"}
       - alert: CellgateHistoryMended
-        expr: sum(increase(cellgate_store_history_objects_mended_total[1h])) > 0 unless on () max(max_over_time(cellgate_controller_finding{code="history_filling"}[2h])) > 0
+        expr: sum(increase(cellgate_store_history_objects_mended_total[1h])) > 0
         labels: {severity: ticket}
         annotations: {summary: "A place of cold history has lost or altered objects, and has been given them again"}
       - alert: CellgateRecordsLost

@@ -159,12 +159,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page}
             exp_annotations: {summary: "Requests for old history are refused, since no place gives it"}
-      - eval_time: 8m
+      - eval_time: 10m
         alertname: CellgateHistoryMended
         exp_alerts:
           - exp_labels: {severity: ticket}
             exp_annotations: {summary: "A place of cold history has lost or altered objects, and has been given them again"}
-      - {eval_time: 10m, alertname: CellgateHistoryMended}
   - name: every gateway is dead, so no request is counted
     interval: 1m
     input_series:

@@ -26,7 +26,8 @@ apply lists those.
 
 A machine that is no longer in the file loses its rights. A store is dropped only if it
 is retired, or --remove-store names it. One run adds or removes at most one site, and
-moves at most one member.
+moves at most one member. A place of history is dropped only once another is proven to
+have all of it, or with --accept-loss.
 
 A change that revokes a node, or takes a token or a right away, needs no quorum.
 

@@ -157,7 +157,7 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 			n.FailingTimers = append(n.FailingTimers, int(id))
 		}
 		h := &r.History
-		n.History = admin.History{Down: admin.HistoryFault(h.Down), Behind: admin.HistoryFault(h.Behind), Damaged: admin.HistoryFault(h.Damaged), Unfilled: h.Unfilled}
+		n.History = admin.History{Down: admin.HistoryFault(h.Down), Behind: admin.HistoryFault(h.Behind), Damaged: admin.HistoryFault(h.Damaged), Unheld: admin.HistoryFault(h.Unheld)}
 		n.History.BorrowedBytes, n.History.Unfetched = h.Borrowed, admin.HistoryFault(h.Unfetched)
 		for _, s := range r.Stalls {
 			n.Stalls = append(n.Stalls, admin.Stall{From: s.From, To: s.To, Seconds: int64(s.For / time.Second)})

@@ -109,6 +109,9 @@ func (c *controller) changeRoster(ctx context.Context, roster *config.Roster, ch
 	} else if err == nil && !change.Unchecked {
 		err = status.CheckRoster(roster.Cluster)
 	}
+	if err == nil && !change.AcceptLoss {
+		err = status.CheckPlaces(newest, roster.Cluster)
+	}
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (c *controller) status(ctx context.Context) (*admin.Status, error) {
 			s := v.status(c.node.Self.Name)
 			s.Nodes, s.FailedShare = c.describeNodes(v), c.traffic.failedShare()
 			s.Rollout, s.Backup = c.describeRollout(v), c.describeBackup(v)
-			s.ColdBytes = c.health.coldBytes(v.local)
+			s.ColdBytes, s.Places = c.health.coldBytes(v.local), c.describePlaces(v, s)
 			s.Quarantine = c.describeQuarantine(v)
 			s.BackupOptional = c.node.Config().Backup == config.NoBackup
 			c.describeRemains(v, s.Regions)

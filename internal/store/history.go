@@ -45,9 +45,9 @@ func (w *worker) hearHistoryReads(now time.Duration) {
 // startHistory follows the opening of the engine.
 func (s *store) startHistory() {
 	s.fetcher = history.NewFetcher()
-	s.history = history.NewService(history.Store{States: s.engine.States(), Places: s.places, Log: s.node.Log, InBackup: s.uploader.FindVolume, Slowdown: s.slowdown, IsHome: func(id cell.ID) bool {
+	s.history = history.NewService(history.Store{States: s.engine.States(), Places: s.places, Log: s.node.Log, InBackup: s.uploader.FindVolume, Slowdown: s.slowdown, Home: func(id cell.ID) (cell.Epoch, bool) {
 		route := s.controlPlane.route(id)
-		return route.Home == s.self.Store && route.State.Active()
+		return route.Epoch, route.Home == s.self.Store && route.State.Active()
 	}})
 }
 
@@ -72,7 +72,7 @@ func (s *store) tendHistory(ctx context.Context) {
 func (s *store) registerHistoryMetrics() {
 	read := s.readings()
 	read.Counter("history_volumes_built", "Volumes of cold history that this store has put in every place.", s.history.Built.Load)
-	read.Counter("history_objects_mended", "Objects that a place lacked or had altered, and that this store has written again.", s.history.Mended.Load)
+	read.Counter("history_objects_mended", "Objects that a place had lost, altered or made unreadable, and that this store has written again.", s.history.Mended.Load)
 	read.Counter("history_fetches", "Reads of cold rows that were not in memory.", s.fetcher.Fetches.Load)
 	read.Counter("history_fetches_failed", "Those that no place answered in time, or that found the queue full.", s.fetcher.Failed.Load)
 }

@@ -23,6 +23,8 @@ type Application struct {
 	urgent bool
 	// led says that the members had a leader.
 	led bool
+	// acceptsLoss is for a leader that checks the places of history. One on 068a7675 would refuse the word.
+	acceptsLoss bool
 }
 
 // PlanApply is PlanInit for a change that the cluster is to take by itself.
@@ -36,7 +38,7 @@ func PlanApply(ctx context.Context, spec *config.Spec, dir string, changes confi
 	if err != nil {
 		return nil, err
 	}
-	return members.check(plan, changes.Unchecked)
+	return members.check(plan, changes)
 }
 
 // PlanSigning returns the change that only signs a folder's configuration, or nil if there is no need.
@@ -53,12 +55,13 @@ func PlanSigning(ctx context.Context, dir string) (*Application, error) {
 	if s := members.status; members.failure == nil && s.Rollout.Revisions[s.Member] < plan.Old().Revision {
 		return nil, fmt.Errorf("its revision %d has not reached %s", plan.Old().Revision, s.Member)
 	}
-	return members.check(plan, false)
+	return members.check(plan, config.Changes{})
 }
 
 // check foresees the leader's refusals, for a dry run, and so that little is written only to be undone.
-func (a answer) check(plan *config.Plan, unchecked bool) (*Application, error) {
-	app := &Application{plan, unchecked || plan.Withdraws(), a.failure == nil && a.status.FromLeader()}
+func (a answer) check(plan *config.Plan, changes config.Changes) (*Application, error) {
+	app := &Application{Plan: plan, urgent: changes.Unchecked || plan.Withdraws(), led: a.failure == nil && a.status.FromLeader()}
+	app.acceptsLoss = changes.AcceptLoss && app.led && a.status.Places != nil
 	var err error
 	switch {
 	case a.failure == nil && a.status.Version < version.V2:
@@ -105,7 +108,7 @@ func (a *Application) Apply(ctx context.Context, by string, patience time.Durati
 	applied := &Applied{Revision: a.Cluster.Revision, Behind: []string{}, Silent: []string{}}
 	var failure error
 	cfg, err := a.ApplyUnless(func(roster *config.Roster) (refusal error) {
-		change := RosterChange{Roster: Roster{roster.Bytes()}, By: by, Summary: summarize(a.Describe()), Unchecked: a.urgent}
+		change := RosterChange{Roster: Roster{roster.Bytes()}, By: by, Summary: summarize(a.Describe()), Unchecked: a.urgent, AcceptLoss: a.acceptsLoss}
 		if a.led || !a.urgent { // An urgent change waits for no election.
 			failure = client.commitRoster(ctx, change)
 			applied.Committed = failure == nil

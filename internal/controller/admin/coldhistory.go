@@ -2,7 +2,12 @@ package admin
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 
+	"github.com/ferrowise/cellgate/internal/controller/failover"
+	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
@@ -13,11 +18,33 @@ type History struct {
 	Down    HistoryFault `json:"down,omitzero"`
 	Behind  HistoryFault `json:"behind,omitzero"`
 	Damaged HistoryFault `json:"damaged,omitzero"`
-	// Unfilled counts its homes with a place that has yet to be given all their volumes.
-	Unfilled int `json:"unfilled,omitzero"`
+	// Unheld is about volumes that it has failed to give to some place.
+	Unheld HistoryFault `json:"unheld,omitzero"`
 	// BorrowedBytes is what its copies have yet to fetch from the archive that was restored, and Unfetched is about those that fail to.
 	BorrowedBytes uint64       `json:"borrowed_bytes,omitzero"`
 	Unfetched     HistoryFault `json:"unfetched,omitzero"`
+}
+
+// Places is what the cells' homes have proven of the places of cold history. A cell of which there is no word is proven nowhere.
+type Places struct {
+	Each []Place `json:"each"`
+	// Empty has the cells of which nothing has gone cold.
+	Empty []int `json:"empty_cells"`
+	// Awaited names the stores that run, and have not reported the same places. Each could build a volume into others, so nothing is proven meanwhile.
+	Awaited []string `json:"awaited_stores,omitempty"`
+}
+
+// Place is one of them. It is Proven to have every volume of some of its cells.
+type Place struct {
+	URL      string `json:"url"`
+	Proven   []int  `json:"proven_cells"`
+	Unproven []int  `json:"unproven_cells"`
+}
+
+// suffice reports whether some places are proven to be enough for a cell.
+func (p *Places) suffice(id cell.ID, urls []string) bool {
+	return p != nil && (slices.Contains(p.Empty, int(id)) ||
+		slices.ContainsFunc(p.Each, func(each Place) bool { return slices.Contains(urls, each.URL) && slices.Contains(each.Proven, int(id)) }))
 }
 
 // HistoryFault counts faults of one kind, and describes one.
@@ -65,14 +92,62 @@ func historyDamaged(s *Status) string {
 }
 
 func historyFilling(s *Status) string {
-	cells := 0
-	for _, n := range s.Nodes {
-		cells += n.History.Unfilled
-	}
-	if cells == 0 {
+	if s.Places == nil {
 		return ""
 	}
-	return fmt.Sprintf("a place is not yet known to have all the cold history of %d cells: take no other out of `history` until this ends", cells)
+	var lacking []string
+	for _, p := range s.Places.Each {
+		if len(p.Unproven) > 0 {
+			lacking = append(lacking, fmt.Sprintf("%s (%d cells)", p.URL, len(p.Unproven)))
+		}
+	}
+	if lacking == nil {
+		return ""
+	}
+	return "not yet proven to have all its cold history, and so to replace another place: " + some(lacking) + s.whyUnproven()
+}
+
+// whyUnproven gives a cause, other than that the copying takes time.
+func (s *Status) whyUnproven() string {
+	stores, first := s.historyFaults(func(h History) HistoryFault { return h.Unheld })
+	switch {
+	case s.Places == nil:
+		return "; the leader must run this release"
+	case len(s.Places.Awaited) > 0:
+		return "; no word on the present places from " + some(s.Places.Awaited) + ", and a store gives that only with this release"
+	case stores != nil:
+		return fmt.Sprintf("; of cell %d on %s: %s", first.Cell, stores[0], first.Cause)
+	}
+	return ""
+}
+
+// CheckPlaces refuses a change that takes a place from a cell, unless one that stays is proven to have all its volumes.
+// A nil status proves nothing. The error names the cells.
+func (s *Status) CheckPlaces(old, next *config.Cluster) error {
+	var leaving, cells []string
+	for i := range cell.Count {
+		id := cell.ID(i)
+		stay := next.PlacesOf(id)
+		leave := slices.DeleteFunc(slices.Clone(old.PlacesOf(id)), func(url string) bool { return slices.Contains(stay, url) })
+		if len(leave) > 0 && (s == nil || !s.FromLeader() || !s.Places.suffice(id, stay)) {
+			leaving, cells = append(leaving, leave...), append(cells, strconv.Itoa(i))
+		}
+	}
+	if cells == nil {
+		return nil
+	}
+	why := "; no leader has answered"
+	if s != nil && s.FromLeader() {
+		why = s.whyUnproven()
+	}
+	which := "cells " + strings.Join(cells, ", ")
+	if len(cells) == cell.Count {
+		which = "all cells"
+	}
+	slices.Sort(leaving)
+	return &failover.Refusal{Code: failover.CodeNotNow, Detail: fmt.Sprintf(
+		"without %s, the cold history of %s may be lost, since no place that stays is proven to have all of it%s. Wait until history_filling no longer names such a place, or give --accept-loss",
+		strings.Join(slices.Compact(leaving), " and "), which, why)}
 }
 
 func historyBorrowed(s *Status) string {
@@ -83,11 +158,30 @@ func historyBorrowed(s *Status) string {
 		}
 	}
 	if stores == nil {
-		return ""
+		return borrowingUnknown(s)
 	}
 	text := fmt.Sprintf("keep the archive that was restored, since some of its history has yet to be fetched by %s", some(stores))
 	if failing, first := s.historyFaults(func(h History) HistoryFault { return h.Unfetched }); failing != nil {
 		text += fmt.Sprintf("; of cell %d on %s: %s", first.Cell, failing[0], first.Cause)
 	}
 	return text
+}
+
+// borrowingUnknown is empty only if each store that runs has reported, and each cell has a whole copy of its pair among those.
+// Only stores know whether their cluster was ever restored.
+func borrowingUnknown(s *Status) string {
+	reports := map[string]bool{}
+	for _, n := range s.Nodes {
+		reports[n.Name] = n.Reporting > 0
+	}
+	silent := slices.ContainsFunc(s.Stores, func(store Store) bool { return store.Alive && !reports[store.Name] })
+	unheard := slices.ContainsFunc(s.Cells, func(c Cell) bool {
+		return !slices.ContainsFunc(c.Copies, func(held Copy) bool {
+			return held.Complete && reports[held.Store] && (held.Store == c.HomeStore || held.Store == c.StandbyStore)
+		})
+	})
+	if s.Incarnation.None || !silent && !unheard {
+		return ""
+	}
+	return "if this cluster was restored, keep that archive, since some stores have yet to say whether they need it"
 }

@@ -44,6 +44,18 @@ func (a answer) checkFolder(dir string) error {
 }
 
 func (a answer) plan(spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
+	plan, err := a.planNodes(spec, dir, changes)
+	if err != nil || a.folder == nil || changes.AcceptLoss {
+		return plan, err
+	}
+	if err := a.status.CheckPlaces(a.folder, plan.Cluster); err != nil {
+		return nil, fmt.Errorf("%w; %w", err, ErrTooSoon)
+	}
+	return plan, nil
+}
+
+// planNodes checks all but the places of history.
+func (a answer) planNodes(spec *config.Spec, dir string, changes config.Changes) (*config.Plan, error) {
 	// An old folder can make a right file of sites look wrong.
 	if err := a.checkFolder(dir); err != nil {
 		return nil, err

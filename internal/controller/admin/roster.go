@@ -26,6 +26,8 @@ type RosterChange struct {
 	Summary string `json:"summary"`
 	// Unchecked has the leader commit it though CheckRoster fails.
 	Unchecked bool `json:"unchecked,omitempty"`
+	// AcceptLoss has it do so though CheckPlaces fails.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
 	// Uncommitted has any member follow it at once. The next leader commits it.
 	Uncommitted bool `json:"uncommitted,omitempty"`
 }

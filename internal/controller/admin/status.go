@@ -55,6 +55,8 @@ type Status struct {
 	// ColdBytes is the size of the history that has left the stores, in one of its places.
 	ColdBytes  uint64     `json:"cold_bytes"`
 	Quarantine Quarantine `json:"quarantine"`
+	// Places is nil in a cluster with no cold history, and from a member on 068a7675.
+	Places *Places `json:"history_places,omitempty"`
 	// FailedShare is the share of requests that failed in each of the last five seconds, at least.
 	FailedShare float64 `json:"failed_share"`
 	// Waits is what GroupWaits makes of the cells.

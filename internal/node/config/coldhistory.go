@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -43,6 +45,26 @@ func (c *Cluster) historyOfRegion(name string) *History {
 		}
 	}
 	return c.ColdHistory
+}
+
+// PlacesOf returns the places of a cell's history.
+func (c *Cluster) PlacesOf(id cell.ID) []string {
+	if h := c.HistoryOf(id); h != nil {
+		return h.At
+	}
+	return nil
+}
+
+// PlacesDigest is the same for two configurations only if each cell has the same list of places. It is zero if none has any.
+func (c *Cluster) PlacesDigest() uint64 {
+	if !c.hasHistory() {
+		return 0
+	}
+	digest := xxhash.New()
+	for id := range cell.Count {
+		_, _ = digest.WriteString(strings.Join(c.PlacesOf(cell.ID(id)), "\n") + "\x00") // It cannot fail.
+	}
+	return digest.Sum64() | 1
 }
 
 func (c *Cluster) hasHistory() bool {
@@ -103,9 +125,9 @@ func (c *Cluster) eachHistory(old *Cluster, visit func(whose string, was, is *Hi
 // checkOnePlaceStays refuses a change after which no store could read what has gone cold.
 func (c *Cluster) checkOnePlaceStays(old *Cluster, changes Changes) (err error) {
 	c.eachHistory(old, func(whose string, was, is *History) {
-		if was != nil && !changes.Unchecked && (is == nil || !slices.ContainsFunc(is.At, func(url string) bool { return slices.Contains(was.At, url) })) {
+		if was != nil && !changes.Unchecked && !changes.AcceptLoss && (is == nil || !slices.ContainsFunc(is.At, func(url string) bool { return slices.Contains(was.At, url) })) {
 			err = cmp.Or(err, fmt.Errorf("this leaves %s none of its places, and what has gone cold is only there: keep one until the stores have "+
-				"filled the new ones; if nothing has gone cold, or you have copied it all, pass --unchecked", whose))
+				"filled the new ones; if nothing has gone cold, pass --unchecked, and if you have copied it all, --accept-loss", whose))
 		}
 	})
 	return err

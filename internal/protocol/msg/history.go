@@ -17,11 +17,25 @@ type HistoryHealth struct {
 	// Down counts the places that do not answer, and names no cell. Behind counts the copies that keep rows because a volume
 	// cannot be built or adopted, and Damaged the volumes with an object that no place has.
 	Down, Behind, Damaged HistoryFault
-	// Unfilled counts the homes with a place that has yet to be given all their volumes.
+	// Unfilled counts the homes that are not proven in every place. Only a member on 068a7675 reads it.
 	Unfilled int
 	// Borrowed is the size of the volumes that its copies have yet to fetch from a restored archive. Unfetched counts the copies that fail to.
 	Borrowed  uint64
 	Unfetched HistoryFault
+	// Places is the digest of its configuration's places, and Proofs has its homes' word on those. A store on 068a7675 gives neither.
+	Places uint64
+	Proofs []ColdProof
+	// Unheld counts the volumes that it has failed to give to some place.
+	Unheld HistoryFault
+}
+
+// ColdProof is the word of a cell's home on its volumes. Any that the home names later will be in all its places.
+type ColdProof struct {
+	Cell    cell.ID
+	Epoch   cell.Epoch
+	Volumes int
+	// Places has a bit for each place of the cell's list that answers, and is proven to have every volume.
+	Places uint8
 }
 
 // ColdCopy is the size, in one place, of the volumes that a copy has adopted.
@@ -52,12 +66,22 @@ func codeHistoryHealth(c *codec.Coder, h *HistoryHealth) {
 		codec.Uint(c, &v.Bytes)
 	})
 	for _, fault := range []*HistoryFault{&h.Down, &h.Behind, &h.Damaged, &h.Unfetched} {
-		codec.Struct(c, fault, func(c *codec.Coder, f *HistoryFault) {
-			codec.Int(c, &f.Count)
-			codec.Uint(c, &f.Cell)
-			codec.String(c, &f.Cause)
-		})
+		codec.Struct(c, fault, codeHistoryFault)
 	}
 	codec.Int(c, &h.Unfilled)
 	codec.Uint(c, &h.Borrowed)
+	codec.Uint(c, &h.Places)
+	codec.Slice(c, &h.Proofs, cell.Count, func(c *codec.Coder, p *ColdProof) {
+		codec.Uint(c, &p.Cell)
+		codec.Uint(c, &p.Epoch)
+		codec.Int(c, &p.Volumes)
+		codec.Uint(c, &p.Places)
+	})
+	codec.Struct(c, &h.Unheld, codeHistoryFault)
+}
+
+func codeHistoryFault(c *codec.Coder, f *HistoryFault) {
+	codec.Int(c, &f.Count)
+	codec.Uint(c, &f.Cell)
+	codec.String(c, &f.Cause)
 }

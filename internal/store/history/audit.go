@@ -9,155 +9,294 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-// An audit reads all of a volume from every place, and writes again whatever one lacks. A cell's home audits each of
-// its volumes once in a while. Any store audits one that a read has found wrong.
+// This is the one way by which a place gets a volume that the log has named: an audit reads all of it from each place, and writes whatever one
+// lacks, from any source. A home audits the volumes that a place is not proven to hold, as when that is new or the cell has been restored.
+// Any store audits one that is suspected. Each place stands alone, so one that is down or refuses holds back no other.
 
 const (
-	// Each volume is audited once in `local`, within these bounds.
-	minAuditEvery, maxAuditEvery = 10 * time.Second, 30 * 24 * time.Hour
+	// So many audits of suspects run at once, and as many others. One that hangs thus holds up few.
+	auditors = 4
+	// auditorsIdle is how often they look for work.
+	auditorsIdle = time.Second / 4
 	// A routine audit rests for routineRest times as long as it works, and any other for urgentRest.
 	routineRest, urgentRest = 19, 1
-	// A volume that fails is audited again after retryFactor times as long as that took, and at least minAuditRetry.
-	retryFactor, minAuditRetry = 10, 2 * time.Second
+	// A volume that fails is audited again after as long as that took, or damagedRetry times that if no source has it, and at least minAuditRetry.
+	damagedRetry, minAuditRetry = 10, 2 * time.Second
+	// Each write may add a version to a bucket. So while a place gives back nothing of that, the wait doubles, up to maxRewriteRetry.
+	maxRewriteRetry = 5 * time.Minute
 )
 
-// trouble is a volume that has failed an audit, or is to have one soon.
-type trouble struct {
-	cell cell.ID
-	// damage is why the last audit failed, unless that was only for a place that did not answer.
-	damage  error
-	retryAt time.Time
+// task is a volume that is audited until it passes. Service.mu guards it.
+type task struct {
+	// repair says that a place which had the volume may have lost it. Otherwise the task only fills those that have yet to have it.
+	repair  bool
+	running bool
+	// lacking has the places that failed the last audit, or are suspected since. failure is that audit's, and damage
+	// the last that was not just for want of an answer.
+	lacking         []*place
+	failure, damage error
+	retry           time.Duration
+	retryAt         time.Time
+	// index is the volume's among the cell's. Both are zero until it has been looked up.
+	index  int
+	volume *cold.Volume
 }
 
-func (s *Service) runAudits(ctx context.Context) {
-	// through has the time up to which each home has audited every volume that was due.
-	var through [cell.Count]time.Time
-	for range clock.Every(ctx, time.Second) {
-		for id := range through {
-			through[id] = s.auditDue(ctx, cell.ID(id), through[id])
+func (t *task) suspect(p *place) {
+	t.repair = true
+	if !slices.Contains(t.lacking, p) {
+		t.lacking, t.retryAt = append(t.lacking, p), time.Time{}
+	}
+}
+
+// isDue is false while all the places that lack the volume are down, since an audit could do nothing for them.
+func (t *task) isDue(places *placeSet) bool {
+	return !t.running && !time.Now().Before(t.retryAt) &&
+		slices.ContainsFunc(t.lacking, func(p *place) bool { return p.WhyDown() == nil && slices.Contains(places.all, p) })
+}
+
+func (s *Service) taskLocked(id cell.ID, folder string) *task {
+	if s.tasks[id] == nil {
+		s.tasks[id] = map[string]*task{}
+	}
+	if s.tasks[id][folder] == nil {
+		s.tasks[id][folder] = new(task)
+	}
+	return s.tasks[id][folder]
+}
+
+// takeSuspectsLocked makes repairs of what reads have found.
+func (s *Service) takeSuspectsLocked() {
+	for range len(s.Places.suspects) {
+		found := <-s.Places.suspects
+		digits, _, _ := strings.Cut(found.object, "/")
+		if id, err := strconv.ParseUint(digits, 10, 8); err == nil {
+			s.taskLocked(cell.ID(id), path.Dir(found.object)).suspect(found.in)
 		}
 	}
 }
 
-// auditDue audits the volumes whose turn has come since a time, and returns the next such. Each has a moment of its own
-// in every interval, so the work is spread out, and neither a move nor a restart begins it all again.
-func (s *Service) auditDue(ctx context.Context, id cell.ID, since time.Time) time.Time {
-	places, volumes := s.tended(id)
-	setting, now := s.Places.config().HistoryOf(id), time.Now()
-	if setting == nil || since.IsZero() {
-		return now
+// reviewTasksLocked looks up the volumes of a cell's tasks, and drops those that are done or are no longer the store's.
+func (s *Service) reviewTasksLocked(id cell.ID, h *holdings) {
+	if len(s.tasks[id]) == 0 {
+		return
 	}
-	every := min(max(setting.Local, minAuditEvery), maxAuditEvery)
-	for i, v := range volumes {
-		offset := time.Duration(xxhash.Sum64String(v.Folder()) % uint64(every))
-		if now.Add(offset).Truncate(every).Equal(since.Add(offset).Truncate(every)) {
+	places, periods := s.Places.setOf(id), s.States.History(id).Periods
+	for folder, t := range s.tasks[id] {
+		if t.running {
 			continue
-		} else if places.anyDown() || ctx.Err() != nil {
-			return since
+		} else if t.volume == nil || t.index >= len(periods) || periods[t.index].Volume != t.volume {
+			t.index = slices.IndexFunc(periods, func(p state.Period) bool { return p.Volume != nil && p.Volume.Folder() == folder })
 		}
-		s.audit(ctx, id, i, v, routineRest)
+		t.lacking = slices.DeleteFunc(t.lacking, func(p *place) bool { return places == nil || !slices.Contains(places.all, p) })
+		if t.index < 0 || len(t.lacking) == 0 || !t.repair && h == nil {
+			delete(s.tasks[id], folder)
+		} else {
+			t.volume = periods[t.index].Volume
+		}
 	}
-	return now
 }
 
-// audit reports whether every place has all of a volume. It leaves one that fails to the mender.
-func (s *Service) audit(ctx context.Context, id cell.ID, i int, v *cold.Volume, restFactor time.Duration) bool {
+// job is a task that has begun.
+type job struct {
+	*task
+	cell   cell.ID
+	places *placeSet
+	// fills has the places that are known to have yet to be given the volume.
+	fills []*place
+	// wasRepair says that a place may have a note of its lack.
+	wasRepair bool
+}
+
+// beginLocked takes a volume that is not being audited.
+func (s *Service) beginLocked(id cell.ID, i int, v *cold.Volume, places *placeSet) *job {
+	j := &job{task: s.taskLocked(id, v.Folder()), cell: id, places: places}
+	j.running, j.index, j.volume, j.wasRepair = true, i, v, j.repair
+	if h := s.holdingsLocked(id); h != nil {
+		for _, of := range h.of {
+			if of.surveyed && !of.has(i) {
+				j.fills = append(j.fills, of.place)
+			}
+		}
+	}
+	return j
+}
+
+// runAuditor takes either repairs or fills, for the cells in turn.
+func (s *Service) runAuditor(ctx context.Context, repairs bool) {
+	for ctx.Err() == nil {
+		if j := s.nextJob(repairs); j == nil {
+			clock.Sleep(ctx, auditorsIdle)
+		} else if repairs || !s.findLoneMarks(ctx, j) {
+			s.audit(ctx, j, urgentRest)
+		}
+	}
+}
+
+func (s *Service) nextJob(repairs bool) *job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.nextFillLocked
+	if repairs {
+		next = s.nextRepairLocked
+	}
+	for i := range cell.Count {
+		if j := next(cell.ID((s.turn + i) % cell.Count)); j != nil {
+			s.turn = int(j.cell) + 1
+			return j
+		}
+	}
+	return nil
+}
+
+func (s *Service) nextRepairLocked(id cell.ID) *job {
+	if len(s.tasks[id]) == 0 {
+		return nil
+	}
+	places := s.Places.setOf(id)
+	for _, t := range s.tasks[id] {
+		if t.repair && t.volume != nil && places != nil && t.isDue(places) {
+			return s.beginLocked(id, t.index, t.volume, places)
+		}
+	}
+	return nil
+}
+
+// nextFillLocked waits while the home indexes its inherited volumes, since callers wait for that.
+func (s *Service) nextFillLocked(id cell.ID) *job {
+	h := s.holdingsLocked(id)
+	if h == nil {
+		return nil
+	}
+	for _, of := range h.of {
+		if of.through == len(h.volumes) || !of.surveyed || of.WhyDown() != nil || s.States.History(id).Incomplete {
+			continue
+		}
+		for i := of.through; i < len(h.volumes); i++ {
+			if of.has(i) {
+				continue
+			}
+			// A task that has failed for this place waits for its time.
+			if t := s.tasks[id][h.volumes[i].Folder()]; t == nil || !t.running && !slices.Contains(t.lacking, of.place) || !t.repair && t.isDue(h.places) {
+				return s.beginLocked(id, i, h.volumes[i], h.places)
+			}
+		}
+	}
+	return nil
+}
+
+// findLoneMarks ends a fill, and reports true, if an earlier home has done it.
+func (s *Service) findLoneMarks(ctx context.Context, j *job) bool {
+	var found []*place
+	for _, p := range j.fills {
+		if p.WhyDown() != nil {
+			continue
+		} else if has, _ := p.hasMark(ctx, loneMarkOf(j.volume)); !has { // The probes report a place's error.
+			return false
+		}
+		found = append(found, p)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(found) == 0 {
+		return false
+	}
+	for _, p := range found {
+		s.noteHeldLocked(j, p)
+	}
+	j.running = false
+	if !j.repair {
+		delete(s.tasks[j.cell], j.volume.Folder())
+	}
+	return true
+}
+
+// holdingLocked returns nil unless the store is the home of a job's volume, with that place.
+func (s *Service) holdingLocked(j *job, p *place) (h *holdings, at int) {
+	h = s.holdingsLocked(j.cell)
+	if h == nil || j.index >= len(h.volumes) || h.volumes[j.index].Folder() != j.volume.Folder() || !slices.Contains(h.places.all, p) {
+		return nil, 0
+	}
+	return h, slices.Index(h.places.all, p)
+}
+
+func (s *Service) noteHeldLocked(j *job, p *place) {
+	if h, at := s.holdingLocked(j, p); h != nil {
+		h.of[at].add(j.index, j.index+1)
+	}
+}
+
+// audit does a job, and writes in each place what it has found.
+func (s *Service) audit(ctx context.Context, j *job, restFactor time.Duration) {
 	began, rested := time.Now(), time.Now()
 	rest := func() error {
 		clock.Sleep(ctx, min(time.Since(rested), time.Second)*restFactor*s.Slowdown())
 		rested = time.Now()
 		return ctx.Err()
 	}
-	mended, err := s.States.AuditVolume(ctx, id, i, rest)
-	if errors.Is(err, cold.ErrDamaged) {
-		if origin := s.InBackup(ctx, id, v); origin != "" {
-			more, failure := s.States.MendVolume(ctx, id, i, origin, rest)
-			mended += more
-			if failure == nil {
-				err = nil
-			}
-		}
+	held, err := s.States.HoldVolume(ctx, j.cell, j.volume, j.places.Places, func() string { return s.InBackup(ctx, j.cell, j.volume) }, rest)
+	if ctx.Err() != nil {
+		return
 	}
-	took, log := time.Since(began), s.Log.With("cell", id, "volume", v.Folder())
-	if mended > 0 {
-		s.Mended.Add(uint64(mended))
-		log.Warn("a place lacked objects of cold history, or had them altered, and has been given them from another", "objects", mended)
+	for at, p := range j.places.all {
+		// A store keeps what it has found in memory too, so a place that takes neither of these only costs the next home an audit.
+		lacks, fills := held[at].Lack != nil, slices.Contains(j.fills, p)
+		if !lacks && fills {
+			_ = p.putMark(ctx, loneMarkOf(j.volume))
+		}
+		if p.WhyDown() == nil && (lacks && !fills || !lacks && j.wasRepair) {
+			_ = p.noteLack(ctx, j.cell, j.volume.Folder(), lacks)
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err == nil || errors.Is(err, state.ErrNotReady) || ctx.Err() != nil {
-		delete(s.troubled, v.Folder())
-		return err == nil
+	s.endLocked(j, held, err, time.Since(began))
+}
+
+func (s *Service) endLocked(j *job, held []cold.Held, err error, took time.Duration) {
+	log := s.Log.With("cell", j.cell, "volume", j.volume.Folder())
+	j.running, j.lacking = false, nil
+	for at, p := range j.places.all {
+		hadIt := !slices.Contains(j.fills, p)
+		if held[at].Written > 0 && hadIt {
+			s.Mended.Add(uint64(held[at].Written))
+			log.Warn("a place could not give back objects of cold history, and has been given them again", "place", p.url, "objects", held[at].Written)
+			if h, at := s.holdingLocked(j, p); h != nil {
+				h.of[at] = newHolding(p) // It may have lost the cell's other volumes too, and then their marks.
+			}
+		}
+		if held[at].Lack == nil {
+			s.noteHeldLocked(j, p)
+		} else {
+			j.lacking, j.repair = append(j.lacking, p), j.repair || hadIt
+		}
 	}
-	t := s.troubleLocked(id, v.Folder())
-	t.retryAt = time.Now().Add(max(retryFactor*took, minAuditRetry))
-	if errors.Is(err, cold.ErrDamaged) || !errors.Is(err, cold.ErrUnavailable) {
-		if t.damage == nil {
+	if err == nil {
+		delete(s.tasks[j.cell], j.volume.Folder())
+		return
+	}
+	retry := took
+	switch {
+	case errors.Is(err, cold.ErrNotKept):
+		retry = max(took, min(2*j.retry, maxRewriteRetry))
+	case errors.Is(err, cold.ErrDamaged) || !errors.Is(err, cold.ErrUnavailable):
+		if j.damage == nil {
 			log.Error("no place has an object of cold history as it was written", "error", err)
 		}
-		t.damage = err
+		j.damage, retry = err, damagedRetry*took
 	}
-	return false
-}
-
-func (s *Service) troubleLocked(id cell.ID, folder string) *trouble {
-	if s.troubled[folder] == nil {
-		s.troubled[folder] = &trouble{cell: id}
+	if len(j.lacking) < len(held) {
+		j.damage = nil
 	}
-	return s.troubled[folder]
-}
-
-func (s *Service) isTroubled(id cell.ID) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, t := range s.troubled {
-		if t.cell == id {
-			return true
-		}
+	if j.failure == nil && j.damage == nil && slices.ContainsFunc(j.lacking, func(p *place) bool { return p.WhyDown() == nil }) {
+		log.Warn("a place cannot be given a volume of cold history yet", "error", err)
 	}
-	return false
-}
-
-// runMender audits the volumes that reads have found wrong, and those that have failed an audit.
-func (s *Service) runMender(ctx context.Context) {
-	for range clock.Every(ctx, time.Second/4) {
-		for folder, id := range s.dueTroubles() {
-			volumes := s.volumes(id)
-			if i := slices.IndexFunc(volumes, func(v *cold.Volume) bool { return v.Folder() == folder }); i >= 0 {
-				s.audit(ctx, id, i, volumes[i], urgentRest)
-				continue
-			}
-			s.mu.Lock()
-			delete(s.troubled, folder) // The copy has left, or the volume was never named.
-			s.mu.Unlock()
-		}
-	}
-}
-
-// dueTroubles takes the new suspects, and returns the cell of each volume that is due.
-func (s *Service) dueTroubles() map[string]cell.ID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for range len(s.Places.suspects) {
-		object := <-s.Places.suspects
-		digits, _, _ := strings.Cut(object, "/")
-		if id, err := strconv.ParseUint(digits, 10, 8); err == nil {
-			s.troubleLocked(cell.ID(id), path.Dir(object))
-		}
-	}
-	due := map[string]cell.ID{}
-	for folder, t := range s.troubled {
-		if !time.Now().Before(t.retryAt) {
-			due[folder] = t.cell
-		}
-	}
-	return due
+	j.failure, j.retry = err, max(retry, minAuditRetry)
+	j.retryAt = time.Now().Add(j.retry)
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -20,6 +21,7 @@ const firstRetry, maxRetry = time.Second, time.Hour
 // Homes is a *replica.Group.
 type Homes interface {
 	TendHistory(now time.Duration, id cell.ID, local time.Duration, secret [16]byte) *period.Period
+	NamedVolumes(now time.Duration, id cell.ID) (named int, epoch cell.Epoch, known bool)
 	NameVolume(now time.Duration, id cell.ID, built *period.Period, volume []byte) bool
 }
 
@@ -60,7 +62,8 @@ func (s *Service) TendInterval() time.Duration {
 // Tend is called by the loop that has a cell. It has the home take its next step, and does not wait.
 func (s *Service) Tend(now time.Duration, homes Homes, id cell.ID) {
 	var due *period.Period
-	if s.IsHome(id) {
+	if _, isHome := s.Home(id); isHome {
+		s.takeUp(now, homes, id)
 		var local time.Duration
 		if h := s.Places.config().HistoryOf(id); h != nil {
 			local = h.Local
@@ -111,7 +114,7 @@ func (s *Service) runBuilder(ctx context.Context) {
 			return
 		case <-s.buildDue:
 		}
-		unwritable := map[*placeSet]error{}
+		unwritable := map[*place]error{}
 		for id := 0; id < cell.Count && ctx.Err() == nil; id++ {
 			s.maybeBuild(ctx, cell.ID(id), unwritable)
 		}
@@ -121,8 +124,24 @@ func (s *Service) runBuilder(ctx context.Context) {
 	}
 }
 
-// maybeBuild passes over the places that have failed a probe in this round, and adds to them.
-func (s *Service) maybeBuild(ctx context.Context, id cell.ID, unwritable map[*placeSet]error) {
+// probeWrites returns nil if each place answers, and has taken an object. It passes over those that have failed in this round, and adds to them.
+// Each probe has a new name, since a bucket may keep only so many versions of one.
+func (s *placeSet) probeWrites(ctx context.Context, unwritable map[*place]error) error {
+	for _, p := range s.all {
+		if unwritable[p] == nil && !p.writable {
+			if err := p.write(ctx, probeName+"-"+rand.Text(), nil); err != nil {
+				unwritable[p] = err
+			}
+			p.writable = unwritable[p] == nil
+		}
+		if err := cmp.Or(unwritable[p], p.WhyDown()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) maybeBuild(ctx context.Context, id cell.ID, unwritable map[*place]error) {
 	places, b := s.Places.setOf(id), &s.builds[id]
 	s.mu.Lock()
 	due := b.due
@@ -131,23 +150,18 @@ func (s *Service) maybeBuild(ctx context.Context, id cell.ID, unwritable map[*pl
 	if !wanted {
 		return
 	}
-	if !places.writable && unwritable[places] == nil {
-		if err := places.putEverywhere(ctx, probeName); err != nil {
-			unwritable[places] = err
-		} else {
-			places.writable = true
-		}
-	}
-	if !places.writable {
+	if err := places.probeWrites(ctx, unwritable); err != nil {
 		s.mu.Lock()
-		b.failure = unwritable[places]
+		b.failure = err
 		s.mu.Unlock()
 		return
 	}
 	began := time.Now()
 	v, err := s.States.BuildVolume(ctx, id, int(due.Number)-1, due.End)
-	if err == nil && s.Places.setOf(id) == places {
-		s.markBuilt(ctx, id, places, int(due.Number)-1, v)
+	if err == nil && s.Places.setOf(id) != places { // It may have gone into either list.
+		err = state.ErrNotReady
+	} else if err == nil {
+		s.markBuilt(ctx, id, places, v)
 	}
 	s.mu.Lock()
 	switch {
@@ -158,7 +172,9 @@ func (s *Service) maybeBuild(ctx context.Context, id cell.ID, unwritable map[*pl
 		b.failure = nil
 	default:
 		s.Log.Warn("a period cannot go cold yet, and its rows stay on the stores", "cell", id, "period", due.Number, "error", err)
-		places.writable = false
+		for _, p := range places.all {
+			p.writable = false
+		}
 		b.fail(err)
 	}
 	s.mu.Unlock()

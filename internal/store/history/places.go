@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,21 +23,22 @@ import (
 const (
 	// A place is down once its reads have done nothing but fail for downAfter.
 	downAfter = 2 * time.Second
-	// probeTimeout is for a call about an empty object.
+	// probeTimeout is for a call about a small object.
 	probeTimeout = 5 * time.Second
 	// probeName is such an object. Whether it is there means nothing.
 	probeName = ".cellgate-probe"
 	// maxSuspects bounds those that wait to be looked at. The routine audit finds any others.
 	maxSuspects = 1024
+	// maxDoubts bounds the failed reads that wait to be tried again, each of up to maxDoubtBytes.
+	maxDoubts, maxDoubtBytes = 16, 512 << 10
 	// keysLife spares most reads of cold rows a read of the file of keys.
 	keysLife = time.Second
 )
 
 // Places has a store's places, as its configuration has them at each moment. It is safe for concurrent use.
 type Places struct {
-	config func() *config.Cluster
-	// suspects has the names of objects that a read has found missing or altered.
-	suspects chan string
+	config   func() *config.Cluster
+	suspects chan suspect
 
 	keys struct {
 		sync.Mutex
@@ -52,17 +53,21 @@ type Places struct {
 	sets  map[string]*placeSet
 }
 
+// suspect is an object that a read has found missing, altered or unreadable in a place.
+type suspect struct {
+	object string
+	in     *place
+}
+
 // placeSet is the places of the cells that share a setting.
 type placeSet struct {
 	*cold.Places
 	all []*place
-	// writable says that each has taken an object since the last build that failed. It is the builder's.
-	writable bool
 }
 
 // NewPlaces calls none of them.
 func NewPlaces(config func() *config.Cluster) *Places {
-	return &Places{config: config, suspects: make(chan string, maxSuspects), byURL: map[string]*place{}, sets: map[string]*placeSet{}}
+	return &Places{config: config, suspects: make(chan suspect, maxSuspects), byURL: map[string]*place{}, sets: map[string]*placeSet{}}
 }
 
 // Of returns a cell's, or nil.
@@ -84,8 +89,9 @@ func (p *Places) Keys() (*keyring.Ring, error) {
 	return p.keys.ring, p.keys.err
 }
 
-func (p *Places) setOf(id cell.ID) *placeSet {
-	h := p.config().HistoryOf(id)
+func (p *Places) setOf(id cell.ID) *placeSet { return p.setFor(p.config().HistoryOf(id)) }
+
+func (p *Places) setFor(h *config.History) *placeSet {
 	if h == nil {
 		return nil
 	}
@@ -101,45 +107,20 @@ func (p *Places) setOf(id cell.ID) *placeSet {
 		if p.byURL[url] == nil {
 			storage, err := archive.NewPlace(url)
 			invariant.Check(err == nil, "a configuration's places have been checked")
-			p.byURL[url] = &place{Place: storage, url: url}
+			p.byURL[url] = newPlace(storage, url)
 		}
 		set.all, all = append(set.all, p.byURL[url]), append(all, p.byURL[url])
 	}
 	set.Places, p.sets[name] = cold.NewPlaces(p.suspect, all[0], all[1:]...), set
+	set.Hold = set.haveMarks
 	return set
 }
 
-func (p *Places) suspect(object string) {
+func (p *Places) suspect(object string, in cold.Place) {
 	select {
-	case p.suspects <- object:
+	case p.suspects <- suspect{object, in.(*place)}:
 	default:
 	}
-}
-
-func (s *placeSet) anyDown() bool {
-	return slices.ContainsFunc(s.all, func(p *place) bool { return p.whyDown() != nil })
-}
-
-// putEverywhere writes an empty object.
-func (s *placeSet) putEverywhere(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	for _, p := range s.all {
-		if err := p.Put(ctx, p.own(name), nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// haveAll reports whether every place has an empty object.
-func (s *placeSet) haveAll(ctx context.Context, name string) (bool, error) {
-	for _, p := range s.all {
-		if found, err := p.has(ctx, p.own(name)); !found {
-			return false, err
-		}
-	}
-	return true, nil
 }
 
 // place remembers whether its storage answers. While that is down it lets only one read through at a time, and fails the others at once.
@@ -147,6 +128,15 @@ func (s *placeSet) haveAll(ctx context.Context, name string) (bool, error) {
 type place struct {
 	cold.Place
 	url string
+	// doubts has reads that have ended with no answer, which may be the fault of just their object.
+	doubts chan read
+	// witness is the name of a mark that it has had, and wipes counts the times that such a one has gone.
+	witness atomic.Pointer[string]
+	wipes   atomic.Uint64
+	// noting is held to change a list of what it lacks.
+	noting sync.Mutex
+	// writable says that it has taken an object since the last build that failed. It is the builder's.
+	writable bool
 
 	mu sync.Mutex
 	// failure is the last read's, if all have failed that began from failingSince on. Until tryingUntil it waits for the one read.
@@ -156,13 +146,23 @@ type place struct {
 	tryingUntil  time.Time
 }
 
+// read is a range of an object.
+type read struct {
+	name           string
+	offset, length int
+}
+
+func newPlace(storage cold.Place, url string) *place {
+	return &place{Place: storage, url: url, doubts: make(chan read, maxDoubts)}
+}
+
 // own returns its name for an empty object. What that says of it need not be true of a place to which it is being copied.
 func (p *place) own(name string) string {
 	return fmt.Sprintf("%s-%016x", name, xxhash.Sum64String(p.url))
 }
 
-// whyDown returns nil unless it is.
-func (p *place) whyDown() error {
+// WhyDown implements cold.Watched.
+func (p *place) WhyDown() error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.whyDownLocked()
@@ -184,6 +184,19 @@ func (p *place) failing() bool {
 
 // Get implements cold.Place.
 func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	data, err := p.get(ctx, read{name, offset, length})
+	if !isAnswer(err) && p.WhyDown() == nil {
+		select {
+		case p.doubts <- read{name, offset, min(length, maxDoubtBytes)}:
+		default:
+		}
+	}
+	return data, err
+}
+
+func isAnswer(err error) bool { return err == nil || errors.Is(err, fs.ErrNotExist) }
+
+func (p *place) get(ctx context.Context, r read) ([]byte, error) {
 	p.mu.Lock()
 	down, began := p.whyDownLocked(), time.Now()
 	if down != nil && began.Before(p.tryingUntil) {
@@ -194,7 +207,7 @@ func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byt
 	}
 	p.mu.Unlock()
 
-	data, err := p.Place.Get(ctx, name, offset, length)
+	data, err := p.Place.Get(ctx, r.name, r.offset, r.length)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -202,7 +215,7 @@ func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byt
 		p.tryingUntil = time.Time{}
 	}
 	switch {
-	case err == nil || errors.Is(err, fs.ErrNotExist):
+	case isAnswer(err):
 		p.failure, p.answeredAt = nil, time.Now()
 	case errors.Is(ctx.Err(), context.Canceled), began.Before(p.answeredAt): // Another place was quicker, or it is only this object.
 	case p.failure == nil:
@@ -213,12 +226,23 @@ func (p *place) Get(ctx context.Context, name string, offset, length int) ([]byt
 	return data, err
 }
 
-func (p *place) has(ctx context.Context, name string) (bool, error) {
+// look is a read in the background, of little. An object that is missing is no error.
+func (p *place) look(ctx context.Context, r read) (data []byte, found bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	_, err := p.Get(ctx, name, 0, 1)
+	data, err = p.get(ctx, r)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return nil, false, nil
 	}
-	return err == nil, err
+	return data, err == nil, err
+}
+
+// write stores a small object.
+func (p *place) write(ctx context.Context, name string, data []byte) error {
+	if err := p.WhyDown(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	return p.Put(ctx, name, data)
 }

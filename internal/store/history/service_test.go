@@ -2,334 +2,276 @@ package history
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"log/slog"
-	"path/filepath"
-	"strings"
-	"sync"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ferrowise/cellgate/internal/backup/archive"
-	"github.com/ferrowise/cellgate/internal/node/config"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/internal/protocol/msg"
-	"github.com/ferrowise/cellgate/internal/protocol/period"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
-	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
-	"github.com/ferrowise/cellgate/internal/store/storage/state"
-	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
-var errRefused = errors.New("refused")
+// With this `local`, what mends a volume within a test is not its routine audit.
+const month = 720 * time.Hour
 
-// bucket is a place in memory, whose objects are all empty.
-type bucket struct {
-	mu              sync.Mutex
-	objects         map[string]bool
-	hangs, readOnly bool
-}
+func hang(b *bucket)   { b.hangs = true }
+func revive(b *bucket) { b.hangs, b.readOnly = false, false }
 
-func (b *bucket) set(change func()) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	change()
-}
-
-func (b *bucket) Put(_ context.Context, name string, _ []byte) (err error) {
-	b.set(func() {
-		if b.readOnly || b.hangs {
-			err = errRefused
-		} else {
-			b.objects[name] = true
-		}
-	})
-	return err
-}
-
-func (b *bucket) Get(ctx context.Context, name string, _, _ int) ([]byte, error) {
-	var hangs, found bool
-	b.set(func() { hangs, found = b.hangs, b.objects[name] })
-	switch {
-	case hangs:
-		<-ctx.Done()
-		return nil, ctx.Err()
-	case !found:
-		return nil, fs.ErrNotExist
-	}
-	return nil, nil
-}
-
-// rig is a store that is the home of cell 0, which has one period. It stands for the states and for the group.
-type rig struct {
-	*Service
-	buckets map[string]*bucket
-
-	mu      sync.Mutex
-	cluster *config.Cluster
-	volume  *cold.Volume
-	// later has the volumes that another home has named since.
-	later  []*cold.Volume
-	origin string
-	// Each audit takes so long.
-	auditTime time.Duration
-	// The next build and each audit end with these.
-	buildErr, auditErr error
-	builds, audits     int
-}
-
-func configure(t *testing.T, at ...string) *config.Cluster {
-	spec := &config.Spec{History: &config.History{Local: time.Minute, At: at}}
-	for _, site := range []string{"a", "b", "c", "d", "e"} {
-		spec.Sites = append(spec.Sites, config.SiteSpec{Name: site, Controller: config.Host{Host: site + "1.example"}, Stores: []config.Host{{Host: site + "2.example"}}})
-	}
-	plan, err := config.NewPlan(spec, filepath.Join(t.TempDir(), "cluster"), config.Changes{})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return plan.Cluster
-}
-
-func newRig(t *testing.T) *rig {
-	r := &rig{cluster: configure(t, "file:///a", "file:///b"), buckets: map[string]*bucket{}}
-	places := NewPlaces(func() *config.Cluster { return get(r, &r.cluster) })
-	for _, name := range []string{"a", "b", "c"} {
-		r.buckets[name] = &bucket{objects: map[string]bool{}}
-		places.byURL["file:///"+name] = &place{Place: r.buckets[name]}
-	}
-	r.Service = NewService(Store{
-		States: r, Places: places, Log: slog.New(slog.DiscardHandler),
-		InBackup: func(context.Context, cell.ID, *cold.Volume) string { return get(r, &r.origin) },
-		IsHome:   func(id cell.ID) bool { return id == 0 }, Slowdown: func() time.Duration { return 1 },
-	})
-	go r.Run(t.Context())
-	return r
-}
-
-func get[T any](r *rig, field *T) T {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return *field
-}
-
-func set[T any](r *rig, field *T, value T) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	*field = value
-}
-
-// pass tends the cell for a time, and returns the store's health.
-func (r *rig) pass(d time.Duration) msg.HistoryHealth {
-	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Second) {
-		r.Tend(0, r, 0)
-	}
-	synctest.Wait()
-	return r.Health()
-}
-
-func (r *rig) TendHistory(time.Duration, cell.ID, time.Duration, [16]byte) *period.Period {
-	if get(r, &r.volume) != nil {
-		return nil
-	}
-	return &period.Period{Number: 1}
-}
-
-func (r *rig) NameVolume(time.Duration, cell.ID, *period.Period, []byte) bool {
-	set(r, &r.volume, new(cold.Volume))
-	return true
-}
-
-func (r *rig) History(id cell.ID) state.HistoryStatus {
-	if id != 0 {
-		return state.HistoryStatus{}
-	}
-	periods := []state.Period{{Volume: get(r, &r.volume)}}
-	for _, v := range get(r, &r.later) {
-		periods = append(periods, state.Period{Volume: v})
-	}
-	return state.HistoryStatus{Periods: periods}
-}
-
-func (r *rig) BuildVolume(context.Context, cell.ID, int, cell.Mark) (*cold.Volume, error) {
-	set(r, &r.builds, get(r, &r.builds)+1)
-	return new(cold.Volume), get(r, &r.buildErr)
-}
-
-func (*rig) AcceptsVolume(cell.ID, int, *cold.Volume) error { return nil }
-
-func (*rig) Borrowed(cell.ID) (int64, error) { return 0, nil }
-
-func (r *rig) MendVolume(context.Context, cell.ID, int, string, func() error) (int, error) {
-	set(r, &r.auditErr, nil)
-	return 1, nil
-}
-
-func (r *rig) AuditVolume(ctx context.Context, _ cell.ID, _ int, _ func() error) (int, error) {
-	clock.Sleep(ctx, get(r, &r.auditTime))
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.audits++
-	return 0, r.auditErr
-}
+func lose(name string) func(*bucket) { return func(b *bucket) { delete(b.objects, name) } }
 
 func TestNothingIsUploadedWhileAPlaceTakesNoWrites(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		b := r.buckets["b"]
-		b.set(func() { b.readOnly = true })
+	simulate(t, time.Minute, 0, func(t *testing.T, r *rig) {
+		r.buckets["b"].set(func(b *bucket) { b.readOnly = true })
+		set(r, &r.periods, 1)
 		if h := r.pass(time.Minute); get(r, &r.builds) != 0 || h.Behind.Cause != "refused" || h.Down.Count != 0 {
 			t.Fatalf("after %d builds it has %+v", r.builds, h)
 		}
-		b.set(func() { b.readOnly = false })
-		if h := r.pass(5 * time.Second); get(r, &r.builds) != 1 || get(r, &r.volume) == nil || h.Behind.Count+h.Unfilled != 0 {
+		if a := r.buckets["a"]; len(a.names("")) != 1 || slices.Max(slices.Collect(maps.Values(a.versions))) != 1 {
+			t.Errorf("meanwhile the sound place has taken %v", a.versions)
+		}
+		r.buckets["b"].set(revive)
+		if h := r.proves(5*time.Second, "a", "b"); get(r, &r.builds) != 1 || len(get(r, &r.volumes)) != 1 || h.Behind.Count+h.Unfilled != 0 {
 			t.Errorf("after %d builds it has %+v", r.builds, h)
 		}
 	})
 }
 
 func TestABuildThatKeepsFailingIsTriedEverLessOften(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
+	simulate(t, time.Minute, 0, func(t *testing.T, r *rig) {
 		set(r, &r.buildErr, errRefused)
-		if h := r.pass(5 * time.Minute); get(r, &r.builds) > 9 || get(r, &r.volume) != nil || h.Behind.Count != 1 {
+		set(r, &r.periods, 1)
+		if h := r.pass(5 * time.Minute); get(r, &r.builds) > 9 || len(get(r, &r.volumes)) != 0 || h.Behind.Count != 1 {
 			t.Errorf("after %d builds it has %+v", r.builds, h)
 		}
 	})
 }
 
-func TestEachVolumeIsAuditedOnceInAnIntervalAndUntilItPasses(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.pass(5 * time.Second)
+func TestEachVolumeIsAuditedOnceInAnInterval(t *testing.T) {
+	simulate(t, time.Minute, 3, func(t *testing.T, r *rig) {
+		r.pass(time.Minute)
 		early := get(r, &r.audits)
-		if r.pass(2 * time.Minute); get(r, &r.audits) != early+2 {
-			t.Fatalf("it had %d audits", r.audits)
+		for range 12 {
+			r.pass(10 * time.Second)
+			r.start()
 		}
-		for err, damaged := range map[error]int{cold.ErrUnavailable: 0, fmt.Errorf("object: %w", cold.ErrDamaged): 1} {
-			set(r, &r.auditErr, err)
-			before := get(r, &r.audits)
-			r.Places.suspect(r.volume.Folder() + "/000001-00")
-			if h := r.pass(10 * time.Second); get(r, &r.audits) < before+2 || h.Damaged.Count != damaged {
-				t.Errorf("%v: after %d more audits it has %+v", err, r.audits-before, h)
-			}
-			set(r, &r.auditErr, nil)
-			if h := r.pass(5 * time.Second); h.Damaged.Count != 0 {
-				t.Errorf("%v: once mended it has %+v", err, h)
-			}
+		if r.pass(time.Minute); get(r, &r.audits) != early+9 {
+			t.Fatalf("three volumes had %d audits in three intervals, across restarts", r.audits-early)
 		}
 	})
 }
 
+func TestATurnThatPassesWhileACellIsClosedIsMadeUp(t *testing.T) {
+	simulate(t, time.Minute, 1, func(t *testing.T, r *rig) {
+		r.pass(time.Minute)
+		set(r, &r.away, true)
+		r.buckets["b"].set(lose(r.part(0)))
+		r.pass(time.Minute)
+		set(r, &r.away, false)
+		r.start()
+		r.proves(3*time.Second, "a", "b")
+	})
+}
+
 func TestWhatNoPlaceHasIsMendedFromTheBackup(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.pass(5 * time.Second)
-		set(r, &r.origin, "file:///backup#folder")
-		set(r, &r.auditErr, cold.ErrDamaged)
-		r.Places.suspect(r.volume.Folder() + "/000001-00")
-		if h := r.pass(2 * time.Second); h.Damaged.Count != 0 || r.Mended.Load() != 1 {
+	simulate(t, month, 1, func(t *testing.T, r *rig) {
+		r.copyBucket("a", "backup")
+		for _, name := range r.buckets["a"].rows() {
+			r.buckets["a"].set(lose(name))
+			r.buckets["b"].set(lose(name))
+		}
+		if r.read(0) == nil {
+			t.Fatal("a lost volume was read")
+		}
+		if h := r.proves(2*time.Second, "a", "b"); h.Damaged.Count != 0 || r.Mended.Load() != 4 {
 			t.Errorf("it has mended %d, and has %+v", r.Mended.Load(), h)
 		}
 	})
 }
 
-func TestANewPlaceIsUnfilledUntilEveryVolumeHasPassed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.pass(5 * time.Second)
-		set(r, &r.auditErr, cold.ErrUnavailable)
-		set(r, &r.cluster, configure(t, "file:///a", "file:///b", "file:///c"))
-		if h := r.pass(time.Minute); h.Unfilled != 1 {
-			t.Fatalf("it has %+v", h)
+func TestDamageOutlastsTheStoreThatFoundIt(t *testing.T) {
+	simulate(t, month, 2, func(t *testing.T, r *rig) {
+		r.copyBucket("a", "c")
+		part := r.part(0)
+		r.buckets["a"].set(lose(part))
+		r.buckets["b"].set(lose(part))
+		if r.read(0) == nil {
+			t.Fatal("a lost volume was read")
 		}
-		c := r.buckets["c"]
-		c.set(func() { c.hangs = true })
-		if h := r.pass(time.Minute); h.Unfilled != 1 || h.Down.Count != 1 {
-			t.Fatalf("while the place is down it has %+v", h)
-		}
-		c.set(func() { c.hangs = false })
-		set(r, &r.auditErr, nil)
-		h := r.pass(time.Minute)
-		c.set(func() {
-			if names := fmt.Sprint(c.objects); h.Unfilled+h.Down.Count != 0 || !strings.Contains(names, "000/.filled-") {
-				t.Errorf("it has %+v, and the place has %s", h, names)
+		for range 2 {
+			before := get(r, &r.audits)
+			if h := r.proves(10 * time.Second); h.Damaged.Count != 1 || get(r, &r.audits) < before+2 {
+				t.Fatalf("after %d audits it has %+v", r.audits-before, h)
 			}
-		})
-		set(r, &r.auditErr, cold.ErrUnavailable)
-		set(r, &r.cluster, configure(t, "file:///b", "file:///c"))
-		if h := r.pass(2 * time.Second); h.Unfilled != 0 {
-			t.Errorf("with a place removed, the others are filled again: %+v", h)
+			r.start()
+		}
+		r.copyBucket("c", "b")
+		if h := r.proves(5*time.Second, "a", "b"); h.Damaged.Count != 0 {
+			t.Errorf("once it is put back in one place, it has %+v", h)
+		}
+		before := get(r, &r.audits)
+		r.start()
+		if r.proves(2*time.Second, "a", "b"); get(r, &r.audits) != before {
+			t.Error("a mended volume is audited again")
 		}
 	})
 }
 
-func TestANewPlaceIsUnfilledAtOnceThoughAnAuditIsUnderWay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		set(r, &r.auditTime, time.Hour)
-		r.pass(2 * time.Minute)
-		set(r, &r.cluster, configure(t, "file:///b", "file:///c"))
-		if h := r.Health(); h.Unfilled != 1 {
+func TestAnObjectThatCannotBeReadIsWrittenAgain(t *testing.T) {
+	simulate(t, month, 1, func(t *testing.T, r *rig) {
+		part := r.part(0)
+		r.buckets["a"].set(func(b *bucket) { b.rotten[part] = true })
+		if err := r.read(0); err != nil {
+			t.Fatal(err)
+		}
+		if r.proves(5*time.Second, "a", "b"); r.Mended.Load() != 1 {
+			t.Errorf("it has mended %d", r.Mended.Load())
+		}
+	})
+}
+
+func TestAHungRepairHoldsUpNoOther(t *testing.T) {
+	simulate(t, month, 2, func(t *testing.T, r *rig) {
+		stuck, lost := r.part(0), r.part(1)
+		r.buckets["a"].set(func(b *bucket) { b.stuck[stuck] = true })
+		r.Places.suspect(stuck, r.Places.setOf(0).all[0])
+		r.proves(2*time.Second, "b")
+		r.buckets["a"].set(lose(lost))
+		if err := r.read(1); err != nil {
+			t.Fatal(err)
+		}
+		if r.proves(2*time.Second, "b"); len(r.buckets["a"].names(lost)) != 1 {
+			t.Error("the lost object has not been written again")
+		}
+		if h := r.proves(10*time.Minute, "b"); h.Unheld.Count != 1 || h.Damaged.Count != 0 || r.buckets["a"].versions[stuck] > 3 {
+			t.Errorf("after %d writes it has %+v", r.buckets["a"].versions[stuck], h)
+		}
+	})
+}
+
+func TestANewPlaceIsUnprovenUntilItHasEveryVolume(t *testing.T) {
+	simulate(t, month, 3, func(t *testing.T, r *rig) {
+		c := r.buckets["c"]
+		c.set(func(b *bucket) { b.readOnly = true })
+		r.configure(month, "a", "b", "c")
+		if h := r.proves(0); h.Unfilled != 1 {
+			t.Fatalf("at once it has %+v", h)
+		}
+		if h := r.proves(time.Minute, "a", "b"); h.Unfilled != 1 || h.Unheld.Count != 3 || h.Damaged.Count != 0 {
+			t.Fatalf("while the place takes no writes it has %+v", h)
+		}
+		c.set(hang)
+		if h := r.proves(time.Minute, "a", "b"); h.Unfilled != 1 || h.Down.Count != 1 {
+			t.Fatalf("while the place is down it has %+v", h)
+		}
+		c.set(revive)
+		if h := r.proves(time.Minute, "a", "b", "c"); h.Unfilled+h.Down.Count+h.Unheld.Count != 0 || r.Mended.Load() != 0 {
+			t.Errorf("it has mended %d, and has %+v", r.Mended.Load(), h)
+		}
+		r.configure(month, "b", "c")
+		r.buckets["b"].set(func(b *bucket) { b.readOnly = true })
+		r.proves(2*time.Second, "b", "c")
+	})
+}
+
+func TestAPlaceThatServesNoRangesIsNotProven(t *testing.T) {
+	simulate(t, month, 1, func(_ *testing.T, r *rig) {
+		r.buckets["c"].set(func(b *bucket) { b.ignoresRanges = true })
+		r.configure(month, "a", "c")
+		r.proves(time.Minute, "a")
+	})
+}
+
+func TestADeadPlaceHoldsBackNoOther(t *testing.T) {
+	simulate(t, month, 3, func(t *testing.T, r *rig) {
+		r.buckets["b"].set(hang)
+		r.proves(20*time.Second, "a")
+		r.configure(month, "a", "b", "c")
+		r.proves(5*time.Second, "a", "c")
+		r.buckets["a"].set(lose(r.part(1)))
+		if err := r.read(1); err != nil {
+			t.Fatal(err)
+		}
+		r.proves(5*time.Second, "a", "c")
+		r.buckets["b"].set(revive)
+		r.proves(10*time.Second, "a", "b", "c")
+	})
+}
+
+func TestAPlaceThatIsEmptiedIsFilledAgain(t *testing.T) {
+	for _, periods := range []int{2, 3} { // A volume may be built before the loss has been met.
+		simulate(t, month, 2, func(t *testing.T, r *rig) {
+			r.buckets["b"].set(func(b *bucket) { clear(b.objects) })
+			set(r, &r.periods, periods)
+			if r.proves(15*time.Second, "a", "b"); r.Mended.Load() == 0 {
+				t.Error("the loss is not counted")
+			}
+		})
+	}
+}
+
+// The cell has been away, at a store that had yet to be told of one of the places.
+func TestAVolumeThatWasBuiltIntoOtherPlacesLeavesThemUnproven(t *testing.T) {
+	simulate(t, month, 1, func(t *testing.T, r *rig) {
+		later, err := buildOneRow(t.Context(), cold.NewPlaces(nil, r.buckets["a"]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.buckets["b"].set(func(b *bucket) { b.readOnly = true })
+		set(r, &r.epoch, 3)
+		set(r, &r.unapplied, 1)
+		r.proves(0)
+		r.proves(5 * time.Second)
+		set(r, &r.volumes, append(get(r, &r.volumes), later))
+		r.proves(5*time.Second, "a")
+		r.buckets["b"].set(revive)
+		if h := r.proves(10*time.Second, "a", "b"); h.Proofs[0].Epoch != 3 || h.Proofs[0].Volumes != 2 {
 			t.Errorf("it has %+v", h)
 		}
 	})
 }
 
-func emptyVolume(t *testing.T) *cold.Volume {
-	folder, err := archive.NewPlace("file://" + t.TempDir())
-	if err != nil {
-		t.Fatal(err)
-	}
-	h, err := cold.Open(cold.Config{Dir: index.Dir{FS: vfs.NewMem(), Path: "/"}, Places: cold.NewPlaces(nil, folder)}, nil)
-	if err := errors.Join(err, folder.Begin(t.Context())); err != nil {
-		t.Fatal(err)
-	}
-	defer h.Release()
-	v, err := h.Build(t.Context(), func(func(key, value []byte) error) error { return nil })
-	if err != nil {
-		t.Fatal(err)
-	}
-	return v
-}
-
-// The cell has been away, at a store that had yet to be told of one of the places.
-func TestAVolumeThatWasBuiltIntoOtherPlacesLeavesThemUnfilled(t *testing.T) {
-	later := emptyVolume(t)
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		if h := r.pass(5 * time.Second); h.Unfilled != 0 {
-			t.Fatalf("at first it has %+v", h)
+func TestAFillGoesPastALostVolumeAndIsNotDoneTwice(t *testing.T) {
+	simulate(t, month, 3, func(t *testing.T, r *rig) {
+		r.copyBucket("a", "archive")
+		part := r.part(0)
+		r.buckets["a"].set(lose(part))
+		r.configure(month, "a", "c")
+		set(r, &r.periods, 4)
+		if h := r.proves(5 * time.Second); h.Damaged.Count != 1 || len(r.buckets["c"].rows()) != 7 {
+			t.Fatalf("the new place has %q, and the store %+v", r.buckets["c"].rows(), h)
 		}
-		set(r, &r.auditErr, cold.ErrUnavailable)
-		set(r, &r.later, []*cold.Volume{later})
-		if h := r.pass(5 * time.Second); h.Unfilled != 1 {
-			t.Fatalf("it has %+v", h)
-		}
-		set(r, &r.auditErr, nil)
-		if h := r.pass(10 * time.Second); h.Unfilled != 0 {
-			t.Errorf("once that has passed it has %+v", h)
+		r.stop()
+		r.copyBucket("archive", "backup")
+		r.audited = nil
+		r.start()
+		r.proves(5*time.Second, "a", "c")
+		if audited := slices.Compact(slices.Clone(get(r, &r.audited))); !slices.Equal(audited, []string{r.volumes[0].Folder()}) {
+			t.Errorf("the next home has audited %q", audited)
 		}
 	})
 }
 
-func TestAFillAuditsNoVolumeThatWasBuiltDuringIt(t *testing.T) {
-	later := emptyVolume(t)
-	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
-		r.pass(5 * time.Second)
-		set(r, &r.cluster, configure(t, "file:///b", "file:///c"))
-		before := get(r, &r.audits)
-		r.markBuilt(t.Context(), 0, r.Places.setOf(0), 1, later)
-		set(r, &r.later, []*cold.Volume{later})
-		r.fill(t.Context(), 0)
-		if h := r.Health(); h.Unfilled != 0 || get(r, &r.audits) != before+1 {
-			t.Errorf("after %d audits it has %+v", get(r, &r.audits)-before, h)
+func TestInheritedVolumesAreHeldLikeAnyOthers(t *testing.T) {
+	simulate(t, month, 0, func(t *testing.T, r *rig) {
+		r.inherit()
+		set(r, &r.periods, 2)
+		part := r.part(0)
+		r.buckets["archive"].set(func(b *bucket) { b.rotten[part] = true })
+		r.proves(5 * time.Second)
+		r.configure(month, "a", "b", "c")
+		r.proves(5 * time.Second)
+		inherited, later := get(r, &r.volumes)[0], get(r, &r.volumes)[1]
+		if r.Places.Of(0).Hold(t.Context(), inherited) || len(r.buckets["c"].names(later.Folder())) != 2 {
+			t.Fatalf("while the archive fails, the new place has %q", r.buckets["c"].names(""))
+		}
+		r.buckets["archive"].set(func(b *bucket) { clear(b.rotten) })
+		if r.proves(5*time.Second, "a", "b", "c"); !r.Places.Of(0).Hold(t.Context(), inherited) {
+			t.Error("the copies still borrow")
+		}
+		again := *inherited
+		if again.Origin += "#again"; r.Places.Of(0).Hold(t.Context(), &again) {
+			t.Error("the marks of one restore count for the next")
 		}
 	})
 }
@@ -362,7 +304,7 @@ func TestAFloodOfScansHoldsUpNoLookup(t *testing.T) {
 		}
 		synctest.Wait()
 		ended := make(chan error, 1)
-		f.Start(missOf{&place{Place: &bucket{objects: map[string]bool{"object": true}}}}, func(err error) { ended <- err })
+		f.Start(missOf{&place{Place: &bucket{objects: map[string][]byte{"object": nil}}}}, func(err error) { ended <- err })
 		if synctest.Wait(); len(ended) == 0 || <-ended != nil || scan.begun.Load() != maxScanning {
 			t.Errorf("a lookup waits or fails behind %d scans", scan.begun.Load())
 		}
@@ -371,7 +313,7 @@ func TestAFloodOfScansHoldsUpNoLookup(t *testing.T) {
 
 func TestReadsOfAPlaceThatHangsSoonFailAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		b := &bucket{objects: map[string]bool{"object": true}, hangs: true}
+		b := &bucket{objects: map[string][]byte{"object": nil}, hangs: true}
 		miss, f := missOf{&place{Place: b}}, NewFetcher()
 		defer f.Close()
 		ended := make(chan error, maxFetches)
@@ -394,7 +336,7 @@ func TestReadsOfAPlaceThatHangsSoonFailAtOnce(t *testing.T) {
 		if start(10); len(ended) != 9 {
 			t.Fatalf("%d of 10 have failed at once", len(ended))
 		}
-		b.set(func() { b.hangs = false })
+		b.set(revive)
 		for range 10 {
 			if <-ended == nil {
 				t.Fatal("a read of a place that hangs has worked")

@@ -89,7 +89,7 @@ type Objects struct {
 // Rows visits the volume's own rows that have a prefix, deletes included, in order of key or backwards.
 func (o Objects) Rows(prefix []byte, backwards bool, visit func(key, value []byte) error) error {
 	if v := o.Volume; v.IsStub() && slices.ContainsFunc(v.Tables, func(t Table) bool { return len(prefix) == 0 || t.Table == prefix[0] }) {
-		return v.lostRows()
+		return v.Lost()
 	} else if v.IsStub() {
 		return nil
 	}
@@ -117,7 +117,7 @@ func (o Objects) Rows(prefix []byte, backwards bool, visit func(key, value []byt
 
 func (o Objects) get(number int, want object) ([]byte, error) {
 	stored, err := o.Get(number)
-	if err == nil && (len(stored) != want.size || hashOf(stored) != want.hash) {
+	if err == nil && !want.is(stored) {
 		err = fmt.Errorf("%w: %s: %w", ErrDamaged, o.Volume.objectName(number, want), errAltered)
 	}
 	return stored, err

@@ -171,7 +171,7 @@ func TestALostVolumeDoesNotStopLaterOnes(t *testing.T) {
 func TestUnavailableIsNotDamaged(t *testing.T) {
 	var suspects []string
 	r := newRig(t, 2, nil)
-	r.Places.suspect = func(object string) { suspects = append(suspects, object) }
+	r.Places.suspect = func(object string, _ Place) { suspects = append(suspects, object) }
 	v := r.goCold(payments("ann", 1, 1), true)
 	r.places[0].empty()
 	r.places[1].down.Store(true)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -18,10 +17,13 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 )
 
-// A restored cell has volumes that lie at first only at their Origin, in the backup. Each copy fetches them: into the places,
-// or if there are none into its own folder. There an object is a kept file, which is named by its hash.
+// A restored cell has volumes that lie at first only at their Origin, in the backup. If there are places, its home gives those to them,
+// as it does any volume. Otherwise each copy fetches them into its own folder. There an object is a kept file, which is named by its hash.
 //
-// A receipt ends that work, and is a kept file too. With that for its own folder, a copy that lacks an object is damaged.
+// A receipt says that a copy no longer needs the origin, and is a kept file too. With that for its own folder, a copy that lacks an object is damaged.
+
+// ErrUnplaced means that the places are not yet proven to hold an inherited volume.
+var ErrUnplaced = errors.New("the places have yet to be given an inherited volume")
 
 const keptPrefix = "inherited-"
 
@@ -48,16 +50,20 @@ func (r *reader) get(ctx context.Context, number int, o object, offset, length i
 		if data := r.readKept(o, offset, length, sound); data != nil {
 			return data, nil
 		}
+	}
+	if r.borrows(v) && r.Origins != nil {
 		places = r.withOrigin(number)
 	}
 	return places.get(ctx, v.objectName(number, o), offset, length, sound)
 }
 
+// borrows reports whether a volume is inherited, and the copy does not know the places to have it.
+func (c *Config) borrows(v *Volume) bool {
+	return v.Origin != "" && (c.Places == nil || c.KeptIn == "" || !c.hasReceipt(v, false))
+}
+
 // withOrigin suspects no object, since a place need not have it yet.
 func (r *reader) withOrigin(number int) *Places {
-	if r.Origins == nil {
-		return r.Places
-	}
 	p := &Places{all: []*place{{Place: originPlace{r.Origins, r.volume.Origin, number}}}}
 	switch {
 	case r.Places == nil:
@@ -96,23 +102,6 @@ func keptFailed(path string, err error) error {
 		err = fmt.Errorf("%w: %w", files.ErrDamaged, err)
 	}
 	return &immutable.Error{Path: path, Err: files.AsDamage(err)}
-}
-
-// mend is Places.mend. An inherited object that no place has is first put there, and without places it is only read.
-func (r *reader) mend(ctx context.Context, p part) (stored []byte, mended int, err error) {
-	name := r.volume.objectName(p.number, p.object)
-	stored, mended, err = r.Places.mend(ctx, name, p.object)
-	if stored != nil || r.volume.Origin == "" {
-		return stored, mended, err
-	}
-	stored, err = r.fetchObject(ctx, p)
-	if err != nil || r.Places == nil {
-		return stored, 0, err
-	}
-	if err := r.Places.put(ctx, name, stored); err != nil {
-		return stored, 0, err
-	}
-	return r.Places.mend(ctx, name, p.object)
 }
 
 func (r *reader) fetchObject(ctx context.Context, p part) ([]byte, error) {
@@ -196,11 +185,14 @@ type Keeper interface {
 	Rest(bytes int) error
 }
 
-// Fetch makes the copy independent of an inherited volume's origin. If it is so already, it only makes sure that no kept file has gone.
+// Fetch makes the copy independent of an inherited volume's origin, or with places, finds that it is. If it is so already, it only makes sure that no kept file has gone.
 func (c *Config) Fetch(ctx context.Context, v *Volume, k Keeper) error {
 	own := c.hasReceipt(v, true)
 	if !own && c.hasReceipt(v, false) {
 		return nil
+	}
+	if c.Places != nil && (c.Places.Hold == nil || !c.Places.Hold(ctx, v)) {
+		return ErrUnplaced
 	}
 	r, err := c.openVolume(ctx, v)
 	if err != nil {
@@ -208,9 +200,6 @@ func (c *Config) Fetch(ctx context.Context, v *Volume, k Keeper) error {
 	}
 	if c.Places == nil {
 		return r.fetchIntoFolder(ctx, k, own)
-	}
-	if err := r.fetchIntoPlaces(ctx, k); err != nil {
-		return err
 	}
 	unneeded := []string{keptName(hashOf(v.receipt(true)))}
 	for _, p := range r.objects() {
@@ -265,23 +254,3 @@ func (r *reader) fetchIntoFolder(ctx context.Context, k Keeper, whole bool) erro
 	return k.Keep(keptName(hashOf(r.volume.receipt(true))), r.volume.receipt(true))
 }
 
-// fetchIntoPlaces leaves the receipt in the places too, so that the cell's other copies need not read it all again.
-func (r *reader) fetchIntoPlaces(ctx context.Context, k Keeper) error {
-	receipt := r.volume.receipt(false)
-	name := fmt.Sprintf("%s/receipt-%x", r.volume.Folder(), hashOf(receipt))
-	lacks := func(p *place) bool {
-		_, err := p.get(ctx, name, 0, len(receipt), func(data []byte) bool { return slices.Equal(data, receipt) })
-		return err != nil
-	}
-	if !slices.ContainsFunc(r.Places.all, lacks) {
-		return nil
-	}
-	objects := r.objects()
-	for _, i := range rand.Perm(len(objects)) {
-		_, _, err := r.mend(ctx, objects[i])
-		if err := cmp.Or(err, k.Rest(objects[i].size)); err != nil {
-			return err
-		}
-	}
-	return r.Places.put(ctx, name, receipt)
-}

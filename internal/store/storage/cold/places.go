@@ -39,10 +39,19 @@ type Place interface {
 	Get(ctx context.Context, name string, offset, length int) ([]byte, error)
 }
 
+// Watched is a Place that knows whether its storage answers. An audit passes over one that does not.
+type Watched interface {
+	// WhyDown returns nil unless it is.
+	WhyDown() error
+}
+
 // Places each hold all the objects. All of a store's cells that use the same ones should share it. With a nil one, every object is unavailable.
 type Places struct {
+	// Hold reports whether each is proven to have a volume. If it is nil, none is.
+	Hold func(context.Context, *Volume) bool
+
 	all     []*place
-	suspect func(object string)
+	suspect func(object string, in Place)
 }
 
 type place struct {
@@ -52,7 +61,7 @@ type place struct {
 
 // NewPlaces takes the nearest first. suspect, unless it is nil, is told of each object that a read finds missing or altered
 // in any of them. It must be quick, and should have the volume audited.
-func NewPlaces(suspect func(object string), nearest Place, others ...Place) *Places {
+func NewPlaces(suspect func(object string, in Place), nearest Place, others ...Place) *Places {
 	p := &Places{suspect: suspect}
 	for _, each := range slices.Concat([]Place{nearest}, others) {
 		p.all = append(p.all, &place{Place: each})
@@ -169,47 +178,40 @@ func (p *Places) get(ctx context.Context, name string, offset, length int, sound
 			}
 			failures, lost[a.turn] = append(failures, a.err), isLoss(a.err)
 			if lost[a.turn] && p.suspect != nil {
-				p.suspect(name)
+				p.suspect(name, order[a.turn].Place)
 			}
 		}
 	}
 	return nil, verdict(name, failures)
 }
 
-// mend reads an object from every place, and writes it to those that have lost it. It returns its bytes if any has them,
-// and an error unless all now do.
-func (p *Places) mend(ctx context.Context, name string, o object) (stored []byte, mended int, err error) {
-	if p == nil {
-		return nil, 0, errNoPlaces
+// whyDown returns nil unless the place is Watched, and known to be down.
+func (p *place) whyDown() error {
+	if watched, ok := p.Place.(Watched); ok {
+		return watched.WhyDown()
 	}
-	read := func(from *place) ([]byte, error) {
-		return from.get(ctx, name, 0, o.size+1, func(data []byte) bool { return len(data) == o.size && hashOf(data) == o.hash })
+	return nil
+}
+
+// is reports whether some bytes are the whole object.
+func (o object) is(data []byte) bool { return len(data) == o.size && hashOf(data) == o.hash }
+
+// getWhole reads an object. It does not wait for a place that is down.
+func (p *place) getWhole(ctx context.Context, name string, o object) ([]byte, error) {
+	if err := p.whyDown(); err != nil {
+		return nil, err
 	}
-	failures := make([]error, len(p.all))
-	for i, each := range p.all {
-		var data []byte
-		data, failures[i] = read(each)
-		if failures[i] == nil {
-			stored = data
-		}
+	return p.get(ctx, name, 0, o.size+1, o.is)
+}
+
+// mend writes an object, and reads it back.
+func (p *place) mend(ctx context.Context, name string, o object, stored []byte) error {
+	if err := p.whyDown(); err != nil {
+		return fmt.Errorf("%w: %q", ErrUnavailable, err.Error())
+	} else if err := p.put(ctx, name, stored); err != nil {
+		return err
+	} else if _, err := p.getWhole(ctx, name, o); err != nil {
+		return fmt.Errorf("%w: %w: %s: %q", ErrUnavailable, ErrNotKept, name, err.Error())
 	}
-	if stored == nil {
-		return nil, 0, verdict(name, failures)
-	}
-	for i, each := range p.all {
-		failure := failures[i]
-		if isLoss(failure) {
-			failure = each.put(ctx, name, stored)
-			if failure == nil {
-				_, failure = read(each)
-			}
-			if failure == nil {
-				mended++
-			}
-		}
-		if failure != nil {
-			err = fmt.Errorf("%w: a place does not give %s back: %q", ErrUnavailable, name, failure.Error())
-		}
-	}
-	return stored, mended, err
+	return nil
 }

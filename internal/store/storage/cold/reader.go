@@ -110,7 +110,7 @@ type stretch struct {
 // Each is of one block, or of at most maxBytes.
 func (r *reader) plan(ctx context.Context, spans []span, maxBytes int, visit func(stretch) bool) error {
 	if r.volume.IsStub() {
-		return r.volume.lostRows()
+		return r.volume.Lost()
 	}
 	for i := 0; i < len(r.parts) && len(spans) > 0; i++ {
 		p := &r.parts[i]

@@ -14,7 +14,11 @@ import (
 // IsStub reports whether the volume stands for one whose rows are lost.
 func (v *Volume) IsStub() bool { return v.stubOf != [16]byte{} }
 
-func (v *Volume) lostRows() error {
+// Lost returns nil unless the volume is a stub.
+func (v *Volume) Lost() error {
+	if !v.IsStub() {
+		return nil
+	}
 	return fmt.Errorf("%w: cold volume %03d/%x was lost before a backup had copied it", ErrDamaged, v.cell, v.stubOf)
 }
 

@@ -196,27 +196,6 @@ func (f *Folder) AcceptsVolume(id cell.ID, i int, v *cold.Volume) error {
 	return c.Accepts(v, p.volumes)
 }
 
-// AuditVolume is cold.Config.AuditVolume, for a period's, counted from zero.
-func (f *Folder) AuditVolume(ctx context.Context, id cell.ID, i int, rest func() error) (mended int, err error) {
-	return f.MendVolume(ctx, id, i, "", rest)
-}
-
-// MendVolume is like AuditVolume, and takes what no place has from the volume's copy in a backup.
-func (f *Folder) MendVolume(ctx context.Context, id cell.ID, i int, origin string, rest func() error) (mended int, err error) {
-	s := f.Current(id)
-	p := s.appliedPeriods()
-	if i >= len(p.volumes) {
-		return 0, ErrNotReady
-	}
-	c, err := s.reachingPlaces(p)
-	if err != nil {
-		return 0, err
-	}
-	v := *p.volumes[i]
-	v.Origin = cmp.Or(origin, v.Origin)
-	return c.AuditVolume(ctx, &v, rest)
-}
-
 // ownRows is a period's segments.
 type ownRows struct {
 	*segment.Set

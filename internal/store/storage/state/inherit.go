@@ -119,12 +119,12 @@ func (s *State) maybeFetch() {
 	w.retryAt = time.Now().Add(fetchRetry)
 	if _, local := errors.AsType[*immutable.Error](err); local {
 		_ = s.noteLocal(err) // It is the same error.
-	} else if s.checkCurrent() == nil && w.failure.Swap(&err) == nil {
+	} else if s.checkCurrent() == nil && w.failure.Swap(&err) == nil && !errors.Is(err, cold.ErrUnplaced) {
 		s.folder.Log.Warn("a copy cannot fetch its history from the archive yet", "cell", s.name.cell, "error", err)
 	}
 }
 
-// fetchAll takes the volumes in any order, so that a cell's copies share the work of filling the places. One that is lost holds back no other.
+// fetchAll takes the volumes in any order, so that one which fails or is not yet in the places holds back no other for long.
 func (s *State) fetchAll(p *periods) (err error) {
 	c, _ := s.reachingPlaces(p) // A read that lacks its key says so.
 	volumes := p.borrowed()
