@@ -290,9 +290,9 @@ func (c *cluster) loseKeptObjects(id string, copies int) {
 	}
 	await(c.t, "every cell to be protected", func() bool {
 		s, err := c.Status(c.t.Context())
-		if c.finds("history_borrowed") {
-			c.t.Error("status asks for the archive again")
+		if err == nil && slices.ContainsFunc(s.Nodes, func(n admin.Node) bool { return n.History.BorrowedBytes > 0 }) {
+			c.t.Error("a store asks for the archive again")
 		}
-		return err == nil && s.FromLeader() && !c.finds("cells_unprotected") && !c.finds("cells_closed") && !c.finds("store_down")
+		return err == nil && s.FromLeader() && !c.finds("cells_unprotected") && !c.finds("cells_closed") && !c.finds("store_down") && !c.finds("history_borrowed")
 	})
 }
