@@ -253,4 +253,3 @@ func (r *reader) fetchIntoFolder(ctx context.Context, k Keeper, whole bool) erro
 	}
 	return k.Keep(keptName(hashOf(r.volume.receipt(true))), r.volume.receipt(true))
 }
-
