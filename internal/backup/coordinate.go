@@ -356,6 +356,13 @@ func (c *Coordinator) Status(setting failover.Backup, name func(cell.NodeID) str
 		if p.isBehind(&p.cells[id]) {
 			s.Behind = append(s.Behind, id)
 		}
+		inUse := p.cells[id].snapshotsFrom(s.Cut)
+		if slices.ContainsFunc(inUse, func(s msg.Snapshot) bool { return s.Stubs > 0 }) {
+			s.Stubbed = append(s.Stubbed, id)
+		}
+		if slices.ContainsFunc(inUse, func(s msg.Snapshot) bool { return !s.Digested }) {
+			s.Undigested++
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.failures)) {
 		switch f := p.failures[id]; {

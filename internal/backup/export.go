@@ -30,6 +30,9 @@ type Export struct {
 	Table   cellgate.Table
 	Format  Format
 	Out     io.Writer
+	Schema  kv.Schema
+	// AcceptLoss exports a cell even if it lacks history.
+	AcceptLoss bool
 	// Note is told, in words, of what the reader of the rows should know.
 	Note func(string)
 
@@ -157,6 +160,11 @@ func (p position) readOn(ctx context.Context, r *archive.Reader, id cell.ID, vis
 }
 
 func (w *rowWriter) writeWhole(ctx context.Context, r *archive.Reader, id cell.ID) (archive.Point, error) {
+	if prefix := w.Table.Prefix; prefix == "" || w.Schema.IsAppendOnly(prefix[0]) {
+		if err := w.refuseGap(ctx, r, id); err != nil {
+			return archive.Point{}, err
+		}
+	}
 	return w.visitWhole(ctx, r, id, w.add)
 }
 

@@ -39,7 +39,7 @@ type feed struct {
 }
 
 func (e *Export) newFeed(out outlet, at cursor, path string) *feed {
-	return &feed{Export: &Export{Archive: e.Archive, Table: e.Table, Format: e.Format, Out: out, Note: e.Note}, cursor: at, outlet: out, path: path}
+	return &feed{Export: &Export{Archive: e.Archive, Table: e.Table, Format: e.Format, Out: out, Schema: e.Schema, AcceptLoss: e.AcceptLoss, Note: e.Note}, cursor: at, outlet: out, path: path}
 }
 
 func (f *feed) run(ctx context.Context) error {

@@ -45,6 +45,8 @@ type inheritance struct {
 	folders []string
 	// stubs counts the volumes whose rows were lost before the backup began.
 	stubs int
+	// gap says what else the snapshot lacks, if anything.
+	gap string
 }
 
 // planInheritance settles which volumes each cell inherits, and with that the restore's source.
@@ -53,6 +55,9 @@ func (r *Restore) planInheritance(ctx context.Context, reader *archive.Reader) e
 		r.inherits[id], err = r.readInheritance(ctx, reader, id)
 		return err
 	})
+	if err == nil {
+		err = r.refuseGaps()
+	}
 	if err != nil {
 		return err
 	}
@@ -144,15 +149,14 @@ func (r *Restore) readInheritance(ctx context.Context, reader *archive.Reader, i
 	if reader.Lacks(id) {
 		return h, nil
 	}
-	l, err := reader.Segments(ctx, id)
+	l, volumes, err := historyOf(ctx, reader, id)
+	if err == nil {
+		h.gap, err = findGap(ctx, reader, r.Schema, id, l, volumes)
+	}
 	if err != nil || len(l.Keying) == 0 {
 		return h, err
 	}
 	h.List, err = h.With([]byte(period.Prefix), l.Keying)
-	if err != nil {
-		return h, err
-	}
-	volumes, err := readVolumes(ctx, reader, l.Segments)
 	if err != nil {
 		return h, err
 	}

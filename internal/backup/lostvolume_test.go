@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -35,7 +36,12 @@ func TestACellThatHasLostItsColdHistoryIsRestoredAndPaysNothingTwice(t *testing.
 		must(0, os.RemoveAll(filepath.Dir(object)))
 		must(0, os.RemoveAll(strings.Replace(filepath.Dir(object), "/near/", "/far/", 1)))
 	}
-	c.run("backup", "start", "--to", url)
+	if out := c.run("backup", "start", "--to", url); !strings.Contains(out, "lacking") || !c.finds("backup_incomplete") {
+		t.Error("nothing tells of the stubs:", out)
+	}
+	stubbed := fmt.Sprint(must(c.Status(ctx)).Backup.Stubbed[0])
+	c.refuses("--accept-loss "+stubbed, "backup", "status")
+	c.run("backup", "status", "--accept-loss", stubbed)
 	c.destroy()
 
 	c = newCluster(t, options)

@@ -11,17 +11,16 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // Report writes the rows of one of the application's reports at a cut, in place of the Table's.
-func (e *Export) Report(ctx context.Context, m *archive.Manifest, report cellgate.Report, schema kv.Schema) error {
+func (e *Export) Report(ctx context.Context, m *archive.Manifest, report cellgate.Report) error {
 	regions, err := cell.ParseRegions(e.Archive.Regions)
 	if err != nil {
 		return err
 	}
 	tally := report.New(regions)
-	err = e.readWhole(ctx, m, func(reader *archive.Reader) error { return reporter{reader, tally, report.Tables, schema}.addAll(ctx) })
+	err = e.readWhole(ctx, m, func(reader *archive.Reader) error { return reporter{e, reader, tally, report.Tables}.addAll(ctx) })
 	if err != nil {
 		return err
 	}
@@ -37,10 +36,10 @@ func (e *Export) Report(ctx context.Context, m *archive.Manifest, report cellgat
 }
 
 type reporter struct {
+	*Export
 	reader *archive.Reader
 	tally  cellgate.Tally
 	tables string
-	schema kv.Schema
 }
 
 func (r reporter) addAll(ctx context.Context) error {
@@ -89,13 +88,16 @@ func (r reporter) addHistory(ctx context.Context, id cell.ID) error {
 	if !r.tally.NeedsHistory(id) {
 		return nil
 	}
+	if err := r.refuseGap(ctx, r.reader, id); err != nil {
+		return err
+	}
 	return r.readSnapshot(ctx, id, true, func(key, value []byte) error { return r.tally.Add(id, key, value, value) })
 }
 
 // readSnapshot visits the rows of the report's tables that are append-only, or of the others.
 func (r reporter) readSnapshot(ctx context.Context, id cell.ID, appendOnly bool, visit func(key, value []byte) error) error {
 	for i := range len(r.tables) {
-		if r.schema.IsAppendOnly(r.tables[i]) != appendOnly {
+		if r.Schema.IsAppendOnly(r.tables[i]) != appendOnly {
 			continue
 		}
 		if err := r.reader.Keys(ctx, id, r.tables[i:i+1], false, visit); err != nil {

@@ -36,6 +36,15 @@ func (r *reported) appendSpoilt(names []string) []string {
 	return names
 }
 
+// snapshotsFrom returns those that a cut and the later ones rest on.
+func (r *reported) snapshotsFrom(cut uint64) []msg.Snapshot {
+	s := r.head.Snapshots
+	for len(s) > 1 && s[1].Cut < cut {
+		s = s[1:]
+	}
+	return s
+}
+
 // reported returns the heads less what is spoilt, and the standstills that are at them.
 func (p *progress) reported() (heads []msg.Head, standstills []msg.Standstill) {
 	heads = make([]msg.Head, cell.Count)

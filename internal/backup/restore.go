@@ -41,6 +41,9 @@ const (
 type Restore struct {
 	Cluster *admin.Client
 	Archive *archive.Archive
+	Schema  kv.Schema
+	// AcceptLoss takes a cut in which some cells lack history.
+	AcceptLoss bool
 	// At, unless zero, is the time after which no write is restored.
 	At time.Time
 	// Partial takes the newest partial cut, in place of the newest sound one. At must be zero.
@@ -95,6 +98,9 @@ func (r *Restore) Run(ctx context.Context) (*archive.Manifest, error) {
 		return nil, err
 	}
 	defer reader.Close()
+	if hasUndigested(m) {
+		reader.Prefetch(ctx, m.OldestSeq(), func() {})
+	}
 	if err := r.planInheritance(ctx, reader); err != nil {
 		return nil, err
 	}

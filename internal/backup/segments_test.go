@@ -32,6 +32,7 @@ type sealingHome struct {
 	flushEach int
 	// place is the folder of its cold history.
 	place string
+	reads garbledPlace
 	// uploaded counts the rows of segments that it has given. At stopAt, the cell moves on.
 	uploaded, stopAt int
 }
@@ -40,7 +41,8 @@ func (b *bench) newSealingHome(flushEach int) *sealingHome {
 	h := &sealingHome{bench: b, flushEach: flushEach, place: filepath.Join(b.TempDir(), "history")}
 	place := must(archive.NewPlace("file://" + h.place))
 	must(0, place.Begin(b.Context()))
-	places := cold.NewPlaces(nil, place)
+	h.reads.Place = place
+	places := cold.NewPlaces(nil, &h.reads)
 	history := state.HistoryConfig{Places: func(cell.ID) *cold.Places { return places }}
 	h.engine = must(storage.Open("/data", storage.Options{FS: vfs.NewMem(), Schema: kv.Schema{AppendOnly: "l"}, FanIn: 4, History: history}))
 	b.Cleanup(func() { must(0, h.engine.Close()) })

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/kv"
@@ -88,7 +89,7 @@ func (u *Uploader) nextSnapshot(j *job, tried *[cell.Count]bool) (next uploaded,
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	for id, c := range &j.cells {
-		if c.assigned() && c.head.Seq != 0 && !tried[id] && snapshotDue(&c.head) && (!ok || len(c.head.Snapshots) == 0) {
+		if c.assigned() && c.head.Seq != 0 && !tried[id] && (u.needsSnapshot(&c.head) || c.stubsDue()) && (!ok || len(c.head.Snapshots) == 0) {
 			next, ok = c, true
 		}
 	}
@@ -100,11 +101,15 @@ func (u *Uploader) nextSnapshot(j *job, tried *[cell.Count]bool) (next uploaded,
 	return next, ok
 }
 
-func snapshotDue(h *msg.Head) bool {
+// needsSnapshot also replaces one without digests, which may lack history. Before version 3 a member could drop them again.
+func (u *Uploader) needsSnapshot(h *msg.Head) bool {
 	if len(h.Snapshots) == 0 {
 		return true
 	}
 	last := h.Snapshots[len(h.Snapshots)-1]
+	if !last.Digested && u.Version != nil && u.Version() >= version.V3 {
+		return true
+	}
 	return h.LogBytes > max(last.Bytes, minLogBytes) || h.Cut > last.Cut+archive.CutsIn(snapshotEvery)
 }
 
@@ -138,14 +143,18 @@ func (u *Uploader) uploadSnapshot(ctx context.Context, j *job, c uploaded) (*msg
 	if err != nil {
 		return nil, err
 	}
-	if view.Applied().Less(c.head.Last) || meta.Closed || view.Provisional() {
+	if view.Applied().Less(c.head.Last) || meta.Closed || view.Provisional() || view.Unindexed() {
+		return nil, errOvertaken
+	}
+	rest := u.rests(ctx, j, &c)
+	if !u.needsSnapshot(&c.head) && !u.findsStubbed(ctx, j, a, &c, view, rest) {
 		return nil, errOvertaken
 	}
 	s := &msg.Snapshot{Name: a.NameSnapshot(c.head.Cell, c.head.Seq), Applied: view.Applied(), Cut: meta.Cut, Seq: c.head.Seq, UnixMicro: u.store.Now().UnixMicro()}
-	s.LostAfter = meta.LostAfter
-	rest := u.rests(ctx, j, &c)
+	s.LostAfter, s.Digested, s.SealedDigest = meta.LostAfter, true, view.SealedDigest()
 	segments, err := uploadSegments(ctx, a, &c.head, view, rest)
 	if err == nil {
+		s.Stubs = uint64(len(stubbedIn(segments, view)))
 		err = a.PutSegmentList(ctx, s, segments)
 	}
 	if err != nil {

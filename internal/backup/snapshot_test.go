@@ -23,6 +23,10 @@ type digests struct {
 
 func (v memoryView) Provisional() bool { return v.provisional }
 
+func (memoryView) SealedDigest() uint64 { return 0 }
+
+func (memoryView) Unindexed() bool { return false }
+
 func (memoryView) Cold() *cold.History { return nil }
 
 func (memoryView) Segments() []*segment.Segment { return nil }

@@ -25,6 +25,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/backup/archive"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
@@ -52,6 +53,8 @@ type View interface {
 	Provisional() bool
 	// These are as for a state.View.
 	Digest() uint64
+	SealedDigest() uint64
+	Unindexed() bool
 	Cold() *cold.History
 	Segments() []*segment.Segment
 	AuditSegment(g *segment.Segment, visit func(key, value []byte), rest func() error) error
@@ -89,6 +92,8 @@ type Uploader struct {
 	IdleCores func() int
 	// Keys may be set before the first order.
 	Keys archive.Keys
+	// Version, if set before Run, returns the cluster's.
+	Version func() version.Version
 
 	store Store
 	log   *slog.Logger
@@ -127,6 +132,8 @@ type uploaded struct {
 	breaks     int
 	assignedAt time.Time
 	standstill msg.Standstill
+	// retryStubsAt is when to look again for the volumes that the last snapshot lacks.
+	retryStubsAt time.Time
 }
 
 func (c *uploaded) assigned() bool { return time.Since(c.assignedAt) < assignedFor }

@@ -41,6 +41,9 @@ type history struct {
 	ahead time.Duration
 	// digested gives its entries and views digests, which is slow.
 	digested bool
+	// origin and inherited are those of a restored cell: its Meta's, and the digest of the rows that are in no entry.
+	origin    cell.Mark
+	inherited uint64
 	digests
 }
 
@@ -82,7 +85,7 @@ func (v memoryView) Digest() (total uint64) {
 			total += integrity.Hash([]byte(key), value)
 		}
 	}
-	return total
+	return total + v.inherited
 }
 
 func (memoryView) Close() error { return nil }
@@ -111,7 +114,7 @@ func (h *history) Entries(_ context.Context, _ cell.ID, after, last cell.Mark) (
 }
 
 func (h *history) Cut(n uint64) {
-	h.add(replica.Meta{Cut: n, At: replica.Stamp{UnixMicro: time.Now().Add(h.ahead).UnixMicro()}}.Changes())
+	h.add(replica.Meta{Cut: n, Origin: h.origin, At: replica.Stamp{UnixMicro: time.Now().Add(h.ahead).UnixMicro()}}.Changes())
 }
 
 func (h *history) Standstill(context.Context, cell.ID) (cell.Mark, uint64, error) {

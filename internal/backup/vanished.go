@@ -93,7 +93,7 @@ func (f *feed) gaps(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bo
 // rehearse reads a cut through without giving a row, and returns the cells that have a gap. A cut that
 // failed half-way would leave rows at the reader that no sound cut has, so none could tell of their delete.
 func (f *feed) rehearse(ctx context.Context, r *archive.Reader) (gaps [cell.Count]bool, err error) {
-	e := &Export{Table: f.Table, Format: f.Format, Out: io.Discard, Note: func(string) {}}
+	e := &Export{Table: f.Table, Format: f.Format, Out: io.Discard, Schema: f.Schema, AcceptLoss: f.AcceptLoss, Note: func(string) {}}
 	from := f.bookmark
 	err = e.advance(ctx, r, &from)
 	return e.gaps, err

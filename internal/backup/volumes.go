@@ -103,23 +103,18 @@ func (s *sealedRows) copyVolumes(whole context.Context, h *cold.History, held []
 	all, ctx := errgroup.WithContext(whole)
 	all.SetLimit(copiesAtOnce)
 	for i, v := range h.Volumes() {
-		label := labelOfCopy(v)
-		if g, found := byLabel[label]; found {
+		if g, found := byLabel[labelOfCopy(v)]; found {
 			copies[i] = g
 			continue
 		}
-		all.Go(func() error {
-			g, err := s.archive.NewVolume(s.head.Cell, s.head.Seq, segment.Name{}, label)
-			if err != nil {
-				return err
+		all.Go(func() (err error) {
+			copies[i], err = s.copyVolume(ctx, h, v)
+			if errors.Is(err, cold.ErrDamaged) { // One read may have been garbled on its way.
+				copies[i], err = s.copyVolume(ctx, h, v)
 			}
-			err = h.CopyVolume(ctx, v, s.putInto(ctx, g))
 			if errors.Is(err, cold.ErrDamaged) {
 				stubbed[i], err = true, s.mayLack(ctx, v, err)
-			} else if err == nil {
-				err = s.archive.FinishVolume(ctx, g, v)
 			}
-			copies[i] = *g
 			return err
 		})
 	}
@@ -132,35 +127,27 @@ func (s *sealedRows) copyVolumes(whole context.Context, h *cold.History, held []
 	return copies, err
 }
 
+func (s *sealedRows) copyVolume(ctx context.Context, h *cold.History, v *cold.Volume) (archive.Segment, error) {
+	g, err := s.archive.NewVolume(s.head.Cell, s.head.Seq, segment.Name{}, labelOfCopy(v))
+	if err != nil {
+		return archive.Segment{}, err
+	}
+	err = h.CopyVolume(ctx, v, s.putInto(ctx, g))
+	if err == nil {
+		err = s.archive.FinishVolume(ctx, g, v)
+	}
+	return *g, err
+}
+
 func (s *sealedRows) putInto(ctx context.Context, g *archive.Segment) cold.PutObject {
 	return func(number int, stored []byte) error {
 		if err := s.archive.PutVolumeObject(ctx, g, number, stored); err != nil {
 			return err
 		}
-		return s.rest(copyEachMiB * time.Duration(len(stored)) >> 20)
+		return s.rest(workOfCopying(stored))
 	}
 }
 
-// labelOfStub is never looked for among the segments that a snapshot may reuse. So each tries the volume again, which may have been put back.
-func labelOfStub(v *cold.Volume) string { return labelOfCopy(v) + "00" }
-
-// mayLack returns a volume's loss, unless no cut has its rows either. A cut that does must not be followed by one that lets them expire.
-func (s *sealedRows) mayLack(ctx context.Context, v *cold.Volume, loss error) error {
-	l, err := s.archive.NewestSegments(ctx, s.head.Cell)
-	if err != nil || l == nil || slices.ContainsFunc(l.Segments, func(g archive.Segment) bool { return g.Label() == labelOfStub(v) }) {
-		return err
-	}
-	return loss
-}
-
-func (s *sealedRows) uploadStub(ctx context.Context, h *cold.History, at int, stubbed []bool) (archive.Segment, error) {
-	g, err := s.archive.NewVolume(s.head.Cell, s.head.Seq, segment.Name{}, labelOfStub(h.Volumes()[at]))
-	if err != nil {
-		return archive.Segment{}, err
-	}
-	stub, err := h.BuildStub(ctx, s.putInto(ctx, g), at, stubbed, func() error { return s.rest(indexStep) })
-	if err == nil {
-		err = s.archive.FinishVolume(ctx, g, stub)
-	}
-	return *g, err
+func workOfCopying(stored []byte) time.Duration {
+	return copyEachMiB * time.Duration(len(stored)) >> 20
 }

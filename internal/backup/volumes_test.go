@@ -9,11 +9,13 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/backup/archive"
+	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -214,4 +216,65 @@ func TestNoSnapshotGivesUpRowsThatOnlyTheBackupHas(t *testing.T) {
 			t.Errorf("it has %+v, and says %q", s, b.told.Delay)
 		}
 	})
+}
+
+func TestAVolumeThatIsPutBackReachesTheBackupWithinSeconds(t *testing.T) {
+	coldTest(t, func(b *bench) {
+		h := b.newSealingHome(100)
+		b.post(300)
+		h.goCold()
+		putBack := h.losePlace()
+		b.rounds(5)
+		stubbed, objects := b.newestCut().Snapshot(0), b.segmentObjects()
+		b.rounds(30)
+		if s := b.newestCut().Snapshot(0); s.Stubs != 1 || s.Name != stubbed.Name || !slices.Equal(objects, b.segmentObjects()) {
+			t.Fatalf("while the volume is lost, %+v is followed by %+v, or objects are written", stubbed, s)
+		}
+		putBack()
+		b.rounds(8)
+		if m := b.newestCut(); m.Snapshot(0).Stubs != 0 || readAll(b.Context(), b.archive, m) != nil {
+			t.Errorf("it has %+v", m.Snapshot(0))
+		}
+	})
+}
+
+// garbledPlace alters so many of the next reads.
+type garbledPlace struct {
+	cold.Place
+	garble atomic.Int64
+}
+
+func (p *garbledPlace) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
+	data, err := p.Place.Get(ctx, name, offset, length)
+	if len(data) > 0 && p.garble.Add(-1) >= 0 {
+		data[0]++
+	}
+	return data, err
+}
+
+func TestOneGarbledReadLeavesNoStub(t *testing.T) {
+	coldTest(t, func(b *bench) {
+		h := b.newSealingHome(100)
+		b.post(300)
+		h.goCold()
+		h.reads.garble.Store(1)
+		b.rounds(3)
+		if s := b.head.Snapshots; len(s) != 1 || s[0].Stubs != 0 || h.reads.garble.Load() >= 0 {
+			t.Errorf("it has %+v", s)
+		}
+	})
+}
+
+func TestTheStatusTellsOfStubsUntilACutHasNone(t *testing.T) {
+	setting := failover.Backup{On: true, Archive: "id", URL: "file:///archive"}
+	c := NewCoordinator(nil, time.Now, nil)
+	c.progress = newProgress(setting.Archive, setting.URL, nil)
+	c.progress.cells[7].head.Snapshots = []msg.Snapshot{{Cut: 1, Digested: true, Stubs: 1}, {Cut: 10, Digested: true}}
+	c.progress.cells[8].head.Snapshots = []msg.Snapshot{{Cut: 1}, {Cut: 10, Digested: true}}
+	for cut, want := range map[uint64][]int{10: {7}, 11: nil} {
+		c.progress.news.Cut = cut
+		if s := c.Status(setting, nil); !slices.Equal(s.Stubbed, want) || s.Undigested != len(want) {
+			t.Errorf("at cut %d the cells %v have stubs, and %d no digests", cut, s.Stubbed, s.Undigested)
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -220,12 +221,14 @@ func (c *console) awaitCut(ctx context.Context, setting failover.Backup, began t
 }
 
 func backupStatusCommand() *cobra.Command {
-	return operatorCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:     "status",
-		Short:   "Show the newest cut that can be restored; exit with 1 if the backup is off, stale or damaged",
+		Short:   "Show the newest cut that can be restored; exit with 1 if the backup is off, stale, damaged or incomplete",
 		Example: "  cellgate backup status --dir lab",
 		Args:    cobra.NoArgs,
-	}, func(ctx context.Context, c *console, _ []string) error {
+	}
+	accepted := cmd.Flags().IntSlice("accept-loss", nil, "pass though the backup lacks cold history of these `cells`, which is lost for good")
+	return operatorCommand(cmd, func(ctx context.Context, c *console, _ []string) error {
 		b, err := c.showBackup(ctx)
 		switch {
 		case err != nil:
@@ -240,6 +243,8 @@ func backupStatusCommand() *cobra.Command {
 			return errors.New("part of the archive cannot be read, and any cut may need it")
 		case b.Damaged():
 			return errors.New("the newest cut can be restored, but some earlier ones within the retention may not")
+		case slices.ContainsFunc(b.Stubbed, func(id int) bool { return !slices.Contains(*accepted, id) }):
+			return fmt.Errorf("the backup lacks some cold history: put that back in a place, or if it is lost for good, add --accept-loss %s", commaList(b.Stubbed))
 		}
 		return nil
 	})
@@ -276,6 +281,12 @@ func (c *console) showBackup(ctx context.Context) (*admin.Backup, error) {
 		}
 		if why := s.BackupDelay(); why != "" {
 			fmt.Fprintf(w, "waiting\t%s\n", why)
+		}
+		if len(b.Stubbed) > 0 {
+			fmt.Fprintf(w, "lacking\tcold history of the cells %v, which no place has; the cut has only its keys\n", b.Stubbed)
+		}
+		if b.Undigested > 0 {
+			fmt.Fprintf(w, "unchecked\tthe history of %d cells, whose snapshots an earlier release took; they get new ones once the upgrade is finalized\n", b.Undigested)
 		}
 		printKept(w, &b.Kept)
 		if b.Damage != "" {

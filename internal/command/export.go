@@ -65,7 +65,7 @@ that no spreadsheet runs it. JSON Lines has text exactly.`,
 			} else if errors.Is(err, backup.ErrFeedToFile) {
 				return Usage(fmt.Errorf("%w: add --into FOLDER, which goes on from %s", err, r.cursor))
 			}
-			return err
+			return explainGap(err)
 		},
 	}
 	for _, name := range r.names {
@@ -126,7 +126,7 @@ func (r *exportRun) run(cmd *cobra.Command) error {
 		return err
 	}
 	ballast = make([]byte, exportBallastBytes)
-	export := backup.Export{Archive: a, Table: r.table, Format: backup.Format(r.format), Out: cmd.OutOrStdout()}
+	export := backup.Export{Archive: a, Table: r.table, Format: backup.Format(r.format), Out: cmd.OutOrStdout(), Schema: r.app.Schema, AcceptLoss: r.from.acceptLoss}
 	export.Note = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
 	switch {
 	case r.into != "":
@@ -136,7 +136,7 @@ func (r *exportRun) run(cmd *cobra.Command) error {
 	}
 	m, err := r.from.cut(cmd.Context(), a, at)
 	if err == nil && r.report != nil {
-		err = export.Report(cmd.Context(), m, *r.report, r.app.Schema)
+		err = export.Report(cmd.Context(), m, *r.report)
 	} else if err == nil {
 		err = export.At(cmd.Context(), m)
 	}

@@ -25,8 +25,8 @@ const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
 // source is an archive and a time in it, as flags give them.
 type source struct {
-	url, at string
-	partial bool
+	url, at             string
+	partial, acceptLoss bool
 }
 
 func addSource(cmd *cobra.Command) *source {
@@ -34,6 +34,7 @@ func addSource(cmd *cobra.Command) *source {
 	cmd.Flags().StringVar(&s.url, "from", "", "the archive's `URL`: file:///FOLDER or s3://BUCKET/PREFIX")
 	cmd.Flags().StringVar(&s.at, "at", "", "take the newest cut with no write after this `time`, such as 2027-01-31T09:30:00Z")
 	cmd.Flags().BoolVar(&s.partial, "partial", false, "take the newest partial cut, which lacks the last writes of some cells, and can have half of a transfer")
+	cmd.Flags().BoolVar(&s.acceptLoss, "accept-loss", false, "take the cut even if some cells lack history, and name those")
 	cmd.Args = cobra.NoArgs
 	return s
 }
@@ -73,6 +74,14 @@ func (s *source) cut(ctx context.Context, a *archive.Archive, at time.Time) (*ar
 		return a.NewestOfAll(ctx)
 	}
 	return a.Newest(ctx, at)
+}
+
+// explainGap names the way out of a backup.ErrHistoryGap.
+func explainGap(err error) error {
+	if errors.Is(err, backup.ErrHistoryGap) {
+		return exitError{exitRefused, fmt.Errorf("%w\nto go on without those rows, add --accept-loss", err)}
+	}
+	return err
 }
 
 // cutTaken describes the cut that was restored or exported.
@@ -116,14 +125,19 @@ func noteAbsent(cells []int) string {
 	return fmt.Sprintf(", and it has nothing of the cells %v", cells)
 }
 
-// leftClosed is the error of a restore whose cut lacks some cells.
-func leftClosed(cells []int) error {
+// commaList gives cells as a flag takes them.
+func commaList(cells []int) string {
 	list := make([]string, len(cells))
 	for i, id := range cells {
 		list[i] = strconv.Itoa(id)
 	}
+	return strings.Join(list, ",")
+}
+
+// leftClosed is the error of a restore whose cut lacks some cells.
+func leftClosed(cells []int) error {
 	return exitError{exitPartial, fmt.Errorf("%d cells stay closed, since the cut has nothing of them; the others serve, but `resend` and `backup start` need all\n"+
-		"if no sound cut or old cluster has them, run this again with --give-up %s, which opens them empty and loses all their accounts", len(cells), strings.Join(list, ","))}
+		"if no sound cut or old cluster has them, run this again with --give-up %s, which opens them empty and loses all their accounts", len(cells), commaList(cells))}
 }
 
 func restoreCommand(app cellgate.App) *cobra.Command {
@@ -162,7 +176,7 @@ Afterwards, start a backup to a new place.`,
 			}
 			_ = bar.Set64(done)
 		}}
-		restore.GiveUp = *giveUp
+		restore.GiveUp, restore.Schema, restore.AcceptLoss = *giveUp, app.Schema, from.acceptLoss
 		restore.Note = func(text string) { fmt.Fprintln(c.progress, text) }
 		inFlight := watchFlights(app, &restore)
 		m, err := restore.Run(ctx)
@@ -170,7 +184,7 @@ Afterwards, start a backup to a new place.`,
 		if errors.Is(err, archive.ErrLocked) {
 			return fmt.Errorf("%w\ngive this cluster that file as its archive_key", err)
 		} else if err != nil {
-			return err
+			return explainGap(err)
 		}
 		restored := struct {
 			cutTaken

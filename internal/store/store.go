@@ -187,7 +187,7 @@ func (s *store) serve(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	s.uploader = backup.NewUploader(archived{copies{s}}, n.Log)
-	s.uploader.Slowdown, s.uploader.IdleCores, s.uploader.Keys = s.slowdown, s.idleCores, n.ArchiveKeys
+	s.uploader.Slowdown, s.uploader.IdleCores, s.uploader.Keys, s.uploader.Version = s.slowdown, s.idleCores, n.ArchiveKeys, n.ClusterVersion
 	s.startHistory()
 	s.registerMetrics()
 	s.noteDamage(s.engine.DamagedAtStart())

@@ -151,13 +151,13 @@ func (c *Checker) check(ctx context.Context, m *Manifest, sound []*Manifest, cel
 	return r, c.archive.Check(ctx)
 }
 
-// newSegmentParts names the parts of a snapshot's segments, but for those of a sound snapshot.
+// newSegmentParts names the parts of a snapshot's segments, but for those of a sound snapshot. It fails unless they have all its history.
 func (a *Archive) newSegmentParts(ctx context.Context, s, sound *msg.Snapshot) (names []string, err error) {
-	l, err := a.getSegmentList(ctx, s)
+	l, err := a.SegmentList(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	known, err := a.getSegmentList(ctx, sound)
+	known, err := a.SegmentList(ctx, sound)
 	if err != nil && !Unusable(err) {
 		return nil, err
 	}
@@ -170,7 +170,7 @@ func (a *Archive) newSegmentParts(ctx context.Context, s, sound *msg.Snapshot) (
 			names = append(names, g.partNames()...)
 		}
 	}
-	return names, nil
+	return names, a.checkDigest(ctx, s, l, sound, known)
 }
 
 // trail is a cell's log on its way back. The next piece is in bundle, and must end with end.

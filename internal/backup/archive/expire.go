@@ -264,7 +264,7 @@ func (e *Expirer) listedSegments(ctx context.Context, needed *needs) (listed map
 	for s, id := range needed.snapshots {
 		folders := e.segments[s.Name]
 		if folders == nil {
-			l, err := e.archive.getSegmentList(ctx, &s)
+			l, err := e.archive.SegmentList(ctx, &s)
 			if err != nil && !Unusable(err) {
 				return nil, nil, err
 			}

@@ -29,7 +29,7 @@ func ownParts(s *msg.Snapshot) (parts []string) {
 
 // Segments returns the list of a cell's snapshot.
 func (r *Reader) Segments(ctx context.Context, id cell.ID) (l *SegmentList, err error) {
-	err = r.insist(ctx, func() (err error) { l, err = r.archive.getSegmentList(ctx, r.Snapshot(id)); return err })
+	err = r.insist(ctx, func() (err error) { l, err = r.archive.SegmentList(ctx, r.Snapshot(id)); return err })
 	return l, err
 }
 

@@ -144,7 +144,8 @@ func (a *Archive) PutSegmentList(ctx context.Context, s *msg.Snapshot, l *Segmen
 	return a.putPrivate(ctx, listOf(s.Name), encode(l.code))
 }
 
-func (a *Archive) getSegmentList(ctx context.Context, s *msg.Snapshot) (*SegmentList, error) {
+// SegmentList returns that of a snapshot.
+func (a *Archive) SegmentList(ctx context.Context, s *msg.Snapshot) (*SegmentList, error) {
 	l := new(SegmentList)
 	if s.Segments == 0 {
 		return l, nil
@@ -167,7 +168,7 @@ func (a *Archive) getSegmentLists(ctx context.Context, m *Manifest, known segmen
 			continue
 		}
 		all.Go(func() error {
-			l, err := a.getSegmentList(ctx, s)
+			l, err := a.SegmentList(ctx, s)
 			if Unusable(err) {
 				return nil
 			}
@@ -203,7 +204,7 @@ func (a *Archive) Reusable(ctx context.Context, h *msg.Head) (listed, since []Se
 		snapshots = newest.Heads[h.Cell].Snapshots
 	}
 	last := &snapshots[len(snapshots)-1]
-	l, err := a.getSegmentList(ctx, last)
+	l, err := a.SegmentList(ctx, last)
 	if err != nil && !Unusable(err) {
 		return nil, nil, err
 	}
@@ -230,7 +231,7 @@ func (a *Archive) NewestSegments(ctx context.Context, id cell.ID) (*SegmentList,
 		return new(SegmentList), nil
 	}
 	snapshots := newest.Heads[id].Snapshots
-	return a.getSegmentList(ctx, &snapshots[len(snapshots)-1])
+	return a.SegmentList(ctx, &snapshots[len(snapshots)-1])
 }
 
 // wholeSegments lists those of a cell that have all their parts, and are not known to be damaged.

@@ -96,14 +96,19 @@ func (a *Archive) getVolumeObject(ctx context.Context, name string) (stored []by
 }
 
 // Volume returns the one that a segment is.
-func (r *Reader) Volume(ctx context.Context, g *Segment) (*cold.Volume, error) {
+func (r *Reader) Volume(ctx context.Context, g *Segment) (v *cold.Volume, err error) {
+	err = r.insist(ctx, func() (err error) { v, err = r.archive.getVolume(ctx, g); return err })
+	return v, err
+}
+
+func (a *Archive) getVolume(ctx context.Context, g *Segment) (*cold.Volume, error) {
 	name := g.partName(g.Parts - 1)
-	encoded, err := r.get(ctx, name)
+	encoded, err := a.get(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	v, err := cold.DecodeVolume(encoded)
-	return v, r.archive.fault(name, err)
+	return v, a.fault(name, err)
 }
 
 // volumeRun reads only the objects that may have the prefix.

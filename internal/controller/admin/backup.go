@@ -36,6 +36,10 @@ type Backup struct {
 	Behind           []int `json:"cells_behind"`
 	WithoutSnapshot  int   `json:"cells_without_snapshot"`
 	AwaitingSnapshot []int `json:"cells_awaiting_snapshot,omitempty"`
+	// Stubbed lists the cells of whose cold history the cut lacks a volume, since no place had it. It has only that volume's keys.
+	Stubbed []int `json:"cells_lacking_history,omitempty"`
+	// Undigested counts those whose snapshots have no digests, so that the keeper cannot tell whether they lack any.
+	Undigested int `json:"cells_unchecked,omitempty"`
 	// Audited says that the keeper has read all that a cut needs, as it does again and again.
 	Audited bool `json:"audited"`
 	// Checking says that it has been reading what the next cut needs for some seconds.
@@ -162,6 +166,13 @@ func backupDamaged(s *Status) string {
 		return "in the backup, " + loss
 	}
 	return fmt.Sprintf("some of the backup's cuts from before %s cannot be restored: %s", s.Backup.DamagedAt.Format(time.RFC3339), s.Backup.Damage)
+}
+
+func backupIncomplete(s *Status) string {
+	if s.Backup == nil || len(s.Backup.Stubbed) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("the backup lacks cold history of the cells %v, which no place has: it takes that up once it is put back", s.Backup.Stubbed)
 }
 
 func backupUnexpired(s *Status) string {

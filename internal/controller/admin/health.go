@@ -54,6 +54,7 @@ var Rules = []Rule{
 	{"backup_off", Notice, backupOff},
 	{"backup_stale", Notice, backupStale},
 	{"backup_damaged", Notice, backupDamaged},
+	{"backup_incomplete", Notice, backupIncomplete},
 	{"backup_unexpired", Notice, backupUnexpired},
 	{"history_place_down", Notice, historyPlaceDown},
 	{"history_damaged", Notice, historyDamaged},

@@ -118,6 +118,12 @@ type Snapshot struct {
 	UnixMicro int64
 	// LostAfter is that of the cell's replica.Meta. Only a restore changes it, and the log then begins again.
 	LostAfter int64
+	// Digested is false if an earlier release took the snapshot, or passed it on. The rest is then unknown.
+	Digested bool
+	// SealedDigest is the sum of the log's digests of the tables that are in segments. Its Segments must add up to that.
+	SealedDigest uint64
+	// Stubs counts the volumes of cold history that could not be read, and of which it has only the keys.
+	Stubs uint64
 }
 
 // RestoreStep is what a Restore asks of a cell.
@@ -266,6 +272,9 @@ func codeSnapshot(c *codec.Coder, s *Snapshot) {
 	codec.Int(c, &s.UnixMicro)
 	codec.Uint(c, &s.Segments)
 	codec.Int(c, &s.LostAfter)
+	codec.Bool(c, &s.Digested)
+	codec.Uint(c, &s.SealedDigest)
+	codec.Uint(c, &s.Stubs)
 }
 
 func (m *Restore) code(c *codec.Coder) {

@@ -48,12 +48,18 @@ func newAudit(rows flushedRows, first, last byte) *audit {
 // newHotAudit leaves out the tables that are in segments.
 func newHotAudit(rows flushedRows, first, last byte) *audit {
 	a := newAudit(flushedRows{db: rows.db, header: rows.header}, first, last)
+	a.found = sealedDigests(rows)
+	return a
+}
+
+// sealedDigests returns the log's digests of those tables.
+func sealedDigests(rows flushedRows) (sealed integrity.Digests) {
 	for table := range integrity.LastTable + 1 {
 		if rows.segments.Seals([]byte{byte(table)}) {
-			a.found.Add(byte(table), rows.header.digests.Table(byte(table)))
+			sealed.Add(byte(table), rows.header.digests.Table(byte(table)))
 		}
 	}
-	return a
+	return sealed
 }
 
 // cover counts changes that are newer than the rows. An empty one is a deletion.

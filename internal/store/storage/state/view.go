@@ -78,6 +78,12 @@ func (v *View) Provisional() bool { return v.header.digests.Provisional }
 // Digest returns the total of the view's digests.
 func (v *View) Digest() uint64 { return v.header.digests.Total() }
 
+// SealedDigest returns the part of that total which is of the tables that AuditHot leaves out, cold rows included.
+func (v *View) SealedDigest() uint64 {
+	sealed := sealedDigests(v.flushedRows)
+	return sealed.Total()
+}
+
 // Periods returns those that have ended. The caller does not change the list.
 func (v *View) Periods() []Period { return v.header.periods.all }
 
@@ -92,7 +98,8 @@ func (v *View) Cold() *cold.History {
 // Floor names the cold rows as if they were one segment, beneath Segments.
 func (v *View) Floor() segment.Name { return v.segments.Floor() }
 
-func (v *View) incomplete() bool { return v.segments.Adopted() < v.header.periods.inherited }
+// Unindexed reports whether Cold lacks some volumes that the cell has inherited.
+func (v *View) Unindexed() bool { return v.segments.Adopted() < v.header.periods.inherited }
 
 // Get implements kv.Reader. It may wait for a place, and fail with cold.ErrUnavailable or cold.ErrDamaged. Those say nothing against the copy.
 func (v *View) Get(key []byte) (value []byte, err error) {
@@ -108,7 +115,7 @@ func (v *View) Get(key []byte) (value []byte, err error) {
 }
 
 func (v *View) getCold(key []byte) ([]byte, error) {
-	if v.incomplete() {
+	if v.Unindexed() {
 		return nil, errIncomplete
 	} else if v.Cold() == nil {
 		return nil, nil
@@ -132,7 +139,7 @@ func (v *View) withCold() flushedRows {
 // coldRows gives those of the volumes above after and through through.
 func (v *View) coldRows(after, through int) func(from, to []byte) (_ rowSource, stop func()) {
 	return func(from, to []byte) (rowSource, func()) {
-		if v.incomplete() {
+		if v.Unindexed() {
 			return func() (pair, error) { return pair{}, errIncomplete }, func() {}
 		}
 		return waitForRows(v.state.folder.ctx, v.Cold(), after, through, from, to)

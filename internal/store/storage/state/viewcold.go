@@ -118,7 +118,7 @@ func (v *View) CheckIndexes(rest func() error) error {
 
 // AuditVolumes runs cold.Config.AuditVolume on each that the copy has adopted.
 func (v *View) AuditVolumes(rest func() error) (err error) {
-	if v.incomplete() {
+	if v.Unindexed() {
 		return errIncomplete
 	}
 	for _, p := range v.Periods()[:v.ColdPeriods()] {
