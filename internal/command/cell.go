@@ -92,8 +92,8 @@ func printCell(w io.Writer, c admin.Cell) {
 	}
 	fmt.Fprint(w, "\nCOPY\tSITE\tPART\tEPOCH\tLAST\tAPPLIED\tREPORTED\n")
 	for _, held := range c.Copies {
-		fmt.Fprintf(w, "%s\t%s\t%s%s%s\t%d\t%v\t%v\t%.1f s ago\n", held.Store, held.Site,
-			held.Role, note(held.Verified, "verified"), note(!held.Complete, "incomplete"),
+		fmt.Fprintf(w, "%s\t%s\t%s%s%s%s\t%d\t%v\t%v\t%.1f s ago\n", held.Store, held.Site,
+			held.Role, note(held.Verified, "verified"), note(!held.Complete, "incomplete"), note(held.Unindexed, "unindexed"),
 			held.Epoch, held.Last, held.Applied, float64(held.AgeMillis)/1000)
 	}
 }

@@ -158,6 +158,10 @@ func (v view) cell(id cell.ID) admin.Cell {
 			Store: v.node(held.Store), Site: v.SiteNameOf(held.Store), Role: role(r, held.Store),
 			Epoch: report.Epoch, Last: report.Last, Applied: report.Applied, Complete: report.Complete,
 			Verified: r.Has(proc), AgeMillis: held.Age.Milliseconds(), Fetched: report.Fetched,
+			Unindexed: held.Unindexed, Indexed: report.Inherited.Indexed,
+		}
+		if held.Unindexed && c.Copies[i].Store == c.ThirdStore() {
+			c.Protected = false
 		}
 	}
 	return c

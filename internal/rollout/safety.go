@@ -45,12 +45,12 @@ func (r *rollout) needed(s *admin.Status, w wave) string {
 		for _, held := range c.Copies {
 			if w.has(held.Store) {
 				inWave = true
-			} else if held.Complete {
+			} else if held.Ready() {
 				others++
 			}
 		}
 		if inWave && others < 2 {
-			return fmt.Sprintf("cell %d has not two complete copies on other stores", c.Cell)
+			return fmt.Sprintf("cell %d has not two ready copies on other stores", c.Cell)
 		}
 	}
 	return ""

@@ -59,7 +59,7 @@ func (w wave) reach(c admin.Cell) uint64 {
 	}
 	for _, held := range c.Copies {
 		if w.has(held.Store) {
-			return uint64(held.Last.Position) + held.Fetched
+			return uint64(held.Last.Position) + held.Fetched + uint64(held.Indexed)
 		}
 	}
 	return 0

@@ -343,6 +343,8 @@ func (w *worker) Report(r msg.Report) {
 		w.noteProgress()
 	}
 	w.reports++
+	r.Inherited.Told = true
+	r.Inherited.Volumes, r.Inherited.Indexed = w.engine.States().Inherited(r.Cell)
 	w.controlPlane.report(r)
 	w.noteDispute(r.Cell, r.Home != nil && r.Home.Disputed)
 }

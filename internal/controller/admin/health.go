@@ -156,7 +156,7 @@ func linksCut(s *Status) string {
 func (c Cell) redundant() bool {
 	has := func(store string, verified bool) bool {
 		return slices.ContainsFunc(c.Copies, func(held Copy) bool {
-			return held.Store == store && held.Complete && held.Last.Position > 0 && (held.Verified || !verified)
+			return held.Store == store && held.Ready() && held.Last.Position > 0 && (held.Verified || !verified)
 		})
 	}
 	return has(c.HomeStore, true) && has(c.StandbyStore, true) && (c.Protected || c.Moving && has(c.ThirdStore(), false))

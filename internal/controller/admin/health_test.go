@@ -50,6 +50,8 @@ func TestWhatEachCheckLetsPass(t *testing.T) {
 		"disk full":              {func(s *Status, _ *Cell) { s.Stores[0].Full = true }, true, "h is short of disk"},
 		"failover held":          {func(s *Status, _ *Cell) { s.Holds = []Hold{{Failover: true}} }, true, "from failing over"},
 		"move with empty spare":  {func(_ *Status, c *Cell) { move(c); c.Copies[2].Last = cell.Mark{} }, true, "third copy"},
+		"move, spare unindexed":  {func(_ *Status, c *Cell) { move(c); c.Copies[2].Unindexed = true }, true, "third copy"},
+		"standby unindexed":      {func(_ *Status, c *Cell) { c.Copies[1].Unindexed = true }, true, "third copy"},
 		"spare behind":           {func(_ *Status, c *Cell) { c.Protected = false }, true, "third copy"},
 		"standby with only tail": {func(_ *Status, c *Cell) { c.State, c.Copies[1].Complete = cell.Open, false }, true, "third copy"},
 		"store down":             {func(s *Status, _ *Cell) { s.Stores[2] = Store{Name: "x", Health: failover.HealthDead} }, true, "x is dead"},

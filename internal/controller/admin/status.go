@@ -145,7 +145,7 @@ type Cell struct {
 	// the writes that have yet to commit, and is at least the age of the oldest.
 	StandbyLag Lag `json:"standby_lag"`
 	SpareLag   Lag `json:"spare_lag"`
-	// Protected says that a third copy, the spare or a second standby, is complete and close enough to take over.
+	// Protected says that a third copy, the spare or a second standby, is ready and close enough to take over.
 	Protected bool   `json:"protected"`
 	Copies    []Copy `json:"copies"`
 	// Work and EntriesPerSecond are what its home answered or received, and logged, in the last second.
@@ -178,6 +178,10 @@ type Copy struct {
 	Applied cell.Mark  `json:"applied"`
 	// Complete says that no gap lies between the copy's state and its log.
 	Complete bool `json:"complete"`
+	// Unindexed says that it has yet to index some of the volumes that the cell was restored with, and so cannot tell that a key
+	// is new. Indexed counts the others.
+	Unindexed bool   `json:"unindexed,omitempty"`
+	Indexed   uint32 `json:"indexed_volumes,omitempty"`
 	// Verified says that the copy is of the pair and has not restarted, so it
 	// holds every acknowledged write.
 	Verified  bool  `json:"verified"`
@@ -185,6 +189,9 @@ type Copy struct {
 	// Fetched rises for as long as a snapshot for the copy makes progress.
 	Fetched uint64 `json:"fetched,omitempty"`
 }
+
+// Ready reports whether the copy could serve the cell, once it has caught up.
+func (c Copy) Ready() bool { return c.Complete && !c.Unindexed }
 
 // Site is the health and load of one site.
 type Site struct {

@@ -116,6 +116,7 @@ func (d *round) guard(r cell.Record) {
 		d.placement.MaybeReplace(r, why)
 	default:
 		d.placement.MaybeChooseAgain(r)
+		d.placement.MaybeLeaveUnindexed(r)
 	}
 }
 

@@ -18,7 +18,7 @@ type CellStatus struct {
 	// Wanted is where the cell belongs, given any evacuation.
 	Wanted place.Placement
 	// Settled says that the cell is serving where it belongs, and that its spare,
-	// if up, has a copy.
+	// if up, has a copy that is ready.
 	Settled bool
 	// Moving says that the cell is in a planned move that is keeping to time.
 	Moving bool
@@ -44,6 +44,8 @@ type CopyStatus struct {
 	Store  cell.NodeID
 	Report msg.Report
 	Age    time.Duration
+	// Unindexed says that the copy cannot tell a new key from one that the cell was restored with.
+	Unindexed bool
 }
 
 // Cell describes a cell. It works on any member, and changes nothing.
@@ -52,7 +54,7 @@ func (b *Coordinator) Cell(now time.Duration, wall time.Time, state *State, id c
 	status := CellStatus{Record: r, Wanted: d.Target(id), Settled: d.placement.Settled(r), Home: d.HomeReport(r), PairBroken: d.health.PairBroken(r)}
 	for _, s := range d.Stores {
 		if c := s.Report(id); c.Boot != 0 && (r.Names(s.ID) || c.Last.Position > 0) {
-			status.Copies = append(status.Copies, CopyStatus{s.ID, *c, now - s.ReportedAt(id)})
+			status.Copies = append(status.Copies, CopyStatus{s.ID, *c, now - s.ReportedAt(id), d.Unindexed(r, s)})
 		}
 	}
 	if home := d.Store(r.Home.Store); home.Up() {

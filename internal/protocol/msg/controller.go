@@ -144,6 +144,16 @@ type Report struct {
 	Seeking bool
 	// HaltedUntil is the least epoch that a Halted copy takes, if it says.
 	HaltedUntil cell.Epoch
+	// Inherited tells of the volumes that the copy has from a restore.
+	Inherited Inheritance
+}
+
+// Inheritance is a copy's progress with those. Until it has indexed them all, it cannot tell that a key is new.
+type Inheritance struct {
+	// Told is false in the reports of an earlier release.
+	Told bool
+	// Volumes counts those that its applied state names.
+	Volumes, Indexed uint32
 }
 
 // MaxReportedEnds is far more epochs than a copy leaves unapplied.
@@ -284,6 +294,9 @@ func CodeReport(c *codec.Coder, r *Report) {
 	codec.Uint(c, &r.Origin)
 	codec.Bool(c, &r.Seeking)
 	codec.Uint(c, &r.HaltedUntil)
+	codec.Bool(c, &r.Inherited.Told)
+	codec.Uint(c, &r.Inherited.Volumes)
+	codec.Uint(c, &r.Inherited.Indexed)
 }
 
 func codeHomeReport(c *codec.Coder, h *HomeReport) {

@@ -114,7 +114,7 @@ func (s *storeHost) StartHistoryRead(id cell.ID, r replica.HistoryRead) bool {
 	switch {
 	case w.faults.on && w.chance(readTrouble):
 		return false
-	case w.places.outages > 0:
+	case w.places.outages > 0, s.copies[id].Unindexed:
 		takes, err = pick(w, takes, 2500*time.Millisecond), errPlaces
 	}
 	w.count("reads of cold history")

@@ -235,6 +235,10 @@ func (s *storeHost) Learned(r cell.Record) {
 
 func (s *storeHost) Report(r msg.Report) {
 	s.copies[r.Cell].acts(r.Epoch)
+	r.Inherited = msg.Inheritance{Told: true, Volumes: 1, Indexed: 1}
+	if s.copies[r.Cell].Unindexed {
+		r.Inherited.Indexed = 0
+	}
 	s.heartbeater.Report(r)
 }
 

@@ -64,6 +64,13 @@ func (m *Moment) SlowerStandby(r cell.Record) cell.NodeID {
 	return r.Standby.Store
 }
 
+// Unindexed reports whether a store's copy has yet to index volumes that its cell has from a restore. It can then neither make nor
+// check a write under a new key. One that was away during the restore may not know of them yet, so the home's count holds too.
+func (m *Moment) Unindexed(r cell.Record, s *Store) bool {
+	own := s.Report(r.Cell).Inherited
+	return own.Told && own.Indexed < max(own.Volumes, m.Store(r.Home.Store).Report(r.Cell).Inherited.Volumes) && s.HasCopy(r.Cell)
+}
+
 // WantsSecond reports whether the configuration asks for a cell to have two standbys, and the cluster's version allows it.
 func (m *Moment) WantsSecond(id cell.ID) bool {
 	return m.Topology.WantsSecond(id) && m.State.Version() >= version.V2

@@ -58,6 +58,9 @@ func (d *Round) ExplainServing(r cell.Record) wait.Wait {
 	case spare.Up() && !spare.HasCopy(r.Cell):
 		return d.explainObstacle("", obstacle{kind: behind, store: spare})
 	}
+	if s := d.firstUnindexed(r); s != nil {
+		return d.explainObstacle("", obstacle{kind: unindexed, store: s})
+	}
 	if s := d.outsider(r.Cell, at); s != nil {
 		return d.explainOutsider(r.Cell, s)
 	}
@@ -90,6 +93,9 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 		return wait.For(wait.Store, "the link between the sites of "+d.Names(s.ID, o.other.ID)+" "+d.health.DescribeLink(s, o.other), "")
 	case behind:
 		return wait.For(wait.SpareCopying, "waiting for "+d.Names(s.ID)+" to catch up", "")
+	case unindexed:
+		return wait.For(wait.SpareCopying, "waiting for "+s.Name+" to index the history that the cell was restored with",
+			"if that gets no further, let it reach the archive that the cluster was restored from")
 	case cold:
 		return wait.For(wait.Turn, "waiting for "+s.Name+" to load the cell's accounts", "")
 	case strained:

@@ -29,6 +29,7 @@ const (
 	outsideRegion
 	linkDown
 	behind
+	unindexed
 	cold
 	strained
 	noTime
@@ -152,6 +153,8 @@ func (d *Round) memberObstacle(r cell.Record, s, home, standby *facts.Store, cau
 		return unfitFor(health.Stalled, s)
 	case !current:
 		return obstacle{kind: behind, store: s}
+	case s.ID != r.Home.Store && d.Unindexed(r, s):
+		return obstacle{kind: unindexed, store: s}
 	case cause == meta.CauseLeaving || s.ID == r.Home.Store:
 	case !d.insisting && d.isCold(r, s, cause) && !d.relievedBy(r, home, standby):
 		return obstacle{kind: cold, store: s, soft: true}

@@ -35,6 +35,9 @@ const (
 	costExhausted cost = 180
 	// costUnfitHome is for a next home that keeps standing down. Any other whole copy is better, whatever its standby.
 	costUnfitHome cost = 200
+	// costUnindexed is for a copy that holds up every new key for as long as it takes to index, which may be as long as an outage of the archive.
+	// Even a store with no copy is better, since it checks nothing until it has a snapshot, and that brings the index.
+	costUnindexed cost = 350
 	// costRetired is for a next home, which may be a retired store if no other will do.
 	costRetired cost = 500
 	// costUnsound is for each sign that the plan will fail or be undone at once.
@@ -188,7 +191,7 @@ func (d *Round) nextHomes(r cell.Record, source cell.Proc) []*facts.Store {
 	from := d.Store(source.Store)
 	if d.health.MayFollow(r, source, from) && d.seemsComplete(r, from) {
 		homes := []*facts.Store{from}
-		if d.health.UnfitHome(r.Cell, from) {
+		if d.health.UnfitHome(r.Cell, from) || d.lagsInIndex(r, from) {
 			homes = append(homes, d.reaching(r, source, from.Report(r.Cell))...)
 		}
 		return homes
@@ -395,6 +398,7 @@ func (d *Round) fitness(r cell.Record, s *facts.Store) cost {
 		when(d.frays(s), costFraying) +
 		when(!d.welcome(s), costUnwelcome) +
 		when(!hasCopy, costNoCopy) +
+		when(d.lagsInIndex(r, s), costUnindexed) +
 		d.diskCost(s.ID) +
 		when(!d.fits(r, s), costUnsound) +
 		when(verdict.Has(health.Remote), costCut) +
@@ -435,7 +439,7 @@ func (d *Round) NextSpare(r cell.Record) cell.NodeID {
 		if !was.Has(s.ID) && s.ID != r.Spare || s.Site == home.Site || s.Site == standby.Site || !d.mayServe(r, s) || d.State.Mode(s.ID) == meta.ModeRetired {
 			return costImpossible
 		}
-		return when(!s.HasCopy(r.Cell), costNoCopy) + when(!s.Up(), costUnwelcome) +
+		return when(!s.HasCopy(r.Cell) || d.lagsInIndex(r, s), costNoCopy) + when(!s.Up(), costUnwelcome) +
 			when(!target.Has(s.ID), costUnnamed) + when(s.ID == r.Spare, costNotInPair)
 	})
 	return s.ID

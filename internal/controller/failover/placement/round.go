@@ -42,6 +42,8 @@ type term struct {
 	loads                                       loads
 	detours                                     [cell.Count]detour
 	proposals                                   [cell.Count]proposal
+	// unindexedAt is when each cell was first seen with such a copy in its pair, or zero.
+	unindexedAt [cell.Count]time.Duration
 	// nextUnburden is the earliest next step for an overtaxed store.
 	nextUnburden time.Duration
 	// These make moves give way to callers; see giveway.go.
@@ -139,10 +141,10 @@ func (d *Round) Itinerary(r cell.Record) []place.Placement {
 	return stops
 }
 
-// Settled reports whether a cell serves where it belongs, and its spare, if up, has a copy.
+// Settled reports whether a cell serves where it belongs, and its spare, if up, has a copy that is ready.
 func (d *Round) Settled(r cell.Record) bool {
 	at, target := place.Of(r), d.Target(r.Cell)
-	if spare := d.Store(r.Spare); r.State != cell.Serving || spare.Up() && !spare.HasCopy(r.Cell) {
+	if spare := d.Store(r.Spare); r.State != cell.Serving || spare.Up() && !spare.HasCopy(r.Cell) || d.firstUnindexed(r) != nil {
 		return false
 	}
 	if d.health.FirstFault(r.Cell, r.Members()...).Cause != "" || d.wrongSize(r) && d.Store(at.Spare).Up() || d.State.Unconfirmed(r.Cell) {

@@ -139,6 +139,14 @@ func segmentsAt(all *segment.Set, applied cell.Position, p *periods) *segment.Se
 	return through.On(p.floor(all.Cold()))
 }
 
+// Inherited counts the volumes that a cell's applied state has from a restore, and those of them that are in the copy's index.
+func (f *Folder) Inherited(id cell.ID) (volumes, indexed uint32) {
+	s := f.Current(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return uint32(s.mu.periods.inherited), uint32(min(s.mu.periods.inherited, s.mu.segments.Adopted()))
+}
+
 // readPeriods reads them from a database.
 func (f *Folder) readPeriods(db pebble.Reader) (*periods, error) {
 	p := new(periods)

@@ -109,7 +109,11 @@ func (c *Copy) Forget() { c.fetched = nil }
 
 // missKey is the index's answer for one key.
 func (c *Copy) missKey(key []byte) error {
-	if c.state.Adopted == 0 || len(key) == 0 || !c.disk.Schema.IsAppendOnly(key[0]) || c.fetched[string(key)] {
+	if len(key) == 0 || !c.disk.Schema.IsAppendOnly(key[0]) {
+		return nil
+	} else if c.Unindexed && c.state.Memory[string(key)] == nil {
+		return &HistoryMiss{of: c}
+	} else if c.state.Adopted == 0 || c.fetched[string(key)] {
 		return nil
 	}
 	matches := c.state.isCold(key)

@@ -100,6 +100,8 @@ type Copy struct {
 	Misses func() bool
 	// Collides, if set, says whether the index of cold keys matches a new key by chance.
 	Collides func(key []byte) bool
+	// Unindexed has it find no answer for any append-only key that it lacks, as a copy does that has yet to index what it has inherited.
+	Unindexed bool
 
 	try
 	volatile
