@@ -63,8 +63,7 @@ type cluster struct {
 	geography geography
 	hedges    hedgeBudget
 	room      room
-	// stayedAt is the gateway that last gave events, or nil.
-	stayedAt atomic.Pointer[gateway]
+	events    eventSource
 }
 
 // New checks the configuration. It makes no connection.

@@ -74,7 +74,7 @@ type EventQuery struct {
 type EventPage[E any] struct {
 	Events []E    `json:"events"`
 	Cursor Cursor `json:"cursor"`
-	// Behind lists the cells that could not be read. Their events will come later.
+	// Behind lists the cells that could not be read. Their events will come later, and the client tries other sites for them.
 	Behind []int `json:"behind"`
 }
 

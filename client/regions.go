@@ -79,8 +79,10 @@ func (m *geography) homeOf(account string) *string {
 
 // first returns the gateway for a call's first attempt: one at the account's home site, if that is known and has not just failed.
 func (c *Client) first(ctx context.Context, w call) *gateway {
-	if g := c.stayedAt.Load(); w.stays && g != nil && !g.avoided() {
-		return g
+	if w.stays {
+		if g := c.events.gateway(); g != nil && !g.avoided() {
+			return g
+		}
 	}
 	if !c.geography.regional.Load() {
 		return c.next()

@@ -42,7 +42,7 @@ type call struct {
 	bulk bool
 	// heldFor is how long the gateway has been asked to hold it.
 	heldFor time.Duration
-	// stays says that it goes first where the last such call was answered, since a gateway reads events ahead.
+	// stays says that it is for events, and goes first to the client's eventSource.
 	stays bool
 	// invalid, if set, says why the call must not be sent.
 	invalid string
@@ -161,9 +161,6 @@ func (a *attempts[T]) begin(ctx context.Context, g *gateway) {
 		case r.failure == nil || !r.failure.ofGateway:
 			g.answers.Add(1)
 			g.failed.Store(nil)
-			if a.stays && r.failure == nil {
-				a.client.stayedAt.Store(g)
-			}
 		case r.failure.retry && ctx.Err() == nil:
 			g.avoid()
 		}
@@ -190,6 +187,9 @@ func (a *attempts[T]) await(ctx context.Context) (none T, last *failure) {
 			a.inFlight = slices.DeleteFunc(a.inFlight, func(g *gateway) bool { return g == r.gateway })
 			f := r.failure
 			if f == nil {
+				if a.stays {
+					a.client.notePage(a.tried[0], r.gateway, any(r.answer).(lagging))
+				}
 				return r.answer, nil
 			}
 			// A refusal speaks only for its own attempt, so doubt stays until the
