@@ -50,7 +50,7 @@ It cannot tell where two histories part. So the first write after a force or a r
 Stores keep nothing for a reader, and have no long poll. A gateway asks the standby or the spare of each quiet cell every 100 ms, all in one step so that the asks share packets, and only while a request is in progress.
 A poll that waited at the store would have saved 50 ms, at three messages a page in place of two, and a table of waiters in every role.
 
-A gateway keeps pages for a few seconds under their position. Readers at one position so share the asks and the JSON, and a reader's next request finds what was fetched ahead. Without that, a page of 1,000 would cost 256 asks and a round trip.
+[The reader](event-reader.md) has since been rewritten. A gateway keeps pages for a few seconds under their position. Readers at one position so share the asks and the JSON, and a reader's next request finds what was fetched ahead. Without that, a page of 1,000 would cost 256 asks and a round trip.
 A follower needs no lease, since its page can only be short. `now`, a withdrawal, and the empty page of a request with no wait come from the home.
 
 `now` has no answer for a cell that is behind. A 503 would let one cell delay the rest, and to begin when it returns would miss writes. So the cursor keeps the time, and every 16th row of the index has one.

@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/follow"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/event"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 // The limits of GET /v1/events.
@@ -22,69 +24,57 @@ const (
 	maxEventReaders = 512
 )
 
-// clockMargin is how far this gateway's clock may be ahead of the cluster's, for an event.Since.
-const clockMargin = 10 * time.Second
-
 var (
 	errNoEvents       = (*problem)(cellgate.NotFinalized("reading events"))
 	errTooManyReaders = errOverloaded.because("this gateway has " + strconv.Itoa(maxEventReaders) + " requests for events in progress")
+	errUnplaced       = refusals[route.Unavailable].because("some cells cannot be read, and none has given the time from which to begin in those; try again, or at another site")
 	errWithdrawn      = &problem{410, "cursor_withdrawn", "a force or a restore has lost events that the cursor covers; read those cells again from the cursor given here"}
 )
 
-// eventQuery is a request for events.
-type eventQuery struct {
-	cells  []cell.ID
-	cursor *event.Cursor
-	limit  int
-	wait   time.Duration
-	// patience is how long to wait for a cell that must be heard from.
-	patience time.Duration
-}
-
-func parseEventQuery(r *request, timeout time.Duration, declared bool) *eventQuery {
-	q := &eventQuery{limit: defaultEventLimit, patience: lateEvents + eventRound}
+func parseEventQuery(r *request, timeout time.Duration, declared bool) *follow.Query {
+	q := &follow.Query{Limit: defaultEventLimit, Patience: follow.Patience}
 	list, given := r.Query("cells")
 	if !given {
 		list = []byte("0-" + strconv.Itoa(cell.Count-1))
 	}
 	var err error
-	q.cells, err = event.ParseCells(string(list))
+	q.Cells, err = event.ParseCells(string(list))
 	if err != nil {
 		r.Fail("cells: %v", err)
 	}
 	if limit, given := r.QueryNumber("limit"); given && (limit == 0 || limit > maxEventLimit) {
 		r.Fail("limit must be from 1 to %d", maxEventLimit)
 	} else if given {
-		q.limit = int(limit)
+		q.Limit = int(limit)
 	}
 	seconds, _ := r.QueryNumber("wait")
 	if seconds > maxEventWaitSeconds {
 		r.Fail("wait is in seconds, and must be at most %d", maxEventWaitSeconds)
 	}
-	q.wait = time.Duration(seconds) * time.Second
+	q.Wait = time.Duration(seconds) * time.Second
 	if declared {
 		timeout -= min(timeout/waitMargin, maxWaitMargin)
-		q.wait, q.patience = min(q.wait, timeout), min(q.patience, timeout/2)
+		q.Wait, q.Patience = min(q.Wait, timeout), min(q.Patience, timeout/2)
 	}
 	after, _ := r.Query("after")
 	if stage, named := map[string]event.Stage{"now": event.Now, "start": event.Start}[string(after)]; named {
-		q.cursor = new(event.Cursor)
-		for _, id := range q.cells {
-			q.cursor.Cells[id].Stage = stage
+		for _, id := range q.Cells {
+			q.Cursor.Cells[id].Stage = stage
 		}
 		return q
 	}
-	q.cursor, err = event.ParseCursor(string(after))
+	cursor, err := event.ParseCursor(string(after))
 	if err != nil {
 		r.Fail("after: %v", err)
-	} else if i := slices.IndexFunc(q.cells, func(id cell.ID) bool { return q.cursor.Cells[id].Stage == 0 }); i >= 0 {
-		r.Fail("after: the cursor has no place in cell %d, so cells must list only those that it was begun with", q.cells[i])
+	} else if i := slices.IndexFunc(q.Cells, func(id cell.ID) bool { return cursor.Cells[id].Stage == 0 }); i >= 0 {
+		r.Fail("after: the cursor has no place in cell %d, so cells must list only those that it was begun with", q.Cells[i])
+	} else {
+		q.Cursor = *cursor
 	}
 	return q
 }
 
-func (x *exchange) acceptEvents(r *request, who identity) *problem {
-	g := x.gateway
+func (x *exchange) acceptEvents(r *request) *problem {
 	if _, _, p := r.parse(x.endpoint, nil); p != nil {
 		return p
 	}
@@ -92,7 +82,7 @@ func (x *exchange) acceptEvents(r *request, who identity) *problem {
 		return errNoEvents
 	}
 	x.request.Timeout = defaultTimeout
-	x.reader = &eventReader{eventQuery: r.events, gateway: g, token: who.named, spareBytes: x.socket.SpareBytes}
+	x.reader = follow.NewReader(clock.Now(), r.events)
 	return nil
 }
 
@@ -104,48 +94,42 @@ func (x *exchange) serveEvents() {
 		x.respond(errTooManyReaders)
 		return
 	}
-	defer pages.release(x.reader)
-	p := x.safely(func() *problem {
+	var out follow.Output
+	defer func() { pages.gathered.Add(int64(-out.Bytes)) }()
+	x.respond(x.safely(func() (p *problem) {
 		defer pages.readers.Add(-1)
-		x.reader.read(x.deserted)
+		out, p = x.readEvents()
+		if p != nil {
+			return p
+		}
 		pages.turn.Lock()
 		defer pages.turn.Unlock()
-		return x.reader.write(x.answer())
-	})
-	x.respond(p)
+		return x.writeEvents(&out)
+	}))
 }
 
-// write makes the answer.
-func (r *eventReader) write(a *answer) *problem {
-	// An empty page would keep the caller at a gateway that can give it nothing.
-	if len(r.events) == 0 && r.cutOff {
-		return refusals[route.CutOff]
-	} else if len(r.events) == 0 && r.gateway.draining.Load() {
+// writeEvents makes the answer.
+func (x *exchange) writeEvents(out *follow.Output) *problem {
+	a := x.answer()
+	switch {
+	case out.Outcome == follow.Stopped && x.gateway.draining.Load():
 		return errNotReady
-	}
-	for _, id := range r.cells {
-		if at := &r.cursor.Cells[id]; at.Stage == event.Now {
-			*at = event.Position{Stage: event.Since, Row: uint64(r.began.Add(-clockMargin).Unix())}
-		}
-	}
-	if withdrawn := r.cellsIn(cellWithdrawn); len(withdrawn) > 0 {
-		// The events that were found elsewhere are not given, so the other cells stay where they were.
-		for _, id := range r.cells {
-			if r.states[id] != cellWithdrawn {
-				r.cursor.Cells[id] = r.asked.Cells[id]
-			}
-		}
-		a.members = appendText(appendCells(nil, `,"cells":`, withdrawn), `,"cursor":`, r.cursor.String())
+	case out.Outcome == follow.Stopped:
+		return refusals[route.CutOff]
+	case out.Outcome == follow.Unplaced:
+		return errUnplaced
+	case out.Outcome == follow.Withdrawn:
+		a.members = appendText(appendCells(nil, `,"cells":`, out.Cells), `,"cursor":`, out.Cursor.String())
 		return errWithdrawn
 	}
-	b := append(slices.Grow(a.body, r.bytes+len(r.events)+smallBodyBytes), `{"events":[`...)
-	for i, e := range r.events {
+	b := append(slices.Grow(a.body, out.Bytes+len(out.Events)+smallBodyBytes), `{"events":[`...)
+	for i, e := range out.Events {
 		if i > 0 {
 			b = append(b, ',')
 		}
 		b = append(b, e...)
 	}
-	b = appendCells(appendText(b, `],"cursor":`, r.cursor.String()), `,"behind":`, r.cellsIn(cellBehind))
+	b = appendCells(appendText(b, `],"cursor":`, out.Cursor.String()), `,"behind":`, out.Cells)
 	a.setJSON(append(b, '}'))
 	return nil
 }

@@ -17,6 +17,9 @@ import (
 	"github.com/ferrowise/cellgate/wallet"
 )
 
+// rigUnixMicro is the fakeCluster's time, which is far from the gateway's.
+const rigUnixMicro = 1_800_000_000_500_000
+
 // fakeEvents is the fakeCluster's part in events.
 type fakeEvents struct {
 	branch uint32
@@ -25,6 +28,10 @@ type fakeEvents struct {
 	atHomes, atFollowers int
 	// longest is the most events that a page has had.
 	longest int
+	// placed has the cells that have been asked about now.
+	placed cell.Set
+	// undated leaves the cluster's time out of pages, as before version 3.
+	undated bool
 }
 
 func (f *fakeEvents) term() event.Term {
@@ -37,7 +44,13 @@ func (f *fakeEvents) read(state kv.Memory, req *msg.Request) []byte {
 	} else if f.atFollowers++; f.stale[req.Cell] != nil {
 		state = f.stale[req.Cell]
 	}
-	page := must(event.Read(state, wallet.Schema, f.term(), must(event.DecodeQuery(req.Body))))
+	query := must(event.DecodeQuery(req.Body))
+	page := must(event.Read(state, wallet.Schema, f.term(), query))
+	if query.After.Stage == event.Now {
+		if f.placed.Put(req.Cell, true); !f.undated {
+			page.UnixMicro = rigUnixMicro
+		}
+	}
 	if page.Verdict == event.Ahead && !req.AtStandby {
 		page.Verdict = event.Withdrawn
 	}
@@ -285,34 +298,13 @@ func TestNowWithNoWaitGivesOnlyACursor(t *testing.T) {
 		_, names := r.readEvents(t, 200, "after=now")
 		given <- names
 	}()
-	eventually(t, "it has a place", func() bool {
-		r.events.mu.Lock()
-		defer r.events.mu.Unlock()
-		p := r.events.findLocked(pageKey{id, event.Position{Stage: event.Now}})
-		return p != nil && !p.pending
+	eventually(t, "it has a place", func() (placed bool) {
+		r.locked(func(f *fakeCluster) { placed = f.events.placed.Has(id) })
+		return placed
 	})
 	r.fund(t, "ada")
 	r.drain(t, other.Cursor, fmt.Sprint("&cells=", id))
 	sameEvents(t, <-given)
-}
-
-// Near cells would otherwise end each request first, for as long as they have events.
-func TestAFarCellIsWaitedForIfALaterRequestMightNotGetItsAnswer(t *testing.T) {
-	r := newRig(t, Options{})
-	far, at := cell.Of("ada"), event.Position{Stage: event.Newer, Row: 1}
-	for name, kept := range map[string]*eventPage{"no page": nil, "an earlier withdrawal": {verdict: event.Withdrawn}} {
-		var pages eventPages
-		var routes [cell.Count]cell.Route
-		q := &eventQuery{cells: []cell.ID{far}, cursor: new(event.Cursor), limit: 9, wait: time.Minute, patience: lateEvents}
-		q.cursor.Cells[far] = at
-		reader := &eventReader{eventQuery: q, gateway: r.gateway, spareBytes: func() int { return 0 }, began: time.Now(), asked: *q.cursor, events: make([][]byte, 1)}
-		pages.keepLocked(pageKey{far, at}, kept, 0)
-		pages.plan(reader, &routes)
-		pages.ageing.Stop()
-		if waits := reader.end().Sub(reader.began); waits != onceGather {
-			t.Errorf("with %s, it waits for %v", name, waits)
-		}
-	}
 }
 
 func TestPagesShrinkWhileOthersTakeTheMemory(t *testing.T) {
@@ -326,21 +318,6 @@ func TestPagesShrinkWhileOthersTakeTheMemory(t *testing.T) {
 	r.events.gathered.Add(16 * maxEventBytes)
 	if _, names := r.readEvents(t, 200, query); len(names) == 0 || len(names) == deposits {
 		t.Fatalf("among others it gets %d events", len(names))
-	}
-}
-
-func TestReadersAtNewPositionsTakeTurnsAtACell(t *testing.T) {
-	var c eventPages
-	now := time.Now()
-	for i := range asksTogether + 1 {
-		if admitted := c.admitLocked(7, now); admitted != (i < asksTogether) {
-			t.Fatalf("for ask %d, admitted is %v", i, admitted)
-		}
-	}
-	c.arrive(&eventAsk{key: pageKey{cell: 7}}, &eventPage{askedAt: now}, 0)
-	c.ageing.Stop()
-	if !c.admitLocked(7, now) || c.admitLocked(7, now) || !c.admitLocked(8, now) || !c.admitLocked(7, now.Add(lateEvents)) {
-		t.Error("a slot must be free once its ask is answered or late, and only then")
 	}
 }
 
@@ -386,4 +363,48 @@ func TestATokenGetsOnlyItsAccountsEvents(t *testing.T) {
 	_, names := r.drain(t, "start", "&limit=1", r.grant(config.NamedToken{Name: "partner", Accounts: []string{"a"}, Scopes: []string{"events"}}))
 	sameEvents(t, names, "ada1", "ada2")
 	r.do(t, "GET /v1/events?after=start", "", r.grant(config.NamedToken{Name: "reader", Scopes: []string{"read"}})).is(403, "the scope events")
+}
+
+func TestAWaitForEventsEndsWithItsToken(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*config.NamedToken)
+		status int
+		want   []string
+	}{
+		"withdrawn":    {func(t *config.NamedToken) { t.Hashes = nil }, 401, nil},
+		"expired":      {func(t *config.NamedToken) { t.Expires = time.Unix(1, 0) }, 401, nil},
+		"out of scope": {func(t *config.NamedToken) { t.Scopes = []string{"read"} }, 403, nil},
+		"narrowed":     {func(t *config.NamedToken) { t.Accounts = []string{"b"} }, 200, []string{"bob1"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Options{})
+			token := r.grant(config.NamedToken{Name: "partner", Scopes: []string{"events"}})
+			given := make(chan []string)
+			go func() {
+				defer close(given)
+				_, names := r.readEvents(t, c.status, "after=start&wait=60", token)
+				given <- names
+			}()
+			eventually(t, "it waits", func() bool { return r.events.readers.Load() == 1 })
+			cfg := r.config().Clone()
+			cfg.NamedTokens = slices.Clone(cfg.NamedTokens)
+			c.change(&cfg.NamedTokens[len(cfg.NamedTokens)-1])
+			r.live.Store(cfg)
+			r.fund(t, "ada", "bob")
+			sameEvents(t, <-given, c.want...)
+		})
+	}
+}
+
+func TestACellThatIsBehindAtNowBeginsByTheClustersTime(t *testing.T) {
+	r, id := newRig(t, Options{}), cell.Of("ada")
+	query := fmt.Sprintf("after=now&cells=%d,%d", id, cell.Of("bob"))
+	r.spoil(func(m *msg.Reply) bool { return m.Cell != id })
+	now, _ := r.readEvents(t, 200, query)
+	at := must(event.ParseCursor(now.Cursor)).Cells[id]
+	if early := time.UnixMicro(rigUnixMicro).Sub(time.Unix(int64(at.Row), 0)); at.Stage != event.Since || early < 0 || early > time.Minute {
+		t.Errorf("it begins at %+v", at)
+	}
+	r.locked(func(f *fakeCluster) { f.events.undated = true })
+	r.do(t, "GET /v1/events?"+query, "").is(503, "cell_unavailable", "none has given the time")
 }

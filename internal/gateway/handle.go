@@ -9,6 +9,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/gateway/follow"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/node"
 	"github.com/ferrowise/cellgate/internal/node/config"
@@ -72,7 +73,7 @@ type progress struct {
 	awaits []byte
 	wait   *wait
 	// reader is set if it is for events.
-	reader *eventReader
+	reader *follow.Reader
 	// rate is its token's, or zero.
 	rate int
 	// pageBytes is its part in the pageWindow.
@@ -130,7 +131,7 @@ func (x *exchange) accept(r *request, method []byte) (p *problem) {
 	x.caller, x.rate = who.kind, who.rate()
 	p = who.meets(x.endpoint.need, x.began)
 	if p == nil && x.endpoint.readsEvents {
-		return x.acceptEvents(r, x.who)
+		return x.acceptEvents(r)
 	}
 	if p == nil && x.endpoint.needsCell() {
 		r.caller, p = who.callerAt(x.version)

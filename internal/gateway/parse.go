@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec/jsonbody"
+	"github.com/ferrowise/cellgate/internal/gateway/follow"
 	"github.com/ferrowise/cellgate/internal/gateway/route"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
@@ -42,7 +43,7 @@ type request struct {
 	// command is what the endpoint made of it.
 	command cellgate.Command
 	// events is what it asks of GET /v1/events.
-	events *eventQuery
+	events *follow.Query
 	// args holds the bytes of query.
 	args fasthttp.Args
 }

@@ -48,3 +48,6 @@ func (d *Dispatcher) onFollowerSetback(j *job, store cell.NodeID, status msg.Sta
 	}
 	d.retry(j)
 }
+
+// CutOff reports whether this gateway's site reaches no other, so that every request is refused.
+func (d *Dispatcher) CutOff() bool { return d.way.cutOff() }

@@ -11,7 +11,7 @@ const (
 	// Start is before all events, and Now after those that have been committed when it is asked about.
 	Start Stage = iota + 1
 	Now
-	// Since is a little before the Unix time, in seconds, that Row has. It stands for a Now that could not be asked about.
+	// Since is a little before the cluster's time that Row has, in Unix seconds. It stands for a Now that could not be asked about.
 	Since
 	// Earlier is among the rows from before there was an index, and Newer among the rest.
 	Earlier
@@ -93,6 +93,8 @@ type Page struct {
 	// Next is where to go on. It may differ from the query's though there are no events.
 	Next    Position
 	Verdict Verdict
+	// UnixMicro is the cluster's time at which a home answered Now, and otherwise zero. It needs version.V3.
+	UnixMicro int64
 }
 
 func (p *Page) code(c *codec.Coder) {
@@ -103,6 +105,9 @@ func (p *Page) code(c *codec.Coder) {
 	})
 	p.Next.code(c)
 	codec.Uint(c, &p.Verdict)
+	if c.More(p.UnixMicro != 0) {
+		codec.Int(c, &p.UnixMicro)
+	}
 }
 
 // Encode returns the body of a reply.

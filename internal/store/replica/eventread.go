@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/event"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -101,6 +102,9 @@ func (c *Copy) eventPage(l envelope, rows *fetching) (page event.Page, ok bool) 
 		return page, false
 	} else if err == nil {
 		page, err = event.Read(rows, c.schema, term, query)
+	}
+	if query.After.Stage == event.Now && c.home != nil && c.host.ClusterVersion() >= version.V3 {
+		page.UnixMicro, _ = c.host.UnixMicro(c.now)
 	}
 	waited := l.tries >= eventTries || l.fetches >= maxHistoryFetches || l.fetches > 0 && l.historyUntil-c.now < r.Timeout/2
 	switch {

@@ -29,6 +29,7 @@ import (
 var directed = []string{
 	"./internal/store/replica", "./internal/controller/failover/...", "./internal/gateway/route", "./wallet", "./outbox",
 	"./internal/controller/consensus", "./internal/controller/member", "./internal/protocol/quarantine", "./internal/protocol/event",
+	"./internal/gateway/follow",
 }
 
 const (
