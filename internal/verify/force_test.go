@@ -29,6 +29,24 @@ func await(t *testing.T, what string, done func() bool) {
 	}
 }
 
+// leaderStatus outlasts an election.
+func leaderStatus(t *testing.T, client *admin.Client) (s *admin.Status) {
+	await(t, "a leader answers", func() bool {
+		var err error
+		s, err = client.LeaderStatus(t.Context())
+		return err == nil
+	})
+	return s
+}
+
+// insist makes a change that may be made twice, and outlasts an election.
+func insist(t *testing.T, client *admin.Client, request failover.Request) {
+	await(t, "the leader takes a "+string(request.Op), func() bool {
+		_, err := client.Change(t.Context(), admin.Change{Request: request})
+		return err == nil
+	})
+}
+
 // write sends a request to the gateway at site d until it succeeds.
 func write(t *testing.T, l *lab.Lab, method, path, key, body string) {
 	info := must(l.Info())
@@ -99,7 +117,7 @@ func TestALostWriteIsListedAfterItHasGoneCold(t *testing.T) {
 		time.Sleep(2 * time.Second) // The copies drop their rows meanwhile. The test holds either way.
 	})
 	if r := run(t, l); len(r.Differing)+len(r.ColdDamage)+len(r.Books.Problems) > 0 || r.Counted != cell.Count {
-		t.Errorf("after the force: %+v", r)
+		t.Errorf("after the force, %d cells are counted; differing %+v, cold damage %+v, problems %+v, moving %+v", r.Counted, r.Differing, r.ColdDamage, r.Books.Problems, r.Moving)
 	}
 }
 
@@ -114,21 +132,37 @@ func loseTrimmedWrites(t *testing.T, options lab.Options, age func(id cell.ID, b
 		}
 	}
 	account, id := fund(t, l, client)
-	now := func() admin.Cell { return must(client.Status(t.Context())).Cells[id] }
+	now := func() admin.Cell { return leaderStatus(t, client).Cells[id] }
+	// The cell moves only when it is released, so that a stall of the machine cannot change which stores have what.
+	hold := func() {
+		insist(t, client, failover.Request{Op: failover.OpHold, Cell: &id, Failover: true, For: time.Hour, Reason: "only the test's faults"})
+	}
+	release := func() { insist(t, client, failover.Request{Op: failover.OpRelease}) }
+	// Only then does every cell have two whole copies, of which the next fault leaves one.
+	awaitServing := func() {
+		await(t, "every cell serves without the lost stores", func() bool {
+			s := leaderStatus(t, client)
+			return s.Count(cell.Serving) == cell.Count && s.CheckCells() == nil
+		})
+	}
+	hold()
 	age(id, 1)
 	do(l.Kill("store-c1"))
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-1", `{"amount":100}`)
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-2", `{"amount":200}`)
 	age(id, 2)
 	await(t, "the base has left the spare behind", func() bool { lag := now().SpareLag; return lag.Entries >= 2 && lag.Millis > 1500 })
+	awaitServing()
 	do(l.Kill("store-a1"))
+	release()
 	await(t, "a new standby is complete", func() bool { c := now(); return c.State == cell.Serving && c.Home == "b" })
+	hold()
 	late := now().StandbyStore
 	write(t, l, http.MethodPost, account+"/withdrawals", "atm-3", `{"amount":300}`)
 	age(id, 3)
-	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpHold, Cell: &id, Failover: true, For: time.Hour, Reason: "both go at once"}}))
+	awaitServing()
 	do(errors.Join(l.Kill("store-b1"), l.Kill(late)))
-	must(client.Change(t.Context(), admin.Change{Request: failover.Request{Op: failover.OpRelease}}))
+	release()
 	await(t, "the cell is stuck", func() bool { return now().Stuck })
 	do(l.Start("store-c1")) // It keeps its copy, as the cell no longer serves.
 	await(t, "the old spare has reported", func() bool {

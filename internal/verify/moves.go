@@ -97,7 +97,7 @@ func (r *Result) amend(cells []cell.ID, later *Result) {
 	r.Agreed, r.Copies, r.Keys, r.Bytes = r.Agreed+later.Agreed, r.Copies+later.Copies, r.Keys+later.Keys, r.Bytes+later.Bytes
 	r.Unread += later.Unread
 	r.Differing, r.Skipped, r.Moving = append(r.Differing, later.Differing...), append(r.Skipped, later.Skipped...), later.Moving
-	r.Forces = append(r.Forces, later.Forces...)
+	r.Forces = append(slices.DeleteFunc(r.Forces, func(f Unsigned) bool { return slices.Contains(later.Forces, f) }), later.Forces...)
 	r.Exact = r.Exact && len(r.Differing)+len(r.Forces) == 0
 	r.Verdict = r.verdict()
 }

@@ -20,6 +20,8 @@ type fillingCluster struct {
 	// Its snapshot arrives for fetching, and it is whole after filled. Then it has this digest.
 	fetching, filled time.Duration
 	digest           string
+	// forced gives that cell a force that is not signed off.
+	forced bool
 }
 
 func (*fillingCluster) MemberAt(string) string { return "" }
@@ -38,6 +40,9 @@ func (f *fillingCluster) Status(context.Context) (*admin.Status, error) {
 	}
 	s.Cells[7].FillingSpare = time.Since(f.began) < f.filled
 	s.Cells[7].Copies[1].Fetched = uint64(min(time.Since(f.began), f.fetching))
+	if f.forced {
+		s.Cells[7].Force = &cell.Force{Epoch: 3}
+	}
 	return s, nil
 }
 
@@ -64,16 +69,18 @@ func TestASpareThatAMoveIsFillingIsReadOnceItIsWhole(t *testing.T) {
 		want    Verdict
 		within  time.Duration
 	}{
-		"it is equal":         {fillingCluster{fetching: time.Minute, filled: time.Minute, digest: "same"}, Sound, 2 * time.Minute},
-		"it differs":          {fillingCluster{filled: 3 * time.Second, digest: "other"}, Faulty, 10 * time.Second},
-		"it makes no headway": {fillingCluster{filled: time.Hour}, Partial, 20 * time.Second},
-		"it never ends":       {fillingCluster{fetching: time.Hour, filled: time.Hour}, Partial, 11 * time.Minute},
+		"it is equal":                 {fillingCluster{fetching: time.Minute, filled: time.Minute, digest: "same"}, Sound, 2 * time.Minute},
+		"it differs":                  {fillingCluster{filled: 3 * time.Second, digest: "other"}, Faulty, 10 * time.Second},
+		"beside a force, it is equal": {fillingCluster{filled: 3 * time.Second, digest: "same", forced: true}, Forced, 10 * time.Second},
+		"beside a force, it differs":  {fillingCluster{filled: 3 * time.Second, digest: "other", forced: true}, Faulty, 10 * time.Second},
+		"it makes no headway":         {fillingCluster{filled: time.Hour}, Partial, 20 * time.Second},
+		"it never ends":               {fillingCluster{fetching: time.Hour, filled: time.Hour}, Partial, 11 * time.Minute},
 	} {
 		for _, only := range []*cell.ID{nil, new(cell.ID(7))} {
 			synctest.Test(t, func(t *testing.T) {
 				c.cluster.began = time.Now()
 				r, err := Run(t.Context(), &c.cluster, service.App, Options{Share: 1, Only: only})
-				if took := time.Since(c.cluster.began); err != nil || r.Verdict != c.want || took > c.within {
+				if took := time.Since(c.cluster.began); err != nil || r.Verdict != c.want || len(r.Forces) > 1 || took > c.within {
 					t.Errorf("%s, of one cell %t: %+v, %v after %v", name, only != nil, r, err, took)
 				}
 			})

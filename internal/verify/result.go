@@ -171,7 +171,7 @@ func (r *Result) complete() bool {
 	if r.Only != nil {
 		return r.Agreed == 1 && r.Counted == 1 && len(r.Unvouched) == 0
 	}
-	return r.Agreed == cell.Count && r.Exact
+	return r.Agreed == cell.Count && r.Books.Exact && len(r.Unvouched) == 0
 }
 
 // latestCells returns the cells as they stood at the end, unless members that restarted in the run knew less by then.
@@ -200,9 +200,9 @@ func (r *run) vouched(id int) bool {
 		slices.ContainsFunc(r.parties, func(p *party) bool { return p.store == first.HomeStore && p.marks != nil })
 }
 
-// spoiltByMove reports whether nothing but a move can have left a result partial.
+// spoiltByMove reports whether nothing but a move has kept copies from being read. A force or a stall changes only the verdict.
 func (r *Result) spoiltByMove() bool {
-	return r.Verdict == Partial && len(r.Skipped) == 0 && len(r.Unvouched) == 0 && len(r.Moving) > 0
+	return r.Verdict != Faulty && len(r.Skipped) == 0 && len(r.Unvouched) == 0 && len(r.Moving) > 0
 }
 
 func (r *Result) compare(c Cell) {
