@@ -86,7 +86,7 @@ A second reader found that this seed alone of 2,100 waits there, and narrowed th
 
 ## What is left
 
-These are [assumptions](../docs/guarantees.md#assumptions), since the nodes in reach see just what they would after a sound start.
+These are [assumptions](../docs/guarantees.md#assumptions), since the nodes in reach see just what they would after a sound start. The first and the last [now need an operator's word](bugs/losses-without-consent.md).
 
 - Members and stores at two sites go back to folders that name no running backup, and no gateway that knows of a later move is heard.
 - They go back to folders that have all of the newest cut in the place that they name.

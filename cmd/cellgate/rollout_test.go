@@ -117,7 +117,7 @@ func TestAStoreLeavesOnlyOnceItIsRetired(t *testing.T) {
 	o.retypes("status", 0, `reload_failed: .*hold cells \(store-a1\)`)
 
 	noError(t, l.Kill("store-a1"))
-	o.retypes("store retire store-a1 --no-wait", 0, "")
+	o.retypes("store retire store-a1 --confirm-stopped --no-wait", 0, "")
 	for _, n := range inB {
 		awaitMetric(t, n, "cellgate_config_reload_failed 0")
 	}

@@ -48,7 +48,7 @@ func TestNoFolderFromBeforeARestoreCountsAfterIt(t *testing.T) {
 	for i, old := range []string{first, second} {
 		c.swapFolders([]string{"store-c1"}, third, old)
 		c.awaitFinding("old_folder", "store-c1")
-		c.refuses("", "recover")
+		c.refuses("", "recover", "--accept-loss")
 		c.depositToMany()
 		c.expectDeposits(i + 1)
 		c.swapFolders([]string{"store-c1"}, old, third)

@@ -87,7 +87,7 @@ func (c released) startAll(names ...string) {
 // goOnWithoutOne gives the word that members need after everything has restarted but one store.
 func (c released) goOnWithoutOne() {
 	c.t.Helper()
-	await(c.t, "a recovery", func() bool { _, err := c.try("recover", "--no-wait"); return err == nil })
+	await(c.t, "a recovery", func() bool { _, err := c.try("recover", "--accept-loss", "--no-wait"); return err == nil })
 }
 
 func (c released) expectPresent() {
@@ -111,7 +111,7 @@ func TestAnUpgradeGuessesNothingOfFoldersFromBothSidesOfARestore(t *testing.T) {
 	c.startOn("present", "controller-b", "store-b1")
 	c.startOn("before", most...)
 	c.awaitFinding("folders_differ", "")
-	c.refuses("", "recover")
+	c.refuses("", "recover", "--accept-loss")
 	c.stop(most...)
 	c.startOn("before", "store-c1")
 	c.startOn("present", c.keepersExcept("controller-b", "store-b1", "store-c1")...)
@@ -136,7 +136,7 @@ func TestANodeBringsOneFolderThroughAnUpgrade(t *testing.T) {
 	// A site that was down comes in by itself, but not on folders from before the restore.
 	c.startOn("before", "controller-e", "store-e1")
 	c.awaitFinding("old_folder", "controller-e, store-e1")
-	c.refuses("", "recover")
+	c.refuses("", "recover", "--accept-loss")
 	c.stop("controller-e", "store-e1")
 	c.startOn("present", "controller-e", "store-e1")
 	c.awaitWhole()
@@ -196,7 +196,7 @@ func TestAnUpgradeNeedsNoMembersFolder(t *testing.T) {
 		must(0, c.Start(name))
 	}
 	c.awaitFinding("records_lost", "")
-	await(t, "a recovery", func() bool { _, err := c.try("recover"); return err == nil })
+	await(t, "a recovery", func() bool { _, err := c.try("recover", "--accept-loss"); return err == nil })
 	c.awaitWhole()
 }
 

@@ -120,6 +120,9 @@ func printOutcome(w io.Writer, o *admin.Outcome, moves bool) {
 	} else if moves {
 		fmt.Fprintln(w, "No cell has to move.")
 	}
+	if o.DryRun && o.Losses != nil {
+		fmt.Fprintln(w, "To do this, give --accept-loss in place of --dry-run")
+	}
 	if o.DryRun && o.Keeps != "" {
 		fmt.Fprintln(w, "To do just this, give --accept-loss --keeps", o.Keeps, "in place of --dry-run")
 	}

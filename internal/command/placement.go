@@ -3,13 +3,14 @@ package command
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/ferrowise/cellgate/internal/controller/admin"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 )
 
 func siteCommand() *cobra.Command {
 	change := func(op failover.Op, short string) *cobra.Command {
 		req := newChange(op)
-		return changeCommand(&cobra.Command{
+		return placementCommand(&cobra.Command{
 			Use: string(op) + " SITE", Short: short, Args: cobra.ExactArgs(1),
 			Example: "  cellgate site " + string(op) + " c --dir lab",
 		}, req, func(args []string) error {
@@ -29,7 +30,7 @@ func siteCommand() *cobra.Command {
 func storePlacementCommands() []*cobra.Command {
 	change := func(op failover.Op, short string) *cobra.Command {
 		req := newChange(op)
-		return changeCommand(&cobra.Command{
+		return placementCommand(&cobra.Command{
 			Use: string(op) + " STORE", Short: short, Args: cobra.ExactArgs(1),
 			Example: "  cellgate store " + string(op) + " c-store-2 --dir lab",
 		}, req, func(args []string) error {
@@ -44,6 +45,14 @@ func storePlacementCommands() []*cobra.Command {
 	}
 }
 
+// placementCommand is changeCommand for a change of a store or a site.
+func placementCommand(cmd *cobra.Command, req *admin.Change, prepare func(args []string) error) *cobra.Command {
+	if req.Op == failover.OpRetire {
+		cmd.Flags().BoolVar(&req.ConfirmStopped, "confirm-stopped", false, "give your word that each silent store has stopped, and is not just cut off")
+	}
+	return changeCommand(cmd, req, prepare)
+}
+
 func rebalanceCommand() *cobra.Command {
 	return changeCommand(&cobra.Command{
 		Use:   "rebalance",
@@ -55,18 +64,21 @@ func rebalanceCommand() *cobra.Command {
 }
 
 func recoverCommand() *cobra.Command {
-	return changeCommand(&cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "recover",
 		Short: "Let cells move again, after the controller has lost its records or cannot confirm them",
 		Long: `Let cells move again, after the controller has lost its records or cannot confirm them.
 
 If records seem lost, it rebuilds them from the stores, which must all be up, or retired
 with "cellgate store retire". If members that have restarted only lack word from one site
-or from the backup, it goes on without that. Each cell is sealed in an epoch far above any
-that was used, and reopens by the usual rules. Run it with --dry-run first, which warns
-of what may be lost.`,
+or from a backup, it goes on without that. Each cell is sealed in an epoch far above any
+that was used, and reopens by the usual rules. If that may lose writes, --dry-run says
+which, and it is refused without --accept-loss.`,
 		Example: `  cellgate recover --dry-run --dir lab
   cellgate recover --dir lab`,
 		Args: cobra.NoArgs,
-	}, newChange(failover.OpRecover), noArguments)
+	}
+	req := newChange(failover.OpRecover)
+	cmd.Flags().BoolVar(&req.AcceptLoss, "accept-loss", false, "go on though writes may be lost, as --dry-run shows")
+	return changeCommand(cmd, req, noArguments)
 }

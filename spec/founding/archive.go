@@ -8,6 +8,7 @@ type place struct{ term, position uint8 }
 // witnessed is a state of one cell on three stores, which may all go back to earlier folders, and of its backup.
 // Members must not reopen it by themselves without an entry that the newest cut has. Nor may the archive stop
 // them if nothing was lost, unless it is out of reach while both of the pair have restarted.
+// If no backup runs, they must not reopen it without any committed entry.
 type witnessed struct {
 	// last is the latest committed entry, and cut the last in the archive.
 	last, cut place
@@ -18,6 +19,8 @@ type witnessed struct {
 	founded, read bool
 	seed          uint8
 	heard         place
+	// stopped says that the members' folders have no running backup, and started that an operator has since begun one.
+	stopped, started bool
 	// ended says that an operator has since stopped the backup, or begun another.
 	ended bool
 	// leapt says that they have sealed the cell, with floor as the position that a next home must reach.
@@ -37,6 +40,9 @@ type archiveRules struct {
 	readsAfresh bool
 	// witnessStays refuses to end the backup before the leap, if stores at two sites have restarted.
 	witnessStays bool
+	// noWitnessWaits leaves the leap to an operator if no backup runs and stores at two sites have restarted.
+	// noLateWitness refuses to start one meanwhile.
+	noWitnessWaits, noLateWitness bool
 }
 
 func (r archiveRules) steps(s witnessed, visit func(witnessed)) {
@@ -50,6 +56,10 @@ func (r archiveRules) steps(s witnessed, visit func(witnessed)) {
 		r.leap(s, visit)
 		if next := s; s.restarted.size() < 2 || !r.witnessStays {
 			next.ended = true
+			visit(next)
+		}
+		if next := s; s.stopped && (s.restarted.size() < 2 || !r.noLateWitness) {
+			next.started = true
 			visit(next)
 		}
 	default:
@@ -66,10 +76,13 @@ func (r archiveRules) serve(s witnessed, visit func(witnessed)) {
 		next.logs[term], next.logs[term+1], next.restarted = next.last, next.last, s.restarted&^(0b11<<term)
 		visit(next)
 	}
-	followed, archived := s, s
-	followed.logs[2], archived.cut = s.last, s.last
+	followed, archived, stopped := s, s, s
+	followed.logs[2], archived.cut, stopped.stopped = s.last, s.last, true
 	visit(followed)
-	visit(archived)
+	visit(stopped)
+	if !s.stopped {
+		visit(archived)
+	}
 	for store, log := range s.logs {
 		for position := range log.position + 1 {
 			for term := range log.term + 1 {
@@ -101,6 +114,7 @@ func (r archiveRules) leap(s witnessed, visit func(witnessed)) {
 	}
 	next, twoRestarted := s, s.restarted.size() >= 2
 	switch {
+	case r.noWitnessWaits && s.stopped && !s.started && twoRestarted:
 	case r.archiveAwaited && !s.read && !s.ended && (twoRestarted || !r.twoMayBeOld):
 		next.needless = !twoRestarted
 	case r.archiveObjects && !reached:
@@ -119,7 +133,11 @@ func (s witnessed) reopen(visit func(witnessed)) {
 	pair := max(s.logs[s.seed].position, s.logs[s.seed+1].position)
 	for _, position := range []uint8{pair, max(pair, s.logs[0].position, s.logs[2].position)} {
 		if next := s; position >= s.floor {
-			next.reverted = position < s.cut.position || s.seed < s.cut.term
+			owed := s.cut
+			if s.stopped {
+				owed = s.last
+			}
+			next.reverted = position < owed.position || s.seed < owed.term
 			visit(next)
 		}
 	}

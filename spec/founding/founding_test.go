@@ -173,13 +173,15 @@ func TestNoOldDisksHideAWriteThatTheBackupHas(t *testing.T) {
 		rules archiveRules
 		sound bool
 	}{
-		"every rule":                    {archiveRules{true, true, true, true, true, true}, true},
-		"the archive is only a floor":   {archiveRules{false, true, true, true, true, true}, false},
-		"the cut is no floor":           {archiveRules{true, false, true, true, true, true}, false},
-		"the archive is not waited for": {archiveRules{true, true, false, true, true, true}, false},
-		"it holds up running stores":    {archiveRules{true, true, true, false, true, true}, false},
-		"an earlier reading counts":     {archiveRules{true, true, true, true, false, true}, false},
-		"the backup ends in the wait":   {archiveRules{true, true, true, true, true, false}, false},
+		"every rule":                    {archiveRules{true, true, true, true, true, true, true, true}, true},
+		"the archive is only a floor":   {archiveRules{false, true, true, true, true, true, true, true}, false},
+		"the cut is no floor":           {archiveRules{true, false, true, true, true, true, true, true}, false},
+		"the archive is not waited for": {archiveRules{true, true, false, true, true, true, true, true}, false},
+		"it holds up running stores":    {archiveRules{true, true, true, false, true, true, true, true}, false},
+		"an earlier reading counts":     {archiveRules{true, true, true, true, false, true, true, true}, false},
+		"the backup ends in the wait":   {archiveRules{true, true, true, true, true, false, true, true}, false},
+		"no backup is no obstacle":      {archiveRules{true, true, true, true, true, true, false, true}, false},
+		"a backup begins in the wait":   {archiveRules{true, true, true, true, true, true, true, false}, false},
 	} {
 		t.Run(name, func(t *testing.T) { checkSearch(t, witnessed{}, test.rules.steps, witnessed.sound, test.sound) })
 	}

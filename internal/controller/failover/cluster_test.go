@@ -135,7 +135,7 @@ func newCluster(tb testing.TB, storesPerSite int) *cluster {
 
 // newClusterAt takes a letter for each site, and deals the members to them in turn. A letter that is skipped is a site that has left.
 func newClusterAt(tb testing.TB, letters string, storesPerSite int) *cluster {
-	c := &cluster{tb: tb, topology: &cell.Topology{SiteNames: make([]string, site(letters[len(letters)-1:])+1)}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
+	c := &cluster{tb: tb, topology: &cell.Topology{NoBackup: true, SiteNames: make([]string, site(letters[len(letters)-1:])+1)}, apart: map[[2]cell.NodeID]bool{}, leader: 2}
 	names := strings.Split(letters, "")
 	for _, name := range names {
 		c.topology.SiteNames[site(name)] = name
@@ -171,7 +171,7 @@ func (c *cluster) addStore(site cell.Site) {
 	s := &puppet{Node: cell.Node{ID: cell.FirstStore + cell.NodeID(len(c.stores)), Name: fmt.Sprint(siteNames[site], n), Site: site}, load: usualLoad, speed: 1}
 	c.restart(s)
 	c.stores = append(c.stores, s)
-	c.topology = &cell.Topology{SiteNames: c.topology.SiteNames, Nodes: append(c.topology.Nodes, s.Node)}
+	c.topology = &cell.Topology{NoBackup: true, SiteNames: c.topology.SiteNames, Nodes: append(c.topology.Nodes, s.Node)}
 	for _, b := range c.coordinators {
 		b.SetTopology(c.now, c.topology)
 	}

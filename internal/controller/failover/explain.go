@@ -67,16 +67,16 @@ func (d *round) recoverAdvice() string {
 		return wait.CopyConfiguration + then
 	}
 	if down := d.leap.AwaitedAndDown(); len(down) > 0 {
-		return "start " + d.Names(down...) + ", or run `cellgate store retire NAME` for each that is gone for good" + then
+		return "start " + d.Names(down...) + ", or run `cellgate store retire NAME --confirm-stopped` for each that is gone for good" + then
 	}
 	if !rules.RolledOut(d.Moment) {
 		return wait.RollOut + then
 	}
 	if blank := d.leap.Forgetful(); blank != nil {
-		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, or the stores are new, `cellgate recover` goes on without any writes that only they had"
+		return "restart " + d.Names(blank...) + " on their true folders. If those are lost, or the stores are new, `cellgate recover --accept-loss` goes on without any writes that only they had"
 	}
 	if d.leap.GatewaysKnowMore() || d.leap.ArchiveKnowsMore() {
-		return "restart any stores that are on old folders on their latest. If there are none later, `cellgate recover` goes on without any writes since"
+		return "restart any stores that are on old folders on their latest. If there are none later, `cellgate recover --accept-loss` goes on without any writes since"
 	}
 	return "run `cellgate recover`"
 }
@@ -221,7 +221,7 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 			detail += "; on disks that are new or damaged, and so may have forgotten: " + d.Names(blank...)
 		}
 		return wait.For(wait.Unconfirmed, cause+detail,
-			"start them, or run `cellgate store retire NAME` for each that is gone for good, even if it was retired before")
+			"start them, or run `cellgate store retire NAME --confirm-stopped` for each that is gone for good, even if it was retired before")
 	}
 	if d.leap.ArchiveKnowsMore() {
 		return wait.For(wait.Unconfirmed, cause+"its stores are known to be on their latest folders; the backup has writes that no store has", d.recoverAdvice())
@@ -247,12 +247,15 @@ func (d *round) explainUnconfirmed(r cell.Record) wait.Wait {
 
 // explainUnproven says whose word the members lack, and how to go on without it.
 func (d *round) explainUnproven() wait.Wait {
-	const otherwise = ". If that cannot be done, and no node was put back on an old folder, run `cellgate recover`"
+	const otherwise = ". If that cannot be done, and no node was put back on an old folder, run `cellgate recover --accept-loss`"
 	var detail, remedy string
 	if restarted := d.leap.RestartedBesideSilent(); restarted != nil {
 		silent := d.Names(d.leap.Silent()...)
 		detail = "there is word from " + silent + "; " + d.Names(restarted...) + " restarted too, and cannot show that nothing later happened"
 		remedy = "start " + silent + otherwise
+	} else if d.leap.LacksArchive() {
+		detail = "the stores, which restarted too, are known to be on their latest folders; no backup was running that could show it"
+		remedy = "if no node was put back on an old folder, run `cellgate recover --accept-loss`, which then loses nothing"
 	} else {
 		detail = "the backup has shown that the stores, which restarted too, are on their latest folders; "
 		detail += d.State.Backup().URL + " has not been read: " + cmp.Or(d.ArchiveFault(), "it has yet to answer")

@@ -48,7 +48,7 @@ func (c *cluster) try(req failover.Request) error {
 
 func (c *cluster) operate(op failover.Op, s *puppet) {
 	c.tb.Helper()
-	if err := c.try(failover.Request{Op: op, Store: s.Name}); err != nil {
+	if err := c.try(failover.Request{Op: op, Store: s.Name, ConfirmStopped: op == failover.OpRetire}); err != nil {
 		c.tb.Fatalf("%s %s: %v", op, s.Name, err)
 	}
 }

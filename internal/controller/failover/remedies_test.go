@@ -203,7 +203,7 @@ func (c *career) follow(remedy string) {
 	case strings.Contains(remedy, "store retire NAME"):
 		for _, n := range c.topology.Stores() {
 			if c.store(n.ID).down {
-				c.accept(failover.Request{Op: failover.OpRetire, Store: n.Name})
+				c.accept(failover.Request{Op: failover.OpRetire, Store: n.Name, ConfirmStopped: true})
 			}
 		}
 	case strings.Contains(remedy, "bring up a store at another site"):

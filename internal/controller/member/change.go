@@ -34,7 +34,11 @@ func (m *Member) Change(now time.Duration, req failover.Request, dryRun bool, do
 		done(failover.Change{}, ErrNotLeader)
 		return
 	}
-	switch change, err := m.coordinator.Change(now, m.cfg.Wall(), m.state, req); {
+	change, err := m.coordinator.Change(now, m.cfg.Wall(), m.state, req)
+	if err == nil && !dryRun {
+		err = change.CheckConsent(req)
+	}
+	switch {
 	case err == nil && req.Op == failover.OpFound && m.cfg.Folder.Incarnation().ID != incarnation.None:
 		done(failover.Change{}, errSpent)
 	case err != nil || dryRun:

@@ -129,7 +129,7 @@ func TestAMemberThatStayedOutOfAnEmptyHistoryJoinsItAfterARecovery(t *testing.T)
 		t.Fatal("the member has given up its log")
 	}
 	c.await("a recovery", func() bool {
-		return c.leader() != nil && c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false) == nil
+		return c.leader() != nil && c.change(c.leader(), failover.Request{Op: failover.OpRecover, AcceptLoss: true}, false) == nil
 	})
 	c.await("every member has the records", c.allHaveRecords)
 }

@@ -67,7 +67,7 @@ func TestMembersOnOldFoldersAwaitARecoveryIfAGatewayKnowsMore(t *testing.T) {
 			if w := leader.coordinator.Cell(c.now, leader.cfg.Wall(), leader.state, 0).Wait; !strings.Contains(w.Detail, "gateways know") || !strings.Contains(w.Remedy, "cellgate recover") {
 				t.Errorf("the cell waits with %+v", w)
 			}
-			recovery := failover.Request{Op: failover.OpRecover}
+			recovery := failover.Request{Op: failover.OpRecover, AcceptLoss: true}
 			change, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, recovery)
 			if err != nil || !slices.ContainsFunc(change.Warnings, func(w string) bool { return strings.Contains(w, "gateways know") }) {
 				t.Errorf("a recovery gives %v, and the warnings %q", err, change.Warnings)
@@ -125,7 +125,7 @@ func TestARecoveryOnEmptyFoldersWarnsIfAGatewayKnowsMore(t *testing.T) {
 	c.restart(everySite...)
 	c.hearGateway(sum)
 	leader := c.leader()
-	change, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, failover.Request{Op: failover.OpRecover})
+	change, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -151,7 +151,7 @@ func TestARecoveryGivesGatewaysTimeToReport(t *testing.T) {
 		if leader == nil {
 			return false
 		}
-		_, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, failover.Request{Op: failover.OpRecover})
+		_, err := leader.coordinator.Change(c.now, leader.cfg.Wall(), leader.state, failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 		return err == nil
 	})
 	if waited := c.now - start; waited < 4*time.Second {
@@ -165,7 +165,7 @@ func TestATablesAgeLeavesOutTheWaitForARecovery(t *testing.T) {
 	c, sum := restartAfterAFailover(t, true)
 	c.hearGateway(sum)
 	waitEnded := c.now
-	c.must(failover.Request{Op: failover.OpRecover})
+	c.must(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 	c.await("every cell serves", c.leapt)
 	if age := c.leader().routesMessage(nil).(*msg.Routes).Age; age > c.now-waitEnded {
 		t.Errorf("%v after the recovery, the table is said to be %v old", c.now-waitEnded, age)
@@ -192,10 +192,12 @@ func TestMovesThatAGatewayMissedHideNoLaterEpoch(t *testing.T) {
 
 func TestAGatewayThatIsHeardLateKeepsOldFoldersClosed(t *testing.T) {
 	t.Parallel()
-	c, sum := newBackedUpCluster(t).failOverAndRestart(true)
-	c.run(6 * time.Second)
-	c.hearGateway(sum)
-	if c.leapt() {
-		t.Error("the cells have reopened on the old folders")
+	for name, before := range map[string]*cluster{"with a backup": newBackedUpCluster(t), "with none": newClusterThatLacksItsBackup(t)} {
+		c, sum := before.failOverAndRestart(true)
+		c.run(6 * time.Second)
+		c.hearGateway(sum)
+		if c.leapt() {
+			t.Errorf("%s, the cells have reopened on the old folders", name)
+		}
 	}
 }

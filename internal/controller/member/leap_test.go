@@ -27,7 +27,7 @@ func TestASecondLeapFromOneBackupPassesTheFirst(t *testing.T) {
 				c.inTransit = nil
 				c.startMembers()
 				c.run(5 * time.Second)
-				c.leader().Change(c.now, failover.Request{Op: failover.OpRecover}, false, func(failover.Change, error) {})
+				c.leader().Change(c.now, failover.Request{Op: failover.OpRecover, AcceptLoss: true}, false, func(failover.Change, error) {})
 			}
 			c.await("the leap is committed", func() bool { return c.leader() != nil && c.leader().state.Record(0).Epoch >= 1<<20 })
 			copy(c.stores[fifth][:], c.leader().state.Records())

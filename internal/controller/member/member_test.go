@@ -55,7 +55,7 @@ type envelope struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: &cell.Topology{Revision: 2}, published: map[[2]uint64]cell.Record{}}
+	c := &cluster{t: t, now: time.Hour, wallAtZero: time.Unix(0, 0), topology: &cell.Topology{Revision: 2, NoBackup: true}, published: map[[2]uint64]cell.Record{}}
 	for site := range cell.Site(celltest.Sites) {
 		name := string(rune('a' + site))
 		c.topology.SiteNames = append(c.topology.SiteNames, name)

@@ -162,7 +162,7 @@ func TestOneOldFolderOverwritesNothing(t *testing.T) {
 			}
 			old := c.images()[0]
 			c.startMembers()
-			c.must(failover.Request{Op: failover.OpRecover})
+			c.must(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 			c.await("every cell serves", c.leapt)
 			c.mustHold()
 			c.run(time.Second)
@@ -191,8 +191,8 @@ func TestALongerLineageDoesNotBringBackAnAbandonedLog(t *testing.T) {
 	}
 	c.cut[fifth] = true
 	restore()
-	c.must(failover.Request{Op: failover.OpRetire, Store: "e-store"})
-	c.must(failover.Request{Op: failover.OpRecover})
+	c.must(failover.Request{Op: failover.OpRetire, Store: "e-store", ConfirmStopped: true})
+	c.must(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 	c.await("every cell serves", c.serving)
 	c.run(time.Second)
 	kept := c.leader().state.Record(0).Epoch
@@ -210,7 +210,7 @@ func TestARetirementInABackupExcusesNoStore(t *testing.T) {
 	long.Test(t)
 	c := newCluster(t)
 	c.storeDown[2] = true
-	retire := failover.Request{Op: failover.OpRetire, Store: "c-store"}
+	retire := failover.Request{Op: failover.OpRetire, Store: "c-store", ConfirmStopped: true}
 	c.must(retire)
 	c.run(5 * time.Second)
 	c.storeDown[1] = true
@@ -239,7 +239,7 @@ func TestMembersOnAnOldConfigurationNeitherLeapNorRecover(t *testing.T) {
 			} else {
 				c.startMembers()
 				c.run(10 * time.Second)
-				if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); !strings.Contains(fmt.Sprint(err), "configuration is older") {
+				if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover, AcceptLoss: true}, false); !strings.Contains(fmt.Sprint(err), "configuration is older") {
 					t.Fatalf("a recovery gave %v", err)
 				}
 			}
@@ -247,7 +247,7 @@ func TestMembersOnAnOldConfigurationNeitherLeapNorRecover(t *testing.T) {
 				m.SetTopology(c.now, c.topology)
 			}
 			if disks == "lost" {
-				c.must(failover.Request{Op: failover.OpRecover})
+				c.must(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 			}
 			c.await("every cell serves", c.leapt)
 		})
@@ -361,7 +361,7 @@ func TestTheFirstLeapPassesAnyThatWasNotReserved(t *testing.T) {
 	if epoch := c.leader().state.Record(0).Epoch; epoch >= 1<<20 {
 		t.Fatalf("it leapt to %d with no witness", epoch)
 	}
-	if err := c.change(c.leader(), failover.Request{Op: failover.OpRetire, Store: "e-store"}, false); err != nil {
+	if err := c.change(c.leader(), failover.Request{Op: failover.OpRetire, Store: "e-store", ConfirmStopped: true}, false); err != nil {
 		t.Fatal(err)
 	}
 	c.await("the cell leaps", func() bool { return c.leader() != nil && c.leader().state.Record(0).Epoch >= 1<<20 })

@@ -76,7 +76,7 @@ func TestAProposalInABackupIsNeitherPublishedNorLeaptFrom(t *testing.T) {
 			c.restart((site + 1) % celltest.Sites)
 			c.cut = [celltest.Sites]bool{}
 			c.run(5 * time.Second)
-			if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); err != nil {
+			if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover, AcceptLoss: true}, false); err != nil {
 				t.Fatal(err)
 			}
 			if r := c.leader().state.Record(id); r.Home != rival.Home || r.Standby != rival.Standby {

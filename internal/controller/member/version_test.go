@@ -20,7 +20,7 @@ func TestMembersThatHaveLostTheirLogKeepTheVersionAndCommitItAgain(t *testing.T)
 		t.Errorf("the log has version %d, and the member says %d", m.state.Version(), m.Version())
 	}
 	c.run(4 * time.Second)
-	if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover}, false); err != nil {
+	if err := c.change(c.leader(), failover.Request{Op: failover.OpRecover, AcceptLoss: true}, false); err != nil {
 		t.Fatal(err)
 	}
 	c.await("the log has the version again", func() bool { return c.leader().state.Version() == version.Newest })

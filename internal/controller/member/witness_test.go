@@ -1,6 +1,7 @@
 package member
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -53,13 +54,20 @@ func (c *cluster) awaitsRecovery(reason, warning string) {
 	c.t.Helper()
 	c.staysPut()
 	m, recovery := c.leader(), failover.Request{Op: failover.OpRecover}
-	if w := m.coordinator.Cell(c.now, m.cfg.Wall(), m.state, 0).Wait; !strings.Contains(w.Detail, reason) || !strings.Contains(w.Remedy, "`cellgate recover`") {
+	if w := m.coordinator.Cell(c.now, m.cfg.Wall(), m.state, 0).Wait; !strings.Contains(w.Detail, reason) || !strings.Contains(w.Remedy, "`cellgate recover --accept-loss`") {
 		c.t.Errorf("the cell waits with %+v", w)
 	}
 	change, err := m.coordinator.Change(c.now, m.cfg.Wall(), m.state, recovery)
 	if err != nil || !slices.ContainsFunc(change.Warnings, func(w string) bool { return strings.Contains(w, warning) }) {
 		c.t.Errorf("a recovery gives %v, and the warnings %q", err, change.Warnings)
 	}
+	if err := c.change(m, recovery, true); err != nil {
+		c.t.Errorf("a dry run gives %v", err)
+	}
+	if err := c.change(m, recovery, false); !strings.Contains(fmt.Sprint(err), warning) || !strings.Contains(fmt.Sprint(err), "--accept-loss") {
+		c.t.Fatalf("a recovery that accepts no loss gives %v", err)
+	}
+	recovery.AcceptLoss = true
 	c.must(recovery)
 	c.await("every cell leaps", func() bool { return !c.leader().state.InDoubt() })
 }
@@ -109,6 +117,41 @@ func TestAStoppedBackupThatIsOutOfReachHoldsUpNoPowerCut(t *testing.T) {
 	c.must(failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{}})
 	c.shutOut = noneCanRead
 	c.cutPower()
+	c.await("every cell serves", c.leapt)
+}
+
+// newClusterThatLacksItsBackup has none, and its configuration does not say that it needs none.
+func newClusterThatLacksItsBackup(t *testing.T) *cluster {
+	c := newCluster(t)
+	c.topology.NoBackup = false
+	c.run(time.Second)
+	return c
+}
+
+func TestAPowerCutWithNoRunningBackupAwaitsARecovery(t *testing.T) {
+	t.Parallel()
+	for _, hadOne := range []bool{false, true} {
+		c := newClusterThatLacksItsBackup(t)
+		start := failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{On: true, Archive: "id", URL: "s3://bucket", Retain: time.Hour}}
+		if hadOne {
+			c.must(start)
+			c.must(failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{}})
+		}
+		c.cutPower()
+		c.staysPut()
+		if err := c.change(c.leader(), start, false); err == nil {
+			t.Fatal("a backup is started in the wait, and would pass for a witness")
+		}
+		c.awaitsRecovery("no backup was running", "no backup was running")
+		c.await("every cell serves", c.leapt)
+		c.must(start)
+	}
+}
+
+func TestMembersThatRestartBesideRunningStoresNeedNoBackup(t *testing.T) {
+	t.Parallel()
+	c := newClusterThatLacksItsBackup(t)
+	c.restart(everySite...)
 	c.await("every cell serves", c.leapt)
 }
 

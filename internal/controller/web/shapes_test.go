@@ -38,7 +38,7 @@ func TestThePageFollowsASiteThatJoinsThreeAndLeaves(t *testing.T) {
 	// A drain is paced, to minutes on a busy machine. So the site is lost in the middle of it.
 	b.check(l.Kill("d"))
 	b.await(`text('#attention').includes('store-d1 is dead')`)
-	run(t, l, "site retire d")
+	run(t, l, "site retire d --confirm-stopped")
 	b.await(`/Site d.*\s+0 homes · 0 standbys · 0 spares/.test(text('#rows')) && !text('#attention').includes('store_down')`)
 	b.check(l.RemoveSite(t.Context(), "d"))
 	b.fits("abc", "left")

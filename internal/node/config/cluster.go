@@ -264,7 +264,7 @@ func joinAddress(host string, port int) string { return net.JoinHostPort(host, s
 
 // index fills in what is derived from a valid configuration.
 func (c *Cluster) index() {
-	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision, Ancestry: c.History, TwoStandbys: c.twoStandbys()}
+	c.topology = &cell.Topology{SiteNames: make([]string, len(c.Sites)), Revision: c.Revision, Ancestry: c.History, TwoStandbys: c.twoStandbys(), NoBackup: c.Backup == NoBackup}
 	c.indexRegions()
 	for _, r := range c.Retired {
 		c.topology.LastRemoved = max(c.topology.LastRemoved, r.ID)

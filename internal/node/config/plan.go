@@ -187,9 +187,9 @@ func (p *Plan) Describe() (lines []string) {
 	switch p.Cluster.Backup {
 	case p.old.Backup:
 	case NoBackup:
-		say("expect no backup, so that status does not find backup_off")
+		say("expect no backup, and trust the folders that nodes start on after a power cut")
 	default:
-		say("expect a backup, so that status finds backup_off without one")
+		say("expect a backup, without which cells wait for recover after a power cut")
 	}
 	if change := p.describeArchiveKey(); change != "" {
 		say("%s", change)

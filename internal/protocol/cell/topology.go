@@ -101,6 +101,8 @@ type Topology struct {
 	// TwoStandbys marks the regions whose writes should wait for three sites. Without regions, all cells are of the one with no name.
 	// It is only the controller's aim: a cell's record says how many it has.
 	TwoStandbys map[string]bool
+	// NoBackup is the operator's word that the cluster needs none, and that no folders are put back after a power cut.
+	NoBackup bool
 	// Revision is that of the configuration, and LastRemoved the highest id of a store that it no longer lists.
 	Revision    uint64
 	Ancestry    Ancestry

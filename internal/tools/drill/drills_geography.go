@@ -99,7 +99,7 @@ var geographyDrills = []Drill{
 			r.kill("c")
 			r.resumes()
 			r.unnoticed(func() {
-				r.begin(failover.Request{Op: failover.OpRetire, Site: "c"})
+				r.begin(failover.Request{Op: failover.OpRetire, Site: "c", ConfirmStopped: true})
 				r.addSite("d", func() {})
 				r.moveMember(member("c"), "d")
 				r.protected()
@@ -145,13 +145,13 @@ func (r *run) addSite(site string, midway func()) {
 
 // removeSite calls midway while cells are moving away.
 func (r *run) removeSite(site string, midway func()) {
-	r.refused(failover.CodeUnsafe, failover.Request{Op: failover.OpRetire, Site: site})
+	r.refused(failover.CodeUnsafe, failover.Request{Op: failover.OpRetire, Site: site, ConfirmStopped: true})
 	r.demand(r.lab.RemoveSite(r.ctx, site) != nil, "site %s was removed with its copies", site)
 	outcome := r.begin(failover.Request{Op: failover.OpDrain, Site: site})
 	midway()
 	r.complete(failover.OpDrain, outcome)
 	r.awaitStore(store(site), "empty", func(s admin.Store) bool { return s.Load == admin.Load{} })
-	r.operate(failover.Request{Op: failover.OpRetire, Site: site})
+	r.operate(failover.Request{Op: failover.OpRetire, Site: site, ConfirmStopped: true})
 	r.stop(gateway(site))
 	r.changeLab(func() error { return r.lab.RemoveSite(r.ctx, site) }, "remove site "+site)
 	r.resumes()

@@ -63,7 +63,7 @@ var operationDrills = []Drill{
 			}))
 			r.noFailover(func() {
 				r.stop(store("a"))
-				r.operate(failover.Request{Op: failover.OpRetire, Store: store("a")})
+				r.operate(failover.Request{Op: failover.OpRetire, Store: store("a"), ConfirmStopped: true})
 				r.sleep(2 * time.Second)
 			})
 		},

@@ -58,7 +58,7 @@ var restoreDrills = []Drill{
 			r.heal()
 			r.await(check.Bound, "every member to boot", r.booted)
 			r.awaitStatus(check.Bound, "every store to be up", storesUp)
-			r.operate(failover.Request{Op: failover.OpRecover})
+			r.operate(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 			r.whole()
 		},
 	},
@@ -119,7 +119,7 @@ var restoreDrills = []Drill{
 			r.kill(store("c"))
 			r.whole()
 			r.keepStill()
-			r.begin(failover.Request{Op: failover.OpRetire, Store: store("c")})
+			r.begin(failover.Request{Op: failover.OpRetire, Store: store("c"), ConfirmStopped: true})
 			r.backUpRunning(members)
 			r.start(store("c"))
 			r.begin(failover.Request{Op: failover.OpAdd, Store: store("c")})
@@ -192,7 +192,7 @@ func (r *run) keepStill() *admin.Status {
 
 func (r *run) recoverAndHold() {
 	r.awaitStatus(check.Bound, "status to report the loss", reportsLoss)
-	r.begin(failover.Request{Op: failover.OpRecover})
+	r.begin(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 	r.whole()
 	r.keepStill()
 }
@@ -356,7 +356,7 @@ func (r *run) restoreAfterFailover(members []string) {
 	})
 	r.start(informed...)
 	r.awaitStatus(check.Bound, "every store to be up", storesUp)
-	r.operate(failover.Request{Op: failover.OpRecover})
+	r.operate(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 	r.whole()
 }
 
@@ -376,7 +376,7 @@ func controllerLoses(spoil func(*run, string)) func(*run) {
 		r.restartOn(members, spoil)
 		r.awaitStatus(check.Bound, "status to report the loss", reportsLoss)
 		r.resumes()
-		r.operate(failover.Request{Op: failover.OpRecover})
+		r.operate(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 		r.whole()
 		r.kill("b")
 		r.resumes()

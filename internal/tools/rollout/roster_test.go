@@ -85,7 +85,7 @@ func (c *cluster) awaitAnswer(token string, want int) {
 }
 
 func (c *cluster) operateOnStore(op failover.Op, store string) {
-	c.request(failover.Request{Op: op, Store: store})
+	c.request(failover.Request{Op: op, Store: store, ConfirmStopped: op == failover.OpRetire})
 }
 
 func TestAStoreAndAGatewayComeAndGoWithFilesOnlyForThem(t *testing.T) {
@@ -245,7 +245,7 @@ func TestMembersOnEmptyDisksAdoptTheStoresRoster(t *testing.T) {
 		c.must(os.RemoveAll(c.dataOf(p)))
 	}
 	c.startAgain(members)
-	c.request(failover.Request{Op: failover.OpRecover})
+	c.request(failover.Request{Op: failover.OpRecover, AcceptLoss: true})
 	c.awaitConfirmed()
 	c.addToken("reports")
 	c.refuses(old, "old copy")

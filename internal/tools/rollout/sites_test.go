@@ -49,7 +49,7 @@ func TestASiteIsReplacedWithNoFailedRequest(t *testing.T) {
 }
 
 func (c *cluster) operate(op failover.Op, site string) {
-	c.request(failover.Request{Op: op, Site: site})
+	c.request(failover.Request{Op: op, Site: site, ConfirmStopped: op == failover.OpRetire})
 }
 
 // request repeats a command until it is accepted.

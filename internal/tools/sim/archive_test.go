@@ -69,6 +69,24 @@ func TestNoCellReopensOnOldFoldersWithoutTheBackupsWrites(t *testing.T) {
 	}
 }
 
+func TestNoCellReopensOnOldFoldersWhereNoBackupRuns(t *testing.T) {
+	playOnOneCell(t, 3, func(w *world, h *history, _, _, _ *storeHost) {
+		w.topology.NoBackup = false
+		w.runFor(3 * time.Second)
+		old := w.imageFolders()
+		w.depositMany(10)
+		latest := w.imageFolders()
+		w.cutPower(old)
+		w.runFor(reopenLimit)
+		if h.latest.Epoch >= msg.LeapSpan || !w.statusSays("no backup was running") {
+			t.Errorf("the cell has %+v, and waits with %+v", h.latest, w.leader().cellStatus(h.id).Wait)
+		}
+		w.cutPower(latest)
+		w.giveWordWhenAsked()
+		w.reopen(w.gateways)
+	})
+}
+
 // No store has applied the writes since it started, so only the backup shows that the spare's log is committed.
 func TestALeapHoldsACellToTheBackupThoughTheOnlyLogThatReachesItIsLost(t *testing.T) {
 	playOnOneCell(t, 3, func(w *world, h *history, home, standby, spare *storeHost) {

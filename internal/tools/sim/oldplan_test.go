@@ -145,7 +145,7 @@ func TestAPlanOnTwoOldDisksHidesNoWriteThatAForceLoses(t *testing.T) {
 			p.runFor(3 * time.Second)
 			p.books.lossy = true
 			p.ask(func(*failover.State) failover.Request {
-				return failover.Request{Op: failover.OpRetire, Store: p.spare.Name}
+				return failover.Request{Op: failover.OpRetire, Store: p.spare.Name, ConfirmStopped: true}
 			})
 			p.runFor(time.Second) // With no other cell, a force would otherwise wait to hear of any restore.
 			p.ask(func(*failover.State) failover.Request {

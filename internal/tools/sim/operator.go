@@ -84,7 +84,9 @@ func (w *world) startDisaster() {
 	})
 }
 
-func recovery(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} }
+func recovery(*failover.State) failover.Request {
+	return failover.Request{Op: failover.OpRecover, AcceptLoss: true}
+}
 
 // recoveryOfLostRecords never gives the word that no node is on an old folder, since here that may be false.
 func (w *world) recoveryOfLostRecords(state *failover.State) failover.Request {

@@ -70,7 +70,9 @@ func leapBeside(t *testing.T, cells int, lose func(*world, *history) lostPlan) {
 			heal()
 			w.runFor(10 * time.Second)
 			w.repeat(time.Second, func() bool {
-				w.ask(func(*failover.State) failover.Request { return failover.Request{Op: failover.OpRecover} })
+				w.ask(func(*failover.State) failover.Request {
+					return failover.Request{Op: failover.OpRecover, AcceptLoss: true}
+				})
 				return !w.allServing()
 			})
 			w.await("the write and a complete pair", func() bool { return o.acked && w.allServing() })

@@ -67,7 +67,7 @@ func retireStore(w *world, n *node) (string, func()) {
 					return failover.Request{}
 				}
 			}
-			return failover.Request{Op: failover.OpRetire, Store: s.Name}
+			return failover.Request{Op: failover.OpRetire, Store: s.Name, ConfirmStopped: true}
 		})
 	})
 	return s.Name, func() { w.after(2*time.Second, s.start) }

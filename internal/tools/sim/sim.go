@@ -222,7 +222,7 @@ func run(seed uint64, trace Trace, script func(*world)) (result Result) {
 
 func (w *world) build() {
 	w.net = newNetwork(w.sites, w.storesPerSite)
-	w.topology = &cell.Topology{SiteNames: geography.Names(w.sites), Idle: cell.Count - w.cells, LastAggregate: true}
+	w.topology = &cell.Topology{SiteNames: geography.Names(w.sites), Idle: cell.Count - w.cells, LastAggregate: true, NoBackup: true}
 	for i := range cell.Members {
 		site, suffix := geography.MemberSite(i, w.sites)
 		w.addMember(cell.Node{ID: cell.Member(i), Name: w.topology.SiteNames[site] + "-ctl" + suffix, Site: site})

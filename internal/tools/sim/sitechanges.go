@@ -188,7 +188,7 @@ func (w *world) listJoiner() bool {
 
 func (w *world) askOfSite(op failover.Op, site cell.Site) {
 	w.ask(func(*failover.State) failover.Request {
-		return failover.Request{Op: op, Site: geography.Names(w.sites)[site]}
+		return failover.Request{Op: op, Site: geography.Names(w.sites)[site], ConfirmStopped: op == failover.OpRetire}
 	})
 }
 

@@ -30,6 +30,9 @@ func (d *draft) setBackup() error {
 	case (!b.On || b.Archive != d.State.Backup().Archive) && d.leap.NeedsArchive():
 		return refuse(CodeNotNow, "most members have restarted, and the running backup must show that the stores are on their latest folders; "+
 			"stop or replace it once no cell is unconfirmed. `cellgate status` says what they wait for")
+	case b.On && d.leap.LacksArchive():
+		return refuse(CodeNotNow, "most members have restarted, and a backup that begins now cannot show that the stores are on their latest folders; "+
+			"start it once no cell is unconfirmed. `cellgate status` says what they wait for")
 	case !b.On:
 		d.backup = new(d.State.Backup())
 		if b.Archive != "" { // A start that failed gives the last archive back.

@@ -62,6 +62,7 @@ type draft struct {
 	version  version.Version
 	summary  string
 	warnings []string
+	losses   []string
 }
 
 var operations = map[Op]func(*draft) error{
@@ -90,7 +91,7 @@ func Check(c Cluster, req Request) (Change, error) {
 	if req.IfEpoch != 0 {
 		cmd.IfCell, cmd.IfEpoch = *req.Cell, req.IfEpoch
 	}
-	change := Change{Summary: d.summary, Cells: []int{}, Keeps: d.kept}
+	change := Change{Summary: d.summary, Cells: []int{}, Keeps: d.kept, Losses: d.losses}
 	held := 0
 	for _, id := range cmd.Asks {
 		change.Cells = append(change.Cells, int(id))

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/controller/failover/meta"
@@ -44,17 +45,17 @@ func (d *draft) recoverRecords() error {
 	d.say("rebuild all records from the stores, sealing every cell in epoch %d", d.leap.Reservation().Epoch)
 	d.warn("every cell pauses while it pairs again; holds, drains, evacuations and the backup's setting were lost with the records")
 	if blank := d.leap.Forgetful(); blank != nil {
-		d.warn("%s are on empty or damaged disks: a cell that had moved to two of them goes back to an earlier copy, and loses its writes since", d.Names(blank...))
+		d.mayLose("%s are on empty or damaged disks: a cell that had moved to two of them goes back to an earlier copy, and loses its writes since", d.Names(blank...))
 	}
 	if d.leap.GatewaysKnowMore() {
-		d.warn("gateways know later epochs than any member or store: if stores at two sites are on old folders, cells lose their writes since")
+		d.mayLose("gateways know later epochs than any member or store: if stores at two sites are on old folders, cells lose their writes since")
 	}
 	if d.leap.ArchiveKnowsMore() {
-		d.warn("the backup has writes that no store has: the cells go on without them, and only a restore of a cut from before now brings them back")
+		d.mayLose("the backup has writes that no store has: the cells go on without them, and only a restore of a cut from before now brings them back")
 	}
 	d.warnOfUnproven()
 	if vanished > 0 {
-		d.warn("%d cells had a later record on a store that has since lost its disk, or been retired", vanished)
+		d.mayLose("%d cells had a later record on a store that has since lost its disk, or been retired", vanished)
 	}
 	return nil
 }
@@ -92,12 +93,28 @@ func (d *draft) refuseWord(r cell.Record) error {
 
 func (d *draft) warnOfUnproven() {
 	if restarted := d.leap.RestartedBesideSilent(); restarted != nil {
-		d.warn("there is no word from %s, and %s restarted: if the members are on old folders, and a store that restarted is too or had been retired, cells lose their writes since",
+		d.mayLose("there is no word from %s, and %s restarted: if the members are on old folders, and a store that restarted is too or had been retired, cells lose their writes since",
 			d.Names(d.leap.Silent()...), d.Names(restarted...))
 	}
 	if d.leap.AwaitsArchive() {
-		d.warn("the backup has not been read: if stores at two sites are on old folders, cells lose their writes since")
+		d.mayLose("the backup has not been read: if stores at two sites are on old folders, cells lose their writes since")
 	}
+	if d.leap.LacksArchive() {
+		d.mayLose("no backup was running: if stores at two sites are on old folders, cells lose their writes since")
+	}
+}
+
+func (d *draft) mayLose(format string, args ...any) {
+	d.warn(format, args...)
+	d.losses = append(d.losses, d.warnings[len(d.warnings)-1])
+}
+
+// CheckConsent refuses a recovery that may lose writes, unless its request accepts that.
+func (c Change) CheckConsent(req Request) error {
+	if c.Losses == nil || req.AcceptLoss {
+		return nil
+	}
+	return refuse(CodeUnsafe, "this may lose acknowledged writes: %s. To go on, give --accept-loss", strings.Join(c.Losses, "; "))
 }
 
 // heldAbove reports whether a store that is not excused has a later record than this. That one once had is no reason to wait:

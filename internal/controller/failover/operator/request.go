@@ -20,14 +20,14 @@ const (
 	OpRestore   Op = "restore"          // Site.
 	OpAdd       Op = "add"              // Store or Site.
 	OpDrain     Op = "drain"            // Store or Site.
-	OpRetire    Op = "retire"           // Store or Site.
+	OpRetire    Op = "retire"           // Store or Site, and ConfirmStopped unless all that it names are up.
 	OpRebalance Op = "rebalance"        // Nothing.
 	OpHold      Op = "hold"             // Cell or Site or neither; Reason, For, Failover.
 	OpRelease   Op = "release"          // Cell or Site, or neither for every hold.
 	OpStop      Op = "stop"             // Cell, or nothing for every cell.
 	OpForce     Op = "force"            // Cell and, but in a dry run, Keeps; optionally Store and ConfirmStopped.
 	OpSignOff   Op = "sign_off"         // Cell and Reason.
-	OpRecover   Op = "recover"          // Nothing.
+	OpRecover   Op = "recover"          // AcceptLoss, if its dry run has Losses.
 	OpFound     Op = "found"            // Nothing.
 	OpFinalize  Op = "finalize"         // Optionally IgnoreSilent.
 	OpNote      Op = "note"             // Reason.
@@ -57,8 +57,10 @@ type Request struct {
 	Keeps string `json:"keeps,omitempty"`
 	// IgnoreSilent lets an upgrade be finalized though some gateways or routers have not reported.
 	IgnoreSilent bool `json:"ignore_silent,omitempty"`
-	// ConfirmStopped is the operator's word that the processes of both members
-	// of the pair are stopped, and not just out of reach.
+	// AcceptLoss lets a recovery go on though it may lose acknowledged writes.
+	AcceptLoss bool `json:"accept_loss,omitempty"`
+	// ConfirmStopped is the operator's word that processes are stopped, and not just out of reach:
+	// both members of the pair that a force gives up, or the stores that are retired.
 	ConfirmStopped bool         `json:"confirm_stopped,omitempty"`
 	Backup         *meta.Backup `json:"backup,omitempty"`
 	// Calls has the ids of quarantined calls.
@@ -80,7 +82,8 @@ func (r Request) unread() string {
 		{"reason", r.Reason != "", []Op{OpHold, OpSignOff, OpNote}},
 		{"for_ns or failover", r.For != 0 || r.Failover, []Op{OpHold}},
 		{"keeps", r.Keeps != "", []Op{OpForce}},
-		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce}},
+		{"confirm_stopped", r.ConfirmStopped, []Op{OpForce, OpRetire}},
+		{"accept_loss", r.AcceptLoss, []Op{OpRecover}},
 		{"ignore_silent", r.IgnoreSilent, []Op{OpFinalize}},
 		{"calls", r.Calls != nil, []Op{OpRetry, OpDrop}},
 		{"backup", r.Backup != nil, []Op{OpBackup}},
@@ -99,6 +102,8 @@ type Change struct {
 	Summary string `json:"summary"`
 	// Warnings say what the change puts at risk.
 	Warnings []string `json:"warnings"`
+	// Losses has those of a recovery's warnings by which it may lose acknowledged writes.
+	Losses []string `json:"losses,omitempty"`
 	// Cells lists the cells that will move. The change is complete once each
 	// has CellStatus.Settled or, after a force or a recovery, is active.
 	Cells []int `json:"cells"`

@@ -143,6 +143,10 @@ func (d *draft) mayRetire(s *facts.Store) error {
 	if copies > 0 && s.Health != facts.HealthDead {
 		return refuse(CodeUnsafe, "%s holds %d copies and is not dead; drain it first", s.Name, copies)
 	}
+	if !s.Up() && !d.ConfirmStopped {
+		// It would go on without word of its successors, and could pass for a witness once the members are on old folders.
+		return refuse(CodeUnsafe, "%s is silent, and may only be cut off: stop its process or its machine, and then give --confirm-stopped", s.Name)
+	}
 	if paired > 0 {
 		d.warn("%d cells still have %s in their pair, and may need its data folder: keep it until they serve", paired, s.Name)
 	}

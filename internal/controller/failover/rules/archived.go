@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/controller/failover/facts"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
 )
 
 // The backup lies outside every data folder, and its newest cut has an entry that each cell committed seconds ago. So it shows
@@ -17,6 +18,12 @@ func (l *Leap) AwaitsArchive() bool { return l.ArchiveUnread() && l.NeedsArchive
 // if it has been read, since another leader or founding would not wait for one that has ended [witnessStays].
 func (l *Leap) NeedsArchive() bool {
 	return l.State.Backup().On && l.State.InDoubt() && l.pairMayBeOld()
+}
+
+// LacksArchive reports whether a pair may be on old folders, and no backup runs that could show it [noWitnessWaits]. One that
+// began now would show nothing [noLateWitness]. Before version 2 a configuration could not say that it needs none.
+func (l *Leap) LacksArchive() bool {
+	return !l.State.Backup().On && !l.Topology.NoBackup && l.State.Version() >= version.V2 && l.State.InDoubt() && l.pairMayBeOld()
 }
 
 // ArchiveKnowsMore reports whether the backup has writes that the stores have lost [archiveObjects].

@@ -12,10 +12,10 @@ import (
 // Beside a silent store that looks just like a power cut, so only an operator can say that nothing is hidden.
 // Names in brackets are those of spec/founding/witness.go and newstore.go.
 
-// Unproven reports whether nothing shows a loss, but a store or the backup that could is out of reach.
+// Unproven reports whether nothing shows a loss, but a store or a backup that could is out of reach, or there is no backup.
 func (l *Leap) Unproven() bool {
 	if l.unproven == nil {
-		l.unproven = new(l.RestartedBesideSilent() != nil || l.AwaitsArchive())
+		l.unproven = new(l.RestartedBesideSilent() != nil || l.AwaitsArchive() || l.LacksArchive())
 	}
 	return *l.unproven
 }

@@ -46,7 +46,7 @@ const CopyConfiguration = "copy the newest cluster.yaml to every member"
 const (
 	RollOut       = "copy the newest cluster.yaml to every machine"
 	StartOrRetire = "start them on the newest cluster.yaml, or a new machine under a lost store's name, " +
-		"or run `cellgate store retire NAME` for each that is gone for good"
+		"or run `cellgate store retire NAME --confirm-stopped` for each that is gone for good"
 )
 
 // FoundIfNew is the remedy for nodes that all have empty folders.
