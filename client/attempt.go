@@ -97,6 +97,9 @@ func (c *Client) request(ctx context.Context, g *gateway, w call) (*http.Request
 			req.Header.Set(h[0], strings.Trim(h[1], " \t")) // HTTP/2 forbids them there, and net/http trims only in HTTP/1.
 		}
 	}
+	if strings.Contains(w.key, "?") { // The gateway would take it for a character that an HTTP client has replaced.
+		req.Header.Set("Cellgate-Idempotency-Key", escape(w.key))
+	}
 	// Have the gateway give up first: its refusal is definite, and our time-out is not.
 	deadline, _ := ctx.Deadline()
 	if hold := time.Until(deadline) * 4 / 5; hold < gatewayHold {

@@ -36,3 +36,20 @@ func TestKeyWithSpacesAtItsEndsIsSentByEveryCall(t *testing.T) {
 		check(errOf(c.Cancel(ctx, "ann", key)), "/keys/"+escaped+"/cancel", "", escaped)
 	}
 }
+
+func TestOnlyAKeyWithAQuestionMarkIsRepeated(t *testing.T) {
+	seen := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		seen <- r.Header.Get("Cellgate-Idempotency-Key")
+		fmt.Fprint(w, "{}")
+	}))
+	defer server.Close()
+	c := newClient(t, nil, server.URL)
+	for key, want := range map[string]string{"S?ren": "S%3Fren", "Søren": ""} {
+		_, err := c.Deposit(t.Context(), "ann", 5, WithKey(key))
+		checkMatches(t, err)
+		if got := <-seen; got != want {
+			t.Errorf("%q is repeated as %q", key, got)
+		}
+	}
+}

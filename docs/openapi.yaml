@@ -115,6 +115,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdAgain"
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IdempotencyKeyAgain"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
@@ -177,6 +178,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdAgain"
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IdempotencyKeyAgain"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Epoch"
@@ -252,6 +254,7 @@ paths:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/IdAgain"
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IdempotencyKeyAgain"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Wait"
         - $ref: "#/components/parameters/Epoch"
@@ -525,6 +528,7 @@ paths:
         - {name: key, in: path, required: true, description: The hold's key., schema: {$ref: "#/components/schemas/KeyText"}}
         - $ref: "#/components/parameters/KeyAgain"
         - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/IdempotencyKeyAgain"
         - $ref: "#/components/parameters/IfMatch"
         - $ref: "#/components/parameters/Epoch"
         - $ref: "#/components/parameters/Timeout"
@@ -908,9 +912,14 @@ components:
       in: header
       required: true
       description: |
-        Use ASCII, such as a UUID. Some HTTP libraries turn other characters into "?", so that two payments share a key.
+        Use ASCII, such as a UUID. Some HTTP libraries turn other characters into "?", so a new key with one is refused, unless Cellgate-Idempotency-Key repeats it.
         The quotes of "k" are part of the key.
       schema: {$ref: "#/components/schemas/KeyText"}
+    IdempotencyKeyAgain:
+      name: Cellgate-Idempotency-Key
+      in: header
+      description: The Idempotency-Key again, percent-encoded. If the two differ, the request is refused.
+      schema: {type: string}
     IfMatch:
       name: If-Match
       in: header

@@ -24,6 +24,8 @@ const (
 	// These repeat the path's {id} and {key}.
 	headerAccount = "Cellgate-Account"
 	headerPathKey = "Cellgate-Key"
+	// headerKeyAgain repeats headerKey.
+	headerKeyAgain = "Cellgate-Idempotency-Key"
 	// These two let a client tell a gateway's trouble from a cell's, and find another site.
 	headerGatewaySite = "Cellgate-Gateway-Site"
 	headerReady       = "Cellgate-Ready"
@@ -55,12 +57,13 @@ const (
 	slotEpoch
 	slotAccount
 	slotPathKey
+	slotKeyAgain
 	ownSlots
 	// The application's follow.
 	slots = ownSlots + cellgate.MaxHeaders
 )
 
-var ownHeaders = [ownSlots]string{headerKey, headerTimeout, headerEpoch, headerAccount, headerPathKey}
+var ownHeaders = [ownSlots]string{headerKey, headerTimeout, headerEpoch, headerAccount, headerPathKey, headerKeyAgain}
 
 // headers has those of a request that change what it asks. It points into the
 // parsed request.

@@ -30,6 +30,27 @@ func TestAKeyMeansTheSameInAHeaderAndInAPath(t *testing.T) {
 	r.do(t, "POST /v1/accounts/ada/keys/%20%20/cancel", "").is(400)
 }
 
+func TestAKeyThatAClientMayHaveGarbledIsOnlyEverARepeat(t *testing.T) {
+	r := newRig(t, Options{})
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	const garbled, meant = "Idempotency-Key: S?ren", "Cellgate-Idempotency-Key: S%3Fren"
+	r.do(t, deposit, five, garbled).is(400, "must not have a ?")
+	r.do(t, deposit, five, garbled, "Cellgate-Idempotency-Key: S%C3%B8ren").is(400, "may have changed")
+	r.do(t, "GET /v1/accounts/ada/keys/S%3Fren", "").is(404)
+
+	r.do(t, deposit, five, garbled, meant).is(200).has(headerReplayed, "")
+	r.do(t, deposit, five, garbled).is(200, `"balance":5`).has(headerReplayed, "true")
+	r.do(t, deposit, `{"amount":6}`, garbled).is(400)
+	r.do(t, "GET /v1/accounts/ada/keys/S%3Fren", "").is(200, `"applied"`)
+	r.do(t, "POST /v1/accounts/ada/keys/S%3Fren/cancel", "", garbled).is(200, `"applied"`)
+
+	r.do(t, "POST /v1/accounts/ada/withdrawals", `{"amount":6}`, "Idempotency-Key: why?", "Cellgate-Idempotency-Key: why%3F").is(422, "insufficient_funds")
+	r.do(t, "POST /v1/accounts/ada/withdrawals", `{"amount":6}`, "Idempotency-Key: why?").is(422, "insufficient_funds")
+	r.do(t, "POST /v1/accounts/ada/keys/late%3F/cancel", "").is(200, `"cancelled"`)
+	r.do(t, deposit, five, "Idempotency-Key: late?").is(400)
+	r.do(t, "GET /v1/accounts/ada", "").is(200, `"balance":5`)
+}
+
 func TestAnIDMeansTheSameInAPathAndInABody(t *testing.T) {
 	r := newRig(t, Options{})
 	for _, id := range []string{"ada", " ada", "ada ", "a+b", "a b", "a%20b", "a/b", "..", "é", "e\u0301"} {

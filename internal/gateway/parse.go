@@ -105,6 +105,7 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 	if e.readsEvents {
 		r.events = parseEventQuery(r, timeout, declared)
 	}
+	garbled := r.keyMayBeGarbled()
 	r.refuseRest()
 	if r.problem != nil || !e.needsCell() {
 		return route.Request{}, 0, r.problem
@@ -113,17 +114,18 @@ func (r *request) parse(e *endpoint, regions cellgate.Regions) (_ route.Request,
 		return route.Request{}, 0, errTooLarge.because("the request is too large for a cell")
 	}
 	return route.Request{
-		Cell:     cmd.Cell,
-		Write:    e.Kind != cellgate.Read,
-		Keyed:    e.Kind == cellgate.KeyedWrite,
-		Urgent:   cmd.Urgent,
-		Subject:  hashOf(cmd.ID),
-		Stamped:  stamped,
-		Stamp:    cell.Epoch(stamp),
-		Timeout:  timeout,
-		Declared: declared,
-		Cost:     max(cmd.Cost, 1),
-		Body:     cmd.Body,
+		Cell:       cmd.Cell,
+		Write:      e.Kind != cellgate.Read,
+		Keyed:      e.Kind == cellgate.KeyedWrite,
+		OnlyRepeat: garbled && e.Kind == cellgate.KeyedWrite,
+		Urgent:     cmd.Urgent,
+		Subject:    hashOf(cmd.ID),
+		Stamped:    stamped,
+		Stamp:      cell.Epoch(stamp),
+		Timeout:    timeout,
+		Declared:   declared,
+		Cost:       max(cmd.Cost, 1),
+		Body:       cmd.Body,
 	}, min(cmd.Items, pageWindowBytes), nil
 }
 

@@ -51,6 +51,7 @@ var refusals = [...]*problem{
 	route.NoHistory:    {503, "history_unavailable", "the request needs old history, which its storage has not given in time, and was not applied"},
 	route.Quarantined:  errQuarantined,
 	route.Denied:       errUnauthorized,
+	route.NoRepeat:     errGarbledKey,
 	route.TooLarge:     errTooLarge.because("the request would read, change or return more than a cell allows, and was not applied"),
 }
 

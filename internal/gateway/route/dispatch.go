@@ -180,15 +180,19 @@ func (d *Dispatcher) send(j *job, store cell.NodeID, epoch cell.Epoch, roster ce
 	}
 	m.Opened = d.routes[j.Cell].State.Active() && d.routes[j.Cell].Epoch == epoch
 	j.current = attempt{epoch: epoch, known: d.routes[j.Cell].Epoch, store: store, hop: l.addr.Node, home: home, inMove: !m.Opened}
-	if j.inquires(j.current) {
-		m.Body, m.AsOf = d.cfg.Inquiry(j.Body), j.Stamp
-		if m.Body == nil {
-			j.current = attempt{}
-			d.conclude(j, d.refuse(j, StaleEpoch))
-			return
-		}
-	} else {
+	refusal := NoRepeat
+	switch {
+	case j.inquires(j.current):
+		m.Body, m.AsOf, refusal = d.cfg.Inquiry(j.Body), j.Stamp, StaleEpoch
+	case j.OnlyRepeat:
+		m.Body = d.cfg.Inquiry(j.Body)
+	default:
 		m.MayShare = j.Keyed && !j.alone
+	}
+	if m.Body == nil && j.Body != nil { // The application could make no inquiry.
+		j.current = attempt{}
+		d.conclude(j, d.refuse(j, refusal))
+		return
 	}
 	j.current.id = d.forward(l, m, !j.sent)
 	j.open = append(j.open, j.current)

@@ -14,6 +14,8 @@ type Request struct {
 	// Keyed says that the write has an idempotency key, so that callers with
 	// equal bodies may share one result.
 	Keyed bool
+	// OnlyRepeat says that a keyed write is not to be run, but only given the result that it has already had.
+	OnlyRepeat bool
 	// Urgent says that it is not to be shed.
 	Urgent bool
 	// Await says that a read is to be answered only once its result is not empty.
@@ -72,10 +74,12 @@ const (
 	Quarantined
 	// Denied means that the caller has lost its right to the request since it was submitted.
 	Denied
+	// NoRepeat means that a write which may only be a repeat is not one.
+	NoRepeat
 )
 
 func (o Outcome) String() string {
-	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable", "quarantined", "denied"}[o]
+	return [...]string{"served", "outcome_unknown", "stale_epoch", "unknown_epoch", "overloaded", "cell_unavailable", "cut_off", "too_large", "disk_full", "history_unavailable", "quarantined", "denied", "no_repeat"}[o]
 }
 
 // Answer ends a request.

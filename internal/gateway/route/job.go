@@ -98,7 +98,7 @@ func (j *job) inquires(a attempt) bool { return j.Stamped && a.epoch > j.Stamp }
 // doubted returns an attempt that may have taken effect, or may yet.
 func (j *job) doubted() (attempt, bool) {
 	for _, a := range j.open {
-		if j.Write && !j.inquires(a) {
+		if j.Write && !j.OnlyRepeat && !j.inquires(a) {
 			return a, true
 		}
 	}

@@ -125,7 +125,10 @@ func (d *Dispatcher) onResult(j *job, a attempt, m *msg.Reply) {
 			return
 		}
 	}
-	if lasting {
+	if j.OnlyRepeat && !lasting && answer.Outcome == Served {
+		answer = d.refuse(j, NoRepeat)
+	}
+	if lasting || j.OnlyRepeat {
 		d.finish(j, answer)
 		return
 	}
