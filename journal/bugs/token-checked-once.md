@@ -30,4 +30,4 @@ A router that starts on an old roster likewise took a revoked gateway's requests
 
 **Left.** Before version 3 no attempt names a roster, so the first case remains until `upgrade finalize`.
 
-**Tests.** Those of `internal/gateway/vet_test.go`, `TestARequestThatWasCheckedByOldTokensReachesNoCell`, `TestARequestNamesNoBetterRosterThanTheOneThatLetItsSenderIn`, `TestAStoreThatIsDialledGetsTheRosterBeforeAnyMessage`, `TestAStoreTurnsBackOnlyWhatWasCheckedBeforeTheTokensChanged` and `TestNoWriteGoesInOnceItsTokenIsReportedWithdrawn`.
+**Tests.** Those of `internal/gateway/vet_test.go`, `TestARequestThatWasCheckedByOldTokensReachesNoCell`, `TestDeniedWritesAreNeverApplied`, `TestARequestNamesNoBetterRosterThanTheOneThatLetItsSenderIn`, `TestAStoreThatIsDialledGetsTheRosterBeforeAnyMessage`, `TestAStoreTurnsBackOnlyWhatWasCheckedBeforeTheTokensChanged` and `TestNoWriteGoesInOnceItsTokenIsReportedWithdrawn`.

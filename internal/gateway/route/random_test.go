@@ -16,19 +16,34 @@ import (
 // TestRefusedWritesAreNeverApplied runs writes against a cell that keeps
 // switching, over a network that loses, delays and reorders.
 func TestRefusedWritesAreNeverApplied(t *testing.T) {
-	seen := map[Outcome]int{}
-	for seed := range uint64(300) {
-		c := &chaos{
-			world: newWorld(seed, DefaultLimits), t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 1)), seen: seen,
-			applied: map[string]bool{}, waiting: map[string]int{}, refused: map[string]bool{}, exists: map[string]bool{},
-		}
-		c.run()
-	}
+	seen := runChaos(t, false)
 	for o := range Unavailable + 1 {
 		if seen[o] == 0 {
 			t.Errorf("no run ended a write with %v", o)
 		}
 	}
+}
+
+// TestDeniedWritesAreNeverApplied adds tokens that lapse, and writes that may only be repeats.
+func TestDeniedWritesAreNeverApplied(t *testing.T) {
+	seen := runChaos(t, true)
+	for _, o := range []Outcome{Served, Unknown, Denied, NoRepeat} {
+		if seen[o] == 0 {
+			t.Errorf("no run ended a write with %v", o)
+		}
+	}
+}
+
+func runChaos(t *testing.T, vetted bool) map[Outcome]int {
+	seen := map[Outcome]int{}
+	for seed := range uint64(300) {
+		c := &chaos{
+			world: newWorld(seed, DefaultLimits), t: t, seed: seed, dice: rand.New(rand.NewPCG(seed, 1)), seen: seen, vetted: vetted,
+			applied: map[string]bool{}, waiting: map[string]int{}, refused: map[string]bool{}, exists: map[string]bool{}, lapsed: map[string]bool{},
+		}
+		c.run()
+	}
+	return seen
 }
 
 type chaos struct {
@@ -42,14 +57,29 @@ type chaos struct {
 	// These are by key. refused says that every caller so far was told "never".
 	applied, refused, exists map[string]bool
 	waiting                  map[string]int
+	// vetted says that a key's token may lapse, and that some keys may only be repeats.
+	vetted bool
+	lapsed map[string]bool
+}
+
+func (c *chaos) onlyRepeats(key string) bool { return c.vetted && strings.HasSuffix(key, "7") }
+
+// keyCaller is the caller of a write under a key.
+type keyCaller struct {
+	testCaller
+	key string
 }
 
 func (c *chaos) run() {
 	c.sent = func(p packet) {
 		if m, ok := p.m.(*msg.Request); ok && m.Epoch != 0 {
+			if key := string(m.Body); c.lapsed[strings.TrimPrefix(key, inquiry)] || !strings.HasPrefix(key, inquiry) && c.onlyRepeats(key) {
+				c.t.Fatalf("seed %d: %q was sent", c.seed, key)
+			}
 			c.network = append(c.network, p)
 		}
 	}
+	c.cfg.Vet = func(caller Caller, _ bool) Clearance { return Clearance{Denied: c.lapsed[caller.(*keyCaller).key]} }
 	for step := range 600 {
 		key := fmt.Sprint(step/20 + c.dice.IntN(3))
 		switch roll := c.dice.IntN(100); {
@@ -61,6 +91,8 @@ func (c *chaos) run() {
 			c.advance()
 		case roll < 27:
 			c.cut[storeOf(cell.Site(c.dice.IntN(celltest.Sites)))] = c.dice.IntN(3) == 0
+		case roll < 29 && c.vetted:
+			c.lapsed[key] = true
 		case roll < 50:
 			c.wait(time.Duration(c.dice.IntN(300)) * time.Millisecond)
 		default:
@@ -77,7 +109,7 @@ func (c *chaos) run() {
 }
 
 func (c *chaos) write(key string) {
-	req := Request{Cell: testCell, Write: true, Keyed: true, Body: []byte(key), Timeout: time.Duration(1+c.dice.IntN(5000)) * time.Millisecond}
+	req := Request{Cell: testCell, Write: true, Keyed: true, OnlyRepeat: c.onlyRepeats(key), Body: []byte(key), Timeout: time.Duration(1+c.dice.IntN(5000)) * time.Millisecond}
 	if c.dice.IntN(4) == 0 {
 		req.Stamped, req.Stamp = true, c.truth[testCell].Epoch+cell.Epoch(c.dice.IntN(4))-1
 	}
@@ -86,7 +118,7 @@ func (c *chaos) write(key string) {
 	}
 	c.waiting[key]++
 	existed, deadline, answered := c.exists[key], c.now+req.Timeout, false
-	c.Submit(c.now, req, &testCaller{answer: func(a Answer) {
+	c.Submit(c.now, req, &keyCaller{key: key, testCaller: testCaller{answer: func(a Answer) {
 		absent := string(a.Body) == missing
 		switch {
 		case answered || c.now > deadline+sweepGap:
@@ -101,7 +133,7 @@ func (c *chaos) write(key string) {
 		c.waiting[key]--
 		c.refused[key] = c.refused[key] && (absent || a.Outcome != Served && a.Outcome != Unknown)
 		c.check(key)
-	}})
+	}}})
 }
 
 func (c *chaos) check(key string) {
