@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/version"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 func TestAStoreTurnsBackOnlyWhatWasCheckedBeforeTheTokensChanged(t *testing.T) {
@@ -43,6 +44,18 @@ func TestAStoreTurnsBackOnlyWhatWasCheckedBeforeTheTokensChanged(t *testing.T) {
 	x.spec.Tokens[0].Scopes = []string{"read"}
 	change("the sixth", x.init(x.folder, config.Changes{}))
 	expect("after a right has come and gone", "no", "the first", "the second", "the third", "the fourth", "a revoking", "the fifth")
+}
+
+func TestAStoreTurnsBackAnOldCheckBeforeTheUpgradeIsFinalized(t *testing.T) {
+	if knownbug.Shows(t, `lets it in`) {
+		return
+	}
+	x := newTheft(t)
+	n := start(t, fileIn(copyOf(t, x.folder)), "a-store-1", cell.RoleStore, Options{})
+	must(t, errors.Join(n.Join(7), n.Advance(version.V2), x.learn(n, x.withdraw(config.Changes{}))))
+	if !n.AccessChangedSince(0) { // That is all that a gateway may say at version 2.
+		t.Error("a gateway on the old roster has checked a request, and the store lets it in")
+	}
 }
 
 func TestAGatewayNamesTheRosterWhoseTokensItHeedsBeforeItRunsOnIt(t *testing.T) {
