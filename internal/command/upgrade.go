@@ -83,7 +83,8 @@ no next one.`,
 		// A cluster may have passed over a release. Its versions are then committed one by one.
 		for next, again := u, true; again; again = next.Next != 0 && len(next.Waiting) == 0 {
 			if next.Next != 0 {
-				if outcome, err = c.finalize(ctx, *req); err != nil {
+				outcome, err = c.finalize(ctx, *req)
+				if err != nil {
 					return changeError(err)
 				}
 			}
@@ -93,7 +94,8 @@ no next one.`,
 			if err := c.awaitVersion(ctx, max(next.Version, next.Next)); err != nil {
 				return err
 			}
-			if next, err = c.Upgrade(ctx); err != nil {
+			next, err = c.Upgrade(ctx)
+			if err != nil {
 				return err
 			}
 		}

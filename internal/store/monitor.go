@@ -110,7 +110,8 @@ func Monitor(describe quarantine.Describer) error {
 			if err := deputy.Take(b.Deputy); err != nil {
 				return err
 			}
-			if b = (briefing{}); briefings.Decode(&b) != nil {
+			b = briefing{}
+			if briefings.Decode(&b) != nil {
 				return nil // The store has ended.
 			}
 		}

@@ -67,6 +67,7 @@ type party struct {
 
 	pinned   int
 	marks    []cell.Mark
+	unable   []int
 	findings []audit.Finding
 }
 
@@ -263,26 +264,31 @@ func (r *run) ask(ctx context.Context, p *party) {
 			p.quickest, p.offset = took, report.Now-sent.Sub(r.start)-took/2
 		}
 		if len(report.Marks) == len(p.order.Cells) {
-			p.marks = report.Marks
+			p.marks, p.unable = report.Marks, report.Unable
 		}
 		p.answers, p.pinned, p.findings = p.answers+1, report.Pinned, append(p.findings, report.Findings...)
 		p.order.Have = len(p.findings)
 	}
 }
 
-// aim gives each cell the furthest of its marks as its target. The copy that
-// was there audits it, since it is sure to be able to.
+// aim gives each cell the furthest of its marks as its target. Of the copies that can be read,
+// the furthest audits it, since that is the surest to get there.
 func (r *run) aim() (targets [cell.Count]cell.Mark) {
 	var furthest [cell.Count]*audit.Target
+	var reached [cell.Count]cell.Mark
 	for _, p := range r.parties {
 		if p.err != nil || p.marks == nil {
 			continue
 		}
 		p.order.Targets = make([]audit.Target, len(p.marks))
 		for i, id := range p.order.Cells {
+			mark := p.marks[i]
+			if targets[id].Less(mark) {
+				targets[id] = mark
+			}
 			// Ties go now one way and now the other, which spreads the work.
-			if mark := p.marks[i]; furthest[id] == nil || targets[id].Less(mark) || targets[id] == mark && i%2 == 0 {
-				targets[id], furthest[id] = mark, &p.order.Targets[i]
+			if !slices.Contains(p.unable, id) && (furthest[id] == nil || reached[id].Less(mark) || reached[id] == mark && i%2 == 0) {
+				reached[id], furthest[id] = mark, &p.order.Targets[i]
 			}
 		}
 	}

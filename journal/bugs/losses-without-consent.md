@@ -29,6 +29,6 @@ Take any run, and its moment *t*. In one future the power fails at *t*. In the o
 | Folders from before a restore, while no later node is in reach | The later incarnation is named only on the later folders |
 | A retired store that runs on behind a cut | The members' old folders do not have its retirement, and it never heard of it |
 
-A witness outside the folders for every write would cure the first three, and is a third synchronous copy: `standbys: 2` gives that. The README lists the rest as limits.
+A witness of every write would be one more synchronous copy, as `standbys: 2` adds, and only raises the number of old disks that it takes. The README lists these as limits.
 
 **Tests.** `TestAPowerCutWithNoRunningBackupAwaitsARecovery`, `TestAGatewayThatIsHeardLateKeepsOldFoldersClosed` (with no backup again), `TestNoCellReopensOnOldFoldersWhereNoBackupRuns` in the simulator, every user of `awaitsRecovery`, and the trace `stores`.

@@ -144,8 +144,6 @@ func (d *Deputy) keepUp(ctx context.Context, p BriefedPeer, settings *tls.Config
 func (d *Deputy) serve(ctx context.Context, conn net.Conn, hello []byte) {
 	ctx, lost := context.WithCancel(ctx)
 	var reading sync.WaitGroup
-	defer reading.Wait()
-	defer lost()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	reading.Go(func() {
 		defer lost()
@@ -154,6 +152,13 @@ func (d *Deputy) serve(ctx context.Context, conn net.Conn, hello []byte) {
 			_, err = io.CopyN(io.Discard, conn, 1)
 		}
 	})
+	d.write(ctx, conn, hello)
+	lost()
+	reading.Wait()
+}
+
+// write sends the hello, pings and the word, until that fails or ctx ends.
+func (d *Deputy) write(ctx context.Context, conn net.Conn, hello []byte) {
 	ping, _ := frame{kind: framePing}.appendTo(nil, 0)
 	ticker := time.NewTicker(deputyPingEvery)
 	defer ticker.Stop()

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/store/replica"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
@@ -257,6 +258,35 @@ func FuzzOrder(f *testing.F) {
 		defer a.Close()
 		if report := a.Take(order); json.Unmarshal(report, new(Report)) != nil {
 			t.Fatalf("the report is %q", report)
+		}
+	})
+}
+
+// refilledStore has filled its copy of cell 1 from a snapshot since that was pinned.
+type refilledStore struct{ emptyStore }
+
+func (*refilledStore) Marks(context.Context) (marks [cell.Count]cell.Mark, _ error) {
+	marks[1] = cell.Mark{Epoch: 3, Position: 9}
+	return marks, nil
+}
+
+func (*refilledStore) Entries(context.Context, cell.ID, cell.Mark, cell.Mark) ([]cell.Entry, error) {
+	return nil, replica.ErrTrimmed
+}
+
+func TestACopyThatCannotReachItsOwnMarkSaysSoBeforeAnyIsChosenToCount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := NewAuditor(nil, new(refilledStore), new(Losses))
+		defer a.Close()
+		for o := (Order{Version: Version, Cells: []int{0, 1, 2}, Share: 1}); ; o.MarkAt = 1 {
+			time.Sleep(10 * time.Millisecond)
+			encoded, _ := json.Marshal(o)
+			r, err := a.take(encoded)
+			if err != nil || r.Marks != nil && !slices.Equal(r.Unable, []int{1}) {
+				t.Fatalf("%+v: %v", r, err)
+			} else if r.Marks != nil {
+				return
+			}
 		}
 	})
 }

@@ -108,6 +108,7 @@ type audit struct {
 
 	pinned   int
 	marks    []cell.Mark
+	unable   []int
 	findings []Finding
 }
 
@@ -215,7 +216,7 @@ func (a *audit) followLocked(o Order) (Report, error) {
 	if o.Targets != nil {
 		offer(a.targets, o.Targets)
 	} else {
-		r.Marks = a.marks
+		r.Marks, r.Unable = a.marks, a.unable
 		if o.MarkAt != 0 {
 			offer(a.markAt, o.MarkAt)
 		}
@@ -279,11 +280,11 @@ func (a *audit) work(ctx context.Context) {
 	var targets []Target
 	var ok bool
 	a.withPacer(ctx, &crew.Crew{Spare: a.spare(1)}, func(pace *pacer) {
-		if a.mark(pace) {
+		r := &roller{a.copies, pace, maxRolledBytes}
+		if a.mark(r, subjects) {
 			targets, ok = await(pace, a.targets)
 		}
 		if ok { // All are rolled before any is read, as the log is kept for only so long.
-			r := roller{a.copies, pace, maxRolledBytes, time.Now().Add(applyPatience)}
 			r.rollAll(subjects, targets)
 		}
 	})
@@ -339,20 +340,29 @@ func (a *audit) withPacer(ctx context.Context, workers *crew.Crew, work func(*pa
 	work(pace)
 }
 
-func (a *audit) mark(pace *pacer) bool {
-	at, ok := await(pace, a.markAt)
-	if !ok || !clock.Sleep(pace.ctx, at-clock.Now()) {
+// mark notes how far each copy has applied, and whether its view can be brought so far. It cannot if a snapshot has filled the copy meanwhile.
+func (a *audit) mark(r *roller, subjects []subject) bool {
+	at, ok := await(r.pacer, a.markAt)
+	if !ok || !clock.Sleep(r.ctx, at-clock.Now()) {
 		return false
 	}
-	all, err := a.copies.Marks(pace.ctx)
+	all, err := a.copies.Marks(r.ctx)
 	if err != nil {
 		return false
 	}
 	marks := make([]cell.Mark, len(a.first.Cells))
+	var unable []int
 	for i, id := range a.first.Cells {
+		s := &subjects[i]
 		marks[i] = all[id]
+		if s.err == nil && s.view.Applied().Less(marks[i]) { // One that has been dropped since has gone back.
+			r.try(s, marks[i], true)
+		}
+		if s.err != nil {
+			unable = append(unable, id)
+		}
 	}
-	a.update(func() { a.marks = marks })
+	a.update(func() { a.marks, a.unable = marks, unable })
 	return true
 }
 
@@ -361,27 +371,31 @@ type roller struct {
 	copies Copies
 	*pacer
 	roomBytes int
-	deadline  time.Time
 }
 
 // rollAll comes back to the copies that are behind. Were it to wait for one, a move
 // could take the others away meanwhile.
 func (r *roller) rollAll(subjects []subject, targets []Target) {
+	deadline := time.Now().Add(applyPatience)
 	for again := true; again; again = again && clock.Sleep(r.ctx, applyPoll) {
 		again = false
 		for i := range subjects {
-			s := &subjects[i]
-			if s.err != nil {
-				continue
-			}
-			switch err := r.roll(s, targets[i].Mark); {
-			case errors.Is(err, replica.ErrNotApplied) && time.Now().Before(r.deadline):
-				again = true
-			case err != nil:
-				s.release(err)
-			}
+			again = r.try(&subjects[i], targets[i].Mark, time.Now().Before(deadline)) || again
 		}
 	}
+}
+
+// try rolls a subject, and reports whether to come back to it. It gives up one that has failed, or is behind and may not be waited for.
+func (r *roller) try(s *subject, target cell.Mark, mayWait bool) (again bool) {
+	if s.err != nil {
+		return false
+	}
+	err := r.roll(s, target)
+	again = mayWait && errors.Is(err, replica.ErrNotApplied)
+	if err != nil && !again {
+		s.release(err)
+	}
+	return again
 }
 
 func (r *roller) roll(s *subject, target cell.Mark) error {

@@ -59,6 +59,8 @@ type Report struct {
 	Pinned int           `json:"pinned"`
 	// Marks is sent from when it is known until the targets are.
 	Marks []cell.Mark `json:"marks,omitempty"`
+	// Unable comes with it, and has the cells whose copies cannot be read even at their own marks.
+	Unable []int `json:"unable,omitempty"`
 	// Findings has the next few after the order's Have.
 	Findings []Finding `json:"findings,omitempty"`
 	// Loss is the page of lost writes that was asked for, unless they have ended.
