@@ -205,6 +205,7 @@ Each feature was measured on the commit that brought it:
 - [The lab's processes: a lock instead of a daemon](lab-processes.md)
 - [Tests that a newcomer will run](quick-tests.md)
 - [The tests on two cores](two-cores.md)
+- [A CI that fails only for a bug](steady-ci.md)
 - [Tests that had been loosened](weakened-tests.md)
 - [Which promises have had an independent tester](testers.md)
 - [The independent record of version 2](independent-record.md)

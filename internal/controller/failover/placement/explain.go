@@ -149,7 +149,7 @@ func (d *Round) absenceAdvice(s *facts.Store) string {
 	case s.Health != facts.HealthDead:
 		return "bring back " + s.Name
 	}
-	return fmt.Sprintf("bring back %s, or if it is gone for good run `cellgate store retire %[1]s`", s.Name)
+	return fmt.Sprintf("bring back %s, or if it is gone for good run `cellgate store retire %[1]s --confirm-stopped`", s.Name)
 }
 
 // ExplainHold names the hold's scope, since a bare release ends every hold.
