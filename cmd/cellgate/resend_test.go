@@ -15,9 +15,10 @@ func TestResendCancelsAKeyThatOnlyAReadingTokenHasSeen(t *testing.T) {
 	long.Test(t)
 	t.Parallel()
 	l := labtest.Up(t, lab.Options{DelayScale: lab.NoDelay})
+	all := []string{"*"}
 	l.Tokens = []config.TokenSpec{
-		{Name: "till", Tenant: "shop", Scopes: []string{"pay"}}, {Name: "books", Tenant: "shop", Scopes: []string{"read"}},
-		{Name: "other-till", Tenant: "shop", Scopes: []string{"pay"}, Accounts: []string{"b"}}, {Name: "rival", Tenant: "rival", Scopes: []string{"pay"}},
+		{Name: "till", Tenant: "shop", Scopes: []string{"pay"}, Accounts: all}, {Name: "books", Tenant: "shop", Scopes: []string{"read"}, Accounts: all},
+		{Name: "other-till", Tenant: "shop", Scopes: []string{"pay"}, Accounts: []string{"b"}}, {Name: "rival", Tenant: "rival", Scopes: []string{"pay"}, Accounts: all},
 	}
 	noError(t, l.UpdateKeys(config.Changes{}))
 	requests := filepath.Join(t.TempDir(), "requests.jsonl")

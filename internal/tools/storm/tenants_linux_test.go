@@ -13,7 +13,7 @@ func BenchmarkTenants(b *testing.B) {
 	const quiet, lasts = "quiet", 12 * time.Second
 	r := newRig(b, shape{workload: load.Transfers, slow: isStore})
 	r.traffic.HTTP2 = true
-	r.Lab.Tokens = []config.TokenSpec{{Name: quiet, Tenant: quiet, Scopes: []string{"read", "pay"}}}
+	r.Lab.Tokens = []config.TokenSpec{{Name: quiet, Tenant: quiet, Scopes: []string{"read", "pay"}, Accounts: []string{"*"}}}
 	r.must(r.Lab.UpdateKeys(config.Changes{}))
 	cluster, err := r.Lab.Config()
 	r.must(err)
