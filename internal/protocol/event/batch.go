@@ -70,9 +70,14 @@ func (b *Batch) Note(key, value []byte) error {
 	is, err := isEvent(b.Schema.Events, key, value)
 	if is {
 		b.events, b.keyBytes = list(b.events, b.Schema, key, value), b.keyBytes+len(key)
-		b.hash = b.hash*31 + integrity.Hash(key, value) + uint64(len(key))
+		b.hash = hashOn(b.hash, key, value)
 	}
 	return err
+}
+
+// hashOn adds an event to the hash of an entry's.
+func hashOn(hash uint64, key, value []byte) uint64 {
+	return hash*31 + integrity.Hash(key, value) + uint64(len(key))
 }
 
 func isEvent(e *kv.Events, key, value []byte) (_ bool, err error) {

@@ -157,7 +157,9 @@ func (r *reader) readNewer(at Position) error {
 	} else if at.Row < r.head.rows || at.Left > 0 {
 		var err error
 		row, err = r.newerRow(at.Row)
-		if err != nil {
+		if errors.Is(err, ErrLater) && at.Left == 0 && r.nextRowFollows(at) {
+			row.sum = at.Sum
+		} else if err != nil {
 			return err
 		}
 	}
@@ -179,6 +181,23 @@ func (r *reader) readNewer(at Position) error {
 		r.page.Verdict = End
 	}
 	return err
+}
+
+// nextRowFollows reports whether the row after a position is at hand, and has a sum that was made from the position's.
+// So a reader that has had all of a quiet cell's events needs no cold row to get its next.
+func (r *reader) nextRowFollows(at Position) bool {
+	next, err := r.newerRow(at.Row + 1)
+	if err != nil {
+		return false
+	}
+	var hash uint64
+	malformed := next.events.Each(func(key, value []byte) {
+		if err == nil && r.schema.IsAppendOnly(key[0]) {
+			value, err = r.need(key)
+		}
+		hash = hashOn(hash, key, value)
+	})
+	return err == nil && malformed == nil && mix(at.Sum, hash) == next.sum
 }
 
 func (r *reader) readEarlier(begun bool) error {
