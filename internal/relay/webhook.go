@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -17,17 +16,14 @@ import (
 	webhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
-
-	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 const (
 	// postTimeout is within what Standard Webhooks recommends.
 	postTimeout = 15 * time.Second
-	// The pause after a failure doubles from firstPause to longestPause. A receiver may ask for up to longestAsked.
-	firstPause, longestPause, longestAsked = 100 * time.Millisecond, 30 * time.Second, 10 * time.Minute
-	// complainEvery spaces the lines in the log about a sink that takes nothing.
-	complainEvery = 10 * time.Second
+	// An HTTP/2 connection gets a ping after pingAfter of silence, and is closed after pingTimeout more. A post that
+	// times out ends only its stream, so each further try would use a connection that a firewall has dropped.
+	pingAfter, pingTimeout = 10 * time.Second, 5 * time.Second
 	// maxAnswerBytes is read of an answer, so that its connection can be used again.
 	maxAnswerBytes = 64 << 10
 	// leastSecret is the length in base 64 of the 24 bytes that Standard Webhooks asks for.
@@ -51,6 +47,7 @@ func NewWebhook(address, secrets string, parallel int, log *slog.Logger) (*Webho
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = parallel, parallel
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout}
 	w := &Webhook{url: address, parallel: parallel, log: log, complaints: rate.Sometimes{Interval: complainEvery}}
 	// A redirect would turn the post into a GET, whose success would lose the event.
 	w.client = &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
@@ -100,7 +97,7 @@ var errGone = errors.New("the webhook answered 410, and so wants no more events"
 
 // insist posts a message until it is taken.
 func (w *Webhook) insist(ctx context.Context, m Message) error {
-	for pause := firstPause; ctx.Err() == nil; pause = min(2*pause, longestPause) {
+	for pause := new(backoff); ctx.Err() == nil; {
 		asked, err := w.post(ctx, m)
 		if err == nil || errors.Is(err, errGone) {
 			return err
@@ -110,7 +107,7 @@ func (w *Webhook) insist(ctx context.Context, m Message) error {
 				w.log.Warn("the webhook has not taken an event, and later ones wait", "id", m.ID, "error", err)
 			})
 		}
-		clock.Sleep(ctx, max(pause/2+rand.N(pause/2), min(asked, longestAsked)))
+		pause.sleep(ctx, asked)
 	}
 	return ctx.Err()
 }
@@ -134,7 +131,8 @@ func (w *Webhook) post(ctx context.Context, m Message) (time.Duration, error) {
 	request.Header.Set(webhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
 	response, err := w.client.Do(request)
 	if err != nil {
-		return 0, errors.Unwrap(err) // That leaves out the URL, which may hold a secret.
+		w.client.CloseIdleConnections() // They may have been dropped too, and each would take a try.
+		return 0, errors.Unwrap(err)    // That leaves out the URL, which may hold a secret.
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes) // Only the status counts.
@@ -144,6 +142,18 @@ func (w *Webhook) post(ctx context.Context, m Message) (time.Duration, error) {
 	case response.StatusCode == http.StatusGone:
 		return 0, errGone
 	}
-	seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16)
-	return time.Duration(seconds) * time.Second, fmt.Errorf("it answered %d", response.StatusCode)
+	return retryAfter(response.Header, time.Now()), fmt.Errorf("it answered %d", response.StatusCode)
+}
+
+// retryAfter reads that header, which has seconds or a date (RFC 9110, 10.2.3). A date goes by the receiver's clock, if it gives that.
+func retryAfter(h http.Header, now time.Time) time.Duration {
+	until, err := http.ParseTime(h.Get("Retry-After"))
+	if err != nil {
+		seconds, _ := strconv.ParseUint(h.Get("Retry-After"), 10, 16) // It is zero if malformed, and the most if too large.
+		return time.Duration(seconds) * time.Second
+	}
+	if sent, err := http.ParseTime(h.Get("Date")); err == nil {
+		now = sent
+	}
+	return max(until.Sub(now), 0)
 }
