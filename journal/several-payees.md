@@ -61,7 +61,7 @@ At first a poll left its hold alone, and after a force paid from the balance if 
 
 | Find | Cause | Cure |
 |---|---|---|
-| A decision of 1,000 legs took 11.5 MB while another cell was stuck, and so failed each time | Each message that is sent may move 32 older ones to their backlog. That bounded an entry only while it sent few | An entry moves at most 1,024. That is still more than a payment sends, so memory stays bounded |
+| A decision of 1,000 legs took 11.5 MB while another cell was stuck, and so failed each time | Each message that is sent may move 32 older ones to their backlog. That bounded an entry only while it sent few | An entry moves at most 1,024. That was taken to be more than an entry sends, [wrongly](bugs/failed-payments-leave-a-cell-unopenable.md) |
 | The status of a cold payroll with 1,000 returned legs got 503, with every place up | One fetch for each return | They are fetched together, 64 at a time |
 
 Two forces in a row were tried on the real machine, in 12,000 random runs with a hold and a leg in the payer's cell. Two ended half made, both with a forced payee that had neither promise nor credit left.

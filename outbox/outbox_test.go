@@ -101,3 +101,12 @@ func TestAnUndoTakesBackWhatIsOwedAndCharged(t *testing.T) {
 		t.Errorf("what an earlier home has reserved leaves %v", c.loads.sums)
 	}
 }
+
+func TestWhatIsOwedIsFoundWithNoWalk(t *testing.T) {
+	c := newTestCell(t, 1, testTables)
+	c.sendMany(100, 2)
+	c.queues[2].recent, c.sent = nil, nil
+	if c.Owed("ann") != 100 {
+		t.Errorf("%d is owed", c.Owed("ann"))
+	}
+}

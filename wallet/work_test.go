@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
 
@@ -134,4 +135,18 @@ func TestAWaitForAPaymentWatchesFewRows(t *testing.T) {
 func TestAPaymentsStatusIsChargedAsAFullPage(t *testing.T) {
 	status, page := Command{Op: OpPaymentStatus}, Command{Op: OpEntries, Limit: MaxLegs}
 	equal(t, []any{status.Cost(), status.Items()}, []any{page.Cost(), page.Items()})
+}
+
+func TestALookupIsChargedForThePaymentThatItFinds(t *testing.T) {
+	if knownbug.Shows(t, `answers with 1000 legs at a cost of 1\b`) {
+		return
+	}
+	a := newHome(t, 1)
+	ann := a.fund(0, MaxAmount)
+	a.do(payroll(ann, "k", ModeEach, MaxLegs, newHome(t, 2).name(0)), OK)
+	for _, c := range []Command{{Op: OpKeyStatus, Account: ann, Key: "k"}, {Op: OpCancel, Account: ann, Key: "k"}} {
+		if p := a.start(c).Payment; p != nil && len(p.Legs) > entriesPerRead*int(c.Cost()) {
+			t.Errorf("it answers with %d legs at a cost of %d", len(p.Legs), c.Cost())
+		}
+	}
 }
