@@ -230,8 +230,8 @@ func (t *tables) endedHold(c *Command) Result {
 	return Result{Hold: Hold{Key: c.Key, Amount: e.amount, Captured: e.captured, Status: e.status, Reference: e.reference}}
 }
 
-// overdue returns the timers of an account's holds that have expired, and are still in its row.
-func (t *tables) overdue(id string, a *account) (timers cellgate.Unfired) {
+// overdue returns the timer of a hold that has expired, and is still in its account's row. That ends all the others too.
+func (t *tables) overdue(id string, a *account) cellgate.Unfired {
 	if a.held == 0 {
 		return nil
 	}
@@ -242,10 +242,10 @@ func (t *tables) overdue(id string, a *account) (timers cellgate.Unfired) {
 	}
 	for _, h := range t.openHolds(id, a) {
 		if h.deadline <= age {
-			timers = append(timers, cellgate.Timer{Due: h.deadline, Name: timerName(id, h.key)})
+			return cellgate.Unfired{{Due: h.deadline, Name: timerName(id, h.key)}}
 		}
 	}
-	return timers
+	return nil
 }
 
 // rowGetter reads the state of the present call, and leaves failures there.

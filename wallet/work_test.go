@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/protocol/timer"
 	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/kv"
 )
@@ -58,6 +60,10 @@ func TestAChangeOfStatusFitsAnEntryThoughEveryHoldHasExpired(t *testing.T) {
 		}
 	})
 	a.at.Age += time.Second
+	must(t, timer.Advance(a.end, a.at.Age, 0))
+	_, err := a.QueryAt(a.end, a.at.Age, (&Command{Op: OpPockets, Account: id}).Encode(nil))
+	timers, _ := errors.AsType[cellgate.Unfired](err)
+	equal(t, len(timers), MaxPockets+1) // A read has one fired for each ledger.
 	code, tries := a.repeated(setStatus(id, "freeze", StatusFrozen))
 	equal(t, []any{code, tries}, []any{OK, 1})
 	code, _ = a.repeated(setStatus(id, "close", StatusClosed))
