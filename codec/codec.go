@@ -33,6 +33,9 @@ func Writer(buf []byte) Coder { return Coder{buf: buf} }
 // Reader returns a Coder that reads buf. Byte slices that it yields point into buf.
 func Reader(buf []byte) Coder { return Coder{buf: buf, reading: true} }
 
+// Rereader is like Reader, but reads each list into the memory that it has, if that is enough.
+func Rereader(buf []byte) Coder { return Coder{buf: buf, reading: true, reuse: true} }
+
 // Skimmer is like Reader, but passes over every string, and so allocates nothing. It finds where fields end.
 func Skimmer(buf []byte) Coder { return Coder{buf: buf, reading: true, skim: true} }
 

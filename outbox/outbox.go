@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/codec"
 	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 )
@@ -96,9 +97,11 @@ type Outbox struct {
 	summary
 	// owed adds up the Amounts of the messages in memory, by Sender, and loads has each owner's Load.
 	owed, loads tally
-	// batch is reused from call to call.
-	batch []message
-	undo  undoLog
+	// These are reused from call to call.
+	batch    []message
+	verdicts []verdict
+	coder    codec.Coder
+	undo     undoLog
 	// queues has each destination's lane 0, and crowds the others, once it has needed any.
 	queues [cellgate.Cells]queue
 	crowds [cellgate.Cells]*crowd

@@ -22,8 +22,8 @@ type Verdict struct {
 // which is not yet handled, gets an acknowledgement that covers nothing. deliver may call Send.
 // Once it has used 1 MiB of a [kv.Metered] Tx, it leaves the rest for later. So it does at a message that is quarantined.
 func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload []byte) Verdict) []byte {
-	b := batch{route: route{from, o.cell}}
-	if !o.state.Parse(body, b.code) {
+	b := batch{route: route{from, o.cell}, messages: o.batch}
+	if !o.reread(body, b.code) {
 		b.messages = nil
 	}
 	var lane cellgate.Lane
@@ -35,7 +35,7 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 		b.messages = nil
 	}
 	last := handled
-	a := ack{b.route, make([]verdict, 0, len(b.messages))}
+	a := ack{b.route, o.verdicts}
 	full := o.usedBytes() + maxCallBytes
 	for _, m := range b.messages {
 		if o.usedBytes() >= full {
@@ -71,7 +71,9 @@ func (o *Outbox) Receive(from cellgate.Cell, body []byte, deliver func(payload [
 	if lane == 0 {
 		o.cacheCursor(from, last)
 	}
-	return bytes.Clone(o.state.Encode(a.code))
+	answer := bytes.Clone(o.state.Encode(a.code))
+	o.batch, o.verdicts = emptied(b.messages), emptied(a.verdicts)
+	return answer
 }
 
 // Refusable is for Receive's deliver, before it acts on a message that it could reject. If the rest of deliver runs away, an operator

@@ -99,6 +99,21 @@ func (a *ack) code(k *codec.Coder) {
 	})
 }
 
+// reread reports whether it could read a batch or an acknowledgement, into the list that that has.
+func (o *Outbox) reread(body []byte, code func(*codec.Coder)) bool {
+	o.coder = codec.Rereader(body)
+	code(&o.coder)
+	err := o.coder.Done()
+	o.coder = codec.Coder{}
+	return err == nil
+}
+
+// emptied returns a list for reuse, which keeps nothing else in memory.
+func emptied[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}
+
 // Destinations does the work of that method of a cellgate.Machine.
 func (o *Outbox) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
 	for to := range o.busy.all {
@@ -164,8 +179,7 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 	if len(b.messages) > 0 {
 		body = bytes.Clone(o.state.Encode(b.code))
 	}
-	clear(b.messages)
-	o.batch = b.messages
+	o.batch = emptied(b.messages)
 	return body, read
 }
 
@@ -176,8 +190,8 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 // gets the same verdict. So are those that are left once it has used Config.SettleBytes of a [kv.Metered] Tx.
 // It ignores an acknowledgement that it cannot read.
 func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, giveBack func(payload, reason []byte)) {
-	a := ack{route: route{o.cell, from}}
-	if !o.state.Parse(body, a.code) {
+	a := ack{route{o.cell, from}, o.verdicts}
+	if !o.reread(body, a.code) {
 		return
 	}
 	w := way{to: from}
@@ -212,6 +226,7 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 			o.Accepted(at, m.payload)
 		}
 	}
+	o.verdicts = emptied(a.verdicts)
 	if popped {
 		o.saveBacklog(w, q)
 	}
