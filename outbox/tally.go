@@ -31,7 +31,8 @@ func (t *tally) add(name string, n int64, undoable bool) {
 
 func (t *tally) set(name string, sum int64) {
 	if sum <= 0 {
-		if delete(t.sums, name); t.grown && len(t.sums) == 0 {
+		delete(t.sums, name)
+		if t.grown && len(t.sums) == 0 {
 			t.sums, t.grown = nil, false
 		}
 		return

@@ -30,9 +30,10 @@ const (
 func (m *Machine) hasRoomFor(c *Command, at cellgate.Stamp) bool {
 	payer, room := ownerOf(c.Account), MaxPayerLegs-len(c.Payment.Legs)
 	if m.outbox.Load(payer) > room {
-		if m.outbox.SpillStale(at); m.outbox.Load(payer) > room {
-			return false
-		}
+		m.outbox.SpillStale(at)
+	}
+	if m.outbox.Load(payer) > room {
+		return false
 	}
 	var joined [cellgate.Cells][cellgate.Lanes]bool
 	ahead := 0

@@ -80,7 +80,8 @@ func paidLeg(stored []byte, number int) (end legEnd) {
 	var count uint64
 	k := codec.Reader(stored)
 	d.codeHead(&k)
-	if codec.Uint(&k, &count); d.failure != OK || uint64(number) > count {
+	codec.Uint(&k, &count)
+	if d.failure != OK || uint64(number) > count {
 		return legEnd{}
 	}
 	for range number {
@@ -183,7 +184,8 @@ func (m *Machine) debitLegs(p *payment, h *holdings, at cellgate.Stamp) {
 		m.credits.add(&l, at)
 		d.legs[i], debits[i] = legEnd{version: l.Version, message: l.message}, l.Entry
 	}
-	if m.credits.save(t); a.policy.Limited {
+	m.credits.save(t)
+	if a.policy.Limited {
 		t.count(p.id, at, debits...)
 	}
 	for i, end := range d.legs {

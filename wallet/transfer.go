@@ -124,7 +124,8 @@ func (t *tables) findDebit(msg *message, get func(key []byte) []byte) (version u
 		version = paidLeg(get(row), leg).version
 	default:
 		var o outcome
-		if row = outcomeKey(t.Key, ownerOf(msg.from), key); t.Parse(get(row), o.code) {
+		row = outcomeKey(t.Key, ownerOf(msg.from), key)
+		if t.Parse(get(row), o.code) {
 			version = o.version
 		}
 	}

@@ -57,10 +57,12 @@ func (m *Machine) surelyOwes(h *holdings, owed int64, left *int, at cellgate.Sta
 		versions = append(versions, version)
 	}
 	for l := range m.tables.lines(h.id, versions) {
-		switch *left--; {
+		*left--
+		switch {
 		case l.message == outbox.ID{}:
 		case m.watchOf(l) != Watch{}:
-			if owed += l.Amount; owed == 0 {
+			owed += l.Amount
+			if owed == 0 {
 				return false
 			}
 		case m.outbox.Has(l.message), l.Version <= h.account.lastReturned && m.pendingByDoubt(h.id, l.Key):
