@@ -137,6 +137,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [A final answer about a key, without paying](key-cancel.md)
 - [An answer that waits for a settlement](waiting.md)
 - [Payments to several payees, through a force](several-payees.md)
+- [Admitting a payment for all its work](payment-work.md)
 - [A search by reference, and the totals of a cut](search-and-totals.md)
 - [A wait at the payee's cell, and an earlier hedge](waiting-at-the-payee.md)
 - [Timers by a cell's age](timers.md)
