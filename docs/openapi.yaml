@@ -773,7 +773,7 @@ paths:
       summary: Read the committed writes that follow a cursor, each once and an account's in order
       parameters:
         - $ref: "#/components/parameters/Timeout"
-        - {name: after, in: query, required: true, description: "start, now, or the cursor of an earlier answer. With no wait, now gives only a cursor.", schema: {type: string}}
+        - {name: after, in: query, required: true, description: "start, now, or the cursor of an earlier answer. With no wait, now gives only a cursor. It gets 503 if no cell gives the time for those that are behind.", schema: {type: string}}
         - {name: cells, in: query, description: "Numbers and ranges, such as 0-31,40. The default is all. The cursor must have each.", schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
         - {name: wait, in: query, description: Seconds to wait for an event., schema: {type: integer, minimum: 0, maximum: 60, default: 0}}
@@ -788,7 +788,7 @@ paths:
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   cursor: {type: string}
-                  behind: {type: array, description: The cells that could not be read., items: {type: integer, minimum: 0, maximum: 255}}
+                  behind: {type: array, description: The cells that could not be read in time. Try another site if that lasts., items: {type: integer, minimum: 0, maximum: 255}}
         "410":
           description: cursor_withdrawn. A force or a restore has lost events that the cursor covers.
           content:

@@ -27,7 +27,7 @@ That replaced `awaited`, `aheadRounds`, `failedAt`, `placesOnly` and `cutOff`, a
 `TestSeeds` runs the real reader, pages and index against modelled copies and paths, for 60 s of each seed. Its consumers differ in limit, wait, token and pace. It has held, slow, refused and dropped asks, restores, failovers, and gateways that pause, restart or are cut off.
 It holds each answer to the rule, and in a calm no cell may be named. The cluster's simulator did not fit: its faults last some seconds, and these bugs need a reader that pauses for longer than pages last.
 
-Of 11 planted bugs, seeds up to 222 catch nine, and the old ones by seed 15. Two need a rare order, and have directed tests. They are the last of `mutants.txt`.
+It passes 4,000 seeds. Of 11 planted bugs, seeds up to 222 catch nine, and the old ones by seed 15. Two need a rare order, and have directed tests. All are in `mutants.txt`.
 
 It found one bug in the new code, at the 44th seed. A reader that followed at a position always had an ask at the follower, so another, with no wait, never got to ask the home, and named a sound cell. That reader now sends the next ask home.
 I first took that for a page from before a restore, kept alive by a slow reader. That was possible too, and pages now end after 10 s whoever uses them.
