@@ -26,8 +26,9 @@ const (
 	auditorsIdle = time.Second / 4
 	// A routine audit rests for routineRest times as long as it works, and any other for urgentRest.
 	routineRest, urgentRest = 19, 1
-	// A volume that fails is audited again after as long as that took, or damagedRetry times that if no source has it, and at least minAuditRetry.
-	damagedRetry, minAuditRetry = 10, 2 * time.Second
+	// A volume that fails is audited again after retryFactor times as long as that took, and at least minAuditRetry.
+	// If it was only that no source answered, the wait is as long as it took.
+	retryFactor, minAuditRetry = 10, 2 * time.Second
 	// Each write may add a version to a bucket. So while a place gives back nothing of that, the wait doubles, up to maxRewriteRetry.
 	maxRewriteRetry = 5 * time.Minute
 )
@@ -108,8 +109,8 @@ type job struct {
 	*task
 	cell   cell.ID
 	places *placeSet
-	// fills has the places that are known to have yet to be given the volume.
-	fills []*place
+	// fills has the places that have yet to be given the volume. Of those in unsurveyed, only their marks can tell.
+	fills, unsurveyed []*place
 	// wasRepair says that a place may have a note of its lack.
 	wasRepair bool
 }
@@ -118,14 +119,32 @@ type job struct {
 func (s *Service) beginLocked(id cell.ID, i int, v *cold.Volume, places *placeSet) *job {
 	j := &job{task: s.taskLocked(id, v.Folder()), cell: id, places: places}
 	j.running, j.index, j.volume, j.wasRepair = true, i, v, j.repair
-	if h := s.holdingsLocked(id); h != nil {
-		for _, of := range h.of {
-			if of.surveyed && !of.has(i) {
-				j.fills = append(j.fills, of.place)
-			}
+	h := s.holdingsLocked(id)
+	for at, p := range places.all {
+		if h == nil || h.places != places || !h.of[at].surveyed {
+			j.unsurveyed = append(j.unsurveyed, p)
+		} else if !h.of[at].has(i) {
+			j.fills = append(j.fills, p)
 		}
 	}
 	return j
+}
+
+// findFills adds the unsurveyed places that have no mark of a job's volume, so that what is new to one does not pass for its loss.
+func (s *Service) findFills(ctx context.Context, j *job) {
+	var earlier []*cold.Volume
+	for i, p := range s.States.History(j.cell).Periods {
+		if i < j.index && p.Volume != nil {
+			earlier = append(earlier, p.Volume)
+		}
+	}
+	for _, p := range j.unsurveyed {
+		if p.WhyDown() != nil {
+			continue
+		} else if found, err := p.hasEitherMark(ctx, append(earlier, j.volume)); !found && err == nil {
+			j.fills = append(j.fills, p)
+		}
+	}
 }
 
 // runAuditor takes either repairs or fills, for the cells in turn.
@@ -240,6 +259,7 @@ func (s *Service) audit(ctx context.Context, j *job, restFactor time.Duration) {
 		rested = time.Now()
 		return ctx.Err()
 	}
+	s.findFills(ctx, j)
 	held, err := s.States.HoldVolume(ctx, j.cell, j.volume, j.places.Places, func() string { return s.InBackup(ctx, j.cell, j.volume) }, rest)
 	if ctx.Err() != nil {
 		return
@@ -281,18 +301,20 @@ func (s *Service) endLocked(j *job, held []cold.Held, err error, took time.Durat
 		delete(s.tasks[j.cell], j.volume.Folder())
 		return
 	}
-	retry := took
+	retry := retryFactor * took
 	switch {
-	case errors.Is(err, cold.ErrNotKept):
-		retry = max(took, min(2*j.retry, maxRewriteRetry))
+	case len(j.lacking) < len(held):
+		j.damage = nil
 	case errors.Is(err, cold.ErrDamaged) || !errors.Is(err, cold.ErrUnavailable):
 		if j.damage == nil {
 			log.Error("no place has an object of cold history as it was written", "error", err)
 		}
-		j.damage, retry = err, damagedRetry*took
+		j.damage = err
+	default:
+		retry = took
 	}
-	if len(j.lacking) < len(held) {
-		j.damage = nil
+	if errors.Is(err, cold.ErrNotKept) {
+		retry = max(retry, min(2*j.retry, maxRewriteRetry))
 	}
 	if j.failure == nil && j.damage == nil && slices.ContainsFunc(j.lacking, func(p *place) bool { return p.WhyDown() == nil }) {
 		log.Warn("a place cannot be given a volume of cold history yet", "error", err)

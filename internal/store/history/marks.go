@@ -48,6 +48,14 @@ func (p *place) hasMark(ctx context.Context, mark string) (bool, error) {
 	return found, err
 }
 
+// hasEitherMark looks for those of the last of some volumes.
+func (p *place) hasEitherMark(ctx context.Context, volumes []*cold.Volume) (bool, error) {
+	if found, err := p.hasMark(ctx, loneMarkOf(volumes[len(volumes)-1])); found || err != nil {
+		return found, err
+	}
+	return p.hasMark(ctx, markOf(volumes))
+}
+
 func (p *place) putMark(ctx context.Context, mark string) error {
 	name := p.own(mark)
 	err := p.write(ctx, name, nil)
@@ -60,10 +68,7 @@ func (p *place) putMark(ctx context.Context, mark string) error {
 // haveMarks is cold.Places.Hold, for an inherited volume. The name of its mark does not depend on earlier ones.
 func (s *placeSet) haveMarks(ctx context.Context, v *cold.Volume) bool {
 	return !slices.ContainsFunc(s.all, func(p *place) bool {
-		found, err := p.hasMark(ctx, loneMarkOf(v))
-		if !found && err == nil {
-			found, _ = p.hasMark(ctx, markOf([]*cold.Volume{v})) // The probes report a place's error.
-		}
+		found, _ := p.hasEitherMark(ctx, []*cold.Volume{v}) // The probes report a place's error.
 		return !found
 	})
 }

@@ -131,7 +131,7 @@ func (s *Service) probe(ctx context.Context, p *place) {
 	}
 	select {
 	case r := <-p.doubts:
-		if _, found, _ := p.look(ctx, r); !found {
+		if _, _, err := p.look(ctx, r); err != nil {
 			s.Places.suspect(r.name, p)
 			_, _, _ = p.look(ctx, read{probeName, 0, 1}) // Or one object's failure would pass for the place's.
 		}

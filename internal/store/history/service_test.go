@@ -174,6 +174,23 @@ func TestANewPlaceIsUnprovenUntilItHasEveryVolume(t *testing.T) {
 	})
 }
 
+func TestAStandbyTellsANewPlaceFromOneThatHasLostAnObject(t *testing.T) {
+	simulate(t, month, 2, func(t *testing.T, r *rig) {
+		set(r, &r.away, true)
+		r.configure(month, "c", "a", "b")
+		r.buckets["a"].set(lose(r.part(1)))
+		for i, mended := range []uint64{0, 1} {
+			if err := r.read(i); err != nil {
+				t.Fatal(err)
+			}
+			r.pass(2 * time.Second)
+			if r.Mended.Load() != mended || len(r.buckets["c"].rows()) != 2*(i+1) {
+				t.Errorf("it has mended %d, and the new place has %q", r.Mended.Load(), r.buckets["c"].rows())
+			}
+		}
+	})
+}
+
 func TestAPlaceThatServesNoRangesIsNotProven(t *testing.T) {
 	simulate(t, month, 1, func(_ *testing.T, r *rig) {
 		r.buckets["c"].set(func(b *bucket) { b.ignoresRanges = true })
