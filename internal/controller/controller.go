@@ -161,6 +161,7 @@ func (c *controller) receive(from msg.Addr, batch []msg.Message) {
 			c.traffic.hear(c.node.Self.ID, from.Node, c.node.Config().Topology(), m)
 		case *msg.Health:
 			c.health.hear(from.Node, m)
+			c.node.HearKeys(from.Node, m)
 			c.node.Clock.Hear(from.Node, m.Clock)
 		case *msg.Verified:
 			c.relay.hear(from.Node, m.ID, m.Report)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -110,7 +111,7 @@ func (h *healthReports) coldBytes(now time.Time) (sum uint64) {
 	return sum
 }
 
-// sendHealth tells every member, this one too. Stores need only the clock.
+// sendHealth tells every member, this one too. Stores need only the clock, and the keys that all have.
 func (c *controller) sendHealth(m msg.Message) {
 	for id := range cell.AllMembers {
 		if to := msg.To(id); id == c.node.Self.ID {
@@ -119,7 +120,7 @@ func (c *controller) sendHealth(m msg.Message) {
 			c.net.Send(to, m)
 		}
 	}
-	reading := &msg.Health{Clock: m.(*msg.Health).Clock}
+	reading := &msg.Health{Clock: m.(*msg.Health).Clock, ArchiveKeys: c.node.SharedKeys()}
 	for _, store := range c.node.Config().Topology().Stores() {
 		if c.net.Connected(store.ID) {
 			c.net.Send(msg.To(store.ID), reading)
@@ -155,6 +156,9 @@ func (c *controller) describeNodes(v view) (nodes []admin.Node) {
 		}
 		for _, id := range r.FailingTimers {
 			n.FailingTimers = append(n.FailingTimers, int(id))
+		}
+		if keys := r.ArchiveKeys; len(keys) > 0 {
+			n.ArchiveKey = fmt.Sprintf("%016x", keys[len(keys)-1])
 		}
 		h := &r.History
 		n.History = admin.History{Down: admin.HistoryFault(h.Down), Behind: admin.HistoryFault(h.Behind), Damaged: admin.HistoryFault(h.Damaged), Unheld: admin.HistoryFault(h.Unheld)}

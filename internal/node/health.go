@@ -47,7 +47,8 @@ func (n *Node) Health(connected func(cell.NodeID) bool) msg.Health {
 func (n *Node) ReportHealth(ctx context.Context, connected func(cell.NodeID) bool, tellMembers func(msg.Message)) {
 	for range clock.Every(ctx, healthEvery) {
 		h := n.Health(connected)
-		h.Clock = n.Clock.Reading()
+		keys, _ := n.Config().ArchiveKeys() // Whatever uses them reports that.
+		h.Clock, h.ArchiveKeys = n.Clock.Reading(), lastKeys(keys)
 		tellMembers(&h)
 	}
 }

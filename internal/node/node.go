@@ -22,7 +22,6 @@ import (
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
-	"github.com/ferrowise/cellgate/internal/sys/keyring"
 	"github.com/ferrowise/cellgate/internal/transport/pki"
 )
 
@@ -65,6 +64,7 @@ type Node struct {
 	routes               atomic.Pointer[func(cell.ID) cell.Route]
 	refusals             refusals
 	membership           membership
+	peerKeys             peerKeys
 	reloadFailed         prometheus.GaugeFunc
 	live, ready, hasRoom atomic.Pointer[func() bool]
 	started              time.Time
@@ -180,9 +180,6 @@ func (n *Node) Close() error {
 
 // Config returns the present configuration. It is cheap enough for each request.
 func (n *Node) Config() *config.Cluster { return n.current.Load().config }
-
-// ArchiveKeys reads those of the present configuration.
-func (n *Node) ArchiveKeys() (*keyring.Ring, error) { return n.Config().ArchiveKeys() }
 
 // Credentials returns the present certificates.
 func (n *Node) Credentials() *pki.Credentials { return n.current.Load().credentials }

@@ -48,6 +48,7 @@ func (s *store) receive(from msg.Addr, batch []msg.Message) {
 		}
 		switch m := m.(type) {
 		case *msg.Health:
+			s.node.HearKeys(from.Node, m)
 			s.node.Clock.Hear(from.Node, m.Clock)
 		case *msg.Records:
 			s.node.Clock.Hear(from.Node, m.Clock)

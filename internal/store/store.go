@@ -152,6 +152,7 @@ func (s *store) run(ctx context.Context, limits Limits) error {
 	s.reserves = make(chan *msg.Reserve, 1)
 	s.pump = s.net.Pump(poller, s.pacer.announced)
 	s.places = history.NewPlaces(n.Config)
+	s.places.Sharing = n.Sharing
 	s.engine, err = s.openEngine(ctx, storage.Options{
 		History: state.HistoryConfig{Places: s.places.Of, Keys: s.places.Keys, Origins: (&archive.Origins{Keys: s.places.Keys}).Get},
 		Log:     n.Log, Schema: app.Schema, AccessHints: app.AccessHints, Interrupt: ctx.Done(),

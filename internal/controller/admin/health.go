@@ -56,6 +56,7 @@ var Rules = []Rule{
 	{"backup_damaged", Notice, backupDamaged},
 	{"backup_incomplete", Notice, backupIncomplete},
 	{"backup_unexpired", Notice, backupUnexpired},
+	{"archive_keys_differ", Notice, archiveKeysDiffer},
 	{"history_place_down", Notice, historyPlaceDown},
 	{"history_damaged", Notice, historyDamaged},
 	{"history_behind", Notice, historyBehind},

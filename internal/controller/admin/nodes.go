@@ -43,6 +43,8 @@ type Node struct {
 	ReloadFailed int `json:"reload_failed"`
 	// CertificateSeconds is the time until the first certificate in use runs out.
 	CertificateSeconds int64 `json:"certificate_seconds"`
+	// ArchiveKey is the id of the last key in the file of a member or a store, if it has said.
+	ArchiveKey string `json:"archive_key_id,omitempty"`
 	// ClockSkewMillis is how far the wall clock of a member or a store is ahead of the cluster's time, if it has said.
 	ClockSkewMillis *int64 `json:"clock_skew_ms,omitempty"`
 	// Unreached lists the stores that are up, and to which none of the processes has a connection.

@@ -52,10 +52,15 @@ type Health struct {
 	History HistoryHealth
 	// Barred has up to MaxBarred of the requests that gateways refuse, since their Parse or Render has run away.
 	Barred []quarantine.Verdict
+	// ArchiveKeys has the ids of the last MaxArchiveKeys of a store's or a member's, in order. A member tells a store of those that all have.
+	ArchiveKeys []uint64
 }
 
 // MaxStalls and MaxBarred bound a Health's lists of those.
 const MaxStalls, MaxBarred = 8, 4
+
+// MaxArchiveKeys bounds a Health's list of those.
+const MaxArchiveKeys = 32
 
 // Stall is a cell that serves, and has taken none of another's messages for a time.
 type Stall struct {
@@ -134,4 +139,5 @@ func codeHealth(c *codec.Coder, h *Health) {
 	codec.Struct(c, &h.Clock, clustertime.CodeReading)
 	codec.Struct(c, &h.History, codeHistoryHealth)
 	codec.Slice(c, &h.Barred, MaxBarred, quarantine.CodeVerdict)
+	codec.Slice(c, &h.ArchiveKeys, MaxArchiveKeys, codec.Uint[uint64])
 }

@@ -37,6 +37,9 @@ const (
 
 // Places has a store's places, as its configuration has them at each moment. It is safe for concurrent use.
 type Places struct {
+	// Sharing, unless it is nil, chooses the key that encrypts. It is set before any use.
+	Sharing func(*keyring.Ring) *keyring.Ring
+
 	config   func() *config.Cluster
 	suspects chan suspect
 
@@ -85,6 +88,9 @@ func (p *Places) Keys() (*keyring.Ring, error) {
 	if c := p.config(); c != p.keys.of || time.Since(p.keys.at) >= keysLife {
 		p.keys.ring, p.keys.err = c.ArchiveKeys()
 		p.keys.of, p.keys.at = c, time.Now()
+		if p.Sharing != nil {
+			p.keys.ring = p.Sharing(p.keys.ring)
+		}
 	}
 	return p.keys.ring, p.keys.err
 }

@@ -13,6 +13,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/ferrowise/cellgate/internal/sys/textfile"
@@ -28,7 +29,9 @@ type ID uint64
 
 // Ring has the keys of a file. A nil one has none.
 type Ring struct {
-	keys   map[ID][]byte
+	keys map[ID][]byte
+	// ids has them in the file's order.
+	ids    []uint64
 	newest ID
 }
 
@@ -59,7 +62,7 @@ func Parse(text string) (*Ring, error) {
 			return nil, fmt.Errorf("line %d is not a key of %d hexadecimal digits, as `openssl rand -hex %d` makes", i+1, 2*keyBytes, keyBytes)
 		}
 		r.newest = ID(binary.BigEndian.Uint64(derive(key, "id")) | 1)
-		r.keys[r.newest] = key
+		r.keys[r.newest], r.ids = key, append(r.ids, uint64(r.newest))
 	}
 	if r.newest == 0 {
 		return nil, errors.New("it has no key")
@@ -78,6 +81,22 @@ func (r *Ring) Newest() ID {
 		return 0
 	}
 	return r.newest
+}
+
+// IDs returns those of its keys, in the file's order, as a message has them.
+func (r *Ring) IDs() []uint64 {
+	if r == nil {
+		return nil
+	}
+	return slices.Clone(r.ids)
+}
+
+// EncryptingWithLastOf returns the same keys, with another as the Newest: the last of some of their IDs, if there are any.
+func (r *Ring) EncryptingWithLastOf(ids []uint64) *Ring {
+	if r == nil || len(ids) == 0 {
+		return r
+	}
+	return &Ring{r.keys, r.ids, ID(ids[len(ids)-1])}
 }
 
 // Cipher returns AES-256-GCM under a key that HKDF-SHA-256 derives for one use. The caller's nonces need differ only within that use.
