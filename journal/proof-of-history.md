@@ -32,6 +32,8 @@ Gone are `borrows`, the `anyDown` gates, the receipts in places, and the second 
 - A report grows by about 6 bytes for each home. A place gains a few small objects for each cell in each interval of the audits.
 - After the upgrade no audit has a note, so each volume is read once, at the routine pace. A restored cluster's marks have new names, so it is audited at the pace of a fill.
 
+The first version wrote its note after each routine audit. Two synced writes took far longer than the audit of a small volume. So on a busy disk, with `local` at a second, the audits fell behind the builds, and the drill `cold-history` failed. A cell's overdue audits now share a note.
+
 ## Limits
 
 - A proof is as old as the last audit. Rot that no read has met is found within `local`, or by `verify --all`. An emptied place is found within 10 s, by a mark that has gone.

@@ -16,6 +16,9 @@ import (
 // The places have a note of how far that has come. So neither a move nor a restart begins it all again, or skips a turn.
 const minAuditEvery, maxAuditEvery = 10 * time.Second, 30 * 24 * time.Hour
 
+// noteEvery is the work that a cell's next home may have to do again. A note is a synced write, and takes longer than the audit of a small volume.
+const noteEvery = 10 * time.Second
+
 func (s *Service) runRoutine(ctx context.Context) {
 	for range clock.Every(ctx, time.Second) {
 		for id := range cell.Count {
@@ -52,7 +55,8 @@ func (s *Service) auditDue(ctx context.Context, id cell.ID, every time.Duration)
 		}
 	}
 	slices.SortFunc(due, func(a, b int) int { return turnOf(volumes[a], now, every).Compare(turnOf(volumes[b], now, every)) })
-	for _, i := range due {
+	notedAt := time.Now()
+	for n, i := range due {
 		j, goesOn := s.beginRoutine(id, h, i)
 		if j != nil {
 			s.audit(ctx, j, routineRest)
@@ -60,7 +64,10 @@ func (s *Service) auditDue(ctx context.Context, id cell.ID, every time.Duration)
 		if !goesOn || ctx.Err() != nil {
 			return
 		}
-		h.places.noteAudited(ctx, id, turnOf(volumes[i], now, every), every)
+		if n == len(due)-1 || time.Since(notedAt) >= noteEvery {
+			h.places.noteAudited(ctx, id, turnOf(volumes[i], now, every), every)
+			notedAt = time.Now()
+		}
 	}
 	h.audited = now
 }

@@ -61,6 +61,24 @@ func TestEachVolumeIsAuditedOnceInAnInterval(t *testing.T) {
 	})
 }
 
+func TestAuditsThatAreOverdueShareANote(t *testing.T) {
+	simulate(t, time.Minute, 5, func(t *testing.T, r *rig) {
+		notes := func() (writes int) {
+			for _, name := range r.buckets["a"].names(".audited") {
+				writes += r.buckets["a"].versions[name]
+			}
+			return writes
+		}
+		set(r, &r.away, true)
+		r.pass(time.Minute)
+		before, audits := notes(), get(r, &r.audits)
+		set(r, &r.away, false)
+		if r.pass(3 * time.Second); get(r, &r.audits) < audits+5 || notes() > before+3 {
+			t.Errorf("%d audits wrote %d notes", r.audits-audits, notes()-before)
+		}
+	})
+}
+
 func TestATurnThatPassesWhileACellIsClosedIsMadeUp(t *testing.T) {
 	simulate(t, time.Minute, 1, func(t *testing.T, r *rig) {
 		r.pass(time.Minute)
