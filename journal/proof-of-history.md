@@ -32,7 +32,7 @@ Gone are `borrows`, the `anyDown` gates, the receipts in places, and the second 
 - A report grows by about 6 bytes for each home. A place gains a few small objects for each cell in each interval of the audits.
 - After the upgrade no audit has a note, so each volume is read once, at the routine pace. A restored cluster's marks have new names, so it is audited at the pace of a fill.
 
-The first version wrote its note after each routine audit. Two synced writes took far longer than the audit of a small volume. So on a busy disk, with `local` at a second, the audits fell behind the builds, and the drill `cold-history` failed. A cell's overdue audits now share a note.
+The drill `cold-history` has `local` at a second, and on a busy machine the routine audits fell behind its builds. The first guess was the note after each audit, which is a synced write. With one note for a cell's overdue audits, the repairs still took 135 s, against 11 s before the change. Stack dumps showed the time in the rests, which are 19 times an audit's wall time, and an audit now has six reads for four. So audits that are a whole interval late now rest only as long as they work.
 
 ## Limits
 

@@ -37,6 +37,8 @@ type bucket struct {
 	// A rotten object gives an error until it is written again, and a stuck one never answers.
 	rotten, stuck                  map[string]bool
 	hangs, readOnly, ignoresRanges bool
+	// Each read takes so long.
+	delay time.Duration
 }
 
 func newBucket() *bucket {
@@ -63,11 +65,12 @@ func (b *bucket) Put(_ context.Context, name string, data []byte) error {
 func (b *bucket) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
 	b.mu.Lock()
 	data, found := b.objects[name]
-	hangs, rotten := b.hangs || b.stuck[name], b.rotten[name]
+	hangs, rotten, delay := b.hangs || b.stuck[name], b.rotten[name], b.delay
 	if b.ignoresRanges {
 		offset = 0
 	}
 	b.mu.Unlock()
+	time.Sleep(delay)
 	switch {
 	case hangs:
 		<-ctx.Done()

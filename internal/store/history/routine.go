@@ -57,9 +57,13 @@ func (s *Service) auditDue(ctx context.Context, id cell.ID, every time.Duration)
 	slices.SortFunc(due, func(a, b int) int { return turnOf(volumes[a], now, every).Compare(turnOf(volumes[b], now, every)) })
 	notedAt := time.Now()
 	for n, i := range due {
+		restFactor := time.Duration(routineRest)
+		if time.Since(h.audited) > 2*every { // A volume has missed a turn, and at that pace the audits might never catch up.
+			restFactor = urgentRest
+		}
 		j, goesOn := s.beginRoutine(id, h, i)
 		if j != nil {
-			s.audit(ctx, j, routineRest)
+			s.audit(ctx, j, restFactor)
 		}
 		if !goesOn || ctx.Err() != nil {
 			return

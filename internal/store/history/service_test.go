@@ -79,6 +79,17 @@ func TestAuditsThatAreOverdueShareANote(t *testing.T) {
 	})
 }
 
+func TestAuditsThatFallBehindRestLess(t *testing.T) {
+	simulate(t, minAuditEvery, 10, func(t *testing.T, r *rig) {
+		r.buckets["a"].set(func(b *bucket) { b.delay = 100 * time.Millisecond }) // At the routine pace, each audit takes 6 s.
+		r.pass(2 * time.Minute)
+		before := get(r, &r.audits)
+		if r.pass(4 * time.Minute); get(r, &r.audits) < before+60 {
+			t.Errorf("it made only %d audits", r.audits-before)
+		}
+	})
+}
+
 func TestATurnThatPassesWhileACellIsClosedIsMadeUp(t *testing.T) {
 	simulate(t, time.Minute, 1, func(t *testing.T, r *rig) {
 		r.pass(time.Minute)
