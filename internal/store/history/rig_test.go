@@ -24,6 +24,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 )
 
 var errRefused = errors.New("refused")
@@ -70,7 +71,9 @@ func (b *bucket) Get(ctx context.Context, name string, offset, length int) ([]by
 		offset = 0
 	}
 	b.mu.Unlock()
-	time.Sleep(delay)
+	if delay > 0 && !clock.Sleep(ctx, delay) {
+		return nil, ctx.Err()
+	}
 	switch {
 	case hangs:
 		<-ctx.Done()
