@@ -2,10 +2,12 @@ package watchdog
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/pprof"
 	"strconv"
 	"sync/atomic"
 	"unsafe"
@@ -85,8 +87,11 @@ func (b *Board) read(i int, calls uint64) (noted, bool) {
 }
 
 // Goroutine returns the caller's number, for Head.Goroutine. It takes some microseconds.
+// It also labels the caller with that, since a profile shows labels and no numbers.
 func Goroutine() uint64 {
 	var text [40]byte
-	number, _ := strconv.ParseUint(string(bytes.Fields(text[:runtime.Stack(text[:], false)])[1]), 10, 64) // "goroutine 7 [running]:"
+	digits := string(bytes.Fields(text[:runtime.Stack(text[:], false)])[1]) // "goroutine 7 [running]:"
+	pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels(goroutineLabel, digits)))
+	number, _ := strconv.ParseUint(digits, 10, 64)
 	return number
 }

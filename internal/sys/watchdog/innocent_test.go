@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // These calls are sound, but look like runaways in one way each.
@@ -51,6 +52,80 @@ func TestAStormOfGoroutinesIsNoRecursion(t *testing.T) {
 	}
 	close(over)
 	storm.Wait()
+}
+
+// descend uses about 200 MiB of stack, and waits there.
+//
+//go:noinline
+func descend(depth int, wait func()) byte {
+	var frame [100 << 10]byte
+	if depth == 0 {
+		wait()
+		return 0
+	}
+	return descend(depth-1, wait) + frame[len(kept)%len(frame)]
+}
+
+func inCall(w *Watchdog, note int) bool {
+	h := w.Board.counters(note)
+	return h.InCall()
+}
+
+func TestASlowCallIsNotConvictedForAnothersRecursion(t *testing.T) {
+	for _, named := range []bool{true, false} {
+		w := newWatchdog(t)
+		slowEnds, over, deep := make(chan struct{}), make(chan struct{}), make(chan struct{})
+		start := func(note int, name string, run func()) {
+			call(w, note, name, run)
+			if !named {
+				w.Board.Note(note).Goroutine = 0
+			}
+		}
+		start(0, "slow", func() { <-slowEnds })
+		race(w, fewLaps, lap, lap, func() {})
+		start(1, "recursion", func() { descend(2000, func() { close(deep); <-over }) })
+		<-deep
+		s := race(w, 4, lap, lap, func() {})
+		close(slowEnds)
+		if !named { // It is known once it is the only one.
+			if s.culprits != nil {
+				t.Errorf("of two calls that name no goroutine: %+v", s.culprits)
+			}
+			for inCall(w, 0) {
+				runtime.Gosched()
+			}
+			s = race(w, 4, lap, lap, func() {})
+		}
+		if len(s.culprits) != 1 || s.culprits[0].Operation != "recursion" || s.culprits[0].Cause != quarantine.Recursed {
+			t.Errorf("with goroutines named %t: %+v", named, s.culprits)
+		}
+		close(over)
+		for inCall(w, 1) || measure().stacks >= stackGrowth {
+			runtime.GC()
+		}
+	}
+}
+
+func TestASlowCallIsNotConvictedForAnothersAllocations(t *testing.T) {
+	if knownbug.Shows(t, `the slow call is convicted`) {
+		return
+	}
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(leastHeapGrowth))
+	w, over, allocated := newWatchdog(t), make(chan struct{}), make(chan struct{})
+	defer close(over)
+	w.MemoryBytes = 0
+	call(w, 0, "slow", func() { <-over })
+	race(w, fewLaps, lap, lap, func() {})
+	call(w, 1, "greedy", func() {
+		hoard := make([]byte, leastHeapGrowth+1<<20)
+		close(allocated)
+		<-over
+		runtime.KeepAlive(hoard)
+	})
+	<-allocated
+	if s := race(w, fewLaps, lap, lap, func() {}); len(s.culprits) != 1 || s.culprits[0].Operation != "greedy" {
+		t.Errorf("the slow call is convicted, or the other is not: %+v", s.culprits)
+	}
 }
 
 //go:noinline

@@ -31,9 +31,9 @@ const (
 	secondLook, raceAfter = 10 * time.Millisecond, 100 * time.Millisecond
 	// lap is the processor time between two looks in a race.
 	lap = 20 * time.Millisecond
-	// A call runs away once it has lost the race by hangLimit, or by growthLimit if the process would not last that long.
+	// A call runs away once it has lost the race by hangLimit, or sooner if the process would not last that long.
 	hangLimit, growthLimit = time.Second, 100 * time.Millisecond
-	// Its stacks have then grown by stackGrowth. Or its heap is full, and has grown by a quarter of its memory, within these bounds.
+	// Its stacks have then grown by stackGrowth, and the call's own is deep. Or its heap is full, and has grown by a quarter of its memory, within these bounds.
 	stackGrowth, leastHeapGrowth, mostHeapGrowth = 64 << 20, 256 << 20, 1 << 30
 	// maxStack leaves a recursion room to be caught, whatever the application has set.
 	maxStack = 1 << 30
@@ -139,19 +139,21 @@ func (w *Watchdog) look(now, gained time.Duration) (s sight) {
 		}
 	}
 	w.size = measure()
-	recursion := slices.ContainsFunc(overdue, func(c overdueCall) bool { return w.size.stacks-c.before.stacks >= stackGrowth }) && anyIsDeep()
-	if gained > 0 && (len(overdue) > 1 || !recursion) { // Reading a deep stack takes seconds.
+	deep := sync.OnceValue(w.Board.deepCalls)
+	recurses := func(c overdueCall) bool {
+		return w.size.stacks-c.before.stacks >= stackGrowth && deep()[c.goroutine] != nil
+	}
+	recursion := slices.ContainsFunc(overdue, recurses)
+	if gained > 0 && !recursion { // Reading a deep stack takes seconds.
 		excuseWaiting(overdue, mayHoldLock, w.size.heap >= w.size.limit)
 	}
 	halted := false
 	for _, c := range overdue {
+		c.raced = c.raced && (!recursion || recurses(c)) // The growth of a stack holds up every goroutine.
 		if c.raced {
 			c.lost += gained
 		}
-		cause, limit := w.judge(c.before, w.size, recursion)
-		if cause == quarantine.Recursed && len(overdue) == 1 {
-			limit = lap // No other can have grown them, and each further lap lets the stack double.
-		}
+		cause, limit := w.judge(c.before, w.size, recurses(c))
 		s.suspects, halted = append(s.suspects, c.Identity), halted || c.lost >= haltedAfter
 		s.race = s.race || now-c.since >= raceAfter || cause != quarantine.Hung
 		if c.raced && c.lost >= limit {
@@ -208,10 +210,10 @@ func excuseWaiting(overdue []overdueCall, mayHoldLock, heapIsFull bool) {
 
 // judge returns what an overdue call seems to be doing, and by how much it must lose for that to be proven.
 // Growth alone proves nothing, since it may be garbage or another goroutine's.
-func (w *Watchdog) judge(before, now size, recursion bool) (quarantine.Cause, time.Duration) {
+func (w *Watchdog) judge(before, now size, recurses bool) (quarantine.Cause, time.Duration) {
 	switch {
-	case recursion && now.stacks-before.stacks >= stackGrowth:
-		return quarantine.Recursed, growthLimit
+	case recurses:
+		return quarantine.Recursed, lap // Each further lap lets the stack double.
 	case !w.heapHasGrown(before, now):
 		return quarantine.Hung, hangLimit
 	case now.heap < now.limit:
