@@ -26,10 +26,11 @@ func (m *Member) recordVerdicts(verdicts []quarantine.Verdict) {
 	}
 }
 
-// maybeSendList has a leader tell every store of a change, and repeat the list.
+// maybeSendList has a leader tell every store of a change, and repeat the list. An empty one too, since
+// a store may have a longer one from before the members lost their logs.
 func (m *Member) maybeSendList(now time.Duration) {
 	revision := m.state.Quarantine().Revision
-	if revision == 0 || !m.leadsSettled() || revision == m.listed.revision && now-m.listed.at < quarantine.RepeatEvery {
+	if !m.leadsSettled() || revision == m.listed.revision && now-m.listed.at < quarantine.RepeatEvery {
 		return
 	}
 	m.listed = listing{revision, now}
@@ -41,7 +42,7 @@ func (m *Member) maybeSendList(now time.Duration) {
 }
 
 func (m *Member) sendList(to ...msg.Addr) {
-	if list := m.state.Quarantine(); list.Revision > 0 && len(to) > 0 {
-		m.cfg.Send(to, &msg.Quarantine{List: list})
+	if len(to) > 0 && m.state.Version() >= version.V2 {
+		m.cfg.Send(to, &msg.Quarantine{List: m.state.Quarantine()})
 	}
 }

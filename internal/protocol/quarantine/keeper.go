@@ -47,6 +47,13 @@ func (k *Keeper) HearList(now time.Duration, l List) {
 	if l.Revision < k.list.Revision && now-k.heardAt < listLife {
 		return
 	}
+	if l.Revision < k.list.Revision { // The members have lost entries, and must be told of them again.
+		for _, e := range k.list.Entries {
+			if e.State != Lifted {
+				k.hold(e.Verdict)
+			}
+		}
+	}
 	k.list, k.heardAt = l, now
 	k.unlisted = slices.DeleteFunc(k.unlisted, l.Has)
 	k.rebuild()
@@ -59,11 +66,18 @@ func (k *Keeper) HearStore(now time.Duration, from cell.NodeID, suspects []Ident
 		k.suspects = append(k.suspects, suspect{id, from, now + SuspectLife})
 	}
 	for _, v := range verdicts {
-		if !k.list.Has(v) && !slices.Contains(k.unlisted, v) {
-			k.unlisted = append(k.unlisted[max(len(k.unlisted)+1-MaxCalls, 0):], v)
+		if !k.list.Has(v) {
+			k.hold(v)
 		}
 	}
 	k.rebuild()
+}
+
+// hold adds a verdict to the unlisted ones.
+func (k *Keeper) hold(v Verdict) {
+	if !slices.Contains(k.unlisted, v) {
+		k.unlisted = append(k.unlisted[max(len(k.unlisted)+1-MaxCalls, 0):], v)
+	}
 }
 
 // Tick lets time pass.

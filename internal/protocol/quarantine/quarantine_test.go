@@ -105,6 +105,25 @@ func TestTheListOfMembersThatLostTheirLogsIsTakenInTime(t *testing.T) {
 	wantRuling(t, k.Bars(), 7, "pay x", Refuse)
 }
 
+func TestMembersThatLostTheirLogsAreToldOfEveryBarAgain(t *testing.T) {
+	var k Keeper
+	var before, after List
+	barred := verdictOn(1, 7, "pay x")
+	before.Add(barred, 0)
+	lifted, _ := before.Add(verdictOn(2, 7, "pay y"), 0)
+	before.Set([]uint64{lifted.ID}, Lifted)
+	k.HearList(0, before)
+	k.HearList(listLife, after)
+	wantRuling(t, k.Bars(), 7, "pay x", Refuse)
+	if got := k.Unlisted(); len(got) != 1 || got[0] != barred {
+		t.Fatalf("the members are told of %+v", got)
+	}
+	e, _ := after.Add(barred, 0)
+	after.Set([]uint64{e.ID}, Lifted)
+	k.HearList(listLife, after)
+	wantRuling(t, k.Bars(), 7, "pay x", Run)
+}
+
 func TestASuspectOnlyWaits(t *testing.T) {
 	var k Keeper
 	suspects := []Identity{verdictOn(0, 7, "pay x").Identity}
