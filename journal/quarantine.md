@@ -109,7 +109,7 @@ Each of these convicted a sound call, in the tests of `innocent_test.go`. None w
 | The rule | What it forgot | Now |
 |---|---|---|
 | The heap grew by a quarter of the memory, in a call of 100 ms | Garbage, other goroutines, and the watchdog's own 8 MiB for each reading of the stacks | The heap must also have passed Go's limit, which garbage does not |
-| Stacks grew by 64 MiB, in a call of 20 ms | Many goroutines do that too | One stack must be 120 frames deep |
+| Stacks grew by 64 MiB, in a call of 20 ms | Many goroutines do that too | One stack must be 120 frames deep, and later [the call's own](bugs/sound-call-quarantined.md) |
 | 200 steps into the store in a lap are no wait for a disk | A scan visits that many rows for a few blocks. A wallet's `Open` may scan 12 MiB of messages, and a verdict on it closes the cell | The goroutine must be running |
 | A lock's waiter is excused while another call is overdue | The holder may wait for a disk, and so not be overdue | That excuses it too |
 
