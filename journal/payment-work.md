@@ -35,12 +35,30 @@ Three stores with a core each, on a busy machine; one run each. Callers wait, an
 
 | Surge | Accepted, and all ended | Others' requests that failed | Deposits' median, ms (85 when calm) |
 |---|---|---|---|
-| 1,000 legs, `all`, 200 payers | 526 | 0 of 4,202 | 190 |
-| 1,000 legs, `each`, to wrong ids | 1,160 | 0 of 4,202 | 170 |
+| 1,000 legs, `all`, 200 payers | 495 | 0 of 4,202 | 190 |
+| 1,000 legs, `each`, to wrong ids | 1,049 | 0 of 4,202 | 170 |
+| 100 legs, `all`, 1,000 payers | 4,319 | 0 of 4,202 | 200 |
+| 10 legs, for 60 s | 103,114 | 0 of 9,002 | 240 |
+| 2 legs | 148,475 | 25 checkouts of 4,202, all in the surge | 230 |
+
+Every `all` payment was paid, no cell failed over, and the stores were about 80 to 95% busy. A leg took about as long at each size: the cluster paid 15,000 to 25,000 a second. The stores' memory stayed under 1.3 GB.
+
+Three stores also changed between this program and 068a7675 eight times, before `finalize`, under payments with returns, refusals and lanes. The older `verify` found the cluster sound, in flight and at the end.
 
 ## A plain transfer
 
 Each message now adds to a sum for its sender, in a map. Reusing the lists of a batch and of its acknowledgement saves three of a transfer's 16 allocations, to pay for that.
+
+`BenchmarkTransfer` covers both cells, with one sender. It ran on one core of an idle machine, in turn with 068a7675, nine times each.
+
+| ns | 068a7675 | 93140f49 |
+|---|---|---|
+| A transfer: median, and range | 4,620; 4,328 to 5,071 | 4,670; 4,425 to 5,463 |
+| A deposit | 1,129 | 1,147 |
+| A balance | 495 | 471 |
+| `Open` with 20 unsettled | 20,703 | 21,742 |
+
+A transfer's 1% is within the noise, though it was the slower in six of the nine pairs. `Open` pays about 50 ns for each message.
 
 ## Left
 

@@ -87,6 +87,7 @@ func TestFailedPaymentsLeaveABoundedQueue(t *testing.T) {
 	a, stuck := newHome(t, 1), newHome(t, 3)
 	firm, bob := a.fund(0, MaxAmount), stuck.fund(0, 0)
 	for i := 0; i < 20 && a.fill(firm, ModeAll, bob) > 0; i++ {
+		a.at.UnixMicro += pollTime.Microseconds()
 		a.wait(pollTime)
 		a.at.UnixMicro += pollTime.Microseconds()
 	}

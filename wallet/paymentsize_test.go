@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -121,6 +120,15 @@ func (h *home) sized(before int, write func(kv.Tx)) {
 	}
 }
 
+// strand leaves messages for a stuck cell, which have no debits. A spill costs most if each is from another sender, as these are.
+func (h *home) strand(payer string) {
+	payee := largestPayment(h, newHome(h, 3), MaxLegs, "key reference").Payment.Legs[0].ledger()
+	h.commit()
+	for i := range 12 * MaxLegs {
+		h.dispatch(&message{from: LedgerName(payer, longName(i)), to: payee, key: "k", amount: 1}, h.stamp())
+	}
+}
+
 // Each message that a decision sends also moves older ones to their backlog, if they have waited for long.
 func TestADecisionFitsAnEntryWhileABacklogForms(t *testing.T) {
 	t.Parallel()
@@ -128,17 +136,14 @@ func TestADecisionFitsAnEntryWhileABacklogForms(t *testing.T) {
 		mode           Mode
 		remote, before int
 	}{{ModeAll, MaxLegs * 3 / 4, 0}, {ModeAll, MaxLegs * 3 / 4, settleBytes}, {ModeAll, MaxLegs, 0}, {ModeEach, MaxLegs * 3 / 4, 0}} {
-		a, b, stuck := newHome(t, 1), newHome(t, 2), newHome(t, 3)
-		c, payee := largestPayment(a, b, shape.remote, ""), largestPayment(a, stuck, MaxLegs, "key reference").Payment.Legs[0]
+		a, b := newHome(t, 1), newHome(t, 2)
+		c := largestPayment(a, b, shape.remote, "")
 		limit := Command{Op: OpSetPolicy, Account: c.Account, Key: "p", Policy: PolicyChange{Policy{0, MaxAmount, true}, false, true}}
 		for _, before := range []Command{deposit(c.Account, "d", MaxAmount), limit, hold(c.Account, c.Hold, MaxAmount, 99)} {
 			before.Pocket, before.Tenant = c.Pocket, c.Tenant
 			a.do(before, OK)
 		}
-		for i := range 12 * MaxLegs { // A spill costs most if each is from another sender.
-			msg := message{from: LedgerName(c.Account, fmt.Sprintf("%0*d", MaxNameBytes, i)), to: payee.ledger(), key: "k", amount: 1}
-			a.dispatch(&msg, a.stamp())
-		}
+		a.strand(c.Account)
 		if c.Payment.Mode = shape.mode; shape.mode == ModeEach {
 			a.at.UnixMicro += 5e6
 		}

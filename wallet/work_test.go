@@ -108,10 +108,10 @@ func TestTheDoubtsOfTheLargestPaymentEndInEntriesThatFit(t *testing.T) {
 	c := largestPayment(a, newHome(t, 2), MaxLegs, "")
 	c.Hold, c.Payment.Mode = "", ModeEach
 	doubtAll(a, b, c)
+	a.strand(c.Account)
+	a.at.UnixMicro += 5e6
 	code, _ := a.repeated(c)
-	equal(t, []any{code, a.Pending()}, []any{OK, MaxLegs})
-	drain(a, b)
-	balanced(a, b)
+	equal(t, []any{code, a.outbox.Len(b.id)}, []any{OK, MaxLegs})
 }
 
 func TestTheColdDebitsOfLegsInDoubtAreFetchedTogether(t *testing.T) {

@@ -8,6 +8,8 @@
 
 **Fix.** Each message that is sent may spill as much as it weighs, in any entry. Only catching up beyond that stops once the entry is large, by the store's own meter. The guess is gone. Such a queue no longer forms either: [a payer's legs are bounded](../payment-work.md), and so is what an `all` payment may wait behind.
 
+The tester's script can no longer build the queue: with 429 taken for an answer, 3 to 5 of each 100 payments were accepted. The move then took 1.2 s, and no request failed.
+
 **Guessed wrong.** I first halved every application's budget for an acknowledgement, to make room for the spills. A test of heavy returns then drained at half the pace. Only the wallet's is halved.
 
 **Left.** A cell in which 068a7675 has left such a queue must still read it at its next move. Let it drain before the upgrade.
