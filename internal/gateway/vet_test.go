@@ -214,7 +214,9 @@ func TestAWriteThatWaitsForItsRateIsCheckedAgain(t *testing.T) {
 	r.do(t, "PUT /v1/accounts/ada", "").is(201)
 	partner := r.grant(config.NamedToken{Name: "partner", Rate: 1000})
 	l := r.limiterOf("partner")
+	l.mu.Lock()
 	l.counted, l.allowance.Gateways = r.config(), 1_000_000 // Among so many it has no credit, and must wait for a permit.
+	l.mu.Unlock()
 	r.spoil(func(*msg.Reply) bool { r.amend(withdraw); return true })
 	r.do(t, deposit, five, key, partner).is(401)
 	if r.writesRun() != 1 {
