@@ -69,7 +69,7 @@ func drawCardWrite(random *rand.Rand, ids []string, key string, holds []Command)
 
 func TestPocketsPoliciesAndAdjustedHoldsComeBackAfterARestore(t *testing.T) {
 	t.Parallel()
-	for seed := range long.Pick[uint64](20, 60) {
+	for seed := range long.Pick[uint64](20, 600) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			tr, random := newTrade(t, seed), rand.New(rand.NewPCG(seed, 1))
 			ids := []string{tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 100)}
