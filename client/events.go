@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -121,6 +122,8 @@ func (c *Client) eventsCall(q EventQuery) call {
 const (
 	// followWait is short, since a gateway that falls silent is given up only after it.
 	followWait = time.Second
+	// pollPause follows an empty page that no gateway has held, since the wait was under a second.
+	pollPause = followWait / 4
 	// pagesAhead are decoded side by side, since that takes longer than to fetch them.
 	pagesAhead = 2
 )
@@ -183,9 +186,13 @@ func (c *Client) fetchEvents(ctx context.Context, q EventQuery, take func(rawEve
 		if q.After == Now { // A repeat would mean a later instant, so that is fixed at once.
 			q.Wait = 0
 		}
-		page, err := do[rawEventPage](ctx, c, c.eventsCall(q))
+		ask, pause := c.eventsCall(q), time.Duration(0)
+		page, err := do[rawEventPage](ctx, c, ask)
 		switch e, _ := errors.AsType[*Error](err); {
 		case err == nil:
+			if ask.heldFor == 0 && q.After != Now && !bytes.ContainsRune(page.Events, '{') {
+				pause = pollPause
+			}
 			q.After = page.Cursor
 			take(page)
 		case !e.passing:
@@ -193,10 +200,11 @@ func (c *Client) fetchEvents(ctx context.Context, q EventQuery, take func(rawEve
 				return err
 			}
 		default:
-			select {
-			case <-time.After(maxBackoff):
-			case <-ctx.Done():
-			}
+			pause = maxBackoff
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()

@@ -57,9 +57,17 @@ func (c *Client) TransferAndWait(ctx context.Context, from, to string, amount in
 
 // settle makes a write that waits, and repeats it while it is Pending.
 func settle[T any](ctx context.Context, c *Client, w call, status func(*T) Status) (T, error) {
-	w.wait, w.began = true, time.Now()
+	// An attempt that waits keeps its place in the room, for seconds if the payee's cell is closed. So where
+	// places are scarce, the first only makes the write, and the waiting is left to repeats, which need none.
+	waited := !c.room.first.scarce()
+	w.wait, w.began = waited, time.Now()
 	known, err := do[T](ctx, c, w)
-	w.pending = true
+	w.wait, w.pending = true, true
+	if err == nil && !waited && status(&known) == Pending {
+		if again, err := do[T](ctx, c, w); err == nil {
+			known = again
+		}
+	}
 	for err == nil && status(&known) == Pending && time.Since(w.began) < c.config.RetryFor {
 		select { // A gateway that cannot reach the cell answers at once.
 		case <-time.After(firstBackoff):

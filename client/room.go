@@ -40,4 +40,7 @@ func (p places) take(ctx context.Context, by time.Time) bool {
 	return false
 }
 
+// scarce reports whether half are taken.
+func (p places) scarce() bool { return 2*len(p) >= cap(p) }
+
 func (p places) release() { <-p }

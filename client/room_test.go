@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -10,6 +11,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // withRoom returns a client that has so many places of each kind, and gateways that answer so.
@@ -145,4 +148,91 @@ func TestTransfersThatStayPendingLeaveRoomForOtherCalls(t *testing.T) {
 		}
 		group.Wait()
 	})
+}
+
+// transportFunc is gateways that answer by a function.
+type transportFunc func(*http.Request) (*http.Response, error)
+
+func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// besideSlowCalls begins ten times as many as the room could hold for a gatewayHold each, and fails if a deposit to a sound cell has to wait.
+func besideSlowCalls(t *testing.T, gateways http.RoundTripper, slow func(*Client)) {
+	synctest.Test(t, func(t *testing.T) {
+		c, err := New(Config{Gateways: []string{"http://a"}, Token: "x", Transport: gateways})
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.room = room{make(places, 4), make(places, 4)}
+		var group sync.WaitGroup
+		defer group.Wait()
+		for range 40 {
+			group.Go(func() { slow(c) })
+			time.Sleep(gatewayHold / 40)
+			began := time.Now()
+			if _, err := c.Deposit(t.Context(), "bob", 1); err != nil || time.Since(began) > 0 {
+				t.Errorf("a call to a sound cell took %v, and ended with %v", time.Since(began), err)
+				return
+			}
+		}
+	})
+}
+
+func TestAStreamOfWaitsForOneCellLeavesRoomForOtherCalls(t *testing.T) {
+	besideSlowCalls(t, slowPayee{}, func(c *Client) {
+		if _, status, err := c.TransferAndWait(context.Background(), "ann", "shop", 1); err != nil || status != Pending {
+			t.Errorf("the transfer is %q, with %v", status, err)
+		}
+	})
+}
+
+func TestAStreamOfCallsToAClosedCellLeavesRoomForOtherCalls(t *testing.T) {
+	if knownbug.Shows(t, "a call to a sound cell took") {
+		return
+	}
+	besideSlowCalls(t, transportFunc(func(r *http.Request) (*http.Response, error) {
+		if !strings.Contains(r.URL.Path, "/shop/") {
+			return slowPayee{}.RoundTrip(r)
+		}
+		time.Sleep(gatewayHold)
+		return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: io.NopCloser(strings.NewReader(`{"code":"cell_unavailable"}`))}, nil
+	}), func(c *Client) { _, _ = c.Deposit(context.Background(), "shop", 1) })
+}
+
+func TestATransferWaitsThoughPlacesAreScarceAndNothingIsRetried(t *testing.T) {
+	c, err := New(Config{Gateways: []string{"http://a"}, Token: "x", RetryFor: -1, Transport: transportFunc(func(r *http.Request) (*http.Response, error) {
+		answer := &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: io.NopCloser(strings.NewReader("{}"))}
+		if r.Header.Get("Cellgate-Wait") != "" {
+			answer.Header.Set("Cellgate-Transfer", string(Completed))
+		}
+		return answer, nil
+	})})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.room.first = make(places, 2)
+	c.room.first <- struct{}{}
+	if _, status, err := c.TransferAndWait(t.Context(), "ann", "shop", 1); err != nil || status != Completed {
+		t.Errorf("the transfer is %q, with %v", status, err)
+	}
+}
+
+func TestAConsumerThatCannotWaitPausesAfterAnEmptyPage(t *testing.T) {
+	for _, tc := range []struct{ timeout, wait time.Duration }{{time.Second, 0}, {0, time.Second / 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, err := New(Config{Gateways: []string{"http://a"}, Token: "x", AttemptTimeout: tc.timeout, Transport: transportFunc(func(*http.Request) (*http.Response, error) {
+				time.Sleep(time.Millisecond)
+				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"events":[],"cursor":"c"}`))}, nil
+			})})
+			if err != nil {
+				t.Fatal(err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			pages := 0
+			err = c.Consume(ctx, EventQuery{After: Start, Wait: tc.wait}, func(EventPage[Event]) error { pages++; return nil })
+			if !errors.Is(err, context.DeadlineExceeded) || pages < 10 || pages > 50 {
+				t.Errorf("with %+v it got %d empty pages in 10 s, and %v", tc, pages, err)
+			}
+		})
+	}
 }
