@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -29,7 +28,7 @@ func tenantOf(token string) (string, error) {
 }
 
 func init() {
-	wallet.Resend = func(restore, file string, cluster func(wallet.Command) *wallet.Result, lost ...cellgate.Cell) (findings []wallet.Finding, writes int, _ error) {
+	wallet.ResendAfter = func(restore, file string, cluster func(wallet.Command) *wallet.Result, ends map[cellgate.Cell]time.Time) (findings []wallet.Finding, writes int, _ error) {
 		log := &resend.Log{TenantOf: tenantOf, Payer: func(tenant, _ string) string { return tenant }}
 		if err := log.Read("requests", strings.NewReader(file)); err != nil {
 			return nil, 0, err
@@ -44,12 +43,7 @@ func init() {
 		for _, e := range service.App.Endpoints {
 			g.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) { serve(w, r, e, inTurn) })
 		}
-		endedAt := func(_ context.Context, account string) (at time.Time, _ error) {
-			if slices.Contains(lost, cellgate.CellOf(account)) {
-				at = time.UnixMicro(1)
-			}
-			return at, nil
-		}
+		endedAt := func(_ context.Context, account string) (time.Time, error) { return ends[cellgate.CellOf(account)], nil }
 		report, err := log.Send(context.Background(), resend.Target{Restore: restore, EndedAt: endedAt, Client: func(token string) *client.Client {
 			c, _ := client.New(client.Config{Gateways: []string{"http://gateway"}, Token: token, Transport: g, RetryFor: -1}) // These are valid.
 			return c

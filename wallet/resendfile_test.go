@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate"
 )
@@ -17,9 +18,21 @@ type Finding struct {
 	Amount                        int64
 }
 
-// Resend runs package resend on a file, against a cluster that answers one command at a time, or is out of reach if it gives nil.
-// That package imports this one, so the tests of package wallet_test provide it. lost has the cells that a partial cut ended early.
-var Resend func(restore, file string, cluster func(Command) *Result, lost ...cellgate.Cell) (findings []Finding, writes int, err error)
+// ResendAfter runs package resend on a file, against a cluster that answers one command at a time, or is out of reach if it gives nil.
+// That package imports this one, so the tests of package wallet_test provide it. ends has the times at which partial cuts ended cells.
+var ResendAfter func(restore, file string, cluster func(Command) *Result, ends map[cellgate.Cell]time.Time) (findings []Finding, writes int, err error)
+
+// The end of a cell that was given up, and that of one which may lack anything that a test has done.
+var givenUpAt, endedEarlyAt = time.UnixMicro(1), time.UnixMicro(2)
+
+// Resend is ResendAfter, where some cells have ended early.
+func Resend(restore, file string, cluster func(Command) *Result, lost ...cellgate.Cell) (findings []Finding, writes int, err error) {
+	ends := map[cellgate.Cell]time.Time{}
+	for _, id := range lost {
+		ends[id] = endedEarlyAt
+	}
+	return ResendAfter(restore, file, cluster, ends)
+}
 
 // follow has package resend work on a restored market, and returns what it says that each account has too much. In some trades the first runs
 // are cut off at some call, before or after that takes effect. In those and more, a further run must change nothing.

@@ -2,7 +2,8 @@ package partial
 
 // mending follows one payment through several restores, each of which may come before `resend` has finished. A restore is
 // sound, or takes either cell or both back to any state since the last one, or gives the payer's up.
-// When nothing is left to do, the payee must have the amount once if the payer's key says so, and otherwise not at all.
+// When nothing is left to do, the payee must have the amount once if the payer has parted with it, and otherwise not at all.
+// The payee may have closed before the first restore, and then nothing can be booked there.
 type mending struct{ without rule }
 
 const maxRestores = 4
@@ -23,6 +24,8 @@ const (
 type payer struct {
 	status status
 	at     era
+	// withdrawn says that a correction has taken the amount, for a stray that stands.
+	withdrawn bool
 }
 
 // payee has the credits, by the era of their messages, and the corrections that have been booked.
@@ -32,6 +35,7 @@ type payee struct {
 	deposited bool
 	// withdrawn is by the correction's key.
 	withdrawn [maxRestores + 1]bool
+	closed    bool
 }
 
 // past is the states that a cell has had in this era. The last is its present one.
@@ -72,6 +76,10 @@ func firstBooks() books { return books{era: 1} }
 
 func (m mending) steps(b books, visit func(books)) {
 	m.work(b, visit)
+	if t := b; b.era == 1 && !b.payee.now().closed {
+		t.payee.change(func(p *payee) { p.closed = true })
+		visit(t)
+	}
 	for i := int8(0); i <= b.payer.last && b.era <= maxRestores; i++ {
 		for j := range b.payee.last + 1 {
 			visit(books{b.era + 1, b.payer.restored(i, b.era, m.without), b.payee.restored(j, b.era, m.without)})
@@ -86,14 +94,20 @@ func (m mending) steps(b books, visit func(books)) {
 func (m mending) work(b books, visit func(books)) {
 	atPayer := func(f func(*payer)) { t := b; t.payer.change(f); visit(t) }
 	atPayee := func(f func(*payee)) { t := b; t.payee.change(f); visit(t) }
-	switch debit := b.payer.now(); {
+	switch debit, ledger := b.payer.now(), b.payee.now(); {
 	case debit.status == unsent:
-		atPayer(func(p *payer) { *p = payer{pending, b.era} })
-		atPayer(func(p *payer) { *p = payer{declined, b.era} })
-	case debit.status == pending && !b.payee.now().credited[debit.at]:
+		atPayer(func(p *payer) { *p = payer{status: pending, at: b.era} })
+		atPayer(func(p *payer) { *p = payer{status: declined, at: b.era} })
+	case debit.status == pending && !ledger.credited[debit.at] && ledger.closed:
+		atPayer(func(p *payer) { p.status = declined }) // A return leaves the money as a decline does.
+	case debit.status == pending && !ledger.credited[debit.at]:
 		atPayee(func(p *payee) { p.credited[debit.at] = true })
 	case debit.status == pending:
 		atPayer(func(p *payer) { p.status = completed })
+	case ledger.closed:
+		if debit.status != completed && !debit.withdrawn && b.payer.lostAfter != 0 && ledger.creditsSince(b.payer.lostAfter) > 0 && m.without != strayStands {
+			atPayer(func(p *payer) { p.withdrawn = true })
+		}
 	case b.payer.lostAfter != 0 || b.payee.lostAfter != 0:
 		m.mend(b, atPayee)
 	}
@@ -148,5 +162,5 @@ func (m mending) sound(b books) bool {
 	finished, ledger := true, b.payee.now()
 	m.work(b, func(books) { finished = false })
 	balance := ledger.creditsSince(0) + count(ledger.deposited) - count(ledger.withdrawn[:]...)
-	return !finished || balance == count(b.payer.now().status == completed)
+	return !finished || balance == count(b.payer.now().status == completed, b.payer.now().withdrawn)
 }

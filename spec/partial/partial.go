@@ -19,6 +19,7 @@ const (
 	withdrawnIsGone
 	depositStands
 	depositTakenBack
+	strayStands
 )
 
 type model struct{ without rule }

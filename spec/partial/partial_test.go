@@ -35,7 +35,7 @@ func TestEachRuleOfMendingIsNeeded(t *testing.T) {
 	for name, r := range map[string]rule{
 		"loss-travels": lossTravels, "earliest-loss": earliestLoss, "search-from-loss": searchFromLoss,
 		"key-for-each-stray": keyForEachStray, "withdrawn-is-gone": withdrawnIsGone,
-		"deposit-stands": depositStands, "deposit-taken-back": depositTakenBack,
+		"deposit-stands": depositStands, "deposit-taken-back": depositTakenBack, "stray-stands": strayStands,
 	} {
 		m := mending{without: r}
 		if _, ok := explore.All(firstBooks(), m.steps, m.sound); ok {

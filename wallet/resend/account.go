@@ -21,6 +21,9 @@ type account struct {
 	owner *account
 	// missed says that its absence has been reported.
 	exists, missed bool
+	// closed says that it was so before the run, and so neither takes money nor gives any.
+	closed   bool
+	currency string
 	// version is that of its last entry before the run.
 	version uint64
 	// endedAt is Target.EndedAt.
@@ -99,7 +102,7 @@ func (a *account) survey(ctx context.Context) (err error) {
 	if err != nil {
 		return ignore(err, client.ErrAccountNotFound)
 	}
-	a.exists, a.version = true, now.Version
+	a.exists, a.version, a.closed, a.currency = true, now.Version, now.Status == client.AccountClosed, now.Currency
 	var own string
 	if a.owner != a {
 		own = fmt.Sprintf("-%.8x", sha256.Sum256([]byte(a.id))) // Pockets share their keys.
@@ -248,13 +251,13 @@ func (a *account) repay(ctx context.Context) error {
 			Detail: fmt.Sprintf("an earlier restore had advanced it %d: withdraw that, unless it has been withdrawn or written off", left)})
 	}
 	owed := func() int64 { return a.advances.sum + a.repayments.sum }
-	if owed() == 0 {
-		return nil
-	}
 	now, err := a.ready(ctx, false)
 	if amount := min(owed(), now.Spendable, wallet.MaxAmount); err == nil && amount > 0 {
 		terms := wallet.Terms{Reference: a.advanceReference(), Override: true, Force: now.DailyLimit.Set}
 		err = a.extend(ctx, &a.repayments, wallet.Command{Op: wallet.OpWithdraw, Amount: amount, Terms: terms})
+	}
+	if err == nil && now.DailyLimit.Set && a.repayments.sum != 0 {
+		a.add(Finding{Kind: Altered, Account: a.id, Detail: usesLimit(-a.repayments.sum)})
 	}
 	if err == nil && owed() > 0 {
 		a.add(Finding{Kind: Advanced, Account: a.id, Amount: owed(), Detail: fmt.Sprintf("it had spent %d for which the files show no source", owed())})

@@ -181,17 +181,17 @@ func (x *run) conclude(ctx context.Context, r *request) error {
 	case r.ended == returned && now.transfer == completed:
 		err = x.correct(ctx, r, back, "the transfer had been returned, and is now completed", payee, r.Account, -debit.Amount)
 	case r.ended == completed && now.transfer == returned && r.Op == 0:
-		err = x.correct(ctx, r, again, "the transfer had completed, and is now returned", r.Account, payee, -debit.Amount)
+		err = x.payAgain(ctx, r, 0, "the transfer had completed, and is now returned", payee, -debit.Amount)
 	case r.ended == completed && now.transfer == returned:
+		if stands, err := x.standsIn(ctx, r, 0); stands || err != nil {
+			return err
+		}
 		x.correcting.Lock()
 		defer x.correcting.Unlock()
 		_, err = x.substitute(ctx, r, true)
 	case now.fee == untraced:
-		if _, deposited, err := x.lastDeposit(ctx, r, x.accounts[fee.To], "fee"); deposited != 0 || err != nil {
-			return err
-		}
-		x.add(Finding{Kind: Lost, Account: fee.To, Tenant: r.Tenant, Key: r.Key, Amount: fee.Amount, Line: r.place,
-			Detail: fmt.Sprintf("the partial cut lacks its fee of %d from %q: deposit that, unless `verify` shows money in flight", fee.Amount, payee)})
+		err = x.listUntraced(ctx, r, payee, fee)
+	case r.keptFee != "":
 	case r.feeEnded == completed && now.fee == returned:
 		err = x.correct(ctx, r, feeAgain, "the fee had been paid, and is now returned", payee, fee.To, fee.Amount)
 	case r.ended == "" && (r.inFlight || r.fate == applied && now.transfer == returned):
@@ -227,6 +227,31 @@ func (x *run) correct(ctx context.Context, r *request, correction, why, from, to
 	return err
 }
 
+// payAgain corrects a transfer or a leg that had been paid and now is not.
+func (x *run) payAgain(ctx context.Context, r *request, leg int, why, payee string, amount int64) error {
+	if stands, err := x.standsIn(ctx, r, leg); stands || err != nil {
+		return err
+	}
+	return x.correct(ctx, r, ofLeg(again, leg), why, r.Account, payee, amount)
+}
+
+// ofLeg names a correction of a leg, or for zero of a transfer.
+func ofLeg(correction string, leg int) string {
+	if leg == 0 {
+		return correction
+	}
+	return fmt.Sprint(correction, "-", leg)
+}
+
+// freeHold releases the hold that a payment had captured, before the run pays in its place. The wallet token cannot capture another tenant's.
+func (x *run) freeHold(ctx context.Context, r *request) error {
+	if r.Hold == "" || r.Partial {
+		return nil
+	}
+	_, err := x.teller(r.token).release(ctx, r.Account, r.Hold)
+	return ignore(err, client.ErrHoldNotFound)
+}
+
 // substitute makes an answered payment under a key of the run's own, since the caller's has another result.
 func (x *run) substitute(ctx context.Context, r *request, insist bool) (done bool, _ error) {
 	why := "the payment had been applied, and its key now has another result"
@@ -235,10 +260,8 @@ func (x *run) substitute(ctx context.Context, r *request, insist bool) (done boo
 	}
 	own := wallet.Command{Account: r.Account, Key: ownKey(r.id(), again)}
 	return x.makeOwn(ctx, r, why, own, func() (wallet.Command, bool, error) {
-		if r.Hold != "" && !r.Partial { // The wallet token cannot capture another tenant's hold.
-			if _, err := x.teller(r.token).release(ctx, r.Account, r.Hold); ignore(err, client.ErrHoldNotFound) != nil {
-				return own, false, err
-			}
+		if err := x.freeHold(ctx, r); err != nil {
+			return own, false, err
 		}
 		c, ready, err := x.prepare(ctx, r, "", insist)
 		c.Key = own.Key
@@ -278,6 +301,14 @@ func (x *run) makeOwn(ctx context.Context, r *request, why string, own wallet.Co
 		x.note(r, Lost, "%s; the correction from %s with the key %s is %s", why, quoted(own.Account), own.Key, now)
 	default:
 		x.note(r, Corrected, "%s; corrected from %s with the key %s", why, quoted(own.Account), own.Key)
+		// A correction is forced only to pass a daily limit. A substitute counts as its request did.
+		if result.Entry.Force && own.Override {
+			x.add(Finding{Kind: Altered, Account: own.Account, Tenant: r.Tenant, Key: r.Key, Line: r.place, Detail: usesLimit(-result.Entry.Amount)})
+		}
 	}
 	return true, err
+}
+
+func usesLimit(amount int64) string {
+	return fmt.Sprintf("a correction of %d counts towards its daily limit for 24 hours: raise that by as much until then", amount)
 }

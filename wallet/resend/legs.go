@@ -124,9 +124,9 @@ func (x *run) concludePayment(ctx context.Context, r *request) (err error) {
 		payee, paid := wallet.LedgerName(legs[i].To, legs[i].Pocket), now.Legs[i].Status == client.Completed
 		switch was := r.legEnded(mode, i); {
 		case was == returned && paid:
-			err = x.correct(ctx, r, fmt.Sprint(back, "-", i+1), fmt.Sprintf("leg %d had not been paid, and now is", i+1), payee, r.Account, legs[i].Amount)
+			err = x.correct(ctx, r, ofLeg(back, i+1), fmt.Sprintf("leg %d had not been paid, and now is", i+1), payee, r.Account, legs[i].Amount)
 		case was == completed && !paid:
-			err = x.correct(ctx, r, fmt.Sprint(again, "-", i+1), fmt.Sprintf("leg %d had been paid, and now is not", i+1), r.Account, payee, legs[i].Amount)
+			err = x.payAgain(ctx, r, i+1, fmt.Sprintf("leg %d had been paid, and now is not", i+1), payee, legs[i].Amount)
 		case was == "" && (r.inFlight || r.fate == applied && !paid):
 			unknown++
 		}

@@ -55,6 +55,8 @@ type request struct {
 
 	// now is the key's result in the restored cluster, and has no Status while there is none.
 	now client.KeyResult
+	// keptFee is empty, or the key that would have withdrawn the stray fee which a closed account keeps.
+	keptFee string
 }
 
 func (r *request) isPayment() bool {

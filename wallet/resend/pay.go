@@ -169,6 +169,9 @@ func (x *run) repeat(ctx context.Context, r *request, insist bool) (done bool, e
 		}
 	}
 	if r.taken() && r.Op != wallet.OpPayment { // That one's legs are corrected as it is concluded.
+		if stands, err := x.standsIn(ctx, r, 0); stands || err != nil {
+			return stands, err
+		}
 		return x.substitute(ctx, r, insist)
 	}
 	return true, nil

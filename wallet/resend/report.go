@@ -28,7 +28,8 @@ const (
 	Advanced Kind = "advanced"
 	// Corrected is an ending that changed. The balances are as they were, but the old key shows the other ending.
 	Corrected Kind = "corrected"
-	// Altered is a payment that was made with other terms, so that its first body now gets key_reused.
+	// Altered is a difference that leaves the balances right: a payment that was made with other terms, so that
+	// its first body now gets key_reused, a void credit that can be refunded, or a daily limit that is partly used.
 	Altered Kind = "altered"
 	// Unknown is an ending that no caller had learned, and that may have changed.
 	Unknown Kind = "unknown"

@@ -38,7 +38,8 @@ type Target struct {
 	Client func(token string) *client.Client
 	// Restore tells this restore from any other whose keys the cluster may have. It is up to 32 letters and digits.
 	Restore string
-	// EndedAt returns the earliest time from which any partial cut lacked the entries of an account's cell, or else zero. It may be called concurrently.
+	// EndedAt returns the earliest time from which any partial cut lacked the entries of an account's cell, or else zero.
+	// It is 1 µs after the Unix epoch if the cell was given up. It may be called concurrently.
 	EndedAt func(ctx context.Context, account string) (time.Time, error)
 }
 
@@ -49,6 +50,8 @@ type run struct {
 	// bank has the wallet token, which reads accounts and makes the corrections.
 	bank     teller
 	accounts map[string]*account
+	// feeLines counts the requests whose fees look alike.
+	feeLines map[feeLook]int
 
 	// correcting has corrections take turns, since two that share an account could count on the same money.
 	correcting sync.Mutex
@@ -67,7 +70,7 @@ func (l *Log) Send(ctx context.Context, t Target) (*Report, error) {
 	l.infer()
 	x := &run{Log: l, Target: t, bank: teller{t.Client(walletToken)}, accounts: map[string]*account{}, ledgers: map[string]*ledger{}}
 	var err error
-	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.lower, x.endFlights, x.correctCut, x.pay, x.mendCorrections, x.finish} {
+	for _, step := range []func(context.Context) error{x.open, x.survey, x.free, x.lower, x.endFlights, x.readStrays, x.correctCut, x.pay, x.mendCorrections, x.finish} {
 		err = step(ctx)
 		if err != nil {
 			break
@@ -201,6 +204,7 @@ func (x *run) survey(ctx context.Context) error {
 	if err := x.eachAccount(ctx, (*account).survey); err != nil {
 		return err
 	}
+	x.countFeeLines()
 	var missing []error
 	for _, r := range x.keyed {
 		for _, id := range r.parties(true) {

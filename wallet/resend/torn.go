@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ferrowise/cellgate/client"
@@ -33,6 +32,8 @@ type share struct {
 	fee    wallet.Fee
 	// leg counts from 1, and is 0 for a transfer.
 	leg int
+	// orphans is filled in only for mendCredits.
+	orphans orphans
 }
 
 // tornShares returns those that a partial cut may have torn.
@@ -40,7 +41,7 @@ func (x *run) tornShares(r *request) (shares []share) {
 	add := func(to string, amount int64, fee wallet.Fee, leg int) {
 		id := creditID{r.Account, r.Tenant, creditKey(&client.Entry{Key: r.Key, Leg: leg}), false}
 		if payee := x.accounts[to]; payee != nil && payee.exists && (payee.endsEarly() || x.accounts[r.Account].endsEarly()) {
-			shares = append(shares, share{payee, id, amount, fee, leg})
+			shares = append(shares, share{payee: payee, credit: id, amount: amount, fee: fee, leg: leg})
 		}
 	}
 	if e := r.now.Entry; r.Op == wallet.OpTransfer {
@@ -61,11 +62,14 @@ func (x *run) mendTorn(ctx context.Context, r *request) error {
 		return nil
 	}
 	for _, s := range x.tornShares(r) {
-		err := x.mendCredits(ctx, r, s)
-		if err == nil {
-			err = x.mendStrayFees(ctx, r, s)
+		var err error
+		if s.orphans, err = x.orphansOf(ctx, r, s); err != nil {
+			return err
 		}
-		if err != nil {
+		if err := x.mendCredits(ctx, r, s); err != nil {
+			return err
+		}
+		if err := x.withdrawOrphans(ctx, r, s); err != nil {
 			return err
 		}
 	}
@@ -93,12 +97,8 @@ func (x *run) mendUnneeded(ctx context.Context, r *request) (err error) {
 		}
 	}
 	for _, s := range x.tornShares(r) {
-		var leg string
-		if s.leg > 0 {
-			leg = fmt.Sprint("-", s.leg)
-		}
-		mend(again+leg, x.accounts[r.Account], s.payee)
-		mend(back+leg, s.payee, x.accounts[r.Account])
+		mend(ofLeg(again, s.leg), x.accounts[r.Account], s.payee)
+		mend(ofLeg(back, s.leg), s.payee, x.accounts[r.Account])
 	}
 	mend(feeAgain, x.accounts[r.To], x.accounts[r.Fee.To])
 	mend(feeBack, x.accounts[r.Fee.To], x.accounts[r.To])
@@ -113,7 +113,13 @@ func (x *run) mendCredits(ctx context.Context, r *request, s share) error {
 	}
 	strays, err := x.creditsOf(ctx, r, s, paidAfter, paid)
 	if err == nil && !paid {
-		err = errors.Join(x.takeBack(ctx, r, x.accounts[s.fee.To], "fee"), x.takeBack(ctx, r, s.payee, s.leg))
+		paid, err = x.standsIn(ctx, r, s.leg)
+		if err == nil && paid && len(strays) > 0 {
+			err = x.traceFee(ctx, r, s.payee, strays[len(strays)-1])
+		}
+	}
+	if err == nil && !paid {
+		err = errors.Join(x.takeBack(ctx, r, x.accounts[s.fee.To], "fee"), x.takeBack(ctx, r, s.payee, "fee"), x.takeBack(ctx, r, s.payee, s.leg))
 	} else if err == nil {
 		kept, newest := false, len(strays)-1
 		if newest >= 0 {
@@ -183,34 +189,6 @@ func (x *run) booked(ctx context.Context, a *account, key string) (bool, error) 
 	return result.Status == client.Applied, ignore(err, client.ErrKeyNotFound)
 }
 
-// strayFeeKey returns the key that withdraws a fee. It follows from the fee's own entry, since its credit may be lost.
-func strayFeeKey(r *request, to *account, version uint64) string {
-	return ownKey(keyID{to.id, r.Tenant, r.Key}, fmt.Sprint("stray-", version))
-}
-
-// feeKey returns that of a credit's fee, or nothing if the fee has not arrived. An earlier release withdrew it under the credit's number.
-func (x *run) feeKey(ctx context.Context, r *request, payee, to *account, credit client.Entry, number int) (string, error) {
-	key := strayKey(r, "fee", number)
-	if used, err := x.booked(ctx, to, key); used || err != nil || !to.exists {
-		return key, err
-	}
-	// A lost credit of the same version may have left a fee there, though this one's came back.
-	sender := x.ledgerOf(payee.id)
-	if back, err := sender.search(ctx, credit.Time, func() bool { return sender.feesBack[credit.Version] }); back || err != nil {
-		return "", err
-	}
-	var version uint64
-	book := x.ledgerOf(to.id)
-	found, err := book.search(ctx, credit.Time.Add(-clockMargin), func() bool {
-		version = book.fees[feeID{payee.id, credit.Key, credit.Version}]
-		return version != 0
-	})
-	if !found {
-		return "", err
-	}
-	return strayFeeKey(r, to, version), err
-}
-
 // paid waits for a share to end. It reports whether the payer's cell has it as completed, and a time before its debit.
 func (x *run) paid(ctx context.Context, r *request, s share) (after time.Time, _ bool, _ error) {
 	if e := r.now.Entry; s.leg == 0 {
@@ -245,13 +223,29 @@ func (x *run) depositLost(ctx context.Context, r *request, s share) error {
 		x.note(r, Lost, "%s of %d to %q; a payment of all legs may make that again by itself, so run again in two minutes before you deposit it", why, s.amount, s.payee.id)
 		return nil
 	}
-	if to := x.accounts[s.fee.To]; to != nil && to.exists && r.ended != returned && r.feeEnded != returned {
-		if err := x.deposit(ctx, r, why, to, "fee", s.fee.Amount); err != nil {
-			return err
-		}
-		s.amount -= s.fee.Amount
+	ended, err := x.lostFeeEnded(ctx, r, s)
+	if err != nil {
+		return err
 	}
-	return x.deposit(ctx, r, why, s.payee, s.leg, s.amount)
+	switch to := x.accounts[s.fee.To]; {
+	case ended == returned:
+		// An earlier run may have kept the fee back, for want of its ending.
+		if _, made, err := x.lastDeposit(ctx, r, s.payee, s.leg); err != nil {
+			return err
+		} else if made != 0 {
+			return errors.Join(x.deposit(ctx, r, why, s.payee, s.leg, made), x.deposit(ctx, r, why, s.payee, "fee", s.amount-made))
+		}
+		s.fee.Amount = 0
+	case ended == "":
+		x.add(Finding{Kind: Lost, Account: to.id, Tenant: r.Tenant, Key: r.Key, Amount: s.fee.Amount, Line: r.place,
+			Detail: fmt.Sprintf("nothing tells whether its fee of %d from %s was paid or returned, so neither has it: add fee_ended to the line, and run again", s.fee.Amount, quoted(s.payee.id))})
+	case !s.orphans.unclear && (!to.closed || len(s.orphans.fees) == 0):
+		err = x.deposit(ctx, r, why, to, "fee", s.fee.Amount)
+	}
+	if err != nil {
+		return err
+	}
+	return x.deposit(ctx, r, why, s.payee, s.leg, s.amount-s.fee.Amount)
 }
 
 // takenBack follows a deposit's name in the key that withdraws it.
@@ -261,7 +255,7 @@ const takenBack = "-back"
 // A deposit outlives its debit only where the payer's cell was given up.
 func (x *run) lastDeposit(ctx context.Context, r *request, a *account, what any) (name string, amount int64, _ error) {
 	name = fmt.Sprint("torn-", what)
-	for n := 1; a != nil && a.exists && x.accounts[r.Account].endsEarly(); n++ {
+	for n := 1; a != nil && a.exists; n++ {
 		made, err := x.bank.lookUp(ctx, a.id, ownKey(r.id(), name))
 		if err != nil {
 			return name, 0, ignore(err, client.ErrKeyNotFound)
@@ -304,13 +298,15 @@ func strayKey(r *request, what any, credit int) string {
 // withdrawStray withdraws a credit that no debit stands for, and the fee that it sent on.
 func (x *run) withdrawStray(ctx context.Context, r *request, s share, stray client.Entry, number int) error {
 	const why = "the partial cut has a credit without its debit"
+	// No write of the wallet's lowers what can be refunded of a credit, but a refund.
+	x.note(r, Altered, "the credit at version %d of %s is void but can still be refunded, and its refunds do not count against any other", stray.Version, quoted(s.payee.id))
 	if to := x.accounts[stray.Fee.To]; to != nil {
 		ended, err := x.settleFee(ctx, s.payee.id, to.id, stray, false)
 		if err == nil && ended == completed {
 			var key string
 			key, err = x.feeKey(ctx, r, s.payee, to, stray, number)
 			if err == nil {
-				err = x.book(ctx, r, why, to, cmp.Or(key, strayKey(r, "fee", number)), -stray.Fee.Amount)
+				err = x.withdrawFee(ctx, r, why, s.payee, to, cmp.Or(key, strayKey(r, "fee", number)), stray.Fee.Amount)
 			}
 		}
 		if err != nil {
@@ -321,38 +317,6 @@ func (x *run) withdrawStray(ctx context.Context, r *request, s share, stray clie
 		}
 	}
 	return x.book(ctx, r, why, s.payee, strayKey(r, s.leg, number), -stray.Amount)
-}
-
-// mendStrayFees withdraws the fees that were sent on from credits which are lost. Those of two payers who used one key
-// cannot be told apart, so the withdrawal's key follows from the fee's entry.
-func (x *run) mendStrayFees(ctx context.Context, r *request, s share) error {
-	to := x.accounts[s.fee.To]
-	if to == nil || !s.payee.endsEarly() {
-		return nil
-	}
-	fees, err := x.ledgerOf(to.id).findAll(ctx, s.payee.endedAt.Add(-clockMargin), creditID{s.payee.id, r.Tenant, r.Key, true})
-	for i := 0; i < len(fees) && err == nil; i++ {
-		var stray bool
-		stray, err = x.isStrayFee(ctx, r, s.payee, fees[i], fees[i+1:])
-		if stray {
-			err = x.book(ctx, r, "the partial cut has a fee without the credit that bore it", to, strayFeeKey(r, to, fees[i].Version), -fees[i].Amount)
-		}
-	}
-	return err
-}
-
-// isStrayFee goes by the entry that the fee names. A lost one's version may since have gone to any other, or to the same credit made again.
-func (x *run) isStrayFee(ctx context.Context, r *request, payee *account, fee client.Entry, later []client.Entry) (bool, error) {
-	page, err := x.bank.entries(ctx, payee.id, client.Page{Limit: 1, Before: fee.FeeOf + 1})
-	if err != nil || len(page) == 0 {
-		return err == nil, err
-	}
-	e, book := page[0], x.ledgerOf(payee.id)
-	if e.Version != fee.FeeOf || e.Kind != client.KindTransferIn || e.Key != r.Key || e.Tenant != r.Tenant || e.Fee.Amount != fee.Amount ||
-		slices.ContainsFunc(later, func(l client.Entry) bool { return l.FeeOf == fee.FeeOf }) {
-		return true, nil
-	}
-	return book.search(ctx, e.Time, func() bool { return book.feesBack[e.Version] })
 }
 
 // book deposits an amount, or withdraws a negative one.
