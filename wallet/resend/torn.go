@@ -63,7 +63,8 @@ func (x *run) mendTorn(ctx context.Context, r *request) error {
 	}
 	for _, s := range x.tornShares(r) {
 		var err error
-		if s.orphans, err = x.orphansOf(ctx, r, s); err != nil {
+		s.orphans, err = x.orphansOf(ctx, r, s)
+		if err != nil {
 			return err
 		}
 		if err := x.mendCredits(ctx, r, s); err != nil {

@@ -122,7 +122,8 @@ func (x *run) exceed(ctx context.Context, r *request, to *account, fees []client
 // mostAtOnce returns how many requests some orphans stand for, at least. One request can leave one at each restore, and the versions of their credits then go back.
 func mostAtOnce(fees []client.Entry) (most int) {
 	for i, n := 0, 0; i < len(fees); i++ {
-		if n++; i > 0 && fees[i].FeeOf <= fees[i-1].FeeOf {
+		n++
+		if i > 0 && fees[i].FeeOf <= fees[i-1].FeeOf {
 			n = 1
 		}
 		most = max(most, n)
