@@ -1,6 +1,7 @@
 package history
 
 import (
+	"container/list"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -8,17 +9,14 @@ import (
 )
 
 const (
-	// maxFetching is enough for 8,000 reads a second at 30 ms each. Each holds up to half a MiB.
+	// maxFetching is enough for 8,000 reads a second at 30 ms each.
 	maxFetching = 256
 	// maxFetches bounds those and the ones that wait for their turn.
 	maxFetches = 4096
-	// A scan holds a block of every volume, and calls for 32 at once. So scans have turns and a queue of their own.
+	// A scan calls for a block of every volume, 128 at once. So scans have turns and a queue of their own.
 	maxScanning, maxScans = 8, 256
 	// fetchTimeout includes that wait. A gateway leaves a request alone for 3 s once it is told that it is queued.
 	fetchTimeout = 2500 * time.Millisecond
-	// turnTimeout leaves a fetch that gets its turn the time to end. Otherwise a long queue would give each its turn just
-	// before its end: the place would work only on calls that are then given up, and each would cost a connection.
-	turnTimeout = time.Second
 )
 
 // Miss is a read that needs a place.
@@ -41,18 +39,25 @@ type Fetcher struct {
 }
 
 // queue bounds the fetches of one kind that are under way, and those that are open.
+//
+// The newest gets the next turn. If the oldest did, a long queue would give each its turn just before
+// its end: the place would work only on calls that are then given up, and each would cost a connection.
 type queue struct {
-	turns   chan struct{}
 	open    atomic.Int64
 	maxOpen int64
+
+	mu        sync.Mutex
+	freeTurns int
+	// waiting has a channel for each fetch that waits, the newest first. Closing it gives that one a turn.
+	waiting list.List
 }
 
 // NewFetcher returns one that must be closed.
 func NewFetcher() *Fetcher {
 	f := &Fetcher{
-		lookups: queue{turns: make(chan struct{}, maxFetching), maxOpen: maxFetches},
-		scans:   queue{turns: make(chan struct{}, maxScanning), maxOpen: maxScans},
-		ahead:   queue{turns: make(chan struct{}, maxFetching), maxOpen: maxFetching},
+		lookups: queue{freeTurns: maxFetching, maxOpen: maxFetches},
+		scans:   queue{freeTurns: maxScanning, maxOpen: maxScans},
+		ahead:   queue{freeTurns: maxFetching, maxOpen: maxFetching},
 	}
 	f.ctx, f.stop = context.WithCancel(context.Background())
 	return f
@@ -95,14 +100,45 @@ func (f *Fetcher) start(q *queue, miss Miss, done func(error)) bool {
 func (q *queue) fetch(ctx context.Context, miss Miss) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	select {
-	case q.turns <- struct{}{}:
-		defer func() { <-q.turns }()
-		return miss.Fetch(ctx)
-	case <-time.After(turnTimeout):
-		return context.DeadlineExceeded
-	case <-ctx.Done():
+	if !q.awaitTurn(ctx) {
 		return ctx.Err()
+	}
+	defer q.endTurn()
+	return miss.Fetch(ctx)
+}
+
+// awaitTurn reports whether it has got one before the context ended.
+func (q *queue) awaitTurn(ctx context.Context) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.freeTurns > 0 {
+		q.freeTurns--
+		return true
+	}
+	turn := make(chan struct{})
+	place := q.waiting.PushFront(turn)
+	q.mu.Unlock()
+	select {
+	case <-turn:
+	case <-ctx.Done():
+	}
+	q.mu.Lock()
+	select {
+	case <-turn:
+		return true
+	default:
+		q.waiting.Remove(place)
+		return false
+	}
+}
+
+func (q *queue) endTurn() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if next := q.waiting.Front(); next != nil {
+		close(q.waiting.Remove(next).(chan struct{}))
+	} else {
+		q.freeTurns++
 	}
 }
 

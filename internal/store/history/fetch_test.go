@@ -43,7 +43,7 @@ func (slowMiss) ReadsEveryVolume() bool { return false }
 
 func TestASlowPlaceGivesAllThatItCanWhenAskedForMore(t *testing.T) {
 	const lasts, offered = 30 * time.Second, 3000
-	for _, call := range []time.Duration{200 * time.Millisecond, time.Second} {
+	for _, call := range []time.Duration{200 * time.Millisecond, time.Second, 1600 * time.Millisecond, 2300 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			f := NewFetcher()
 			defer f.Close()
