@@ -145,7 +145,7 @@ func (m *machine) Execute(tx kv.Tx, at cellgate.Stamp, body []byte) ([]byte, err
 	}
 	e := m.newEntry(tx, at)
 	answer := e.answerWithoutRunning(&c)
-	if answer != nil {
+	if answer != nil || m.rows.Err() != nil { // A key that is cold is not unused.
 		return answer, e.finish()
 	}
 	return e.write(c)

@@ -78,7 +78,7 @@ func (m *machine) lookUp(c *command) (o outcome, _ match) {
 		c.key += secondUse
 		used = m.load(keyOf(tableKey, c.id, c.key), o.code)
 	}
-	if !used {
+	if !used && m.rows.Err() == nil { // If the outcome is cold, its fingerprint is fetched with it.
 		return outcome{}, noRequest
 	}
 	var first fingerprint

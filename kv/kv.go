@@ -42,11 +42,12 @@ type Layered interface {
 	ScanOlder(from, to []byte, visit func(key, value []byte) bool) error
 }
 
-// Miss may be the error of a Get whose row is in cold history. The call runs again once that has been fetched, which takes
-// tens of milliseconds. A search can spare itself most of those waits: find the Miss with errors.As, and say what comes next.
+// Miss may be the error of a read whose rows are in cold history. Nothing that the call then does or returns counts. It
+// runs again once those rows have been fetched, which takes tens of milliseconds. So a call that needs many should read on:
+// the first 4,096 that it misses are fetched together. After 32,768 more reads and changes, the store ends it with a panic.
 type Miss interface {
 	error
-	// Expect has another row fetched at the same time. It copies the key, and passes over all but the first 64.
+	// Expect has a row fetched too that the call does not read, but its next run may. It copies the key.
 	Expect(key []byte)
 }
 

@@ -36,9 +36,6 @@ type Config struct {
 	Tables Tables
 	// Describe returns the Envelope with which a payload was sent, or false if it is malformed.
 	Describe func(payload []byte) (Envelope, bool)
-	// ColdRow, if set, returns the key of a row in cold history that Settle's giveBack will need for a payload, or nil.
-	// Once one giveBack has missed a row, the others' are fetched with it. Or each would cost a fetch and a run of the whole call.
-	ColdRow func(state *record.State, payload []byte) []byte
 	// OwnerOf, if set, returns whom a Sender or a Recipient belongs to. Otherwise each is its own owner. An owner's recipients share a lane.
 	OwnerOf func(name string) string
 	// SettleBytes is how much of an entry may go to earlier messages, as they are settled or spilled. The one that

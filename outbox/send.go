@@ -3,7 +3,6 @@ package outbox
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"sort"
 
 	"github.com/ferrowise/cellgate"
@@ -185,6 +184,7 @@ func (o *Outbox) encodeBatch(to cellgate.Cell, q queue, follows ID, applied cell
 
 // Settle removes the messages that an acknowledgement covers, and hands each that was rejected to giveBack.
 // The reason is its Verdict's, or empty if the receiver passed the message over. giveBack may call Send.
+// It is still called after a [kv.Miss], so that the cold rows of all the messages are fetched together.
 //
 // It goes strictly from the oldest of a lane: a message that is covered out of turn is sent again, and
 // gets the same verdict. So are those that are left once it has used Config.SettleBytes of a [kv.Metered] Tx.
@@ -218,11 +218,11 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 		}
 		o.resize(w, -1)
 		o.state.Delete(o.idKey(o.Tables.Messages, v.id))
-		if v.rejected && o.state.Err() == nil {
+		switch {
+		case !o.state.GoesOn():
+		case v.rejected:
 			giveBack(m.payload, v.reason)
-		} else if v.rejected {
-			o.expectColdRow(m.payload)
-		} else if m.Reported && o.state.Err() == nil {
+		case m.Reported:
 			o.Accepted(at, m.payload)
 		}
 	}
@@ -231,15 +231,4 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 		o.saveBacklog(w, q)
 	}
 	o.maybeRaiseLowWater(at)
-}
-
-// expectColdRow adds to the call's failure, if that is a miss, a row that a rejected message needs.
-func (o *Outbox) expectColdRow(payload []byte) {
-	miss, missed := errors.AsType[kv.Miss](o.state.Err())
-	if !missed || o.ColdRow == nil {
-		return
-	}
-	if key := o.ColdRow(o.state, payload); key != nil {
-		miss.Expect(key)
-	}
 }

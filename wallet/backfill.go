@@ -62,10 +62,7 @@ func (t *tables) backfill(id string, at cellgate.Stamp) {
 }
 
 func (t *tables) indexSome(id string, b *backfill) {
-	versions := make([]uint64, min(b.last-b.done, backfillStep))
-	for i := range versions {
-		versions[i] = b.done + 1 + uint64(i)
-	}
+	versions := versionsAbove(b.done, min(b.last-b.done, backfillStep))
 	b.done += uint64(len(versions))
 	for l := range t.lines(id, versions) {
 		switch {

@@ -23,9 +23,17 @@ func (s *coldRows) Get(key []byte) ([]byte, error) {
 	if !s.cold[string(key)] {
 		return s.Memory.Get(key)
 	} else if s.miss == nil {
-		s.miss = &coldMiss{[]string{string(key)}}
+		s.miss = new(coldMiss)
 	}
+	s.miss.Expect(key) // A store gathers all that a call misses.
 	return nil, s.miss
+}
+
+func (s *coldRows) fetch() {
+	for _, key := range s.miss.keys {
+		delete(s.cold, key)
+	}
+	s.miss = nil
 }
 
 func (*coldRows) Put(_, _ []byte) {}
@@ -47,7 +55,7 @@ func TestAColdPaymentsReturnsAreFetchedTogether(t *testing.T) {
 	drain(a, b)
 	status := Command{Op: OpPaymentStatus, Account: ann, Key: "k"}
 	fetches := a.coldFetches(func(state *coldRows) { _, _ = a.Query(state, status.Encode(nil)) })
-	equal(t, fetches, 4) // The outcome, the decision, the order, and then the returns.
+	equal(t, fetches, 3) // The outcome, then the decision and the order, and then the returns.
 }
 
 // coldFetches counts those that a call waits for, once all of the cell's history is cold.
@@ -57,10 +65,8 @@ func (h *home) coldFetches(call func(*coldRows)) (fetches int) {
 		state.cold[key] = Schema.IsAppendOnly(key[0])
 	}
 	for call(state); state.miss != nil; call(state) {
-		for _, key := range state.miss.keys {
-			delete(state.cold, key)
-		}
-		state.miss, fetches = nil, fetches+1
+		state.fetch()
+		fetches++
 	}
 	return fetches
 }

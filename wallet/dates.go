@@ -3,6 +3,7 @@ package wallet
 import (
 	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -78,7 +79,14 @@ type search struct {
 }
 
 func (s search) open() bool     { return s.low < s.high }
-func (s search) middle() uint64 { return s.high - (s.high-s.low)/2 }
+func (s search) middle() uint64 { return roundest(s.low, s.high) }
+
+// roundest returns the number above low and through high that ends in the most zero bits. Searches divide their ranges there,
+// and so take one step for each bit. True midpoints would move with every write, and a search that waits for cold rows would never find them.
+func roundest(low, high uint64) uint64 {
+	zeros := bits.Len64(low^high) - 1
+	return high >> zeros << zeros
+}
 
 // halves returns where it goes on if the middle entry is dated at its time or later, and where if before.
 func (s search) halves() (lower, upper search) {

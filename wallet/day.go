@@ -1,13 +1,11 @@
 package wallet
 
 import (
-	"errors"
 	"sort"
 	"time"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // A ledger with a daily limit numbers its debits, and keeps a row for each with its time and the total of those before it.
@@ -142,22 +140,17 @@ func (t *tables) countEarlierDebits(id string, a *account, at cellgate.Stamp) bo
 	d, _ := t.day(id)
 	now := a.nextDate(at)
 	after := max(d.version, t.statement(id, a, now-dayMicros+1, now-dayMicros+1).Opening.Version)
-	if a.version-after > MaxEarlierEntries {
+	if t.Err() != nil || a.version-after > MaxEarlierEntries {
 		return false
 	}
 	var debits []Entry
-	version := after + 1
-	for ; version <= a.version && t.Err() == nil; version++ {
-		if l := t.line(id, version); l.spends() {
+	for l := range t.lines(id, versionsAbove(after, a.version-after)) {
+		if l.spends() {
 			l.UnixMicro = min(l.UnixMicro, now)
 			debits = append(debits, l.Entry)
 		}
 	}
-	if miss, ok := errors.AsType[kv.Miss](t.Err()); ok {
-		for ; version <= a.version; version++ {
-			miss.Expect(ledgerKey(t.Key, id, version))
-		}
-	} else if len(debits) > 0 {
+	if len(debits) > 0 {
 		t.count(id, at, debits...)
 	}
 	return true

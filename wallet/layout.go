@@ -77,7 +77,7 @@ const settleBytes = 512 << 10
 
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{
-		ColdRow: coldRowOfReturn, OwnerOf: ownerOf, SettleBytes: settleBytes,
+		OwnerOf: ownerOf, SettleBytes: settleBytes,
 		Tables: outbox.Tables{
 			Messages: tableOutbox, Links: tableLink, LowWater: tableLowWater, OldLowWater: tableOldLowWater, Debts: tableDebt,
 			Cursors: tableCursor, Earlier: tableEarlier, Rejections: tableRejected,

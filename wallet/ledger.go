@@ -1,7 +1,6 @@
 package wallet
 
 import (
-	"errors"
 	"iter"
 	"slices"
 
@@ -55,20 +54,27 @@ func (t *tables) line(id string, version uint64) (l line) {
 	return l
 }
 
-// lines reads entries until the call fails. One that is cold has the next few fetched with it.
+// lines reads entries that must exist. It passes over those that are cold, so that they are all fetched together.
 func (t *tables) lines(id string, versions []uint64) iter.Seq[*line] {
 	return func(yield func(*line) bool) {
-		for i := 0; i < len(versions) && t.Err() == nil; i++ {
-			l := t.line(id, versions[i])
-			if miss, cold := errors.AsType[kv.Miss](t.Err()); cold {
-				for _, version := range versions[i+1:] {
-					miss.Expect(ledgerKey(t.Key, id, version))
-				}
-			} else if t.Err() == nil && !yield(&l) {
+		for i := 0; i < len(versions) && t.GoesOn(); i++ {
+			l := line{Entry: Entry{Version: versions[i]}}
+			if !t.Get(ledgerKey(t.Key, id, l.Version), l.code) {
+				t.Fail(t.Key, record.ErrMissing)
+			} else if !yield(&l) {
 				return
 			}
 		}
 	}
+}
+
+// versionsAbove lists so many that follow one.
+func versionsAbove(version, count uint64) []uint64 {
+	versions := make([]uint64, count)
+	for i := range versions {
+		versions[i] = version + 1 + uint64(i)
+	}
+	return versions
 }
 
 // scannedLine decodes a pair from tableLedger.

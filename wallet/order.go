@@ -2,12 +2,10 @@ package wallet
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/codec"
-	"github.com/ferrowise/cellgate/kv"
 	"github.com/ferrowise/cellgate/kv/record"
 	"github.com/ferrowise/cellgate/outbox"
 )
@@ -257,19 +255,6 @@ func (m *Machine) showDecision(p *payment, d *decision) {
 		}
 		if leg.Status == Pending {
 			p.Status = Pending
-		}
-		if m.tables.Err() != nil {
-			m.tables.expectReturns(p.id, d.legs[i+1:])
-			return
-		}
-	}
-}
-
-// expectReturns has the returns of further legs fetched together with a row that the call has found cold.
-func (t *tables) expectReturns(id string, legs []legEnd) {
-	if miss, cold := errors.AsType[kv.Miss](t.Err()); cold {
-		for _, end := range legs {
-			miss.Expect(returnKey(t.Key, id, end.version))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math"
 	"slices"
 	"testing"
@@ -79,6 +80,19 @@ func (d *dryTx) Get(key []byte) ([]byte, error) {
 func (d *dryTx) Put(key, value []byte) { d.rows[string(key)] = bytes.Clone(value) }
 func (d *dryTx) Delete(key []byte)     { d.rows[string(key)] = nil }
 
+// partlyCold is a dryTx in which so many of each three append-only rows are cold. A write must end, however it goes on without those.
+type partlyCold struct {
+	*dryTx
+	share uint32
+}
+
+func (p partlyCold) Get(key []byte) ([]byte, error) {
+	if _, own := p.rows[string(key)]; !own && Schema.IsAppendOnly(key[0]) && crc32.ChecksumIEEE(key)%3 < p.share {
+		return nil, new(coldMiss)
+	}
+	return p.dryTx.Get(key)
+}
+
 // preloadedTx fails a test whose write reaches a row that was not preloaded.
 type preloadedTx struct {
 	strictTx
@@ -96,9 +110,10 @@ func (p preloadedTx) Put(key, value []byte)          { p.reach(key); p.strictTx.
 func (p preloadedTx) Delete(key []byte)              { p.reach(key); p.strictTx.Delete(key) }
 
 // preloaded comes before the writes of all the tests, and returns their Tx. It has a write preloaded
-// twice, the first time with a miss on the way. So a test also fails if that leaves a trace in the Machine.
+// three times, the first two with misses on the way. So a test also fails if that leaves a trace in the Machine.
 func (h *home) preloaded(preload func(kv.Tx)) kv.Tx {
 	preload(&dryTx{h.end, map[string][]byte{}, int(h.at.Mark.Position % 5)})
+	preload(partlyCold{&dryTx{h.end, map[string][]byte{}, math.MaxInt}, 1 + uint32(h.at.Mark.Position%3)})
 	whole := &dryTx{h.end, map[string][]byte{}, math.MaxInt}
 	preload(whole)
 	return preloadedTx{strictTx{h.end, h}, whole.rows}

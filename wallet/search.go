@@ -1,6 +1,7 @@
 package wallet
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ferrowise/cellgate/kv"
@@ -31,7 +32,7 @@ func (t *tables) index(id string, e *Entry) {
 
 // search answers OpSearch, as entries does OpEntries, for a ledger that is indexed.
 func (t *tables) search(state kv.Reader, c *Command, a *account) (r Result) {
-	top, f := a.version, finder{t, state, c.Account, c.Reference}
+	top, f := a.version, finder{t, state, c.Account, c.Reference, a.version}
 	if c.Before != 0 {
 		top = min(top, c.Before-1)
 	}
@@ -55,12 +56,16 @@ type finder struct {
 	*tables
 	state         kv.Reader
 	id, reference string
+	// last is the ledger's version.
+	last uint64
 }
 
 // newest returns up to limit of those above one version and through another, the newest first.
 func (f finder) newest(above, through uint64, limit int) (versions []uint64) {
 	if above >= through || f.Err() != nil {
 		return nil
+	} else if through == f.last {
+		through = math.MaxUint64 // Or each write would change the range, and what was fetched of cold history would not serve it.
 	}
 	from, to := referenceKey(nil, f.id, f.reference, through), referenceKey(nil, f.id, f.reference, above)
 	f.Fail(from, f.state.Scan(from, to, func(key, _ []byte) bool {
@@ -79,7 +84,7 @@ func (f finder) oldest(above, through uint64, limit int) []uint64 {
 		slices.Reverse(versions)
 		return versions[:min(limit, len(versions))]
 	}
-	middle := above + (through-above)/2
+	middle := roundest(above, through-1)
 	versions = f.oldest(above, middle, limit)
 	if len(versions) < limit {
 		versions = append(versions, f.oldest(middle, through, limit-len(versions))...)

@@ -103,51 +103,24 @@ func returnOf(debit *Entry, reason Code) Entry {
 		Terms: Terms{Reference: debit.Reference, RefundOf: debit.RefundOf}, FeeOf: debit.FeeOf}
 }
 
-// debitOf returns the version of the entry that sent a message.
-func (t *tables) debitOf(msg *message) uint64 {
-	version, row := t.findDebit(msg, t.Value)
-	if row != nil {
-		t.Fail(row, record.ErrMissing)
-	}
-	return version
-}
-
-// findDebit is debitOf by way of get, or returns the key of a row that has failed to tell. A fee's key is the payer's, and so cannot.
-func (t *tables) findDebit(msg *message, get func(key []byte) []byte) (version uint64, row []byte) {
+// debitOf returns the version of the entry that sent a message. A fee's key is the payer's, and so cannot tell.
+func (t *tables) debitOf(msg *message) (version uint64) {
 	switch key, leg := SplitLeg(msg.key); {
 	case msg.debit != 0:
-		return msg.debit, nil
+		return msg.debit
 	case msg.feeOf != 0:
-		return msg.feeOf + 1, nil
+		return msg.feeOf + 1
 	case leg != 0:
-		row = decisionKey(t.Key, msg.from, key)
-		version = paidLeg(get(row), leg).version
+		version = paidLeg(t.Value(decisionKey(t.Key, msg.from, key)), leg).version
 	default:
 		var o outcome
-		row = outcomeKey(t.Key, ownerOf(msg.from), key)
-		if t.Parse(get(row), o.code) {
-			version = o.version
-		}
+		t.Get(outcomeKey(t.Key, ownerOf(msg.from), key), o.code)
+		version = o.version
 	}
 	if version == 0 {
-		return 0, row
+		t.Fail(t.Key, record.ErrMissing)
 	}
-	return version, nil
-}
-
-// coldRowOfReturn returns the first row that the return of a message would have to wait for.
-func coldRowOfReturn(s *record.State, payload []byte) []byte {
-	var t tables
-	var msg message
-	if !t.Parse(payload, msg.code) || !msg.carriesMoney() {
-		return nil
-	}
-	get := func(key []byte) []byte { value, _ := s.Tx().Get(key); return value } // The call has failed already.
-	version, row := t.findDebit(&msg, get)
-	if debit := ledgerKey(nil, msg.from, version); row == nil && get(debit) == nil {
-		return debit
-	}
-	return row
+	return version
 }
 
 // transferStatus works the status out from the outbox, so that the usual end of a transfer, completion, writes

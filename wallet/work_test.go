@@ -119,7 +119,7 @@ func TestTheColdDebitsOfLegsInDoubtAreFetchedTogether(t *testing.T) {
 	c := payroll(a.fund(0, 0), "k", ModeEach, 200, b.name(0))
 	doubtAll(a, b, c)
 	fetches := a.coldFetches(func(state *coldRows) { a.Preload(state, a.stamp(), c.Encode(nil)) })
-	equal(t, fetches, 4) // The outcome, the order, the decision, and then the debits.
+	equal(t, fetches, 3) // The outcome, then the order and the decision, and then the debits.
 }
 
 func TestAWaitForAPaymentWatchesFewRows(t *testing.T) {

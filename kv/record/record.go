@@ -2,6 +2,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/ferrowise/cellgate"
@@ -19,6 +20,7 @@ var (
 //
 // It keeps the first failure, and the call checks Err once, at its end. What the call did
 // after a failure does not matter, because an error from a write ends the Machine's life.
+// After a [kv.Miss], other records can still be read, and the one that was missed seems absent.
 type State struct {
 	// Key is a buffer in which to build the next key. Each method keeps its key
 	// there, so that reaching a record allocates only its strings.
@@ -43,6 +45,16 @@ func (s *State) Tx() kv.Tx { return s.tx }
 
 // Err returns the call's first failure.
 func (s *State) Err() error { return s.err }
+
+// GoesOn reports whether nothing has failed, or the first failure was a [kv.Miss].
+// A loop over many rows should end by this and not by Err, so that its cold ones are fetched together.
+func (s *State) GoesOn() bool {
+	if s.err == nil {
+		return true
+	}
+	_, missed := errors.AsType[kv.Miss](s.err)
+	return missed
+}
 
 // Fail notes a failure at a key, unless err is nil.
 func (s *State) Fail(key []byte, err error) {
@@ -75,12 +87,13 @@ func (s *State) Need(key []byte, code func(*codec.Coder)) {
 	}
 }
 
-// Decode reads a stored value with code, and reports whether nothing has failed.
+// Decode reads a stored value with code, and reports whether it could, and the call GoesOn.
 func (s *State) Decode(key, value []byte, code func(*codec.Coder)) bool {
 	if !s.Parse(value, code) {
 		s.Fail(key, ErrMalformed)
+		return false
 	}
-	return s.err == nil
+	return s.GoesOn()
 }
 
 // Parse reports whether code can read buf. It is for bytes from a peer, where a failure is no fault of this state.

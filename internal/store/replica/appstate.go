@@ -2,7 +2,7 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
@@ -12,6 +12,13 @@ import (
 
 // valuesBytes fits the values that most calls read.
 const valuesBytes = 2 << 10
+
+// maxFutileSteps bounds the reads and changes of a call after a read has failed. It may take that row for absent, and look for
+// ever. The largest sound call takes fewer, and these take a small part of the time after which a call is held to have run away.
+const maxFutileSteps = 1 << 15
+
+// errFutile is the panic that ends such a call.
+var errFutile = errors.New("the call went on for too long after a read had failed")
 
 // appState is the state as one call of an application sees it. Each value that it gets
 // is a copy, so nothing that it does with one can reach the store's memory, or the other way round.
@@ -23,8 +30,9 @@ type appState struct {
 	// note has the call, and says whether the store's code is running or the application's.
 	note *quarantine.Note
 	bars func() *quarantine.Bars
-	// failure is the first error that the call was given.
+	// failure is the first error that the call was given, and futile counts its steps since.
 	failure error
+	futile  int
 	// values has the call's first copies, up to used.
 	used   int
 	values [valuesBytes]byte
@@ -38,17 +46,29 @@ type (
 )
 
 func (s *appState) writing(tx kv.Tx) kv.Tx {
-	s.getter, s.tx, s.failure, s.used = tx, tx, nil, 0
+	s.getter, s.tx, s.used = tx, tx, 0
 	return appTx{s}
 }
 
 func (s *appState) reading(state kv.Reader) kv.Reader {
-	s.getter, s.reader, s.failure, s.used = state, state, nil, 0
+	s.getter, s.reader, s.used = state, state, 0
 	s.layers, _ = state.(kv.Layered)
 	if s.layers != nil {
 		return appLayered{appReader{s}}
 	}
 	return appReader{s}
+}
+
+// step follows each read or change, once the application's code is running again.
+func (s *appState) step(err error) {
+	if s.failure == nil {
+		s.failure = err
+		return
+	}
+	gatherMisses(s.failure, err)
+	if s.futile++; s.futile > maxFutileSteps {
+		panic(errFutile)
+	}
 }
 
 // lend returns a copy that lasts until the next call of the application.
@@ -69,7 +89,7 @@ func (s *appState) Get(key []byte) ([]byte, error) {
 	s.note.Cross()
 	value, err := s.getter.Get(key)
 	s.note.Cross()
-	s.failure = cmp.Or(s.failure, err)
+	s.step(err)
 	return s.lend(value), err
 }
 
@@ -77,6 +97,7 @@ func (s appTx) Put(key, value []byte) {
 	s.note.Cross()
 	s.tx.Put(key, value)
 	s.note.Cross()
+	s.step(nil)
 }
 
 func (s appTx) Delete(key []byte) { s.Put(key, nil) }
@@ -95,6 +116,7 @@ func (s appLayered) GetNewer(key []byte) []byte {
 	s.note.Cross()
 	value := s.layers.GetNewer(key)
 	s.note.Cross()
+	s.step(nil)
 	return s.lend(value)
 }
 
@@ -117,7 +139,7 @@ func (s *appState) scan(scan func(_, _ []byte, _ func(_, _ []byte) bool) error, 
 		return visit(slices.Clip(key), slices.Clip(value))
 	})
 	s.note.Cross()
-	s.failure = cmp.Or(s.failure, err)
+	s.step(err)
 	if cause != nil {
 		panic(cause)
 	}

@@ -80,7 +80,9 @@ func (g *guard) catch(err *error, writes bool) {
 	if cause == nil {
 		return
 	}
-	g.owner.host.Panicked(g.owner.id, cause)
+	if g.state.futile <= maxFutileSteps && historyMissIn(g.state.failure) == nil { // Or the panic is no fault of the application's.
+		g.owner.host.Panicked(g.owner.id, cause)
+	}
 	g.spoilt = g.spoilt || writes
 	if err != nil {
 		*err = errPanicked

@@ -10,12 +10,13 @@ import (
 
 // A read of a row that has gone cold fails with a HistoryMiss, since no loop may wait for a place. The call that
 // met it is undone, and its message waits here for the rows. It then passes the fence again, as after a read of the disk.
+// The call may read on, and all that it misses is fetched together. So it runs once more for each row that names another, not for each row.
 //
 // These waits are kept apart from those for the disk. A place that is slow or down says nothing about this
 // store: it must not use up other messages' room, be taken for overload, or make the copy stand down.
 
 const (
-	// maxHistoryFetches ends a request whose rows do not stay in memory for long enough. A statement takes about 20.
+	// maxHistoryFetches ends a request whose rows do not stay in memory for long enough. A statement takes about 7.
 	maxHistoryFetches = 128
 	// A request gives up a quarter of its time early, or at most answerMargin, so that its caller hears that it was not applied.
 	answerMargin = 500 * time.Millisecond
@@ -30,18 +31,25 @@ type HistoryMiss interface {
 	error
 	// Matched says that the read was of one key, and that the local index has its fingerprint.
 	Matched() bool
+	// Join has the rows of another miss of the same copy fetched with its own, unless it has too many already.
+	Join(other error)
 }
 
-// historyMissIn returns the first among some errors, or nil.
-func historyMissIn(errs ...error) HistoryMiss {
-	for _, err := range errs {
-		if err == nil {
-			continue
-		} else if miss, ok := errors.AsType[HistoryMiss](err); ok {
-			return miss
-		}
+// historyMissIn returns the one that an error wraps, or nil.
+func historyMissIn(err error) HistoryMiss {
+	miss, _ := errors.AsType[HistoryMiss](err)
+	return miss
+}
+
+// gatherMisses is like historyMissIn, for the errors of one call. It joins the other miss, if there are two, to the first.
+func gatherMisses(first, second error) HistoryMiss {
+	miss, other := historyMissIn(first), historyMissIn(second)
+	if miss == nil {
+		return other
+	} else if other != nil {
+		miss.Join(other)
 	}
-	return nil
+	return miss
 }
 
 // HistoryRead is a HistoryMiss whose rows are to be fetched, so that the same read then works for a while.
@@ -148,7 +156,7 @@ func (c *Copy) historyReadDone(r HistoryRead, err error) {
 
 // undoIfMissed undoes a call on h.tx that has met a HistoryMiss, and returns that. The term may then be over.
 func (h *home) undoIfMissed(returned error) HistoryMiss {
-	miss := historyMissIn(h.tx.err, returned)
+	miss := gatherMisses(returned, h.tx.err)
 	if miss != nil {
 		h.tx.err = nil
 		h.undoEntry()
@@ -161,7 +169,7 @@ func (h *home) dryRunMiss() HistoryMiss {
 	if h.dry == nil {
 		return nil
 	}
-	return historyMissIn(h.dry.err, h.dry.readErr)
+	return historyMissIn(errors.Join(h.dry.readErr, h.dry.err))
 }
 
 // withoutHistory is an overlay whose cold rows are all absent. It serves to find the rows that an entry replaces, which are never cold.

@@ -113,10 +113,9 @@ func (o *overlay) Get(key []byte) ([]byte, error) {
 		return value, nil
 	}
 	value, err := o.state.Get(key)
-	if err != nil && o.readErr == nil {
-		o.readErr = err
-	}
-	if o.position != 0 {
+	if err != nil {
+		o.readErr = cmp.Or(o.readErr, err) // It is not noted, or the next read would find the row absent.
+	} else if o.position != 0 {
 		o.noteRead(key, value)
 	}
 	return value, err
@@ -228,8 +227,10 @@ func (o *overlay) replaced(key []byte) []byte {
 		}
 	}
 	value, err := o.state.Get(key)
-	o.err = cmp.Or(o.err, err)
-	if len(value) > shortValueBytes {
+	if err != nil {
+		gatherMisses(o.err, err)
+		o.err = cmp.Or(o.err, err)
+	} else if len(value) > shortValueBytes {
 		o.noteRead(slices.Concat(hashKeyPrefix, key), hashValue(key, value))
 	} else {
 		o.noteRead(key, value)

@@ -99,6 +99,7 @@ func (c *Copy) refuseBarred(to msg.Addr, id uint64, why error) {
 // begin notes a call, which catch ends.
 func (g *guard) begin(kind quarantine.Kind, tag uint64, body []byte) {
 	g.state.note, g.state.bars = g.owner.screen.Note, g.owner.screen.Bars // The copy may have gone to another worker.
+	g.state.failure, g.state.futile = nil, 0
 	g.state.note.Begin(g.owner.id, kind, tag, body)
 }
 

@@ -29,7 +29,7 @@ func (h *home) tentatively(l envelope, call func() error) (waits bool, err error
 	at := h.tx.save()
 	g.beginWrite()
 	miss := h.try(l.tries, func() { err = call() })
-	cold := historyMissIn(h.tx.err, err)
+	cold := gatherMisses(err, h.tx.err)
 	waits = miss != nil || cold != nil
 	g.endWrite(waits)
 	if !waits && g.spoilt {

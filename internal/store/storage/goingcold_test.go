@@ -25,6 +25,7 @@ import (
 	coldindex "github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 	"github.com/ferrowise/cellgate/internal/store/storage/state"
+	"github.com/ferrowise/cellgate/internal/sys/clock"
 	"github.com/ferrowise/cellgate/internal/tools/long"
 	"github.com/ferrowise/cellgate/internal/tools/sim/faultfs"
 	"github.com/ferrowise/cellgate/kv"
@@ -35,6 +36,8 @@ type memoryPlace struct {
 	objects sync.Map
 	down    atomic.Bool
 	reads   atomic.Int64
+	// delay is the time.Duration that a read takes.
+	delay atomic.Int64
 }
 
 var errPlaceDown = errors.New("the place is down")
@@ -47,8 +50,11 @@ func (m *memoryPlace) Put(_ context.Context, name string, data []byte) error {
 	return nil
 }
 
-func (m *memoryPlace) Get(_ context.Context, name string, offset, length int) ([]byte, error) {
+func (m *memoryPlace) Get(ctx context.Context, name string, offset, length int) ([]byte, error) {
 	m.reads.Add(1)
+	if delay := m.delay.Load(); delay > 0 && !clock.Sleep(ctx, time.Duration(delay)) {
+		return nil, ctx.Err()
+	}
 	found, ok := m.objects.Load(name)
 	if m.down.Load() {
 		return nil, errPlaceDown

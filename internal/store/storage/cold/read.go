@@ -53,6 +53,12 @@ func (h *History) ScanRun(ctx context.Context, from, to []byte, visit func(key, 
 	return err
 }
 
+// WholeGroups widens a run of grouped keys, which is not empty, to the ends of its groups. ScanRun reads no more volumes for that.
+func WholeGroups(from, to []byte) (first, end []byte) {
+	spans := runSpans(from, to)
+	return groupSpan(from).from, slices.MaxFunc([][]byte{groupSpan(spans[len(spans)-1].from).to, to}, bytes.Compare)
+}
+
 // runSpans divides a run of grouped keys into its groups.
 func runSpans(from, to []byte) (spans []span) {
 	stem := slices.Clip(from[:len(from)-1])

@@ -15,6 +15,11 @@ const firstScanBytes, scanBytes = 32 << 10, 16 << 20
 // Scan visits the rows from from up to to, until visit returns false. It sees the volumes above after and through
 // through, each row in the one with which it went cold. It takes at least one read of each that has the table, and leaves the cache alone.
 func (h *History) Scan(ctx context.Context, after, through int, from, to []byte, visit func(key, value []byte) bool) error {
+	return h.ScanChanges(ctx, after, through, from, to, func(key, value []byte) bool { return len(value) == 0 || visit(key, value) })
+}
+
+// ScanChanges is like Scan, and also visits the deletes, with empty values.
+func (h *History) ScanChanges(ctx context.Context, after, through int, from, to []byte, visit func(key, value []byte) bool) error {
 	var open []*cursor
 	all, opening := errgroup.WithContext(ctx)
 	all.SetLimit(readsAtOnce)
@@ -40,7 +45,7 @@ func (h *History) Scan(ctx context.Context, after, through int, from, to []byte,
 	for len(open) > 0 {
 		c := open[0]
 		r := c.rows[0]
-		if !bytes.Equal(r.key, last) && len(r.value) > 0 && !visit(r.key, r.value) {
+		if !bytes.Equal(r.key, last) && !visit(r.key, r.value) {
 			return nil
 		}
 		last, c.rows = r.key, c.rows[1:]

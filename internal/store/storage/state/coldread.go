@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -13,137 +11,28 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/integrity"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
-	"github.com/ferrowise/cellgate/internal/store/storage/immutable"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
-	"github.com/ferrowise/cellgate/kv"
 )
 
 // A copy's own reads never call a place. If the index says that one may have a row, and the row has not lately
 // been fetched, the read fails with a ColdMiss. Its request runs again once that has been fetched.
 
-// A scan's cold rows are fetched pieceBytes at a time.
-const pieceBytes = 128 << 10
-
-// maxExpected is the limit that kv.Miss states.
-const maxExpected = 64
-
-var errIncomplete = fmt.Errorf("%w: the copy has not yet indexed the history that it inherited", cold.ErrUnavailable)
-
-// coldRead is a read of cold history.
+// coldRead is a read of cold history. That of one key has no end.
 type coldRead struct {
 	kind     coldKind
 	from, to string
+	// A scan reads the volumes above after, up to lotSize of them.
+	after int
 }
 
 type coldKind uint8
 
 const (
 	coldGet coldKind = iota
+	// coldRun is that of grouped keys which differ only in their last byte.
 	coldRun
 	coldScan
 )
-
-// ColdMiss is the error of a read that needs a place. It says nothing against the state.
-type ColdMiss struct {
-	state *State
-	coldRead
-	// incomplete says that the index could not be asked.
-	incomplete bool
-	// expected has the keys that a Get's caller will read next.
-	expected [][]byte
-}
-
-var _ kv.Miss = (*ColdMiss)(nil)
-
-// Expect implements kv.Miss.
-func (m *ColdMiss) Expect(key []byte) {
-	if len(key) > 0 && len(m.expected) < maxExpected {
-		m.expected = append(m.expected, bytes.Clone(key))
-	}
-}
-
-func (*ColdMiss) Error() string { return "the row may be in cold history, and has not been fetched" }
-
-// Matched reports whether it is that of a Get, whose key the index matches.
-func (m *ColdMiss) Matched() bool { return m.kind == coldGet && !m.incomplete }
-
-// ReadsEveryVolume reports whether it is that of a scan which the index does not help.
-func (m *ColdMiss) ReadsEveryVolume() bool {
-	return m.kind == coldScan || m.kind == coldRun && !m.state.appliedPeriods().keying.Grouped([]byte(m.from))
-}
-
-// Fetch keeps the rows for a while. It waits for a place, and any goroutine may call it. Its error wraps cold.ErrUnavailable or cold.ErrDamaged.
-func (m *ColdMiss) Fetch(ctx context.Context) error {
-	s := m.state
-	if !s.use() {
-		return nil // The next try will look elsewhere.
-	}
-	defer s.users.Done()
-	ctx, stop := s.folder.untilClosed(ctx)
-	defer stop()
-	segments, p := s.holdApplied()
-	defer segments.Release()
-	if segments.Adopted() < p.inherited {
-		return errIncomplete
-	}
-	h := s.readable(segments, p)
-	defer h.Release()
-	err := m.fetch(ctx, h, func(r coldRead, p *piece) { s.folder.coldRows.put(pieceKey{s.name, segments.Adopted(), r}, p) })
-	if err == nil || isCold(err) {
-		return err
-	}
-	if _, local := errors.AsType[*immutable.Error](err); local && isFault(err) {
-		s.report(err)
-	}
-	return fmt.Errorf("%w: %q", cold.ErrUnavailable, err.Error())
-}
-
-// isCold reports whether an error is the places', or a volume's.
-func isCold(err error) bool {
-	return errors.Is(err, cold.ErrUnavailable) || errors.Is(err, cold.ErrDamaged)
-}
-
-func (m *ColdMiss) fetch(ctx context.Context, h *cold.History, keep func(coldRead, *piece)) (err error) {
-	p, from, to := new(piece), []byte(m.from), []byte(m.to)
-	switch m.kind {
-	case coldGet:
-		return fetchKeys(ctx, h, slices.Concat(m.expected, [][]byte{from}), keep)
-	case coldRun:
-		err = h.ScanRun(ctx, from, to, func(key, value []byte) bool {
-			if len(key) == len(from) {
-				p.add(key, value)
-			}
-			return true
-		})
-	case coldScan:
-		err = h.Scan(ctx, 0, len(h.Volumes()), from, to, func(key, value []byte) bool {
-			if len(p.rows) < pieceBytes {
-				p.add(key, value)
-			} else {
-				p.next = string(key)
-			}
-			return p.next == ""
-		})
-	}
-	if err == nil {
-		keep(m.coldRead, p)
-	}
-	return err
-}
-
-func fetchKeys(ctx context.Context, h *cold.History, keys [][]byte, keep func(coldRead, *piece)) error {
-	slices.SortFunc(keys, bytes.Compare)
-	keys = slices.CompactFunc(keys, bytes.Equal)
-	values, err := h.GetAll(ctx, keys)
-	for i := 0; i < len(keys) && err == nil; i++ {
-		p := new(piece)
-		if values[i] != nil {
-			p.add(keys[i], values[i])
-		}
-		keep(coldRead{kind: coldGet, from: string(keys[i])}, p)
-	}
-	return err
-}
 
 // holdApplied returns the segments, and the periods as applied. The caller releases the segments.
 func (s *State) holdApplied() (*segment.Set, *periods) {
@@ -159,37 +48,50 @@ type coldReader struct {
 	periods *periods
 }
 
-// fetched returns the rows of a read, or a ColdMiss. It reads only the index.
-func (c coldReader) fetched(kind coldKind, from, to []byte) (*piece, error) {
+// mayHave reports whether a read needs cold rows. It reads only the index, and fails with a ColdMiss if that is not whole.
+func (c coldReader) mayHave(kind coldKind, from, to []byte) (bool, error) {
 	first, last := tablesOf(from, to)
-	h, incomplete := c.set.Cold(), c.set.Adopted() < c.periods.inherited
-	if !c.periods.hasCold(first, last) || h == nil && !incomplete {
-		return emptyPiece, nil
+	switch h := c.set.Cold(); {
+	case !c.periods.hasCold(first, last):
+		return false, nil
+	case c.set.Adopted() < c.periods.inherited:
+		miss := c.miss(coldRead{kind: kind, from: string(from), to: string(to)})
+		miss.incomplete = true
+		return false, miss
+	case h == nil:
+		return false, nil
+	case kind == coldGet:
+		return h.MayHave(from)
+	case kind == coldRun:
+		return h.MayHaveRun(from, to)
+	default:
+		return h.HasTables(first, last), nil
 	}
-	if !incomplete {
-		may, err := mayHave(h, kind, from, to)
-		if !may || err != nil {
-			return emptyPiece, err
-		}
-	}
-	r := coldRead{kind, string(from), string(to)}
-	if p := c.folder.coldRows.get(pieceKey{c.name, c.set.Adopted(), r}); p != nil {
-		return p, nil
-	}
+}
+
+// cached returns the piece that serves a read, or nil.
+func (c coldReader) cached(r coldRead) *piece {
+	return c.folder.coldRows.get(r.shelf(c.name, c.set.Adopted()), r)
+}
+
+func (c coldReader) miss(reads ...coldRead) *ColdMiss {
 	if !c.scanning {
 		c.folder.missedAt.Store(new(time.Now()))
 	}
-	return nil, &ColdMiss{c.State, r, incomplete, nil}
+	return &ColdMiss{state: c.State, reads: reads}
 }
 
-func mayHave(h *cold.History, kind coldKind, from, to []byte) (bool, error) {
-	switch kind {
-	case coldGet:
-		return h.MayHave(from)
-	case coldRun:
-		return h.MayHaveRun(from, to)
+// lookUp returns the cold rows of a key or of a run.
+func (c coldReader) lookUp(kind coldKind, from, to []byte) (*pieceCursor, error) {
+	if may, err := c.mayHave(kind, from, to); !may || err != nil {
+		return nil, err
 	}
-	return h.HasTables(tablesOf(from, to)), nil
+	r := coldRead{kind: kind, from: string(from), to: string(to)}
+	p := c.cached(r)
+	if p == nil {
+		return nil, c.miss(r)
+	}
+	return p.cursor(r), nil
 }
 
 // tablesOf returns the first and the last that a range meets. With no end, it is one key.
@@ -209,16 +111,15 @@ func (c coldReader) get(key []byte, wary bool) ([]byte, error) {
 	if found || err != nil || c.localOnly {
 		return stored, err
 	}
-	p, err := c.fetched(coldGet, key, nil)
-	if err != nil {
+	rows, err := c.lookUp(coldGet, key, nil)
+	if rows == nil {
 		return nil, err
 	}
-	_, stored, _ = p.rows.Cut()
-	return bytes.Clone(stored), nil
+	return bytes.Clone(rows.head.value), nil
 }
 
 func (c coldReader) scan(from, to []byte, visit visitor) error {
-	return scanOver(func(v visitor) error { return c.set.Scan(from, to, v) }, c.rows(coldScan, from, to), visit)
+	return scanOver(func(v visitor) error { return c.set.Scan(from, to, v) }, c.scanRows(from, to), visit)
 }
 
 // scanRun asks cold history only from the first number that the segments lack. So a page that is all local needs no place, though its group is cold.
@@ -241,25 +142,85 @@ func (c coldReader) scanRun(from, to []byte, visit visitor) error {
 	if err != nil || !more || next > math.MaxUint8 || bytes.Compare(from, to) >= 0 {
 		return err
 	}
-	return scanOver(func(v visitor) error { return c.set.ScanRun(from, to, v) }, c.rows(coldRun, from, to), visit)
+	return scanOver(func(v visitor) error { return c.set.ScanRun(from, to, v) }, c.runRows(from, to), visit)
 }
 
 // rowSource gives rows in order of key and in their stored form, and then a nil key.
 type rowSource func() (pair, error)
 
-func (c coldReader) rows(kind coldKind, from, to []byte) rowSource {
-	left := piece{next: string(from)}
-	return func() (row pair, _ error) {
-		for len(left.rows) == 0 && left.next != "" {
-			p, err := c.fetched(kind, []byte(left.next), to)
-			if err != nil {
-				return row, err
+// runRows gives the cold rows of a run.
+func (c coldReader) runRows(from, to []byte) rowSource {
+	if !c.periods.keying.Grouped(from) {
+		all := c.scanRows(from, to)
+		return func() (pair, error) {
+			for {
+				if row, err := all(); row.key == nil || len(row.key) == len(from) {
+					return row, err
+				}
 			}
-			left = *p
 		}
-		row.key, row.value, left.rows = left.rows.Cut()
-		return row, nil
 	}
+	rows, err := c.lookUp(coldRun, from, to)
+	return func() (row pair, _ error) {
+		if rows != nil {
+			row = rows.take()
+		}
+		return row, err
+	}
+}
+
+// scanRows gives the cold rows of any range. It merges the pieces of all the lots of volumes, the newest first.
+func (c coldReader) scanRows(from, to []byte) rowSource {
+	may, err := c.mayHave(coldScan, from, to)
+	var lots []*pieceCursor
+	for after := 0; may && after < c.set.Adopted(); after += lotSize {
+		lots = append(lots, &pieceCursor{left: coldRead{coldScan, string(from), string(to), after}})
+	}
+	slices.Reverse(lots)
+	return func() (pair, error) {
+		for err == nil {
+			if err = c.fill(lots); err != nil {
+				break
+			} else if row := takeLeast(lots); row.key == nil || len(row.value) > 0 { // An empty one deletes an older lot's.
+				return row, nil
+			}
+		}
+		return pair{}, err
+	}
+}
+
+// fill gives each cursor its next row, unless it has one or is at its end. It misses all the pieces that are lacking at once.
+func (c coldReader) fill(lots []*pieceCursor) error {
+	var missed []coldRead
+	for _, lot := range lots {
+		for lot.head.key == nil && lot.left.from < lot.left.to {
+			p := c.cached(lot.left)
+			if p == nil {
+				missed = append(missed, lot.left)
+				break
+			}
+			*lot = *p.cursor(lot.left)
+		}
+	}
+	if missed != nil {
+		return c.miss(missed...)
+	}
+	return nil
+}
+
+// takeLeast takes the least key from every cursor that has it, and returns the first one's row.
+func takeLeast(cursors []*pieceCursor) (least pair) {
+	for _, c := range cursors {
+		if c.head.key != nil && (least.key == nil || bytes.Compare(c.head.key, least.key) < 0) {
+			least = c.head
+		}
+	}
+	for _, c := range cursors {
+		if c.head.key != nil && bytes.Equal(c.head.key, least.key) {
+			c.take()
+		}
+	}
+	return least
 }
 
 // scanOver merges a scan of segments with the rows beneath them. A deleted row is visited, and is empty.

@@ -3,6 +3,7 @@ package memdisk
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 
@@ -87,10 +88,12 @@ func (*HistoryMiss) Error() string { return "a row is in cold history" }
 func (m *HistoryMiss) Matched() bool { return m.matched }
 
 // Expect implements kv.Miss.
-func (m *HistoryMiss) Expect(key []byte) {
-	const maxExpected = 64
-	if len(m.keys) <= maxExpected {
-		m.keys = append(m.keys, string(key))
+func (m *HistoryMiss) Expect(key []byte) { m.keys = append(m.keys, string(key)) }
+
+// Join implements replica.HistoryMiss.
+func (m *HistoryMiss) Join(other error) {
+	if o, ok := errors.AsType[*HistoryMiss](other); ok {
+		m.keys = append(m.keys, o.keys...)
 	}
 }
 
