@@ -1,12 +1,14 @@
 package appkit
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/kv"
 )
 
 func unmatchedWith(body string) string { return `409 key_unmatched {"status":200,"body":` + body + `}` }
@@ -111,5 +113,31 @@ func TestARetryThatAReleaseKeptRefusingIsRunOnce(t *testing.T) {
 	for i, key := range []string{"429", "503"} {
 		c.expect(fmt.Sprint(i+1), "buy", "ada", key, "{}")
 		c.expect(fmt.Sprint("again ", i+1), "buy", "ada", key, "{}")
+	}
+}
+
+// coldKeys is a state whose keys and fingerprints are all cold.
+type coldKeys struct {
+	kv.Memory
+	missed int
+}
+
+func (s *coldKeys) Get(key []byte) ([]byte, error) {
+	if key[0] == tableKey || key[0] == tableFingerprint {
+		s.missed++
+		return nil, errors.New("the row is cold")
+	}
+	return s.Memory.Get(key)
+}
+
+func TestAColdKeyIsFetchedWithItsFingerprintAndRunsNoFunction(t *testing.T) {
+	op := Op{endpoint: &cellgate.Endpoint{Kind: cellgate.KeyedWrite}, run: func(*Tx) (any, error) {
+		t.Error("the function has run")
+		return "done", nil
+	}}
+	state, c := &coldKeys{Memory: kv.Memory{}}, command{call: call{op: "write", id: "ann"}, key: "k", verb: execute}
+	m := must(open(cellgate.CellOf(c.id), map[string]Op{c.op: op}, state))
+	if _, err := m.Execute(state, cellgate.Stamp{Mark: cellgate.Mark{Epoch: 1, Position: 1}}, encode(nil, c.code)); err == nil || state.missed != 2 {
+		t.Errorf("it missed %d rows, and gave %v", state.missed, err)
 	}
 }

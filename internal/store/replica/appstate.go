@@ -65,7 +65,7 @@ func (s *appState) step(err error) {
 		s.failure = err
 		return
 	}
-	gatherMisses(s.failure, err)
+	_ = gatherMisses(s.failure, err)
 	if s.futile++; s.futile > maxFutileSteps {
 		panic(errFutile)
 	}

@@ -228,7 +228,7 @@ func (o *overlay) replaced(key []byte) []byte {
 	}
 	value, err := o.state.Get(key)
 	if err != nil {
-		gatherMisses(o.err, err)
+		_ = gatherMisses(o.err, err)
 		o.err = cmp.Or(o.err, err)
 	} else if len(value) > shortValueBytes {
 		o.noteRead(slices.Concat(hashKeyPrefix, key), hashValue(key, value))
