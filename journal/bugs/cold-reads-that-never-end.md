@@ -30,6 +30,18 @@ Statements and first pages of busy accounts had the same fault at higher rates.
 - A run that has missed is ended after 32,768 further steps. Its panics are not reported, as they say nothing against the application. A row that a long entry had missed was noted as absent, so its next read had no error; it is not noted now. appkit ran a function while its key's outcome was cold, and no longer does.
 - A piece serves any range that it covers, and a page's is widened to whole groups. A search begins at its reference's first possible key. Both it and a statement divide ranges at the roundest number, which a write does not move.
 - A fetch goes by lots of 32 keys or volumes, four at once, and keeps each. One that runs out of time with some lots kept lets the call try again. A row that was only gathered, and is lost, does not fail the call.
+- A request that runs out of time while places answer it is refused as unavailable. So its gateway sends it again, and it goes on from the rows in memory.
+
+**Measured** on a lab of three sites and three busy cores, with an account of 100,000 entries that was paid 140 times a second. The bucket was a script that takes 30 ms a call, and gives about 1,500 calls a second. A patched seeder wrote the references and the volumes. One run each.
+
+| Seconds, and calls | 64 volumes | 3,128 volumes |
+|---|---|---|
+| A page of 1,000, at worst | 0.14, 4 | 0.24, 33 |
+| A statement | 0.16, 23 | 0.20, 47 |
+| A search for one entry | 0.24, 65 | 2.5, 3,137 |
+| The oldest 1,000 of 50,000 with one reference | 0.69, 175 | 5.0, 3,196, at the second attempt |
+| Any other request about an account, at worst | 0.09 | 0.09 |
+| Indexing 100,000 older entries for their first search | 12 | 36 |
 
 **Cost.** A fetch has up to 128 calls under way, where it had 32. A run that has missed now does about all its work, where some stopped at once. `outbox.Config.ColdRow` is gone.
 

@@ -34,6 +34,32 @@ func (h heedless) Execute(tx kv.Tx, _ replica.Stamp, _ []byte) ([]byte, error) {
 	return h.run(tx.Get), nil
 }
 
+// takeOver has the machine run the cell, once its rows so far have gone cold.
+func (h heedless) takeOver(t *testing.T, s *script) {
+	a := h.store
+	goCold(t, a, s.named("b"))
+	a.self.Boot++
+	a.disk = a.disk.Image()
+	a.group = replica.NewGroup(s.now, a.self, h, []replica.Stored{a.disk.Stored(theCell)})
+	s.play(t, "isolate\nplan b a b\ntell a b\nrun 1500ms\nopen\nserve\ntell a b\nrun 200ms")
+}
+
+func TestARequestThatRunsOutOfTimeBlamesNoPlaceThatAnswers(t *testing.T) {
+	s := youngCell(t)
+	a := s.named("a")
+	heedless{store: a, runs: new(int), call: func(get func(string) string) string {
+		if get("N1") == "" {
+			return ""
+		}
+		return get("N2")
+	}}.takeOver(t, s)
+	got := s.ask("a", "call", msg.Request{}) + s.play(t, "run 2s")
+	a.endHistoryReads(nil)
+	if got += s.play(t, "run 2s"); got != "call: queued\ncall: queued\ncall: unavailable\n" {
+		t.Errorf("got %q", got)
+	}
+}
+
 const coldRows = 300
 
 func TestACallThatReadsOnAfterAMissRunsTwiceAndCountsOnce(t *testing.T) {
@@ -62,11 +88,7 @@ func TestACallThatReadsOnAfterAMissRunsTwiceAndCountsOnce(t *testing.T) {
 					s.play(t, fmt.Sprintf("write a N-%d:v", i))
 				}
 				s.play(t, "run 200ms")
-				goCold(t, a, s.named("b"))
-				a.self.Boot++
-				a.disk = a.disk.Image()
-				a.group = replica.NewGroup(s.now, a.self, heedless{store: a, call: call, runs: &runs}, []replica.Stored{a.disk.Stored(theCell)})
-				s.play(t, "isolate\nplan b a b\ntell a b\nrun 1500ms\nopen\nserve\ntell a b\nrun 200ms")
+				heedless{store: a, call: call, runs: &runs}.takeOver(t, s)
 
 				got, fetches := s.ask("a", "call", msg.Request{Write: write})+s.play(t, "run 100ms"), len(a.historyReads)
 				if hot := string(a.disk.Copy(theCell).State().Memory["k"]); got != "call: queued\n" || hot != "x" {

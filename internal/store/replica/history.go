@@ -68,6 +68,14 @@ type historyWaiter struct {
 	done, failed bool
 }
 
+// refusal blames the places only if they have failed it, or have given it nothing in time. Otherwise it may go on, from the rows that are now in memory.
+func (w *historyWaiter) refusal() msg.Status {
+	if !w.failed && w.fetches > 1 {
+		return msg.Unavailable
+	}
+	return msg.NoHistory
+}
+
 // historyWaiters has them in the order of their coming.
 type historyWaiters struct {
 	all   []*historyWaiter
@@ -88,7 +96,7 @@ func (c *Copy) awaitHistory(l envelope, miss HistoryMiss) {
 	l.fetches++
 	w := &historyWaiter{envelope: l}
 	if l.fetches > maxHistoryFetches || c.history.bytes > maxParkedBytes || !c.host.StartHistoryRead(c.id, HistoryRead{Miss: miss, message: w}) {
-		c.turnAway(l, msg.NoHistory)
+		c.turnAway(l, w.refusal())
 		return
 	}
 	c.history.all, c.history.bytes = append(c.history.all, w), c.history.bytes+l.size()
@@ -110,7 +118,7 @@ func (c *Copy) retryHistory() {
 	})
 	for _, w := range ended {
 		if w.failed || c.now >= w.historyUntil {
-			c.turnAway(w.envelope, msg.NoHistory)
+			c.turnAway(w.envelope, w.refusal())
 			continue
 		}
 		w.until, w.tries = c.now+patience(w.m), min(w.tries, 1)
