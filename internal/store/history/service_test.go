@@ -277,6 +277,15 @@ func TestAVolumeThatWasBuiltIntoOtherPlacesLeavesThemUnproven(t *testing.T) {
 	})
 }
 
+func TestACellWhoseFirstVolumeIsNotAppliedDoesNotPassForEmpty(t *testing.T) {
+	simulate(t, month, 0, func(_ *testing.T, r *rig) {
+		r.proves(0, "a", "b")
+		set(r, &r.unapplied, 1)
+		r.configure(month, "a", "c")
+		r.proves(5 * time.Second)
+	})
+}
+
 func TestAFillGoesPastALostVolumeAndIsNotDoneTwice(t *testing.T) {
 	simulate(t, month, 3, func(t *testing.T, r *rig) {
 		r.copyBucket("a", "archive")
