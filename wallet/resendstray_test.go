@@ -265,3 +265,21 @@ func TestATornPaymentCanBeRefundedOnlyOnce(t *testing.T) {
 	}
 	equal(t, refunded, 60)
 }
+
+// The first run comes before the fee's account, whose cell was given up, has been opened again.
+func TestAFeeIsPaidOnceThoughItsAccountIsOpenedAfterTheFirstRun(t *testing.T) {
+	for _, lost := range [][]cellgate.Cell{{1}, {1, 2}} {
+		tr := newTrade(t, 0)
+		ann, bob := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0)
+		before := tr.restored()
+		opening := tr.request(Command{Op: OpOpen, Account: tr.homes[2].name(0)})
+		cat := opening.Account
+		paid := tr.request(with(transfer(ann, "pay", bob, 60), Terms{Fee: Fee{cat, 5}}))
+		tr.end()
+		restored := tr.restoredWithout(before, 1, 2)
+		found := restored.resendTwice(t, endedEarly(lost...), withoutFeeEnding(paid.line()))
+		equal(t, hasFinding(found, "lost", cat, "add fee_ended"), len(lost) == 2)
+		restored.resendTwice(t, endedEarly(lost...), opening.line(), paid.line())
+		equal(t, restored.balancesOf(ann, bob, cat), []int64{40, 55, 5})
+	}
+}

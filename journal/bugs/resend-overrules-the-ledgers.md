@@ -30,7 +30,7 @@
 
 `feeKey` still looks for the key `stray-fee`, since 068a7675 writes it.
 
-**Tests.** `TestATornTransferEndsAsItsSurvivingLedgersSay` draws the statuses, the currency, what the caller knows and the lost cells. `TestNoFeeIsWithdrawnForAnotherPayersRequest`, `TestAnOldFeeIsNotTakenForThatOfAnUnansweredRequest`, `TestTheLegOfAClosedPayeeStandsAfterAPartialRestore`, `TestWhatAStraysWithdrawalLeavesBehindIsListed`.
+**Tests.** `TestATornTransferEndsAsItsSurvivingLedgersSay` draws the statuses, the currency, what the caller knows and the lost cells. `TestNoFeeIsWithdrawnForAnotherPayersRequest`, `TestAnOldFeeIsNotTakenForThatOfAnUnansweredRequest`, `TestTheLegOfAClosedPayeeStandsAfterAPartialRestore`, `TestAFeeIsPaidOnceThoughItsAccountIsOpenedAfterTheFirstRun`, `TestWhatAStraysWithdrawalLeavesBehindIsListed`.
 
 ## Still open
 

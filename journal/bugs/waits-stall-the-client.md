@@ -13,7 +13,7 @@
 
 **Cost.** A second request for each wait, while places are scarce.
 
-**Test.** `TestAStreamOfWaitsForOneCellLeavesRoomForOtherCalls`.
+**Test.** `TestAStreamOfWaitsForOneCellLeavesRoomForOtherCalls`. With the tester's load, all 500 deposits are now made.
 
 The tester's lead was true too. A wait for events is sent in whole seconds, so with a `Wait` under 1 s, or an `AttemptTimeout` under 1.34 s, `Consume` asked without a pause: 9,999 times in 10 simulated seconds. It now rests 250 ms after an empty page that no gateway has held (`TestAConsumerThatCannotWaitPausesAfterAnEmptyPage`).
 

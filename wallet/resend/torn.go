@@ -228,15 +228,20 @@ func (x *run) depositLost(ctx context.Context, r *request, s share) error {
 	if err != nil {
 		return err
 	}
+	// An earlier run may have known less of the fee, and have kept it back or left it with the payee.
+	_, made, err := x.lastDeposit(ctx, r, s.payee, s.leg)
+	if err != nil {
+		return err
+	}
+	_, late, err := x.lastDeposit(ctx, r, s.payee, "fee")
 	switch to := x.accounts[s.fee.To]; {
-	case ended == returned:
-		// An earlier run may have kept the fee back, for want of its ending.
-		if _, made, err := x.lastDeposit(ctx, r, s.payee, s.leg); err != nil {
-			return err
-		} else if made != 0 {
-			return errors.Join(x.deposit(ctx, r, why, s.payee, s.leg, made), x.deposit(ctx, r, why, s.payee, "fee", s.amount-made))
-		}
+	case err != nil:
+	case ended == completed && made+late == s.amount:
+		err = x.correct(ctx, r, feeAgain, "the fee had been paid, and its payee has it", s.payee.id, to.id, s.fee.Amount)
+	case ended == returned && made == 0, made == s.amount:
 		s.fee.Amount = 0
+	case ended == returned, late != 0:
+		err = x.deposit(ctx, r, why, s.payee, "fee", s.amount-made)
 	case ended == "":
 		x.add(Finding{Kind: Lost, Account: to.id, Tenant: r.Tenant, Key: r.Key, Amount: s.fee.Amount, Line: r.place,
 			Detail: fmt.Sprintf("nothing tells whether its fee of %d from %s was paid or returned, so neither has it: add fee_ended to the line, and run again", s.fee.Amount, quoted(s.payee.id))})

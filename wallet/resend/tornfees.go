@@ -207,7 +207,7 @@ func (x *run) traceFee(ctx context.Context, r *request, payee *account, stray cl
 // lostFeeEnded says how the fee of a lost credit had ended, or is empty if nothing tells. No fee counts as returned.
 func (x *run) lostFeeEnded(ctx context.Context, r *request, s share) (string, error) {
 	to := x.accounts[s.fee.To]
-	if to == nil || !to.exists {
+	if to == nil || !to.exists && !to.endsEarly() {
 		return returned, nil
 	}
 	switch _, deposited, err := x.lastDeposit(ctx, r, to, "fee"); {
@@ -217,7 +217,7 @@ func (x *run) lostFeeEnded(ctx context.Context, r *request, s share) (string, er
 		return completed, nil
 	case r.feeEnded != "":
 		return r.feeEnded, nil
-	case r.ended == returned || to.currency != s.payee.currency:
+	case r.ended == returned || to.exists && to.currency != s.payee.currency:
 		return returned, nil
 	case s.orphans.own:
 		return completed, nil
