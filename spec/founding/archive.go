@@ -19,7 +19,7 @@ type witnessed struct {
 	founded, read bool
 	seed          uint8
 	heard         place
-	// stopped says that the members' folders have no running backup, and started that an operator has since begun one.
+	// stopped says that the members' folders have no running backup, or one with no cut yet, and started that an operator has since begun one.
 	stopped, started bool
 	// ended says that an operator has since stopped the backup, or begun another.
 	ended bool

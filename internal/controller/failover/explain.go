@@ -254,7 +254,7 @@ func (d *round) explainUnproven() wait.Wait {
 		detail = "there is word from " + silent + "; " + d.Names(restarted...) + " restarted too, and cannot show that nothing later happened"
 		remedy = "start " + silent + otherwise
 	} else if d.leap.LacksArchive() {
-		detail = "the stores, which restarted too, are known to be on their latest folders; no backup was running that could show it"
+		detail = "the stores, which restarted too, are known to be on their latest folders; no backup was running with a cut that could show it"
 		remedy = "if no node was put back on an old folder, run `cellgate recover --accept-loss`, which then loses nothing"
 	} else {
 		detail = "the backup has shown that the stores, which restarted too, are on their latest folders; "

@@ -148,6 +148,22 @@ func TestAPowerCutWithNoRunningBackupAwaitsARecovery(t *testing.T) {
 	}
 }
 
+func TestABackupWithNoCutIsNoWitness(t *testing.T) {
+	t.Parallel()
+	for _, hasCut := range []bool{false, true} {
+		c := newClusterThatLacksItsBackup(t)
+		c.must(failover.Request{Op: failover.OpBackup, Backup: &failover.Backup{On: true, Archive: "id", URL: "s3://bucket", Retain: time.Hour}})
+		if hasCut {
+			c.makeCut()
+		}
+		c.cutPower()
+		if !hasCut {
+			c.awaitsRecovery("no backup was running with a cut", "no backup was running with a cut")
+		}
+		c.await("every cell serves", c.leapt)
+	}
+}
+
 func TestMembersThatRestartBesideRunningStoresNeedNoBackup(t *testing.T) {
 	t.Parallel()
 	c := newClusterThatLacksItsBackup(t)

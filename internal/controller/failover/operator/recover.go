@@ -100,7 +100,7 @@ func (d *draft) warnOfUnproven() {
 		d.mayLose("the backup has not been read: if stores at two sites are on old folders, cells lose their writes since")
 	}
 	if d.leap.LacksArchive() {
-		d.mayLose("no backup was running: if stores at two sites are on old folders, cells lose their writes since")
+		d.mayLose("no backup was running with a cut: if stores at two sites are on old folders, cells lose their writes since")
 	}
 }
 

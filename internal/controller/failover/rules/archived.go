@@ -20,10 +20,14 @@ func (l *Leap) NeedsArchive() bool {
 	return l.State.Backup().On && l.State.InDoubt() && l.pairMayBeOld()
 }
 
-// LacksArchive reports whether a pair may be on old folders, and no backup runs that could show it [noWitnessWaits]. One that
-// began now would show nothing [noLateWitness]. Before version 2 a configuration could not say that it needs none.
+// LacksArchive reports whether a pair may be on old folders, and no backup with a cut runs that could show it [noWitnessWaits].
+// One that began now would show nothing [noLateWitness]. Before version 2 a configuration could not say that it needs none.
 func (l *Leap) LacksArchive() bool {
-	return !l.State.Backup().On && !l.Topology.NoBackup && l.State.Version() >= version.V2 && l.State.InDoubt() && l.pairMayBeOld()
+	if l.Topology.NoBackup || l.State.Version() < version.V2 || !l.State.InDoubt() || !l.pairMayBeOld() {
+		return false
+	}
+	unarchived := func(r cell.Record) bool { return l.State.Unconfirmed(r.Cell) && l.Archived(r.Cell).Position == 0 }
+	return !l.State.Backup().On || !l.ArchiveUnread() && slices.ContainsFunc(l.Records, unarchived)
 }
 
 // ArchiveKnowsMore reports whether the backup has writes that the stores have lost [archiveObjects].
