@@ -133,7 +133,8 @@ func (c *cluster) deliver(l envelope) {
 			c.reserve(to.Site, m)
 			return
 		}
-		if _, ok := l.message.(*msg.BeatRequest); ok {
+		switch l.message.(type) {
+		case *msg.BeatRequest, *msg.Quarantine:
 			return
 		}
 		records := l.message.(*msg.Records).Records

@@ -63,7 +63,7 @@ func newCluster(t *testing.T) *cluster {
 	}
 	c := &cluster{
 		T: t, binary: labtest.Binary(t), dir: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 210+rand.N(40), rand.N(250)),
-		random: rand.New(rand.NewPCG(*seed, 0)), running: map[string]*process{}, spec: &config.Spec{DataDir: "data", NoMetrics: true},
+		random: rand.New(rand.NewPCG(*seed, 0)), running: map[string]*process{}, spec: &config.Spec{DataDir: "data", NoMetrics: true, Backup: config.NoBackup},
 	}
 	labtest.Reserve(t)
 	return c
