@@ -59,8 +59,7 @@ Eleven nodes at three sites, one run each.
 
 ## What is left
 
-- A leader on b12e7723 follows its own rules, and finds no mark of an end that this release made.
-- Members that are put back with their memory, as from snapshots of running machines, keep their history. A later and longer retention that the archive has seen still counts then, but a `stop` does not.
+- A leader on b12e7723 follows its own rules, and members that are put back with their memory keep their history. For those, the command now [marks the end](bugs/ended-archive-expires-under-resumed-members.md) if it can reach the archive.
 - `--at` goes by the cuts' dates, so cuts that were misdated are found under the wrong time. The check of kept cuts goes by them too, and passes over those dated too early.
 
 **Tests:** `TestAWrongWallClockNeitherHastensNorDelaysExpiry`, `TestCutNumbersDoNotOutrunTimeWhileCellsMove`, those of `ending_test.go`, and on processes `TestAStartLetsCutsExpireAfterAllMembersHaveRestarted`.

@@ -21,8 +21,9 @@ const (
 type access struct {
 	// workedAt is when it last had no cause for doubt.
 	workedAt time.Time
-	// refusedAt is when its last write failed, and failedAt its last round of work as keeper. Each is zero if that worked.
-	refusedAt, failedAt time.Time
+	// refusedAt is when its last write failed, failedAt its last round of work as keeper, and partialFailedAt its last round
+	// of partial cuts. Each is zero if that worked.
+	refusedAt, failedAt, partialFailedAt time.Time
 }
 
 // ShutOut reports whether this member cannot use an archive that the stores can.
@@ -59,7 +60,7 @@ func (p *progress) seemsToWork(keeps bool) bool {
 }
 
 func (p *progress) failedAsKeeper() bool {
-	return min(time.Since(p.access.refusedAt), time.Since(p.access.failedAt)) < refusalLife
+	return min(time.Since(p.access.refusedAt), time.Since(p.access.failedAt), time.Since(p.access.partialFailedAt)) < refusalLife
 }
 
 // tryAccess reads the archive's label while no cut comes. That may hang, so it has a goroutine of its own.

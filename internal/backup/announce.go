@@ -183,11 +183,16 @@ func (c *Coordinator) publish(ctx context.Context, p *progress, t *tenure, a *ar
 	if m.Finalized {
 		put = a.AppendManifest
 	}
+	if m.Finalized && now.written == nil {
+		if err := a.MendLinks(ctx, m.Before); err != nil {
+			return err
+		}
+	}
 	if err := c.noteWrite(p, put(ctx, m)); err != nil {
 		return err
 	}
 	if m.Finalized && now.written == nil && m.Before != "" {
-		// The last keeper may have left its last cut with no link. A pointer that cannot move stops no cut, and pack tells of it.
+		// The last keeper may yet write a link that leads astray. A pointer that cannot move stops no cut, and pack tells of it.
 		_ = a.PointTo(ctx, m)
 	}
 	c.mu.Lock()
@@ -229,6 +234,7 @@ func (c *Coordinator) recordDamage(ctx context.Context, p *progress, a *archive.
 }
 
 // load reads the archive's end, at first and in each tenure, so that the backup goes on from there with no new snapshots.
+// Once the members have restarted, only the last partial cut may tell where a lost cell's log ends.
 func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive) error {
 	c.mu.Lock()
 	t := p.tenure
@@ -245,6 +251,10 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if err != nil {
 		return err
 	}
+	partial, err := a.PartialEnd(ctx, end)
+	if err != nil {
+		return err
+	}
 	damage, err := a.Damage(ctx)
 	if err != nil {
 		return err
@@ -254,10 +264,14 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if damage.UnixMicro > p.news.DamagedUnixMicro {
 		p.news.Damage, p.news.DamagedUnixMicro = damage.What, damage.UnixMicro
 	}
-	if m != nil {
-		c.takeLocked(p, m.Heads)
-		for i := 0; i < len(m.Heads) && !p.loaded; i++ {
-			p.inherited = max(p.inherited, m.Heads[i].Cut)
+	for _, last := range []*archive.Manifest{m, partial} {
+		if last == nil {
+			continue
+		}
+		c.takeLocked(p, last.Heads)
+		c.cut = max(c.cut, last.Cut)
+		for i := 0; i < len(last.Heads) && !p.loaded; i++ {
+			p.inherited = max(p.inherited, last.Heads[i].Cut)
 		}
 	}
 	p.loaded, c.cut = true, max(c.cut, end)
@@ -269,6 +283,9 @@ func (c *Coordinator) load(ctx context.Context, p *progress, a *archive.Archive)
 	if m != nil && m.Place == p.url {
 		t.sound = m
 		p.tellOf(m)
+	}
+	if partial != nil && partial.Place == p.url {
+		t.partial = partial
 	}
 	return nil
 }

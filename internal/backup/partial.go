@@ -16,18 +16,16 @@ const lostAfter = 5
 
 // writePartials keeps the other cells' writes restorable while some are lost. See archive/partial.go.
 func (c *Coordinator) writePartials(ctx context.Context, p *progress, t *tenure, confirm Confirm) {
-	for loaded := false; clock.Sleep(ctx, cutEvery); {
+	for clock.Sleep(ctx, cutEvery) {
 		var err error
-		stalled := c.stalled(p)
-		if stalled && !loaded {
-			err = c.loadPartial(ctx, p, t)
-			loaded = err == nil
-		}
-		if stalled && loaded {
+		if c.stalled(p) {
 			err = c.writePartial(ctx, p, t, confirm)
 		}
+		if ctx.Err() != nil {
+			return
+		}
 		c.mu.Lock()
-		t.partialFailure = textOf(err)
+		t.partialFailure, p.access.partialFailedAt = textOf(err), nowIf(err)
 		c.mu.Unlock()
 	}
 }
@@ -37,25 +35,6 @@ func (c *Coordinator) stalled(p *progress) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.cluster.Version >= version.V2 && time.Since(p.newsAt) >= lostAfter*cutEvery
-}
-
-// loadPartial goes on from the last keeper's. Once the members have restarted, nothing else may tell where a lost cell's log is.
-func (c *Coordinator) loadPartial(ctx context.Context, p *progress, t *tenure) error {
-	a, err := p.open(ctx)
-	if err != nil {
-		return err
-	}
-	now, _, _ := c.during(p, t)
-	m, err := a.NewestPartial(ctx, now.end)
-	if err != nil && !archive.Unusable(err) {
-		return err
-	}
-	if m != nil && m.Place == p.url {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		t.partial, c.cut = m, max(c.cut, m.Cut)
-	}
-	return nil
 }
 
 // laterPartial returns the last partial cut, unless a sound one is as new.

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -196,5 +197,64 @@ func TestACellWithNoMarkInACutStillTellsOfAnEarlierLoss(t *testing.T) {
 		if end := must(reader.Log(w.Context(), 1, m.Snapshot(1).Applied, func(_, _ []byte) error { return nil })); end.Meta.LostAfter != lostAfter {
 			w.Errorf("the cell ends with %+v", end)
 		}
+	})
+}
+
+func TestARestoreLeavesTheChoiceOfALaterPartialCutToTheOperator(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		choose := func(at time.Time) (*archive.Manifest, error) {
+			return (&Restore{Archive: w.archive, At: at}).newestSound(w.Context())
+		}
+		w.change(func() { w.closed[1], w.homeless[1] = true, true })
+		w.run(20 * time.Second)
+		sound := must(w.archive.Newest(w.Context(), time.Time{}))
+		_, own := sound.Times()
+		for _, at := range []time.Time{{}, time.Now()} {
+			if _, err := choose(at); err == nil || !strings.Contains(err.Error(), "--partial") || !strings.Contains(err.Error(), own.Format(time.RFC3339Nano)) {
+				w.Errorf("at %v it gives %v", at, err)
+			}
+		}
+		if got := must(choose(own)); got.Cut != sound.Cut {
+			w.Errorf("the time of cut %d gives %d", sound.Cut, got.Cut)
+		}
+		w.change(func() { w.closed[1], w.homeless[1] = false, false })
+		w.run(10 * time.Second)
+		if must(choose(time.Time{})).Cut <= sound.Cut || must(choose(own.Add(time.Second/2))).Cut != sound.Cut {
+			w.Error("once sound cuts have resumed, it takes the wrong ones")
+		}
+	})
+}
+
+func TestARestartOfTheMembersTakesNoLostCellBack(t *testing.T) {
+	for name, meanwhile := range map[string]func(w *world){
+		"plain":                 func(*world) {},
+		"last manifest damaged": func(w *world) { harm(slices.Max(w.objects("partial/*/*")), true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, time.Hour, func(w *world) {
+				for id := range 2 {
+					w.change(func() { w.closed[id], w.homeless[id], w.homes[id] = true, true, 0 })
+					w.run(15 * time.Second)
+				}
+				before := w.wantPartial(0, 1).Heads[1].Last
+				w.stop()
+				meanwhile(w)
+				w.start()
+				w.run(10 * time.Second)
+				if after := w.wantPartial(0, 1).Heads[1].Last; after != before {
+					w.Errorf("the cell that was lost last ended at %v, and now at %v", before, after)
+				}
+			})
+		})
+	}
+}
+
+func TestAKeeperThatCannotWritePartialCutsIsReplaced(t *testing.T) {
+	inWorld(t, time.Hour, func(w *world) {
+		w.change(func() { w.closed[1], w.homeless[1] = true, true })
+		w.run(10 * time.Second)
+		w.showOnlyTheLabel(w.keeper())
+		w.run(2 * shutOutAfter)
+		w.wantPartial(1)
 	})
 }

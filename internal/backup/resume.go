@@ -39,7 +39,7 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 	cut, _ := strconv.ParseUint(number, 10, 64) // An earlier run printed it.
 	switch {
 	case !r.At.IsZero():
-		m, err = r.Archive.Newest(ctx, r.At)
+		m, err = r.newestSound(ctx)
 	case resumes && partial:
 		m, err = r.Archive.NumberedPartial(ctx, cut)
 	case r.Partial:
@@ -49,14 +49,7 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 	case unfinished && begun == "":
 		err = errors.New("a restore was interrupted as it began on another cut, and the cells do not say which; give --at")
 	default:
-		m, err = r.Archive.Newest(ctx, r.At)
-		if err == nil {
-			r.tellOfPartial(ctx, m)
-		} else if errors.Is(err, archive.ErrNoCut) {
-			if later, _ := r.Archive.NewestPartial(ctx, 0); later != nil { // The error stands either way.
-				err = fmt.Errorf("%w; it has only partial ones: see --partial", err)
-			}
-		}
+		m, err = r.newestSound(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -77,14 +70,36 @@ func (r *Restore) choose(ctx context.Context) (m *archive.Manifest, err error) {
 // partialSuffix follows the number of such a cut in a source, since a sound one may have the same.
 const partialSuffix = "-partial"
 
-// tellOfPartial takes the newest sound cut. That is restored whatever becomes of this look.
-func (r *Restore) tellOfPartial(ctx context.Context, sound *archive.Manifest) {
-	if m, err := r.Archive.NewestPartial(ctx, sound.Cut); err == nil && m != nil {
-		_, at := sound.Times()
-		_, later := m.Times()
-		r.Note(fmt.Sprintf("this is the last sound cut; a partial one is %v later, but lacks the last writes of %d cells, and all of %d of those: see --partial",
-			later.Sub(at).Round(time.Second), len(m.Lost), len(m.Absent())))
+// newestSound returns the newest such cut that is early enough. If a later partial one is the archive's last, each choice loses
+// writes that the other has. So the operator must make it, by --partial or by the sound cut's own time.
+func (r *Restore) newestSound(ctx context.Context) (*archive.Manifest, error) {
+	m, err := r.Archive.Newest(ctx, r.At)
+	if errors.Is(err, archive.ErrNoCut) && r.At.IsZero() {
+		if later, _ := r.Archive.NewestPartial(ctx, 0); later != nil { // The error stands either way.
+			err = fmt.Errorf("%w; it has only partial ones: see --partial", err)
+		}
 	}
+	if err != nil {
+		return nil, err
+	}
+	_, at := m.Times()
+	if at.Equal(r.At) {
+		return m, nil
+	}
+	choice := fmt.Sprintf("to lose every cell's writes since then, give --at %s; nothing was changed", at.Format(time.RFC3339Nano))
+	partial, err := r.Archive.NewestPartial(ctx, m.Cut)
+	var end uint64
+	if partial != nil {
+		end, _, err = r.Archive.End(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("a partial cut may follow the last sound one: %w\n%s", err, choice)
+	} else if partial == nil || end > m.Cut {
+		return m, nil
+	}
+	_, later := partial.Times()
+	return nil, fmt.Errorf("the last sound cut is %v older than a partial one, which lacks the last writes of only %d cells, and all of %d of those\n"+
+		"to take the partial one, give --partial; or %s", later.Sub(at).Round(time.Second), len(partial.Lost), len(partial.Absent()), choice)
 }
 
 // refuseOtherSource fails if another restore has gone too far to be undone.

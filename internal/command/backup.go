@@ -86,6 +86,9 @@ If the nodes cannot use a new place, the last setting is put back.`,
 		if err := c.startBackup(ctx, a, setting, s.Backup, noWait); err != nil {
 			return err
 		}
+		if last := s.Backup; last != nil && last.On && last.URL != a.URL {
+			c.markEnded(ctx, last)
+		}
 		if last := s.Backup; last != nil && last.On && a.Follows == last.Archive {
 			fmt.Fprintf(c.progress, "this is another archive, and that at %s has ended; to go back to it, run `backup start` with its URL and its --retain\n", last.URL)
 		}
@@ -144,6 +147,19 @@ func chooseArchive(ctx context.Context, app cellgate.App, regions cell.Regions, 
 func (c *console) setBackup(ctx context.Context, setting failover.Backup) error {
 	_, err := c.Change(ctx, admin.Change{Request: failover.Request{Op: failover.OpBackup, By: whoAsks(), Backup: &setting}})
 	return err
+}
+
+// markEnded tells an archive that the cluster has left it. Members that are put back with their memory would let its cuts expire.
+func (c *console) markEnded(ctx context.Context, last *admin.Backup) {
+	ctx, cancel := context.WithTimeout(ctx, backupPatience)
+	defer cancel()
+	a, err := archive.OpenOwn(ctx, last.URL, last.Archive)
+	if err == nil {
+		err = a.MarkEnded(ctx, last.Since)
+	}
+	if err != nil {
+		fmt.Fprintln(c.progress, "the last archive could not be marked as ended, so resume no member from an earlier image of its memory:", err)
+	}
 }
 
 func retention(b *admin.Backup) time.Duration {
@@ -324,8 +340,8 @@ func backupStopCommand() *cobra.Command {
 	var force bool
 	cmd := &cobra.Command{
 		Use:   "stop",
-		Short: "Stop the backup after one more cut, and leave its archive as it is",
-		Long: `Stop the backup once it holds every write so far, and leave its archive as it is.
+		Short: "Stop the backup after one more cut, and keep all its cuts",
+		Long: `Stop the backup once it holds every write so far, and keep all its cuts.
 
 If no such cut comes, the command fails and the backup stays on.`,
 		Example: "  cellgate backup stop --dir lab",
@@ -345,9 +361,16 @@ If no such cut comes, the command fails and the backup stays on.`,
 		if lacking != nil && !force {
 			return fmt.Errorf("%w\nthe backup is still on; run the command again once that is mended, or add --force to stop without those writes", lacking)
 		}
+		before, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
 		outcome, err := c.Change(ctx, *req)
 		if err != nil {
 			return changeError(err)
+		}
+		if last := before.Backup; last != nil && !req.DryRun {
+			c.markEnded(ctx, last)
 		}
 		if lacking != nil {
 			outcome.Warnings = append(outcome.Warnings, lacking.Error())

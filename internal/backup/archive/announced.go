@@ -45,6 +45,48 @@ func (a *Archive) putManifest(ctx context.Context, m *Manifest, pointer string) 
 	return a.putPointer(ctx, pointer, name)
 }
 
+// MendLinks writes those that are missing on the way to a manifest. A keeper that wrote it may have ended before its link.
+func (a *Archive) MendLinks(ctx context.Context, name string) error {
+	pointer, err := a.getPointer(ctx, a.announced())
+	for err == nil && pointer != "" && name != "" && name < pointer {
+		var before, linked string
+		before, linked, err = a.linkBefore(ctx, name)
+		if err != nil || before == "" || linked != "" {
+			break
+		}
+		cut, _, _ := a.parseManifestName(before)
+		err, name = a.putPointer(ctx, a.linkAfter(cut), name), before
+	}
+	return err
+}
+
+// linkBefore names the manifest that another follows, and the one to which that is linked. Either is empty if it is unknown.
+func (a *Archive) linkBefore(ctx context.Context, name string) (before, linked string, err error) {
+	m, err := a.getManifest(ctx, name)
+	if err != nil {
+		return "", "", unlessUnusable(err)
+	}
+	cut, _, ok := a.parseManifestName(m.Before)
+	if !ok {
+		return "", "", nil
+	}
+	linked, err = a.getPointer(ctx, a.linkAfter(cut))
+	return m.Before, linked, err
+}
+
+// lastAnnounced is followLinks from the newest manifest that is listed. If the link to that one failed, its keeper went on from the one before.
+func (a *Archive) lastAnnounced(ctx context.Context, pointer, listed string) (string, error) {
+	name, err := a.followLinks(ctx, pointer, listed)
+	if err != nil || name != listed || name == pointer {
+		return name, err
+	}
+	_, linked, err := a.linkBefore(ctx, name)
+	if err != nil || linked == "" || linked >= name {
+		return name, err
+	}
+	return a.followLinks(ctx, "", linked)
+}
+
 // PointTo moves the pointer to a manifest that has been written.
 func (a *Archive) PointTo(ctx context.Context, m *Manifest) error {
 	return a.putPointer(ctx, a.announced(), a.manifestName(m))

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -75,17 +76,26 @@ func (a *Archive) NewestAbove(ctx context.Context, cut uint64) (m *Manifest, err
 }
 
 // Newest returns the newest cut with no write from after a time, or of all if that is zero.
-// It fails at any sign of a later one that it cannot find, unless the time is that cut's own.
+// It fails at any sign of a later one that it cannot find, or if the time is in a gap between cuts, unless it is that cut's own.
 func (a *Archive) Newest(ctx context.Context, notAfter time.Time) (m *Manifest, err error) {
 	var doubt string
+	var hasLater bool
 	err = a.insist(ctx, func() (err error) {
-		m, doubt, err = a.latest(ctx, func(_ uint64, at time.Time) bool { return notAfter.IsZero() || !at.After(notAfter) })
+		m, doubt, err = a.latest(ctx, func(_ uint64, at time.Time) bool {
+			late := !notAfter.IsZero() && at.After(notAfter)
+			hasLater = hasLater || late
+			return !late
+		})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if _, at := m.Times(); doubt != "" && !at.Equal(notAfter) {
+	_, at := m.Times()
+	if gap := notAfter.Sub(at); doubt == "" && hasLater && gap > maxUnannounced*CutEvery {
+		doubt = fmt.Sprintf("that is %v too early: the backup was off or stalled then, or wrong clocks dated the cuts that follow", gap.Round(time.Second))
+	}
+	if doubt != "" && !at.Equal(notAfter) {
 		return nil, fmt.Errorf("the newest cut to be found is of %s, but %s; to take that cut all the same, give --at %[1]s", at.Format(time.RFC3339Nano), doubt)
 	}
 	return m, nil
@@ -128,18 +138,31 @@ func (a *Archive) latest(ctx context.Context, early func(cut uint64, at time.Tim
 	if next == "" || m.Place != "" { // One with no Place is of a release that linked none.
 		doubt = s.doubt()
 	}
-	if next == "" && s.lastCut > s.after.Cut {
-		// A release that points to its retention also points to its last cut.
-		if retention, err := a.getPointer(ctx, a.retained()); err != nil {
+	if next == "" {
+		pointed, err := a.hadPointer(ctx, s)
+		if err != nil {
 			return nil, "", err
-		} else if retention != "" {
-			doubt = "the log goes on, and the pointer to the last cut is lost: " + a.announced()
+		} else if pointed {
+			doubt = "later ones may be lost with the pointer to the last cut: " + a.announced()
 		}
 	}
 	if nextLost && nextCut != s.after.Cut+1 {
 		doubt = "a later one is lost, and others may be lost with it: " + next
 	}
 	return s.after, doubt, nil
+}
+
+// hadPointer reports whether an archive with no pointer has lost it. The first releases wrote none.
+func (a *Archive) hadPointer(ctx context.Context, s *sequel) (had bool, err error) {
+	err = a.useStored(ctx, a.manifestName(s.after), func(sealed []byte) error {
+		had = bytes.HasPrefix(sealed, []byte(finalizedMagic))
+		return nil
+	})
+	if err != nil || had || s.lastCut <= s.after.Cut {
+		return had, err
+	}
+	retention, err := a.getPointer(ctx, a.retained()) // That came with the same release.
+	return retention != "", err
 }
 
 func (a *Archive) timeInName(manifest string) string {
@@ -178,7 +201,7 @@ func (a *Archive) search(ctx context.Context, announced string, early func(cut u
 		return found == ""
 	})
 	if err == nil {
-		announced, err = a.followLinks(ctx, announced, newest)
+		announced, err = a.lastAnnounced(ctx, announced, newest)
 	}
 	narrow(announced)
 	for followed := ""; err == nil && next != followed; {

@@ -67,6 +67,16 @@ func (a *Archive) PutPartial(ctx context.Context, m *Manifest) error {
 
 // NewestPartial returns the newest partial cut, or nil unless that is above a cut. A listing that is short gives an older one.
 func (a *Archive) NewestPartial(ctx context.Context, above uint64) (*Manifest, error) {
+	return a.newestPartial(ctx, above, 0)
+}
+
+// PartialEnd is to NewestPartial what End is to Newest: it passes over manifests that cannot be read.
+func (a *Archive) PartialEnd(ctx context.Context, above uint64) (*Manifest, error) {
+	m, err := a.newestPartial(ctx, above, maxSkipped)
+	return m, unlessUnusable(err)
+}
+
+func (a *Archive) newestPartial(ctx context.Context, above uint64, maySkip int) (*Manifest, error) {
 	subfolders, err := a.subfolders(ctx, listing{folder: a.partials()})
 	for i := len(subfolders) - 1; i >= 0 && err == nil; i-- {
 		var names []string
@@ -76,7 +86,10 @@ func (a *Archive) NewestPartial(ctx context.Context, above uint64) (*Manifest, e
 			if ok && cut <= above {
 				return nil, err
 			} else if ok && err == nil {
-				return a.getManifest(ctx, name)
+				if m, err := a.getManifest(ctx, name); !Unusable(err) || maySkip == 0 {
+					return m, err
+				}
+				maySkip--
 			}
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// forGood is the period of the setting with which b12e7723 ended an archive.
+// forGood is the period of the setting that marks an archive's end.
 const forGood = 200 * 365 * 24 * time.Hour
 
 var errEnded = errors.New("a later `backup stop` or `backup start` has ended it, and the members have gone back to an earlier setting: run that command again")
@@ -39,6 +39,11 @@ func (a *Archive) PutRetention(ctx context.Context, r Retention) error {
 		return err
 	}
 	return a.putPointer(ctx, a.retained(), name)
+}
+
+// MarkEnded keeps members that go back to a setting of some time from removing any cut under it. A later setting overrules that.
+func (a *Archive) MarkEnded(ctx context.Context, since time.Time) error {
+	return a.PutRetention(ctx, Retention{forGood, since.Add(time.Microsecond)})
 }
 
 // retained points to the latest setting.
