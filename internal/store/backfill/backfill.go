@@ -112,6 +112,7 @@ func New(engine *storage.Engine, send func(msg.Addr, msg.Message), done func(cel
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	s.workers.Go(s.runRepairs)
 	s.workers.Go(s.runLentFetches)
+	s.workers.Go(s.runIndexLoans)
 	return s
 }
 

@@ -87,6 +87,30 @@ func (s *Service) runLentFetches() {
 	}
 }
 
+// lentIndex is the File of a query for the runs of a copy's index of cold keys.
+const lentIndex = "index"
+
+// runIndexLoans asks the other copies for the index of inherited history, while the archive does not let one be built. A cell may be waiting for it.
+func (s *Service) runIndexLoans() {
+	for range clock.Every(s.ctx, repairPoll) {
+		silent := map[cell.NodeID]bool{} // Each would hold up every cell for seconds.
+		for i := range cell.Count {
+			id := cell.ID(i)
+			for _, from := range slices.DeleteFunc(s.lenders(id), func(store cell.NodeID) bool { return silent[store] }) {
+				borrowed, err := s.engine.States().BorrowIndex(id, func(add func(string, io.Reader) error) error {
+					return s.borrowEach(from, msg.SegmentQuery{Cell: id, File: lentIndex, List: true}, add)
+				})
+				silent[from] = errors.Is(err, errSilent)
+				if borrowed {
+					s.log.Info("took the index of inherited history from another copy, since the archive does not give it", "cell", id)
+				} else if err != nil {
+					s.log.Debug("could not take the index of inherited history from another copy", "cell", id, "store", from, "error", err)
+				}
+			}
+		}
+	}
+}
+
 func (s *Service) rebuildColdIndex(id cell.ID) {
 	if rebuilt, err := s.engine.States().RebuildColdIndex(id); rebuilt {
 		s.log.Info("rebuilt the index of cold keys from the places of history", "cell", id)
@@ -217,6 +241,8 @@ func (s *Service) readLent(q *msg.SegmentQuery) (data []byte) {
 		for _, lent := range states.Lend(q.Cell, n) {
 			data = fmt.Appendln(data, lent)
 		}
+	case q.File == lentIndex:
+		data = []byte(strings.Join(states.LendIndex(q.Cell), "\n"))
 	case q.File == lentTables:
 		data = []byte(strings.Join(states.LendTables(q.Cell), "\n"))
 	default:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -590,6 +591,51 @@ func TestInheritedRowsAreUnavailableUntilTheyAreIndexed(t *testing.T) {
 		c.goCold()
 		c.restart()
 		c.comparePages()
+		c.compare()
+	})
+}
+
+func TestACopyThatCannotReadItsInheritedVolumesBorrowsTheirIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, l := newColdLog(), newColdLog()
+		source := old.newCopy(t, Options{})
+		old.pay(50)
+		v := source.goCold()
+		l.periods, l.place, l.payments = []*period.Period{{Number: 1, Volume: v.Encode()}}, old.place, old.payments
+		l.addInheriting(kv.Changes{}.Add(l.periods[0].Row()), []*cold.Volume{v})
+		must(t, old.rows.Scan([]byte("k"), []byte("m"), func(key, value []byte) bool { l.rows.Put(key, value); return true }))
+		l.pay(30)
+		lender, c := l.newCopy(t, Options{}), l.newCopy(t, Options{})
+		lender.follow(1000)
+		time.Sleep(time.Second)
+		l.place.down.Store(true)
+		c.follow(1000)
+		time.Sleep(time.Second)
+		borrow := func(alter func([]byte) []byte) bool {
+			borrowed, _ := c.States().BorrowIndex(1, func(add func(string, io.Reader) error) (err error) {
+				for _, file := range lender.States().LendIndex(1) {
+					contents, failure := lender.States().ReadLent(1, file, make([]byte, 1<<20), 0)
+					err = errors.Join(err, failure, add(file, bytes.NewReader(alter(contents))))
+				}
+				return err
+			})
+			return borrowed
+		}
+		if borrow(func(b []byte) []byte { b[9]++; return b }) || borrow(func(b []byte) []byte { return b[:len(b)/2] }) || !c.copy().Sound() {
+			t.Fatal("it takes a damaged index, or blames itself")
+		}
+		if !borrow(bytes.Clone) || borrow(bytes.Clone) {
+			t.Fatal("it should take a sound index once")
+		}
+		for range 2 {
+			if value, err := c.get(paymentKey(1000, 0)); value != nil || err != nil {
+				t.Errorf("a new key gives %q, %v", value, err)
+			} else if _, err := c.get(paymentKey(1, 0)); !errors.Is(err, cold.ErrUnavailable) {
+				t.Errorf("an inherited key gives %v", err)
+			}
+			c.restart()
+		}
+		l.place.down.Store(false)
 		c.compare()
 	})
 }

@@ -95,7 +95,7 @@ func (d *Round) explainObstacle(lead string, o obstacle) wait.Wait {
 		return wait.For(wait.SpareCopying, "waiting for "+d.Names(s.ID)+" to catch up", "")
 	case unindexed:
 		return wait.For(wait.SpareCopying, "waiting for "+s.Name+" to index the history that the cell was restored with",
-			"if that gets no further, let it reach the archive that the cluster was restored from")
+			"if that gets no further, see its log, and let it reach the archive that the cluster was restored from")
 	case cold:
 		return wait.For(wait.Turn, "waiting for "+s.Name+" to load the cell's accounts", "")
 	case strained:

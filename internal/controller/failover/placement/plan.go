@@ -35,7 +35,7 @@ const (
 	costExhausted cost = 180
 	// costUnfitHome is for a next home that keeps standing down. Any other whole copy is better, whatever its standby.
 	costUnfitHome cost = 200
-	// costUnindexed is for a copy that holds up every new key for as long as it takes to index, which may be as long as an outage of the archive.
+	// costUnindexed is for a copy that holds up every new key for as long as it takes to index, which may be most of an hour.
 	// Even a store with no copy is better, since it checks nothing until it has a snapshot, and that brings the index.
 	costUnindexed cost = 350
 	// costRetired is for a next home, which may be a retired store if no other will do.

@@ -11,7 +11,7 @@ import (
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
-// A restore waits only for the pairs to index the history that their cells inherit. Any other copy does so later, from the archive.
+// A restore waits only for the pairs to index the history that their cells inherit. Any other copy does so later.
 // Until then no planned move puts it in a pair. A failover does if nothing else will do, and the cell leaves it as soon as it can.
 
 // unindexedFor outlasts the reports that were on their way as a restore opened the cell.

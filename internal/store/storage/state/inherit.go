@@ -148,8 +148,7 @@ func (s *State) fetchAll(p *periods) (err error) {
 func (f *Folder) FetchLent(id cell.ID, lent func(file string) io.Reader) (fetched int) {
 	s := f.Current(id)
 	p := s.appliedPeriods()
-	unindexed := s.segments().Adopted() < p.inherited && s.adoption.failure.Load() != nil
-	if !unindexed && s.fetching.failure.Load() == nil || !s.Sound() || !s.use() {
+	if !s.failsToIndex() && s.fetching.failure.Load() == nil || !s.Sound() || !s.use() {
 		return 0
 	}
 	defer s.users.Done()

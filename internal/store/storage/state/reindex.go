@@ -3,6 +3,7 @@ package state
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
@@ -38,6 +39,73 @@ func (f *Folder) RebuildColdIndex(id cell.ID) (rebuilt bool, err error) {
 	if errors.Is(err, files.ErrUncertain) && !isFault(err) {
 		f.fail(fmt.Errorf("rebuild the index of cell %d's cold keys: %w", id, err))
 	}
+	return err == nil, err
+}
+
+// LendIndex lists the runs of a cell's index of cold keys, if that has all the inherited volumes.
+func (f *Folder) LendIndex(id cell.ID) []string {
+	if volumes, indexed := f.Inherited(id); indexed < volumes {
+		return nil
+	}
+	return f.Current(id).segments().ColdFiles()
+}
+
+// BorrowIndex does nothing unless a copy has failed to index its inherited volumes. It then takes the runs that lent gives it, if they
+// index them all, and reports whether it has. The log's digests vouch for a run, whatever the copy that it comes from.
+func (f *Folder) BorrowIndex(id cell.ID, lent func(add func(file string, contents io.Reader) error) error) (borrowed bool, err error) {
+	s := f.Current(id)
+	if !s.failsToIndex() || !s.Sound() || !s.use() {
+		return false, nil
+	}
+	defer s.users.Done()
+	scratch := index.Dir{FS: f.FS, Path: f.path(f.newName(id), "")} // It has no marker, so a start removes it.
+	defer func() { _ = f.FS.RemoveAll(scratch.Path) }()
+	err = f.FS.MkdirAll(scratch.Path, 0o700)
+	if err == nil {
+		err = lent(func(file string, contents io.Reader) error {
+			if !index.IsFile(file) {
+				return fmt.Errorf("%q is no run of an index", file)
+			}
+			return f.saveLoan(f.FS.PathJoin(scratch.Path, file), contents)
+		})
+	}
+	if err != nil {
+		return false, err
+	}
+	s.adoption.Lock()
+	defer s.adoption.Unlock()
+	p := s.knownPeriods() // [flush-first]
+	if s.segments().Adopted() >= p.inherited {
+		return false, nil
+	} else if whole, err := s.checkBorrowedIndex(p, scratch); !whole {
+		return false, err
+	}
+	err = s.syncLoaded()
+	if err == nil {
+		err = s.takeRuns(p, scratch, nil)
+	}
+	s.wantAdoption()
+	return err == nil, s.noteLocal(err)
+}
+
+// failsToIndex reports whether the last try at an inherited volume has failed.
+func (s *State) failsToIndex() bool {
+	return s.segments().Adopted() < s.appliedPeriods().inherited && s.adoption.failure.Load() != nil
+}
+
+// checkBorrowedIndex reports whether a folder has sound runs for all the inherited volumes, and removes any that it has not checked.
+func (s *State) checkBorrowedIndex(p *periods, dir index.Dir) (whole bool, _ error) {
+	c := s.coldConfig(p)
+	c.Dir = dir
+	h, err := cold.Open(c, p.volumes)
+	if err != nil {
+		return false, err
+	}
+	defer h.Release()
+	if len(h.Volumes()) < p.inherited {
+		return false, nil
+	}
+	err = errors.Join(h.Index().Audit(s.checkCurrent), h.Index().Tidy())
 	return err == nil, err
 }
 

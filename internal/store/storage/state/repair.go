@@ -11,6 +11,7 @@ import (
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/store/storage/cold"
+	"github.com/ferrowise/cellgate/internal/store/storage/cold/index"
 	"github.com/ferrowise/cellgate/internal/store/storage/files"
 	"github.com/ferrowise/cellgate/internal/store/storage/segment"
 )
@@ -23,10 +24,10 @@ func (f *Folder) Lend(id cell.ID, want segment.Name) []segment.Name {
 	return slices.DeleteFunc(f.Current(id).segmentNames(), func(n segment.Name) bool { return !n.Overlaps(want) })
 }
 
-// ReadLent reads a part of a segment, a kept file or a hot table, or what there is before its end. It gives zeros for a page
+// ReadLent reads a part of a segment, a kept file, a run of the index or a hot table, or what there is before its end. It gives zeros for a page
 // that cannot be read, since the borrower checks it all, and may have a use for the rest.
 func (f *Folder) ReadLent(id cell.ID, name string, buf []byte, offset int64) ([]byte, error) {
-	if _, isSegment := segment.ParseName(name); !isSegment && !isHotTable(name) && !cold.IsKept(name) {
+	if _, isSegment := segment.ParseName(name); !isSegment && !isHotTable(name) && !cold.IsKept(name) && !index.IsFile(name) {
 		return nil, fs.ErrNotExist
 	}
 	file, err := f.FS.Open(f.FS.PathJoin(f.Current(id).path(), name))
@@ -60,7 +61,7 @@ func (f *Folder) saveLoan(path string, contents io.Reader) error {
 		})
 	}
 	if errors.Is(err, io.EOF) {
-		err = nil
+		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())
 }
