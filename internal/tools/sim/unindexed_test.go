@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 )
 
 // payFor demands that each of a series of deposits takes at most a time.
@@ -65,5 +67,22 @@ func TestACellLeavesAnUnindexedHome(t *testing.T) {
 	playOnOneCell(t, 3, func(w *world, h *history, home, _, _ *storeHost) {
 		home.disk.Copy(h.id).Unindexed = true
 		w.payFor(10*time.Second, 5*time.Second)
+	})
+}
+
+// The copy here takes a minute to get its index, as one does with years of history.
+func TestACellOnThreeSitesTakesWritesWhileItsLastStandbyIndexes(t *testing.T) {
+	if knownbug.Shows(t, "no write in 30 s") {
+		return
+	}
+	playOnOneCell(t, 3, func(w *world, h *history, home, _, spare *storeHost) {
+		w.returnUnindexed(h, spare)
+		w.runFor(10 * time.Second)
+		w.after(time.Minute, func() { spare.disk.Copy(h.id).Unindexed = false })
+		home.stop()
+		o := w.deposit()
+		if w.runFor(30 * time.Second); !o.acked {
+			w.fail("stuck", "no write in 30 s")
+		}
 	})
 }
