@@ -102,7 +102,9 @@ type staleListings struct {
 }
 
 func (b staleListings) list(ctx context.Context, l listing, visit func(string) bool) error {
-	return b.bucket.list(ctx, l, func(name string) bool { return strings.Contains(name, "/cuts/") && name < b.newest || visit(name) })
+	return b.bucket.list(ctx, l, func(name string) bool {
+		return strings.Contains(name, "/cuts/") && !strings.HasSuffix(name, "/") && name < b.newest || visit(name)
+	})
 }
 
 func TestALinkThatFailedHidesNoLaterCut(t *testing.T) {
