@@ -85,7 +85,7 @@ The folder [bugs](bugs) has an entry for each bug.
 - [An hour of faults, and what a long history costs](ageing.md)
 - [A store under lasting pressure](background-under-pressure.md)
 - [Events from an index that is part of the state](events.md), and [their reader as a pure step](event-reader.md)
-- [History that leaves the stores](cold-history.md): the formats, with their [index](cold-index.md) and [pages](cold-pages.md), and [the protocol as built](cold-protocol.md)
+- [History that leaves the stores](cold-history.md): the formats, with their [index](cold-index.md) and [pages](cold-pages.md), [the protocol as built](cold-protocol.md), and [the proof that lets a place go](proof-of-history.md)
 - [Copying, checking and seeding above cold rows](cold-copies.md), and [a refill under load](refill.md)
 
 ## Gateways, routers and the wire
