@@ -178,11 +178,14 @@ func (x *exchange) proceed(p *problem, inTurn bool) {
 		x.socket.Go(x.respondWhenSure)
 		return
 	}
-	if p != nil || !x.endpoint.needsCell() {
-		x.respond(x.ifSure(p))
-		return
+	switch {
+	case p != nil:
+		x.refuse(p)
+	case !x.endpoint.needsCell():
+		x.respond(nil)
+	default:
+		x.maybeSubmit(inTurn)
 	}
-	x.maybeSubmit(inTurn)
 }
 
 // respond sends the answer that has been made, or else the problem.

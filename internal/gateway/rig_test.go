@@ -148,6 +148,8 @@ type rig struct {
 	client        *http.Client
 	logged        logLines
 	loopsWanted   atomic.Int32
+	// cut loses all that the gateway sends.
+	cut atomic.Bool
 	// onRequest, if set, is called once, when the next request has been read.
 	onRequest atomic.Pointer[func()]
 	network   sync.WaitGroup
@@ -165,6 +167,9 @@ type rig struct {
 type fakePort struct{ *rig }
 
 func (p fakePort) Send(to msg.Addr, m msg.Message) {
+	if p.cut.Load() {
+		return
+	}
 	switch m := m.(type) {
 	case *msg.RouteQuery:
 		p.shards.Post(to, []msg.Message{p.cluster.routes()})

@@ -55,18 +55,32 @@ func (t *rosterTag) of(roster *config.Cluster) cell.RosterTag {
 	return t.tag
 }
 
-// ifSure returns a refusal as it is, unless it rests on a version or a roster that may have changed unheard. Callers take
-// those as final, and only a gateway that is ready has heard from enough sites to give them. It may take a step.
-func (x *exchange) ifSure(p *problem) *problem {
-	// Both travel ahead of what makes a gateway ready, so they are read second.
-	switch g := x.gateway; {
-	case p == nil:
-	case p.Code == codeNotFinalized && (!x.driver.Ready() || g.version() != x.version):
-		return errUnheard
-	case x.who.mayYetPass(p) && (!x.driver.Ready() || g.config() != x.who.roster):
-		return errTokenUnheard
+// refuse answers with a refusal as it is, unless that rests on a version or a roster that may have changed unheard. Callers
+// take those as final, and only a gateway that is ready has heard from enough sites to give them. It may take a step.
+func (x *exchange) refuse(p *problem) {
+	g, byVersion := x.gateway, p.Code == codeNotFinalized
+	if !byVersion && !x.who.mayYetPass(p) {
+		x.respond(p)
+		return
 	}
-	return p
+	respond := func() {
+		// Both travel ahead of what makes a gateway ready, so they are read second.
+		switch ready := x.driver.Ready(); {
+		case byVersion && (!ready || g.version() != x.version):
+			p = errUnheard
+		case !byVersion && (!ready || g.config() != x.who.roster):
+			p = errTokenUnheard
+		}
+		x.respond(p)
+	}
+	if !g.unsure() {
+		respond()
+		return
+	}
+	x.socket.Go(func() { // It may have just woken from a pause.
+		g.surelyReady()
+		respond()
+	})
 }
 
 // mayYetPass reports whether a later roster could undo a refusal, by adding the token or giving it a right.

@@ -268,3 +268,13 @@ func TestAGatewayThatIsNotReadyRefusesNoTokenForGoodThatMayHaveBeenAdded(t *test
 	expect(503, 503)
 	r.do(t, deposit, five, key, added).has(headerReady, "false")
 }
+
+func TestAGatewayThatWakesFromAPauseRefusesNoTokenForGoodBeforeItHasNews(t *testing.T) {
+	r := newRig(t, Options{})
+	const added = "Authorization: Bearer a-token-from-a-later-roster"
+	r.do(t, deposit, five, key, added).is(401)
+	r.cut.Store(true)
+	r.shards.First.Step(func(*dispatcher, time.Duration) {}) // It takes the last answers.
+	r.shards.First.Step(func(*dispatcher, time.Duration) { time.Sleep(time.Second) })
+	r.do(t, deposit, five, key, added).is(503)
+}
