@@ -12,7 +12,7 @@ The leader makes both checks, so the admin API has them too.
 
 **The model** (`spec/founding/archive.go`) now lets the backup be stopped, and then demands every committed entry. It has a second rule that the first needs: no backup may begin in the wait. Its empty archive would be read, object to nothing, and let the cells leap.
 
-A tester (a model) then lost writes in the first form of this fix: a backup that had been started, and had no cut yet, passed for a witness. It now counts only once its newest cut has every cell (`TestABackupWithNoCutIsNoWitness`).
+A tester (a model) then lost writes in the first form of this fix: a backup that had been started, and had no cut yet, passed for a witness. It now counts only once its newest cut has every cell (`TestABackupWithNoCutIsNoWitness`). It also found that members on *empty* folders recovered from old stores with no warning at all: every check began with "the records are in doubt", and they had none. So less evidence asked for less consent (`TestMembersOnEmptyDisksRecoverFromRestartedStoresOnlyWithConsent`).
 
 **Options.** Waiting even with `backup: none` would stop every lab at each restart, and the key already is the operator's word. Asking `recover` for `--accept-loss` always would teach operators to give it always: where the stores only know later records, it loses nothing and needs no flag.
 

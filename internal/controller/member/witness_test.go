@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowise/cellgate/internal/controller/consensus"
 	"github.com/ferrowise/cellgate/internal/controller/failover"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/cell/celltest"
@@ -161,6 +162,24 @@ func TestABackupWithNoCutIsNoWitness(t *testing.T) {
 			c.awaitsRecovery("no backup was running with a cut", "no backup was running with a cut")
 		}
 		c.await("every cell serves", c.leapt)
+	}
+}
+
+func TestMembersOnEmptyDisksRecoverFromRestartedStoresOnlyWithConsent(t *testing.T) {
+	t.Parallel()
+	for _, storesRestart := range []bool{false, true} {
+		c := newClusterThatLacksItsBackup(t)
+		c.disks = [celltest.Sites]consensus.MemoryDisk{}
+		if storesRestart {
+			c.cutPower()
+		} else {
+			c.restart(everySite...)
+		}
+		recovery := failover.Request{Op: failover.OpRecover}
+		c.await("a recovery is possible", func() bool { return c.leader() != nil && c.change(c.leader(), recovery, true) == nil })
+		if err := c.change(c.leader(), recovery, false); strings.Contains(fmt.Sprint(err), "--accept-loss") != storesRestart || !storesRestart && err != nil {
+			t.Errorf("with the stores restarted %t, a recovery gives %v", storesRestart, err)
+		}
 	}
 }
 

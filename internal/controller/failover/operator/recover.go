@@ -53,6 +53,9 @@ func (d *draft) recoverRecords() error {
 	if d.leap.ArchiveKnowsMore() {
 		d.mayLose("the backup has writes that no store has: the cells go on without them, and only a restore of a cut from before now brings them back")
 	}
+	if d.leap.ForgotArchive() {
+		d.mayLose("stores at two sites have restarted, and the members know of no backup to hold them to: if they are on old folders, cells lose their writes since")
+	}
 	d.warnOfUnproven()
 	if vanished > 0 {
 		d.mayLose("%d cells had a later record on a store that has since lost its disk, or been retired", vanished)

@@ -30,6 +30,11 @@ func (l *Leap) LacksArchive() bool {
 	return !l.State.Backup().On || !l.ArchiveUnread() && slices.ContainsFunc(l.Records, unarchived)
 }
 
+// ForgotArchive is LacksArchive for members that have no records at all, and so do not know of any backup.
+func (l *Leap) ForgotArchive() bool {
+	return !l.Topology.NoBackup && !l.State.Started() && l.pairMayBeOld()
+}
+
 // ArchiveKnowsMore reports whether the backup has writes that the stores have lost [archiveObjects].
 // One such cell holds up all, since the same folders may lack others' writes from after the cut.
 func (l *Leap) ArchiveKnowsMore() bool {
