@@ -25,9 +25,19 @@ What it finds is written in the place: marks, a list of what the place lacks, an
 
 Gone are `borrows`, the `anyDown` gates, the receipts in places, and the second pair of audit calls.
 
+## What a tester found in it
+
+A tester, which was a model, lost rows in three ways on the first version.
+
+| Find | Fix | Test |
+|---|---|---|
+| A half-deleted place was added again, and its last mark proved it | A new home also looks for each marked volume's manifest, at one call each. A nonce in the configuration would be exact, but is a new format | `TestAHalfDeletedPlaceThatIsAddedAgainIsFilled` |
+| A store that was not the home knew of a loss, and the place took no note | Every store reports its open repairs, and the leader takes those places out of the proof | `TestAStandbyReportsALossThatItCannotRepair` |
+| With `--unchecked`, all places were replaced as the first volume was named, and the command went round the leader's refusal | One place must stay even if nothing is cold, and only a leader passes a removal | `TestAPlaceGoesOnlyOnTheWordOfEveryHome` |
+
 ## Costs
 
-- `history_filling` also shows for a second or two after any move, for as long as a place is down, and during an upgrade from 068a7675. So `CellgateHistoryMended` no longer waits for it to end, and a fill is no longer counted as a repair.
+- `history_filling` also shows for some seconds after any move, for as long as a place is down, and during an upgrade from 068a7675. So `CellgateHistoryMended` no longer waits for it to end, and a fill is no longer counted as a repair.
 - `history_borrowed` also shows, in any cluster, while a live store has not reported or a cell's pair has no whole copy. The members do not know whether there was a restore.
 - A report grows by about 6 bytes for each home. A place gains a few small objects for each cell in each interval of the audits.
 - After the upgrade no audit has a note, so each volume is read once, at the routine pace. A restored cluster's marks have new names, so it is audited at the pace of a fill.
@@ -38,5 +48,5 @@ The drill `cold-history` has `local` at a second, and on a busy machine the rout
 
 - A proof is as old as the last audit. Rot that no read has met is found within `local`, or by `verify --all`. An emptied place is found within 10 s, by a mark that has gone.
 - A store that is down during both changes is trusted to take the new list as it connects, before it builds a volume. The model has every store report.
-- A change that is handed out with no leader, by a revocation or `--unchecked`, is checked only by the command.
+- Marks outlive a place's time out of the list. If it comes back half deleted, a volume is audited only if its manifest or a neighbour's has gone.
 - A place that takes no writes cannot keep the note of its own loss. After a restart that shows again only at the next read or audit.

@@ -113,7 +113,7 @@ func addPlanFlags(cmd *cobra.Command) func() config.Changes {
 	flags.StringSliceVar(&retire, "retire-token", nil, "leave only the newest token of this `name` valid")
 	flags.StringSliceVar(&changes.RemoveStores, "remove-store", nil, "let this `store`, which the file of sites no longer has, leave the cluster")
 	flags.StringSliceVar(&changes.RestoreStores, "restore-store", nil, "undo the removal of this `store`, which the file of sites has again")
-	flags.BoolVar(&changes.Unchecked, "unchecked", false, "go ahead though too few members answer, or they are in doubt; revoke several stopped members; or replace all the places of history while nothing is cold; every machine that may run again must have had the last change")
+	flags.BoolVar(&changes.Unchecked, "unchecked", false, "go ahead though too few members answer, or they are in doubt, or revoke several stopped members; every machine that may run again must have had the last change")
 	flags.BoolVar(&changes.AcceptLoss, "accept-loss", false, "take a place out of history, though the cells that the refusal names may have rows that are only there")
 	return func() config.Changes {
 		changes.RotateTokens, changes.RetireTokens = tokenKinds(rotate), tokenKinds(retire)

@@ -24,10 +24,16 @@ func (c *controller) describePlaces(v view, s *admin.Status) *admin.Places {
 
 // provePlaces takes the stores' latest reports, by name. Names in brackets are rules of spec/cold.
 func provePlaces(cfg *config.Cluster, s *admin.Status, reports map[string]msg.HistoryHealth) *admin.Places {
-	places, digest := &admin.Places{Empty: []int{}}, cfg.PlacesDigest()
+	places, digest := new(admin.Places), cfg.PlacesDigest()
 	for _, store := range s.Stores {
 		if store.Alive && reports[store.Name].Places != digest { // [all-follow]
 			places.Awaited = append(places.Awaited, store.Name)
+		}
+	}
+	var doubted [cell.Count]uint8
+	for _, report := range reports {
+		for i := 0; i < len(report.Doubts) && report.Places == digest; i++ {
+			doubted[report.Doubts[i].Cell] |= report.Doubts[i].Places
 		}
 	}
 	for _, c := range s.Cells {
@@ -36,12 +42,9 @@ func provePlaces(cfg *config.Cluster, s *admin.Status, reports map[string]msg.Hi
 		i := slices.IndexFunc(report.Proofs, func(p msg.ColdProof) bool { return p.Cell == c.Cell && p.Epoch == c.Epoch }) // [present-home]
 		if i >= 0 && report.Places == digest && places.Awaited == nil && c.State.Active() && !c.Closed {
 			proof = report.Proofs[i]
-			if proof.Volumes == 0 {
-				places.Empty = append(places.Empty, int(c.Cell))
-			}
 		}
 		for bit, url := range cfg.PlacesOf(c.Cell) {
-			addProof(places, url, c.Cell, proof.Places>>bit&1 == 1)
+			addProof(places, url, c.Cell, (proof.Places&^doubted[c.Cell])>>bit&1 == 1)
 		}
 	}
 	return places

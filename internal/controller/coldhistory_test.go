@@ -21,7 +21,7 @@ func TestAPlaceGoesOnlyOnTheWordOfEveryHome(t *testing.T) {
 		cfg, _ := configtest.From(t, spec)
 		return cfg
 	}
-	both, onlyNew := with("file:///old", "file:///new"), with("file:///new")
+	both, onlyNew, third := with("file:///old", "file:///new"), with("file:///new"), with("file:///third")
 	for name, test := range map[string]struct {
 		change  func(s *admin.Status, home, other *msg.HistoryHealth)
 		filling bool
@@ -29,7 +29,13 @@ func TestAPlaceGoesOnlyOnTheWordOfEveryHome(t *testing.T) {
 	}{
 		"all proven":            {func(*admin.Status, *msg.HistoryHealth, *msg.HistoryHealth) {}, false, ""},
 		"the old place is dead": {func(_ *admin.Status, h, _ *msg.HistoryHealth) { h.Proofs[7].Places = 0b10 }, true, ""},
+		"nothing is cold": {func(_ *admin.Status, h, _ *msg.HistoryHealth) {
+			for i := range h.Proofs {
+				h.Proofs[i].Volumes = 0
+			}
+		}, false, ""},
 		"still filling":         {func(_ *admin.Status, h, _ *msg.HistoryHealth) { h.Proofs[7].Places = 0b01 }, true, "cells 7 may"},
+		"another copy doubts":   {func(_ *admin.Status, _, o *msg.HistoryHealth) { o.Doubts = []msg.ColdDoubt{{Cell: 7, Places: 0b10}} }, true, "cells 7 may"},
 		"no word of a cell":     {func(_ *admin.Status, h, _ *msg.HistoryHealth) { h.Proofs = slices.Delete(h.Proofs, 7, 8) }, true, "cells 7 may"},
 		"it has moved":          {func(s *admin.Status, _, _ *msg.HistoryHealth) { s.Cells[7].HomeStore = "other" }, true, "cells 7 may"},
 		"it has been away":      {func(s *admin.Status, _, _ *msg.HistoryHealth) { s.Cells[7].Epoch++ }, true, "cells 7 may"},
@@ -51,6 +57,9 @@ func TestAPlaceGoesOnlyOnTheWordOfEveryHome(t *testing.T) {
 		err := s.CheckPlaces(both, onlyNew)
 		if filling != test.filling || (err == nil) != (test.lost == "") || !strings.Contains(fmt.Sprint(err), test.lost) {
 			t.Errorf("%s: history_filling is %t, and the removal gets %v", name, filling, err)
+		}
+		if s.CheckPlaces(both, third) == nil {
+			t.Errorf("%s: all the places can go at once", name)
 		}
 		if err := s.CheckPlaces(onlyNew, both); err != nil {
 			t.Errorf("%s: a new place gets %v", name, err)

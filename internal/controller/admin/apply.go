@@ -25,6 +25,8 @@ type Application struct {
 	led bool
 	// acceptsLoss is for a leader that checks the places of history. One on 068a7675 would refuse the word.
 	acceptsLoss bool
+	// needsProof says that a place of history leaves without that word. Only a leader can pass that, however urgent the change.
+	needsProof bool
 }
 
 // PlanApply is PlanInit for a change that the cluster is to take by itself.
@@ -62,6 +64,7 @@ func PlanSigning(ctx context.Context, dir string) (*Application, error) {
 func (a answer) check(plan *config.Plan, changes config.Changes) (*Application, error) {
 	app := &Application{Plan: plan, urgent: changes.Unchecked || plan.Withdraws(), led: a.failure == nil && a.status.FromLeader()}
 	app.acceptsLoss = changes.AcceptLoss && app.led && a.status.Places != nil
+	app.needsProof = !changes.AcceptLoss && (*Status)(nil).CheckPlaces(plan.Old(), plan.Cluster) != nil
 	var err error
 	switch {
 	case a.failure == nil && a.status.Version < version.V2:
@@ -109,11 +112,11 @@ func (a *Application) Apply(ctx context.Context, by string, patience time.Durati
 	var failure error
 	cfg, err := a.ApplyUnless(func(roster *config.Roster) (refusal error) {
 		change := RosterChange{Roster: Roster{roster.Bytes()}, By: by, Summary: summarize(a.Describe()), Unchecked: a.urgent, AcceptLoss: a.acceptsLoss}
-		if a.led || !a.urgent { // An urgent change waits for no election.
+		if a.led || !a.urgent || a.needsProof { // An urgent change waits for no election.
 			failure = client.commitRoster(ctx, change)
 			applied.Committed = failure == nil
 		}
-		if a.urgent && !applied.Committed && !HasCode(failure, CodeWrongRevision) {
+		if a.urgent && !a.needsProof && !applied.Committed && !HasCode(failure, CodeWrongRevision) {
 			failure = client.handOutRoster(ctx, change)
 		}
 		switch {

@@ -28,8 +28,6 @@ type History struct {
 // Places is what the cells' homes have proven of the places of cold history. A cell of which there is no word is proven nowhere.
 type Places struct {
 	Each []Place `json:"each"`
-	// Empty has the cells of which nothing has gone cold.
-	Empty []int `json:"empty_cells"`
 	// Awaited names the stores that run, and have not reported the same places. Each could build a volume into others, so nothing is proven meanwhile.
 	Awaited []string `json:"awaited_stores,omitempty"`
 }
@@ -43,8 +41,8 @@ type Place struct {
 
 // suffice reports whether some places are proven to be enough for a cell.
 func (p *Places) suffice(id cell.ID, urls []string) bool {
-	return p != nil && (slices.Contains(p.Empty, int(id)) ||
-		slices.ContainsFunc(p.Each, func(each Place) bool { return slices.Contains(urls, each.URL) && slices.Contains(each.Proven, int(id)) }))
+	return p != nil &&
+		slices.ContainsFunc(p.Each, func(each Place) bool { return slices.Contains(urls, each.URL) && slices.Contains(each.Proven, int(id)) })
 }
 
 // HistoryFault counts faults of one kind, and describes one.

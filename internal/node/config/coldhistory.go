@@ -125,9 +125,9 @@ func (c *Cluster) eachHistory(old *Cluster, visit func(whose string, was, is *Hi
 // checkOnePlaceStays refuses a change after which no store could read what has gone cold.
 func (c *Cluster) checkOnePlaceStays(old *Cluster, changes Changes) (err error) {
 	c.eachHistory(old, func(whose string, was, is *History) {
-		if was != nil && !changes.Unchecked && !changes.AcceptLoss && (is == nil || !slices.ContainsFunc(is.At, func(url string) bool { return slices.Contains(was.At, url) })) {
+		if was != nil && !changes.AcceptLoss && (is == nil || !slices.ContainsFunc(is.At, func(url string) bool { return slices.Contains(was.At, url) })) {
 			err = cmp.Or(err, fmt.Errorf("this leaves %s none of its places, and what has gone cold is only there: keep one until the stores have "+
-				"filled the new ones; if nothing has gone cold, pass --unchecked, and if you have copied it all, --accept-loss", whose))
+				"filled the new ones; if nothing has gone cold, or you have copied it all, pass --accept-loss", whose))
 		}
 	})
 	return err

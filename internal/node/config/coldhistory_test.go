@@ -80,6 +80,6 @@ func TestOnePlaceOfHistoryStays(t *testing.T) {
 		if _, err := planWith(t, dir, keys, Changes{}); err == nil || !strings.Contains(err.Error(), "none of its places") {
 			t.Errorf("%q: got %v", keys, err)
 		}
-		must(planWith(t, dir, keys, Changes{Unchecked: true}))
+		must(planWith(t, dir, keys, Changes{AcceptLoss: true}))
 	}
 }

@@ -35,7 +35,7 @@ type Changes struct {
 	// Sign makes the configuration a Roster, in a new revision even if nothing else changes, unless the present one is.
 	Sign bool
 	// Unchecked is the operator's word that sites or members may change, when too few members answer to say so,
-	// that the processes of the members in Revoke have ended, and that nothing goes cold as all the places of history are replaced.
+	// and that the processes of the members in Revoke have ended.
 	Unchecked bool
 	// AcceptLoss lets a place of history leave, though none that stays is proven to have all that it has.
 	AcceptLoss bool

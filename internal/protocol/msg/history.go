@@ -27,6 +27,14 @@ type HistoryHealth struct {
 	Proofs []ColdProof
 	// Unheld counts the volumes that it has failed to give to some place.
 	Unheld HistoryFault
+	// Doubts has the cells of which it has found a place to lack a volume, whether or not it is their home.
+	Doubts []ColdDoubt
+}
+
+// ColdDoubt has a bit for each such place of a cell's list. It overrides a ColdProof.
+type ColdDoubt struct {
+	Cell   cell.ID
+	Places uint8
 }
 
 // ColdProof is the word of a cell's home on its volumes. Any that the home names later will be in all its places.
@@ -78,6 +86,10 @@ func codeHistoryHealth(c *codec.Coder, h *HistoryHealth) {
 		codec.Uint(c, &p.Places)
 	})
 	codec.Struct(c, &h.Unheld, codeHistoryFault)
+	codec.Slice(c, &h.Doubts, cell.Count, func(c *codec.Coder, d *ColdDoubt) {
+		codec.Uint(c, &d.Cell)
+		codec.Uint(c, &d.Places)
+	})
 }
 
 func codeHistoryFault(c *codec.Coder, f *HistoryFault) {

@@ -216,7 +216,7 @@ func (s *Service) findLoneMarks(ctx context.Context, j *job) bool {
 	for _, p := range j.fills {
 		if p.WhyDown() != nil {
 			continue
-		} else if has, _ := p.hasMark(ctx, loneMarkOf(j.volume)); !has { // The probes report a place's error.
+		} else if has, _ := p.hasMark(ctx, loneMarkOf(j.volume)); !has || !p.hasManifest(ctx, j.volume) { // The probes report a place's error.
 			return false
 		}
 		found = append(found, p)

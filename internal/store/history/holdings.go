@@ -124,11 +124,20 @@ func (s *Service) holdingsLocked(id cell.ID) *holdings {
 func (s *Service) provenLocked(id cell.ID, h *holdings) (places uint8) {
 	for at, of := range h.of {
 		proven := of.surveyed && of.through == len(h.volumes) && of.WhyDown() == nil
-		for _, t := range s.tasks[id] {
-			proven = proven && (!t.repair || !slices.Contains(t.lacking, of.place))
-		}
 		if proven || len(h.volumes) == 0 {
 			places |= 1 << at
+		}
+	}
+	return places &^ s.doubtedLocked(id, h.places)
+}
+
+// doubtedLocked returns a bit for each place that awaits the repair of one of a cell's volumes.
+func (s *Service) doubtedLocked(id cell.ID, set *placeSet) (places uint8) {
+	for _, t := range s.tasks[id] {
+		for at, p := range set.all {
+			if t.repair && slices.Contains(t.lacking, p) {
+				places |= 1 << at
+			}
 		}
 	}
 	return places
@@ -179,6 +188,9 @@ func (s *Service) survey(ctx context.Context, id cell.ID, of *holding, volumes [
 		if err == nil {
 			lacks, err = of.readLacks(ctx, id)
 		}
+		if err == nil {
+			lacks, err = of.addVanished(ctx, lacks, volumes[:marked])
+		}
 		surveyed = err == nil
 	} else if marked > 0 { // The next mark would speak for volumes that have gone with this one.
 		var found bool
@@ -221,4 +233,25 @@ func (p *place) countMarked(ctx context.Context, volumes []*cold.Volume) (marked
 	}
 	marked = sort.Search(len(volumes)-1, lacks)
 	return marked, failure
+}
+
+// addVanished adds to some folders those of the volumes whose manifest a place does not give. A mark may outlast them, as when
+// a place is added again while its objects are being deleted. It adds their neighbours too, in which the deleting may have stopped.
+func (p *place) addVanished(ctx context.Context, folders []string, volumes []*cold.Volume) ([]string, error) {
+	for i, v := range volumes {
+		if p.hasManifest(ctx, v) {
+			continue
+		} else if err := cmp.Or(ctx.Err(), p.WhyDown()); err != nil {
+			return nil, err
+		}
+		for _, near := range volumes[max(i-1, 0):min(i+2, len(volumes))] {
+			folders = append(folders, near.Folder())
+		}
+	}
+	return folders, nil
+}
+
+func (p *place) hasManifest(ctx context.Context, v *cold.Volume) bool {
+	_, found, _ := p.look(ctx, read{v.ManifestName(), 0, 1}) // An audit tells why not.
+	return found
 }

@@ -167,7 +167,13 @@ func (s *Service) Health() (h msg.HistoryHealth) {
 }
 
 func (s *Service) describeProofLocked(h *msg.HistoryHealth, id cell.ID, places *placeSet) {
-	if _, isHome := s.Home(id); places == nil || !isHome {
+	if places == nil {
+		return
+	}
+	if doubted := s.doubtedLocked(id, places); doubted != 0 {
+		h.Doubts = append(h.Doubts, msg.ColdDoubt{Cell: id, Places: doubted})
+	}
+	if _, isHome := s.Home(id); !isHome {
 		return
 	}
 	held := s.holdingsLocked(id)

@@ -244,6 +244,33 @@ func TestADeadPlaceHoldsBackNoOther(t *testing.T) {
 	})
 }
 
+func TestAHalfDeletedPlaceThatIsAddedAgainIsFilled(t *testing.T) {
+	simulate(t, month, 4, func(_ *testing.T, r *rig) {
+		r.configure(month, "b")
+		r.proves(2*time.Second, "b")
+		a := r.buckets["a"]
+		for _, name := range slices.Concat(a.names(r.volumes[0].Folder()), a.names(r.volumes[1].Folder()), []string{r.part(2)}) {
+			a.set(lose(name))
+		}
+		r.configure(month, "b", "a")
+		r.proves(3*time.Second, "b", "a")
+	})
+}
+
+func TestAStandbyReportsALossThatItCannotRepair(t *testing.T) {
+	simulate(t, month, 1, func(t *testing.T, r *rig) {
+		set(r, &r.away, true)
+		r.buckets["a"].set(lose(r.part(0)))
+		r.buckets["a"].set(func(b *bucket) { b.readOnly = true })
+		if err := r.read(0); err != nil {
+			t.Fatal(err)
+		}
+		if h := r.pass(5 * time.Second); len(h.Doubts) != 1 || h.Doubts[0].Places != 0b01 {
+			t.Errorf("it has %+v", h)
+		}
+	})
+}
+
 func TestAPlaceThatIsEmptiedIsFilledAgain(t *testing.T) {
 	for _, periods := range []int{2, 3} { // A volume may be built before the loss has been met.
 		simulate(t, month, 2, func(t *testing.T, r *rig) {

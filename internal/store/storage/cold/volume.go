@@ -147,6 +147,9 @@ func codeArray(c *codec.Coder, array []byte) {
 // Folder has all the volume's objects, and no others.
 func (v *Volume) Folder() string { return fmt.Sprintf("%03d/%x", v.cell, v.id) }
 
+// ManifestName is that of the volume's object 0 in a place.
+func (v *Volume) ManifestName() string { return v.objectName(0, v.manifest) }
+
 func (v *Volume) objectName(number int, o object) string {
 	return fmt.Sprintf("%s/%06d-%x", v.Folder(), number, o.hash)
 }
