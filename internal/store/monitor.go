@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// briefEvery is how often a store looks for news for its monitor.
-	briefEvery = 250 * time.Millisecond
+	// briefEvery is how often a store briefs its monitor.
+	briefEvery = 500 * time.Millisecond
 	// testifyFor is how long a monitor outlives its store, for the peers to which it had no connection.
 	testifyFor = time.Second
 )
@@ -62,13 +62,13 @@ func (w *witness) forOthers(v quarantine.Verdict) quarantine.Verdict {
 	return v
 }
 
-// briefing is what a store tells its monitor, as JSON.
+// briefing is what a store tells its monitor, as JSON. An empty one says that the store runs, and that the last still holds.
 type briefing struct {
-	Witness *witness
-	Deputy  wire.Briefing
+	Witness *witness      `json:",omitzero"`
+	Deputy  wire.Briefing `json:",omitzero"`
 }
 
-// briefMonitor writes a briefing at once, and another at each change, until ctx ends or the monitor has.
+// briefMonitor writes briefings until ctx ends or the monitor has.
 func (s *store) briefMonitor(ctx context.Context, to io.Writer) {
 	type basis struct {
 		changed <-chan struct{}
@@ -78,18 +78,19 @@ func (s *store) briefMonitor(ctx context.Context, to io.Writer) {
 	var briefed basis
 	for more := true; more; more = clock.Sleep(ctx, briefEvery-clock.Now()%briefEvery) {
 		now := basis{s.node.Changed(), s.node.Incarnation(), s.node.ClusterVersion()}
-		if now == briefed {
-			continue
+		var b briefing
+		if now != briefed {
+			deputy, err := wire.Brief(s.node)
+			if err != nil {
+				s.node.Log.Error("the crash monitor cannot be briefed, so a call that crashes this store may hit another", "error", err)
+				return
+			}
+			if now.version < version.V2 {
+				deputy.Peers = nil
+			}
+			b = briefing{witnessOf(s.node), deputy}
 		}
-		deputy, err := wire.Brief(s.node)
-		if err != nil {
-			s.node.Log.Error("the crash monitor cannot be briefed, so a call that crashes this store may hit another", "error", err)
-			return
-		}
-		if now.version < version.V2 {
-			deputy.Peers = nil
-		}
-		if json.NewEncoder(to).Encode(briefing{witnessOf(s.node), deputy}) != nil {
+		if json.NewEncoder(to).Encode(b) != nil {
 			return
 		}
 		briefed = now
@@ -107,7 +108,9 @@ func Monitor(describe quarantine.Describer) error {
 	var following errgroup.Group
 	following.Go(func() error {
 		for b := first; ; {
-			if err := deputy.Take(b.Deputy); err != nil {
+			if b.Witness == nil {
+				deputy.Redial()
+			} else if err := deputy.Take(b.Deputy); err != nil {
 				return err
 			}
 			b = briefing{}

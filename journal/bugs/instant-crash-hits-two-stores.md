@@ -18,6 +18,8 @@
 
 A peer writes to a lane's newest connection, so a deputy on the main lane would take its store's messages. It uses a lane on which that peer sends a store nothing, which nodes of 068a7675 accept too. Its hello has no kinship, since a stale one could let an old folder in. It carries no pass, so its handshakes wait behind the stores' own.
 
+**What went wrong.** At first the deputy dialled again by itself. A store that was paused then went on telling of its incarnation, emptied members joined that, and `found` was refused (`TestNoFolderFromBeforeARestoreCounts` showed it). A hello with no incarnation is no cure, since that takes back a store's word that a peer is superseded. So the deputy now dials only when its store says, twice a second, that it still runs.
+
 **Cost.** A ping each 5 s on each connection: 32 a second for each of 160 stores.
 
 **What is left.** It is still a race, of 45 ms against over 400. A monitor that has just been restarted, or whose link has just healed, must dial first.

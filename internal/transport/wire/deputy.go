@@ -22,8 +22,8 @@ import (
 const (
 	// deputyPingEvery is how often a Deputy proves a connection, which is otherwise silent until its store dies.
 	deputyPingEvery = 5 * time.Second
-	// deputyBackoff is the longest pause between its dials. They have no pass, so they wait behind the stores' own.
-	deputyBackoff = time.Second
+	// deputyBackoff is the longest pause between its dials once it has spoken.
+	deputyBackoff = 100 * time.Millisecond
 )
 
 // Briefing is all that a Deputy needs, so that it uses neither its store's folder nor its ports.
@@ -79,7 +79,9 @@ type Deputy struct {
 
 	// stop ends the connections of the last briefing.
 	stop context.CancelFunc
-	wg   sync.WaitGroup
+	// redials has a channel for each of its peers.
+	redials []chan struct{}
+	wg      sync.WaitGroup
 }
 
 // NewDeputy returns one that has no connections until it is briefed. The caller must Close it.
@@ -99,13 +101,27 @@ func (d *Deputy) Take(b Briefing) error {
 	d.stop()
 	var ctx context.Context
 	ctx, d.stop = context.WithCancel(context.Background())
+	d.redials = nil
 	for _, p := range b.Peers {
+		redial := make(chan struct{})
+		d.redials = append(d.redials, redial)
 		credentials := (&pki.Credentials{Certificate: &own}).Trusting(trusted, pki.Holders{p.Identity: p.Oldest})
 		settings := tlsConfig(credentials, func(pki.Identity) error { return nil }) // Only that peer is a holder.
 		settings.ServerName = string(cell.RoleStore)
-		d.wg.Go(func() { d.keepUp(ctx, p, settings) })
+		d.wg.Go(func() { d.keepUp(ctx, p, settings, redial) })
 	}
 	return nil
+}
+
+// Redial says that the store still runs, and has each peer that lacks a connection dialled once more. A hello tells of the store's
+// incarnation, which an emptied peer would join, so none is sent unasked while the store is paused. It must not overlap Take.
+func (d *Deputy) Redial() {
+	for _, redial := range d.redials {
+		select {
+		case redial <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Say sends every peer a message: at once, and again on each new connection until Close. It may be called once.
@@ -121,21 +137,17 @@ func (d *Deputy) Close() {
 }
 
 // keepUp dials a peer again and again. It logs no failure, as the store meets the same ones.
-func (d *Deputy) keepUp(ctx context.Context, p BriefedPeer, settings *tls.Config) {
+// Its dials have no pass, so they wait behind the stores' own.
+func (d *Deputy) keepUp(ctx context.Context, p BriefedPeer, settings *tls.Config, redial <-chan struct{}) {
 	for ctx.Err() == nil {
 		if conn, err := d.dialer.DialTLS(ctx, "tcp", p.Address, settings); err == nil {
 			d.serve(ctx, conn, p.Hello)
 		}
 		select {
-		case <-d.spoken:
-			pause(ctx, deputyBackoff/10)
-			continue
-		default:
-		}
-		select {
 		case <-ctx.Done():
 		case <-d.spoken:
-		case <-time.After(jittered(deputyBackoff)):
+			pause(ctx, deputyBackoff)
+		case <-redial:
 		}
 	}
 }

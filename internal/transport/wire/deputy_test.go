@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/incarnation"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 	"github.com/ferrowise/cellgate/internal/protocol/quarantine"
 )
@@ -60,4 +63,25 @@ func TestADeputyReachesAPeerThatReturnsAfterItHasSpoken(t *testing.T) {
 	peers[0].halt()
 	deputy.Say(lastWord())
 	c.start(peers[0].node.Self.Name).expectLastWord(store.addr.Node)
+}
+
+func TestTheDeputyOfAPausedStoreGivesAnEmptiedPeerNoIncarnation(t *testing.T) {
+	c := newCluster(t)
+	store, peers := peersOf(c)
+	deputy, member := deputyOf(store), peers[1]
+	eventually(t, "the deputy's connection", func() bool { return member.conn(store.addr.Node, msg.LaneSpare) != nil })
+	for _, e := range append(peers, store) {
+		e.halt()
+	}
+	must(t, os.RemoveAll(member.node.Self.DataDir))
+	c.incarnation = incarnation.None
+	member = c.start(member.node.Self.Name)
+	time.Sleep(10 * deputyBackoff) // Nothing is to happen.
+	if got := member.node.Incarnation(); got.ID != incarnation.None {
+		t.Fatalf("the member has joined %v", got)
+	}
+	eventually(t, "a connection, once the store runs again", func() bool {
+		deputy.Redial()
+		return member.conn(store.addr.Node, msg.LaneSpare) != nil
+	})
 }

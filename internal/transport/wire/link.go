@@ -152,12 +152,9 @@ func (l *link) dialLoop(unhurried context.Context) {
 	}
 }
 
-// jittered returns a random time, from a quarter of limit up to it.
-func jittered(limit time.Duration) time.Duration { return limit - rand.N(limit*3/4) }
-
-// pause waits for a jittered time, or until ctx ends.
+// pause waits for a random time, from a quarter of limit up to it, or until ctx ends.
 func pause(ctx context.Context, limit time.Duration) {
-	timer := time.NewTimer(jittered(limit))
+	timer := time.NewTimer(limit - rand.N(limit*3/4))
 	defer timer.Stop()
 	select {
 	case <-ctx.Done():
