@@ -158,6 +158,7 @@ func summarize(lines []string) string {
 
 // await returns once the revision is on stores at two sites, where it outlasts the members' disks [twoSites], and on
 // every node that can take it. One that lacks a key file says so, and is not waited for.
+// A withdrawal must also have reached every home, even a silent one: that may wake, and take a write from a gateway as stale as itself.
 func (a *Application) await(ctx context.Context, cfg *config.Cluster, applied *Applied, patience time.Duration) error {
 	client, err := NewClient(cfg)
 	if err != nil {
@@ -167,6 +168,7 @@ func (a *Application) await(ctx context.Context, cfg *config.Cluster, applied *A
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var sites int
+	var homes []string
 	for ; ctx.Err() == nil; clock.Sleep(ctx, 100*time.Millisecond) {
 		s, err := client.Status(ctx)
 		if err != nil {
@@ -185,14 +187,31 @@ func (a *Application) await(ctx context.Context, cfg *config.Cluster, applied *A
 			return !listed || runs(name)
 		})
 		slices.Sort(applied.Behind)
-		if sites >= 2 && !slices.ContainsFunc(applied.Behind, func(name string) bool { return !has(name) && !a.AwaitsKeys(name) }) {
+		homes = slices.DeleteFunc(s.activeHomes(), func(name string) bool {
+			_, listed := cfg.Named(name)
+			return !a.Withdraws() || has(name) || !listed || a.AwaitsKeys(name)
+		})
+		if sites >= 2 && len(homes) == 0 && !slices.ContainsFunc(applied.Behind, func(name string) bool { return !has(name) && !a.AwaitsKeys(name) }) {
 			return nil
 		}
 	}
 	if sites < 2 {
 		return fmt.Errorf("revision %d is not known to be on stores at two sites, so it may not outlast the members' disks; %w", applied.Revision, ErrUnfinished)
 	}
+	if len(homes) > 0 {
+		return fmt.Errorf("revision %d has not reached %s, which cells have not left, so what it withdraws may still be used there; %w", applied.Revision, some(homes), ErrUnfinished)
+	}
 	return fmt.Errorf("revision %d has not reached %s: see `cellgate status`; %w", applied.Revision, some(applied.Behind), ErrUnfinished)
+}
+
+// activeHomes names the stores that are home to a cell which is open to writes.
+func (s *Status) activeHomes() (names []string) {
+	for _, c := range s.Cells {
+		if c.State.Active() && !slices.Contains(names, c.HomeStore) {
+			names = append(names, c.HomeStore)
+		}
+	}
+	return names
 }
 
 // lacksOnlyKeys reports whether a node runs on a revision, and has yet to be given its ca.crt or certificate.

@@ -192,6 +192,21 @@ func TestARevocationNeedsNoQuorumAndOutlastsRestartsWithNoMember(t *testing.T) {
 	c.awaitAnswer(c.secret("later"), http.StatusNotFound)
 }
 
+func TestAWithdrawalIsUnfinishedWhileAHomeThatLacksItKeepsItsCells(t *testing.T) {
+	t.Parallel()
+	c := newRunningCluster(t)
+	c.addToken("leaked")
+	c.apply()
+	c.request(failover.Request{Op: failover.OpHold, Failover: true, For: time.Hour, Reason: "test"})
+	c.kill(func(p *process) bool { return p.Name == "a-store-1" })
+
+	c.spec.Tokens = nil
+	c.writeSites(c.cfg.KeyDir)
+	if _, code, complaint := c.tryApply(c.cfg.KeyDir, "--timeout", "15s"); code != 4 || !strings.Contains(complaint, "a-store-1") {
+		t.Errorf("apply exited with %d: %s", code, complaint)
+	}
+}
+
 func TestNodesThatWereDownOrAreOnOldDisksCatchUp(t *testing.T) {
 	t.Parallel()
 	c := newRunningCluster(t)
