@@ -30,7 +30,7 @@ Statements and first pages of busy accounts had the same fault at higher rates.
 - A run that has missed is ended after 32,768 further steps. Its panics are not reported, as they say nothing against the application. A row that a long entry had missed was noted as absent, so its next read had no error; it is not noted now. appkit ran a function while its key's outcome was cold, and no longer does.
 - A piece serves any range that it covers, and a page's is widened to whole groups. A search begins at its reference's first possible key. Both it and a statement divide ranges at the roundest number, which a write does not move.
 - A fetch goes by lots of 32 keys or volumes, four at once, and keeps each. One that runs out of time with some lots kept lets the call try again. A row that was only gathered, and is lost, does not fail the call.
-- A request that runs out of time while places answer it is refused as unavailable. So its gateway sends it again, and it goes on from the rows in memory.
+- A request that runs out of time while places answer it is refused as unavailable. So its gateway sends it again, and it goes on from the rows in memory. The first rule asked whether that attempt had had any rows. A run at 200 ms a call showed the last attempt, which is short, blaming the places. So the copy remembers for 3 s that they have answered.
 
 **Measured** on a lab of three sites and three busy cores, with an account of 100,000 entries that was paid 140 times a second. The bucket was a script that takes 30 ms a call, and gives about 1,500 calls a second. A patched seeder wrote the references and the volumes. One run each.
 
@@ -47,6 +47,6 @@ Statements and first pages of busy accounts had the same fault at higher rates.
 
 **A wrong guess.** Covering ranges was expected to cure the search. It cannot: versions sort downwards, so each write *widens* the range. The wallet had to stop moving it.
 
-**Left.** A run that loops on a missed row, and reads and changes nothing while it does, cannot be stopped, and meets the watchdog, as after any failed read. The wallet and appkit have no such loop, and the manual warns of it. A search still reads each volume. Events keep their own way of fetching ahead, since a page may be cut short and must not wait for all.
+**Left.** A run that loops on a missed row, and reads and changes nothing while it does, cannot be stopped, and meets the watchdog, as after any failed read. The wallet and appkit have no such loop, and the manual warns of it. A search still reads each volume: with 3,128 at 200 ms a call it takes 6 to 13 s, and so a retry or a longer timeout. Events keep their own way of fetching ahead, since a page may be cut short and must not wait for all.
 
 **Tests.** `TestACallThatReadsOnAfterAMissRunsTwiceAndCountsOnce`, those of `storage/coldfetch_test.go` and `wallet/coldbusy_test.go`, and `TestAColdKeyIsFetchedWithItsFingerprintAndRunsNoFunction`. Each write of the wallet's tests is now first run with some of its rows cold.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
@@ -57,6 +58,13 @@ func TestARequestThatRunsOutOfTimeBlamesNoPlaceThatAnswers(t *testing.T) {
 	a.endHistoryReads(nil)
 	if got += s.play(t, "run 2s"); got != "call: queued\ncall: queued\ncall: unavailable\n" {
 		t.Errorf("got %q", got)
+	}
+	again := &msg.Request{Cell: theCell, Epoch: s.record.Epoch, Timeout: 400 * time.Millisecond, Body: []byte("call"), ID: uint64(len(s.requests) - 1)}
+	for _, want := range []string{"call: unavailable\n", "call: no history\n"} { // Its gateway sends it again, with little time left.
+		a.group.Step(s.now, msg.To(cell.FirstGuest), again)
+		if got := s.play(t, "run 2s"); !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	answerMargin = 500 * time.Millisecond
 	// maxHistoryWait is for a caller with no such limit.
 	maxHistoryWait = 30 * time.Second
+	// answerMemory is how long rows that have come in time show that the places answer. It outlasts the next fetch.
+	answerMemory = 3 * time.Second
 	// Timers keep their order for timerPatience while one waits for its rows. It is then passed over, like one that fails.
 	timerPatience = time.Second
 )
@@ -68,20 +70,14 @@ type historyWaiter struct {
 	done, failed bool
 }
 
-// refusal blames the places only if they have failed it, or have given it nothing in time. Otherwise it may go on, from the rows that are now in memory.
-func (w *historyWaiter) refusal() msg.Status {
-	if !w.failed && w.fetches > 1 {
-		return msg.Unavailable
-	}
-	return msg.NoHistory
-}
-
 // historyWaiters has them in the order of their coming.
 type historyWaiters struct {
 	all   []*historyWaiter
 	bytes int
 	// ready says that one's read has ended.
 	ready bool
+	// The places count as answering before answeringUntil.
+	answeringUntil time.Duration
 }
 
 // awaitHistory has a message wait, or refuses it if too much does.
@@ -95,8 +91,11 @@ func (c *Copy) awaitHistory(l envelope, miss HistoryMiss) {
 	}
 	l.fetches++
 	w := &historyWaiter{envelope: l}
-	if l.fetches > maxHistoryFetches || c.history.bytes > maxParkedBytes || !c.host.StartHistoryRead(c.id, HistoryRead{Miss: miss, message: w}) {
-		c.turnAway(l, w.refusal())
+	if l.fetches > maxHistoryFetches {
+		c.turnAway(l, msg.Unavailable)
+		return
+	} else if c.history.bytes > maxParkedBytes || !c.host.StartHistoryRead(c.id, HistoryRead{Miss: miss, message: w}) {
+		c.turnAway(l, msg.NoHistory)
 		return
 	}
 	c.history.all, c.history.bytes = append(c.history.all, w), c.history.bytes+l.size()
@@ -117,12 +116,16 @@ func (c *Copy) retryHistory() {
 		return true
 	})
 	for _, w := range ended {
-		if w.failed || c.now >= w.historyUntil {
-			c.turnAway(w.envelope, w.refusal())
-			continue
+		switch late := c.now >= w.historyUntil; {
+		case w.failed, late && c.now >= c.history.answeringUntil:
+			c.turnAway(w.envelope, msg.NoHistory)
+		case late: // It has only run out of time. Its next attempt goes on from the rows that are now in memory.
+			c.turnAway(w.envelope, msg.Unavailable)
+		default:
+			c.history.answeringUntil = c.now + answerMemory
+			w.until, w.tries = c.now+patience(w.m), min(w.tries, 1)
+			c.fence(w.envelope) // [fence-after-fetch]
 		}
-		w.until, w.tries = c.now+patience(w.m), min(w.tries, 1)
-		c.fence(w.envelope) // [fence-after-fetch]
 	}
 }
 
