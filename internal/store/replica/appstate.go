@@ -66,7 +66,8 @@ func (s *appState) step(err error) {
 		return
 	}
 	_ = gatherMisses(s.failure, err)
-	if s.futile++; s.futile > maxFutileSteps {
+	s.futile++
+	if s.futile > maxFutileSteps {
 		panic(errFutile)
 	}
 }

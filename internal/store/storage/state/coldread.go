@@ -179,9 +179,12 @@ func (c coldReader) scanRows(from, to []byte) rowSource {
 	slices.Reverse(lots)
 	return func() (pair, error) {
 		for err == nil {
-			if err = c.fill(lots); err != nil {
+			err = c.fill(lots)
+			if err != nil {
 				break
-			} else if row := takeLeast(lots); row.key == nil || len(row.value) > 0 { // An empty one deletes an older lot's.
+			}
+			row := takeLeast(lots)
+			if row.key == nil || len(row.value) > 0 { // An empty one deletes an older lot's.
 				return row, nil
 			}
 		}
