@@ -187,7 +187,7 @@ func (c *career) followStatus() {
 	c.t.Fatal("the remedies never ended the wait of ", last)
 }
 
-var advisedCommand = regexp.MustCompile("`cellgate (?:store )?(recover|retire|add) ?([a-z0-9]*)`")
+var advisedCommand = regexp.MustCompile("`cellgate (?:store )?(recover|retire|add) ?([a-z0-9]*) ?(--accept-loss|--confirm-stopped)?`")
 
 // follow does what a remedy says. A store that is down is gone for good.
 func (c *career) follow(remedy string) {
@@ -199,7 +199,7 @@ func (c *career) follow(remedy string) {
 			b.SetTopology(c.now, c.topology)
 		}
 	case command != nil:
-		c.accept(failover.Request{Op: failover.Op(command[1]), Store: command[2]})
+		c.accept(failover.Request{Op: failover.Op(command[1]), Store: command[2], AcceptLoss: command[3] == "--accept-loss", ConfirmStopped: command[3] == "--confirm-stopped"})
 	case strings.Contains(remedy, "store retire NAME"):
 		for _, n := range c.topology.Stores() {
 			if c.store(n.ID).down {
