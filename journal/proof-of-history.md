@@ -27,11 +27,12 @@ Gone are `borrows`, the `anyDown` gates, the receipts in places, and the second 
 
 ## What a tester found in it
 
-A tester, which was a model, lost rows in three ways on the first version.
+A tester, which was a model, lost rows in four ways on the first version.
 
 | Find | Fix | Test |
 |---|---|---|
 | A half-deleted place was added again, and its last mark proved it | A new home also looks for each marked volume's manifest, at one call each. A nonce in the configuration would be exact, but is a new format | `TestAHalfDeletedPlaceThatIsAddedAgainIsFilled` |
+| A place had lost many parts, and was proven again once one was repaired | A loss that the home meets has all that cell's volumes audited. Other cells wait for their turn | `TestOneLossHasAllTheCellsVolumesAudited` |
 | A store that was not the home knew of a loss, and the place took no note | Every store reports its open repairs, and the leader takes those places out of the proof | `TestAStandbyReportsALossThatItCannotRepair` |
 | With `--unchecked`, all places were replaced as the first volume was named, and the command went round the leader's refusal | One place must stay even if nothing is cold, and only a leader passes a removal | `TestAPlaceGoesOnlyOnTheWordOfEveryHome` |
 

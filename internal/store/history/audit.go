@@ -288,7 +288,7 @@ func (s *Service) endLocked(j *job, held []cold.Held, err error, took time.Durat
 			s.Mended.Add(uint64(held[at].Written))
 			log.Warn("a place could not give back objects of cold history, and has been given them again", "place", p.url, "objects", held[at].Written)
 			if h, at := s.holdingLocked(j, p); h != nil {
-				h.of[at] = newHolding(p) // It may have lost the cell's other volumes too, and then their marks.
+				s.doubtAllLocked(j.cell, h, at)
 			}
 		}
 		if held[at].Lack == nil {
@@ -321,4 +321,19 @@ func (s *Service) endLocked(j *job, held []cold.Held, err error, took time.Durat
 	}
 	j.failure, j.retry = err, max(retry, minAuditRetry)
 	j.retryAt = time.Now().Add(j.retry)
+}
+
+// doubtAllLocked follows a place's loss of an object. It may have lost more, whatever its marks say, so all the cell's volumes are audited.
+// The losses that those audits find begin no others.
+func (s *Service) doubtAllLocked(id cell.ID, h *holdings, at int) {
+	p := h.of[at].place
+	if s.doubtedLocked(id, h.places)>>at&1 == 1 && h.of[at].doubtedAll {
+		return
+	}
+	h.of[at].doubtedAll = true
+	for _, v := range h.volumes {
+		if t := s.taskLocked(id, v.Folder()); !t.running {
+			t.suspect(p)
+		}
+	}
 }

@@ -42,7 +42,9 @@ type holding struct {
 	wiped uint64
 	// surveyed says that its marks and its list of what it lacks have been read.
 	surveyed, surveying bool
-	retryAt             time.Time
+	// doubtedAll says that a loss has had all the volumes audited.
+	doubtedAll bool
+	retryAt    time.Time
 	// It has given back the first so many volumes, and those in later. The first marked have their marks.
 	through, marked int
 	later           map[int]bool

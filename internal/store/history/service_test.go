@@ -257,6 +257,21 @@ func TestAHalfDeletedPlaceThatIsAddedAgainIsFilled(t *testing.T) {
 	})
 }
 
+func TestOneLossHasAllTheCellsVolumesAudited(t *testing.T) {
+	simulate(t, month, 6, func(t *testing.T, r *rig) {
+		for i := range 5 {
+			r.buckets["a"].set(lose(r.part(i)))
+		}
+		before := get(r, &r.audits)
+		if err := r.read(0); err != nil {
+			t.Fatal(err)
+		}
+		if r.proves(3*time.Second, "a", "b"); get(r, &r.audits) > before+12 {
+			t.Errorf("it took %d audits", r.audits-before)
+		}
+	})
+}
+
 func TestAStandbyReportsALossThatItCannotRepair(t *testing.T) {
 	simulate(t, month, 1, func(t *testing.T, r *rig) {
 		set(r, &r.away, true)
