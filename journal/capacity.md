@@ -22,4 +22,4 @@ An independent tester found that it first judged only load and disk. With one of
 
 ## What fits
 
-- A loss fits if three members and stores at two sites would be left, no store's machine would be 85% busy or has a queue already, and every lost copy would find room. `status --json` has the estimate as `if_lost`. A store's `free_bytes` leaves out its reserve.
+- A loss fits if three members and added stores at two of each region's sites would be left, no store's machine would be 85% busy or has a queue already, and every lost copy would find room. `status --json` has the estimate as `if_lost`. A store's `free_bytes` leaves out its reserve.

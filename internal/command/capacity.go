@@ -12,8 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowise/cellgate/internal/controller/admin"
-	"github.com/ferrowise/cellgate/internal/controller/failover"
-	"github.com/ferrowise/cellgate/internal/protocol/cell"
 )
 
 // siteLoss is a line of `cellgate capacity`.
@@ -21,24 +19,8 @@ type siteLoss struct {
 	Site string `json:"site"`
 	admin.Loss
 	Unabsorbed int `json:"unabsorbed_cells"`
-	// TooFewLeft says that no cell could fail over, whatever the load.
+	// TooFewLeft says that some cells could not fail over, whatever the load.
 	TooFewLeft bool `json:"too_few_left"`
-}
-
-// tooFewLeft reports whether a site's loss would leave fewer than a quorum of members, or stores at fewer than two sites.
-func tooFewLeft(s *admin.Status, lost string) bool {
-	members, sites := 0, map[string]bool{}
-	for _, n := range s.Nodes {
-		if n.TakesPart && n.Site != lost {
-			members++
-		}
-	}
-	for _, store := range s.Stores {
-		if store.Alive && store.Mode != failover.ModeRetired && store.Site != lost {
-			sites[store.Site] = true
-		}
-	}
-	return members < cell.Quorum || len(sites) < 2
 }
 
 func capacityCommand() *cobra.Command {
@@ -67,7 +49,7 @@ func lossesOf(s *admin.Status) (losses []siteLoss, _ error) {
 		if site.IfLost == nil {
 			return nil, errors.New("there is no estimate: it needs a leader that runs this release, and a report from every store that is up")
 		}
-		loss := siteLoss{site.Name, *site.IfLost, site.Unabsorbed, tooFewLeft(s, site.Name)}
+		loss := siteLoss{site.Name, *site.IfLost, site.Unabsorbed, !s.Outlasts(site.Name)}
 		loss.Fits = loss.Fits && !loss.TooFewLeft
 		losses = append(losses, loss)
 	}
@@ -92,7 +74,7 @@ func printLosses(w io.Writer, losses []siteLoss) {
 	for _, l := range losses {
 		verdict := "yes"
 		if !l.Fits {
-			verdict = "NO" + note(l.TooFewLeft, "too few sites or members would be left") +
+			verdict = "NO" + note(l.TooFewLeft, "too few sites or members would be left for some cells") +
 				note(len(l.Overloaded) > 0, fmt.Sprint("stores overloaded: ", len(l.Overloaded))) +
 				note(l.Unabsorbed > 0, fmt.Sprint("cells with no room for a third copy: ", l.Unabsorbed))
 		}

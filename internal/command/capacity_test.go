@@ -37,3 +37,32 @@ func TestCapacityFailsIfALossWouldNotFitOrIsUnknown(t *testing.T) {
 		t.Error("a view with no estimate passes")
 	}
 }
+
+func TestCapacityCountsOnlyTheSitesThatACellCanUse(t *testing.T) {
+	confined := []admin.Region{{Sites: []string{"a", "b", "c"}}, {Sites: []string{"b", "d", "e"}}, {}}
+	for name, c := range map[string]struct {
+		regions             []admin.Region
+		down, unused, unfit string
+	}{
+		"all up":                     {regions: confined},
+		"no regions":                 {down: "c"},
+		"a region with two sites":    {regions: confined, down: "c", unfit: "ab"},
+		"a region's store not added": {regions: confined, unused: "e", unfit: "bd"},
+		"stores not added":           {unused: "cde", unfit: "ab"},
+	} {
+		s := &admin.Status{Regions: c.regions}
+		for site := range strings.SplitSeq("abcde", "") {
+			s.Sites, s.Nodes = append(s.Sites, admin.Site{Name: site, IfLost: &admin.Loss{Fits: true}}), append(s.Nodes, admin.Node{Site: site, TakesPart: true})
+			s.Stores = append(s.Stores, admin.Store{Site: site, Alive: !strings.Contains(c.down, site), Unused: strings.Contains(c.unused, site)})
+		}
+		losses, err := lossesOf(s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, l := range losses {
+			if l.Fits == strings.Contains(c.unfit, l.Site) {
+				t.Errorf("%s: the loss of %s is %+v", name, l.Site, l)
+			}
+		}
+	}
+}
