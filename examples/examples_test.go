@@ -124,7 +124,7 @@ type labEdge struct {
 }
 
 func startHAProxy(t *testing.T, info lab.Info) *labEdge {
-	_, _ = tool(t, "haproxy"), tool(t, "curl")
+	_, _, _ = tool(t, "haproxy"), tool(t, "curl"), tool(t, "jq")
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	// The listener's own File would make the socket block at each start of a process, and so hang the last one.
@@ -134,7 +134,7 @@ func startHAProxy(t *testing.T, info lab.Info) *labEdge {
 	e := &labEdge{t: t, info: info, base: "http://" + listener.Addr().String(), cellMap: emptyMap(t), socket: socket}
 	t.Cleanup(func() { _ = e.socket.Close() })
 	if !e.follow() {
-		t.Fatal("no member gave a map")
+		t.Fatal("no gateway gave a map")
 	}
 	return e
 }
@@ -142,12 +142,11 @@ func startHAProxy(t *testing.T, info lab.Info) *labEdge {
 // follow updates the map, and replaces the process if that is called for, as the manual does.
 func (e *labEdge) follow() (reloaded bool) {
 	update, proxy := exec.Command("haproxy/update-map.sh", e.cellMap), exec.CommandContext(e.t.Context(), "haproxy", "-f", "haproxy/haproxy.cfg", "-n", "100")
-	update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN="+e.info.AdminToken)
-	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + e.cellMap}, []*os.File{e.socket}, e.t.Output()
+	update.Env = append(os.Environ(), "CELLGATE_TOKEN="+e.info.Token)
+	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "PLAIN_HTTP=yes", "CELL_MAP=" + e.cellMap}, []*os.File{e.socket}, e.t.Output()
 	for _, n := range e.info.Nodes {
-		if n.AdminURL != "" {
-			update.Args = append(update.Args, n.AdminURL)
-		} else if n.URL != "" {
+		if n.AdminURL == "" && n.URL != "" {
+			update.Args = append(update.Args, n.URL)
 			proxy.Env = append(proxy.Env, "GATEWAY_"+strings.ToUpper(n.Site)+"="+must(url.Parse(n.URL)).Host)
 		}
 	}

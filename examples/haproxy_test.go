@@ -3,6 +3,7 @@ package examples_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -27,13 +28,13 @@ func edge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...st
 }
 
 func startEdge(t *testing.T, cellMap string, gateway *httptest.Server, settings ...string) (address string, proxy *exec.Cmd) {
-	haproxy, _ := tool(t, "haproxy"), tool(t, "curl")
+	haproxy, _, _ := tool(t, "haproxy"), tool(t, "curl"), tool(t, "jq")
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
 	defer listener.Close()
 	socket := must(listener.(*net.TCPListener).File())
 	defer socket.Close()
 	proxy = exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
-	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
+	proxy.Env, proxy.ExtraFiles, proxy.Stderr = []string{"LISTEN=fd@3", "PLAIN_HTTP=yes", "CELL_MAP=" + cellMap}, []*os.File{socket}, t.Output()
 	for _, site := range "ABC" {
 		proxy.Env = append(proxy.Env, "GATEWAY_"+string(site)+"="+gateway.Listener.Addr().String())
 	}
@@ -70,7 +71,7 @@ func says(text string) http.HandlerFunc {
 
 func updateMap(t *testing.T, args ...string) (exitCode int) {
 	update := exec.CommandContext(t.Context(), "haproxy/update-map.sh", args...)
-	update.Env, update.Stderr = append(os.Environ(), "CELLGATE_ADMIN_TOKEN=secret"), t.Output()
+	update.Env, update.Stderr = append(os.Environ(), "CELLGATE_TOKEN=secret"), t.Output()
 	_ = update.Run()
 	return update.ProcessState.ExitCode()
 }
@@ -89,6 +90,36 @@ func rename(cellMap, from, to string) {
 	must(path, os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte(from), []byte(to)), 0o600))
 }
 
+func TestHAProxyCarriesTokensUnencryptedOnlyIfAsked(t *testing.T) {
+	haproxy, cert := tool(t, "haproxy"), edgeCertificate(t)
+	ca := "CLUSTER_CA=" + strings.TrimPrefix(cert, "EDGE_CERT=")
+	for _, c := range []struct {
+		settings []string
+		valid    bool
+	}{{nil, false}, {[]string{cert}, false}, {[]string{ca}, false}, {[]string{"PLAIN_HTTP=no"}, false}, {[]string{cert, ca}, true}, {[]string{"PLAIN_HTTP=yes"}, true}} {
+		check := exec.CommandContext(t.Context(), haproxy, "-c", "-f", "haproxy/haproxy.cfg", "-n", "100")
+		check.Env = append(c.settings, "LISTEN=127.0.0.1:1", "CELL_MAP="+emptyMap(t), "GATEWAY_A=127.0.0.1:2", "GATEWAY_B=127.0.0.1:3", "GATEWAY_C=127.0.0.1:4")
+		if out, err := check.CombinedOutput(); (err == nil) != c.valid || bytes.Contains(out, []byte("unencrypted")) == c.valid {
+			t.Errorf("with %v: %v\n%s", c.settings, err, out)
+		}
+	}
+}
+
+func TestHAProxysMapComesFromAGatewayThatIsReady(t *testing.T) {
+	_, _ = tool(t, "curl"), tool(t, "jq")
+	cutOff := standIn(t, http.StatusServiceUnavailable, says(`{"cells":[{"cell":0,"home":"a"}]}`))
+	ready := standIn(t, http.StatusOK, says(`{"cells":[{"cell":0,"home":"b"},{"cell":1,"home":""}],`+
+		`"regions":`+string(must(json.Marshal(cell.NewRegions(cell.Region{Name: "eu", Cells: 100}))))+`}`))
+	cellMap := emptyMap(t)
+	if code := updateMap(t, cellMap, cutOff.URL); code != 1 {
+		t.Errorf("with no gateway ready, the script exits with %d", code)
+	}
+	code := updateMap(t, cellMap, cutOff.URL, ready.URL)
+	if got := string(must(os.ReadFile(cellMap))); code != 0 || got != "0 b\neu:first 0\neu:cells 100\n:first 100\n:cells 156\n" {
+		t.Errorf("the script exits with %d, and writes %q", code, got)
+	}
+}
+
 func TestHAProxyKeepsItsAddressesThroughAReloadWhileLookupsFail(t *testing.T) {
 	cellMap, gateway := emptyMap(t), standIn(t, http.StatusOK, says("served"))
 	for _, host := range []string{"localhost", "-gone"} {
@@ -104,17 +135,17 @@ func TestHAProxyKeepsItsAddressesThroughAReloadWhileLookupsFail(t *testing.T) {
 
 func TestHAProxyIsReloadedOnceANameResolvesAtLast(t *testing.T) {
 	long.Test(t)
-	cellMap, gateway, member := emptyMap(t), standIn(t, http.StatusOK, says("served")), standIn(t, http.StatusOK, says(""))
+	cellMap, gateway, source := emptyMap(t), standIn(t, http.StatusOK, says("served")), standIn(t, http.StatusOK, says(`{"cells":[]}`))
 	base, stop := edge(t, cellMap, gateway, named(gateway, "-gone")...)
 	call(t, http.MethodGet, base+"/v1/accounts/ann", "secret")
 	for range 2 {
-		if code := updateMap(t, cellMap, member.URL); code != 3 {
+		if code := updateMap(t, cellMap, source.URL); code != 3 {
 			t.Errorf("while the name does not resolve, the script exits with %d", code)
 		}
 	}
 	stop()
 	rename(cellMap, "-gone", "localhost")
-	if code := updateMap(t, cellMap, member.URL); code != 0 {
+	if code := updateMap(t, cellMap, source.URL); code != 0 {
 		t.Fatalf("once it resolves, the script exits with %d", code)
 	}
 	base, _ = edge(t, cellMap, gateway, named(gateway, "localhost")...)
@@ -132,7 +163,7 @@ func TestHAProxyFollowsANewAddress(t *testing.T) {
 		if a := call(t, http.MethodGet, base+"/v1/accounts/ann", "secret"); a.body != name {
 			t.Errorf("with the %s gateways: %+v", name, a)
 		}
-		updateMap(t, cellMap) // It has no member to ask, and only saves the states.
+		updateMap(t, cellMap) // It has no gateway to ask, and only saves the states.
 		must(os.Stat(cellMap + ".state"))
 		stop()
 	}

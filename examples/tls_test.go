@@ -39,8 +39,8 @@ func TestTheExamplesSendTokensOnlyToTheRightRole(t *testing.T) {
 
 			cellMap := filepath.Join(t.TempDir(), "cells.map")
 			update := exec.CommandContext(t.Context(), "haproxy/update-map.sh", cellMap, server.URL)
-			update.Env = append(os.Environ(), "CELLGATE_ADMIN_TOKEN=secret", "CURL_CA_BUNDLE="+cfg.CAFile())
-			if out, _ := update.CombinedOutput(); gotToken.Swap(false) != (n.Role == cell.RoleController) {
+			update.Env = append(os.Environ(), "CELLGATE_TOKEN=secret", "CURL_CA_BUNDLE="+cfg.CAFile())
+			if out, _ := update.CombinedOutput(); gotToken.Swap(false) != (n.Role == cell.RoleGateway) {
 				t.Errorf("update-map.sh mistook the role: %s", out)
 			}
 
@@ -49,7 +49,7 @@ func TestTheExamplesSendTokensOnlyToTheRightRole(t *testing.T) {
 			socket := must(listener.(*net.TCPListener).File())
 			defer socket.Close()
 			proxy := exec.CommandContext(t.Context(), haproxy, "-f", "haproxy/haproxy.cfg", "-n", "100")
-			proxy.Env, proxy.ExtraFiles = []string{"LISTEN=fd@3", "CELL_MAP=" + os.DevNull, "CLUSTER_CA=" + cfg.CAFile()}, []*os.File{socket}
+			proxy.Env, proxy.ExtraFiles = []string{"LISTEN=fd@3", "PLAIN_HTTP=yes", "CELL_MAP=" + os.DevNull, "CLUSTER_CA=" + cfg.CAFile()}, []*os.File{socket}
 			for _, site := range "ABCDE" {
 				proxy.Env = append(proxy.Env, "GATEWAY_"+string(site)+"="+server.Listener.Addr().String())
 			}

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/ferrowise/cellgate/internal/sys/keyring"
 )
@@ -32,6 +33,11 @@ func (c *Cluster) takeArchiveKey(v *checker, spec *Spec) {
 	c.ArchiveKey = spec.ArchiveKey
 	_, err := c.ArchiveKeys()
 	v.require(err == nil, at("archive_key"), "%v; `openssl rand -hex 32` prints a new key", err)
+	// Nodes take a file of any mode: to refuse it there would stop the backup, and every read of cold history.
+	if info, err := os.Stat(c.ArchiveKeyFile()); err == nil {
+		v.require(info.Mode().Perm()&0o006 == 0, at("archive_key"),
+			"every user of this machine can read or change %s: run `chmod o-rw` on it, and on each node's copy, which the node's user or group must own", c.ArchiveKeyFile())
+	}
 }
 
 func (p *Plan) describeArchiveKey() string {

@@ -47,3 +47,19 @@ func TestArchiveKeyNamesAFileOfKeysBesideTheConfiguration(t *testing.T) {
 		t.Errorf("after %v a new line gives %v, %v", first, second, err)
 	}
 }
+
+func TestAnArchiveKeyThatIsOpenToAllIsRefused(t *testing.T) {
+	dir, spec := t.TempDir(), must(LoadSpec("testdata/sites.yaml"))
+	spec.ArchiveKey = filepath.Join(t.TempDir(), "keys")
+	must(0, os.WriteFile(spec.ArchiveKey, []byte(strings.Repeat("a", 64)), 0o600))
+	running := must(Init(spec, dir, Changes{}))
+	for mode, refused := range map[os.FileMode]bool{0o600: false, 0o640: false, 0o644: true, 0o602: true} {
+		must(0, os.Chmod(spec.ArchiveKey, mode))
+		if _, err := NewPlan(spec, dir, Changes{}); (err != nil) != refused || refused && !strings.Contains(err.Error(), "chmod o-rw") {
+			t.Errorf("with mode %o: %v", mode, err)
+		}
+		if _, err := running.ArchiveKeys(); err != nil {
+			t.Errorf("with mode %o, a node gets %v", mode, err)
+		}
+	}
+}
