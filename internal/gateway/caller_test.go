@@ -14,6 +14,8 @@ import (
 	"github.com/ferrowise/cellgate"
 	"github.com/ferrowise/cellgate/internal/node/config"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
+	"github.com/ferrowise/cellgate/internal/protocol/version"
+	"github.com/ferrowise/cellgate/internal/tools/knownbug"
 	"github.com/ferrowise/cellgate/wallet/service"
 )
 
@@ -26,6 +28,22 @@ func (r *rig) grant(t config.NamedToken) string {
 	cfg.NamedTokens = append(cfg.NamedTokens, t)
 	r.live.Store(cfg)
 	return "Authorization: Bearer " + secret
+}
+
+func TestATokenFromBeforeTenantsIsRefusedAnothersKey(t *testing.T) {
+	if knownbug.Shows(t, `the second service got 200`) {
+		return
+	}
+	r := newRig(t, Options{})
+	r.finalized.Store(uint32(version.Newest))
+	cards, bank := r.grant(config.NamedToken{Name: "cards"}), r.grant(config.NamedToken{Name: "bank"})
+	r.do(t, "PUT /v1/accounts/ada", "").is(201)
+	r.do(t, deposit, `{"amount":500}`, "Idempotency-Key: 1001", cards).is(200)
+	if a := r.do(t, deposit, `{"amount":500}`, "Idempotency-Key: 1001", bank); !strings.Contains(a.body, "key_reused") {
+		t.Errorf("the second service got %d: %s", a.StatusCode, a.body)
+	}
+	r.do(t, deposit, `{"amount":500}`, "Idempotency-Key: 1001", cards).is(200).has(headerReplayed, "true")
+	r.do(t, "GET /v1/accounts/ada", "").is(200, `"balance":500`)
 }
 
 func TestTwoTenantsHeldWritesUnderOneKeyAreBothApplied(t *testing.T) {
