@@ -41,6 +41,8 @@ type Config struct {
 	// SettleBytes is how much of an entry may go to earlier messages, as they are settled or spilled. The one that
 	// comes last has the rest of cellgate.MaxEntryBytes. Zero means 1 MiB.
 	SettleBytes int
+	// MaxBulk is the Bulk that Work assumes of the messages in the backlogs that Open finds, and does not read.
+	MaxBulk int
 }
 
 func (c *Config) ownerOf(name string) string {
@@ -62,6 +64,8 @@ type Envelope struct {
 	Reported bool
 	// Charged has the message count toward the Load of its Sender's owner.
 	Charged bool
+	// Bulk is how many ordinary messages it is worth, beyond one, in the time that it may take to be settled. See Outbox.Load and Outbox.Work.
+	Bulk int
 	// Amount, which is not negative, is what a rejection would give back to Sender. See Outbox.Owed.
 	Sender string
 	Amount int64
@@ -160,6 +164,12 @@ type queue struct {
 	after  cellgate.Mark
 	// votes are those of lane 0.
 	votes votes
+	// charges has those that count toward a Load, in order. found counts what is left of the backlog that Open has found,
+	// and bulk adds up the Bulk of the rest.
+	charges     []charge
+	found, bulk int
+	// settledAt is the UnixMicro at which one was last settled.
+	settledAt int64
 }
 
 type sent struct {
@@ -199,7 +209,7 @@ func Open(config *Config, id cellgate.Cell, state *record.State) *Outbox {
 		if b.maker != soundMaker {
 			doubtful = append(doubtful, w.to)
 		}
-		*o.queue(w) = queue{backlog: b.backlog, holder: b.holder, after: b.first.Mark()}
+		*o.queue(w) = queue{backlog: b.backlog, holder: b.holder, after: b.first.Mark(), found: b.count}
 		o.backlogged += b.count
 		o.resize(w, b.count)
 	})
@@ -255,24 +265,6 @@ func (o *Outbox) Owed(sender string) int64 {
 	return o.owed.sums[sender] + o.debt(sender)
 }
 
-// Load counts an owner's Charged messages that are in memory, and those that it has reserved. So it leaves out most that wait
-// for a stuck cell, which cost no time until that returns. It is not stored, and only speed may depend on it.
-func (o *Outbox) Load(owner string) int { return int(o.loads.sums[owner]) }
-
-// Reserve adds to an owner's Load some messages that are yet to be sent, or with a negative number takes them off. Open forgets them.
-func (o *Outbox) Reserve(owner string, messages int) {
-	o.loads.add(owner, int64(messages), o.undo.on)
-}
-
-// SpillStale does in a write what otherwise only Send does: it spills some messages that have waited long. It is for a write that is
-// about to be refused for a Load, which might never fall in a cell that sends nothing else.
-func (o *Outbox) SpillStale(at cellgate.Stamp) {
-	o.firstSentAt = cmp.Or(o.firstSentAt, at.UnixMicro)
-	o.saveRepairs()
-	o.spillOld(at, RecentMessages, 0)
-	o.maybeRaiseLowWater(at)
-}
-
 // Send stores a copy of a message, which may be empty, as part of the write with the stamp at.
 // It also spills those that are no longer recent.
 func (o *Outbox) Send(at cellgate.Stamp, e Envelope, payload []byte) ID {
@@ -305,6 +297,7 @@ func (o *Outbox) spillOld(at cellgate.Stamp, most, weight int) {
 				return
 			}
 			o.spill(old.way)
+			o.dischargeIfStuck(old.way, at)
 		}
 		o.sent, o.sentWeight, o.sentBytes = o.sent[1:], o.sentWeight-weightOf(old.bytes), o.sentBytes-old.bytes-overheadBytes
 	}
@@ -334,16 +327,9 @@ func (o *Outbox) remember(m message, unixMicro int64, v cellgate.Version) {
 	if m.Exempt {
 		q.exempt++
 	}
-	o.count(&m.Envelope, 1)
+	o.owed.add(m.Sender, m.Amount, o.undo.on)
+	o.charge(q, &m, unixMicro)
 	o.resize(w, 1)
-}
-
-// count adds a message to the tallies, or with a sign of -1 takes it off.
-func (o *Outbox) count(e *Envelope, sign int) {
-	o.owed.add(e.Sender, int64(sign)*e.Amount, o.undo.on)
-	if e.Charged {
-		o.Reserve(o.ownerOf(e.Sender), sign)
-	}
 }
 
 // forget takes a queue's first recent message out of memory.
@@ -359,7 +345,7 @@ func (o *Outbox) forget(q *queue) message {
 	if m.Exempt {
 		q.exempt--
 	}
-	o.count(&m.Envelope, -1)
+	o.owed.add(m.Sender, -m.Amount, o.undo.on)
 	o.sinceLowWater += weightOf(len(m.payload))
 	return m
 }

@@ -217,6 +217,7 @@ func (o *Outbox) Settle(at cellgate.Stamp, from cellgate.Cell, body []byte, give
 			m = o.forget(q)
 		}
 		o.resize(w, -1)
+		o.noteSettled(q, &m, at)
 		o.state.Delete(o.idKey(o.Tables.Messages, v.id))
 		switch {
 		case !o.state.GoesOn():

@@ -78,6 +78,7 @@ const settleBytes = 512 << 10
 func outboxConfig(regions cellgate.Regions) *outbox.Config {
 	return &outbox.Config{
 		OwnerOf: ownerOf, SettleBytes: settleBytes,
+		MaxBulk: maxBulk,
 		Tables: outbox.Tables{
 			Messages: tableOutbox, Links: tableLink, LowWater: tableLowWater, OldLowWater: tableOldLowWater, Debts: tableDebt,
 			Cursors: tableCursor, Earlier: tableEarlier, Rejections: tableRejected,

@@ -82,11 +82,11 @@ func (m *message) envelope(regions cellgate.Regions) outbox.Envelope {
 	case m.step == stepInquiry:
 		return outbox.Envelope{To: cellOf(regions, m.from), Recipient: m.from, Exempt: true, Reported: true}
 	case m.step == stepAsk: // Its poll is charged.
-		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Reported: true}
+		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Reported: true, Bulk: m.bulk()}
 	case m.step != stepCredit:
-		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Exempt: true, Charged: true}
+		return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Exempt: true, Charged: true, Bulk: m.bulk()}
 	}
-	return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0, Charged: isLeg(m.key)}
+	return outbox.Envelope{To: cellOf(regions, m.to), Recipient: m.to, Sender: m.from, Amount: m.amount, Exempt: m.feeOf != 0, Charged: isLeg(m.key), Bulk: m.bulk()}
 }
 
 func describeMessage(regions cellgate.Regions, payload []byte) (outbox.Envelope, bool) {

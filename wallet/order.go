@@ -134,11 +134,11 @@ func (m *Machine) accept(c *Command, h *holdings, at cellgate.Stamp) Result {
 	if code != OK {
 		return Result{Code: code}
 	}
-	if !m.hasRoomFor(c, at) {
-		return Result{Code: Overloaded}
-	}
 	p := &payment{id: c.Account, key: c.Key, order: order{Payment: *c.Payment},
 		outcome: outcome{request: requestOf(c), unixMicro: at.UnixMicro, caller: c.Caller, currency: h.account.currency}}
+	if !m.hasRoomFor(p, at) {
+		return Result{Code: Overloaded}
+	}
 	t.putOutcome(c, &p.outcome)
 	if p.Mode == ModeEach {
 		m.debitLegs(p, h, at)

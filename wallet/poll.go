@@ -111,7 +111,7 @@ func (p *payment) message(i int, s step) message {
 func (m *Machine) beginPoll(p *payment, h *holdings, at cellgate.Stamp) {
 	t, v := &m.tables, poll{deadline: at.Age + pollTime, amount: p.outcome.request.amount, hold: p.outcome.request.Hold, begunIn: at.Mark.Epoch}
 	t.setAside(h, v.hold, v.amount)
-	m.outbox.Reserve(ownerOf(p.id), len(p.Legs))
+	m.outbox.Reserve(ownerOf(p.id), p.work())
 	t.Fail(t.Key, cellgate.SetTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
 	for i, leg := range p.Legs {
 		if m.regions.CellOf(leg.To) != m.id {
@@ -203,7 +203,7 @@ func (m *Machine) expirePoll(id, key string, at cellgate.Stamp) {
 // endPoll frees what a poll has held.
 func (m *Machine) endPoll(p *payment, v *poll, at cellgate.Stamp) {
 	t := &m.tables
-	m.outbox.Reserve(ownerOf(p.id), -len(p.Legs))
+	m.outbox.Reserve(ownerOf(p.id), -p.work())
 	t.Delete(pollKey(t.Key, p.id, p.key))
 	t.Fail(t.Key, cellgate.CancelTimer(t.Tx(), at, v.deadline, timerName(p.id, p.key)))
 	h, _ := t.holdings(p.id, at)
