@@ -171,6 +171,13 @@ type StreamingOutbox interface {
 	NextBatch(to Cell, after, applied Position) []byte
 }
 
+// CountedOutbox is a Machine that counts its messages by their cell. A store then tells those that wait for a closed cell
+// from work that it has in hand, and refuses no costly write for them.
+type CountedOutbox interface {
+	// PendingFor is the part of Pending that is for one cell.
+	PendingFor(to Cell) int
+}
+
 // Lane numbers the queues from one cell to another. Lane 0 is the usual one.
 type Lane uint8
 

@@ -93,6 +93,8 @@ func (m *machine) Pending() int {
 	return groups
 }
 
+func (m *machine) PendingFor(to cellgate.Cell) int { return m.outbox.Len(to) + m.oldQueues[to].length }
+
 func (m *machine) OutboxBatch(state kv.Reader, to cellgate.Cell, applied cellgate.Position, maxRead int) (body []byte, read int, _ error) {
 	m.rows.Reading(state)
 	if m.oldQueues[to].length > 0 {

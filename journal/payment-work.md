@@ -8,9 +8,9 @@
 |---|---|
 | A stored count of each payer's unsettled legs | A home of 068a7675 would not keep it up, so it could stay high for good. Legs for one stuck cell would also, in time, stop all of a payer's payments |
 | Count only its messages | A poll with one slow payee counts as one, and has 1,000 credits to come |
-| **Count in memory its polls' legs, and its credits and releases that have not been spilled** | Chosen. It needs no format, and is right before `finalize` |
+| **Count in memory its polls' legs, and its credits and releases, but for those in a stuck queue** | Chosen. It needs no format, and is right before `finalize` |
 
-The bound is 5,000, the payroll that the benchmark sends at once. A new home counts the messages that it loads, and not the polls, so a move can give a payer one further allowance. A refusal first spills what is stale, or a quiet cell's count would never fall.
+The bound is 5,000, the payroll that the benchmark sends at once. A new home counts the messages that it loads, and not the polls, so a move can give a payer one further allowance. A refusal first takes off the legs in queues that have settled nothing for 3 s. [Long names count for more](bugs/own-payrolls-fail-a-payment.md).
 
 Stuck legs thus leave the count, and gather in their queue. So an `all` payment is also refused if the queues that it would join have over 15,000 messages. `wallet/load.go` asserts how these limits rest on each other.
 
@@ -25,9 +25,9 @@ Stuck legs thus leave the count, and gather in their queue. So an `all` payment 
 | Shed large writes as a tenant or a class of their own | That too begins only once requests wait |
 | **Count the unsettled messages of costly writes, and refuse more at 6,000 a core** | Chosen. Such a refusal is no part of the demand, so nothing else is shed for it |
 
-A home knows only how many messages its machine has pending. It takes the lesser of that, less what was there before, and of what its costly writes have sent in the last 2 to 4 s. So an application needs no new method.
+A home knows only how many messages its machine has pending. It takes the lesser of that, less what was there before, and of what its costly writes have sent in the last 2 to 4 s. Messages for [closed cells](bugs/closed-cell-refuses-payments.md) are left out, and [the heaviest senders are refused first](bugs/payments-ignore-tenants-shares.md).
 
-With two sizes of write, a flood of 10 or 45 legs got a quarter to half of the checkouts refused, so there are three. At first a part of any lasting queue was taken to be stuck. The wait then crept from 1.0 to 1.6 s in 20 s of a flood. Now that happens only while a message's cell is closed.
+With two sizes of write, a flood of 10 or 45 legs got a quarter to half of the checkouts refused, so there are three. At first a part of any lasting queue was taken to be stuck. The wait then crept from 1.0 to 1.6 s in 20 s of a flood. Now a closed cell's messages are counted exactly.
 
 ## Measured
 
@@ -63,7 +63,5 @@ A transfer's 1% is within the noise, though it was the slower in six of the nine
 ## Left
 
 - The 6,000 is a constant. A slower core has more than 0.5 s in hand, and stores that share cores far more.
-- Payments of one size are refused alike, whoever's they are. Only the payer's own bound tells accounts apart.
-- While many cells are closed, a store takes only about 2,000 legs a second and core, of each size.
 - An inquiry about a paid leg, and the timer of a leg in doubt, still fetch the decision's row of up to 8 KB. They decode it only as far as the leg.
 - By my count, a first daily limit over 4,000 entries that all have the longest names passes the size of an entry, and gets 413.

@@ -169,6 +169,11 @@ func (m *Machine) ending(id string, a *account, key string, version uint64) (_ S
 // Pending implements cellgate.Machine.
 func (m *Machine) Pending() int { return m.outbox.Pending() + len(m.unprobed) }
 
+var _ cellgate.CountedOutbox = (*Machine)(nil)
+
+// PendingFor implements cellgate.CountedOutbox.
+func (m *Machine) PendingFor(to cellgate.Cell) int { return m.outbox.Len(to) }
+
 // Destinations implements cellgate.Machine.
 func (m *Machine) Destinations(applied cellgate.Position, visit func(to cellgate.Cell)) {
 	for _, to := range m.unprobed {

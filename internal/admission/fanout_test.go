@@ -20,13 +20,11 @@ type fanOutStore struct {
 	most int
 }
 
-// run offers a write with so many legs in each turn, of which some are for a stuck cell, beside small and plain ones.
+// run offers a write with so many legs in each turn, of which some are for a closed cell, beside small and plain ones.
 func (s *fanOutStore) run(t *testing.T, length time.Duration, legs, stuckLegs, settles int) {
 	s.taken = 0
 	for end := s.at + length; s.at < end; s.at += testTurn {
-		if s.open.FanOut = (FanOut{}); s.stuck > 0 {
-			s.sent.MeetStuck()
-		}
+		s.open.FanOut = FanOut{}
 		s.sent.AddUnsettled(s.at, s.moving+s.stuck, &s.open.FanOut)
 		large, small, plain := s.request(true, uint32(10+2*legs)), s.request(true, 14), s.request(true, 10)
 		for _, r := range []*msg.Request{large, small, plain} {
@@ -36,8 +34,8 @@ func (s *fanOutStore) run(t *testing.T, length time.Duration, legs, stuckLegs, s
 		s.Sweep(func(_ msg.Addr, m msg.Message) { s.refused[m.(*msg.Reply).ID] = true })
 		for a, ok := s.Pop(); ok; a, ok = s.Pop() {
 			if a.Request == large {
-				s.sent.Note(s.at, large, s.moving+s.stuck, s.moving+s.stuck+legs)
-				s.moving, s.stuck, s.taken = s.moving+legs-stuckLegs, s.stuck+stuckLegs, s.taken+legs
+				s.sent.Note(s.at, large, legs, s.moving+s.stuck+legs-stuckLegs)
+				s.moving, s.taken = s.moving+legs-stuckLegs, s.taken+legs
 			}
 		}
 		if s.refused[small.ID] || s.refused[plain.ID] {

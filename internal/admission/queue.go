@@ -83,6 +83,8 @@ type Queue struct {
 	MaxBytes int
 	// Cores is how many the store has. Zero means one.
 	Cores int
+	// HasRun, if set, reports whether a write is the retry of one that has sent its messages.
+	HasRun func(*msg.Request) bool
 
 	lanes [lanes]lane
 	bytes int
@@ -98,6 +100,7 @@ type Queue struct {
 
 	// These are counted for the next Consult.
 	pushed        []Arrival
+	sending       []sending
 	writes, reads int
 	overflowed    bool
 	// returned is the cost of the writes that have come back.
@@ -112,7 +115,8 @@ type Queue struct {
 	plan           *plan
 	standing       *standing
 	// fanOut is the whole store's, with a guess for the writes that have been taken since.
-	fanOut FanOut
+	fanOut  FanOut
+	senders sendersBySize
 }
 
 // lane has the requests of one class, for the hot accounts and cells or for the others.
@@ -260,7 +264,8 @@ func (q *Queue) Pop() (Arrival, bool) {
 		q.turnedAway, q.writes = append(q.turnedAway, a), q.writes-1
 	}
 	if ok && FansOut(a.Request) {
-		q.fanOut[sizeOf(a.Request)] += charge(a.Request.Cost) / messageCost
+		s := sending{a.Request.Party, sizeOf(a.Request), charge(a.Request.Cost) / messageCost}
+		q.fanOut[s.size], q.sending = q.fanOut[s.size]+s.messages, append(q.sending, s)
 	}
 	return a, ok
 }

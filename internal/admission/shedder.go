@@ -25,6 +25,8 @@ type Shedder struct {
 	writes, reads gate
 	standbys      Standbys
 	fanOut        FanOut
+	// freshSenders has those of this step.
+	senders, freshSenders sendersBySize
 	// Writes have a backlog of their own too, since cheap reads would hide how long they wait.
 	backlog, writeBacklog backlog
 	queues                []*standing
@@ -107,6 +109,9 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	for size := range s.fanOut {
 		s.fanOut[size] += open.FanOut[size] - known.open.FanOut[size]
 	}
+	for _, taken := range q.sending {
+		s.freshSenders.add(taken)
+	}
 	q.fanOut, known.open = s.fanOut, open
 	known.at = now
 	if s.stepDue(now) {
@@ -114,6 +119,7 @@ func (s *Shedder) Consult(now time.Duration, q *Queue, open Unanswered) {
 	}
 	clear(q.pushed)
 	q.follow(s.plan)
+	q.senders, q.sending = s.senders, q.sending[:0]
 	q.now, q.longTurns = now, now < known.busyUntil
 	q.pushed, q.writes, q.reads, q.overflowed = q.pushed[:0], 0, 0, false
 }
@@ -127,6 +133,7 @@ func (s *Shedder) stepDue(now time.Duration) bool {
 func (s *Shedder) step(now time.Duration) {
 	length := now - s.steppedAt
 	overload, stood := s.measure(length)
+	s.senders.step(length, &s.freshSenders)
 	s.steppedAt, s.excess = now, 0
 	if overload {
 		s.overloadedUntil = now + calmTime

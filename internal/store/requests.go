@@ -58,6 +58,9 @@ func (w *worker) serveRequests() time.Duration {
 	w.batch, _ = w.inbox.take(&w.inbox.requests, w.batch[:0], maxMessages)
 	now := w.adopt() // A lease must cover a time after each request arrived.
 	w.queue.MaxBytes, w.queue.Cores = w.queueBytes(), threads.Most
+	if w.queue.HasRun == nil {
+		w.queue.HasRun = func(r *msg.Request) bool { return w.group.HasFannedOut(r) }
+	}
 	for _, a := range w.batch {
 		w.group.Expect(now, a.m)
 	}

@@ -30,6 +30,7 @@ type guard struct {
 	undoer    cellgate.Undoer
 	stream    cellgate.StreamingOutbox
 	lanes     cellgate.LanedOutbox
+	counted   cellgate.CountedOutbox
 	repeats   cellgate.RepeatAware
 	atStandby cellgate.StandbyReader
 	state     appState
@@ -60,6 +61,7 @@ func (c *Copy) openGuarded(state kv.Reader) (g *guard, err error) {
 	}
 	g.stream, _ = unwrap(g.machine).(cellgate.StreamingOutbox)
 	g.lanes, _ = unwrap(g.machine).(cellgate.LanedOutbox)
+	g.counted, _ = unwrap(g.machine).(cellgate.CountedOutbox)
 	g.repeats, _ = unwrap(g.machine).(cellgate.RepeatAware)
 	if aware, ok := unwrap(g.machine).(cellgate.ForceAware); ok && err == nil && c.home != nil && (c.record.Forced != 0 || c.home.meta.LostAfter != 0) {
 		aware.Forced()
@@ -230,6 +232,18 @@ func (g *guard) Pending() int {
 	}
 	defer g.catch(nil, false)
 	return g.machine.Pending()
+}
+
+// pendingFor counts the messages for some cells, or none if the application cannot.
+func (g *guard) pendingFor(cells ...cell.ID) (n int) {
+	if g.counted == nil || g.mayBegin(quarantine.Send, 0, nil) != nil {
+		return 0
+	}
+	defer g.catch(nil, false)
+	for _, to := range cells {
+		n += g.counted.PendingFor(to)
+	}
+	return n
 }
 
 func (g *guard) Destinations(applied cell.Position, visit func(cell.ID)) {

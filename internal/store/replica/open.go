@@ -60,7 +60,7 @@ func (h *home) startMachine() error {
 	}
 	h.meta, h.machine, h.origin = meta, closedMachine{}, meta.Origin.Epoch
 	h.preloader, h.stream, h.periods.loaded = nil, nil, false
-	h.lanes.outbox = nil
+	h.lanes.outbox, h.writes.counter = nil, g
 	h.restartIndexing()
 	if g != nil {
 		h.machine, h.queriesAtStandby = g, h.queriesAtStandby || g.atStandby != nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowise/cellgate"
+	"github.com/ferrowise/cellgate/internal/admission"
 	"github.com/ferrowise/cellgate/internal/protocol/cell"
 	"github.com/ferrowise/cellgate/internal/protocol/msg"
 )
@@ -147,6 +148,7 @@ func (h *home) sendOutbox() {
 		return
 	}
 	h.endDrains()
+	h.forgetClosed()
 	left, first := h.backlog.share, h.backlog.next
 	if h.backlog.outBytes < maxDrainBytes {
 		h.backlog.next = 0
@@ -195,8 +197,8 @@ func (h *home) offer(w way, maxRead int) (bytes, read int) {
 	if route.State == cell.CatchingUp && h.now-c.waitingSince >= jointAfter {
 		route.Home, reachable = route.NextHome, true // It may be serving jointly.
 	}
-	if !reachable {
-		h.writes.fanOut.MeetStuck()
+	if !reachable || h.now-c.waitingSince >= admission.SilentTime {
+		h.writes.meetClosed(w.to)
 	}
 	retry := c.seq != 0 && route.Epoch == c.epoch
 	stuck := c.stuckUntil != 0 && route.Epoch == c.epoch
