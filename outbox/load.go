@@ -84,14 +84,16 @@ func (o *Outbox) charge(q *queue, m *message, unixMicro int64) {
 // discharge takes off a queue's first charge.
 func (o *Outbox) discharge(q *queue) {
 	o.Reserve(q.charges[0].owner, -q.charges[0].work)
-	if q.charges = q.charges[1:]; len(q.charges) == 0 {
+	q.charges = q.charges[1:]
+	if len(q.charges) == 0 {
 		q.charges = nil
 	}
 }
 
 // noteSettled follows a message that has left a queue.
 func (o *Outbox) noteSettled(q *queue, m *message, at cellgate.Stamp) {
-	if q.settledAt = at.UnixMicro; q.found > 0 {
+	q.settledAt = at.UnixMicro
+	if q.found > 0 {
 		q.found--
 	} else {
 		q.bulk = max(q.bulk-m.Bulk, 0)
