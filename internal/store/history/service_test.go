@@ -339,13 +339,14 @@ func TestAFillGoesPastALostVolumeAndIsNotDoneTwice(t *testing.T) {
 			t.Fatalf("the new place has %q, and the store %+v", r.buckets["c"].rows(), h)
 		}
 		r.stop()
-		r.copyBucket("archive", "backup")
 		r.audited = nil
 		r.start()
-		r.proves(5*time.Second, "a", "c")
+		r.proves(5 * time.Second)
 		if audited := slices.Compact(slices.Clone(get(r, &r.audited))); !slices.Equal(audited, []string{r.volumes[0].Folder()}) {
 			t.Errorf("the next home has audited %q", audited)
 		}
+		r.copyBucket("archive", "backup") // The repair of a loss has the other volumes audited too.
+		r.proves(5*time.Second, "a", "c")
 	})
 }
 
