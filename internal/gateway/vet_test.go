@@ -93,6 +93,11 @@ func TestAGatewayThatStartsOnAnOldFileServesNoRetiredToken(t *testing.T) {
 }
 
 func TestPagesThatWaitForRoomAreRefusedLikeThoseThatAreHeld(t *testing.T) {
+	t.Run("while the cell stays closed", func(t *testing.T) { refusePages(t, false) })
+	t.Run("as it opens", func(t *testing.T) { refusePages(t, true) })
+}
+
+func refusePages(t *testing.T, opens bool) {
 	r := newRig(t, Options{})
 	partner := r.grant(config.NamedToken{Name: "partner"})
 	r.move(6, cell.Isolated, false)
@@ -109,8 +114,9 @@ func TestPagesThatWaitForRoomAreRefusedLikeThoseThatAreHeld(t *testing.T) {
 		}
 		return both
 	})
-	r.amend(withdraw)
-	r.move(7, cell.Serving, false)
+	if r.amend(withdraw); opens {
+		r.move(7, cell.Serving, false)
+	}
 	for _, answer := range answers {
 		answer().is(401, "unauthorized")
 	}
