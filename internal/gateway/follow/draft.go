@@ -37,6 +37,7 @@ type draft struct {
 	bytes  int
 	// parts has each cell's, in their turn.
 	parts []part
+	quota quota
 	// full says that it takes no more events, and withdrawn that some part is.
 	full, withdrawn bool
 }
@@ -49,11 +50,14 @@ type part struct {
 	standing standing
 	// left has the events of that page for which there was no room.
 	left []Event
-	// inTurn says that the draft had room when it came to the cell, and gave that it has some of its events.
-	inTurn, gave bool
+	// inTurn says that the draft had room when it came to the cell, and given is how many of its events it has.
+	inTurn bool
+	given  int
 	// failing says that the cell cannot be read, and so is not waited for.
 	failing bool
 }
+
+func (c *part) gave() bool { return c.given > 0 }
 
 // rest returns the page that begins at the part's place, if the draft has ended within one.
 func (c *part) rest() *Page {
@@ -65,11 +69,11 @@ func (c *part) rest() *Page {
 	return &rest
 }
 
-// compose makes the draft, and adds the asks that would take it further.
-func (r *Reader) compose(p *Pages, in *Input, out *Output) *draft {
+// compose makes the draft.
+func (r *Reader) compose(p *Pages, in *Input, allowed quota) *draft {
 	d := &r.draft
 	clear(d.events)
-	*d = draft{events: d.events[:0], parts: slices.Grow(d.parts[:0], len(r.Cells))[:len(r.Cells)]}
+	*d = draft{quota: allowed, events: d.events[:0], parts: slices.Grow(d.parts[:0], len(r.Cells))[:len(r.Cells)]}
 	first, _ := slices.BinarySearch(r.Cells, r.Cursor.First)
 	for i := range d.parts {
 		id, c := r.Cells[(first+i)%len(r.Cells)], &d.parts[i]
@@ -81,9 +85,6 @@ func (r *Reader) compose(p *Pages, in *Input, out *Output) *draft {
 		}
 		r.judge(in.Now, c)
 		d.withdrawn = d.withdrawn || c.standing == withdrawn
-		if ask := r.maybeAsk(p, in, c); ask != nil {
-			out.Asks = append(out.Asks, ask)
-		}
 	}
 	return d
 }
@@ -96,8 +97,18 @@ func (r *Reader) walk(p *Pages, in *Input, c *part) {
 		if page != nil && (page.epoch != in.Epochs[c.cell] || in.Now-page.askedAt > pageLife) { // Its events may have been lost.
 			c.known.page, page = nil, nil
 		}
+		if k := &c.known; k.confirmed != nil && k.confirmed.askedAt >= r.began && !c.gave() {
+			r.confirmed.Put(c.cell, true)
+		}
 		if page == nil || !page.leadsOn(c.after) {
 			return
+		}
+		// Among many readers, the rest of a page would be dropped before its cell's next turn.
+		if n := len(d.events); d.quota.crowded && n > d.quota.answer/2 && n+len(page.Events) > d.quota.answer {
+			d.full = true
+		}
+		if !d.full {
+			p.renew(c.place)
 		}
 		for i := range page.Events {
 			e := &page.Events[i]
@@ -106,16 +117,20 @@ func (r *Reader) walk(p *Pages, in *Input, c *part) {
 				c.left = page.Events[i:]
 				return
 			} else if seen {
-				d.events, d.bytes, c.gave = append(d.events, e.JSON), d.bytes+len(e.JSON), true
-				d.full = len(d.events) >= r.Limit || d.bytes >= in.Room
+				d.events, d.bytes, c.given = append(d.events, e.JSON), d.bytes+len(e.JSON), c.given+1
+				d.full = len(d.events) >= d.quota.answer || d.bytes >= in.Room
 			}
 			c.after = e.After
 		}
 		c.after = page.Next
-		if c.gave {
+		if c.gave() {
 			c.known = p.find(c.place)
 		} else { // A long wait outlasts the pages, so the cursor must pass those that had nothing for the caller.
 			r.Cursor.Cells[c.cell], c.known = c.after, p.reach(in.Now, c.place, nil)
+			r.passed.Put(c.cell, len(page.Events) > 0)
+			if page.AtHome && page.Verdict == event.End && page.askedAt >= r.began {
+				r.confirmed.Put(c.cell, true)
+			}
 		}
 	}
 }
@@ -124,7 +139,7 @@ func (r *Reader) walk(p *Pages, in *Input, c *part) {
 func (r *Reader) judge(now time.Duration, c *part) {
 	k, page := &c.known, c.known.page
 	c.standing = unheard
-	if c.gave || k.reached && now-k.reachedAt < gather {
+	if c.gave() || k.reached && now-k.reachedAt < gather {
 		c.standing = recent
 	}
 	c.failing = k.unansweredFor(now, late)
@@ -133,16 +148,17 @@ func (r *Reader) judge(now time.Duration, c *part) {
 	case !page.Served, page.Verdict != event.End && page.Verdict != event.Withdrawn:
 		c.failing = c.failing || now-page.arrivedAt < trusted
 	case now-page.askedAt >= trusted:
-	case page.Verdict == event.Withdrawn && c.gave:
+	case page.Verdict == event.Withdrawn && c.gave():
 		c.failing = true // The events that led here must be given first, since the cell may have kept some.
 	case page.Verdict == event.Withdrawn:
 		c.standing = withdrawn
 	case page.askedAt < r.began:
 		c.standing = recent
-	case k.confirmed != nil && k.confirmed.askedAt >= r.began:
-		c.standing = confirmed
 	default:
 		c.standing = current
+	}
+	if r.confirmed.Has(c.cell) && !c.gave() && now-r.began < trusted {
+		c.standing = max(c.standing, confirmed)
 	}
 }
 
@@ -159,7 +175,7 @@ func (r *Reader) maybeAsk(p *Pages, in *Input, c *part) *Ask {
 			p.keep(c.place, *k, 0)
 		}
 	case page == nil && !k.needsHome:
-		slot := p.freeSlot(in.Now, c.cell)
+		slot := p.freeSlot(in.Now, c.cell, r.draft.quota)
 		if slot == nil {
 			return nil
 		}

@@ -21,13 +21,11 @@ const (
 	// A cell is behind if it takes late to answer, and the ask is given up after askTime.
 	late, askTime = 800 * time.Millisecond, 2 * time.Second
 	// A cell is asked about so many new positions at once. Readers that catch up take turns, or callers would queue behind their pages.
-	asksTogether = 2
+	// Pages of up to crowdedPage are so short that more go together.
+	asksTogether, shortAsksTogether = 2, 2 * event.UsualPageEvents / crowdedPage
 	// A cell gives a reader one page in a round trip, so a busy one's may be longer than usual. That takes a long turn
 	// at its store, and much memory here, so a gateway asks for one in each longPageGap at most.
 	longPageGap = 25 * time.Millisecond
-	// A reader has pages on their way for readAhead times its limit, so that its next requests need not wait for them.
-	// That is at most maxReadAhead events, which take half of keptBytes.
-	readAhead, maxReadAhead, leastPage = 8, 32_000, 4
 	// AgeEvery is how often to call Pages.Age. Pages last for one to two times that, and less if they pass keptBytes.
 	AgeEvery, keptBytes = 5 * time.Second, 32 << 20
 	// overheadBytes is about what a page, or an event in it, takes beside its JSON.
@@ -140,13 +138,16 @@ type Pages struct {
 	newer, older map[place]knowledge
 	// bytes is the size of newer.
 	bytes int
-	// more has the cells whose last page was not their end.
-	more cell.Set
+	// busyUntil is a while after each cell last gave a page that was not its end.
+	busyUntil [cell.Count]time.Duration
+	crowd     crowd
 	// firstAsks has each cell's asks about new positions that are under way. A free slot is nil.
-	firstAsks [cell.Count][asksTogether]*Ask
+	firstAsks [cell.Count][shortAsksTogether]*Ask
 	// nextLongPage is the earliest time to ask for a page that is longer than usual.
 	nextLongPage time.Duration
 }
+
+func (p *Pages) busy(now time.Duration, id cell.ID) bool { return now < p.busyUntil[id] }
 
 func (p *Pages) find(at place) knowledge {
 	if k, found := p.newer[at]; found {
@@ -166,6 +167,13 @@ func (p *Pages) keep(at place, k knowledge, bytes int) {
 	p.newer[at], p.bytes = k, p.bytes+bytes+overheadBytes
 }
 
+// renew keeps a page that a draft has, while its request waits for other cells. The draft holds that memory anyway.
+func (p *Pages) renew(at place) {
+	if _, isNew := p.newer[at]; !isNew {
+		p.keep(at, p.older[at], 0)
+	}
+}
+
 // Age drops what has not changed since the last call, and reports whether anything is left.
 func (p *Pages) Age() bool {
 	p.older, p.newer, p.bytes = p.newer, nil, 0
@@ -176,36 +184,19 @@ func (p *Pages) Age() bool {
 func (p *Pages) ask(now time.Duration, at place, k *knowledge, epoch cell.Epoch, atHome bool) *Ask {
 	k.asking, k.askedAt = true, now
 	p.keep(at, *k, 0)
-	return &Ask{place: at, atHome: atHome, more: p.more.Has(at.cell), askedAt: now, epoch: epoch}
+	return &Ask{place: at, atHome: atHome, more: k.page == nil && p.busy(now, at.cell), askedAt: now, epoch: epoch}
 }
 
 // freeSlot returns one of a cell's firstAsks, or nil. An ask that is late, as at a dead place, keeps no other reader waiting.
-func (p *Pages) freeSlot(now time.Duration, id cell.ID) **Ask {
-	slots := p.firstAsks[id][:]
+func (p *Pages) freeSlot(now time.Duration, id cell.ID, allowed quota) **Ask {
+	slots := p.firstAsks[id][:asksTogether]
+	if allowed.crowded && allowed.page <= crowdedPage && p.busy(now, id) {
+		slots = p.firstAsks[id][:]
+	}
 	if i := slices.IndexFunc(slots, func(a *Ask) bool { return a == nil || now-a.askedAt >= late }); i >= 0 {
 		return &slots[i]
 	}
 	return nil
-}
-
-// share gives each of a reader's asks its limit, so that the cells which have events divide what it may read ahead.
-func (p *Pages) share(now time.Duration, asks []*Ask, q *Query) {
-	busy := 0
-	for _, id := range q.Cells {
-		if p.more.Has(id) {
-			busy++
-		}
-	}
-	if busy == 0 {
-		busy = len(q.Cells)
-	}
-	share := max(min(readAhead*q.Limit, maxReadAhead)/busy, leastPage)
-	for _, a := range asks {
-		a.limit = min(share, event.UsualPageEvents)
-		if a.more && share > a.limit && now >= p.nextLongPage {
-			a.limit, p.nextLongPage = min(share, event.MaxPageEvents), now+longPageGap
-		}
-	}
 }
 
 // Arrive takes the answer to an ask, or the lack of one. Readers that wait should then step.
@@ -221,12 +212,14 @@ func (p *Pages) Arrive(now time.Duration, a *Ask, page *Page) {
 	k.asking, k.needsHome = false, k.needsHome && !a.atHome
 	k.learn(page)
 	p.keep(a.place, k, page.Bytes+len(page.Events)*overheadBytes)
-	p.more.Put(a.cell, page.Served && page.Verdict == event.More)
+	if page.Served && page.Verdict == event.More {
+		p.busyUntil[a.cell] = now + trusted
+	}
 	// The same answer says that there was nothing after the page.
 	if end := (place{a.cell, page.Next}); page.Served && page.Verdict == event.End && p.find(end) == (knowledge{}) {
 		empty := *page
 		empty.Events = nil
-		k = knowledge{}
+		k = knowledge{needsHome: k.needsHome} // A reader that must be sure moves on too.
 		k.learn(&empty)
 		p.keep(end, k, 0)
 	}

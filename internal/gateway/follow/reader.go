@@ -80,6 +80,12 @@ type Reader struct {
 	phase phase
 	// since is the earliest that any home has put the cluster's time of began, in Unix microseconds, or zero.
 	since int64
+	// confirmed has the cells whose homes have had nothing for the caller since began. Later writes do not undo that.
+	confirmed cell.Set
+	// tried has the busy cells that it has asked, and passed those whose last page had only others' events.
+	tried, passed cell.Set
+	// hash is that of the cursor as it came.
+	hash uint64
 	// draft is kept only for its memory.
 	draft draft
 }
@@ -97,7 +103,7 @@ const (
 
 // NewReader begins a request.
 func NewReader(now time.Duration, q *Query) *Reader {
-	r := &Reader{Query: *q, began: now, phase: reading}
+	r := &Reader{Query: *q, began: now, phase: reading, hash: cursorHash(&q.Cursor)}
 	if q.Cursor.Cells[q.Cells[0]].Stage == event.Now {
 		r.phase = placing
 	}
@@ -106,14 +112,22 @@ func NewReader(now time.Duration, q *Query) *Reader {
 
 // Step looks at the pages, and says what to ask for and whether to answer. After any outcome but Waiting the reader is spent.
 func (r *Reader) Step(p *Pages, in *Input) (out Output) {
+	delete(p.crowd.returning, r.hash)
+	allowed := p.quota(in.Now, &r.Query)
 	if r.phase == placing {
 		r.place(p, in, &out)
 	}
 	for was := placing; r.phase != was && out.Outcome == Waiting; {
 		was = r.phase
-		r.read(p, in, &out)
+		r.read(p, in, allowed, &out)
 	}
-	p.share(in.Now, out.Asks, &r.Query)
+	p.limit(in.Now, out.Asks, allowed)
+	if out.Outcome != Waiting {
+		delete(p.crowd.reading, r.hash)
+	}
+	if out.Outcome == Answered && r.draft.full {
+		p.crowd.returning[cursorHash(out.Cursor)] = in.Now
+	}
 	out.WakeAt = min(out.EndsAt, max(in.Now+in.Gap, in.Now.Truncate(round)+round))
 	return out
 }
@@ -146,8 +160,11 @@ func (r *Reader) terms(in *Input, d *draft) terms {
 }
 
 // read drafts an answer, and gives it unless waiting may mend it.
-func (r *Reader) read(p *Pages, in *Input, out *Output) {
-	d := r.compose(p, in, out)
+func (r *Reader) read(p *Pages, in *Input, allowed quota, out *Output) {
+	d := r.compose(p, in, allowed)
+	if r.askInTurn(p, in, d, out) {
+		p.crowd.reading[r.hash] = in.Now
+	}
 	t := r.terms(in, d)
 	awaits := slices.ContainsFunc(d.parts, func(c part) bool {
 		return (c.inTurn || d.withdrawn) && c.standing < t.wanted && !c.failing && !c.known.unansweredFor(in.Now, t.allowance)
@@ -182,7 +199,7 @@ func (r *Reader) withdraw(d *draft, out *Output) {
 // answer gives the draft.
 func (r *Reader) answer(p *Pages, now time.Duration, d *draft, t terms, out *Output) {
 	for _, c := range d.parts {
-		if c.gave {
+		if c.gave() {
 			r.Cursor.Cells[c.cell], r.Cursor.First = c.after, c.cell+1
 			p.reach(now, c.place, c.rest())
 		}
