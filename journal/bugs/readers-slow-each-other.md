@@ -28,6 +28,8 @@
 | 30 | 172, 147, 171 | 177, 175, 206 |
 | 512, at 400 cursors that share many pages | 634 | 379 |
 
+The tester's script, run later on busier cores, gave 89, 114 and 140, with cells behind in 5 of the 958 pages of 8 readers.
+
 **Cost.** Thirty readers get about 12% less than from 068a7675. Among many, pages are shorter than `limit`, down to about 32 events. In the simulation, 512 readers fetch 748,000 events to be given 600,000, counting those still held. The gateway's peak memory was 462 to 521 MB, the last with 512 readers, against 448 to 473.
 
 **Test:** `TestReadersThatCatchUpFetchEachEventOnce` counts the events that 1 to 512 simulated readers fetch.
