@@ -12,6 +12,10 @@
 
 The reader is now in a pure package, which cannot read a clock.
 
-**Cost.** The field is sent from version 3. Until then, and whenever no cell answers, `now` gets 503 if a cell is behind. A cluster's time that falls by over 10 s, while such a cursor waits for its cell, can still skip events.
+**Cost.** The field is sent from version 3. Until then, and whenever no cell answers, `now` gets 503 if a cell is behind.
 
 **Tests:** `TestACellThatIsBehindAtNowBeginsByTheClustersTime`, `TestAHomeGivesTheTimeOfNowFromTheThirdVersion`, and `TestSeeds` in `gateway/follow`.
+
+## Still open
+
+If the cluster's time falls by over 10 s while such a cursor waits for its cell, that cell's next events are dated before the cursor, and are skipped: `TestSinceMissesNothingWhenTheClustersTimeFalls`. Dates that never fall within a cell would not do, since an idle cell's last date is before the cursor too. The cursor would need a mark that the members raise at each fall, and each row of the index would have to keep it.
