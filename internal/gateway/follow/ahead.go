@@ -1,9 +1,10 @@
 package follow
 
 import (
-	"hash/maphash"
 	"maps"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/ferrowise/cellgate/internal/protocol/event"
 )
@@ -28,9 +29,7 @@ type crowd struct {
 	sweptAt            time.Duration
 }
 
-var cursorSeed = maphash.MakeSeed()
-
-func cursorHash(c *event.Cursor) uint64 { return maphash.Comparable(cursorSeed, c.Cells) }
+func cursorHash(c *event.Cursor) uint64 { return xxhash.Sum64String(c.String()) }
 
 // sweep forgets the readers that have gone.
 func (c *crowd) sweep(now time.Duration) {
@@ -70,7 +69,8 @@ func (p *Pages) quota(now time.Duration, q *Query) (t quota) {
 		busy = len(q.Cells)
 	}
 	t.page = min(max(min(readAhead*q.Limit, maxReadAhead)/busy, leastPage), t.ahead)
-	if t.crowded = t.ahead < min(readAhead*q.Limit, maxReadAhead); t.crowded {
+	t.crowded = t.ahead < min(readAhead*q.Limit, maxReadAhead)
+	if t.crowded {
 		t.page = max(t.page, min(t.answer/crowdedCells, crowdedPage))
 	}
 	t.firstPage = max(min(readAhead*q.Limit, t.ahead)/len(q.Cells), leastPage)
@@ -90,7 +90,8 @@ func (r *Reader) askInTurn(p *Pages, in *Input, d *draft, out *Output) (catching
 	room, needed, giving, empty := d.quota.ahead-len(d.events), d.quota.answer, 1, 0
 	for i := range d.parts {
 		c := &d.parts[i]
-		if room -= len(c.left); takesRoom(c) && c.known.asking {
+		room -= len(c.left)
+		if takesRoom(c) && c.known.asking {
 			room -= page
 		}
 		if c.gave() {
@@ -111,11 +112,13 @@ func (r *Reader) askInTurn(p *Pages, in *Input, d *draft, out *Output) (catching
 				continue
 			}
 			if takesRoom(c) {
-				if catchingUp = true; needed <= 0 && room <= 0 {
+				catchingUp = true
+				if needed <= 0 && room <= 0 {
 					continue
 				}
 				r.tried.Put(c.cell, true)
-				if needed -= expected; !c.known.asking {
+				needed -= expected
+				if !c.known.asking {
 					room -= page
 				}
 			}
