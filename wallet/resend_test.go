@@ -134,7 +134,8 @@ func TestARequestThatIsFoundLaterPaysOffItsAdvance(t *testing.T) {
 	tr := newTrade(t, 0)
 	ann, bob := tr.homes[0].fund(0, 0), tr.homes[1].fund(0, 0)
 	restored := tr.restored()
-	lost := []*sale{tr.request(deposit(ann, "in", 70)), tr.request(deposit(bob, "in", 5)), tr.request(withdraw(bob, "out", 5))}
+	lost := []*sale{tr.request(deposit(ann, "in", 70)), tr.request(deposit(bob, "in", 5))}
+	tr.request(withdraw(bob, "out", 5))
 	tr.request(withdraw(ann, "out", 60))
 	tr.request(setStatus(bob, "close", StatusClosed))
 	tr.end()
@@ -145,9 +146,10 @@ func TestARequestThatIsFoundLaterPaysOffItsAdvance(t *testing.T) {
 	for _, s := range lost {
 		s.unrecorded = false
 	}
-	// Bob's account has been closed again, so his two can only be reported.
+	equal(t, restored.account(bob).Status, StatusOpen)
 	used := map[string]int{}
-	equal(t, [...]int64{follow(t, restored, tr.sales, used)[ann], restored.account(ann).Balance, int64(used["lost"])}, [...]int64{0, 10, 2})
+	equal(t, [...]int64{follow(t, restored, tr.sales, used)[ann], restored.account(ann).Balance, int64(used["lost"])}, [...]int64{0, 10, 0})
+	equal(t, restored.account(bob).Status, StatusClosed)
 	balanced(restored.homes...)
 }
 

@@ -122,9 +122,6 @@ func TestATornTransferEndsAsItsSurvivingLedgersSay(t *testing.T) {
 				if knows == 2 || !slices.Contains(lost, 1) || paid.ended.feePaid && !slices.Contains(lost, 2) {
 					t.Fatalf("it asks for an ending that it could know: %+v", found)
 				}
-				if tr.account(bob).Status == StatusClosed || tr.account(cat).Status == StatusClosed {
-					return // They have been closed again, with an advance for the fee.
-				}
 				paid.unsettled = false
 				found = restored.resendTwice(t, endedEarly(lost...), lines(true)...)
 			}
@@ -282,4 +279,56 @@ func TestAFeeIsPaidOnceThoughItsAccountIsOpenedAfterTheFirstRun(t *testing.T) {
 		restored.resendTwice(t, endedEarly(lost...), opening.line(), paid.line())
 		equal(t, restored.balancesOf(ann, bob, cat), []int64{40, 55, 5})
 	}
+}
+
+func TestAnAccountIsClosedOnlyOnceResendHasItsAdvanceBack(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, shop := tr.homes[0].fund(0, 1000), tr.homes[1].fund(0, 0)
+	restored := tr.restored()
+	order := tr.request(transfer(ann, "order", shop, 100))
+	tr.settle()
+	payout, closing := tr.request(withdraw(shop, "payout", 100)), tr.request(setStatus(shop, "close", StatusClosed))
+	tr.end()
+	equal(t, hasFinding(restored.resendTwice(t, nil, payout.line(), closing.line()), "lost", shop, "not closed again"), true)
+	equal(t, len(restored.resendTwice(t, nil, payout.line(), closing.line(), order.line())), 0)
+	equal(t, restored.balancesOf(ann, shop), []int64{900, 0})
+	equal(t, restored.account(shop).Status, StatusClosed)
+}
+
+// A caller retries too soon and is declined, so the transfer is made under a key of the run's own.
+func TestTheFeeOfAResentSubstituteIsNotListedAsLost(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob, cat := tr.homes[0].fund(0, 0), tr.homes[1].fund(0, 0), tr.homes[2].fund(0, 0)
+	before := tr.restored()
+	funding, paid := tr.request(deposit(ann, "fund", 100)), tr.request(with(transfer(ann, "pay", bob, 60), Terms{Fee: Fee{cat, 5}}))
+	tr.end()
+	restored := before.restored()
+	equal(t, restored.call(paid.Command).Code, InsufficientFunds)
+	for range 2 { // A second restore takes the substitute's credit, and leaves its fee.
+		if found := restored.resendTwice(t, endedEarly(0, 1, 2), funding.line(), paid.line()); strings.Contains(fmt.Sprint(found), "{lost") {
+			t.Errorf("the findings are %+v", found)
+		}
+		equal(t, restored.balancesOf(ann, bob, cat), []int64{40, 55, 5})
+		restored = restored.restoredWithout(before.restored(), 1)
+	}
+}
+
+// The first restore leaves a stray, and the second takes its repeat's credit. The repeat's fee stays in an account that has closed.
+func TestAResentFeeThatAClosedAccountKeepsIsNotListedAsLost(t *testing.T) {
+	tr := newTrade(t, 0)
+	ann, bob, cat := tr.homes[0].fund(0, 100), tr.homes[1].fund(0, 0), tr.homes[2].fund(0, 0)
+	before := tr.restored()
+	paid := tr.request(with(transfer(ann, "pay", bob, 60), Terms{Fee: Fee{cat, 5}}))
+	tr.settle()
+	payout, closing := tr.request(withdraw(cat, "payout", 5)), tr.request(setStatus(cat, "close", StatusClosed))
+	tr.end()
+	lines := []string{paid.line(), payout.line(), closing.line()}
+	first := tr.restoredWithout(before, 0, 2)
+	before = first.restored()
+	first.resendTwice(t, endedEarly(0, 2), lines...)
+	second := first.restoredWithout(before, 1)
+	if found := second.resendTwice(t, endedEarly(0, 1, 2), lines...); strings.Contains(fmt.Sprint(found), "{lost") {
+		t.Errorf("the findings are %+v", found)
+	}
+	equal(t, second.balancesOf(ann, bob, cat), []int64{40, 55, 0})
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowise/cellgate/client"
@@ -38,6 +39,8 @@ type account struct {
 	// unsettled says that some request unsettles it, and hasPolicies that one of those is a policy.
 	unsettled, hasPolicies bool
 	waivers                series
+	// owes says that it or one of its pockets is left with an advance.
+	owes atomic.Bool
 
 	// changing guards the rest, which payers change too.
 	changing sync.Mutex
@@ -223,12 +226,17 @@ func (a *account) finishStatus(ctx context.Context) error {
 	if r.fate == unanswered && r.IfVersion != nil {
 		return r.blame(a.cancel(ctx, r))
 	}
-	if r.Status == wallet.StatusClosed && r.fate == applied {
+	if r.Status == wallet.StatusClosed {
 		now, err := a.ready(ctx, false)
 		if err != nil {
 			return err
 		}
-		if now.Balance != 0 {
+		// A close is final, and the missing request could then never be made.
+		if a.owes.Load() && now.Status != client.AccountClosed {
+			a.note(r, Lost, "the account is not closed again, since it has an advance: run again with what is missing, or book the advance and close it yourself")
+			return nil
+		}
+		if now.Balance != 0 && r.fate == applied {
 			a.note(r, Lost, "the account is not closed again, since it has a balance of %d", now.Balance)
 			return nil
 		}
@@ -247,6 +255,7 @@ func (a *account) repay(ctx context.Context) error {
 		return err
 	}
 	if left := a.advances.earlier + a.repayments.earlier; left > 0 {
+		a.owner.owes.Store(true)
 		a.add(Finding{Kind: Advanced, Account: a.id, Amount: left,
 			Detail: fmt.Sprintf("an earlier restore had advanced it %d: withdraw that, unless it has been withdrawn or written off", left)})
 	}
@@ -260,6 +269,7 @@ func (a *account) repay(ctx context.Context) error {
 		a.add(Finding{Kind: Altered, Account: a.id, Detail: usesLimit(-a.repayments.sum)})
 	}
 	if err == nil && owed() > 0 {
+		a.owner.owes.Store(true)
 		a.add(Finding{Kind: Advanced, Account: a.id, Amount: owed(), Detail: fmt.Sprintf("it had spent %d for which the files show no source", owed())})
 	}
 	return err

@@ -189,9 +189,9 @@ func (x *run) conclude(ctx context.Context, r *request) error {
 		x.correcting.Lock()
 		defer x.correcting.Unlock()
 		_, err = x.substitute(ctx, r, true)
+	case r.keptFee != "": // Its account has had it, though the credit that stays may have no fee there.
 	case now.fee == untraced:
 		err = x.listUntraced(ctx, r, payee, fee)
-	case r.keptFee != "":
 	case r.feeEnded == completed && now.fee == returned:
 		err = x.correct(ctx, r, feeAgain, "the fee had been paid, and is now returned", payee, fee.To, fee.Amount)
 	case r.ended == "" && (r.inFlight || r.fate == applied && now.transfer == returned):

@@ -221,7 +221,7 @@ func (x *run) depositLost(ctx context.Context, r *request, s share) error {
 		return nil
 	}
 	if mode, _ := r.legs(); mode == client.All {
-		x.note(r, Lost, "%s of %d to %q; a payment of all legs may make that again by itself, so run again in two minutes before you deposit it", why, s.amount, s.payee.id)
+		x.note(r, Lost, "%s of %d to %s; a payment of all legs may make that again by itself, so run again in two minutes before you deposit it", why, s.amount, quoted(s.payee.id))
 		return nil
 	}
 	ended, err := x.lostFeeEnded(ctx, r, s)

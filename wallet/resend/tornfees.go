@@ -88,7 +88,8 @@ func (x *run) orphansOf(ctx context.Context, r *request, s share) (orphans, erro
 			}
 		}
 	}
-	lines, undated := x.feeLines[lookOf(r, s)], givenUp(made) && givenUp(s.payee.endedAt)
+	// A substitute has no line of its own, and no other request has its key.
+	lines, undated := max(x.feeLines[lookOf(r, s)], 1), givenUp(made) && givenUp(s.payee.endedAt)
 	excess, err := x.exceed(ctx, r, to, recent, lines)
 	if err != nil {
 		return orphans{}, err
@@ -189,7 +190,7 @@ func (x *run) listUntraced(ctx context.Context, r *request, payee string, fee cl
 		return err
 	}
 	x.add(Finding{Kind: Lost, Account: fee.To, Tenant: r.Tenant, Key: r.Key, Amount: fee.Amount, Line: r.place,
-		Detail: fmt.Sprintf("the partial cut lacks its fee of %d from %q: deposit that, unless `verify` shows money in flight", fee.Amount, payee)})
+		Detail: fmt.Sprintf("the partial cut lacks its fee of %d from %s: deposit that, unless `verify` shows money in flight", fee.Amount, quoted(payee))})
 	return nil
 }
 
