@@ -20,3 +20,7 @@ Both tests that failed last did show a bug: [the crash monitor's race](bugs/inst
 | **Tests that start processes go last, alone (kept)** | Each already calls `long.Processes`. With `CELLGATE_DEFER` that notes its name and skips, and CI then runs those names |
 
 `.ci/report` prints the first lines of every failure before the whole output. A failed lab adds the last faults that its nodes logged, so a failover that nobody asked for shows at once.
+
+## Measured
+
+On 32 cores the phase of real processes takes about 10 minutes, which is the package of rollouts. Before it the race detector's tests of the storage take about 14, and most cores idle at their end. The two tests above then passed ten times in a row on four cores, side by side. Not every test of real processes has been repeated so.

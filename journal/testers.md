@@ -182,3 +182,21 @@ The loss is in the surge's second second, which had 928, 226 and 1,423 answers f
 - The rig hung at the end of the run with regions. Its record passed, but was not restored.
 
 Only before 3d15cb8c landed: damaged files, and seven sites. Not tried: upgrades, clocks' rates, forces that lose acknowledged writes, changes of sites, named tokens, the limits on holds, streams and pending transfers, and large cells.
+
+## The cures for history, payments, tokens and events
+
+| Promises and fixes | Commit | How | Finds |
+|---|---|---|---|
+| The core, through forces, restores, regions, two standbys and power loss | 27bf6743 | 2.87 million recorded attempts in 13 runs. Its checker's own test was not run again | None. The longest gap in writes was 9.6 s |
+| The Go client, rates, the daily limit, cold events | 27bf6743 | 34,000 payments under faults, and aimed cases | Three, one a regression in the client |
+| Partial cuts and `resend` | 27bf6743 | 13 partial restores | Seven, one a loss of archived writes |
+| Tokens and events | 4616a9c7 | An upgrade under load and faults, and aimed cases | Four, one a regression of many readers' speed |
+| Places, restores and consents | 30096294 to 42e746bb | Two chains of three restores across an upgrade | Seven losses, all in the new proofs and consents |
+| Admission of payments | 8bea4488 | 2,639 payments through an upgrade, and floods | Four, in fairness |
+| Cold reads, the crash monitor, `resend` | bd648c89 | 6,700 cold requests, six crashes, 1,600 random histories | Three, all in `resend` |
+
+The fixes of the last four rows' finds were checked by their scripts, and have had no tester of their own.
+
+**Seen once, with no cause found.** `verify` did not return within 120 s on a few MB with `local: 3s`. `backup start` was refused with "a restore is unfinished" just after `restore` had exited with 0.
+
+**Leads that nobody has shown.** `apply --retire-ca` is accepted while nodes still have old certificates, which closed 213 cells. `cell force --all` took 55 s for 117 cells. `backup status` may count old cuts with a gap as restorable. After a restore, a cancel or a repeat of a large payment may answer 429 once it has handled some legs. A cold fetch may have 128 reads under way, times 256 fetches.

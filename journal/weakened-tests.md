@@ -454,3 +454,17 @@ A second reader agreed that the test is as strict about what the cluster does by
 
 Since e0e51074 the gateway's tests get answers to probes at once, so `TestAWriteBehindASlowAnswerIsNotRunForACallerWhoHasGone` no longer posts routes while it sleeps. A second reader removed the gateway's look for the caller, and the test failed, with and without TLS.
 `TestNoGatewayIsUpgradedOnAnOldFile` went with the wait that it tested. `TestARevocationReachesAGatewayBeforeTheUpgradeIsFinalized` now demands the outcome itself, for both kinds of signature.
+
+## After the cures for history, payments, tokens and events
+
+Five readers (models) who had not written the changes compared every changed test with 27bf6743. Two that had lost a demand have it back: `TestAFarCellIsWaitedFor…`, and `TestPagesThatWaitForRoom…` with its cell closed. `TestAWriteDoesNotWaitForABatchBehindIt` had been overwritten by a file of the same name, and is back too. These still demand less:
+
+| Test | What is no longer shown |
+|---|---|
+| The wallet's rig | It runs at version 3, so most of its tests no longer cover a cluster before `finalize` |
+| `TestMessagesForAStuckCellLeaveRoomForOthers` | Its model leaves a closed cell's messages out, as a home now does. No test covers a machine that is no `CountedOutbox` |
+| The tests of the history's service | That a source which does not answer is tried again, and counts as no damage |
+| The edge's tests | The script now asks gateways, so nothing calls the members' `/v1/table.map` |
+| The rigs of the simulator, the members and rollouts | They say `backup: none`, and most of their recoveries and retirements give consent. So they would miss a needless demand for it |
+| `loseTrimmedWrites` | Its demands are the same, but its failovers no longer overlap |
+| `loseKeptObjects` | It tolerates a passing `history_borrowed`, and checks the stores' own word |
