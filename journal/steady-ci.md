@@ -24,3 +24,7 @@ Both tests that failed last did show a bug: [the crash monitor's race](bugs/inst
 ## Measured
 
 On 32 cores the phase of real processes takes about 10 minutes, which is the package of rollouts. Before it the race detector's tests of the storage take about 14, and most cores idle at their end. The two tests above then passed ten times in a row on four cores, side by side. Not every test of real processes has been repeated so.
+
+## Still unsteady
+
+`TestAnAnswerThatWasLongOnItsWayIsNotLive` failed once in two runs of that phase: over its slow link the page said that no member answers, which it does after 4 s without a piece of a status. That case took 43 s, against 17 s on idle cores and 33 s on two cores with eight busy loops, where it passed. So it was starved, as the phase began with 17 packages at once, and perhaps beside other tests that were being repeated. Whether the browser or the test's server stalled is not known. If it was the browser, the page should not count its own stall as the members' silence. The test is unchanged.
